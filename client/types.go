@@ -1,0 +1,148 @@
+package client
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+// The types in this file are the bodies of the HTTP interface. The server uses them too.
+
+type (
+	// Table describes a table.
+	Table = schema.Definition
+	// Column describes one column of a table.
+	Column = schema.Column
+	// Error is a refusal or failure that the server reported.
+	Error = base.Error
+	// Timestamp orders transactions, and is the version of the rows that they wrote.
+	Timestamp = base.Timestamp
+)
+
+// Op is one operation of a transaction.
+type Op struct {
+	Op        string          `json:"op"` // put, delete or add
+	Table     string          `json:"table"`
+	Row       json.RawMessage `json:"row,omitempty"`
+	Key       json.RawMessage `json:"key,omitempty"`
+	Column    string          `json:"column,omitempty"`
+	Delta     json.RawMessage `json:"delta,omitempty"`
+	IfVersion *Timestamp      `json:"if_version,omitempty,string"`
+}
+
+// Row is the answer to a point read.
+type Row struct {
+	Row     json.RawMessage `json:"row"`
+	Version Timestamp       `json:"version,string"`
+}
+
+// Range says where to send requests for some of a table's keys.
+type Range struct {
+	Start    []byte   `json:"start"`  // the encoded primary key at which it begins; it ends where the next begins
+	Leader   string   `json:"leader"` // a node's URL; empty if unknown
+	Replicas []string `json:"replicas"`
+}
+
+// ExportRequest asks for an export. Only Table is required.
+type ExportRequest struct {
+	Table              string   `json:"table"`
+	Format             string   `json:"format,omitempty"`
+	LeaseSeconds       *float64 `json:"lease_s,omitempty"`
+	IdleSeconds        *float64 `json:"idle_s,omitempty"`
+	StorageBudgetBytes *int64   `json:"storage_budget_bytes,omitempty"`
+	Snapshot           string   `json:"snapshot,omitempty"`
+}
+
+// Export describes one download of a table at one instant.
+type Export struct {
+	ID         string    `json:"id"`
+	Table      string    `json:"table"`
+	Format     string    `json:"format"`
+	State      string    `json:"state"`            // active, released or expired
+	Reason     string    `json:"reason,omitempty"` // why it ended
+	SnapshotTS Timestamp `json:"snapshot_ts,string"`
+	Snapshot   string    `json:"snapshot,omitempty"`
+	Owner      string    `json:"owner"`
+	ExpiresAt  time.Time `json:"expires_at"`
+	Rows       int64     `json:"rows"`
+	Bytes      int64     `json:"bytes"`
+	Checksum   string    `json:"checksum"`
+	HeldBytes  int64     `json:"held_bytes"`
+	URL        string    `json:"url"`
+	URLs       []string  `json:"urls"`
+
+	StorageBudgetBytes int64   `json:"storage_budget_bytes,omitempty"`
+	LeaseLeftSeconds   float64 `json:"lease_left_s"`
+	ConfirmedBytes     int64   `json:"confirmed_bytes"`
+	SentBytes          int64   `json:"sent_bytes"`
+	BytesPerSecond     int64   `json:"bytes_per_s"`
+}
+
+// Piece is a run of whole rows in an export, a few megabytes long at most.
+// A CSV header is a piece of its own.
+type Piece struct {
+	Offset   int64  `json:"offset"`
+	Bytes    int64  `json:"bytes"`
+	Checksum string `json:"checksum"`
+	Node     string `json:"node"` // the URL of the node that serves it without a second hop
+}
+
+// Token is a place in an export.
+type Token struct {
+	Token      string          `json:"token"`
+	SnapshotTS Timestamp       `json:"snapshot_ts,string"`
+	LastKey    json.RawMessage `json:"last_key"`
+	Offset     int64           `json:"offset"`
+}
+
+// SnapshotRequest asks for a named snapshot.
+type SnapshotRequest struct {
+	Name         string   `json:"name"`
+	Tables       []string `json:"tables"`
+	LeaseSeconds *float64 `json:"lease_s,omitempty"`
+}
+
+// Snapshot describes a named instant.
+type Snapshot struct {
+	Name       string    `json:"name"`
+	Tables     []string  `json:"tables"`
+	SnapshotTS Timestamp `json:"snapshot_ts,string"`
+	ExpiresAt  time.Time `json:"expires_at"`
+}
+
+// Key describes an API key. Its secret, Key, is given only when it is created.
+type Key struct {
+	Name       string   `json:"name"`
+	Role       string   `json:"role"`
+	Tables     []string `json:"tables,omitempty"`
+	MaxExports int      `json:"max_exports,omitempty"`
+	Key        string   `json:"key,omitempty"`
+}
+
+// Status describes the cluster.
+type Status struct {
+	Nodes           []Node `json:"nodes"`
+	Ranges          int    `json:"ranges"`
+	UnderReplicated int    `json:"under_replicated"`
+	Snapshots       int    `json:"snapshots"`
+	HistoryBytes    int64  `json:"history_bytes"`
+	CacheBytes      int64  `json:"cache_bytes"`
+}
+
+// Node describes one node.
+type Node struct {
+	ID                   uint32  `json:"id"`
+	URL                  string  `json:"url"`
+	State                string  `json:"state"` // up, down or draining
+	Replicas             int     `json:"replicas"`
+	Leaders              int     `json:"leaders"`
+	Oracle               bool    `json:"oracle"`
+	DiskBytes            int64   `json:"disk_bytes"`
+	DiskFreeBytes        int64   `json:"disk_free_bytes"`
+	CPUSeconds           float64 `json:"cpu_s"`
+	ReadP99Millis        float64 `json:"read_p99_ms"`
+	BaselineP99Millis    float64 `json:"baseline_p99_ms"`
+	ExportBytesPerSecond int64   `json:"export_bytes_per_s"`
+}

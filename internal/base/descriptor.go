@@ -1,0 +1,45 @@
+package base
+
+import "slices"
+
+// ReplicaID is a replica's Raft id: the generation that added it, then its node.
+// So messages need no lookup to be routed, and a replica that returns to a node
+// is never mistaken for the one that left it.
+type ReplicaID uint64
+
+// NewReplicaID returns the id of the replica that a generation adds on a node.
+func NewReplicaID(generation uint32, node NodeID) ReplicaID {
+	return ReplicaID(generation)<<32 | ReplicaID(node)
+}
+
+// Node returns the node that holds the replica.
+func (r ReplicaID) Node() NodeID { return NodeID(r & (1<<32 - 1)) }
+
+// Replica is one member of a range's Raft group.
+type Replica struct {
+	ID      ReplicaID
+	Learner bool // still catching up, so it has no vote
+}
+
+// Descriptor says which keys a range owns and where it lives. Descriptors are
+// shared, so Replicas is replaced and never changed in place.
+type Descriptor struct {
+	ID   RangeID
+	Span Span // empty for the meta group
+	// Generation rises with each split and change of members, and both halves of a split
+	// inherit it. Of two descriptors that share a key, the higher generation is the newer.
+	Generation uint32
+	Replicas   []Replica
+}
+
+// FirstGeneration is the generation of a range that has never split or moved.
+const FirstGeneration = 1
+
+// On returns the range's replica on a node.
+func (d Descriptor) On(node NodeID) (Replica, bool) {
+	i := slices.IndexFunc(d.Replicas, func(r Replica) bool { return r.ID.Node() == node })
+	if i < 0 {
+		return Replica{}, false
+	}
+	return d.Replicas[i], true
+}

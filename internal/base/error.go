@@ -1,0 +1,87 @@
+package base
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code classifies an error for users. The values are those of the HTTP interface.
+type Code string
+
+// The error codes.
+const (
+	BadRequest          Code = "bad_request"
+	BadToken            Code = "bad_token"
+	Unauthorized        Code = "unauthorized"
+	Forbidden           Code = "forbidden"
+	NotFound            Code = "not_found"
+	TableNotFound       Code = "table_not_found"
+	RowNotFound         Code = "row_not_found"
+	ExportNotFound      Code = "export_not_found"
+	SnapshotNotFound    Code = "snapshot_not_found"
+	ConditionFailed     Code = "condition_failed"
+	Overflow            Code = "overflow"
+	Conflict            Code = "conflict"
+	AlreadyExists       Code = "already_exists"
+	InUse               Code = "in_use"
+	PastEnd             Code = "past_end"
+	SnapshotExpired     Code = "snapshot_expired"
+	PreconditionFailed  Code = "precondition_failed"
+	RangeNotSatisfiable Code = "range_not_satisfiable"
+	TooLarge            Code = "too_large"
+	Busy                Code = "busy"
+	Unavailable         Code = "unavailable"
+	OutcomeUnknown      Code = "outcome_unknown"
+)
+
+// EndReason says why an export or a named snapshot ended.
+type EndReason string
+
+// The reasons for ending.
+const (
+	EndLease    EndReason = "lease"
+	EndIdle     EndReason = "idle"
+	EndBudget   EndReason = "budget"
+	EndReleased EndReason = "released"
+)
+
+// Error is a failure that a user can act on.
+type Error struct {
+	Code    Code      `json:"code"`
+	Message string    `json:"message"`
+	Reason  EndReason `json:"reason,omitempty"` // only with SnapshotExpired
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf returns an [Error] with a formatted message.
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// Expired returns the error for reading an export or snapshot that has ended.
+func Expired(reason EndReason) *Error {
+	why := map[EndReason]string{
+		EndLease:    "its lease ran out",
+		EndIdle:     "it was idle for too long",
+		EndBudget:   "it held more storage than it was allowed",
+		EndReleased: "it was released",
+	}[reason]
+	return &Error{Code: SnapshotExpired, Message: "snapshot expired: " + why, Reason: reason}
+}
+
+// AsError returns the [Error] in err's chain. Any other error counts as [Unavailable].
+func AsError(err error) *Error {
+	if e, ok := errors.AsType[*Error](err); ok || err == nil {
+		return e
+	}
+	return &Error{Code: Unavailable, Message: err.Error()}
+}
+
+// CodeOf returns the code of err, or "" for nil.
+func CodeOf(err error) Code {
+	if err == nil {
+		return ""
+	}
+	return AsError(err).Code
+}

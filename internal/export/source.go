@@ -1,0 +1,41 @@
+package export
+
+import (
+	"context"
+	"errors"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+// ErrNotHere means that this node has no replica that can serve a span at an instant:
+// it holds none, has not caught up, or has let the pin go. Another replica may.
+var ErrNotHere = errors.New("no replica on this node holds that instant")
+
+// Source is what exports need from their node.
+type Source interface {
+	// Self returns this node's id.
+	Self() base.NodeID
+	// View returns the node's copy of the catalog, without I/O. It fails with Unavailable
+	// if the node has not heard from the meta group lately.
+	View() (*meta.View, error)
+	// Refresh returns a view that shows every change made before the call.
+	Refresh(ctx context.Context) (*meta.View, error)
+	// LiveNodes returns the nodes that are up, in id order. A node that dies
+	// stays listed for a second or two.
+	LiveNodes() []meta.Node
+	// Locate returns the range that holds a key, as far as this node knows. It may be out of date.
+	Locate(key base.Key) (meta.Range, bool)
+
+	// Sections returns the table's ranges as they were when it was pinned. They tile the table,
+	// and never change. It asks the meta group, so callers should keep the answer.
+	Sections(ctx context.Context, ts base.Timestamp, table base.TableID) ([]base.Extent, error)
+	// Pieces returns the extents that tile a section. Each holds a few megabytes of rows at most,
+	// or none. They never change. It asks replicas, so callers should keep the answer.
+	Pieces(ctx context.Context, ts base.Timestamp, section base.Span) ([]base.Extent, error)
+	// Scan yields, in key order, the rows at ts from span.Start up to the returned key: span.End,
+	// or the end of the local range if that comes first. A row is valid only during the call.
+	// It reads this node's replica or fails with ErrNotHere, and stops at yield's first error.
+	Scan(ts base.Timestamp, span base.Span, yield func(schema.Row) error) (end base.Key, err error)
+}

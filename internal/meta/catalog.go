@@ -1,0 +1,186 @@
+package meta
+
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+// Catalog is what every node keeps a copy of: all of the meta group's state except
+// the range map and the pins' sections. A node's copy is never changed, only replaced.
+type Catalog struct {
+	Version  uint64         // rises with every change
+	Ceiling  base.Timestamp // no timestamp this high has been issued
+	Replicas int            // the least number of replicas that a range should have
+
+	Nodes     []Node
+	Tables    []Table
+	Keys      []Key
+	Pins      []Pin      // oldest first
+	Snapshots []Snapshot // the live ones
+	Exports   []Export   // the active ones, and the last few that ended
+}
+
+// Node is a member of the cluster.
+type Node struct {
+	ID       base.NodeID
+	Addr     string // host:port, for peers
+	URL      string // for clients
+	Token    string // chosen by the store, so that a repeated join yields the same id
+	Draining bool   // its replicas are moving away; it is removed when it has none
+	Lost     bool   // its data is gone, and it will never answer again
+}
+
+// Table is a table in the catalog.
+type Table struct {
+	ID         base.TableID
+	Definition schema.Definition
+}
+
+// Role is what an API key may do.
+type Role string
+
+// The roles.
+const (
+	Admin   Role = "admin"
+	Monitor Role = "monitor"
+	Writer  Role = "writer"
+	Partner Role = "partner"
+)
+
+// KeyID names an API key. It is never reused, even when the name is.
+type KeyID uint64
+
+// Key is an API key. Only the hash of its secret is stored.
+type Key struct {
+	ID         KeyID
+	Name       string
+	Hash       [32]byte // SHA-256 of the secret
+	Role       Role
+	Tables     []string // what a partner may export
+	MaxExports int      // active at once; zero means no limit of its own
+}
+
+// Pin holds some tables as they stood at one timestamp.
+type Pin struct {
+	TS     base.Timestamp
+	Ready  bool // every range has reported its totals
+	Tables []PinnedTable
+}
+
+// PinnedTable is one table's part of a pin.
+type PinnedTable struct {
+	Table  base.TableID
+	Totals base.Totals
+	// From is the first key that some export still needs. It is the start of a section.
+	From base.Key
+}
+
+// Snapshot is a pin that a user has named.
+type Snapshot struct {
+	Name      string
+	TS        base.Timestamp
+	Tables    []base.TableID
+	Deadline  base.Time
+	ExpiresAt time.Time // Deadline by the creator's wall clock, for display only
+}
+
+// ExportID names an export.
+type ExportID string
+
+// Export is one download of one table at one instant.
+type Export struct {
+	ID        ExportID
+	Owner     KeyID
+	OwnerName string
+	Table     base.TableID
+	TableName string
+	Format    base.Format
+	TS        base.Timestamp
+	Snapshot  string // the named snapshot that it was taken from, if any
+
+	Rows int64
+	Size base.Size // of the whole file, a CSV header included
+
+	Created   base.Time
+	Deadline  base.Time
+	ExpiresAt time.Time // Deadline by the creator's wall clock, for display only
+	Idle      time.Duration
+	Budget    int64 // zero means none
+
+	Confirmed int64          // the client has stored the bytes below this offset
+	Ended     base.EndReason // empty while it is active
+}
+
+// ExportSpec asks for an export.
+type ExportSpec struct {
+	Owner    KeyID
+	Table    string
+	Format   base.Format
+	Snapshot string // optional
+	Lease    time.Duration
+	Idle     time.Duration
+	Budget   int64
+	Repeat   string // optional: a request with the same owner and Repeat gets the same export
+}
+
+// Usage is what the meta leader has gathered from the nodes' last reports.
+type Usage struct {
+	Now             base.Time
+	Nodes           []NodeUsage
+	Exports         []ExportUsage // the active ones
+	Ranges          int
+	UnderReplicated int
+	Pins            int
+	HistoryBytes    int64
+	CacheBytes      int64
+}
+
+// NodeState says whether a node is working.
+type NodeState string
+
+// The states of a node.
+const (
+	Up       NodeState = "up"
+	Down     NodeState = "down"
+	Draining NodeState = "draining"
+)
+
+// NodeUsage describes one node.
+type NodeUsage struct {
+	ID       base.NodeID
+	URL      string
+	State    NodeState
+	Replicas int
+	Leaders  int
+	Oracle   bool // it leads the meta group
+	Load     Load
+}
+
+// Load is what a node says of itself in each heartbeat.
+type Load struct {
+	HistoryBytes int64
+	CacheBytes   int64
+	DiskBytes    int64
+	DiskFree     int64
+	CPU          time.Duration // used since the process started
+	ReadP99      time.Duration // of point reads, over the last few seconds
+	BaselineP99  time.Duration // the same, when no export was running
+	ExportRate   int64         // wire bytes a second
+	Crowded      bool          // live traffic leaves no room for exports
+}
+
+// ExportUsage describes one active export.
+type ExportUsage struct {
+	ID        ExportID
+	HeldBytes int64
+	SentBytes int64 // uncompressed, repeats included, since this meta leader was elected
+	Rate      int64 // of SentBytes, a second
+}
+
+// Activity says that a client asked for or took bytes of an export, or is waiting for the server.
+type Activity struct {
+	Export    ExportID
+	SentBytes int64 // since the last report
+}

@@ -1,0 +1,83 @@
+package meta
+
+import (
+	"fmt"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+//msgp:ignore View OpenTable
+
+// View is a catalog with indexes. It is safe for concurrent use and never changes.
+type View struct {
+	Catalog
+
+	nodes   map[base.NodeID]*Node
+	tables  map[string]*OpenTable
+	byID    map[base.TableID]*OpenTable
+	keys    map[[32]byte]*Key
+	exports map[ExportID]*Export
+}
+
+// OpenTable is a table that is ready to parse and render rows.
+type OpenTable struct {
+	ID     base.TableID
+	Schema *schema.Table
+}
+
+// NewView indexes a catalog, which the caller must not change afterwards.
+func NewView(c Catalog) *View {
+	v := &View{
+		Catalog: c,
+		nodes:   index(c.Nodes, func(n *Node) base.NodeID { return n.ID }),
+		keys:    index(c.Keys, func(k *Key) [32]byte { return k.Hash }),
+		exports: index(c.Exports, func(e *Export) ExportID { return e.ID }),
+		tables:  map[string]*OpenTable{},
+		byID:    map[base.TableID]*OpenTable{},
+	}
+	for _, t := range c.Tables {
+		compiled, err := schema.Compile(t.Definition)
+		if err != nil {
+			panic(fmt.Sprintf("the catalog holds an invalid table: %v", err))
+		}
+		open := &OpenTable{ID: t.ID, Schema: compiled}
+		v.tables[t.Definition.Name], v.byID[t.ID] = open, open
+	}
+	return v
+}
+
+func index[K comparable, V any](items []V, key func(*V) K) map[K]*V {
+	m := make(map[K]*V, len(items))
+	for i := range items {
+		m[key(&items[i])] = &items[i]
+	}
+	return m
+}
+
+// Node returns a member, or nil.
+func (v *View) Node(id base.NodeID) *Node { return v.nodes[id] }
+
+// Table returns the table with the given name, or nil.
+func (v *View) Table(name string) *OpenTable { return v.tables[name] }
+
+// TableByID returns a table, or nil.
+func (v *View) TableByID(id base.TableID) *OpenTable { return v.byID[id] }
+
+// Key returns the API key whose secret has the given SHA-256, or nil.
+func (v *View) Key(hash [32]byte) *Key { return v.keys[hash] }
+
+// Export returns an export that is active or ended lately, or nil.
+func (v *View) Export(id ExportID) *Export { return v.exports[id] }
+
+// Pinned returns a table's part of the pin at ts, or nil.
+func (c *Catalog) Pinned(ts base.Timestamp, table base.TableID) *PinnedTable {
+	for _, p := range c.Pins {
+		for i := range p.Tables {
+			if p.TS == ts && p.Tables[i].Table == table {
+				return &p.Tables[i]
+			}
+		}
+	}
+	return nil
+}
