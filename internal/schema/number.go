@@ -1,0 +1,140 @@
+package schema
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+	"strconv"
+)
+
+// MaxDigits is the most digits that a decimal has, before and after its point together.
+const MaxDigits = 38
+
+const (
+	wordDigits = 19 // the decimal digits that always fit in 64 bits
+	wordBase   = 1e19
+)
+
+var (
+	errNotDecimal   = errors.New("is not a decimal such as -12.50")
+	errDecimalRange = fmt.Errorf("has more than %d digits", MaxDigits)
+)
+
+func numberOf(v int64) Number { return Number{Hi: v >> 63, Lo: uint64(v)} }
+
+// Negative reports whether n is below zero.
+func (n Number) Negative() bool { return n.Hi < 0 }
+
+func (n Number) negate() Number {
+	lo, borrow := bits.Sub64(0, n.Lo, 0)
+	return Number{Hi: -n.Hi - int64(borrow), Lo: lo}
+}
+
+func (n Number) magnitude() (hi, lo uint64) {
+	if n.Negative() {
+		n = n.negate()
+	}
+	return uint64(n.Hi), n.Lo
+}
+
+// withDigit returns 10n+d, for n >= 0.
+func (n Number) withDigit(d byte) Number {
+	hi, lo := bits.Mul64(n.Lo, 10)
+	lo, carry := bits.Add64(lo, uint64(d), 0)
+	return Number{Hi: n.Hi*10 + int64(hi+carry), Lo: lo}
+}
+
+// Sum returns a+b, or false if that does not fit the int64 or decimal column.
+func (t *Table) Sum(column int, a, b Number) (Number, bool) {
+	lo, carry := bits.Add64(a.Lo, b.Lo, 0)
+	sum := Number{Hi: a.Hi + b.Hi + int64(carry), Lo: lo}
+	if a.Negative() == b.Negative() && sum.Negative() != a.Negative() {
+		return sum, false
+	}
+	if t.columns[column].kind == kindInt64 {
+		return sum, sum == numberOf(int64(lo))
+	}
+	limitHi, limitLo := bits.Mul64(wordBase, wordBase)
+	hi, lo := sum.magnitude()
+	return sum, hi < limitHi || hi == limitHi && lo < limitLo
+}
+
+// parseDecimal reads a plain decimal numeral and multiplies it by 10^scale.
+func parseDecimal(text []byte, scale int) (Number, error) {
+	text, negative := bytes.CutPrefix(text, []byte("-"))
+	if !negative {
+		text = bytes.TrimPrefix(text, []byte("+"))
+	}
+	whole, fraction, _ := bytes.Cut(text, []byte("."))
+	if len(whole)+len(fraction) == 0 || !allDigits(whole) || !allDigits(fraction) {
+		return Number{}, errNotDecimal
+	}
+	if len(fraction) > scale {
+		return Number{}, fmt.Errorf("has more than %d decimal places", scale)
+	}
+	if whole = bytes.TrimLeft(whole, "0"); len(whole)+scale > MaxDigits {
+		return Number{}, errDecimalRange
+	}
+	var n Number
+	for _, d := range whole {
+		n = n.withDigit(d - '0')
+	}
+	for _, d := range fraction {
+		n = n.withDigit(d - '0')
+	}
+	for range scale - len(fraction) {
+		n = n.withDigit(0)
+	}
+	if negative {
+		n = n.negate()
+	}
+	return n, nil
+}
+
+func allDigits(text []byte) bool {
+	for _, b := range text {
+		if b-'0' > 9 {
+			return false
+		}
+	}
+	return true
+}
+
+func appendDecimal(dst []byte, n Number, scale int) []byte {
+	if n.Negative() {
+		dst = append(dst, '-')
+	}
+	const zeros = "0000000000000000000000000000000000000000"
+	var buf, lowBuf [len(zeros)]byte
+	var digits []byte
+	if hi, lo := n.magnitude(); hi == 0 {
+		digits = strconv.AppendUint(buf[:0], lo, 10)
+	} else {
+		upper, lower := bits.Div64(hi, lo, wordBase)
+		low := strconv.AppendUint(lowBuf[:0], lower, 10)
+		digits = strconv.AppendUint(buf[:0], upper, 10)
+		digits = append(append(digits, zeros[:wordDigits-len(low)]...), low...)
+	}
+	switch point := len(digits) - scale; {
+	case scale == 0:
+		return append(dst, digits...)
+	case point > 0:
+		return append(append(append(dst, digits[:point]...), '.'), digits[point:]...)
+	default:
+		return append(append(append(dst, "0."...), zeros[:-point]...), digits...)
+	}
+}
+
+// appendFloat writes f as encoding/json does.
+func appendFloat(dst []byte, f float64) []byte {
+	if abs := math.Abs(f); abs == 0 || 1e-6 <= abs && abs < 1e21 {
+		return strconv.AppendFloat(dst, f, 'f', -1, 64)
+	}
+	dst = strconv.AppendFloat(dst, f, 'e', -1, 64)
+	if n := len(dst); string(dst[n-4:n-1]) == "e-0" {
+		dst = append(dst[:n-2], dst[n-1])
+	}
+	return dst
+}

@@ -1,0 +1,115 @@
+package schema
+
+import (
+	"hash/crc32"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// maxScalarBytes bounds a rendered value that is not a string: a decimal with its
+// sign, leading zero, point and quotes, and the brace that may follow it.
+const maxScalarBytes = MaxDigits + len(`"-0."}`)
+
+// Header returns the bytes that precede the first row, with their LF. NDJSON has none.
+func (t *Table) Header(f base.Format) []byte {
+	if f == base.CSV {
+		return slices.Clone(t.csvHeader)
+	}
+	return nil
+}
+
+// AppendLine appends row as an export holds it, with its LF.
+func (t *Table) AppendLine(dst []byte, f base.Format, row Row) []byte {
+	if f == base.CSV {
+		return t.appendCSV(dst, row)
+	}
+	return t.appendNDJSON(dst, row)
+}
+
+func (t *Table) appendNDJSON(dst, row []byte) []byte {
+	for i := range t.columns {
+		c := &t.columns[i]
+		dst = append(dst, c.prefix...)
+		var ok bool
+		if row, ok = c.present(row); ok {
+			dst, row = c.appendJSON(dst, row)
+		} else {
+			dst = append(dst, "null"...)
+		}
+	}
+	return append(dst, '}', '\n')
+}
+
+func (t *Table) appendCSV(dst, row []byte) []byte {
+	for i := range t.columns {
+		c := &t.columns[i]
+		var ok bool
+		switch row, ok = c.present(row); {
+		case !ok:
+		case c.kind == kindString:
+			text, f, rest := readString(row)
+			dst, row = appendCSVString(dst, text, f), rest
+		default:
+			dst, row = c.appendText(dst, row)
+		}
+		dst = append(dst, ',')
+	}
+	dst[len(dst)-1] = '\n'
+	return dst
+}
+
+// appendJSON writes the value at the start of b as JSON, and steps past it.
+func (c *column) appendJSON(dst, b []byte) (out, rest []byte) {
+	switch {
+	case c.kind == kindString:
+		text, f, rest := readString(b)
+		return appendJSONString(dst, text, f), rest
+	case c.kind.quoted():
+		dst, b = c.appendText(append(dst, '"'), b)
+		return append(dst, '"'), b
+	default:
+		return c.appendText(dst, b)
+	}
+}
+
+// appendText writes the value at the start of b without quotes or escapes, and steps past it.
+func (c *column) appendText(dst, b []byte) (out, rest []byte) {
+	switch c.kind {
+	case kindInt64:
+		v, rest := readInt(b)
+		return strconv.AppendInt(dst, v, 10), rest
+	case kindTimestamp:
+		v, rest := readInt(b)
+		return appendTimestamp(dst, v), rest
+	case kindDecimal:
+		v, rest := readDecimal(b)
+		return appendDecimal(dst, v, c.scale), rest
+	case kindFloat64:
+		v, rest := readFloat(b)
+		return appendFloat(dst, v), rest
+	case kindBool:
+		return strconv.AppendBool(dst, b[0] != 0), b[1:]
+	default:
+		text, _, rest := readString(b)
+		return append(dst, text...), rest
+	}
+}
+
+// lines lends buffers to [Table.Measure]. One on the stack would escape into package crc32.
+var lines = sync.Pool{New: func() any { return new([]byte) }}
+
+// Measure returns what row adds to an export in each format.
+func (t *Table) Measure(row Row) base.Totals {
+	buf := lines.Get().(*[]byte)
+	totals := base.Totals{Rows: 1}
+	line := t.appendNDJSON((*buf)[:0], row)
+	totals.In[base.NDJSON] = base.Size{Bytes: int64(len(line)), Checksum: uint64(crc32.ChecksumIEEE(line))}
+	line = t.appendCSV(line[:0], row)
+	totals.In[base.CSV] = base.Size{Bytes: int64(len(line)), Checksum: Checksum(line)}
+	*buf = line
+	lines.Put(buf)
+	return totals
+}

@@ -1,0 +1,197 @@
+// Package schema knows what a table's rows look like: as JSON and CSV from users, as stored
+// rows and ordered keys, and as the lines of an export.
+//
+// Invariants:
+//   - A [Row] is checked once, when it is parsed. Everything else trusts it, and may panic on
+//     bytes that did not come from the same [Table].
+//   - Equal values have equal encodings, and encoded keys sort as their values do.
+//   - The bytes of a rendered line never change between releases: stored totals and
+//     half-finished downloads depend on them. The files in testdata hold them still.
+package schema
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// Limits on tables and rows.
+const (
+	MaxRowBytes = 1 << 20 // as NDJSON, without the LF
+	MaxKeyBytes = 2 << 10 // a string counts its bytes, an integer or a time counts 8
+	MaxColumns  = 1600
+
+	maxColumnName = 255
+	defaultScale  = 2
+)
+
+// tableName admits what needs no escaping in a URL, a header or a file name.
+var tableName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$`)
+
+// kind is a [Type] in a form that is quick to switch on.
+type kind uint8
+
+const (
+	kindInt64 kind = iota
+	kindString
+	kindTimestamp
+	kindDecimal
+	kindFloat64
+	kindBool
+)
+
+var kinds = map[Type]kind{
+	Int64: kindInt64, String: kindString, Timestamp: kindTimestamp,
+	Decimal: kindDecimal, Float64: kindFloat64, Bool: kindBool,
+}
+
+// quoted reports whether JSON carries the kind's values in strings.
+func (k kind) quoted() bool { return k == kindString || k == kindTimestamp || k == kindDecimal }
+
+type column struct {
+	name     string
+	member   string // the name as a JSON string
+	prefix   string // what precedes the value in NDJSON, such as `,"id":`
+	scale    int
+	kind     kind
+	nullable bool
+	inKey    bool
+}
+
+// Table is a compiled [Definition]. It is immutable and safe for concurrent use.
+type Table struct {
+	def       Definition
+	columns   []column
+	key       []int // indexes of the key's columns, in key order
+	byName    map[string]int
+	csvHeader []byte
+	// fixedBytes bounds the part of an NDJSON line that is not the text of strings.
+	fixedBytes int
+}
+
+// Compile checks a definition and prepares it for use.
+func Compile(def Definition) (*Table, error) {
+	if !tableName.MatchString(def.Name) {
+		return nil, badRequest("table name %s: use 1 to 128 ASCII letters, digits, '_', '-' or '.', and do not start with '-' or '.'", excerpt(def.Name))
+	}
+	if len(def.Columns) == 0 || len(def.Columns) > MaxColumns {
+		return nil, badRequest("a table has 1 to %d columns, not %d", MaxColumns, len(def.Columns))
+	}
+	t := &Table{def: def.clone(), byName: make(map[string]int, len(def.Columns))}
+	for i := range t.def.Columns {
+		if err := t.addColumn(&t.def.Columns[i]); err != nil {
+			return nil, err
+		}
+	}
+	t.csvHeader[len(t.csvHeader)-1] = '\n'
+
+	if len(def.PrimaryKey) == 0 {
+		return nil, badRequest("the primary key needs at least one column")
+	}
+	for _, name := range def.PrimaryKey {
+		if err := t.addKeyColumn(name); err != nil {
+			return nil, err
+		}
+	}
+	return t, nil
+}
+
+// addColumn compiles def, and fills in its default scale.
+func (t *Table) addColumn(def *Column) error {
+	name := def.Name
+	if name == "" || len(name) > maxColumnName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return badRequest("column name %s: use 1 to %d bytes of UTF-8 without control characters", excerpt(name), maxColumnName)
+	}
+	if _, taken := t.byName[name]; taken {
+		return badRequest("column %q is defined twice", name)
+	}
+	k, ok := kinds[def.Type]
+	if !ok {
+		return badRequest("column %q has unknown type %s: use int64, decimal, float64, bool, string or timestamp", name, excerpt(def.Type))
+	}
+	c := column{name: name, kind: k, nullable: def.Nullable}
+	switch {
+	case k == kindDecimal:
+		if def.Scale == nil {
+			def.Scale = new(defaultScale)
+		}
+		if c.scale = *def.Scale; c.scale < 0 || c.scale > MaxDigits {
+			return badRequest("column %q has scale %d: use 0 to %d", name, c.scale, MaxDigits)
+		}
+	case def.Scale != nil:
+		return badRequest("column %q has a scale but is not a decimal", name)
+	}
+
+	text := []byte(name)
+	c.member = string(appendJSONString(nil, text, textFlags(text)))
+	c.prefix = "," + c.member + ":"
+	if len(t.columns) == 0 {
+		c.prefix = "{" + c.prefix[1:]
+	}
+	t.csvHeader = append(appendCSVString(t.csvHeader, text, textFlags(text)), ',')
+	t.fixedBytes += len(c.prefix) + maxScalarBytes
+	t.byName[name] = len(t.columns)
+	t.columns = append(t.columns, c)
+	return nil
+}
+
+func (t *Table) addKeyColumn(name string) error {
+	i, ok := t.byName[name]
+	if !ok {
+		return badRequest("the primary key names %s, which is not a column", excerpt(name))
+	}
+	c := &t.columns[i]
+	switch {
+	case c.inKey:
+		return badRequest("the primary key names %q twice", name)
+	case c.nullable:
+		return badRequest("key column %q cannot be nullable", name)
+	case c.kind != kindInt64 && c.kind != kindString && c.kind != kindTimestamp:
+		return badRequest("key column %q is a %s: keys use int64, string and timestamp", name, t.def.Columns[i].Type)
+	}
+	c.inKey = true
+	t.key = append(t.key, i)
+	return nil
+}
+
+// Definition returns a copy of the table's definition, in which every decimal has its scale set.
+func (t *Table) Definition() Definition { return t.def.clone() }
+
+// Column returns the position of the named column.
+func (t *Table) Column(name string) (index int, ok bool) {
+	index, ok = t.byName[name]
+	return index, ok
+}
+
+func (d Definition) clone() Definition {
+	d.PrimaryKey = slices.Clone(d.PrimaryKey)
+	d.Columns = slices.Clone(d.Columns)
+	for i, c := range d.Columns {
+		if c.Scale != nil {
+			d.Columns[i].Scale = new(*c.Scale)
+		}
+	}
+	return d
+}
+
+func (t *Table) unknownColumn(name string) error {
+	return badRequest("unknown column %s in table %q", excerpt(name), t.def.Name)
+}
+
+func badRequest(format string, args ...any) error {
+	return base.Errorf(base.BadRequest, format, args...)
+}
+
+// excerpt quotes the start of a user's text for an error message.
+func excerpt[T ~string | ~[]byte](text T) string {
+	const limit = 64
+	if len(text) > limit {
+		return strconv.Quote(string(text[:limit])) + "..."
+	}
+	return strconv.Quote(string(text))
+}
