@@ -1,0 +1,64 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"net/http"
+	"net/url"
+	"strconv"
+)
+
+// Init creates the cluster and returns its first admin key. secret is the content of the nodes'
+// secret file; it is not sent, and may be nil if the node is reached over loopback.
+func (c *Client) Init(ctx context.Context, secret []byte) (adminKey string, err error) {
+	create := call{method: http.MethodPost, path: "/v1/init", effect: once}
+	if secret != nil {
+		mac := hmac.New(sha256.New, bytes.TrimSpace(secret))
+		mac.Write([]byte("init"))
+		create.authorization = bearer(hex.EncodeToString(mac.Sum(nil)))
+	}
+	key, err := exchange[Key](ctx, c, create, nil)
+	return key.Key, err
+}
+
+// Healthy returns nil once some node can serve.
+func (c *Client) Healthy(ctx context.Context) error {
+	_, err := c.do(ctx, &call{method: http.MethodGet, path: "/healthz"})
+	return err
+}
+
+// Status describes the cluster.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return get[Status](ctx, c, "/v1/status", "")
+}
+
+// Metrics returns one node's metrics in Prometheus's text format.
+func (c *Client) Metrics(ctx context.Context) ([]byte, error) {
+	return c.do(ctx, &call{method: http.MethodGet, path: "/metrics"})
+}
+
+// CreateKey creates an API key and returns it with its secret, which cannot be had again.
+func (c *Client) CreateKey(ctx context.Context, key Key) (Key, error) {
+	created, err := exchange[Key](ctx, c, call{method: http.MethodPost, path: "/v1/keys", effect: once}, key)
+	key.Key = created.Key
+	return key, err
+}
+
+// Keys lists the API keys, without their secrets.
+func (c *Client) Keys(ctx context.Context) ([]Key, error) {
+	list, err := get[struct{ Keys []Key }](ctx, c, "/v1/keys", "")
+	return list.Keys, err
+}
+
+// DeleteKey revokes an API key and ends its exports.
+func (c *Client) DeleteKey(ctx context.Context, name string) error {
+	return c.remove(ctx, "/v1/keys/"+url.PathEscape(name))
+}
+
+// RemoveNode starts moving a node's replicas away. It leaves [Client.Status] when it has none.
+func (c *Client) RemoveNode(ctx context.Context, id uint32) error {
+	return c.remove(ctx, "/v1/nodes/"+strconv.FormatUint(uint64(id), 10))
+}

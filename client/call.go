@@ -1,0 +1,203 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+const (
+	// readPatience is how long a point read waits before it tries another node.
+	readPatience = 300 * time.Millisecond
+	// checkAfter is how long any other call waits before it probes its node, and then for the probe.
+	checkAfter = 350 * time.Millisecond
+	// silenceLimit is a little more than the longest that a working node says nothing.
+	silenceLimit = 35 * time.Second
+
+	maxAnswerBytes = 256 << 20
+)
+
+var (
+	errSilent = errors.New("no answer in time")
+	jsonType  = []string{"application/json"}
+)
+
+// effect says what a call changes, and so how it may be retried.
+type effect uint8
+
+const (
+	harmless   effect = iota // it changes nothing, or nothing that the caller must know of
+	pointRead                // harmless, and so cheap that a slow attempt is simply dropped
+	idempotent               // a repeat reports the first outcome
+	deletion                 // a repeat finds nothing there
+	once                     // a repeat would lose the first answer
+)
+
+// call is one request, however many attempts it takes.
+type call struct {
+	method         string
+	path           string // escaped
+	query          string
+	body           []byte
+	effect         effect
+	idempotencyKey string
+	authorization  []string // nil: the client's key
+	table          *routes  // set for calls that are routed by key
+	key            []byte
+}
+
+// do makes attempts until one settles the call, and returns the answer's body.
+func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	retry := c.newRetrier()
+	uncertain := false
+	for {
+		n := retry.pick(call.table.leader(call.key))
+		body, f := c.attempt(ctx, n, call, &retry)
+		if f == nil {
+			return body, nil
+		}
+		if f.code == ConditionFailed || f.code == Overflow {
+			return nil, f.err // these are decided after the idempotency record is checked
+		}
+		if uncertain && call.effect == deletion && isNotFound(f.code) {
+			return nil, nil
+		}
+		if f.transient && f.code != Busy && f.code != Conflict {
+			call.table.refreshSoon()
+		}
+		uncertain = uncertain || (f.uncertain && call.effect >= idempotent)
+		err := f.err
+		if !uncertain || call.effect != once {
+			err = retry.next(ctx, n, f)
+		}
+		if err != nil && uncertain {
+			return nil, &UnknownOutcomeError{IdempotencyKey: call.idempotencyKey, Last: err}
+		} else if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrier) ([]byte, *failure) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var watchdog *time.Timer
+	switch call.effect {
+	case pointRead:
+		watchdog = time.AfterFunc(n.patience(retry.stretch(readPatience)), func() { cancel(errSilent) })
+	case once:
+		watchdog = time.AfterFunc(silenceLimit, func() { cancel(errSilent) })
+	default:
+		interval := n.patience(retry.stretch(checkAfter))
+		watchdog = time.AfterFunc(interval, func() { c.watch(ctx, cancel, n, interval) })
+	}
+	defer watchdog.Stop()
+
+	resp, err := c.transport.RoundTrip(c.request(ctx, n, call))
+	if err != nil {
+		return nil, linkFailure(n, err)
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode/100 != 2 {
+		return nil, refusal(n, resp)
+	}
+	body, err := readAnswer(resp)
+	if err != nil {
+		return nil, linkFailure(n, err)
+	}
+	if _, forwarded := resp.Header["Tidemark-Leader"]; forwarded {
+		call.table.refreshSoon()
+	}
+	return body, nil
+}
+
+// watch cancels an attempt once its node stops answering probes. That tells a paused node
+// from a long transaction, which a time limit could not.
+func (c *Client) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, interval time.Duration) {
+	limit := time.After(silenceLimit)
+	for c.nodes.answers(n, interval) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-limit:
+			cancel(errSilent)
+			return
+		case <-time.After(interval):
+		}
+	}
+	cancel(errSilent)
+}
+
+// request builds an attempt. It sets no GetBody: with one, net/http would resend the request
+// itself, and a later failure to connect would hide that the first copy had gone out.
+func (c *Client) request(ctx context.Context, n *node, call *call) *http.Request {
+	path, _ := url.PathUnescape(call.path) // it was escaped by this package
+	req := http.Request{
+		Method: call.method,
+		URL:    &url.URL{Scheme: n.url.Scheme, Host: n.url.Host, Path: path, RawPath: call.path, RawQuery: call.query},
+		Header: http.Header{"Accept": jsonType},
+	}
+	if call.authorization != nil {
+		req.Header["Authorization"] = call.authorization
+	} else if c.authorization != nil {
+		req.Header["Authorization"] = c.authorization
+	}
+	if call.idempotencyKey != "" {
+		req.Header["Idempotency-Key"] = []string{call.idempotencyKey}
+	}
+	if call.body != nil {
+		req.Header["Content-Type"] = jsonType
+		req.Body, req.ContentLength = io.NopCloser(bytes.NewReader(call.body)), int64(len(call.body))
+	}
+	return req.WithContext(ctx)
+}
+
+func readAnswer(resp *http.Response) ([]byte, error) {
+	if resp.ContentLength < 0 || resp.ContentLength > maxAnswerBytes {
+		return io.ReadAll(http.MaxBytesReader(nil, resp.Body, maxAnswerBytes))
+	}
+	body := make([]byte, resp.ContentLength)
+	_, err := io.ReadFull(resp.Body, body)
+	return body, err
+}
+
+// exchange makes a call with in, unless nil, as its body, and decodes the answer.
+func exchange[T any](ctx context.Context, c *Client, call call, in any) (T, error) {
+	var out T
+	body, err := c.send(ctx, call, in)
+	if err != nil {
+		return out, err
+	}
+	if err := json.Unmarshal(body, &out); err != nil {
+		return out, fmt.Errorf("reading the answer to %s %s: %w", call.method, call.path, err)
+	}
+	return out, nil
+}
+
+func (c *Client) send(ctx context.Context, call call, in any) ([]byte, error) {
+	if in != nil {
+		var err error
+		if call.body, err = json.Marshal(in); err != nil {
+			return nil, err
+		}
+	}
+	return c.do(ctx, &call)
+}
+
+func get[T any](ctx context.Context, c *Client, path, query string) (T, error) {
+	return exchange[T](ctx, c, call{method: http.MethodGet, path: path, query: query}, nil)
+}
+
+func (c *Client) remove(ctx context.Context, path string) error {
+	_, err := c.do(ctx, &call{method: http.MethodDelete, path: path, effect: deletion})
+	return err
+}

@@ -1,0 +1,126 @@
+// Package client is the Go client of a Tidemark cluster.
+//
+// A [Client] is safe for concurrent use. It keeps these rules:
+//
+//   - Any node answers any call, so routing is only ever a shortcut. A node that the caller did
+//     not name is used only while it answers probes; the given URLs alone are always enough.
+//   - A call is repeated only if repeating it is harmless. When a change may or may not have
+//     been made, the error is an [UnknownOutcomeError].
+//   - Each request has a connection to itself, so a read never waits behind a write or a download.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+// DefaultRetryFor is the default of [Config.RetryFor].
+const DefaultRetryFor = 30 * time.Second
+
+const (
+	idleConnsPerNode = 1024
+	idleConnTimeout  = 50 * time.Second
+	connectTimeout   = 10 * time.Second
+)
+
+// Config says how to reach a cluster. Only URLs is required.
+type Config struct {
+	// URLs are those of some nodes, or of a proxy in front of them.
+	URLs []string
+	// Key is the API key.
+	Key string
+	// RetryFor is how long a call goes on trying, or a download goes on without gaining a byte.
+	// No attempt starts later than that; use the context to cut one short.
+	RetryFor time.Duration
+	// OnRetry, if set, is told of each failed attempt and of the wait before the next.
+	// It may be called from several goroutines at once.
+	OnRetry func(err error, wait time.Duration)
+
+	// TLS configures https connections. Nil trusts the system's authorities.
+	TLS *tls.Config
+	// DialContext opens connections. Nil dials TCP.
+	DialContext func(ctx context.Context, network, addr string) (net.Conn, error)
+	// Transport, if set, carries every request, and TLS and DialContext are not used.
+	Transport http.RoundTripper
+}
+
+// Client talks to one cluster.
+type Client struct {
+	transport     http.RoundTripper
+	closeIdle     func()
+	authorization []string
+	retryFor      time.Duration
+	onRetry       func(error, time.Duration)
+	nodes         *nodeSet
+
+	routes       sync.Map // table name to *routes
+	routeLookups singleflight.Group
+
+	background context.Context // ends at Close
+	stop       context.CancelFunc
+}
+
+// New returns a client. It makes no connection yet.
+func New(cfg Config) (*Client, error) {
+	if len(cfg.URLs) == 0 {
+		return nil, errors.New("no node URL was given")
+	}
+	c := &Client{
+		transport: cfg.Transport,
+		closeIdle: func() {},
+		retryFor:  cmp.Or(cfg.RetryFor, DefaultRetryFor),
+		onRetry:   cfg.OnRetry,
+	}
+	if cfg.Key != "" {
+		c.authorization = bearer(cfg.Key)
+	}
+	if c.transport == nil {
+		t := newTransport(cfg)
+		c.transport, c.closeIdle = t, t.CloseIdleConnections
+	}
+	given := make([]*url.URL, len(cfg.URLs))
+	for i, raw := range cfg.URLs {
+		var err error
+		if given[i], err = parseNodeURL(raw); err != nil {
+			return nil, err
+		}
+	}
+	c.background, c.stop = context.WithCancel(context.Background())
+	c.nodes = newNodeSet(c.background, c.transport, given)
+	return c, nil
+}
+
+// Close stops the client's background work and closes its idle connections.
+func (c *Client) Close() {
+	c.stop()
+	c.closeIdle()
+}
+
+func newTransport(cfg Config) *http.Transport {
+	t := &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         cfg.DialContext,
+		TLSClientConfig:     cfg.TLS,
+		TLSHandshakeTimeout: connectTimeout,
+		MaxIdleConnsPerHost: idleConnsPerNode,
+		IdleConnTimeout:     idleConnTimeout,
+		DisableCompression:  true,
+		Protocols:           new(http.Protocols),
+	}
+	t.Protocols.SetHTTP1(true) // HTTP/2 would put every request to a node on one connection
+	if t.DialContext == nil {
+		t.DialContext = (&net.Dialer{Timeout: connectTimeout}).DialContext
+	}
+	return t
+}
+
+func bearer(key string) []string { return []string{"Bearer " + key} }

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+)
+
+func exportPath(id string) string { return "/v1/exports/" + url.PathEscape(id) }
+
+func offsetQuery(offset int64) string { return "offset=" + strconv.FormatInt(offset, 10) }
+
+// CreateExport pins an instant of a table. While the cluster is busy it waits as it is told to.
+func (c *Client) CreateExport(ctx context.Context, req ExportRequest) (Export, error) {
+	return c.CreateExportWithKey(ctx, NewIdempotencyKey(), req)
+}
+
+// CreateExportWithKey is [Client.CreateExport] with the caller's idempotency key.
+// A repeat returns the same export.
+func (c *Client) CreateExportWithKey(ctx context.Context, idempotencyKey string, req ExportRequest) (Export, error) {
+	if err := checkIdempotencyKey(idempotencyKey); err != nil {
+		return Export{}, err
+	}
+	create := call{method: http.MethodPost, path: "/v1/exports", effect: idempotent, idempotencyKey: idempotencyKey}
+	return exchange[Export](ctx, c, create, req)
+}
+
+// Exports lists the exports that the key may see.
+func (c *Client) Exports(ctx context.Context) ([]Export, error) {
+	list, err := get[struct{ Exports []Export }](ctx, c, "/v1/exports", "")
+	return list.Exports, err
+}
+
+// Export describes one export, even if it has ended.
+func (c *Client) Export(ctx context.Context, id string) (Export, error) {
+	return get[Export](ctx, c, exportPath(id), "")
+}
+
+// DeleteExport finishes an export, so that the cluster can let go of its instant.
+func (c *Client) DeleteExport(ctx context.Context, id string) error {
+	return c.remove(ctx, exportPath(id))
+}
+
+// ConfirmProgress says that the bytes below offset are safely stored and will not be asked for again.
+func (c *Client) ConfirmProgress(ctx context.Context, id string, offset int64) error {
+	confirm := call{method: http.MethodPost, path: exportPath(id) + "/progress"}
+	_, err := c.send(ctx, confirm, map[string]int64{"offset": offset})
+	return err
+}
+
+// ResumeToken returns the token for an offset of an export.
+func (c *Client) ResumeToken(ctx context.Context, id string, offset int64) (Token, error) {
+	return get[Token](ctx, c, exportPath(id)+"/token", offsetQuery(offset))
+}
+
+// Pieces lists some consecutive pieces of an export, from the one that holds offset.
+// Asking keeps the export from going idle.
+func (c *Client) Pieces(ctx context.Context, id string, offset int64) ([]Piece, error) {
+	list, err := get[struct{ Pieces []Piece }](ctx, c, exportPath(id)+"/pieces", offsetQuery(offset))
+	return list.Pieces, err
+}
+
+// CreateSnapshot pins an instant under a name, or returns the snapshot that has that name.
+func (c *Client) CreateSnapshot(ctx context.Context, req SnapshotRequest) (Snapshot, error) {
+	return exchange[Snapshot](ctx, c, call{method: http.MethodPost, path: "/v1/snapshots", effect: idempotent}, req)
+}
+
+// Snapshots lists the named snapshots.
+func (c *Client) Snapshots(ctx context.Context) ([]Snapshot, error) {
+	list, err := get[struct{ Snapshots []Snapshot }](ctx, c, "/v1/snapshots", "")
+	return list.Snapshots, err
+}
+
+// DeleteSnapshot ends a named snapshot. Exports that use it run on.
+func (c *Client) DeleteSnapshot(ctx context.Context, name string) error {
+	return c.remove(ctx, "/v1/snapshots/"+url.PathEscape(name))
+}

@@ -1,0 +1,211 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	probeTimeout  = 5 * time.Second
+	firstProbeGap = 50 * time.Millisecond
+	lastProbeGap  = 2 * time.Second
+)
+
+// node is one place to send requests to.
+type node struct {
+	url   *url.URL
+	given bool // named by the caller, not learned from the cluster
+
+	up        atomic.Bool
+	foreign   atomic.Bool  // its address leads, from here, to something other than this cluster
+	roundTrip atomic.Int64 // of the last probe, in nanoseconds
+
+	mu        sync.Mutex
+	probe     chan struct{} // non-nil while a probe runs; closed when it ends
+	probeGap  time.Duration
+	nextProbe time.Time
+}
+
+// patience stretches a wait that suits a nearby node to this node's distance.
+func (n *node) patience(nearby time.Duration) time.Duration {
+	return nearby + 2*time.Duration(n.roundTrip.Load())
+}
+
+// nodeSet tracks which nodes answer. A failure takes a node out of use at once, and a probe of
+// /healthz brings it back, so callers' requests are not spent on finding out.
+type nodeSet struct {
+	ctx       context.Context
+	transport http.RoundTripper
+	plaintext bool // some given URL is http, so learned ones may be too
+
+	mu  sync.RWMutex
+	all []*node // append only; the given nodes come first
+}
+
+func newNodeSet(ctx context.Context, transport http.RoundTripper, given []*url.URL) *nodeSet {
+	s := &nodeSet{ctx: ctx, transport: transport}
+	for _, u := range given {
+		n := &node{url: u, given: true}
+		n.up.Store(true)
+		s.all = append(s.all, n)
+		s.plaintext = s.plaintext || u.Scheme == "http"
+	}
+	return s
+}
+
+func parseNodeURL(raw string) (*url.URL, error) {
+	u, err := url.Parse(strings.TrimRight(raw, "/"))
+	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" ||
+		u.User != nil || u.Path != "" || u.RawQuery != "" || u.Fragment != "" {
+		return nil, fmt.Errorf("%q is not a node URL, such as https://db1.example.com:7400", raw)
+	}
+	return u, nil
+}
+
+// learn returns the node at the scheme and host of a URL that the cluster mentioned,
+// or nil if that is nowhere to send a key to.
+func (s *nodeSet) learn(raw string) *node {
+	u, err := url.Parse(raw)
+	if err != nil || u.Host == "" || (u.Scheme != "https" && (u.Scheme != "http" || !s.plaintext)) {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, n := range s.all {
+		if n.url.Scheme == u.Scheme && n.url.Host == u.Host {
+			return n
+		}
+	}
+	n := &node{url: &url.URL{Scheme: u.Scheme, Host: u.Host}}
+	s.all = append(s.all, n)
+	s.startProbe(n)
+	return n
+}
+
+// pick chooses the node for an attempt: the preferred one if it is up and has not failed this
+// call, else any such node, else one that is up, else a given one, which may have recovered.
+func (s *nodeSet) pick(preferred *node, failed []*node) *node {
+	fresh := func(n *node) bool { return !slices.Contains(failed, n) }
+	if preferred != nil && s.usable(preferred) && fresh(preferred) {
+		return preferred
+	}
+	s.mu.RLock()
+	all := s.all
+	s.mu.RUnlock()
+
+	var best *node
+	bestRank, ties := 0, 0
+	for _, n := range all {
+		rank := 0
+		if s.usable(n) {
+			rank = 3
+		} else if n.given {
+			rank = 1
+		} else {
+			continue
+		}
+		if fresh(n) {
+			rank++
+		}
+		if rank > bestRank {
+			bestRank, ties = rank, 0
+		}
+		if rank == bestRank {
+			if ties++; rand.IntN(ties) == 0 {
+				best = n
+			}
+		}
+	}
+	return best
+}
+
+// hasOther reports whether some node is up that has not failed this call.
+func (s *nodeSet) hasOther(failed []*node) bool {
+	n := s.pick(nil, failed)
+	return n.up.Load() && !slices.Contains(failed, n)
+}
+
+// usable reports whether n is up. If it is not, it is probed from time to time.
+func (s *nodeSet) usable(n *node) bool {
+	if n.foreign.Load() {
+		return false
+	}
+	if n.up.Load() {
+		return true
+	}
+	s.startProbe(n)
+	return false
+}
+
+// suspect takes n out of use until it answers a probe.
+func (s *nodeSet) suspect(n *node) {
+	n.up.Store(false)
+	s.startProbe(n)
+}
+
+// answers reports whether n passes a probe within the given time. Callers share probes.
+func (s *nodeSet) answers(n *node, within time.Duration) bool {
+	if done := s.startProbe(n); done != nil {
+		select {
+		case <-done:
+		case <-time.After(within):
+			return false
+		}
+	}
+	return n.up.Load()
+}
+
+// startProbe returns a channel that is closed when the running probe of n ends.
+// It returns nil if the last probe is too recent for another.
+func (s *nodeSet) startProbe(n *node) <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.probe == nil && time.Now().After(n.nextProbe) {
+		n.probe = make(chan struct{})
+		go s.runProbe(n)
+	}
+	return n.probe
+}
+
+func (s *nodeSet) runProbe(n *node) {
+	start := time.Now()
+	healthy := s.healthy(n)
+
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if healthy {
+		n.roundTrip.Store(int64(time.Since(start)))
+		n.probeGap = firstProbeGap
+	} else {
+		n.probeGap = min(max(2*n.probeGap, firstProbeGap), lastProbeGap)
+	}
+	n.up.Store(healthy)
+	n.nextProbe = time.Now().Add(n.probeGap)
+	close(n.probe)
+	n.probe = nil
+}
+
+func (s *nodeSet) healthy(n *node) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, probeTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url.String()+"/healthz", nil)
+	if err != nil {
+		return false
+	}
+	resp, err := s.transport.RoundTrip(req)
+	if err != nil {
+		return false
+	}
+	defer resp.Body.Close()
+	_, _ = io.CopyN(io.Discard, resp.Body, maxErrorBytes) // so that the connection is kept
+	return resp.StatusCode == http.StatusOK
+}

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+const (
+	// nodesPerRound is how many nodes are tried at once before any waiting.
+	nodesPerRound = 3
+	firstBackoff  = 10 * time.Millisecond
+	lastBackoff   = 250 * time.Millisecond
+	// Once an outage outlasts any election, the waits grow with it, up to longBackoff.
+	longBackoff = 5 * time.Second
+)
+
+// retrier paces the attempts of one call and moves them between nodes.
+type retrier struct {
+	client   *Client
+	since    time.Time
+	attempts int     // that failed
+	failed   []*node // in this round
+	backoff  time.Duration
+}
+
+func (c *Client) newRetrier() retrier { return retrier{client: c, since: time.Now()} }
+
+func (r *retrier) pick(preferred *node) *node { return r.client.nodes.pick(preferred, r.failed) }
+
+// stretch doubles a time limit with each failure, so that slow links and nodes get through in the end.
+func (r *retrier) stretch(limit time.Duration) time.Duration { return limit << min(r.attempts, 6) }
+
+// next waits until another attempt is due, or returns the error that ends the call.
+func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if f.code == "" {
+		r.client.nodes.suspect(n)
+	}
+	// Seen from behind a proxy, a node's own address may belong to something else. Only a
+	// node that the caller named can say that the key, or a signed URL, is no good.
+	stranger := !n.given && !f.transient && (f.code == "" || f.code == Unauthorized || f.code == base.Forbidden)
+	if stranger {
+		n.foreign.Store(true)
+	} else if !f.transient {
+		return f.err
+	}
+
+	r.attempts++
+	wait := r.wait(n, f)
+	if elapsed := time.Since(r.since); elapsed+wait > r.client.retryFor && !stranger {
+		return fmt.Errorf("gave up after %s: %w", elapsed.Round(time.Millisecond), f.err)
+	}
+	if r.client.onRetry != nil {
+		r.client.onRetry(f.err, wait)
+	}
+	select {
+	case <-time.After(wait):
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w, after: %w", context.Cause(ctx), f.err)
+	}
+}
+
+// wait returns the pause after a failure. A 503's Retry-After speaks for one node, so a few
+// others are tried first; "busy" speaks for the cluster.
+func (r *retrier) wait(n *node, f *failure) time.Duration {
+	r.failed = append(r.failed, n)
+	if f.code != Busy && f.code != Conflict && len(r.failed) < nodesPerRound && r.client.nodes.hasOther(r.failed) {
+		return 0
+	}
+	r.failed = r.failed[:0]
+	r.backoff = min(max(2*r.backoff, firstBackoff), max(lastBackoff, time.Since(r.since)/20), longBackoff)
+	return max(f.retryAfter, r.backoff/2) + rand.N(r.backoff/2)
+}

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+const (
+	// refreshGap is the least time between two refreshes of a table's routes.
+	refreshGap = 250 * time.Millisecond
+	// routesMaxAge bounds how long a client that only writes, and so gets no hints, misroutes.
+	routesMaxAge = 10 * time.Second
+)
+
+// routes is a cached guess at which node leads each range of one table.
+// A nil *routes knows nothing.
+type routes struct {
+	client     *Client
+	name       string
+	rowPath    string
+	schema     *schema.Table
+	ranges     atomic.Pointer[rangeList]
+	refreshing atomic.Bool
+}
+
+type rangeList struct {
+	fetched time.Time
+	starts  [][]byte
+	leaders []*node
+}
+
+// routesOf returns the routes of a table, fetching its definition the first time.
+func (c *Client) routesOf(ctx context.Context, table string) (*routes, error) {
+	if r, ok := c.routes.Load(table); ok {
+		return r.(*routes), nil
+	}
+	lookup := c.routeLookups.DoChan(table, func() (any, error) {
+		def, err := c.Table(c.background, table)
+		if err != nil {
+			return nil, err
+		}
+		r := &routes{client: c, name: table, rowPath: tablePath(table) + "/row"}
+		if r.schema, err = schema.Compile(def); err != nil {
+			return nil, err
+		}
+		r.refreshSoon()
+		c.routes.Store(table, r)
+		return r, nil
+	})
+	select {
+	case result := <-lookup:
+		r, _ := result.Val.(*routes)
+		return r, result.Err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// leader returns the node that is thought to lead an encoded key's range, or nil.
+func (r *routes) leader(key []byte) *node {
+	if r == nil {
+		return nil
+	}
+	list := r.ranges.Load()
+	if list == nil || time.Since(list.fetched) > routesMaxAge {
+		r.refreshSoon()
+	}
+	if list == nil {
+		return nil
+	}
+	i, exact := slices.BinarySearchFunc(list.starts, key, bytes.Compare)
+	if !exact {
+		i--
+	}
+	if i < 0 {
+		return nil
+	}
+	return list.leaders[i]
+}
+
+// refreshSoon fetches the ranges in the background, unless that has just been done.
+func (r *routes) refreshSoon() {
+	if r == nil || r.refreshing.Load() || r.refreshing.Swap(true) {
+		return
+	}
+	go func() {
+		start := time.Now()
+		r.refresh()
+		// The answer grows with the table, so the gap grows with its cost.
+		gap := min(max(refreshGap, 4*time.Since(start)), time.Second)
+		time.AfterFunc(gap, func() { r.refreshing.Store(false) })
+	}()
+}
+
+func (r *routes) refresh() {
+	ranges, err := r.client.Ranges(r.client.background, r.name)
+	if err != nil {
+		return // the old routes still work, at the price of a hop
+	}
+	list := &rangeList{fetched: time.Now()}
+	known := make(map[string]*node)
+	for _, rng := range ranges {
+		if _, ok := known[rng.Leader]; !ok {
+			known[rng.Leader] = r.client.nodes.learn(rng.Leader)
+		}
+		list.starts = append(list.starts, rng.Start)
+		list.leaders = append(list.leaders, known[rng.Leader])
+	}
+	r.ranges.Store(list)
+}

@@ -1,0 +1,167 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/tidwall/gjson"
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// Put returns an operation that writes a whole row, given as a JSON object.
+func Put(table string, row json.RawMessage) Op { return Op{Op: "put", Table: table, Row: row} }
+
+// Delete returns an operation that removes the row with a key, given as a JSON object.
+func Delete(table string, key json.RawMessage) Op { return Op{Op: "delete", Table: table, Key: key} }
+
+// Add returns an operation that adds to an int64 column.
+func Add(table string, key json.RawMessage, column string, delta int64) Op {
+	return Op{Op: "add", Table: table, Key: key, Column: column, Delta: strconv.AppendInt(nil, delta, 10)}
+}
+
+// AddDecimal returns an operation that adds a number such as "-2.50" to a decimal column.
+func AddDecimal(table string, key json.RawMessage, column, delta string) Op {
+	return Op{Op: "add", Table: table, Key: key, Column: column, Delta: gjson.AppendJSONString(nil, delta)}
+}
+
+// If returns the operation on the condition that its row has the given version. Zero means absent.
+func (op Op) If(version Timestamp) Op {
+	op.IfVersion = &version
+	return op
+}
+
+// Get reads the row with a key, given as a JSON object. The read is linearizable.
+// An absent row is an error with the code [RowNotFound].
+func (c *Client) Get(ctx context.Context, table string, key json.RawMessage) (Row, error) {
+	_, cached := c.routes.Load(table)
+	row, err := c.get(ctx, table, key)
+	if cached && CodeOf(err) == BadRequest {
+		c.routes.Delete(table) // the table may have been created anew with another key
+		return c.get(ctx, table, key)
+	}
+	return row, err
+}
+
+func (c *Client) get(ctx context.Context, table string, key json.RawMessage) (Row, error) {
+	routes, err := c.routesOf(ctx, table)
+	if err != nil {
+		return Row{}, err
+	}
+	query, err := routes.schema.KeyQuery(key)
+	if err != nil {
+		return Row{}, err
+	}
+	read := call{method: http.MethodGet, path: routes.rowPath, query: query.Encode(), effect: pointRead, table: routes}
+	if read.key, err = routes.schema.RoutingKey(key); err != nil {
+		return Row{}, err
+	}
+	body, err := c.do(ctx, &read)
+	if err != nil {
+		return Row{}, err
+	}
+	row := gjson.GetBytes(body, "row")
+	version, ok := timestampIn(body, "version")
+	if !ok || !row.IsObject() {
+		return Row{}, fmt.Errorf("the answer to a read is not a row: %.100q", body)
+	}
+	return Row{Row: body[row.Index : row.Index+len(row.Raw)], Version: version}, nil
+}
+
+// Commit applies the operations atomically, at most once, and returns their timestamp.
+// After an error nothing was written, unless it is an [UnknownOutcomeError].
+func (c *Client) Commit(ctx context.Context, ops ...Op) (Timestamp, error) {
+	return c.CommitWithKey(ctx, NewIdempotencyKey(), ops...)
+}
+
+// CommitWithKey is [Client.Commit] with the caller's idempotency key. Repeated within ten minutes
+// with the same key and operations, it applies them at most once. An earlier unknown outcome
+// is settled only by success, [ConditionFailed] or [Overflow].
+func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops ...Op) (Timestamp, error) {
+	if err := checkIdempotencyKey(idempotencyKey); err != nil {
+		return 0, err
+	}
+	body, err := encodeTransaction(ops)
+	if err != nil {
+		return 0, err
+	}
+	commit := call{method: http.MethodPost, path: "/v1/txn", body: body, effect: idempotent, idempotencyKey: idempotencyKey}
+	if len(ops) > 0 {
+		if commit.table, err = c.routesOf(ctx, ops[0].Table); err != nil {
+			return 0, err
+		}
+		object := ops[0].Key
+		if object == nil {
+			object = ops[0].Row
+		}
+		if commit.key, err = commit.table.schema.RoutingKey(object); err != nil {
+			commit.table = nil // any node can say what is wrong with it
+		}
+	}
+	answer, err := c.do(ctx, &commit)
+	if err != nil {
+		return 0, err
+	}
+	ts, ok := timestampIn(answer, "ts")
+	if !ok {
+		return 0, &UnknownOutcomeError{idempotencyKey, fmt.Errorf("the answer has no timestamp: %.100q", answer)}
+	}
+	return ts, nil
+}
+
+// NewIdempotencyKey returns a key that has never been used.
+func NewIdempotencyKey() string { return rand.Text() }
+
+func checkIdempotencyKey(key string) error {
+	if key == "" || !httpguts.ValidHeaderFieldValue(key) {
+		return base.Errorf(BadRequest, "%q cannot be an idempotency key", key)
+	}
+	return nil
+}
+
+func timestampIn(object []byte, member string) (Timestamp, bool) {
+	ts, err := strconv.ParseUint(gjson.GetBytes(object, member).Str, 10, 64)
+	return Timestamp(ts), err == nil
+}
+
+func encodeTransaction(ops []Op) ([]byte, error) {
+	const overheadPerOp = 96
+	size := overheadPerOp
+	for _, op := range ops {
+		size += overheadPerOp + len(op.Table) + len(op.Row) + len(op.Key) + len(op.Column) + len(op.Delta)
+	}
+	b := append(make([]byte, 0, size), `{"ops":[`...)
+	for i, op := range ops {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = gjson.AppendJSONString(append(b, `{"op":`...), op.Op)
+		b = gjson.AppendJSONString(append(b, `,"table":`...), op.Table)
+		if op.Column != "" {
+			b = gjson.AppendJSONString(append(b, `,"column":`...), op.Column)
+		}
+		for _, member := range [...]struct {
+			name  string
+			value json.RawMessage
+		}{{"row", op.Row}, {"key", op.Key}, {"delta", op.Delta}} {
+			if member.value == nil {
+				continue
+			}
+			// Text that is not one JSON value could close this operation and open another.
+			if !gjson.ValidBytes(member.value) {
+				return nil, base.Errorf(BadRequest, "operation %d: its %s is not valid JSON", i+1, member.name)
+			}
+			b = append(append(append(append(b, `,"`...), member.name...), `":`...), member.value...)
+		}
+		if op.IfVersion != nil {
+			b = append(strconv.AppendUint(append(b, `,"if_version":"`...), uint64(*op.IfVersion), 10), '"')
+		}
+		b = append(b, '}')
+	}
+	return append(b, "]}"...), nil
+}

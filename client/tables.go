@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+)
+
+func tablePath(name string) string { return "/v1/tables/" + url.PathEscape(name) }
+
+// CreateTable creates a table. It succeeds if the same table exists already.
+func (c *Client) CreateTable(ctx context.Context, table Table) error {
+	_, err := c.send(ctx, call{method: http.MethodPost, path: "/v1/tables", effect: idempotent}, table)
+	c.routes.Delete(table.Name)
+	return err
+}
+
+// Tables lists the tables.
+func (c *Client) Tables(ctx context.Context) ([]Table, error) {
+	list, err := get[struct{ Tables []Table }](ctx, c, "/v1/tables", "")
+	return list.Tables, err
+}
+
+// Table describes one table.
+func (c *Client) Table(ctx context.Context, name string) (Table, error) {
+	return get[Table](ctx, c, tablePath(name), "")
+}
+
+// DeleteTable deletes a table and its rows. It fails with [InUse] while exports or snapshots need it.
+func (c *Client) DeleteTable(ctx context.Context, name string) error {
+	defer c.routes.Delete(name)
+	return c.remove(ctx, tablePath(name))
+}
+
+// Ranges lists a table's ranges in key order.
+func (c *Client) Ranges(ctx context.Context, table string) ([]Range, error) {
+	list, err := get[struct{ Ranges []Range }](ctx, c, tablePath(table)+"/ranges", "")
+	return list.Ranges, err
+}
+
+// SplitTable makes each key, a JSON object, the start of a range, so that a load is spread from the start.
+func (c *Client) SplitTable(ctx context.Context, table string, keys []json.RawMessage) error {
+	split := call{method: http.MethodPost, path: tablePath(table) + "/split"}
+	_, err := c.send(ctx, split, map[string]any{"keys": keys})
+	c.routes.Delete(table)
+	return err
+}

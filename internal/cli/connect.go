@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrytide/tidemark/client"
+)
+
+// clientFlags are the flags of every command that talks to a cluster.
+type clientFlags struct {
+	url      string
+	key      string
+	caFile   string
+	retryFor time.Duration
+	json     bool
+}
+
+// addClientFlags gives the flags to cmd and its subcommands.
+func addClientFlags(cmd *cobra.Command) *clientFlags {
+	f := new(clientFlags)
+	// The environment is read later, so that --help never prints a key as a default.
+	flags := cmd.PersistentFlags()
+	flags.StringVar(&f.url, "url", "", "comma-separated node `URLs` (or $TIDEMARK_URL)")
+	flags.StringVar(&f.key, "key", "", "API `key` (or $TIDEMARK_KEY)")
+	flags.StringVar(&f.caFile, "ca-file", "", "PEM `file` of the certificate authorities to trust (or $TIDEMARK_CA_FILE)")
+	flags.DurationVar(&f.retryFor, "retry-for", client.DefaultRetryFor, "give up after this long without progress")
+	flags.BoolVar(&f.json, "json", false, "print JSON")
+	return f
+}
+
+// connect returns a client, which the caller closes.
+func (f *clientFlags) connect() (*client.Client, error) {
+	cfg, err := f.config()
+	if err != nil {
+		return nil, err
+	}
+	if cfg.Key == "" {
+		return nil, usageErrorf("no API key: pass --key or set TIDEMARK_KEY")
+	}
+	return newClient(cfg)
+}
+
+func newClient(cfg client.Config) (*client.Client, error) {
+	c, err := client.New(cfg)
+	if err != nil {
+		return nil, usageError{err}
+	}
+	return c, nil
+}
+
+// config returns what the flags and the environment say. The key may be empty.
+func (f *clientFlags) config() (client.Config, error) {
+	cfg := client.Config{
+		Key:      strings.TrimSpace(cmp.Or(f.key, os.Getenv("TIDEMARK_KEY"))),
+		RetryFor: f.retryFor,
+	}
+	for u := range strings.SplitSeq(cmp.Or(f.url, os.Getenv("TIDEMARK_URL")), ",") {
+		if u = strings.TrimSpace(u); u != "" {
+			cfg.URLs = append(cfg.URLs, u)
+		}
+	}
+	if len(cfg.URLs) == 0 {
+		return cfg, usageErrorf("no cluster: pass --url or set TIDEMARK_URL")
+	}
+	if f.retryFor <= 0 {
+		return cfg, usageErrorf("--retry-for must be positive")
+	}
+	if path := cmp.Or(f.caFile, os.Getenv("TIDEMARK_CA_FILE")); path != "" {
+		pem, err := os.ReadFile(path)
+		if err != nil {
+			return cfg, fmt.Errorf("reading the CA file: %w", err)
+		}
+		cfg.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !cfg.TLS.RootCAs.AppendCertsFromPEM(pem) {
+			return cfg, fmt.Errorf("%s holds no PEM certificate", path)
+		}
+	}
+	return cfg, nil
+}
