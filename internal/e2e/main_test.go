@@ -1,0 +1,75 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/localcluster"
+)
+
+// buildDir holds the binary for the length of the test run.
+var buildDir string
+
+func TestMain(m *testing.M) {
+	var err error
+	if buildDir, err = os.MkdirTemp("", "tidemark-e2e-"); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	defer func() { _ = os.RemoveAll(buildDir) }()
+	m.Run()
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	path := filepath.Join(buildDir, "tidemark")
+	out, err := exec.Command("go", "build", "-o", path, "github.com/quarrytide/tidemark/cmd/tidemark").CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("building tidemark: %w\n%s", err, out)
+	}
+	return path, nil
+})
+
+// binary returns the path of the tidemark executable, which is built on first use.
+func binary(t testing.TB) string {
+	t.Helper()
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// startCluster starts a cluster on free ports, which lasts until the test ends.
+// A node that exits by itself fails the test, and a failed test shows the end of each node's log.
+func startCluster(t testing.TB, nodes int, nodeFlags ...string) *localcluster.Cluster {
+	t.Helper()
+	c, err := localcluster.Start(t.Context(), localcluster.Config{
+		Binary: binary(t), Dir: t.TempDir(), Nodes: nodes, NodeFlags: nodeFlags,
+		OnExit: func(n *localcluster.Node, err error) { t.Errorf("node %d exited by itself: %v", n.Number, err) },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		c.Kill()
+		if t.Failed() {
+			for _, n := range c.Nodes() {
+				t.Logf("the log of node %d ends:\n%s", n.Number, n.LogTail(30))
+			}
+		}
+	})
+	return c
+}
+
+// command returns a tidemark command that talks to c with its admin key.
+func command(t testing.TB, c *localcluster.Cluster, args ...string) *exec.Cmd {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), binary(t), args...)
+	cmd.Env = append(os.Environ(), "TIDEMARK_URL="+strings.Join(c.URLs(), ","), "TIDEMARK_KEY="+c.AdminKey())
+	return cmd
+}

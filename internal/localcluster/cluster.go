@@ -1,0 +1,213 @@
+// Package localcluster runs a cluster of real node processes on the loopback interface.
+// It is what the dev, demo and bench commands and the end-to-end tests stand on.
+//
+// A cluster lives in one folder:
+//
+//	1, 2, ...      each node's state, and nothing else
+//	logs/1.log     each node's log, appended to across restarts
+//	secret         the cluster secret
+//	layout.json    what a later run needs to bring the same cluster back
+//	cluster.json   URLs, process ids and the admin key; written once the cluster takes writes
+//
+// A Cluster signals only processes that it started itself, and never restarts one unasked.
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// Config describes a cluster to start.
+type Config struct {
+	Binary string // the tidemark executable; this process's own if empty
+	Dir    string
+	Nodes  int // if 0, as many as Dir already has, or else 3
+	// Port is the first node's port; each later node's is 10 higher. If it is 0, a cluster
+	// that Dir already holds keeps its ports, and a new one takes DefaultPort.
+	Port int
+	// DefaultPort is the port of a new cluster when Port is 0. If it is 0 too, free ports are found.
+	DefaultPort int
+	NodeFlags   []string // added to every node's command line
+	// OnExit, if set, is told of each node that exits without having been told to.
+	OnExit func(n *Node, err error)
+}
+
+// Cluster is a running local cluster. Its methods may be called concurrently.
+type Cluster struct {
+	cfg  Config
+	lock *os.File
+
+	mu     sync.Mutex
+	layout layout
+	nodes  []*Node
+}
+
+// Start starts the cluster in cfg.Dir, creating it if there is none, and returns once it takes writes.
+// A node that is already running, because someone restarted it by hand, is left alone.
+func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
+	if cfg.Binary == "" {
+		if cfg.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
+		return nil, err
+	}
+	c := &Cluster{cfg: cfg}
+	if err := c.openDir(); err != nil {
+		return nil, err
+	}
+	if err := c.boot(ctx); err != nil {
+		c.Kill()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) boot(ctx context.Context) error {
+	if err := c.loadLayout(); err != nil {
+		return err
+	}
+	created := c.layout.AdminKey != ""
+	for i := range c.layout.Nodes {
+		n := c.newNode(i)
+		c.nodes = append(c.nodes, n)
+		if err := checkFree(n.Addr); err != nil {
+			if created {
+				continue // restarted by hand; the wait below finds out if it is something else
+			}
+			return fmt.Errorf("node %d: %w", i+1, err)
+		}
+		if err := n.Start(); err != nil {
+			return err
+		}
+	}
+	if !created {
+		key, err := c.initialize(ctx)
+		if err != nil {
+			return err
+		}
+		c.layout.AdminKey = key
+	}
+	if err := c.writeFile(layoutFile, c.layout); err != nil {
+		return err
+	}
+	if err := c.WaitReady(ctx); err != nil {
+		return err
+	}
+	return c.writeManifest()
+}
+
+func (c *Cluster) newNode(i int) *Node {
+	name := strconv.Itoa(i + 1)
+	n := &Node{
+		Number: i + 1,
+		Addr:   nodeAddr(c.layout.Port, i),
+		Dir:    c.path(name),
+		Log:    c.path(logsDir, name+".log"),
+		onExit: c.cfg.OnExit,
+	}
+	n.URL = "http://" + n.Addr
+	join := make([]string, c.layout.Founders)
+	for j := range join {
+		join[j] = nodeAddr(c.layout.Port, j)
+	}
+	n.Command = append([]string{
+		c.cfg.Binary, "node", "--dir", n.Dir, "--listen", n.Addr, "--advertise", loopback,
+		"--join", strings.Join(join, ","), "--secret-file", c.SecretFile(),
+	}, c.cfg.NodeFlags...)
+	return n
+}
+
+// AddNode starts one more node, and returns once it serves.
+func (c *Cluster) AddNode(ctx context.Context) (*Node, error) {
+	c.mu.Lock()
+	n := c.newNode(len(c.nodes))
+	c.nodes = append(c.nodes, n)
+	c.layout.Nodes++
+	err := c.writeFile(layoutFile, c.layout)
+	c.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	if err := n.Restart(ctx); err != nil {
+		return nil, err
+	}
+	return n, c.writeManifest()
+}
+
+// WaitReady returns once every node serves. It fails if one of them exits first.
+func (c *Cluster) WaitReady(ctx context.Context) error {
+	for _, n := range c.Nodes() {
+		if err := n.WaitReady(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AdminKey returns the cluster's first API key.
+func (c *Cluster) AdminKey() string { return c.layout.AdminKey }
+
+// Dir returns the cluster's folder, as an absolute path.
+func (c *Cluster) Dir() string { return c.cfg.Dir }
+
+// SecretFile returns the path of the cluster secret.
+func (c *Cluster) SecretFile() string { return c.path(secretFile) }
+
+// ManifestFile returns the path of cluster.json.
+func (c *Cluster) ManifestFile() string { return c.path(manifestFile) }
+
+// Nodes returns the nodes in order, running or not.
+func (c *Cluster) Nodes() []*Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.nodes)
+}
+
+// URLs returns every node's URL.
+func (c *Cluster) URLs() []string {
+	var urls []string
+	for _, n := range c.Nodes() {
+		urls = append(urls, n.URL)
+	}
+	return urls
+}
+
+// NodeAt returns the node that a URL points to, whatever its path, or nil.
+func (c *Cluster) NodeAt(url string) *Node {
+	for _, n := range c.Nodes() {
+		if url == n.URL || strings.HasPrefix(url, n.URL+"/") {
+			return n
+		}
+	}
+	return nil
+}
+
+// Stop shuts the nodes down in good order and frees the folder for another run.
+func (c *Cluster) Stop() error {
+	nodes := c.Nodes()
+	errs := make([]error, len(nodes))
+	var wg sync.WaitGroup
+	for i, n := range nodes {
+		wg.Go(func() { errs[i] = n.Stop() })
+	}
+	wg.Wait()
+	_ = c.lock.Close() // nothing was written to it
+	return errors.Join(errs...)
+}
+
+// Kill ends the nodes as a crash would, and frees the folder for another run.
+func (c *Cluster) Kill() {
+	for _, n := range c.Nodes() {
+		n.Kill()
+	}
+	_ = c.lock.Close() // nothing was written to it
+}

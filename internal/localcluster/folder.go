@@ -1,0 +1,139 @@
+package localcluster
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+const (
+	logsDir      = "logs"
+	lockFile     = "lock"
+	secretFile   = "secret"
+	layoutFile   = "layout.json"
+	manifestFile = "cluster.json"
+
+	defaultNodes = 3
+)
+
+// layout is what stays the same from one run to the next.
+type layout struct {
+	Port     int    `json:"port"`
+	Nodes    int    `json:"nodes"`
+	Founders int    `json:"founders"` // how many nodes the cluster began with: every node's --join list
+	AdminKey string `json:"admin_key"`
+}
+
+// Manifest is the content of cluster.json.
+type Manifest struct {
+	AdminKey string         `json:"admin_key"`
+	Nodes    []ManifestNode `json:"nodes"`
+}
+
+// ManifestNode describes one node in cluster.json.
+type ManifestNode struct {
+	URL     string   `json:"url"`
+	PID     int      `json:"pid,omitempty"` // absent if someone else started the node
+	Dir     string   `json:"dir"`
+	Command []string `json:"command"`
+	Log     string   `json:"log"`
+}
+
+func (c *Cluster) path(elem ...string) string {
+	return filepath.Join(append([]string{c.cfg.Dir}, elem...)...)
+}
+
+// openDir creates the folder and locks it against a second run.
+func (c *Cluster) openDir() error {
+	if err := os.MkdirAll(c.path(logsDir), 0o700); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(c.path(lockFile), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		_ = f.Close()
+		return fmt.Errorf("another process is running the cluster in %s: %w", c.cfg.Dir, err)
+	}
+	c.lock = f
+	return nil
+}
+
+// loadLayout reconciles the configuration with what an earlier run left.
+func (c *Cluster) loadLayout() error {
+	data, err := os.ReadFile(c.path(layoutFile))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = c.newLayout()
+	case err == nil:
+		err = json.Unmarshal(data, &c.layout)
+	}
+	if err != nil {
+		return fmt.Errorf("preparing %s: %w", c.cfg.Dir, err)
+	}
+	if c.cfg.Port != 0 && c.cfg.Port != c.layout.Port {
+		return fmt.Errorf("the cluster in %s begins at port %d, not %d", c.cfg.Dir, c.layout.Port, c.cfg.Port)
+	}
+	if c.cfg.Nodes != 0 && c.cfg.Nodes < c.layout.Nodes {
+		return fmt.Errorf("the cluster in %s has %d nodes, and cannot start with %d", c.cfg.Dir, c.layout.Nodes, c.cfg.Nodes)
+	}
+	c.layout.Nodes = max(c.layout.Nodes, c.cfg.Nodes)
+	if err := checkPorts(c.layout.Port, c.layout.Nodes); err != nil {
+		return err
+	}
+	// Scripts wait for cluster.json, and must not find the last run's process ids in it.
+	if err := os.Remove(c.ManifestFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (c *Cluster) newLayout() (err error) {
+	nodes := cmp.Or(c.cfg.Nodes, defaultNodes)
+	c.layout = layout{Port: cmp.Or(c.cfg.Port, c.cfg.DefaultPort), Nodes: nodes, Founders: nodes}
+	if c.layout.Port == 0 {
+		if c.layout.Port, err = findPorts(nodes); err != nil {
+			return err
+		}
+	}
+	if _, err := os.Stat(c.SecretFile()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return writeAtomically(c.SecretFile(), []byte(rand.Text()+rand.Text()+"\n"))
+}
+
+func (c *Cluster) writeManifest() error {
+	m := Manifest{AdminKey: c.AdminKey()}
+	for _, n := range c.Nodes() {
+		m.Nodes = append(m.Nodes, ManifestNode{URL: n.URL, PID: n.PID(), Dir: n.Dir, Command: n.Command, Log: n.Log})
+	}
+	return c.writeFile(manifestFile, m)
+}
+
+func (c *Cluster) writeFile(name string, v any) error {
+	data, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	return writeAtomically(c.path(name), append(data, '\n'))
+}
+
+// writeAtomically replaces a file with one that only its owner can read.
+func writeAtomically(path string, data []byte) error {
+	f, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return errors.Join(err, os.Remove(f.Name()))
+	}
+	return os.Rename(f.Name(), path)
+}
