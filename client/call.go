@@ -50,6 +50,7 @@ type call struct {
 	authorization  []string // nil: the client's key
 	table          *routes  // set for calls that are routed by key
 	key            []byte
+	usable         func(prefix []byte) bool // if set, accepts an answer that was cut short
 }
 
 // do makes attempts until one settles the call, and returns the answer's body.
@@ -102,7 +103,7 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 	}
 	defer watchdog.Stop()
 
-	resp, err := c.transport.RoundTrip(c.request(ctx, n, call))
+	resp, err := c.roundTrip(c.request(ctx, n, call))
 	if err != nil {
 		return nil, linkFailure(n, err)
 	}
@@ -111,7 +112,7 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 		return nil, refusal(n, resp)
 	}
 	body, err := readAnswer(resp)
-	if err != nil {
+	if err != nil && (call.usable == nil || !call.usable(body)) {
 		return nil, linkFailure(n, err)
 	}
 	if _, forwarded := resp.Header["Tidemark-Leader"]; forwarded {
@@ -161,13 +162,21 @@ func (c *Client) request(ctx context.Context, n *node, call *call) *http.Request
 	return req.WithContext(ctx)
 }
 
+func (c *Client) roundTrip(req *http.Request) (*http.Response, error) {
+	resp, err := c.transport.RoundTrip(req)
+	if err == nil && !c.contacted.Load() {
+		c.contacted.Store(true)
+	}
+	return resp, err
+}
+
 func readAnswer(resp *http.Response) ([]byte, error) {
 	if resp.ContentLength < 0 || resp.ContentLength > maxAnswerBytes {
 		return io.ReadAll(http.MaxBytesReader(nil, resp.Body, maxAnswerBytes))
 	}
 	body := make([]byte, resp.ContentLength)
-	_, err := io.ReadFull(resp.Body, body)
-	return body, err
+	n, err := io.ReadFull(resp.Body, body)
+	return body[:n], err
 }
 
 // exchange makes a call with in, unless nil, as its body, and decodes the answer.

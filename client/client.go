@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -39,7 +40,8 @@ type Config struct {
 	// Key is the API key.
 	Key string
 	// RetryFor is how long a call goes on trying, or a download goes on without gaining a byte.
-	// No attempt starts later than that; use the context to cut one short.
+	// No attempt starts later than that; use the context to cut one short. Until something has
+	// answered at one of the URLs, the limit is 15 seconds at most: they are probably wrong.
 	RetryFor time.Duration
 	// OnRetry, if set, is told of each failed attempt and of the wait before the next.
 	// It may be called from several goroutines at once.
@@ -61,6 +63,7 @@ type Client struct {
 	retryFor      time.Duration
 	onRetry       func(error, time.Duration)
 	nodes         *nodeSet
+	contacted     atomic.Bool // something has answered
 
 	routes       sync.Map // table name to *routes
 	routeLookups singleflight.Group

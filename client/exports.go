@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"net/url"
 	"strconv"
+
+	"github.com/tidwall/gjson"
 )
 
 func exportPath(id string) string { return "/v1/exports/" + url.PathEscape(id) }
@@ -57,8 +60,26 @@ func (c *Client) ResumeToken(ctx context.Context, id string, offset int64) (Toke
 // Pieces lists some consecutive pieces of an export, from the one that holds offset.
 // Asking keeps the export from going idle.
 func (c *Client) Pieces(ctx context.Context, id string, offset int64) ([]Piece, error) {
-	list, err := get[struct{ Pieces []Piece }](ctx, c, exportPath(id)+"/pieces", offsetQuery(offset))
-	return list.Pieces, err
+	body, err := c.do(ctx, &call{
+		method: http.MethodGet, path: exportPath(id) + "/pieces", query: offsetQuery(offset),
+		// The list may be longer than a bad link ever carries at once.
+		usable: func(prefix []byte) bool { return len(wholePieces(prefix)) > 0 },
+	})
+	return wholePieces(body), err
+}
+
+// wholePieces decodes a list of pieces as far as it goes.
+func wholePieces(list []byte) []Piece {
+	var pieces []Piece
+	gjson.GetBytes(list, "pieces").ForEach(func(_, item gjson.Result) bool {
+		var p Piece
+		if json.Unmarshal([]byte(item.Raw), &p) != nil {
+			return false
+		}
+		pieces = append(pieces, p)
+		return true
+	})
+	return pieces
 }
 
 // CreateSnapshot pins an instant under a name, or returns the snapshot that has that name.

@@ -22,8 +22,9 @@ const (
 
 // node is one place to send requests to.
 type node struct {
-	url   *url.URL
-	given bool // named by the caller, not learned from the cluster
+	url     *url.URL
+	given   bool // named by the caller, not learned from the cluster
+	learned time.Time
 
 	up        atomic.Bool
 	foreign   atomic.Bool  // its address leads, from here, to something other than this cluster
@@ -85,7 +86,7 @@ func (s *nodeSet) learn(raw string) *node {
 			return n
 		}
 	}
-	n := &node{url: &url.URL{Scheme: u.Scheme, Host: u.Host}}
+	n := &node{url: &url.URL{Scheme: u.Scheme, Host: u.Host}, learned: time.Now()}
 	s.all = append(s.all, n)
 	s.startProbe(n)
 	return n
@@ -162,6 +163,15 @@ func (s *nodeSet) answers(n *node, within time.Duration) bool {
 		}
 	}
 	return n.up.Load()
+}
+
+// awaitFirstProbe gives a node that has just been learned a moment to prove itself. n may be nil.
+func (s *nodeSet) awaitFirstProbe(n *node, within time.Duration) {
+	if n != nil && !n.up.Load() {
+		if left := within - time.Since(n.learned); left > 0 {
+			s.answers(n, left)
+		}
+	}
 }
 
 // startProbe returns a channel that is closed when the running probe of n ends.

@@ -16,6 +16,8 @@ const (
 	lastBackoff   = 250 * time.Millisecond
 	// Once an outage outlasts any election, the waits grow with it, up to longBackoff.
 	longBackoff = 5 * time.Second
+
+	firstContactLimit = 15 * time.Second
 )
 
 // retrier paces the attempts of one call and moves them between nodes.
@@ -53,7 +55,11 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 
 	r.attempts++
 	wait := r.wait(n, f)
-	if elapsed := time.Since(r.since); elapsed+wait > r.client.retryFor && !stranger {
+	limit := r.client.retryFor
+	if !r.client.contacted.Load() {
+		limit = min(limit, firstContactLimit)
+	}
+	if elapsed := time.Since(r.since); elapsed+wait > limit && !stranger {
 		return fmt.Errorf("gave up after %s: %w", elapsed.Round(time.Millisecond), f.err)
 	}
 	if r.client.onRetry != nil {

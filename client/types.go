@@ -78,6 +78,9 @@ type Export struct {
 	ConfirmedBytes     int64   `json:"confirmed_bytes"`
 	SentBytes          int64   `json:"sent_bytes"`
 	BytesPerSecond     int64   `json:"bytes_per_s"`
+
+	// Schema describes the table, which a partner cannot look up. Lists and ended exports leave it out.
+	Schema *Table `json:"schema,omitempty"`
 }
 
 // Piece is a run of whole rows in an export, a few megabytes long at most.

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	defaultParallel = 4
+	shortestIdle    = time.Second
+	// maxPieceBytes is far above any real piece. It bounds what a wrong list can make us allocate.
+	maxPieceBytes = 64 << 20
+)
+
+// Position is a place between two pieces of an export. The zero value is the start.
+type Position struct {
+	Offset   int64  `json:"offset"`
+	Checksum uint64 `json:"checksum,string"` // of the bytes below Offset
+}
+
+// DownloadOptions adjust [Client.Download]. The zero value is good.
+type DownloadOptions struct {
+	// From is where to go on: a position that OnPiece was given for the same export.
+	From Position
+	// OnPiece is called after each write, with the position reached. An error stops the download.
+	OnPiece func(Position) error
+	// Parallel is how many pieces are fetched at once; 4 by default.
+	// Memory use is about twice that many pieces, of a few megabytes each.
+	Parallel int
+	// BytesPerSecond, if positive, limits what is read from the network.
+	BytesPerSecond int64
+	// Idle is the export's idle limit, if known. It only saves requests while the writer is slow.
+	Idle time.Duration
+}
+
+// Download writes an export's bytes to w, in order. Each write is one piece, so whole rows, that
+// has been checked against its length and checksum; nil means that the whole was checked too.
+//
+// Pieces come compressed from the nodes that hold them, several at once. Dropped links and dead
+// or slow nodes cost only time. However slow w is, the export does not go idle.
+// Download neither confirms progress nor deletes the export.
+func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts DownloadOptions) error {
+	want, err := ParseChecksum(export.Checksum)
+	if err != nil {
+		return err
+	}
+	file, err := url.Parse(export.URL)
+	if err != nil {
+		return fmt.Errorf("export %s has no valid download URL", export.ID) // err would show the signature
+	}
+	d := &download{client: c, export: export, path: file.EscapedPath(), pace: newPace()}
+	if opts.BytesPerSecond > 0 {
+		burst := min(max(opts.BytesPerSecond/50, 1), 1<<20)
+		d.limiter = rate.NewLimiter(rate.Limit(opts.BytesPerSecond), int(burst))
+	}
+	for _, u := range export.URLs {
+		c.nodes.learn(u)
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	// The piece that the writer waits for has left the queue, and the lister holds none that has started.
+	queue := make(chan *fetch, max(cmp.Or(opts.Parallel, defaultParallel), 1)-1)
+	group.Go(func() { d.keepAlive(ctx, max(opts.Idle, shortestIdle)/3) })
+	group.Go(func() { d.list(ctx, &group, opts.From.Offset, queue) })
+
+	at := opts.From
+	for f := range queue {
+		if err := <-f.done; err != nil {
+			return err
+		}
+		if err := f.writeTo(w); err != nil {
+			return err
+		}
+		at = Position{Offset: at.Offset + f.Bytes, Checksum: at.Checksum + f.checksum}
+		if opts.OnPiece != nil {
+			if err := opts.OnPiece(at); err != nil {
+				return err
+			}
+		}
+	}
+	if at.Offset < export.Bytes && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if at != (Position{Offset: export.Bytes, Checksum: want}) {
+		return fmt.Errorf("export %s should have %d bytes with checksum %s, but its pieces make %d with %s",
+			export.ID, export.Bytes, export.Checksum, at.Offset, FormatChecksum(at.Checksum))
+	}
+	return nil
+}
+
+// download is what the fetches of one [Client.Download] share.
+type download struct {
+	client  *Client
+	export  Export
+	path    string        // signed: it must stay out of errors
+	limiter *rate.Limiter // nil for no limit
+	pace    *pace
+	asked   atomic.Bool // a request for bytes has started since keepAlive last looked
+}
+
+// list queues a fetch for each piece from offset on, and starts it once it has a place in the queue.
+// Its own failure is queued too, so that the pieces before it are still written.
+func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64, queue chan<- *fetch) {
+	defer close(queue)
+	var pieces []Piece
+	for offset < d.export.Bytes {
+		f := &fetch{download: d, done: make(chan error, 1)}
+		var err error
+		if len(pieces) == 0 {
+			pieces, err = d.client.Pieces(ctx, d.export.ID, offset)
+		}
+		if err == nil {
+			err = f.assign(pieces, offset)
+		}
+		select {
+		case queue <- f:
+		case <-ctx.Done():
+			return
+		}
+		if err != nil {
+			f.done <- err
+			return
+		}
+		group.Go(func() { f.done <- f.run(ctx) })
+		offset, pieces = offset+f.Bytes, pieces[1:]
+	}
+}
+
+// keepAlive shows the server that the client is still there while it asks for no bytes.
+func (d *download) keepAlive(ctx context.Context, interval time.Duration) {
+	for tick := time.Tick(interval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		if d.asked.Swap(false) {
+			continue
+		}
+		// The next fetch, if one is needed, meets and reports whatever is wrong.
+		if _, err := d.client.Pieces(ctx, d.export.ID, d.export.Bytes); CodeOf(err) == SnapshotExpired {
+			return
+		}
+	}
+}
+
+// ParseChecksum reads a checksum as exports and pieces state it.
+func ParseChecksum(text string) (uint64, error) {
+	sum, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || len(text) != 16 {
+		return 0, fmt.Errorf("%q is not a checksum of 16 hexadecimal digits", text)
+	}
+	return sum, nil
+}
+
+// FormatChecksum is the inverse of [ParseChecksum].
+func FormatChecksum(sum uint64) string { return fmt.Sprintf("%016x", sum) }

@@ -1,0 +1,252 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+const (
+	// stallCheck is how long a fetch may gain nothing before its node is probed, and then how
+	// long the probe may take. A paused node is left after two to three of these.
+	stallCheck = 400 * time.Millisecond
+	// maxBadCopies is how often a piece may arrive whole but wrong before the download fails.
+	maxBadCopies = 3
+	// bufferSlack lets the zstd decoder use its fast path, which writes a little past the end.
+	bufferSlack = 64
+)
+
+var (
+	errSlow      = errors.New("much slower than other nodes")
+	errTooLong   = errors.New("more bytes than were asked for")
+	acceptZstd   = []string{"zstd"}
+	pieceBuffers bufferPool
+	wireBuffers  bufferPool
+
+	decoder = sync.OnceValue(func() *zstd.Decoder {
+		d, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
+		if err != nil {
+			panic(err) // the options are constants
+		}
+		return d
+	})
+)
+
+// fetch gets one piece.
+type fetch struct {
+	*download
+	Piece
+	checksum uint64
+	done     chan error
+
+	data *[]byte // the bytes so far; from pieceBuffers
+	// plain is set once the link has dropped within one zstd block, of which nothing can be kept.
+	plain   bool
+	detours int // how often a node was left for being slow
+}
+
+// assign gives the fetch the first of pieces, which must start at offset.
+func (f *fetch) assign(pieces []Piece, offset int64) (err error) {
+	if len(pieces) == 0 || pieces[0].Offset != offset {
+		return fmt.Errorf("export %s has no piece that starts at byte %d", f.export.ID, offset)
+	}
+	if f.Piece = pieces[0]; f.Bytes <= 0 || f.Bytes > min(maxPieceBytes, f.export.Bytes-offset) {
+		return fmt.Errorf("export %s lists a piece of %d bytes at byte %d", f.export.ID, f.Bytes, offset)
+	}
+	f.checksum, err = ParseChecksum(f.Checksum)
+	return err
+}
+
+// run fills f.data with the verified piece.
+func (f *fetch) run(ctx context.Context) error {
+	f.data = pieceBuffers.get(int(f.Bytes) + bufferSlack)
+	holder := f.client.nodes.learn(f.Node)
+	f.client.nodes.awaitFirstProbe(holder, stallCheck)
+
+	retry := f.client.newRetrier()
+	retry.failed = f.pace.slowNodes()
+	for badCopies := 0; ; {
+		n, had := retry.pick(holder), len(*f.data)
+		fail := f.attempt(ctx, n, &retry)
+		switch got := int64(len(*f.data)); {
+		case got == f.Bytes && schema.Checksum(*f.data) == f.checksum:
+			return nil
+		case got >= f.Bytes || fail == nil:
+			err := fmt.Errorf("%s: the %d bytes at %d of export %s do not match their length and checksum",
+				n.url, f.Bytes, f.Offset, f.export.ID)
+			if badCopies++; badCopies == maxBadCopies {
+				return err
+			}
+			*f.data = (*f.data)[:0]
+			fail = &failure{err: err, transient: true}
+		case got > int64(had):
+			retry = f.client.newRetrier()
+			if !errors.Is(fail.err, errSlow) && !errors.Is(fail.err, errSilent) && ctx.Err() == nil {
+				continue // a dropped link says nothing against the node
+			}
+		}
+		if err := retry.next(ctx, n, fail); err != nil {
+			return err
+		}
+	}
+}
+
+// attempt asks n for the rest of the piece, and appends to f.data whatever arrives.
+// It returns nil if the answer ended cleanly.
+func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	body := &watchedBody{ctx: ctx, download: f.download}
+	go f.watch(ctx, cancel, n, body, n.patience(retry.stretch(stallCheck)), f.pace.limit()<<min(f.detours, 6))
+
+	had := int64(len(*f.data))
+	req := f.client.request(ctx, n, &call{
+		method: http.MethodGet, path: f.path,
+		query: fmt.Sprintf("offset=%d&length=%d", f.Offset+had, f.Bytes-had),
+	})
+	delete(req.Header, "Authorization") // the URL is signed
+	if !f.plain {
+		req.Header["Accept-Encoding"] = acceptZstd
+	}
+	start := time.Now()
+	f.asked.Store(true)
+	resp, err := f.client.roundTrip(req)
+	if err == nil {
+		defer resp.Body.Close()
+		if resp.StatusCode != http.StatusOK {
+			return refusal(n, resp)
+		}
+		body.Reader = resp.Body
+		err = f.receive(body, resp.Header.Get("Content-Encoding") == "zstd")
+	}
+	if err == nil {
+		f.pace.record(time.Since(start))
+		return nil
+	}
+	if errors.Is(err, errSlow) {
+		f.detours++
+		f.pace.avoid(n)
+	}
+	return linkFailure(n, err)
+}
+
+// receive appends a body to f.data, as much of it as can be used even if it is cut short.
+func (f *fetch) receive(body io.Reader, compressed bool) (err error) {
+	if !compressed {
+		*f.data, err = fill(*f.data, body)
+		return err
+	}
+	// Decoding in one go, straight into place, spares the copy that a streaming decoder makes.
+	missing := int(f.Bytes) - len(*f.data)
+	wire := wireBuffers.get(missing + missing/8 + 1024)
+	defer wireBuffers.put(wire)
+	*wire, err = fill(*wire, body)
+
+	// Given a cut stream, DecodeAll returns the whole blocks along with its error.
+	data, decodeErr := decoder().DecodeAll(*wire, *f.data)
+	if len(data) > len(*f.data) {
+		*f.data = data
+	} else if len(*wire) > 0 {
+		f.plain = true
+	}
+	if err == nil {
+		err = decodeErr
+	}
+	return err
+}
+
+// fill appends r to buf without growing it.
+func fill(buf []byte, r io.Reader) ([]byte, error) {
+	for len(buf) < cap(buf) {
+		n, err := r.Read(buf[len(buf):cap(buf)])
+		buf = buf[:len(buf)+n]
+		if err == io.EOF {
+			return buf, nil
+		} else if err != nil {
+			return buf, err
+		}
+	}
+	return buf, errTooLong
+}
+
+// watch cancels an attempt whose node has stopped, or that takes longer than slow while other
+// nodes could be asked. A node that answers probes may be silent: it is rendering, or holding back.
+func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, body *watchedBody, interval, slow time.Duration) {
+	start := time.Now()
+	heard := start
+	for tick := time.Tick(interval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		if body.moved.Swap(false) || body.throttled.Load() {
+			heard = time.Now()
+		} else if time.Since(heard) > silenceLimit || (!f.client.nodes.answers(n, interval) && !body.moved.Load()) {
+			cancel(errSilent)
+		}
+		if f.limiter == nil && time.Since(start) > slow && f.client.nodes.hasOther(append(f.pace.slowNodes(), n)) {
+			cancel(errSlow)
+		}
+	}
+}
+
+func (f *fetch) writeTo(w io.Writer) error {
+	defer pieceBuffers.put(f.data)
+	n, err := w.Write(*f.data)
+	if err == nil && n < len(*f.data) {
+		return io.ErrShortWrite
+	}
+	return err
+}
+
+// watchedBody applies the rate limit to a body, and lets a watchdog see whether it moves.
+type watchedBody struct {
+	io.Reader
+	ctx       context.Context
+	download  *download
+	moved     atomic.Bool
+	throttled atomic.Bool
+}
+
+func (b *watchedBody) Read(p []byte) (int, error) {
+	limiter := b.download.limiter
+	if limiter != nil {
+		p = p[:min(len(p), limiter.Burst())]
+	}
+	n, err := b.Reader.Read(p)
+	if limiter != nil {
+		b.throttled.Store(true)
+		defer b.throttled.Store(false)
+		if waitErr := limiter.WaitN(b.ctx, n); err == nil {
+			err = waitErr
+		}
+	}
+	b.moved.Store(true)
+	return n, err
+}
+
+// bufferPool recycles buffers of about one size.
+type bufferPool struct{ pool sync.Pool }
+
+// get returns an empty buffer with room for at least size bytes.
+func (p *bufferPool) get(size int) *[]byte {
+	buf, ok := p.pool.Get().(*[]byte)
+	if !ok {
+		buf = new([]byte)
+	}
+	*buf = slices.Grow((*buf)[:0], size)
+	return buf
+}
+
+func (p *bufferPool) put(buf *[]byte) { p.pool.Put(buf) }
