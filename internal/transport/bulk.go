@@ -1,0 +1,60 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	bulkIdleConnsPerPeer = 16
+	// The server waits twice as long, so that it never closes a connection that is being reused.
+	bulkIdleTimeout = 30 * time.Second
+)
+
+// BulkClient returns a client for peers' bulk handlers, at URLs of the form http://ADDR/path.
+// It is authenticated and encrypted in spite of the scheme. Pings do not cover its connections:
+// give each request a context that ends when the transfer stalls.
+func (t *Transport) BulkClient() *http.Client { return t.bulkClient }
+
+// BulkMux returns the routes that only peers can reach.
+func (t *Transport) BulkMux() *http.ServeMux { return t.bulkMux }
+
+func (t *Transport) startBulk() {
+	t.bulkMux = http.NewServeMux()
+	t.bulkConns = newHandoff(t.ctx, &net.TCPAddr{})
+	t.bulkClient = &http.Client{Transport: &http.Transport{
+		DialContext:         t.dialBulk,
+		DisableCompression:  true,
+		MaxIdleConnsPerHost: bulkIdleConnsPerPeer,
+		IdleConnTimeout:     bulkIdleTimeout,
+	}}
+	server := &http.Server{
+		Handler:     t.bulkMux,
+		BaseContext: func(net.Listener) context.Context { return t.ctx },
+		IdleTimeout: 2 * bulkIdleTimeout,
+		ErrorLog:    slog.NewLogLogger(t.log.Handler(), slog.LevelWarn),
+	}
+	t.workers.Go(func() {
+		_ = server.Serve(t.bulkConns) // ends only when the transport closes
+		server.Close()
+	})
+}
+
+func (t *Transport) dialBulk(ctx context.Context, _, addr string) (net.Conn, error) {
+	if t.ctx.Err() != nil {
+		return nil, errClosed
+	}
+	raw, err := dial(ctx, addr, connBulk)
+	if err != nil {
+		return nil, err
+	}
+	c := tls.Client(raw, t.tls)
+	if err := t.shake(raw, func() error { return c.HandshakeContext(ctx) }); err != nil {
+		return nil, err
+	}
+	return c, nil
+}

@@ -1,0 +1,234 @@
+// Package transport carries messages and calls between nodes, on the port that also serves users.
+//
+// Packets cost a node far more than bytes do, so a pair of nodes shares one connection, and all
+// that is queued for a peer leaves in one write. Bulk data goes over HTTP on connections of its
+// own, where it cannot delay live traffic.
+//
+// Invariants:
+//   - Only holders of the cluster's secret are heard, and no check depends on the time of day.
+//   - A frame is written at most once. Frames to one address arrive in order, or not at all.
+//   - Every call ends exactly once. [ErrNotSent] means that the request never left this process;
+//     after any other error it may have run, or may still.
+//   - Sending never blocks, and every queue is bounded.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Method selects the handler of a message or a call.
+type Method uint8
+
+// MaxBody is the size of the largest message, request or reply.
+const MaxBody = 64 << 20
+
+var (
+	// ErrNotSent means that a request certainly never left, so that it is safe to send it again.
+	ErrNotSent = errors.New("request not sent")
+	// ErrTimeout means that no reply came in time. It matches [context.DeadlineExceeded].
+	ErrTimeout = fmt.Errorf("no reply in time: %w", context.DeadlineExceeded)
+
+	errClosed = errors.New("transport closed")
+)
+
+// RemoteError is the text of an error that the peer replied with.
+type RemoteError string
+
+func (e RemoteError) Error() string { return string(e) }
+
+func notSent(addr string, cause error) error {
+	return fmt.Errorf("%w to %s: %w", ErrNotSent, addr, cause)
+}
+
+// Config configures a Transport.
+type Config struct {
+	Addr   string // the host:port at which peers reach this node
+	Secret []byte // shared by the cluster's nodes
+	Logger *slog.Logger
+}
+
+// Stats counts live traffic since the start. Bulk traffic is not included.
+type Stats struct {
+	FramesSent, FramesReceived uint64 // messages, requests and replies
+	BytesSent, BytesReceived   uint64 // on the socket
+	Writes                     uint64 // to the socket
+}
+
+type counters struct {
+	framesSent, framesReceived, bytesSent, bytesReceived, writes atomic.Uint64
+}
+
+type handler = func(body []byte, reply func([]byte, error))
+
+// Transport is one node's end of all its connections to peers. It is safe for concurrent use.
+type Transport struct {
+	addr        string
+	incarnation uint64 // tells a restarted process from its predecessor
+	tls         *tls.Config
+	log         *slog.Logger
+	started     time.Time
+
+	handlers    [256]atomic.Pointer[handler]
+	onRoundTrip atomic.Pointer[func(string, time.Duration)]
+	counters    counters
+	writeBudget float64      // writes a second
+	writeGap    atomic.Int64 // the least time.Duration between two writes to one peer
+
+	bulkMux    *http.ServeMux
+	bulkClient *http.Client
+	bulkConns  *handoff
+
+	ctx     context.Context // ends on Close
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	mu    sync.RWMutex // taken before any link's mu
+	peers map[string]*peer
+	links map[*link]struct{}
+}
+
+// New returns a Transport that can call at once, and can be called after [Transport.Listen].
+func New(cfg Config) (*Transport, error) {
+	if len(cfg.Addr) > maxAddr {
+		return nil, fmt.Errorf("address is %d bytes long, over the limit of %d", len(cfg.Addr), maxAddr)
+	}
+	tlsConfig, err := clusterTLS(cfg.Secret)
+	if err != nil {
+		return nil, err
+	}
+	t := &Transport{
+		addr:        cfg.Addr,
+		incarnation: rand.Uint64(),
+		tls:         tlsConfig,
+		log:         cfg.Logger,
+		started:     time.Now(),
+		writeBudget: float64(writesPerCore * runtime.GOMAXPROCS(0)),
+		peers:       make(map[string]*peer),
+		links:       make(map[*link]struct{}),
+	}
+	if t.log == nil {
+		t.log = slog.New(slog.DiscardHandler)
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.startBulk()
+	t.workers.Go(t.monitor)
+	return t, nil
+}
+
+// Handle sets the handler of a method. It runs on the connection's reader, so it must not block.
+// It owns body. It calls reply once, from any goroutine; reply copies what it is given, and is nil
+// for a one-way message.
+func (t *Transport) Handle(m Method, h func(body []byte, reply func([]byte, error))) {
+	t.handlers[m].Store(&h)
+}
+
+// OnRoundTrip sets a function that gets the round-trip times that pings measure: about ten a
+// second for each peer that is in use. It must not block.
+func (t *Transport) OnRoundTrip(f func(addr string, rtt time.Duration)) {
+	t.onRoundTrip.Store(&f)
+}
+
+// Send queues a copy of a one-way message, which may yet be lost. It returns false if the message
+// is known to be undeliverable.
+func (t *Transport) Send(addr string, m Method, body []byte) bool {
+	l, err := t.linkTo(addr)
+	return err == nil && l.send(header{kind: kindMessage, method: m}, body, maxQueue) == nil
+}
+
+// Go queues a copy of a request and calls done with the outcome: once, and never from within Go.
+// Like a handler, done must not block, and owns the reply. A timeout of zero sets no limit.
+func (t *Transport) Go(addr string, m Method, body []byte, timeout time.Duration, done func([]byte, error)) {
+	if _, _, err := t.request(addr, m, body, timeout, done); err != nil {
+		go done(nil, err) // the caller may hold a lock that done takes
+	}
+}
+
+// Call sends a request and waits for the reply, or for ctx to end.
+func (t *Transport) Call(ctx context.Context, addr string, m Method, body []byte) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, notSent(addr, err)
+	}
+	w := waiters.Get().(*waiter)
+	defer waiters.Put(w)
+	l, id, err := t.request(addr, m, body, 0, w.done)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case o := <-w.outcome:
+		return o.body, o.err
+	case <-ctx.Done():
+		l.finish(id, nil, ctx.Err()) // does nothing if the reply won the race
+		o := <-w.outcome
+		return o.body, o.err
+	}
+}
+
+func (t *Transport) request(addr string, m Method, body []byte, timeout time.Duration, done func([]byte, error)) (*link, callID, error) {
+	l, err := t.linkTo(addr)
+	if err != nil {
+		return nil, 0, notSent(addr, err)
+	}
+	id, err := l.request(m, body, timeout, done)
+	if err != nil {
+		return nil, 0, notSent(addr, err)
+	}
+	return l, id, nil
+}
+
+// Stats returns the traffic counters.
+func (t *Transport) Stats() Stats {
+	c := &t.counters
+	return Stats{
+		FramesSent:     c.framesSent.Load(),
+		FramesReceived: c.framesReceived.Load(),
+		BytesSent:      c.bytesSent.Load(),
+		BytesReceived:  c.bytesReceived.Load(),
+		Writes:         c.writes.Load(),
+	}
+}
+
+// Close closes all listeners and connections, fails the pending calls, and waits for the readers.
+// A handler must therefore not call it.
+func (t *Transport) Close() error {
+	t.mu.Lock()
+	t.cancel() // under mu, so that no link or dialer is added from here on
+	t.mu.Unlock()
+	for _, l := range t.appendLinks(nil) {
+		l.close(errClosed)
+	}
+	t.workers.Wait()
+	t.bulkClient.CloseIdleConnections()
+	return nil
+}
+
+// now reads the monotonic clock. It is never zero.
+func (t *Transport) now() time.Duration { return time.Since(t.started) + 1 }
+
+// sleep waits for d, or until woken. It returns false if the transport has closed.
+func (t *Transport) sleep(d time.Duration, wake <-chan struct{}) bool {
+	select {
+	case <-time.After(d):
+	case <-wake:
+	case <-t.ctx.Done():
+	}
+	return t.ctx.Err() == nil
+}
+
+// signal leaves a wake-up in a channel of capacity one.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

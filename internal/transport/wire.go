@@ -1,0 +1,143 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+)
+
+// The formats in this file are described in docs/formats-log-and-wire.md.
+
+const (
+	// magic starts with a byte that starts neither an HTTP request nor a TLS record.
+	magic       = "\xd7TMARK"
+	wireVersion = 1
+	maxAddr     = 512
+)
+
+// connKind says what a connection will carry.
+type connKind byte
+
+const (
+	connLive connKind = 'L'
+	connBulk connKind = 'B'
+)
+
+func preamble(kind connKind) []byte { return append([]byte(magic), wireVersion, byte(kind)) }
+
+func readPreamble(r io.Reader) (connKind, error) {
+	var b [len(magic) + 2]byte
+	if _, err := io.ReadFull(r, b[:]); err != nil {
+		return 0, err
+	}
+	version, kind := b[len(magic)], connKind(b[len(magic)+1])
+	switch {
+	case string(b[:len(magic)]) != magic:
+		return 0, errors.New("not a Tidemark peer")
+	case version != wireVersion:
+		return 0, fmt.Errorf("the peer speaks wire version %d, and this node %d", version, wireVersion)
+	case kind != connLive && kind != connBulk:
+		return 0, fmt.Errorf("unknown kind of connection %q", kind)
+	}
+	return kind, nil
+}
+
+// hello is what each end of a live connection says first.
+type hello struct {
+	incarnation uint64
+	from        string // the sender's advertised address
+	to          string // the address by which the sender knows the receiver
+}
+
+func (h hello) encode() []byte {
+	b := binary.LittleEndian.AppendUint64(nil, h.incarnation)
+	b = binary.LittleEndian.AppendUint16(b, uint16(len(h.from)))
+	b = binary.LittleEndian.AppendUint16(b, uint16(len(h.to)))
+	return append(append(b, h.from...), h.to...)
+}
+
+func readHello(r io.Reader) (hello, error) {
+	var b [12]byte
+	if _, err := io.ReadFull(r, b[:]); err != nil {
+		return hello{}, err
+	}
+	from, to := int(binary.LittleEndian.Uint16(b[8:])), int(binary.LittleEndian.Uint16(b[10:]))
+	if max(from, to) > maxAddr {
+		return hello{}, fmt.Errorf("the peer sent an address of %d bytes", max(from, to))
+	}
+	addrs := make([]byte, from+to)
+	if _, err := io.ReadFull(r, addrs); err != nil {
+		return hello{}, err
+	}
+	return hello{binary.LittleEndian.Uint64(b[:]), string(addrs[:from]), string(addrs[from:])}, nil
+}
+
+type frameKind uint8
+
+const (
+	kindMessage frameKind = iota + 1
+	kindRequest
+	kindReply
+	kindError
+	kindPing
+)
+
+// callID pairs a reply with its request. It counts up from one on each connection.
+type callID uint64
+
+const headerSize = 14
+
+// header precedes the body of each frame.
+type header struct {
+	kind   frameKind
+	method Method
+	id     callID
+}
+
+func appendFrame(dst []byte, h header, body []byte) []byte {
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(body)))
+	dst = append(dst, byte(h.kind), byte(h.method))
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(h.id))
+	return append(dst, body...)
+}
+
+// readHeader returns the next frame's header and the size of its body.
+func readHeader(r *bufio.Reader) (header, int, error) {
+	b, err := r.Peek(headerSize)
+	if err != nil {
+		return header{}, 0, err
+	}
+	size := binary.LittleEndian.Uint32(b)
+	h := header{frameKind(b[4]), Method(b[5]), callID(binary.LittleEndian.Uint64(b[6:]))}
+	if h.kind < kindMessage || h.kind > kindPing || size > MaxBody || (h.kind == kindPing && size != pingSize) {
+		return header{}, 0, fmt.Errorf("malformed frame of kind %d and %d bytes", h.kind, size)
+	}
+	_, err = r.Discard(headerSize)
+	return h, int(size), err
+}
+
+const pingSize = 24
+
+// ping both asks and answers, as NTP's packets do. Since it says how long the answer was held, the
+// answer can wait for a write that is needed anyway.
+type ping struct {
+	stamp time.Duration // the sender's clock; zero if it wants no answer
+	echo  time.Duration // the stamp that this answers; zero if none
+	held  time.Duration // from that stamp's arrival until now
+}
+
+func (p ping) appendFrame(dst []byte) []byte {
+	var b [pingSize]byte
+	binary.LittleEndian.PutUint64(b[0:], uint64(p.stamp))
+	binary.LittleEndian.PutUint64(b[8:], uint64(p.echo))
+	binary.LittleEndian.PutUint64(b[16:], uint64(p.held))
+	return appendFrame(dst, header{kind: kindPing}, b[:])
+}
+
+func decodePing(b []byte) ping {
+	field := func(at int) time.Duration { return time.Duration(binary.LittleEndian.Uint64(b[at:])) }
+	return ping{stamp: field(0), echo: field(8), held: field(16)}
+}
