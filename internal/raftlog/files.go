@@ -1,0 +1,250 @@
+package raftlog
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	spareName   = "spare"    // a trimmed segment that waits to be recycled
+	stagingName = "next.tmp" // a segment whose header is not durable yet
+
+	// reserve is allocated beyond a segment's size, so that a full disk has room for the
+	// checkpoint that frees it.
+	reserve = 2 << 20
+
+	diskCategory = vfs.WriteCategoryUnspecified
+)
+
+// files is the chain of segment files. Only the appender changes it.
+//
+// A new segment reuses the file of a trimmed one when it can. Overwriting changes neither a file's
+// size nor its extents, so that fdatasync has no journal commit to wait for.
+type files struct {
+	fs          vfs.FS
+	dir         string
+	segmentSize int64
+
+	floor  segmentID // the oldest segment that is still needed
+	active *segment
+	next   *segment // made, but not in use until active is sealed
+	synced int64    // how much of active is durable
+	err    error    // final: ErrFailed or ErrClosed
+	size   atomic.Int64
+
+	mu       sync.RWMutex
+	segments map[segmentID]*segment // nil once closed
+
+	janitor  sync.WaitGroup
+	sweeping sync.Mutex // one janitor at a time
+	hasSpare atomic.Bool
+}
+
+func newFiles(fs vfs.FS, dir string, segmentSize int64) *files {
+	return &files{fs: fs, dir: dir, segmentSize: segmentSize, floor: 1, segments: make(map[segmentID]*segment)}
+}
+
+func (f *files) path(name string) string { return f.fs.PathJoin(f.dir, name) }
+
+// readAt reads from a segment, which may have been trimmed meanwhile: errSegmentGone.
+func (f *files) readAt(id segmentID, p []byte, offset int64) error {
+	f.mu.RLock()
+	s, closed := f.segments[id], f.segments == nil
+	f.mu.RUnlock()
+	switch {
+	case closed:
+		return ErrClosed
+	case s == nil:
+		return errSegmentGone
+	}
+	return s.readAt(p, offset)
+}
+
+// write frames a record and adds it to the active segment. What a failed write leaves behind is
+// overwritten by the next one.
+func (f *files) write(record []byte) (place, error) {
+	if f.err != nil {
+		return place{}, f.err
+	}
+	if len(record) > maxRecordSize {
+		return place{}, fmt.Errorf("raft log: a record of %d bytes is over the limit of %d", len(record), maxRecordSize)
+	}
+	s := f.active
+	s.salt.frame(record, f.synced)
+	if _, err := s.file.WriteAt(record, s.end); err != nil {
+		return place{}, fmt.Errorf("write raft log segment %d: %w", s.id, err)
+	}
+	at := place{s.id, uint32(s.end + recordHeaderSize)}
+	s.end += int64(len(record))
+	f.size.Add(int64(len(record)))
+	return at, nil
+}
+
+func (f *files) sync() error {
+	if f.err != nil || f.synced == f.active.end {
+		return f.err
+	}
+	if err := f.active.file.SyncData(); err != nil {
+		return f.fail(err)
+	}
+	f.synced = f.active.end
+	return nil
+}
+
+// fail makes a failed sync final. It keeps only the cause's text: an ENOSPC from a sync must not
+// look like one that is worth retrying.
+func (f *files) fail(cause error) error {
+	f.err = fmt.Errorf("%w: sync in %s: %s", ErrFailed, f.dir, cause.Error())
+	return f.err
+}
+
+// makeRoom moves on to a new segment if the active one is full.
+func (f *files) makeRoom(seq uint64) error {
+	if f.err != nil || f.active.end < f.segmentSize {
+		return f.err
+	}
+	if err := f.sync(); err != nil {
+		return err
+	}
+	if f.next == nil {
+		next, err := f.create(f.active.id+1, seq)
+		if err != nil {
+			return err
+		}
+		f.next = next
+	}
+	if _, err := f.write(make([]byte, recordHeaderSize)); err != nil { // the seal
+		return err
+	}
+	if err := f.sync(); err != nil {
+		return err
+	}
+	f.add(f.next)
+	f.next = nil
+	return nil
+}
+
+// add makes s the active segment.
+func (f *files) add(s *segment) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.segments[s.id] = s
+	f.active, f.synced = s, s.end
+	f.size.Add(s.end)
+}
+
+// create makes an empty segment. It gets its name only once its header is durable.
+func (f *files) create(id segmentID, seq uint64) (*segment, error) {
+	staging := f.path(stagingName)
+	if f.hasSpare.Load() {
+		_ = f.fs.Rename(f.path(spareName), staging) // a new file will do as well
+		f.hasSpare.Store(false)
+	}
+	file, err := f.fs.OpenReadWrite(staging, diskCategory)
+	if err != nil {
+		return nil, fmt.Errorf("create raft log segment %d: %w", id, err)
+	}
+	s := &segment{segmentHeader: segmentHeader{id: id, floor: f.floor, seq: seq}, end: segmentHeaderSize, file: file}
+	rand.Read(s.salt[:])
+	if err := f.install(s, staging); err != nil {
+		file.Close()
+		_ = f.fs.Remove(staging) // gives back a partial allocation; otherwise the next try reuses it
+		return nil, fmt.Errorf("create raft log segment %d: %w", id, err)
+	}
+	return s, nil
+}
+
+func (f *files) install(s *segment, staging string) error {
+	// Other errors mean that the file system cannot preallocate, which only costs speed.
+	if err := s.file.Preallocate(0, f.segmentSize+reserve); errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	if _, err := s.file.WriteAt(s.encode(), 0); err != nil {
+		return err
+	}
+	if err := s.file.Sync(); err != nil {
+		return f.fail(err)
+	}
+	if err := f.fs.Rename(staging, f.path(s.id.fileName())); err != nil {
+		return err
+	}
+	if err := syncDir(f.fs, f.dir); err != nil {
+		return f.fail(err)
+	}
+	return nil
+}
+
+// retire takes the segments below the floor out of the chain, and disposes of their files in the
+// background: freeing their blocks can take tens of milliseconds.
+func (f *files) retire() {
+	var retired []*segment
+	f.mu.Lock()
+	for id, s := range f.segments {
+		if id < f.floor {
+			retired = append(retired, s)
+			delete(f.segments, id)
+			f.size.Add(-s.end)
+		}
+	}
+	f.mu.Unlock()
+
+	f.janitor.Go(func() {
+		f.sweeping.Lock()
+		defer f.sweeping.Unlock()
+		// A file that stays behind is below the floor, so the next Open removes it.
+		for _, s := range retired {
+			_ = s.close()
+			path := f.path(s.id.fileName())
+			if !f.hasSpare.Load() && f.fs.Rename(path, f.path(spareName)) == nil {
+				f.hasSpare.Store(true)
+			} else {
+				_ = f.fs.Remove(path)
+			}
+		}
+	})
+}
+
+func (f *files) close() error {
+	f.janitor.Wait()
+	f.mu.Lock()
+	segments := f.segments
+	f.segments, f.err = nil, ErrClosed
+	f.mu.Unlock()
+	var err error
+	for _, s := range segments {
+		err = errors.Join(err, s.close())
+	}
+	if f.next != nil {
+		err = errors.Join(err, f.next.close())
+	}
+	return err
+}
+
+func syncDir(fs vfs.FS, dir string) error {
+	d, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// makeDir creates dir and its missing parents, durably.
+func makeDir(fs vfs.FS, dir string) error {
+	parent := fs.PathDir(dir)
+	if _, err := fs.Stat(parent); errors.Is(err, os.ErrNotExist) && parent != dir {
+		if err := makeDir(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncDir(fs, parent)
+}

@@ -1,0 +1,65 @@
+package raftlog
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// Witness notes that a peer's Seq has reached seq. The next Append stores it.
+func (l *Log) Witness(node base.NodeID, seq uint64) {
+	m := &l.marks
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if seq > m.highest[node] {
+		m.highest[node] = seq
+		m.changed[node] = seq
+	}
+}
+
+// Witnessed returns the highest Seq heard from a peer, or zero.
+func (l *Log) Witnessed(node base.NodeID) uint64 {
+	l.marks.mu.Lock()
+	defer l.marks.mu.Unlock()
+	return l.marks.highest[node]
+}
+
+type mark struct {
+	node base.NodeID
+	seq  uint64
+}
+
+// marks holds the highest Seq heard from each peer.
+type marks struct {
+	mu      sync.Mutex
+	highest map[base.NodeID]uint64
+	changed map[base.NodeID]uint64 // the part of highest that no record holds yet
+}
+
+func (m *marks) all() []mark     { return m.list(m.highest) }
+func (m *marks) unsaved() []mark { return m.list(m.changed) }
+
+func (m *marks) list(from map[base.NodeID]uint64) []mark {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	list := make([]mark, 0, len(from))
+	for node, seq := range from {
+		list = append(list, mark{node, seq})
+	}
+	slices.SortFunc(list, func(a, b mark) int { return cmp.Compare(a.node, b.node) })
+	return list
+}
+
+// saved takes in the marks of a record that was written or replayed.
+func (m *marks) saved(list []mark) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, k := range list {
+		if k.seq >= m.highest[k.node] {
+			m.highest[k.node] = k.seq
+			delete(m.changed, k.node)
+		}
+	}
+}
