@@ -1,0 +1,232 @@
+package export
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+const (
+	// layoutTimeout bounds one request for sections or pieces.
+	layoutTimeout = 10 * time.Second
+	// A listing ends after this many pieces or sections. Each section may cost a round trip.
+	listedPieces, listedSections = 256, 16
+)
+
+// File is an active export, seen as a run of bytes. It holds no resources.
+type File struct {
+	service *Service
+	export  meta.Export
+	id      fileID
+	table   *schema.Table
+	header  []byte
+	totals  base.Totals // of the rows
+}
+
+// Piece is a run of whole rows in a file, or its header.
+type Piece struct {
+	Offset int64
+	Size   base.Size
+	Home   meta.Node // serves it without a second hop
+}
+
+// piece is an extent with its place in a file. The header is a piece with no rows.
+type piece struct {
+	base.Extent
+	start, end int64
+}
+
+func (p piece) isHeader() bool { return p.Totals.Rows == 0 }
+
+// Open returns the file of an export that the node's view shows as active. It does no I/O.
+func (s *Service) Open(id meta.ExportID) (*File, error) {
+	v, e, err := s.active(id)
+	if err != nil {
+		return nil, err
+	}
+	table, pinned := v.TableByID(e.Table), v.Pinned(e.TS, e.Table)
+	if table == nil || pinned == nil {
+		return nil, base.Errorf(base.Unavailable, "the instant of export %s is not pinned on this node", id)
+	}
+	f := &File{service: s, export: *e, id: fileOf(e), table: table.Schema, header: table.Schema.Header(e.Format), totals: pinned.Totals}
+	if size := int64(len(f.header)) + f.totals.In[e.Format].Bytes; size != e.Size.Bytes {
+		return nil, fmt.Errorf("export %s promises %d bytes, but its instant has %d", id, e.Size.Bytes, size)
+	}
+	return f, nil
+}
+
+// active returns an export as it is now, or the reason why it may not be served.
+func (s *Service) active(id meta.ExportID) (*meta.View, *meta.Export, error) {
+	v, err := s.source.View()
+	if err != nil {
+		return nil, nil, err
+	}
+	e := v.Export(id)
+	if e == nil {
+		return nil, nil, base.Errorf(base.Unavailable, "export %s is not active on this node: ask again", id)
+	}
+	if e.Ended != "" {
+		return nil, nil, base.Expired(e.Ended)
+	}
+	return v, e, nil
+}
+
+// Size returns the file's length.
+func (f *File) Size() int64 { return f.export.Size.Bytes }
+
+// Readable reports the error that reading at an offset is known to give. It scans nothing,
+// and does not count as activity.
+func (f *File) Readable(ctx context.Context, offset int64) error {
+	if offset < int64(len(f.header)) || offset >= f.export.Confirmed {
+		return nil
+	}
+	_, _, _, err := f.sectionAt(ctx, offset)
+	return err
+}
+
+// Pieces lists consecutive pieces, from the one that holds offset. There is at least one,
+// unless offset is the end.
+func (f *File) Pieces(ctx context.Context, offset int64) ([]Piece, error) {
+	w := f.watch(ctx, waitingClient{})
+	defer w.close()
+	var list []Piece
+	for sections := 0; offset < f.Size() && len(list) < listedPieces && sections < listedSections; {
+		var p piece
+		locate := func(int) (err error) {
+			p, err = f.pieceAt(w.ctx, offset)
+			return err
+		}
+		if len(list) == 0 {
+			if err := f.retry(w.ctx, locate); err != nil {
+				return nil, err
+			}
+		} else if locate(0) != nil {
+			break // the client meets the error, if it lasts, when it asks for the rest
+		}
+		list = append(list, f.describe(p))
+		if offset = p.end; offset < f.Size() && f.startsSection(w.ctx, offset) {
+			sections++
+		}
+	}
+	return list, nil
+}
+
+func (f *File) startsSection(ctx context.Context, offset int64) bool {
+	_, _, start, err := f.sectionAt(ctx, offset)
+	return err == nil && start == offset
+}
+
+func (f *File) describe(p piece) Piece {
+	size := p.Totals.In[f.id.format]
+	if p.isHeader() {
+		size = base.Size{Bytes: p.end, Checksum: schema.Checksum(f.header)}
+	}
+	return Piece{Offset: p.start, Size: size, Home: f.service.home(pieceID{f.id, p.Span.Start})}
+}
+
+// pieceAt returns the piece that holds an offset below the file's size.
+func (f *File) pieceAt(ctx context.Context, offset int64) (piece, error) {
+	if offset < int64(len(f.header)) {
+		return piece{end: int64(len(f.header))}, nil
+	}
+	sections, i, sectionStart, err := f.sectionAt(ctx, offset)
+	if err != nil {
+		return piece{}, err
+	}
+	section := sections.extents[i]
+	pieces, err := sections.parts[i].get(ctx, func() (*tiling, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), layoutTimeout)
+		defer cancel()
+		extents, err := f.service.source.Pieces(ctx, f.id.ts, section.Span)
+		if err != nil {
+			return nil, err
+		}
+		return newTiling(section, extents)
+	})
+	if err != nil {
+		return piece{}, f.explain(err, sectionStart+section.Totals.In[f.id.format].Bytes)
+	}
+	j, start := pieces.find(f.id.format, offset-sectionStart)
+	return piece{pieces.extents[j], sectionStart + start, sectionStart + pieces.ends[f.id.format][j]}, nil
+}
+
+// sectionAt returns the index and the first offset of the section that holds an offset past
+// the header. It fails if that section has been released.
+func (f *File) sectionAt(ctx context.Context, offset int64) (sections *tiling, i int, start int64, err error) {
+	sections, err = f.service.layouts.of(f.id.instant).get(ctx, func() (*tiling, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), layoutTimeout)
+		defer cancel()
+		extents, err := f.service.source.Sections(ctx, f.id.ts, f.id.table)
+		if err != nil {
+			return nil, err
+		}
+		t, err := newTiling(base.Extent{Span: base.TableSpan(f.id.table), Totals: f.totals}, extents)
+		if err != nil {
+			return nil, err
+		}
+		t.parts = make([]lazyTiling, len(extents))
+		return t, nil
+	})
+	if err != nil {
+		return nil, 0, 0, f.explain(err, f.Size())
+	}
+	v, _, err := f.service.active(f.export.ID)
+	if err != nil {
+		return nil, 0, 0, err
+	}
+	i, start = sections.find(f.id.format, offset-int64(len(f.header)))
+	if pinned := v.Pinned(f.id.ts, f.id.table); pinned != nil && sections.extents[i].Span.Start < pinned.From {
+		return nil, 0, 0, errReleased
+	}
+	return sections, i, start + int64(len(f.header)), nil
+}
+
+var errReleased = &base.Error{
+	Code:    base.SnapshotExpired,
+	Reason:  base.EndReleased,
+	Message: "snapshot expired: these bytes were released when progress past them was confirmed",
+}
+
+// explain turns a failure to get the bytes before end into what the client should hear.
+// Only this export's own state can say that it has expired: another error that says so
+// is about an instant, or comes from a node that is behind.
+func (f *File) explain(err error, end int64) error {
+	_, e, ended := f.service.active(f.export.ID)
+	switch {
+	case ended != nil:
+		return ended
+	case end <= e.Confirmed:
+		return errReleased
+	}
+	return base.Errorf(base.Unavailable, "part of the table cannot be read now: %v", err)
+}
+
+// retry calls attempt until it succeeds, the bytes are gone for good, or ctx ends.
+func (f *File) retry(ctx context.Context, attempt func(round int) error) error {
+	var last error
+	for round, pause := 0, 20*time.Millisecond; ; round, pause = round+1, min(2*pause, 400*time.Millisecond) {
+		err := attempt(round)
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		if last = err; base.CodeOf(err) == base.SnapshotExpired {
+			return err
+		}
+		f.service.metrics.retries.Inc()
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+	if last != nil {
+		f.service.log.Warn("a download stopped while waiting for a piece", "export", f.export.ID, "error", last)
+	}
+	return context.Cause(ctx)
+}

@@ -1,0 +1,39 @@
+package export
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	paced      [workKinds]prometheus.Counter
+	sent       prometheus.Counter
+	cacheHits  prometheus.Counter
+	assembled  prometheus.Counter
+	retries    prometheus.Counter
+	mismatches prometheus.Counter
+	downloads  prometheus.Gauge
+}
+
+func newMetrics(r prometheus.Registerer, c *cache) *metrics {
+	auto := promauto.With(r)
+	counter := func(name, help string) prometheus.Counter {
+		return auto.NewCounter(prometheus.CounterOpts{Name: "tidemark_export_" + name, Help: help})
+	}
+	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_export_cache_bytes", Help: "Size of this node's cached pieces."},
+		func() float64 { return float64(c.size()) })
+	return &metrics{
+		paced: [workKinds]prometheus.Counter{
+			rendering:  counter("rendered_bytes_total", "Bytes scanned and rendered, before compression."),
+			toPeer:     counter("peer_bytes_total", "Compressed bytes sent to other nodes."),
+			toClient:   counter("wire_bytes_total", "Bytes sent to clients, as encoded."),
+			inspecting: counter("inspected_bytes_total", "Bytes read to find row ends for pages and tokens."),
+		},
+		sent:       counter("sent_bytes_total", "Bytes sent to clients, before compression."),
+		cacheHits:  counter("cache_hits_total", "Pieces read from the cache."),
+		assembled:  counter("cache_misses_total", "Pieces that had to be rendered."),
+		retries:    counter("retries_total", "Times that a download had to wait and try again."),
+		mismatches: counter("mismatches_total", "Renderings that did not match their totals, and were not sent."),
+		downloads:  auto.NewGauge(prometheus.GaugeOpts{Name: "tidemark_export_downloads", Help: "Downloads in progress."}),
+	}
+}

@@ -1,0 +1,65 @@
+package export
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// maxSpareBytes keeps the rare huge piece from pinning its memory for ever.
+const maxSpareBytes = 8 << 20
+
+var spareBuffers = sync.Pool{New: func() any { return new(buffer) }}
+
+// pool lends a bounded number of buffers, first come, first served.
+type pool struct {
+	slots   *semaphore.Weighted
+	waiters atomic.Int32
+}
+
+// buffer holds one piece. It has one owner, who must release it.
+type buffer struct {
+	frames frames
+	pool   *pool
+}
+
+func newPool(buffers int64) *pool { return &pool{slots: semaphore.NewWeighted(buffers)} }
+
+// get waits for a buffer.
+func (p *pool) get(ctx context.Context) (*buffer, error) {
+	if b := p.tryGet(); b != nil {
+		return b, nil
+	}
+	p.waiters.Add(1)
+	defer p.waiters.Add(-1)
+	if err := p.slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	return p.lend(), nil
+}
+
+// tryGet returns a buffer, or nil if none is free.
+func (p *pool) tryGet() *buffer {
+	if !p.slots.TryAcquire(1) {
+		return nil
+	}
+	return p.lend()
+}
+
+func (p *pool) lend() *buffer {
+	b := spareBuffers.Get().(*buffer)
+	b.frames, b.pool = b.frames[:0], p
+	return b
+}
+
+// crowded reports whether someone is waiting for a buffer.
+func (p *pool) crowded() bool { return p.waiters.Load() > 0 }
+
+func (b *buffer) release() {
+	b.pool.slots.Release(1)
+	if cap(b.frames) <= maxSpareBytes {
+		spareBuffers.Put(b)
+	}
+}

@@ -1,0 +1,214 @@
+package export
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// readAhead is how many pieces a reader fetches beyond the one that it is in.
+	readAhead = 2
+	// turn is how long a reader may keep a piece while others are waiting for memory.
+	turn = time.Second
+)
+
+// reader yields part of a file, a slice at a time. A slice is a copy, so the pieces
+// behind it can be taken away while a slow client is still being sent it.
+type reader struct {
+	file        *File
+	offset, end int64
+	scratch     *sliceBuffers
+
+	mu      sync.Mutex // held by next, even while it waits
+	fetches []*fetch   // consecutive pieces, from the one that holds offset
+}
+
+type sliceBuffers struct{ plain, packed []byte }
+
+var spareSlices = sync.Pool{New: func() any { return new(sliceBuffers) }}
+
+// fetch is a piece that is on its way, or has arrived.
+type fetch struct {
+	cancel context.CancelFunc
+	end    atomic.Int64  // where the piece ends; zero until that is known
+	done   chan struct{} // closed once the fields below are set
+
+	err    error
+	buffer *buffer // nil after an error
+	unread frames  // the rest of buffer
+	at     int64   // the offset of unread's first byte
+	since  time.Time
+}
+
+func (f *File) newReader(start, end int64) *reader {
+	return &reader{file: f, offset: start, end: end, scratch: spareSlices.Get().(*sliceBuffers)}
+}
+
+// next returns the bytes at r.offset, which must be below r.end, and moves past them.
+// If compress is set they come as one zstd frame. They are valid until the next call.
+func (r *reader) next(ctx context.Context, compress bool) ([]byte, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	current, err := r.await(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.fetchAhead(ctx)
+
+	var frame []byte
+	var start int64
+	for current.at <= r.offset {
+		var n int64
+		frame, n, current.unread = current.unread.cut()
+		start, current.at = current.at, current.at+n
+	}
+	from, to := r.offset-start, min(current.at, r.end)-start
+	slice, err := r.extract(frame, current.at-start, from, to, compress)
+	r.offset = start + to
+	if len(current.unread) == 0 {
+		current.discard()
+		r.fetches = r.fetches[1:]
+	}
+	return slice, err
+}
+
+// extract copies part of a frame. A whole frame is not compressed again.
+func (r *reader) extract(frame []byte, plainLen, from, to int64, compress bool) (slice []byte, err error) {
+	codec, b := r.file.service.codec, r.scratch
+	if compress && to-from == plainLen {
+		b.packed = append(b.packed[:0], frame...)
+		return b.packed, nil
+	}
+	if b.plain, err = codec.decoder.DecodeAll(frame, b.plain[:0]); err != nil {
+		return nil, fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	if int64(len(b.plain)) != plainLen {
+		return nil, errDamaged
+	}
+	if compress {
+		b.packed = codec.encoder.EncodeAll(b.plain[from:to], b.packed[:0])
+		return b.packed, nil
+	}
+	return b.plain[from:to], nil
+}
+
+// await returns the piece that holds r.offset.
+func (r *reader) await(ctx context.Context) (*fetch, error) {
+	for {
+		insisting := len(r.fetches) == 0
+		if insisting {
+			r.fetches = append(r.fetches, r.start(ctx, r.offset, nil))
+		}
+		current := r.fetches[0]
+		select {
+		case <-current.done:
+		case <-ctx.Done():
+		}
+		if err := context.Cause(ctx); err != nil {
+			return nil, err
+		}
+		if current.err == nil || insisting {
+			return current, current.err
+		}
+		r.discardAll() // reading ahead failed, and tried only once
+	}
+}
+
+// fetchAhead starts on the pieces to come, as far as there is memory to spare.
+func (r *reader) fetchAhead(ctx context.Context) {
+	if len(r.fetches) > readAhead {
+		return
+	}
+	if next := r.fetches[len(r.fetches)-1].end.Load(); next != 0 && next < r.end {
+		if b := r.file.service.ahead.tryGet(); b != nil {
+			r.fetches = append(r.fetches, r.start(ctx, next, b))
+		}
+	}
+}
+
+// start fetches the piece that holds offset. Given a buffer, it tries once. Otherwise it
+// insists, and holds no buffer between attempts, so that a dead range starves nobody.
+func (r *reader) start(ctx context.Context, offset int64, spare *buffer) *fetch {
+	ctx, cancel := context.WithCancel(ctx)
+	f, s := r.file, r.file.service
+	result := &fetch{cancel: cancel, done: make(chan struct{})}
+	attempt := func(round int, b *buffer) error {
+		p, err := f.pieceAt(ctx, offset)
+		if err == nil {
+			result.end.Store(p.end)
+			err = f.load(ctx, p, round, b)
+		}
+		if err != nil {
+			b.release()
+			return err
+		}
+		result.buffer, result.unread, result.at, result.since = b, b.frames, p.start, time.Now()
+		return nil
+	}
+	go func() {
+		defer close(result.done)
+		if spare != nil {
+			result.err = attempt(0, spare)
+			return
+		}
+		result.err = f.retry(ctx, func(round int) error {
+			b, err := s.reading.get(ctx)
+			if err != nil {
+				return err
+			}
+			return attempt(round, b)
+		})
+	}()
+	return result
+}
+
+// makeRoom gives up the reader's pieces if it has had its turn and others need the memory.
+// It may be called from any goroutine.
+func (r *reader) makeRoom() {
+	if !r.file.service.reading.crowded() || !r.mu.TryLock() {
+		return
+	}
+	defer r.mu.Unlock()
+	if len(r.fetches) > 0 && r.fetches[0].arrived() && time.Since(r.fetches[0].since) > turn {
+		r.discardAll()
+	}
+}
+
+func (r *reader) close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.discardAll()
+	spareSlices.Put(r.scratch)
+}
+
+func (r *reader) discardAll() {
+	for _, f := range r.fetches {
+		f.discard()
+	}
+	r.fetches = nil
+}
+
+func (f *fetch) arrived() bool {
+	select {
+	case <-f.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// discard stops a fetch and frees its buffer, without waiting for a disk that may be stuck.
+func (f *fetch) discard() {
+	f.cancel()
+	if !f.arrived() {
+		go func() {
+			<-f.done
+			f.discard()
+		}()
+	} else if f.buffer != nil {
+		f.buffer.release()
+	}
+}

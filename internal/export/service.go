@@ -1,0 +1,166 @@
+// Package export serves an export as a file that was never written.
+//
+// A file is its CSV header, if any, then the table's sections, each tiled by pieces.
+// The pieces' totals come from the write path and give every offset, length and
+// checksum without a scan. A piece's bytes are rendered beside a replica, compressed,
+// and cached on one node, its home, for every export of that instant.
+//
+// Invariants:
+//   - No byte of a piece is sent before the whole piece has matched its totals.
+//   - A piece that cannot be had is waited for, or fails the download. It is never skipped.
+//   - Bytes flow only while the node's view is fresh and shows the export active.
+//   - A client that stalls holds no scan slot, and gives up its pieces when others need the room.
+//   - The cache is disposable: losing or damaging it costs a scan and nothing else.
+package export
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+// Config is what a [Service] is built from.
+type Config struct {
+	Source     Source
+	Peers      *http.Client   // reaches the other nodes' Mux
+	Mux        *http.ServeMux // only peers may reach it
+	CacheDir   string         // emptied at the start
+	CacheBytes int64
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
+}
+
+// How many pieces a node holds in memory, by purpose. A holder only ever waits for a
+// purpose further down the list, so nodes that fetch from each other cannot deadlock.
+const (
+	readingPieces = 128 // being sent to clients
+	aheadPieces   = 64  // fetched before a client needs them
+	homePieces    = 48  // being sent to peers from their home
+	renderPieces  = 16  // being rendered for peers
+)
+
+// sweepEvery bounds the life of whatever a fetch in flight adds after the last [Service.Prune].
+const sweepEvery = time.Second
+
+// Service is one node's part in serving exports.
+type Service struct {
+	source  Source
+	log     *slog.Logger
+	metrics *metrics
+	codec   *codec
+	cache   *cache
+	peers   *peers
+
+	layouts  layouts
+	activity activity
+
+	scans                           *semaphore.Weighted
+	reading, ahead, homing, renders *pool
+
+	// maxWait is how long a client is left without a byte before it is told to come back.
+	maxWait time.Duration
+
+	views   chan *meta.View
+	stop    context.CancelFunc
+	sweeper sync.WaitGroup
+}
+
+// New starts a service and registers its handlers for peers.
+func New(cfg Config) (*Service, error) {
+	codec, err := newCodec()
+	if err != nil {
+		return nil, err
+	}
+	cache, err := openCache(cfg.CacheDir, cfg.CacheBytes, cfg.Logger)
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	s := &Service{
+		source:  cfg.Source,
+		log:     cfg.Logger,
+		metrics: newMetrics(cfg.Metrics, cache),
+		codec:   codec,
+		cache:   cache,
+		peers:   &peers{client: cfg.Peers},
+		scans:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+		reading: newPool(readingPieces),
+		ahead:   newPool(aheadPieces),
+		homing:  newPool(homePieces),
+		renders: newPool(renderPieces),
+		maxWait: 24 * time.Second,
+		views:   make(chan *meta.View, 1),
+		stop:    stop,
+	}
+	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(s.homing, s.servePiece))
+	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(s.renders, s.render))
+	s.sweeper.Go(func() { s.sweep(ctx) })
+	return s, nil
+}
+
+// TakeActivity returns the exports that clients have used since the last call.
+func (s *Service) TakeActivity() []meta.Activity { return s.activity.take() }
+
+// Prune drops what no active export in v can read. It returns before that is done.
+func (s *Service) Prune(v *meta.View) {
+	select {
+	case s.views <- v:
+	default: // the next sweep will see v, or a newer view
+	}
+}
+
+// CacheBytes returns the size of the cached pieces on disk.
+func (s *Service) CacheBytes() int64 { return s.cache.size() }
+
+// DropCache empties the cache.
+func (s *Service) DropCache() { s.cache.retain(func(pieceID) bool { return false }) }
+
+// Close stops background work and empties the cache.
+func (s *Service) Close() {
+	s.stop()
+	s.sweeper.Wait()
+	s.cache.close()
+}
+
+func (s *Service) sweep(ctx context.Context) {
+	tick := time.NewTicker(sweepEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case v := <-s.views:
+			s.prune(v)
+		case <-tick.C:
+			if v, err := s.source.View(); err == nil {
+				s.prune(v)
+			}
+		}
+	}
+}
+
+func (s *Service) prune(v *meta.View) {
+	firstNeeded := map[fileID]base.Key{}
+	instants := map[instant]bool{}
+	for i := range v.Exports {
+		e := &v.Exports[i]
+		if pinned := v.Pinned(e.TS, e.Table); e.Ended == "" && pinned != nil {
+			firstNeeded[fileOf(e)] = pinned.From
+			instants[fileOf(e).instant] = true
+		}
+	}
+	s.layouts.retain(instants)
+	s.cache.retain(func(id pieceID) bool {
+		from, ok := firstNeeded[id.fileID]
+		return ok && id.start >= from
+	})
+}

@@ -1,0 +1,97 @@
+package export
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// watchEvery is well under the shortest idle limit, which is a second.
+const watchEvery = 200 * time.Millisecond
+
+// watched is a request as its watch sees it. Its methods are called on the watch's goroutine.
+type watched interface {
+	// poll reports whether the request keeps its export from being idle.
+	poll() (active bool)
+	// interrupt is called when the request must stop, in case it is blocked on its client.
+	interrupt()
+}
+
+// waitingClient has asked for bytes, and is waiting for the server.
+type waitingClient struct{}
+
+func (waitingClient) poll() bool { return true }
+func (waitingClient) interrupt() {}
+
+// pollingClient has asked about the export, which does not keep it alive.
+type pollingClient struct{}
+
+func (pollingClient) poll() bool { return false }
+func (pollingClient) interrupt() {}
+
+// watch follows one request, even while that is blocked. It reports activity, and cancels
+// ctx when the export ends, the view goes stale, or the client has been kept waiting too long.
+type watch struct {
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	done   chan struct{}
+
+	started      time.Time
+	waitingSince atomic.Int64 // nanoseconds after started; negative while the client sets the pace
+}
+
+func (f *File) watch(ctx context.Context, request watched) *watch {
+	w := &watch{done: make(chan struct{}), started: time.Now()}
+	w.ctx, w.cancel = context.WithCancelCause(ctx)
+	s := f.service
+	report := func() {
+		if request.poll() {
+			s.activity.note(f.export.ID, 0)
+		}
+	}
+	report()
+	go func() {
+		defer close(w.done)
+		tick := time.NewTicker(watchEvery)
+		defer tick.Stop()
+		for {
+			select {
+			case <-w.ctx.Done():
+				request.interrupt()
+				return
+			case <-tick.C:
+			}
+			report()
+			if _, _, err := s.active(f.export.ID); err != nil {
+				w.cancel(err)
+			} else if w.waited() > s.maxWait {
+				w.cancel(base.Errorf(base.Unavailable, "part of the table could not be read for %v: try again", s.maxWait))
+			}
+		}
+	}()
+	return w
+}
+
+// waited returns how long the client has been waiting for the server.
+func (w *watch) waited() time.Duration {
+	since := time.Duration(w.waitingSince.Load())
+	if since < 0 {
+		return 0
+	}
+	return time.Since(w.started) - since
+}
+
+// onClientTime runs send, during which any delay is the client's.
+func (w *watch) onClientTime(send func() error) error {
+	w.waitingSince.Store(-1)
+	err := send()
+	w.waitingSince.Store(int64(time.Since(w.started)))
+	return err
+}
+
+func (w *watch) close() {
+	w.cancel(nil)
+	<-w.done
+}
