@@ -32,7 +32,11 @@ func (c *Client) Healthy(ctx context.Context) error {
 
 // Status describes the cluster.
 func (c *Client) Status(ctx context.Context) (Status, error) {
-	return get[Status](ctx, c, "/v1/status", "")
+	status, err := get[Status](ctx, c, "/v1/status", "")
+	for _, n := range status.Nodes {
+		c.nodes.learn(n.URL) // so that the client outlives the nodes that it was given
+	}
+	return status, err
 }
 
 // Metrics returns one node's metrics in Prometheus's text format.

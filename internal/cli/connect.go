@@ -21,6 +21,8 @@ type clientFlags struct {
 	caFile   string
 	retryFor time.Duration
 	json     bool
+
+	onRetry func(err error, wait time.Duration) // optional
 }
 
 // addClientFlags gives the flags to cmd and its subcommands.
@@ -34,6 +36,23 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 	flags.DurationVar(&f.retryFor, "retry-for", client.DefaultRetryFor, "give up after this long without progress")
 	flags.BoolVar(&f.json, "json", false, "print JSON")
 	return f
+}
+
+func (f *clientFlags) setRetryDefault(cmd *cobra.Command, retryFor time.Duration) {
+	f.retryFor = retryFor
+	cmd.PersistentFlags().Lookup("retry-for").DefValue = retryFor.String()
+}
+
+// connected makes a command's RunE of a function that needs a client.
+func (f *clientFlags) connected(do func(cmd *cobra.Command, c *client.Client, args []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		c, err := f.connect()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return do(cmd, c, args)
+	}
 }
 
 // connect returns a client, which the caller closes.
@@ -61,6 +80,7 @@ func (f *clientFlags) config() (client.Config, error) {
 	cfg := client.Config{
 		Key:      strings.TrimSpace(cmp.Or(f.key, os.Getenv("TIDEMARK_KEY"))),
 		RetryFor: f.retryFor,
+		OnRetry:  f.onRetry,
 	}
 	for u := range strings.SplitSeq(cmp.Or(f.url, os.Getenv("TIDEMARK_URL")), ",") {
 		if u = strings.TrimSpace(u); u != "" {

@@ -34,11 +34,23 @@ func newRootCommand() *cobra.Command {
 Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired.`,
 		Example: `  tidemark demo
   tidemark pull ledger -o ledger.ndjson --url https://db1:7400 --key "$KEY"`,
+		Version:       version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
 	root.AddCommand(
-	// commands
+		newDevCommand(),
+		// commands
+		newPullCommand(),
+		newVerifyCommand(),
+		newInitCommand(),
+		newStatusCommand(),
+		newTablesCommand(),
+		newExportsCommand(),
+		newSnapshotsCommand(),
+		newKeysCommand(),
+		newNodesCommand(),
+		newVersionCommand(),
 	)
 	return root
 }

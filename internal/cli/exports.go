@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrytide/tidemark/client"
+)
+
+func newExportsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "exports",
+		Short: "List, create or end exports",
+		Example: `  tidemark exports
+  tidemark exports create ledger --format csv
+  tidemark exports delete "$ID"`,
+	}
+	flags := addClientFlags(cmd)
+	listing(cmd, flags, func(cmd *cobra.Command, c *client.Client) error {
+		exports, err := c.Exports(cmd.Context())
+		if err != nil {
+			return err
+		}
+		header := []string{"ID", "TABLE", "FORMAT", "OWNER", "STATE", "SIZE", "SENT", "RATE", "HELD", "LEASE LEFT"}
+		return printList(cmd, flags, "exports", exports, header, func(e client.Export) []string {
+			row := []string{e.ID, e.Table, e.Format, e.Owner, exportState(e), size(e.Bytes)}
+			if e.State != "active" {
+				return append(row, "-", "-", "-", "-")
+			}
+			return append(row, size(e.SentBytes), size(e.BytesPerSecond)+"/s", size(e.HeldBytes), wholeSeconds(e.LeaseLeftSeconds))
+		})
+	})
+
+	var wanted exportFlags
+	create := &cobra.Command{
+		Use:     "create TABLE",
+		Short:   "Create an export, to download with another tool",
+		Example: `  tidemark exports create ledger --format csv --lease 2h --json | jq -r .url`,
+		Args:    exactArgs("TABLE"),
+		RunE: flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
+			req, err := wanted.request(cmd, args[0])
+			if err != nil {
+				return err
+			}
+			export, err := c.CreateExport(cmd.Context(), req)
+			if err != nil {
+				return err
+			}
+			return printExport(cmd, flags, export)
+		}),
+	}
+	wanted.add(create, "ndjson", "csv")
+
+	cmd.AddCommand(create, &cobra.Command{
+		Use:     "show ID",
+		Short:   "Describe an export",
+		Example: `  tidemark exports show "$ID"`,
+		Args:    exactArgs("ID"),
+		RunE: flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
+			export, err := c.Export(cmd.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			return printExport(cmd, flags, export)
+		}),
+	}, deleting(&cobra.Command{
+		Short:   "Finish or cancel an export",
+		Aliases: []string{"cancel"},
+		Example: `  tidemark exports delete "$ID"`,
+	}, flags, "ID", (*client.Client).DeleteExport))
+	return cmd
+}
+
+func exportState(e client.Export) string {
+	if e.Reason != "" && e.Reason != e.State {
+		return fmt.Sprintf("%s (%s)", e.State, e.Reason)
+	}
+	return e.State
+}
+
+func printExport(cmd *cobra.Command, flags *clientFlags, e client.Export) error {
+	if flags.json {
+		return printJSON(cmd.OutOrStdout(), e)
+	}
+	return printColumns(cmd.OutOrStdout(), [][]string{
+		{"ID", e.ID},
+		{"Table", e.Table},
+		{"Format", e.Format},
+		{"State", exportState(e)},
+		{"Snapshot", e.SnapshotTS.String()},
+		{"Expires", e.ExpiresAt.Format(time.RFC3339)},
+		{"Rows", count(e.Rows)},
+		{"Bytes", count(e.Bytes)},
+		{"Checksum", e.Checksum},
+		{"Held", size(e.HeldBytes)},
+		{"URL", e.URL},
+	})
+}

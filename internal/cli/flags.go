@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/quarrytide/tidemark/client"
+)
+
+// exactArgs requires one argument, not empty, for each name.
+func exactArgs(names ...string) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) > len(names) {
+			return usageErrorf("unexpected argument %q", args[len(names)])
+		}
+		for i, name := range names {
+			if i >= len(args) || args[i] == "" {
+				return usageErrorf("missing %s: %s", name, cmd.UseLine())
+			}
+		}
+		return nil
+	}
+}
+
+// byteSize is a flag's positive number of bytes, such as 500kB or 2GiB. Zero means unset.
+type byteSize int64
+
+func (b *byteSize) Set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	if err != nil || n == 0 || n > math.MaxInt64 {
+		return errors.New("want a positive size such as 4096, 500kB or 2GiB")
+	}
+	*b = byteSize(n)
+	return nil
+}
+
+func (b *byteSize) String() string {
+	if *b == 0 {
+		return ""
+	}
+	return size(int64(*b))
+}
+
+func (*byteSize) Type() string { return "size" }
+
+// optionalSeconds returns nil for a duration flag that was not given.
+func optionalSeconds(cmd *cobra.Command, flag string, value time.Duration) (*float64, error) {
+	if !cmd.Flags().Changed(flag) {
+		return nil, nil
+	}
+	if value < time.Second {
+		return nil, usageErrorf("--%s must be at least 1s", flag)
+	}
+	return new(value.Seconds()), nil
+}
+
+// exportFlags describe an export.
+type exportFlags struct {
+	formats     []string
+	format      string
+	snapshot    string
+	lease, idle time.Duration
+	budget      byteSize
+}
+
+func (f *exportFlags) add(cmd *cobra.Command, formats ...string) {
+	f.formats = formats
+	flags := cmd.Flags()
+	flags.StringVar(&f.format, "format", "", "one of "+strings.Join(formats, ", "))
+	flags.StringVar(&f.snapshot, "snapshot", "", "export the snapshot with this `name` instead of the present")
+	flags.DurationVar(&f.lease, "lease", 0, "hold the snapshot for at most this long (default 8h)")
+	flags.DurationVar(&f.idle, "idle", 0, "end the export after this long without a download (default 30m)")
+	flags.Var(&f.budget, "storage-budget", "end the export if it holds more old versions than this, such as 50GB")
+	_ = cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(formats, cobra.ShellCompDirectiveNoFileComp))
+}
+
+func (f *exportFlags) request(cmd *cobra.Command, table string) (req client.ExportRequest, err error) {
+	req = client.ExportRequest{Table: table, Format: cmp.Or(f.format, "ndjson"), Snapshot: f.snapshot}
+	if !slices.Contains(f.formats, req.Format) {
+		return req, usageErrorf("unknown format %q: use one of %s", req.Format, strings.Join(f.formats, ", "))
+	}
+	if cmd.Flags().Changed("snapshot") && f.snapshot == "" {
+		return req, usageErrorf("--snapshot is empty") // an unset variable must not mean the present
+	}
+	if f.budget > 0 {
+		req.StorageBudgetBytes = new(int64(f.budget))
+	}
+	if req.LeaseSeconds, err = optionalSeconds(cmd, "lease", f.lease); err != nil {
+		return req, err
+	}
+	req.IdleSeconds, err = optionalSeconds(cmd, "idle", f.idle)
+	return req, err
+}

@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+)
+
+func newInitCommand() *cobra.Command {
+	var secretFile string
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Create the cluster and print its first admin key",
+		Long: `Init creates the cluster, once, from the nodes named in --join. They must all be running.
+The key is printed only now. --secret-file is needed unless the node is reached over loopback.`,
+		Example: `  tidemark init --url https://db1:7400 --secret-file /etc/tidemark/secret`,
+		Args:    exactArgs(),
+	}
+	flags := addClientFlags(cmd)
+	cmd.Flags().StringVar(&secretFile, "secret-file", "", "the `file` that the nodes were given")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cfg, err := flags.config()
+		if err != nil {
+			return err
+		}
+		cfg.Key = "" // it can only be another cluster's
+		var secret []byte
+		if secretFile != "" {
+			if secret, err = os.ReadFile(secretFile); err != nil {
+				return err
+			}
+		}
+		c, err := newClient(cfg)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		key, err := c.Init(cmd.Context(), secret)
+		if err != nil {
+			return err
+		}
+		if flags.json {
+			return printJSON(cmd.OutOrStdout(), map[string]string{"key": key})
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), key)
+		return err
+	}
+	return cmd
+}

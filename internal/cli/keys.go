@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrytide/tidemark/client"
+)
+
+func newKeysCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "keys",
+		Short: "List, create or revoke API keys",
+		Example: `  tidemark keys create acme --role partner --tables ledger
+  tidemark keys delete acme`,
+	}
+	flags := addClientFlags(cmd)
+	listing(cmd, flags, func(cmd *cobra.Command, c *client.Client) error {
+		keys, err := c.Keys(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return printList(cmd, flags, "keys", keys, []string{"NAME", "ROLE", "TABLES", "MAX EXPORTS"}, func(k client.Key) []string {
+			row := []string{k.Name, k.Role, "-", "-"}
+			if len(k.Tables) > 0 {
+				row[2] = strings.Join(k.Tables, ",")
+			}
+			if k.MaxExports > 0 {
+				row[3] = strconv.Itoa(k.MaxExports)
+			}
+			return row
+		})
+	})
+	cmd.AddCommand(newKeysCreateCommand(flags), deleting(&cobra.Command{
+		Short:   "Revoke a key and end its exports",
+		Aliases: []string{"revoke"},
+		Example: `  tidemark keys delete acme`,
+	}, flags, "NAME", (*client.Client).DeleteKey))
+	return cmd
+}
+
+func newKeysCreateCommand(flags *clientFlags) *cobra.Command {
+	var key client.Key
+	cmd := &cobra.Command{
+		Use:   "create NAME --role ROLE",
+		Short: "Create a key and print it, this once",
+		Long: `Create prints a new key. The cluster keeps only its hash. The roles:
+
+  admin    everything
+  monitor  status and metrics
+  writer   reads and transactions
+  partner  its own exports of the tables in --tables`,
+		Example: `  tidemark keys create acme --role partner --tables ledger --max-exports 2
+  tidemark keys create prometheus --role monitor`,
+		Args: exactArgs("NAME"),
+		RunE: flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
+			if key.Name = args[0]; key.Role == "" {
+				return usageErrorf("give the key a --role: admin, monitor, writer or partner")
+			}
+			created, err := c.CreateKey(cmd.Context(), key)
+			if client.CodeOf(err) == client.OutcomeUnknown {
+				return fmt.Errorf("%w; if 'tidemark keys' lists %s, delete it and create it again", err, key.Name)
+			} else if err != nil {
+				return err
+			}
+			if flags.json {
+				return printJSON(cmd.OutOrStdout(), created)
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), created.Key)
+			return err
+		}),
+	}
+	cmd.Flags().StringVar(&key.Role, "role", "", "admin, monitor, writer or partner")
+	cmd.Flags().StringSliceVar(&key.Tables, "tables", nil, "the `tables` that a partner may export")
+	cmd.Flags().IntVar(&key.MaxExports, "max-exports", 0, "the most exports that the key may have at once")
+	roles := []string{"admin", "monitor", "writer", "partner"}
+	_ = cmd.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(roles, cobra.ShellCompDirectiveNoFileComp))
+	return cmd
+}

@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrytide/tidemark/client"
+)
+
+const drainPollEvery = 500 * time.Millisecond
+
+func newNodesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "nodes",
+		Short: "List the nodes, or remove one",
+		Example: `  tidemark nodes
+  tidemark nodes remove 4`,
+	}
+	flags := addClientFlags(cmd)
+	listing(cmd, flags, func(cmd *cobra.Command, c *client.Client) error {
+		status, err := c.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return printNodes(cmd, flags, status.Nodes)
+	})
+	cmd.AddCommand(newNodesRemoveCommand(flags))
+	return cmd
+}
+
+func printNodes(cmd *cobra.Command, flags *clientFlags, nodes []client.Node) error {
+	header := []string{"ID", "URL", "STATE", "REPLICAS", "LEADERS", "DISK", "FREE", "READ P99", "EXPORTING"}
+	return printList(cmd, flags, "nodes", nodes, header, func(n client.Node) []string {
+		state := n.State
+		if n.Oracle {
+			state += ", oracle"
+		}
+		return []string{
+			fmt.Sprint(n.ID), n.URL, state, strconv.Itoa(n.Replicas), strconv.Itoa(n.Leaders),
+			size(n.DiskBytes), size(n.DiskFreeBytes), fmt.Sprintf("%.1f ms", n.ReadP99Millis), size(n.ExportBytesPerSecond) + "/s",
+		}
+	})
+}
+
+func newNodesRemoveCommand(flags *clientFlags) *cobra.Command {
+	var noWait bool
+	cmd := &cobra.Command{
+		Use:   "remove ID",
+		Short: "Move a node's replicas away and take it out of the cluster",
+		Long: `Remove drains a node and waits until it has left the cluster. Then it can be switched off.
+The draining goes on if this command is interrupted.`,
+		Example: `  tidemark nodes remove 4`,
+		Args:    exactArgs("ID"),
+	}
+	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the draining has started")
+	cmd.RunE = flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
+		id, err := strconv.ParseUint(args[0], 10, 32)
+		if err != nil {
+			return usageErrorf("%q is not a node's ID; 'tidemark nodes' lists them", args[0])
+		}
+		if err := c.RemoveNode(cmd.Context(), uint32(id)); err != nil {
+			return err
+		}
+		if noWait {
+			return printDone(cmd, flags, map[string]uint64{"draining": id}, "node %d is draining", id)
+		}
+		if err := awaitRemoval(cmd, c, uint32(id)); err != nil {
+			return err
+		}
+		return printDone(cmd, flags, map[string]uint64{"removed": id}, "node %d has left the cluster", id)
+	})
+	return cmd
+}
+
+func awaitRemoval(cmd *cobra.Command, c *client.Client, id uint32) error {
+	for reported := -1; ; {
+		status, err := c.Status(cmd.Context())
+		if err != nil {
+			return fmt.Errorf("node %d is draining, but its progress is unknown: %w", id, err)
+		}
+		i := slices.IndexFunc(status.Nodes, func(n client.Node) bool { return n.ID == id })
+		if i < 0 {
+			return nil
+		}
+		if left := status.Nodes[i].Replicas; left != reported {
+			fmt.Fprintf(cmd.ErrOrStderr(), "node %d: %d replicas left\n", id, left)
+			reported = left
+		}
+		select {
+		case <-cmd.Context().Done():
+			return cmd.Context().Err()
+		case <-time.After(drainPollEvery):
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/term"
+)
+
+const (
+	redrawEvery = 200 * time.Millisecond
+	rateWindow  = 30 * time.Second
+	barCells    = 24
+	clearLine   = "\r\x1b[K"
+	// quietFor is how long a download must stand still before the reason is shown.
+	quietFor = 2 * time.Second
+)
+
+// progressBar shows a download on a terminal. Anywhere else it prints only what println is given.
+type progressBar struct {
+	out      io.Writer
+	terminal bool
+	fd       int
+
+	mu      sync.Mutex
+	redraw  *time.Timer // nil when nothing is drawn any more
+	total   int64
+	samples []progressSample // within rateWindow, and the one before
+	problem error            // why the last attempt failed, if nothing has arrived since
+}
+
+type progressSample struct {
+	at   time.Time
+	done int64
+}
+
+func newProgressBar(out io.Writer) *progressBar {
+	b := &progressBar{out: out}
+	if f, ok := out.(*os.File); ok && term.IsTerminal(int(f.Fd())) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.terminal, b.fd = true, int(f.Fd())
+		b.redraw = time.AfterFunc(redrawEvery, b.draw)
+	}
+	return b
+}
+
+func (b *progressBar) set(done, total int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	if len(b.samples) > 0 && done < b.samples[len(b.samples)-1].done {
+		b.samples = nil // it has started again
+	}
+	for len(b.samples) > 1 && now.Sub(b.samples[1].at) > rateWindow {
+		b.samples = b.samples[1:]
+	}
+	b.samples = append(b.samples, progressSample{now, done})
+	b.total, b.problem = total, nil
+}
+
+func (b *progressBar) waiting(err error, _ time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.problem = err
+}
+
+func (b *progressBar) println(message string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.redraw != nil {
+		fmt.Fprint(b.out, clearLine)
+	}
+	fmt.Fprintln(b.out, message)
+}
+
+// close takes the bar off the screen. It may be called again.
+func (b *progressBar) close() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.redraw != nil {
+		b.redraw.Stop()
+		b.redraw = nil
+		fmt.Fprint(b.out, clearLine)
+	}
+}
+
+func (b *progressBar) draw() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.redraw == nil {
+		return
+	}
+	line := []rune(b.line(time.Now()))
+	if width, _, err := term.GetSize(b.fd); err == nil && width > 1 {
+		line = line[:min(len(line), width-1)] // a line that wraps cannot be redrawn
+	}
+	fmt.Fprint(b.out, clearLine+string(line))
+	b.redraw.Reset(redrawEvery)
+}
+
+func (b *progressBar) line(now time.Time) string {
+	if len(b.samples) == 0 {
+		if b.problem != nil {
+			return fmt.Sprintf("waiting: %q", b.problem)
+		}
+		return "starting"
+	}
+	first, last := b.samples[0], b.samples[len(b.samples)-1]
+	if last.done == b.total {
+		return "finishing"
+	}
+	share := float64(last.done) / float64(b.total)
+	if b.problem != nil && now.Sub(last.at) > quietFor {
+		return fmt.Sprintf("%3d%%  retrying: %q", int(100*share), b.problem)
+	}
+	filled := int(share * barCells)
+	line := fmt.Sprintf("%3d%% [%s%s] %s of %s", int(100*share),
+		strings.Repeat("=", filled), strings.Repeat(" ", barCells-filled), size(last.done), size(b.total))
+	if rate := float64(last.done-first.done) / now.Sub(first.at).Seconds(); rate >= 1 {
+		line += fmt.Sprintf("  %s/s  %s left", size(int64(rate)), wholeSeconds(float64(b.total-last.done)/rate))
+	}
+	return line
+}

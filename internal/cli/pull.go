@@ -1,0 +1,168 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrytide/tidemark/internal/pull"
+)
+
+const (
+	pullRetryFor    = time.Hour
+	maxPullParallel = 64
+)
+
+type pullCommand struct {
+	*clientFlags
+	exportFlags
+	output    string
+	zstd      bool
+	parallel  int
+	limitRate byteSize
+}
+
+func newPullCommand() *cobra.Command {
+	p := new(pullCommand)
+	cmd := &cobra.Command{
+		Use:   "pull TABLE -o FILE",
+		Short: "Download a table as it stands now",
+		Long: `Pull creates an export, downloads it, verifies it and deletes it.
+
+FILE appears only when it is whole and verified. After any interruption, the same
+command goes on with the same export. The name of FILE sets the format, unless
+--format does: .csv, .parquet or else NDJSON, and .zst after it compresses.
+
+Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired (the next run
+starts a new export).`,
+		Example: `  tidemark pull ledger -o ledger.ndjson
+  tidemark pull ledger -o ledger.csv.zst --snapshot nightly-0105 --limit-rate 20MB
+  tidemark pull ledger -o ledger.parquet --json
+  tidemark pull ledger -o - --format csv | psql -c 'COPY ledger FROM STDIN CSV HEADER'`,
+		Args: exactArgs("TABLE"),
+		RunE: p.run,
+	}
+	p.clientFlags = addClientFlags(cmd)
+	p.setRetryDefault(cmd, pullRetryFor)
+	p.exportFlags.add(cmd, "ndjson", "csv", "parquet")
+	flags := cmd.Flags()
+	flags.StringVarP(&p.output, "output", "o", "", "the `file` to write, or - for stdout")
+	flags.BoolVar(&p.zstd, "zstd", false, "compress the output, whatever its name")
+	flags.IntVar(&p.parallel, "parallel", 4, "pieces to fetch at once")
+	flags.Var(&p.limitRate, "limit-rate", "most bytes a second to take from the network, such as 20MB")
+	return cmd
+}
+
+func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
+	job, err := p.job(cmd, args[0])
+	if err != nil {
+		return err
+	}
+	bar := newProgressBar(cmd.ErrOrStderr())
+	defer bar.close()
+	job.Notify, job.Progress = bar.println, bar.set
+	p.onRetry = bar.waiting
+	if job.Client, err = p.connect(); err != nil {
+		return err
+	}
+	defer job.Client.Close()
+
+	start := time.Now()
+	result, err := p.pull(cmd.Context(), job, cmd.OutOrStdout())
+	bar.close()
+	if err != nil {
+		return err
+	}
+	took := time.Since(start)
+	if p.json {
+		report := cmd.OutOrStdout()
+		if p.output == "-" {
+			report = cmd.ErrOrStderr()
+		}
+		return printJSON(report, struct {
+			pull.Result
+			File    string  `json:"file"`
+			Seconds float64 `json:"seconds"`
+		}{result, p.output, took.Seconds()})
+	}
+	if bar.terminal {
+		bar.println(fmt.Sprintf("%s: %s rows, %s at snapshot %s, verified, in %s",
+			result.Table, count(result.Rows), size(result.Bytes), result.SnapshotTS, took.Round(100*time.Millisecond)))
+	}
+	return nil
+}
+
+// job checks the flags and turns them into a job that still lacks its client and callbacks.
+func (p *pullCommand) job(cmd *cobra.Command, table string) (pull.Job, error) {
+	job := pull.Job{Container: pull.Plain, Parallel: p.parallel, BytesPerSecond: int64(p.limitRate)}
+	if p.output == "" {
+		return job, usageErrorf("say where to write: -o FILE, or -o - for stdout")
+	}
+	if p.parallel < 1 || p.parallel > maxPullParallel {
+		return job, usageErrorf("--parallel must be from 1 to %d", maxPullParallel)
+	}
+	name, compressed := strings.CutSuffix(strings.ToLower(p.output), ".zst")
+	if compressed || p.zstd {
+		job.Container = pull.Zstd
+	}
+	p.format = cmp.Or(p.format, map[string]string{".csv": "csv", ".parquet": "parquet"}[filepath.Ext(name)])
+
+	var err error
+	if job.Request, err = p.request(cmd, table); err != nil {
+		return job, err
+	}
+	if job.Request.Format == "parquet" {
+		if job.Container == pull.Zstd {
+			return job, usageErrorf("Parquet is compressed already: leave out .zst and --zstd")
+		}
+		job.Request.Format, job.Container = "ndjson", pull.Parquet
+	}
+	return job, nil
+}
+
+func (p *pullCommand) pull(ctx context.Context, job pull.Job, stdout io.Writer) (pull.Result, error) {
+	if p.output == "-" {
+		signal.Ignore(syscall.SIGPIPE) // a closed pipe becomes an error, and the export is deleted
+		return stream(ctx, job, stdout)
+	}
+	info, err := os.Stat(p.output)
+	switch {
+	case strings.HasSuffix(p.output, "/") || (err == nil && info.IsDir()):
+		return pull.Result{}, usageErrorf("%s is a folder; -o takes the name of a file", p.output)
+	case err != nil:
+		return job.ToFile(ctx, p.output)
+	case info.Mode().IsRegular():
+		target, err := filepath.EvalSymlinks(p.output) // a rename would replace the link itself
+		if err != nil {
+			return pull.Result{}, err
+		}
+		return job.ToFile(ctx, target)
+	}
+	device, err := os.OpenFile(p.output, os.O_WRONLY, 0) // such as a named pipe or /dev/null
+	if err != nil {
+		return pull.Result{}, err
+	}
+	result, err := stream(ctx, job, device)
+	return result, errors.Join(err, device.Close())
+}
+
+// stream pulls into w. If that is a redirect to a file, it syncs it: some disks report errors no sooner.
+func stream(ctx context.Context, job pull.Job, w io.Writer) (pull.Result, error) {
+	result, err := job.ToWriter(ctx, w)
+	if f, ok := w.(*os.File); ok && err == nil {
+		if info, statErr := f.Stat(); statErr == nil && info.Mode().IsRegular() {
+			err = f.Sync()
+		}
+	}
+	return result, err
+}

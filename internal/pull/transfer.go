@@ -1,0 +1,107 @@
+package pull
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/quarrytide/tidemark/client"
+)
+
+const (
+	confirmEvery = time.Second
+	// assumedIdle is well under the server's default idle limit.
+	assumedIdle = 30 * time.Second
+)
+
+// transfer moves an export's bytes to a writer, and tells the server how far they are safe.
+type transfer struct {
+	Job
+	export client.Export
+	from   client.Position
+	// written is called when the bytes below a position have been handed to the writer.
+	written func(client.Position)
+	// safe is the offset below which bytes will never be needed again.
+	safe atomic.Int64
+}
+
+func (t *transfer) run(ctx context.Context, w io.Writer) error {
+	if t.Container != Plain {
+		frames, err := newFrameWriter(w)
+		if err != nil {
+			return err
+		}
+		if w = frames; t.export.Bytes == 0 {
+			if _, err := w.Write(nil); err != nil { // an empty file is not a zstd file
+				return err
+			}
+			t.written(t.from)
+		}
+	}
+	idle := assumedIdle
+	if seconds := t.Request.IdleSeconds; seconds != nil {
+		idle = min(idle, time.Duration(*seconds*float64(time.Second)))
+	}
+
+	var confirmed int64
+	stop := every(ctx, confirmEvery, func(ctx context.Context) {
+		// A confirmation only frees storage sooner. If one fails, the next makes up for it.
+		if offset := t.safe.Load(); offset > confirmed && t.Client.ConfirmProgress(ctx, t.export.ID, offset) == nil {
+			confirmed = offset
+		}
+	})
+	defer stop()
+
+	t.Progress(t.from.Offset, t.export.Bytes)
+	return t.Client.Download(ctx, t.export, w, client.DownloadOptions{
+		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idle,
+		OnPiece: func(at client.Position) error {
+			t.written(at)
+			t.Progress(at.Offset, t.export.Bytes)
+			return nil
+		},
+	})
+}
+
+// every calls f at intervals until stop is called. stop waits for f to return.
+func every(ctx context.Context, interval time.Duration, f func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for tick := time.Tick(interval); ctx.Err() == nil; {
+			select {
+			case <-tick:
+				f(ctx)
+			case <-ctx.Done():
+			}
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// frameWriter makes each write a zstd frame, so that the output can be cut and continued after any.
+type frameWriter struct {
+	w       io.Writer
+	encoder *zstd.Encoder
+	frame   []byte
+}
+
+func newFrameWriter(w io.Writer) (*frameWriter, error) {
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithZeroFrames(true))
+	return &frameWriter{w: w, encoder: encoder}, err
+}
+
+func (f *frameWriter) Write(p []byte) (int, error) {
+	f.frame = f.encoder.EncodeAll(p, f.frame[:0])
+	if _, err := f.w.Write(f.frame); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
