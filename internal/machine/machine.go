@@ -1,0 +1,81 @@
+// Package machine is the contract between a replicated state machine and the
+// replica that runs it. A machine is deterministic: the same commands give the same
+// state and replies on every replica. It reads no clock and starts no goroutine.
+package machine
+
+import "github.com/quarrytide/tidemark/internal/base"
+
+// The first byte of a store key says what kind of record it is.
+const (
+	RowSpace       = "c" // current rows
+	HistorySpace   = "h" // old versions that a pin can see
+	RepeatSpace    = "i" // outcomes of transactions that may be repeated
+	MetaSpace      = "m" // the meta group's records
+	PieceSpace     = "p" // the pieces of each pinned instant
+	StateSpace     = "s" // one record for each replica
+	TombstoneSpace = "x" // replicas that were removed
+)
+
+// Scanner reads records in key order. Slices are valid only during the call to yield.
+type Scanner interface {
+	Scan(start, end string, yield func(key, value []byte) bool)
+}
+
+// Store is a machine's storage. Writes are visible to it at once, and reach the disk
+// together with the machine's state, or not at all. A store that cannot be read stops
+// the node, so there are no errors. Values are never empty, and never changed once set or got.
+type Store interface {
+	Scanner
+	Get(key string) []byte // nil if absent
+	Set(key string, value []byte)
+	Delete(key string)
+	DeleteRange(start, end string)
+}
+
+// Interval is the store keys from Start up to, but not including, End.
+type Interval struct{ Start, End string }
+
+// Machine is the replicated state of one Raft group.
+type Machine interface {
+	Descriptor() base.Descriptor
+	// SetReplicas changes the members, and raises the generation.
+	SetReplicas([]base.Replica)
+	// Apply carries out one committed command, proposed in the given Raft term.
+	Apply(term uint64, command []byte) Outcome
+	// AppendState encodes everything that the machine does not keep in its Store.
+	AppendState(dst []byte) []byte
+	// Intervals returns the disjoint parts of the Store that belong to this machine.
+	Intervals() []Interval
+}
+
+// Reply is a command's answer. It is encoded only where someone waits for it.
+type Reply interface {
+	MarshalMsg(dst []byte) ([]byte, error)
+}
+
+// Outcome is what applying a command led to.
+type Outcome struct {
+	// Reply is the answer. If it is nil, later commands will bring one about,
+	// and Poll returns it once they have.
+	Reply Reply
+	Poll  func() Reply
+	// Save asks for the state to be written to the store before anyone sees the result.
+	Save bool
+	// Child is the state of a range that the command split off.
+	Child *Child
+}
+
+// Child is a new range. Its records are already in the store.
+type Child struct {
+	Descriptor base.Descriptor
+	State      []byte
+}
+
+// Encode appends a message to dst. Generated encoders cannot fail on our types.
+func Encode(dst []byte, message Reply) []byte {
+	dst, err := message.MarshalMsg(dst)
+	if err != nil {
+		panic(err)
+	}
+	return dst
+}

@@ -1,0 +1,118 @@
+package ranges
+
+import (
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
+)
+
+//msgp:vartuple Pin
+
+// Pin is an instant that this range preserves.
+//
+// It is armed while its timestamp still lies ahead of the oracle, so the range has it
+// before any later write exists. It is sealed once the oracle has passed it, and is
+// ready when the writes that were prepared by then are all applied or aborted.
+type Pin struct {
+	TS      base.Timestamp
+	Sealed  bool
+	Barrier uint64 // the last prepare before the seal
+	Ready   bool
+
+	// Segments have the totals of the writes at or below TS.
+	// They become the instant's pieces, in the store, when the pin is ready.
+	Segments []Segment
+	Section  base.Extent // once ready: the range's span and totals at that moment
+}
+
+func piecePrefix(ts base.Timestamp) string {
+	return string(appendTimestamp([]byte(machine.PieceSpace), ts))
+}
+
+func (r *Range) pin(ts base.Timestamp) *Pin {
+	if i := slices.IndexFunc(r.state.Pins, func(p Pin) bool { return p.TS == ts }); i >= 0 {
+		return &r.state.Pins[i]
+	}
+	return nil
+}
+
+func (r *Range) arm(ts base.Timestamp) Result {
+	if r.pin(ts) != nil {
+		return Result{}
+	}
+	// A delayed copy must not bring back a pin that has ended, nor arm one too late.
+	if ts <= r.state.LastArmed || ts <= r.state.HighestWrite {
+		return Result{Status: Refused}
+	}
+	r.state.LastArmed = ts
+	r.state.Pins = append(r.state.Pins, Pin{TS: ts, Segments: slices.Clone(r.state.Segments)})
+	return Result{}
+}
+
+func (r *Range) seal(ts base.Timestamp) {
+	if p := r.pin(ts); p != nil && !p.Sealed {
+		p.Sealed, p.Barrier = true, r.state.Prepares
+		r.state.LastSeal = max(r.state.LastSeal, ts)
+		r.readyPins()
+	}
+}
+
+// sealed returns the answer to a seal, if there is one yet.
+func (r *Range) sealed(ts base.Timestamp) (Result, bool) {
+	switch p := r.pin(ts); {
+	case p == nil:
+		return Result{Status: Refused}, true
+	case p.Ready:
+		return Result{Section: p.Section}, true
+	}
+	return Result{}, false
+}
+
+// countForPins adds a write to the totals of the instants that it belongs to.
+func (r *Range) countForPins(key base.Key, ts base.Timestamp, change base.Totals) {
+	for i := len(r.state.Pins) - 1; i >= 0 && r.state.Pins[i].TS >= ts; i-- {
+		p := &r.state.Pins[i]
+		if p.Ready {
+			panic("a write at " + ts.String() + " came after the instant " + p.TS.String() + " was complete")
+		}
+		p.Segments[segmentOf(p.Segments, key)].Totals.Add(change)
+	}
+}
+
+// readyPins completes the sealed pins that no prepared write can join any more.
+func (r *Range) readyPins() {
+	for i := range r.state.Pins {
+		p := &r.state.Pins[i]
+		if p.Ready || !p.Sealed || r.awaitsPrepared(p) {
+			continue
+		}
+		for j := range p.Segments {
+			piece := extentOf(p.Segments, j, r.span().End)
+			r.store.Set(piecePrefix(p.TS)+string(piece.Span.Start), machine.Encode(nil, &piece))
+		}
+		p.Section = base.Extent{Span: r.span(), Totals: sumOf(p.Segments)}
+		p.Ready, p.Segments = true, nil
+		r.save = true // scans read the store, not the write buffer
+	}
+}
+
+func (r *Range) awaitsPrepared(p *Pin) bool {
+	for _, txn := range r.prepared {
+		if txn.Serial <= p.Barrier && txn.TS <= p.TS {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Range) unpin(ended []base.Timestamp) {
+	r.state.Pins = slices.DeleteFunc(r.state.Pins, func(p Pin) bool {
+		if !slices.Contains(ended, p.TS) {
+			return false
+		}
+		r.drop(piecePrefix(p.TS))
+		return true
+	})
+	r.dropUnseenBuckets()
+}

@@ -1,0 +1,200 @@
+// Package ranges is the state machine of one range: its rows, the transactions
+// prepared on them, and the instants at which they are pinned.
+//
+// Invariants:
+//   - The writes to one row are applied in timestamp order.
+//   - The segments tile the span, and their totals are those of the current rows.
+//   - A replaced version is kept in history if, and only if, a pin here can see it.
+//   - Once a pin is ready, no write at or below its timestamp is ever applied.
+//   - A range does not split between a pin's arming and its being ready.
+package ranges
+
+import (
+	"fmt"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
+//msgp:ignore Range Version Instant Report Orphan
+
+// State is the part of a range that is small enough to keep in memory and save whole.
+type State struct {
+	Descriptor   base.Descriptor
+	Table        schema.Definition
+	SegmentBytes int64     // a segment with more NDJSON than this is cut in two
+	Now          base.Time // the latest that any command has carried
+
+	Segments      []Segment
+	HighestWrite  base.Timestamp
+	HighestDelete base.Timestamp // stands in for the version of every absent row
+
+	Prepares  uint64 // how many there have been
+	Prepared  []*Prepared
+	Decisions []Decision
+	Claims    []Claim
+	Epochs    []Epoch // that hold outcomes for repeats, oldest first
+
+	Pins      []Pin // oldest first
+	Buckets   []Bucket
+	LastArmed base.Timestamp
+	LastSeal  base.Timestamp
+}
+
+// Range is the state machine. It is not safe for concurrent use.
+type Range struct {
+	// state is current, except that its Prepared, Decisions and Claims live in the maps below.
+	state State
+	table *schema.Table
+	store machine.Store
+
+	prepared  map[TxnID]*Prepared
+	decisions map[TxnID]Decision
+	claims    map[base.Key]Claim
+	locks     map[base.Key]*lock
+
+	nextSweep base.Time // of claims; only saves work, so it need not agree between replicas
+	save      bool      // the command being applied needs the state saved
+}
+
+// EmptyState returns the encoded state of a new table's only range.
+func EmptyState(d base.Descriptor, table schema.Definition, segmentBytes int64) []byte {
+	return machine.Encode(nil, &State{
+		Descriptor: d, Table: table, SegmentBytes: segmentBytes,
+		Segments: []Segment{{Start: d.Span.Start}},
+	})
+}
+
+// Open restores a range from what [Range.AppendState] wrote.
+func Open(encoded []byte, store machine.Store) (*Range, error) {
+	r := &Range{store: store}
+	if _, err := r.state.UnmarshalMsg(encoded); err != nil {
+		return nil, fmt.Errorf("decode range state: %w", err)
+	}
+	var err error
+	if r.table, err = schema.Compile(r.state.Table); err != nil {
+		return nil, fmt.Errorf("range %d: %w", r.state.Descriptor.ID, err)
+	}
+	r.index(r.state)
+	return r, nil
+}
+
+// Descriptor implements [machine.Machine].
+func (r *Range) Descriptor() base.Descriptor { return r.state.Descriptor }
+
+// SetReplicas implements [machine.Machine].
+func (r *Range) SetReplicas(replicas []base.Replica) {
+	r.state.Descriptor.Replicas = replicas
+	r.state.Descriptor.Generation++
+}
+
+// AppendState implements [machine.Machine].
+func (r *Range) AppendState(dst []byte) []byte {
+	s := r.gather()
+	return machine.Encode(dst, &s)
+}
+
+// Intervals implements [machine.Machine].
+func (r *Range) Intervals() []machine.Interval {
+	all := []machine.Interval{within(machine.RowSpace, r.span())}
+	for _, b := range r.state.Buckets {
+		all = append(all, within(b.prefix(), r.span()))
+	}
+	for _, e := range r.state.Epochs {
+		all = append(all, within(e.prefix(), r.span()))
+	}
+	for _, p := range r.state.Pins {
+		all = append(all, within(piecePrefix(p.TS), r.span()))
+	}
+	return all
+}
+
+// Apply implements [machine.Machine].
+func (r *Range) Apply(_ uint64, encoded []byte) machine.Outcome {
+	var c Command
+	if _, err := c.UnmarshalMsg(encoded); err != nil {
+		panic(fmt.Sprintf("range %d: undecodable command in the log: %v", r.state.Descriptor.ID, err))
+	}
+	r.save = false
+	r.advance(c.Now)
+	out := r.dispatch(&c)
+	out.Save = r.save
+	return out
+}
+
+func (r *Range) dispatch(c *Command) machine.Outcome {
+	switch {
+	case !r.span().Contains(c.Key):
+		return r.answer(Result{Status: Moved})
+	case c.OnePhase != nil:
+		return r.answer(r.onePhase(c.Key, c.OnePhase))
+	case c.Prepare != nil:
+		return r.answer(r.prepare(c.Prepare))
+	case c.Decide != nil:
+		return r.answer(r.decide(c.Key, c.Decide))
+	case c.Commit != nil:
+		r.commit(c.Commit.Txn, c.Commit.TS)
+		return r.await(c.Key, func() (Result, bool) { return Result{}, r.prepared[c.Commit.Txn] == nil })
+	case c.Abort != nil:
+		r.abort(*c.Abort)
+	case c.Forget != nil:
+		for _, txn := range c.Forget {
+			delete(r.decisions, txn)
+		}
+	case c.Arm != 0:
+		return r.answer(r.arm(c.Arm))
+	case c.Seal != 0:
+		r.seal(c.Seal)
+		return r.await(c.Key, func() (Result, bool) { return r.sealed(c.Seal) })
+	case c.Unpin != nil:
+		r.unpin(c.Unpin)
+	case c.Split != nil:
+		result, child := r.split(c.Key, c.Split.Right)
+		out := r.answer(result)
+		out.Child = child
+		return out
+	}
+	return r.answer(Result{})
+}
+
+func (r *Range) answer(result Result) machine.Outcome {
+	result.Span = r.span()
+	return machine.Outcome{Reply: &result}
+}
+
+// await answers once done says so, or once a split has taken key away.
+func (r *Range) await(key base.Key, done func() (Result, bool)) machine.Outcome {
+	poll := func() machine.Reply {
+		if !r.span().Contains(key) {
+			return r.answer(Result{Status: Moved}).Reply
+		}
+		if result, ok := done(); ok {
+			return r.answer(result).Reply
+		}
+		return nil
+	}
+	return machine.Outcome{Reply: poll(), Poll: poll}
+}
+
+// advance moves the range's clock, and drops what that has made obsolete.
+func (r *Range) advance(now base.Time) {
+	r.state.Now = max(r.state.Now, now)
+	r.dropOldEpochs()
+	r.sweepClaims()
+}
+
+func (r *Range) span() base.Span { return r.state.Descriptor.Span }
+
+// within returns the records that are filed under prefix by the keys of a span.
+func within(prefix string, s base.Span) machine.Interval {
+	return machine.Interval{Start: prefix + string(s.Start), End: prefix + string(s.End)}
+}
+
+// drop deletes this range's records under prefix.
+func (r *Range) drop(prefix string) {
+	in := within(prefix, r.span())
+	r.store.DeleteRange(in.Start, in.End)
+	r.save = true
+}

@@ -1,0 +1,74 @@
+package ranges
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
+)
+
+//msgp:vartuple Outcome
+
+// Epoch numbers the periods by which outcomes are filed, so that they can be dropped in bulk.
+type Epoch uint32
+
+// epochLength is the least time for which an outcome is kept: the promised ten minutes, and slack.
+const epochLength = 12 * time.Minute
+
+func (e Epoch) prefix() string {
+	return string(binary.BigEndian.AppendUint32([]byte(machine.RepeatSpace), uint32(e)))
+}
+
+// Outcome is what became of a transaction that the client may send again.
+type Outcome struct {
+	TS      base.Timestamp
+	Txn     TxnID // zero if it committed in one phase
+	Failure *base.Error
+}
+
+func (r *Range) epoch() Epoch { return Epoch(r.state.Now / base.Time(epochLength)) }
+
+// record files an outcome under its home key, so that it follows that key through splits.
+// No row key is a prefix of another, so the suffix cannot carry it over a boundary.
+func (r *Range) record(home base.Key, repeat string, o Outcome) {
+	if repeat == "" {
+		return
+	}
+	now := r.epoch()
+	if !slices.Contains(r.state.Epochs, now) {
+		r.state.Epochs = append(r.state.Epochs, now)
+	}
+	r.store.Set(now.prefix()+string(home)+repeat, machine.Encode(nil, &o))
+}
+
+// recall returns the answer to a transaction that already has an outcome.
+func (r *Range) recall(home base.Key, repeat string) (Result, bool) {
+	if repeat == "" {
+		return Result{}, false
+	}
+	for _, e := range r.state.Epochs {
+		value := r.store.Get(e.prefix() + string(home) + repeat)
+		if value == nil {
+			continue
+		}
+		var o Outcome
+		if _, err := o.UnmarshalMsg(value); err != nil {
+			panic(fmt.Sprintf("range %d: undecodable outcome: %v", r.state.Descriptor.ID, err))
+		}
+		if o.Failure != nil {
+			return Result{Status: Failed, Failure: o.Failure}, true
+		}
+		return Result{Status: Repeated, TS: o.TS, Txn: o.Txn}, true
+	}
+	return Result{}, false
+}
+
+func (r *Range) dropOldEpochs() {
+	for len(r.state.Epochs) > 0 && r.state.Epochs[0]+1 < r.epoch() {
+		r.drop(r.state.Epochs[0].prefix())
+		r.state.Epochs = r.state.Epochs[1:]
+	}
+}

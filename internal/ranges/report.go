@@ -1,0 +1,63 @@
+package ranges
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// Report is what a range's node needs to know to look after it.
+type Report struct {
+	Bytes        int64    // of the current rows, as NDJSON
+	Middle       base.Key // where to split; empty if it is too small
+	HistoryBytes int64
+	Pins         []base.Timestamp
+	HeldBytes    []int64 // for each of Pins
+}
+
+// Report describes the range's size and pins.
+func (r *Range) Report() Report {
+	pins := r.state.Pins
+	report := Report{Bytes: sumOf(r.state.Segments).In[base.NDJSON].Bytes, Middle: r.middle()}
+	steps := make([]int64, len(pins)+1) // how much more each pin holds than the one before it
+	for _, b := range r.state.Buckets {
+		report.HistoryBytes += b.Bytes
+		steps[r.firstPinFrom(b.Oldest)] += b.Bytes
+		steps[r.firstPinFrom(b.Newest+1)] -= b.Bytes
+	}
+	var held int64
+	for i, p := range pins {
+		held += steps[i]
+		report.Pins, report.HeldBytes = append(report.Pins, p.TS), append(report.HeldBytes, held)
+	}
+	return report
+}
+
+// Orphan is an attempt that may have lost its coordinator.
+type Orphan struct {
+	Txn  TxnID
+	Home base.Key
+	// Here is where it has left something: its prepared writes in this range or,
+	// if this range has decided it, all of its participants.
+	Here    []Bounds
+	Decided base.Timestamp // zero unless this range has decided it
+}
+
+// Orphans returns the attempts that were prepared, or decided, before the given times.
+func (r *Range) Orphans(preparedBefore, decidedBefore base.Time) []Orphan {
+	var orphans []Orphan
+	for _, txn := range r.prepared {
+		if txn.TS == 0 && txn.Since < preparedBefore {
+			here := Bounds{txn.Writes[0].Key, txn.Writes[len(txn.Writes)-1].Key}
+			orphans = append(orphans, Orphan{Txn: txn.Txn, Home: txn.Home, Here: []Bounds{here}})
+		}
+	}
+	for _, d := range r.decisions {
+		if d.Since < decidedBefore {
+			orphans = append(orphans, Orphan{Txn: d.Txn, Home: d.Home, Here: d.Participants, Decided: d.TS})
+		}
+	}
+	slices.SortFunc(orphans, func(a, b Orphan) int { return cmp.Compare(a.Txn.Serial, b.Txn.Serial) })
+	return orphans
+}

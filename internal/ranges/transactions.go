@@ -1,0 +1,215 @@
+package ranges
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+//msgp:vartuple Prepared Decision
+
+// Prepared is an attempt that holds locks in this range.
+type Prepared struct {
+	Txn    TxnID
+	Age    Age
+	Home   base.Key
+	Since  base.Time
+	Serial uint64 // its place among the range's prepares
+	Writes []Write
+
+	TS      base.Timestamp // zero until it is known to have committed
+	Barrier uint64         // the last prepare before that became known
+
+	held int // writes that are not applied yet
+}
+
+// Decision records a commit until no participant can need to ask about it.
+type Decision struct {
+	Txn          TxnID
+	Home         base.Key
+	TS           base.Timestamp
+	Since        base.Time
+	Participants []Bounds
+}
+
+func (r *Range) holdsAll(writes []Write) bool {
+	return r.span().Contains(writes[0].Key) && r.span().Contains(writes[len(writes)-1].Key)
+}
+
+func (r *Range) onePhase(home base.Key, c *OnePhase) Result {
+	if !r.holdsAll(c.Writes) {
+		return Result{Status: Moved}
+	}
+	if earlier, ok := r.recall(home, c.Repeat); ok {
+		return earlier
+	}
+	for i := range c.Writes {
+		if status, _ := r.clash(&c.Writes[i], c.Age); status != OK || r.locks[c.Writes[i].Key] != nil {
+			return Result{Status: Wait}
+		}
+	}
+	olds, rows := make([]Version, len(c.Writes)), make([]schema.Row, len(c.Writes))
+	for i := range c.Writes {
+		olds[i] = r.current(c.Writes[i].Key)
+		if c.TS <= r.floor(olds[i]) {
+			return Result{Status: Stale}
+		}
+		var failure *base.Error
+		if rows[i], failure = r.evaluate(&c.Writes[i], olds[i]); failure != nil {
+			r.record(home, c.Repeat, Outcome{Failure: failure})
+			return Result{Status: Failed, Failure: failure}
+		}
+	}
+	for i := range c.Writes {
+		r.replace(c.Writes[i].Key, olds[i], c.TS, rows[i])
+	}
+	r.record(home, c.Repeat, Outcome{TS: c.TS})
+	return Result{TS: c.TS}
+}
+
+func (r *Range) prepare(c *Prepare) Result {
+	if !r.holdsAll(c.Writes) {
+		return Result{Status: Moved}
+	}
+	if status := r.contend(c); status != OK {
+		return Result{Status: status}
+	}
+	r.unclaim(c.Writes, c.Age)
+
+	var floor base.Timestamp
+	olds := make([]Version, len(c.Writes))
+	for i := range c.Writes {
+		olds[i] = r.current(c.Writes[i].Key)
+		if _, failure := r.evaluate(&c.Writes[i], olds[i]); failure != nil {
+			return Result{Status: Failed, Failure: failure}
+		}
+		floor = max(floor, r.floor(olds[i]))
+	}
+	r.state.Prepares++
+	txn := &Prepared{Txn: c.Txn, Age: c.Age, Home: c.Home, Since: r.state.Now, Serial: r.state.Prepares, Writes: c.Writes}
+	r.prepared[c.Txn] = txn
+	for i := range txn.Writes {
+		r.hold(txn, &txn.Writes[i], olds[i])
+	}
+	return Result{TS: floor}
+}
+
+// contend returns the worst clash among a prepare's keys. If there is one it claims
+// them all, or a large transaction would find other keys taken at every try.
+func (r *Range) contend(c *Prepare) Status {
+	worst := OK
+	for i := range c.Writes {
+		status, _ := r.clash(&c.Writes[i], c.Age)
+		worst = max(worst, status)
+	}
+	if worst != OK {
+		for i := range c.Writes {
+			_, mode := r.clash(&c.Writes[i], c.Age)
+			r.claim(c.Writes[i].Key, c.Age, mode)
+		}
+	}
+	return worst
+}
+
+func (r *Range) decide(home base.Key, c *Decide) Result {
+	if d, ok := r.decisions[c.Txn]; ok {
+		return Result{TS: d.TS, Waiting: r.prepared[c.Txn] != nil}
+	}
+	if earlier, ok := r.recall(home, c.Repeat); ok {
+		r.abort(c.Txn)
+		return earlier
+	}
+	if c.Failure != nil {
+		r.abort(c.Txn)
+		r.record(home, c.Repeat, Outcome{Failure: c.Failure})
+		return Result{Status: Failed, Failure: c.Failure}
+	}
+	if c.TS == 0 || r.prepared[c.Txn] == nil {
+		r.abort(c.Txn)
+		return Result{Status: Aborted}
+	}
+	r.decisions[c.Txn] = Decision{Txn: c.Txn, Home: home, TS: c.TS, Since: r.state.Now, Participants: c.Participants}
+	r.record(home, c.Repeat, Outcome{TS: c.TS, Txn: c.Txn})
+	r.commit(c.Txn, c.TS)
+	return Result{TS: c.TS, Waiting: r.prepared[c.Txn] != nil}
+}
+
+func (r *Range) commit(id TxnID, ts base.Timestamp) {
+	txn := r.prepared[id]
+	if txn == nil || txn.TS != 0 {
+		return
+	}
+	txn.TS, txn.Barrier = ts, r.state.Prepares
+	for i := range txn.Writes {
+		r.drain(txn.Writes[i].Key)
+	}
+	r.readyPins()
+}
+
+func (r *Range) abort(id TxnID) {
+	txn := r.prepared[id]
+	if txn == nil || txn.TS != 0 {
+		return
+	}
+	for i := range txn.Writes {
+		key := txn.Writes[i].Key
+		l := r.locks[key]
+		r.letGo(key, l, l.place(txn))
+		r.drain(key)
+	}
+	r.readyPins()
+}
+
+// place returns the index of a transaction among the holders, or -1.
+func (l *lock) place(txn *Prepared) int {
+	if l == nil {
+		return -1
+	}
+	return slices.IndexFunc(l.holders, func(h holder) bool { return h.txn == txn })
+}
+
+// gather returns the whole state, with only those prepared writes that are not yet applied.
+func (r *Range) gather() State {
+	s := r.state
+	for _, txn := range r.prepared {
+		s.Prepared = append(s.Prepared, txn.only(func(w Write) bool { return r.locks[w.Key].place(txn) >= 0 }))
+	}
+	slices.SortFunc(s.Prepared, func(a, b *Prepared) int { return cmp.Compare(a.Serial, b.Serial) })
+	s.Decisions = slices.Collect(maps.Values(r.decisions))
+	s.Claims = slices.Collect(maps.Values(r.claims))
+	return s
+}
+
+// only returns a copy of p with some of its writes, holding no locks.
+func (p *Prepared) only(keep func(Write) bool) *Prepared {
+	part := *p
+	part.Writes, part.held = filter(p.Writes, keep), 0
+	return &part
+}
+
+// index makes s the range's state. It is the inverse of gather.
+func (r *Range) index(s State) {
+	r.prepared, r.locks = map[TxnID]*Prepared{}, map[base.Key]*lock{}
+	r.decisions, r.claims = map[TxnID]Decision{}, map[base.Key]Claim{}
+	for _, txn := range s.Prepared {
+		r.prepared[txn.Txn] = txn
+		for i := range txn.Writes {
+			r.hold(txn, &txn.Writes[i], r.current(txn.Writes[i].Key))
+		}
+	}
+	for _, d := range s.Decisions {
+		r.decisions[d.Txn] = d
+	}
+	for _, c := range s.Claims {
+		r.claims[c.Key] = c
+	}
+	s.Prepared, s.Decisions, s.Claims = nil, nil, nil
+	r.state = s
+}
+
+func filter[T any](items []T, keep func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(items), func(item T) bool { return !keep(item) })
+}

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// importFileBytes keeps imported files small enough for compactions to work on.
+const importFileBytes = 32 << 20
+
+// Import collects records in files beside the store, and then adds them all at once.
+type Import struct {
+	store  *Store
+	paths  []string
+	writer *sstable.Writer
+	space  byte // of the writer's keys
+}
+
+// NewImport starts an import. The caller must Discard it in the end.
+func (s *Store) NewImport() *Import { return &Import{store: s} }
+
+func (s *Store) importDir() string { return s.cfg.FS.PathJoin(s.cfg.Dir, "import") }
+
+func (s *Store) clearImports() error {
+	if err := s.cfg.FS.RemoveAll(s.importDir()); err != nil {
+		return err
+	}
+	return s.cfg.FS.MkdirAll(s.importDir(), 0o700)
+}
+
+// Set adds a record. Keys must rise.
+func (im *Import) Set(key, value []byte) error {
+	if im.writer != nil && (key[0] != im.space || im.writer.Raw().EstimatedSize() > importFileBytes) {
+		if err := im.closeFile(); err != nil {
+			return err
+		}
+	}
+	if im.writer == nil {
+		s := im.store
+		path := s.cfg.FS.PathJoin(s.importDir(), fmt.Sprintf("%016x.sst", rand.Uint64()))
+		file, err := s.cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
+		im.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(6, s.db.TableFormat()))
+		im.paths, im.space = append(im.paths, path), key[0]
+	}
+	return im.writer.Set(key, value)
+}
+
+func (im *Import) closeFile() error {
+	w := im.writer
+	if im.writer = nil; w == nil {
+		return nil
+	}
+	return w.Close()
+}
+
+// Finish writes out the last file.
+func (im *Import) Finish() error { return im.closeFile() }
+
+// Commit adds the finished records, atomically and durably. They become durable ahead of any
+// batch that is not yet flushed, so flush first if one of those must not be replayed over them.
+func (im *Import) Commit() {
+	im.store.check(im.store.db.Ingest(context.Background(), im.paths))
+	im.paths = nil
+}
+
+// Discard removes whatever was not committed.
+func (im *Import) Discard() {
+	err := im.closeFile()
+	for _, path := range im.paths {
+		err = errors.Join(err, im.store.cfg.FS.Remove(path))
+	}
+	if err != nil {
+		im.store.cfg.Logger.Warn("could not discard an import", "error", err)
+	}
+}

@@ -1,0 +1,141 @@
+// Package store keeps the state of all of a node's replicas in one Pebble database.
+//
+// The database has no write-ahead log: the Raft log is that. A crash loses a suffix of the
+// batches, each of which holds a replica's records together with its applied index, and the
+// replicas apply those commands again.
+package store
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Config says where a store lives.
+type Config struct {
+	FS         vfs.FS
+	Dir        string
+	CacheBytes int64
+	Logger     *slog.Logger
+	// Fail is called when the store cannot be read or written. It must not return.
+	Fail func(error)
+}
+
+// Store is a node's database.
+type Store struct {
+	cfg     Config
+	options *pebble.Options
+	db      *pebble.DB
+}
+
+// IsCorrupt reports whether err means that stored data is damaged.
+func IsCorrupt(err error) bool { return pebble.IsCorruptionError(err) }
+
+// Open opens or creates a store.
+func Open(cfg Config) (*Store, error) {
+	s := &Store{cfg: cfg, options: options(cfg)}
+	var err error
+	if s.db, err = pebble.Open(cfg.Dir, s.options); err != nil {
+		return nil, fmt.Errorf("open the store: %w", err)
+	}
+	if err := s.clearImports(); err != nil {
+		return nil, fmt.Errorf("open the store: %w", err)
+	}
+	return s, nil
+}
+
+func options(cfg Config) *pebble.Options {
+	o := &pebble.Options{
+		FS:                          cfg.FS,
+		Logger:                      logger{cfg},
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		DisableWAL:                  true,
+		CacheSize:                   cfg.CacheBytes,
+		MemTableSize:                uint64(min(max(cfg.CacheBytes/8, 4<<20), 64<<20)),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       6,
+		L0StopWritesThreshold:       48,
+		LBaseMaxBytes:               256 << 20,
+		MaxOpenFiles:                8192,
+		FlushDelayDeleteRange:       2 * time.Second, // a deleted bucket frees no disk until it is flushed
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { cfg.Fail(info.Details) },
+		},
+	}
+	o.TargetFileSizes[0] = 8 << 20
+	for i := range o.Levels {
+		o.Levels[i] = pebble.LevelOptions{
+			BlockSize:    8 << 10,
+			FilterPolicy: bloom.FilterPolicy(10),
+			Compression:  func() *block.CompressionProfile { return block.SnappyCompression },
+		}
+	}
+	o.Experimental.ReadSamplingMultiplier = -1 // scans must not set off compactions
+	o.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return true }
+	// No file mixes kinds of record, so that history goes by deleting files, not by rewriting rows.
+	o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+		if len(start) == 0 {
+			return pebble.SpanPolicy{}, nil, nil
+		}
+		return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
+	}
+	o.EnsureDefaults()
+	return o
+}
+
+// Flush makes everything that has been committed durable.
+func (s *Store) Flush() { s.check(s.db.Flush()) }
+
+// Close closes the store. What was not flushed is lost.
+func (s *Store) Close() error { return s.db.Close() }
+
+// Metrics returns the database's own figures.
+func (s *Store) Metrics() *pebble.Metrics { return s.db.Metrics() }
+
+func (s *Store) check(err error) {
+	if err != nil {
+		s.cfg.Fail(err)
+	}
+}
+
+// View is the store as it was at one moment. It is not safe for concurrent use.
+type View struct {
+	store *Store
+	iter  *pebble.Iterator
+}
+
+// View opens a view. It keeps files from being deleted, so close it soon.
+func (s *Store) View() *View {
+	iter, err := s.db.NewIter(nil)
+	s.check(err)
+	return &View{s, iter}
+}
+
+// Scan implements [machine.Scanner].
+func (v *View) Scan(start, end string, yield func(key, value []byte) bool) {
+	v.iter.SetBounds([]byte(start), []byte(end))
+	for ok := v.iter.First(); ok; ok = v.iter.Next() {
+		value, err := v.iter.ValueAndErr()
+		v.store.check(err)
+		if !yield(v.iter.Key(), value) {
+			break
+		}
+	}
+	v.store.check(v.iter.Error())
+}
+
+// Close releases the view.
+func (v *View) Close() { v.store.check(v.iter.Close()) }
+
+type logger struct{ cfg Config }
+
+func (l logger) Infof(format string, args ...any) { l.cfg.Logger.Debug(fmt.Sprintf(format, args...)) }
+func (l logger) Errorf(format string, args ...any) { l.cfg.Logger.Error(fmt.Sprintf(format, args...)) }
+func (l logger) Fatalf(format string, args ...any) { l.cfg.Fail(fmt.Errorf(format, args...)) }
