@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/quarrytide/tidemark/internal/localcluster"
+)
+
+// forwardedFlags are the flags that dev hands on to its nodes, which own their defaults and checks.
+func forwardedFlags() *pflag.FlagSet {
+	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
+	flags.Int64("split-bytes", 0, "split a range above this many bytes of rows (default 256 MiB)")
+	flags.Int("max-exports", 0, "most active exports in the cluster (default 256)")
+	flags.Int64("cache-bytes", 0, "as for the node command")
+	flags.Duration("dead-after", 0, "rebuild a node's replicas once it has been silent this long (default 1m)")
+	flags.String("log-level", "", "as for the node command")
+	return flags
+}
+
+// changedArgs returns the flags that were set, as arguments.
+func changedArgs(flags *pflag.FlagSet) (args []string) {
+	flags.VisitAll(func(f *pflag.Flag) {
+		if f.Changed {
+			args = append(args, "--"+f.Name, f.Value.String())
+		}
+	})
+	return args
+}
+
+func newDevCommand() *cobra.Command {
+	cfg := localcluster.Config{DefaultPort: 7400}
+	forwarded := forwardedFlags()
+	cmd := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a cluster of node processes on this machine",
+		Long: `Dev starts node processes on loopback and stays in the foreground until it is stopped.
+Run again on the same folder, it brings the same cluster back.
+
+Once the cluster takes writes, DIR/cluster.json holds the admin key and each node's URL,
+process id and command. A node that dies is not restarted: run its command to do that.`,
+		Example: "  tidemark dev --nodes 5 --dir /tmp/cluster --port 7400",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cmd.Flags().Changed("nodes") && cfg.Nodes < 1 {
+				return usageErrorf("--nodes must be at least 1")
+			}
+			stderr := cmd.ErrOrStderr()
+			cfg.NodeFlags = changedArgs(forwarded)
+			cfg.OnExit = func(n *localcluster.Node, err error) {
+				if cmd.Context().Err() == nil { // Ctrl-C reaches the nodes too
+					fmt.Fprintf(stderr, "Node %d ended (%s). Its log is %s\n", n.Number, exitReason(err), n.Log)
+				}
+			}
+			c, err := localcluster.Start(cmd.Context(), cfg)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(stderr, "The cluster is up, and described in %s. Ctrl-C stops it. To use it:\n\n", c.ManifestFile())
+			fmt.Fprintf(cmd.OutOrStdout(), "export TIDEMARK_URL=%s\nexport TIDEMARK_KEY=%s\n", strings.Join(c.URLs(), ","), c.AdminKey())
+			<-cmd.Context().Done()
+			return c.Stop()
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&cfg.Nodes, "nodes", 0, "number of nodes (default 3, or as many as the folder has)")
+	flags.StringVar(&cfg.Dir, "dir", "tidemark-dev", "`folder` for the cluster's data and logs")
+	flags.IntVar(&cfg.Port, "port", 0, "the first node's port; each later one's is 10 higher (default 7400, or as before)")
+	flags.AddFlagSet(forwarded)
+	return cmd
+}
+
+func exitReason(err error) string {
+	if err == nil {
+		return "exit status 0"
+	}
+	return err.Error()
+}
