@@ -40,6 +40,7 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired.`,
 	}
 	root.AddCommand(
 		newDevCommand(),
+		newLoadCommand(),
 		// commands
 		newPullCommand(),
 		newVerifyCommand(),

@@ -13,47 +13,87 @@ type Field struct {
 	Quoted bool   // tells the empty string from null
 }
 
-// Errors from [SplitRecord].
+// Dialect is a kind of CSV. Unlike encoding/csv it keeps "" apart from an empty field and leaves
+// CRLF in a field alone, so that an export reads back unchanged. A quote that does not start a
+// field is text.
+type Dialect struct {
+	Delimiter byte
+	Newline   byte
+	Padded    bool // a space follows each delimiter
+}
+
+var exportDialect = Dialect{Delimiter: ',', Newline: '\n'}
+
 var (
-	ErrOpenQuote  = errors.New("a quoted field has no closing quote")
-	errAfterQuote = errors.New("text follows the closing quote of a field")
+	errOpenQuote  = errors.New("a quoted field has no closing quote")
+	errAfterQuote = errors.New(`text follows a closing quote (inside quotes, write a quote as "")`)
 )
 
-// SplitRecord appends the fields of one CSV record, given without its line end, to dst.
-// Unlike encoding/csv it keeps "" apart from an empty field, and leaves CRLF in a field alone.
-// A quote inside an unquoted field is text. The fields may point into record.
-func SplitRecord(dst []Field, record []byte, delimiter byte) ([]Field, error) {
-	for {
-		if len(record) == 0 || record[0] != '"' {
-			end := bytes.IndexByte(record, delimiter)
-			if end < 0 {
-				return append(dst, Field{Text: record}), nil
+// RecordLen returns the length of the first record in data with its newline, or 0 if it has no end.
+func (d Dialect) RecordLen(data []byte) int {
+	for n, end := 0, 0; ; {
+		if n >= end {
+			i := bytes.IndexByte(data[n:], d.Newline)
+			if i < 0 {
+				return 0
 			}
-			dst, record = append(dst, Field{Text: record[:end]}), record[end+1:]
-			continue
+			end = n + i + 1
 		}
-		end := QuotedLen(record)
-		if end == 0 {
-			return dst, ErrOpenQuote
+		i := bytes.IndexByte(data[n:end], '"')
+		if i < 0 {
+			return end
 		}
-		text := record[1 : end-1]
-		if bytes.IndexByte(text, '"') >= 0 {
-			text = bytes.ReplaceAll(text, []byte(`""`), []byte(`"`))
+		n += i
+		skip := 1
+		if d.startsField(data[:n]) {
+			if skip = quotedLen(data[n:]); skip == 0 {
+				return 0
+			}
 		}
-		dst = append(dst, Field{Text: text, Quoted: true})
-		if end == len(record) {
-			return dst, nil
-		}
-		if record[end] != delimiter {
-			return dst, errAfterQuote
-		}
-		record = record[end+1:]
+		n += skip
 	}
 }
 
-// QuotedLen returns the length, with both quotes, of the quoted CSV field that
-// starts at data[0], or 0 if it does not close.
-func QuotedLen(data []byte) int {
+// startsField reports whether a field begins after the given part of a record.
+func (d Dialect) startsField(before []byte) bool {
+	n := len(before)
+	return n == 0 || before[n-1] == d.Delimiter || d.Padded && n > 1 && before[n-1] == ' ' && before[n-2] == d.Delimiter
+}
+
+// Split appends the fields of one record, given without its line end, to dst. They may point
+// into record. With an error it returns the fields before the bad one.
+func (d Dialect) Split(dst []Field, record []byte) ([]Field, error) {
+	for {
+		var field Field
+		var end int
+		if field.Quoted = len(record) > 0 && record[0] == '"'; field.Quoted {
+			if end = quotedLen(record); end == 0 {
+				return dst, errOpenQuote
+			}
+			if end < len(record) && record[end] != d.Delimiter {
+				return dst, errAfterQuote
+			}
+			if field.Text = record[1 : end-1]; bytes.IndexByte(field.Text, '"') >= 0 {
+				field.Text = bytes.ReplaceAll(field.Text, []byte(`""`), []byte(`"`))
+			}
+		} else {
+			if end = bytes.IndexByte(record, d.Delimiter); end < 0 {
+				end = len(record)
+			}
+			field.Text = record[:end]
+		}
+		if dst = append(dst, field); end == len(record) {
+			return dst, nil
+		}
+		if record = record[end+1:]; d.Padded {
+			record = bytes.TrimPrefix(record, []byte(" "))
+		}
+	}
+}
+
+// quotedLen returns the length, with both quotes, of the field that starts at data[0],
+// or 0 if it does not close.
+func quotedLen(data []byte) int {
 	for n := 1; ; n++ {
 		i := bytes.IndexByte(data[n:], '"')
 		if i < 0 {
@@ -70,7 +110,7 @@ func (t *Table) ParseLine(f base.Format, line []byte) (Row, error) {
 	if f == base.NDJSON {
 		return t.ParseRow(nil, line)
 	}
-	fields, err := SplitRecord(make([]Field, 0, len(t.columns)), bytes.TrimSuffix(line, []byte("\n")), ',')
+	fields, err := exportDialect.Split(make([]Field, 0, len(t.columns)), bytes.TrimSuffix(line, []byte("\n")))
 	if err != nil {
 		return nil, badRequest("invalid CSV: %v", err)
 	}

@@ -10,18 +10,10 @@ import (
 // RowLen returns the length of the first whole row in rendered, or 0 if there is none.
 // The CSV header counts as a row.
 func RowLen(f base.Format, rendered []byte) int {
-	for n, quotes := 0, 0; ; {
-		i := bytes.IndexByte(rendered[n:], '\n')
-		if i < 0 {
-			return 0
-		}
-		if f == base.CSV {
-			quotes += bytes.Count(rendered[n:n+i], []byte(`"`))
-		}
-		if n += i + 1; quotes%2 == 0 {
-			return n
-		}
+	if f == base.CSV {
+		return exportDialect.RecordLen(rendered)
 	}
+	return bytes.IndexByte(rendered, '\n') + 1
 }
 
 // Checksum returns the sum of the CRC-32s of the lines in rendered, each with its LF.

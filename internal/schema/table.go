@@ -77,7 +77,7 @@ type Table struct {
 // Compile checks a definition and prepares it for use.
 func Compile(def Definition) (*Table, error) {
 	if !tableName.MatchString(def.Name) {
-		return nil, badRequest("table name %s: use 1 to 128 ASCII letters, digits, '_', '-' or '.', and do not start with '-' or '.'", excerpt(def.Name))
+		return nil, badRequest("table name %s: use 1 to 128 ASCII letters, digits, '_', '-' or '.', and do not start with '-' or '.'", Excerpt(def.Name))
 	}
 	if len(def.Columns) == 0 || len(def.Columns) > MaxColumns {
 		return nil, badRequest("a table has 1 to %d columns, not %d", MaxColumns, len(def.Columns))
@@ -105,14 +105,14 @@ func Compile(def Definition) (*Table, error) {
 func (t *Table) addColumn(def *Column) error {
 	name := def.Name
 	if name == "" || len(name) > maxColumnName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
-		return badRequest("column name %s: use 1 to %d bytes of UTF-8 without control characters", excerpt(name), maxColumnName)
+		return badRequest("column name %s: use 1 to %d bytes of UTF-8 without control characters", Excerpt(name), maxColumnName)
 	}
 	if _, taken := t.byName[name]; taken {
 		return badRequest("column %q is defined twice", name)
 	}
 	k, ok := kinds[def.Type]
 	if !ok {
-		return badRequest("column %q has unknown type %s: use int64, decimal, float64, bool, string or timestamp", name, excerpt(def.Type))
+		return badRequest("column %q has unknown type %s: use int64, decimal, float64, bool, string or timestamp", name, Excerpt(def.Type))
 	}
 	c := column{name: name, kind: k, nullable: def.Nullable}
 	switch {
@@ -143,7 +143,7 @@ func (t *Table) addColumn(def *Column) error {
 func (t *Table) addKeyColumn(name string) error {
 	i, ok := t.byName[name]
 	if !ok {
-		return badRequest("the primary key names %s, which is not a column", excerpt(name))
+		return badRequest("the primary key names %s, which is not a column", Excerpt(name))
 	}
 	c := &t.columns[i]
 	switch {
@@ -180,15 +180,15 @@ func (d Definition) clone() Definition {
 }
 
 func (t *Table) unknownColumn(name string) error {
-	return badRequest("unknown column %s in table %q", excerpt(name), t.def.Name)
+	return badRequest("unknown column %s in table %q", Excerpt(name), t.def.Name)
 }
 
 func badRequest(format string, args ...any) error {
 	return base.Errorf(base.BadRequest, format, args...)
 }
 
-// excerpt quotes the start of a user's text for an error message.
-func excerpt[T ~string | ~[]byte](text T) string {
+// Excerpt quotes the start of a user's text for an error message.
+func Excerpt[T ~string | ~[]byte](text T) string {
 	const limit = 64
 	if len(text) > limit {
 		return strconv.Quote(string(text[:limit])) + "..."

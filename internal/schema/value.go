@@ -22,7 +22,7 @@ var (
 func (c *column) appendCell(dst, text []byte) ([]byte, error) {
 	dst, err := c.appendValue(c.appendPresent(dst), text)
 	if err != nil {
-		return dst, badRequest("column %q: %s %v", c.name, excerpt(text), err)
+		return dst, badRequest("column %q: %s %v", c.name, Excerpt(text), err)
 	}
 	return dst, nil
 }

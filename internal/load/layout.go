@@ -1,0 +1,128 @@
+package load
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+// headerSearchLines is how far down a CSV header may be.
+const headerSearchLines = 50
+
+var (
+	delimiters = []byte{',', ';', '\t', '|'}
+
+	// No CSV header looks like these: a field with a quote in it starts with one.
+	jsonObjectStart = regexp.MustCompile(`^\s*\{\s*"`)
+	jsonArrayStart  = regexp.MustCompile(`^\s*\[\s*\{\s*"`)
+
+	errJSONArray = errors.New("the input is one JSON array, not one object a line: convert it with jq -c '.[]'")
+	errNotText   = errors.New("the input is not UTF-8 text, plain or compressed with gzip or zstd")
+)
+
+// layout says where the records of a text are, and how they divide into fields.
+type layout struct {
+	start   position // of the first record
+	newline byte
+
+	csv      *schema.Dialect // nil for NDJSON
+	header   [][]byte        // a name for each CSV field
+	headerAt position
+}
+
+func (l *layout) recordLen(text []byte) int {
+	if l.csv != nil {
+		return l.csv.RecordLen(text)
+	}
+	return bytes.IndexByte(text, l.newline) + 1
+}
+
+// findLayout studies the head of the input. A CSV header is the line that has most of the given names.
+func findLayout(in *input, known *names, opts Options) (*layout, error) {
+	l := &layout{start: in.top, newline: in.newline, headerAt: in.top}
+	text := in.head[in.top.offset:]
+	switch {
+	case opts.Format != "csv" && jsonArrayStart.Match(text):
+		return nil, errJSONArray
+	case opts.Format == "ndjson", opts.Format == "" && jsonObjectStart.Match(text):
+		return l, nil
+	case in.whole && blank(text):
+		return l, nil // as an empty table exports
+	case opts.NoHeader:
+		l.assumeHeader(text, known)
+		return l, nil
+	}
+
+	best := 0
+	for at := in.top; at.line < in.top.line+headerSearchLines && at.offset < int64(len(in.head)); {
+		line := trimLineEnd(in.line(at))
+		next, err := in.nextLine(at)
+		if err != nil {
+			break
+		}
+		for _, delimiter := range delimiters {
+			dialect, header := splitHeader(line, schema.Dialect{Delimiter: delimiter, Newline: in.newline}, known)
+			if score := known.count(header); score > best {
+				best, l.csv, l.header, l.headerAt, l.start = score, &dialect, header, at, next
+			}
+		}
+		at = next
+	}
+	if best > 0 {
+		return l, nil
+	}
+	first := trimLineEnd(in.line(in.top))
+	if !utf8.Valid(first) || bytes.IndexByte(first, 0) >= 0 {
+		return nil, errNotText
+	}
+	advice := "for CSV without a header pass --no-header, and for other text above the rows --skip-lines"
+	if len(opts.CreateKey) > 0 {
+		advice = "the key must be among the columns of a header"
+	}
+	return nil, &LineError{in.top.line, fmt.Errorf("%s is neither a JSON object nor a CSV header with the table's columns: %s", schema.Excerpt(first), advice)}
+}
+
+// splitHeader divides a line into names, and notices a space after every delimiter.
+func splitHeader(line []byte, d schema.Dialect, known *names) (schema.Dialect, [][]byte) {
+	fields, err := d.Split(nil, line)
+	// A column's own name may start with a space.
+	unpadded := func(f schema.Field) bool {
+		return f.Quoted || known.has(f.Text) || len(f.Text) > 0 && f.Text[0] != ' '
+	}
+	if d.Padded = len(fields) > 1 && bytes.HasPrefix(fields[1].Text, []byte(" ")) && !slices.ContainsFunc(fields[1:], unpadded); d.Padded {
+		fields, err = d.Split(nil, line)
+	}
+	if err != nil {
+		return d, nil
+	}
+	header := make([][]byte, len(fields))
+	for i, f := range fields {
+		header[i] = f.Text
+	}
+	return d, header
+}
+
+// assumeHeader takes the table's columns as the header, with the delimiter that gives as many fields.
+func (l *layout) assumeHeader(text []byte, known *names) {
+	for _, name := range known.list {
+		l.header = append(l.header, []byte(name))
+	}
+	l.csv = &schema.Dialect{Delimiter: delimiters[0], Newline: l.newline}
+	text = bytes.TrimLeft(text, "\r\n")
+	for _, delimiter := range delimiters {
+		d := schema.Dialect{Delimiter: delimiter, Newline: l.newline}
+		first := text
+		if n := d.RecordLen(text); n > 0 {
+			first = text[:n]
+		}
+		if fields, err := d.Split(nil, trimLineEnd(first)); err == nil && len(fields) == len(l.header) {
+			l.csv = &d
+			return
+		}
+	}
+}

@@ -1,0 +1,195 @@
+// Package load puts the rows of a file into a table.
+//
+// The text is cut into chunks of whole records, chunks are converted in parallel, and a [Writer]
+// gathers the rows into one-range transactions. The invariants:
+//
+//   - The table ends as if the rows had been put one by one: a key's last row wins. So loading
+//     a file again is harmless.
+//   - A value is read in one way or refused. Where two readings are left, the error says which
+//     option decides. Strings are never altered.
+//   - A file that can be read twice is checked whole before anything is written. From a pipe,
+//     exactly the rows before the first bad line are written.
+//   - Memory use does not follow the size of the input, but for an index entry per chunk.
+package load
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+)
+
+// Cluster is the part of [client.Client] that loading needs.
+type Cluster interface {
+	Table(ctx context.Context, name string) (client.Table, error)
+	CreateTable(ctx context.Context, table client.Table) error
+	Status(ctx context.Context) (client.Status, error)
+	Ranges(ctx context.Context, table string) ([]client.Range, error)
+	SplitTable(ctx context.Context, table string, keys []json.RawMessage) error
+	Commit(ctx context.Context, ops ...client.Op) (client.Timestamp, error)
+}
+
+// Options say what the input itself cannot. The zero value suits most files.
+type Options struct {
+	// CreateKey, if set, creates a missing table from the input, with these columns as its key.
+	CreateKey []string
+	// DryRun checks the input and changes nothing.
+	DryRun bool
+
+	Format      string // "ndjson", "csv", or "" to tell by the content
+	SkipLines   int    // lines to ignore at the top
+	NoHeader    bool   // the CSV has the table's columns in order
+	SkipUnknown bool   // ignore columns that the table lacks
+	Null        string // another spelling of null in CSV, such as \N
+	DecimalMark byte   // '.', ',' or 0 to tell by the content
+	DateOrder   DateOrder
+	Zone        *time.Location // of times that name none; nil is UTC
+
+	// OnProgress, if set, is called often and from one goroutine at a time.
+	OnProgress func(Progress)
+}
+
+// Progress says how far a load has come.
+type Progress struct {
+	Checking bool  // nothing is being written yet
+	Rows     int64 // checked, or written
+	Total    int64 // 0 if unknown
+}
+
+// Report says what a load did, whether or not it failed.
+type Report struct {
+	Table client.Table `json:"table"`
+	// Proposed says that Table was made up from the input, and Created that it now exists.
+	Proposed bool `json:"proposed"`
+	Created  bool `json:"created"`
+	// Checked counts the rows of an input that was found good before any was written.
+	Checked int64 `json:"checked_rows"`
+	Tally
+	// Notes tell of parts of the input that were left out.
+	Notes []string `json:"notes,omitempty"`
+}
+
+// LineError is a fault in the input.
+type LineError struct {
+	Line int64 // where the record starts, from 1
+	Err  error
+}
+
+func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
+func (e *LineError) Unwrap() error { return e.Err }
+
+// Load puts the rows of r, NDJSON or CSV and perhaps compressed, into a table.
+// If r is a regular [os.File] it is read twice. The error says what was loaded before it.
+func Load(ctx context.Context, cluster Cluster, table string, r io.Reader, opts Options) (Report, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if opts.OnProgress == nil {
+		opts.OnProgress = func(Progress) {}
+	}
+	j := &job{cluster: cluster, opts: opts}
+	if err := j.run(ctx, table, r); err != nil {
+		return j.report, fmt.Errorf("%w\n%s", err, j.report.outcome(err))
+	}
+	return j.report, nil
+}
+
+// outcome tells the user where a failed load has left the table.
+func (r *Report) outcome(err error) string {
+	const again = "It is safe to load the whole input again."
+	if r.Rows == 0 && r.Uncertain == 0 {
+		return "Nothing was loaded."
+	}
+	if bad, ok := errors.AsType[*LineError](err); ok && r.Checked == 0 {
+		return fmt.Sprintf("Every row before line %d was loaded (%d in all), and none from there on. %s", bad.Line, r.Rows, again)
+	}
+	return fmt.Sprintf("%d rows were loaded, not in the input's order, and %d more may have been. %s", r.Rows, r.Uncertain, again)
+}
+
+// job is one run of [Load].
+type job struct {
+	cluster Cluster
+	opts    Options
+	input   *input
+	reading *reading
+	report  Report
+}
+
+func (j *job) run(ctx context.Context, table string, r io.Reader) error {
+	def, err := j.cluster.Table(ctx, table)
+	j.report.Proposed = client.CodeOf(err) == client.TableNotFound && len(j.opts.CreateKey) > 0
+	if err != nil && !j.report.Proposed {
+		return err
+	}
+	if j.input, err = open(ctx, r, j.opts.SkipLines); err != nil {
+		return err
+	}
+	if j.report.Proposed {
+		if def, err = propose(ctx, j.input, table, j.opts); err != nil {
+			return err
+		}
+	} else if len(j.opts.CreateKey) > 0 && !slices.EqualFunc(j.opts.CreateKey, def.PrimaryKey, sameName) {
+		return fmt.Errorf("table %q exists, and its key is %q", table, def.PrimaryKey)
+	}
+	j.report.Table = def
+	if j.reading, j.report.Notes, err = newReading(j.input, def, j.opts); err != nil {
+		return err
+	}
+
+	var found survey
+	if j.input.file != nil || j.opts.DryRun {
+		if err := j.check(ctx, &found); err != nil || j.opts.DryRun {
+			return err
+		}
+	}
+	if j.report.Proposed {
+		if err := j.cluster.CreateTable(ctx, def); err != nil {
+			return fmt.Errorf("creating the table: %w", err)
+		}
+		j.report.Created = true
+	}
+	if err := Spread(ctx, j.cluster, j.reading.table, found.sample.keys, found.sample.bytes); err != nil {
+		return fmt.Errorf("splitting the table: %w", err)
+	}
+	if j.input.plain {
+		return j.write(ctx, j.input.chunksAt(found.order()))
+	}
+	return j.write(ctx, j.input.chunks(j.reading.layout))
+}
+
+func (j *job) check(ctx context.Context, found *survey) error {
+	var checked int64
+	for b, err := range inParallel(ctx, j.input.chunks(j.reading.layout), j.reading.convert) {
+		if err != nil {
+			return err
+		}
+		found.add(b)
+		checked += int64(len(b.rows))
+		j.opts.OnProgress(Progress{Checking: true, Rows: checked})
+	}
+	j.report.Checked = checked
+	return nil
+}
+
+func (j *job) write(ctx context.Context, source chunks) error {
+	w, err := NewWriter(ctx, j.cluster, j.reading.table)
+	if err != nil {
+		return err
+	}
+	var stopped error
+	for b, err := range inParallel(ctx, source, j.reading.convert) {
+		// With an error come the good rows before it.
+		if stopped = cmp.Or(w.add(b.rows), err); stopped != nil {
+			break
+		}
+		j.opts.OnProgress(Progress{Rows: w.Tally().Rows, Total: j.report.Checked})
+	}
+	err = w.Close()
+	j.report.Tally = w.Tally()
+	return cmp.Or(err, stopped)
+}
