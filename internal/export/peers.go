@@ -86,10 +86,7 @@ func (p *peers) exchange(ctx context.Context, url string, req request, b *buffer
 	if resp.StatusCode != http.StatusOK {
 		return res, fmt.Errorf("the peer answered %s", resp.Status)
 	}
-	body := readerFunc(func(buf []byte) (int, error) {
-		silence.Reset(patience)
-		return resp.Body.Read(buf)
-	})
+	body := &watchedReader{resp.Body, silence, patience}
 	if res, err = readResult(body); err != nil {
 		return res, err
 	}
@@ -127,9 +124,17 @@ func readResult(r io.Reader) (res result, err error) {
 	return res, err
 }
 
-type readerFunc func([]byte) (int, error)
+// watchedReader lets a timer fire only if a single read takes too long.
+type watchedReader struct {
+	r        io.Reader
+	silence  *time.Timer
+	patience time.Duration
+}
 
-func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+func (w *watchedReader) Read(p []byte) (int, error) {
+	w.silence.Reset(w.patience)
+	return w.r.Read(p)
+}
 
 // peerHandler answers requests with what produce puts in a buffer from the given pool.
 func (s *Service) peerHandler(buffers *pool, produce func(context.Context, request, *buffer) (result, error)) http.HandlerFunc {

@@ -36,7 +36,7 @@ func (s *Service) render(ctx context.Context, req request, b *buffer) (result, e
 				s.metrics.mismatches.Inc()
 				return fmt.Errorf("the replica holds more than the %d bytes that its totals say", req.Want.Size.Bytes)
 			}
-			sum.Write(slice)
+			_, _ = sum.Write(slice) // it cannot fail
 			b.frames = s.codec.appendFrame(b.frames, slice)
 			if err := s.pace(ctx, rendering, len(slice)); err != nil {
 				return err

@@ -1,0 +1,203 @@
+package api
+
+import (
+	"fmt"
+	"mime"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+var contentTypes = [...]string{base.NDJSON: "application/x-ndjson", base.CSV: "text/csv; charset=utf-8"}
+
+// selection is the part of an export that a request asks for.
+type selection struct {
+	start, end int64
+	ranged     bool  // by a Range header
+	pageBytes  int64 // if not zero, end is yet to be found
+}
+
+// signedExport returns the export that a download URL opens.
+func (s *server) signedExport(c *call) (e meta.Export, err error) {
+	id := meta.ExportID(c.r.PathValue("id"))
+	if !sameSecret(c.r.PathValue("signature"), s.signer.signature(id, c.r.PathValue("name"))) {
+		return e, errAlteredURL
+	}
+	if c.view, err = s.Cluster.View(); err != nil {
+		return e, err
+	}
+	return s.findExport(c, id)
+}
+
+func (s *server) deleteByURL(c *call) error {
+	e, err := s.signedExport(c)
+	if err != nil || e.Ended != "" {
+		return c.replyDone(err)
+	}
+	return c.replyDone(s.Cluster.ReleaseExport(c.ctx(), e.ID))
+}
+
+func (s *server) download(c *call) error {
+	e, err := s.signedExport(c)
+	if err != nil {
+		return err
+	}
+	file, err := s.open(&e)
+	if err != nil {
+		return err
+	}
+	if err := checkValidators(c.r.Header, etag(&e)); err != nil {
+		return err
+	}
+	part, err := s.selectPart(c, &e)
+	if base.CodeOf(err) == base.RangeNotSatisfiable {
+		c.w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", file.Size()))
+	}
+	if err != nil {
+		return err
+	}
+	compress := !part.ranged && c.r.ProtoAtLeast(1, 1) && accepts(c.r.Header, "Accept-Encoding", "zstd")
+	if c.r.Method == http.MethodHead {
+		if err := file.Readable(c.ctx(), part.start); err != nil {
+			return err
+		}
+		writeHead(c.w, &e, part, compress)
+		return nil
+	}
+	if !s.perExport.take(e.ID) {
+		return base.Errorf(base.Busy, "this export already has %d downloads on this node", maxDownloadsPerExport)
+	}
+	defer s.perExport.give(e.ID)
+	return s.send(c, &e, file, part, compress)
+}
+
+func (s *server) send(c *call, e *meta.Export, file *export.File, part selection, compress bool) error {
+	ctx, gotBytes := untilFirstByte(c.ctx())
+	defer gotBytes()
+	var next [2]string // the header that follows a page
+	if part.pageBytes > 0 {
+		end, err := file.PageEnd(ctx, part.start, part.pageBytes)
+		if err != nil {
+			return err
+		}
+		part.end, part.pageBytes = end.Offset, 0
+		if next = [2]string{"Tidemark-Complete", "true"}; part.end < file.Size() {
+			next = [2]string{"Tidemark-Resume-Token", s.signer.token(e, end)}
+		}
+	}
+	body := newDownloadBody(c, func() {
+		gotBytes()
+		if next[0] != "" {
+			c.w.Header().Set(next[0], next[1])
+		}
+		writeHead(c.w, e, part, compress)
+	})
+	err := file.Send(ctx, body, part.start, part.end, compress)
+	switch {
+	case err == nil:
+		body.begin()
+	case body.begun:
+		// A response that ended cleanly here could pass for the whole file.
+		s.metrics.aborts.Inc()
+		s.Logger.Debug("download broken off", "export", e.ID, "error", err)
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+func etag(e *meta.Export) string { return `"` + string(e.ID) + `"` }
+
+// checkValidators refuses a client that expects another file. For a wrong If-Range, HTTP would
+// send the whole file, which wget splices onto its old one.
+func checkValidators(h http.Header, etag string) error {
+	if given := h.Get("If-Range"); given != "" && given != etag {
+		return base.Errorf(base.PreconditionFailed, "If-Range does not match this export's ETag, %s", etag)
+	}
+	given := strings.Join(h.Values("If-Match"), ",")
+	if given == "" || given == "*" {
+		return nil
+	}
+	for tag := range strings.SplitSeq(given, ",") {
+		if strings.TrimSpace(tag) == etag {
+			return nil
+		}
+	}
+	return base.Errorf(base.PreconditionFailed, "If-Match does not name this export's ETag, %s", etag)
+}
+
+func (s *server) selectPart(c *call, e *meta.Export) (part selection, err error) {
+	query, err := c.query("offset", "resume", "length", "page_bytes")
+	if err != nil {
+		return part, err
+	}
+	ranges := c.r.Header.Values("Range")
+	switch {
+	case len(ranges) > 0 && len(query) > 0:
+		return part, base.Errorf(base.BadRequest, "a Range header cannot be combined with parameters")
+	case len(ranges) > 0:
+		part.ranged = true
+		part.start, part.end, err = parseRange(strings.Join(ranges, ","), e.Size.Bytes)
+		return part, err
+	case query.Has("offset") && query.Has("resume"):
+		return part, base.Errorf(base.BadRequest, "give offset or resume, not both")
+	case query.Has("length") && query.Has("page_bytes"):
+		return part, base.Errorf(base.BadRequest, "give length or page_bytes, not both")
+	}
+	if part.start, err = s.startIn(query, e); err != nil {
+		return part, err
+	}
+	rest := e.Size.Bytes - part.start
+	length, err := countIn(query, "length", rest)
+	if err != nil {
+		return part, err
+	}
+	if length > rest {
+		return part, base.Errorf(base.PastEnd, "only %d bytes follow offset %d in this export, not %d", rest, part.start, length)
+	}
+	pageBytes, err := countIn(query, "page_bytes", 0)
+	if err == nil && pageBytes == 0 && query.Has("page_bytes") {
+		err = base.Errorf(base.BadRequest, "page_bytes must be at least 1")
+	}
+	part.end, part.pageBytes = part.start+length, min(pageBytes, maxPageBytes)
+	return part, err
+}
+
+func (s *server) startIn(query url.Values, e *meta.Export) (int64, error) {
+	if query.Has("resume") {
+		at, err := s.signer.parseToken(e, query.Get("resume"))
+		return at.Offset, err
+	}
+	offset, err := countIn(query, "offset", 0)
+	if err != nil {
+		return 0, err
+	}
+	return offset, checkOffset(offset, e.Size.Bytes)
+}
+
+func writeHead(w http.ResponseWriter, e *meta.Export, part selection, compress bool) {
+	h := w.Header()
+	h.Set("Content-Type", contentTypes[e.Format])
+	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fileName(e)}))
+	h.Set("ETag", etag(e))
+	h.Set("Accept-Ranges", "bytes")
+	h.Set("Cache-Control", "no-store, no-transform")
+	h.Set("Vary", "Accept-Encoding")
+	h.Set("X-Content-Type-Options", "nosniff")
+	h.Set("Tidemark-Checksum", checksumText(e.Size))
+	if compress {
+		h.Set("Content-Encoding", "zstd")
+	} else if part.pageBytes == 0 {
+		h.Set("Content-Length", strconv.FormatInt(part.end-part.start, 10))
+	}
+	if part.ranged {
+		h.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", part.start, part.end-1, e.Size.Bytes))
+		w.WriteHeader(http.StatusPartialContent)
+		return
+	}
+	w.WriteHeader(http.StatusOK)
+}

@@ -1,0 +1,256 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+const (
+	defaultLease = 8 * time.Hour
+	defaultIdle  = 30 * time.Minute
+	maxURLs      = 16
+	// usageTimeout is short because an export can be described without its figures.
+	usageTimeout = 2 * time.Second
+)
+
+func (s *server) createExport(c *call) error {
+	var req client.ExportRequest
+	if err := s.decode(c, &req); err != nil {
+		return err
+	}
+	spec, err := exportSpec(req)
+	if err != nil {
+		return err
+	}
+	if _, err := s.table(c, spec.Table); err != nil {
+		return err
+	}
+	// Taking the spec, and not the body, lets a repeat spell the same request another way.
+	spec.Repeat = repeatOf(c, fmt.Appendf(nil, "%q %s %q %d %d %d", spec.Table, spec.Format, spec.Snapshot, spec.Lease, spec.Idle, spec.Budget))
+	spec.Owner = c.key.ID
+	e, err := s.Cluster.CreateExport(c.ctx(), spec)
+	if err != nil {
+		return err
+	}
+	s.audit(c, "export created", "export", e.ID, "table", e.TableName, "format", e.Format.String(),
+		"snapshot_ts", e.TS, "snapshot", e.Snapshot, "rows", e.Rows, "bytes", e.Size.Bytes)
+	return s.replyExport(c, http.StatusCreated, &e)
+}
+
+func exportSpec(req client.ExportRequest) (spec meta.ExportSpec, err error) {
+	spec = meta.ExportSpec{Table: req.Table, Snapshot: req.Snapshot}
+	if req.Table == "" {
+		return spec, base.Errorf(base.BadRequest, `an export needs a "table"`)
+	}
+	if spec.Format, err = base.ParseFormat(cmp.Or(req.Format, base.NDJSON.String())); err != nil {
+		return spec, err
+	}
+	if spec.Lease, err = seconds("lease_s", req.LeaseSeconds, defaultLease); err != nil {
+		return spec, err
+	}
+	if spec.Idle, err = seconds("idle_s", req.IdleSeconds, defaultIdle); err != nil {
+		return spec, err
+	}
+	if budget := req.StorageBudgetBytes; budget != nil {
+		if *budget < 0 {
+			return spec, base.Errorf(base.BadRequest, "storage_budget_bytes must not be negative, but is %d", *budget)
+		}
+		spec.Budget = max(*budget, 1) // zero would mean no limit, and no row fits in one byte either
+	}
+	return spec, nil
+}
+
+func (s *server) listExports(c *call) error {
+	if err := s.refresh(c); err != nil {
+		return err
+	}
+	usage := s.usageIfAny(c)
+	var list []client.Export
+	for i := range c.view.Exports {
+		if e := &c.view.Exports[i]; maySee(c.key, e) {
+			list = append(list, s.describeExport(c.view, e, usage))
+		}
+	}
+	return replyList(c, "exports", list)
+}
+
+func (s *server) getExport(c *call) error {
+	e, err := s.ownExport(c)
+	if err != nil {
+		return err
+	}
+	return s.replyExport(c, http.StatusOK, &e)
+}
+
+func (s *server) replyExport(c *call, status int, e *meta.Export) error {
+	if e.Ended != "" {
+		return c.reply(status, s.describeExport(c.view, e, nil))
+	}
+	described := s.describeExport(c.view, e, s.usageIfAny(c))
+	if t := c.view.TableByID(e.Table); t != nil {
+		described.Schema = new(t.Schema.Definition())
+	}
+	return c.reply(status, described)
+}
+
+// usageIfAny returns nil while the meta group cannot give its figures.
+func (s *server) usageIfAny(c *call) *meta.Usage {
+	ctx, cancel := context.WithTimeout(c.ctx(), usageTimeout)
+	defer cancel()
+	usage, err := s.Cluster.Usage(ctx)
+	if err != nil {
+		return nil
+	}
+	return &usage
+}
+
+func (s *server) describeExport(v *meta.View, e *meta.Export, usage *meta.Usage) client.Export {
+	urls := s.downloadURLs(v, e)
+	d := client.Export{
+		ID: string(e.ID), Table: e.TableName, Format: e.Format.String(), Owner: e.OwnerName,
+		State: stateOf(e), Reason: string(e.Ended),
+		SnapshotTS: e.TS, Snapshot: e.Snapshot, ExpiresAt: e.ExpiresAt.UTC(),
+		Rows: e.Rows, Bytes: e.Size.Bytes, Checksum: checksumText(e.Size),
+		URL: urls[0], URLs: urls,
+		StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed,
+	}
+	if e.Ended != "" {
+		return d
+	}
+	left := time.Until(e.ExpiresAt)
+	if usage != nil {
+		left = e.Deadline.Sub(max(usage.Now, e.Created))
+		if i := slices.IndexFunc(usage.Exports, func(u meta.ExportUsage) bool { return u.ID == e.ID }); i >= 0 {
+			u := usage.Exports[i]
+			d.HeldBytes, d.SentBytes, d.BytesPerSecond = u.HeldBytes, u.SentBytes, u.Rate
+		}
+	}
+	d.LeaseLeftSeconds = max(left, 0).Round(time.Millisecond).Seconds()
+	return d
+}
+
+func stateOf(e *meta.Export) string {
+	switch e.Ended {
+	case "":
+		return "active"
+	case base.EndReleased:
+		return "released"
+	}
+	return "expired"
+}
+
+func checksumText(size base.Size) string { return fmt.Sprintf("%016x", size.Checksum) }
+
+// downloadURLs lists this node, and then the live ones that follow it, so that
+// the clients of a large cluster do not all fall back on the same few.
+func (s *server) downloadURLs(v *meta.View, e *meta.Export) []string {
+	self, path, live := s.Cluster.Self(), s.signer.downloadPath(e), s.Cluster.LiveNodes()
+	after := max(0, slices.IndexFunc(live, func(n meta.Node) bool { return n.ID > self }))
+	urls := []string{nodeURL(v, self) + path}
+	for _, n := range slices.Concat(live[after:], live[:after]) {
+		if url := n.URL + path; len(urls) < maxURLs && !slices.Contains(urls, url) {
+			urls = append(urls, url)
+		}
+	}
+	return urls
+}
+
+func (s *server) deleteExport(c *call) error {
+	e, err := s.ownExport(c)
+	if err != nil || e.Ended != "" {
+		return c.replyDone(err)
+	}
+	return c.replyDone(s.Cluster.ReleaseExport(c.ctx(), e.ID))
+}
+
+func (s *server) confirmProgress(c *call) error {
+	var req struct {
+		Offset *int64 `json:"offset"`
+	}
+	if err := s.decode(c, &req); err != nil {
+		return err
+	}
+	if req.Offset == nil || *req.Offset < 0 {
+		return base.Errorf(base.BadRequest, `progress needs an "offset" that is not negative`)
+	}
+	e, err := s.ownExport(c)
+	if err != nil {
+		return err
+	}
+	if e.Ended != "" {
+		return base.Expired(e.Ended)
+	}
+	if err := checkOffset(*req.Offset, e.Size.Bytes); err != nil {
+		return err
+	}
+	return c.replyDone(s.Cluster.ConfirmExport(c.ctx(), e.ID, *req.Offset))
+}
+
+func (s *server) getToken(c *call) error {
+	e, file, offset, err := s.openAtOffset(c)
+	if err != nil {
+		return err
+	}
+	at, err := file.PositionOf(c.ctx(), offset)
+	if err != nil {
+		return err
+	}
+	token := client.Token{Token: s.signer.token(&e, at), SnapshotTS: e.TS, Offset: offset}
+	if at.LastKey != nil {
+		if token.LastKey, err = file.Table().AppendKeyJSON(nil, at.LastKey); err != nil {
+			return err
+		}
+	}
+	return c.reply(http.StatusOK, token)
+}
+
+func (s *server) listPieces(c *call) error {
+	_, file, offset, err := s.openAtOffset(c)
+	if err != nil {
+		return err
+	}
+	pieces, err := file.Pieces(c.ctx(), offset)
+	if err != nil {
+		return err
+	}
+	list := make([]client.Piece, len(pieces))
+	for i, p := range pieces {
+		node := cmp.Or(p.Home.URL, nodeURL(c.view, s.Cluster.Self()))
+		list[i] = client.Piece{Offset: p.Offset, Bytes: p.Size.Bytes, Checksum: checksumText(p.Size), Node: node}
+	}
+	return replyList(c, "pieces", list)
+}
+
+// openAtOffset opens the export that the path names, and reads the parameter "offset".
+func (s *server) openAtOffset(c *call) (e meta.Export, file *export.File, offset int64, err error) {
+	query, err := c.query("offset")
+	if err == nil {
+		offset, err = countIn(query, "offset", 0)
+	}
+	if err == nil {
+		e, err = s.ownExport(c)
+	}
+	if err == nil {
+		file, err = s.open(&e)
+	}
+	if err == nil {
+		err = checkOffset(offset, e.Size.Bytes)
+	}
+	return e, file, offset, err
+}
+
+func (s *server) open(e *meta.Export) (*export.File, error) {
+	if e.Ended != "" {
+		return nil, base.Expired(e.Ended)
+	}
+	return s.Exports.Open(e.ID)
+}

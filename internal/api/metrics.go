@@ -1,0 +1,90 @@
+package api
+
+import (
+	"context"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+type metrics struct {
+	latency *prometheus.HistogramVec
+	errors  *prometheus.CounterVec
+	aborts  prometheus.Counter
+}
+
+func newMetrics(r *prometheus.Registry, cluster Cluster) *metrics {
+	r.MustRegister(clusterCollector{cluster})
+	auto := promauto.With(r)
+	return &metrics{
+		latency: auto.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "tidemark_http_request_duration_seconds", Help: "Time taken to answer, by route.",
+			Buckets: prometheus.ExponentialBuckets(0.000125, 2, 18),
+		}, []string{"route"}),
+		errors: auto.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_http_errors_total", Help: "Error responses, by code.",
+		}, []string{"code"}),
+		aborts: auto.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_http_aborted_downloads_total", Help: "Downloads that either side broke off in mid-body.",
+		}),
+	}
+}
+
+// clusterCollector asks the meta group for the whole cluster's figures at each scrape.
+type clusterCollector struct{ cluster Cluster }
+
+type clusterGauge struct {
+	desc  *prometheus.Desc
+	value func(*meta.Usage) int64
+}
+
+func clusterDesc(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("tidemark_cluster_"+name, help, nil, nil)
+}
+
+var (
+	reachableDesc = clusterDesc("reachable", "1 if the meta group gave its figures; if not, the other cluster gauges are left out.")
+	nodesDesc     = prometheus.NewDesc("tidemark_cluster_nodes", "Nodes, by state.", []string{"state"}, nil)
+	clusterGauges = []clusterGauge{
+		{clusterDesc("ranges", "Ranges."), func(u *meta.Usage) int64 { return int64(u.Ranges) }},
+		{clusterDesc("under_replicated_ranges", "Ranges with too few caught-up replicas on live nodes."), func(u *meta.Usage) int64 { return int64(u.UnderReplicated) }},
+		{clusterDesc("pinned_instants", "Pinned instants."), func(u *meta.Usage) int64 { return int64(u.Pins) }},
+		{clusterDesc("active_exports", "Active exports."), func(u *meta.Usage) int64 { return int64(len(u.Exports)) }},
+		{clusterDesc("history_bytes", "Old row versions on all nodes."), func(u *meta.Usage) int64 { return u.HistoryBytes }},
+		{clusterDesc("cache_bytes", "Cached pieces on all nodes."), func(u *meta.Usage) int64 { return u.CacheBytes }},
+	}
+)
+
+func (clusterCollector) Describe(descs chan<- *prometheus.Desc) {
+	descs <- reachableDesc
+	descs <- nodesDesc
+	for _, g := range clusterGauges {
+		descs <- g.desc
+	}
+}
+
+func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
+	gauge := func(desc *prometheus.Desc, value int64, labels ...string) {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), usageTimeout)
+	defer cancel()
+	usage, err := c.cluster.Usage(ctx)
+	if err != nil {
+		gauge(reachableDesc, 0)
+		return
+	}
+	gauge(reachableDesc, 1)
+	for _, g := range clusterGauges {
+		gauge(g.desc, g.value(&usage))
+	}
+	nodes := map[meta.NodeState]int64{meta.Up: 0, meta.Down: 0, meta.Draining: 0}
+	for _, n := range usage.Nodes {
+		nodes[n.State]++
+	}
+	for state, count := range nodes {
+		gauge(nodesDesc, count, string(state))
+	}
+}

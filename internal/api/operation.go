@@ -1,0 +1,62 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+func (s *server) health(c *call) error {
+	if _, err := s.Cluster.View(); err != nil {
+		return err
+	}
+	return c.reply(http.StatusOK, map[string]string{"status": "ok"})
+}
+
+func (s *server) status(c *call) error {
+	usage, err := s.Cluster.Usage(c.ctx())
+	if err != nil {
+		return err
+	}
+	status := client.Status{
+		Nodes:  []client.Node{},
+		Ranges: usage.Ranges, UnderReplicated: usage.UnderReplicated, Snapshots: usage.Pins,
+		HistoryBytes: usage.HistoryBytes, CacheBytes: usage.CacheBytes,
+	}
+	for _, n := range usage.Nodes {
+		status.Nodes = append(status.Nodes, client.Node{
+			ID: uint32(n.ID), URL: n.URL, State: string(n.State),
+			Replicas: n.Replicas, Leaders: n.Leaders, Oracle: n.Oracle,
+			DiskBytes: n.Load.DiskBytes, DiskFreeBytes: n.Load.DiskFree, CPUSeconds: n.Load.CPU.Seconds(),
+			ReadP99Millis: millis(n.Load.ReadP99), BaselineP99Millis: millis(n.Load.BaselineP99),
+			ExportBytesPerSecond: n.Load.ExportRate,
+		})
+	}
+	return c.reply(http.StatusOK, status)
+}
+
+func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+func (s *server) removeNode(c *call) error {
+	id, err := strconv.ParseUint(c.r.PathValue("id"), 10, 32)
+	if err != nil {
+		return base.Errorf(base.BadRequest, "a node's id is a number, not %.100q", c.r.PathValue("id"))
+	}
+	if err := s.Cluster.RemoveNode(c.ctx(), base.NodeID(id)); err != nil {
+		return err
+	}
+	s.audit(c, "node draining", "target", id)
+	return c.replyDone(nil)
+}
+
+// audit logs who did something that changes access to data.
+func (s *server) audit(c *call, what string, details ...any) {
+	who := []any{"audit", true, "from", c.r.RemoteAddr}
+	if c.key != nil {
+		who = append(who, "by", c.key.Name)
+	}
+	s.Logger.Info(what, append(who, details...)...)
+}

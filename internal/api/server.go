@@ -1,0 +1,160 @@
+// Package api is a node's HTTP interface. It checks keys and input, and leaves the rest
+// to a [Cluster] and to the export service.
+//
+// Invariants:
+//   - Nothing is said not to exist until a fresh view has been asked.
+//   - A 2xx to a download means export bytes, and a failure after that aborts the connection.
+//   - Requests are bounded in number, size and time.
+//   - Keys and download URLs never reach a log.
+package api
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+// Config is what the HTTP interface is built from.
+type Config struct {
+	Cluster Cluster
+	Exports *export.Service
+	Secret  []byte // the cluster's; it signs download URLs and resume tokens
+	Logger  *slog.Logger
+	Metrics *prometheus.Registry
+	// ObserveRead, if set, is told how long each point read took.
+	ObserveRead func(time.Duration)
+}
+
+type server struct {
+	Config
+	signer  signer
+	metrics *metrics
+	mux     *http.ServeMux
+
+	calls, downloads, bodyBytes quota
+	perExport                   quotas
+}
+
+// call is one request on its way through the server.
+type call struct {
+	w http.ResponseWriter
+	r *http.Request
+	// The rest is set once the caller is known, and not on public routes.
+	view *meta.View
+	key  *meta.Key
+}
+
+func (c *call) ctx() context.Context { return c.r.Context() }
+
+// New returns the handler of every path. Serve it with [NewServer].
+func New(cfg Config) http.Handler {
+	s := &server{
+		Config:    cfg,
+		signer:    newSigner(cfg.Secret),
+		metrics:   newMetrics(cfg.Metrics, cfg.Cluster),
+		mux:       http.NewServeMux(),
+		calls:     quota{limit: maxCalls},
+		downloads: quota{limit: maxDownloads},
+		bodyBytes: quota{limit: maxBodyBytesInFlight},
+	}
+	for _, r := range s.routes() {
+		s.mux.Handle(r.pattern, s.handler(r))
+	}
+	s.mux.Handle("/", s.handler(route{pattern: "other", handle: s.noRoute}))
+	return s
+}
+
+// NewServer returns a server for a handler from [New], with the limits that keep
+// slow clients from holding it.
+func NewServer(h http.Handler, log *slog.Logger) *http.Server {
+	// Only on HTTP/1 does a download have a connection of its own, to watch and to abort.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Server{
+		Handler:           h,
+		Protocols:         &protocols,
+		MaxHeaderBytes:    32 << 10,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		WriteTimeout:      2 * time.Minute, // downloads lift it
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, c)
+		},
+	}
+}
+
+func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// The mux would redirect these.
+	if p := r.URL.Path; !strings.HasPrefix(p, "/") || path.Clean(p) != p && p != profilesPath {
+		s.fail(&call{w: w, r: r}, unknownPath(p))
+		return
+	}
+	s.mux.ServeHTTP(w, r)
+}
+
+func (s *server) handler(route route) http.HandlerFunc {
+	latency := s.metrics.latency.WithLabelValues(route.pattern)
+	limit := &s.calls
+	if route.download {
+		limit = &s.downloads
+	}
+	return func(w http.ResponseWriter, r *http.Request) {
+		start := time.Now()
+		c := &call{w: w, r: r}
+		if !limit.take(1) {
+			s.fail(c, base.Errorf(base.Busy, "this node has too many requests in progress"))
+			return
+		}
+		defer limit.give(1)
+		var err error
+		if route.roles != nil {
+			err = s.authorize(c, route.roles)
+		}
+		if err == nil {
+			err = route.handle(c)
+		}
+		if err != nil {
+			s.fail(c, err)
+		}
+		took := time.Since(start)
+		latency.Observe(took.Seconds())
+		if route.observe != nil && c.key != nil {
+			route.observe(took)
+		}
+	}
+}
+
+// noRoute answers what no route matches, in JSON as the mux would not.
+func (s *server) noRoute(c *call) error {
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodDelete} {
+		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: c.r.URL}); pattern != "/" {
+			allowed = append(allowed, method)
+		}
+	}
+	if allowed == nil {
+		return unknownPath(c.r.URL.Path)
+	}
+	list := strings.Join(allowed, ", ")
+	c.w.Header().Set("Allow", list)
+	return base.Errorf(methodNotAllowed, "this path takes %s, not %.20s", list, c.r.Method)
+}
+
+func unknownPath(p string) error {
+	if strings.HasPrefix(p, downloadPrefix) {
+		return errAlteredURL
+	}
+	return base.Errorf(base.NotFound, "there is nothing at %.200q", p)
+}

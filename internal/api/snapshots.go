@@ -1,0 +1,69 @@
+package api
+
+import (
+	"slices"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+func (s *server) createSnapshot(c *call) error {
+	var req client.SnapshotRequest
+	if err := s.decode(c, &req); err != nil {
+		return err
+	}
+	if err := checkName("snapshot", req.Name); err != nil {
+		return err
+	}
+	lease, err := seconds("lease_s", req.LeaseSeconds, defaultLease)
+	if err != nil {
+		return err
+	}
+	if len(req.Tables) == 0 {
+		return base.Errorf(base.BadRequest, `a snapshot needs at least one table in "tables"`)
+	}
+	if err := s.refresh(c); err != nil {
+		return err
+	}
+	snapshot, created, err := s.Cluster.CreateSnapshot(c.ctx(), req.Name, distinct(req.Tables), lease)
+	if err != nil {
+		return err
+	}
+	if created {
+		s.audit(c, "snapshot created", "snapshot", snapshot.Name, "snapshot_ts", snapshot.TS, "tables", req.Tables)
+	}
+	return c.reply(createdOrOK(created), describeSnapshot(c.view, snapshot))
+}
+
+func distinct(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+
+func (s *server) listSnapshots(c *call) error {
+	if err := s.refresh(c); err != nil {
+		return err
+	}
+	var list []client.Snapshot
+	for _, snapshot := range c.view.Snapshots {
+		list = append(list, describeSnapshot(c.view, snapshot))
+	}
+	return replyList(c, "snapshots", list)
+}
+
+func (s *server) deleteSnapshot(c *call) error {
+	name := c.r.PathValue("name")
+	if err := s.Cluster.DeleteSnapshot(c.ctx(), name); err != nil {
+		return err
+	}
+	s.audit(c, "snapshot deleted", "snapshot", name)
+	return c.replyDone(nil)
+}
+
+func describeSnapshot(v *meta.View, s meta.Snapshot) client.Snapshot {
+	d := client.Snapshot{Name: s.Name, Tables: []string{}, SnapshotTS: s.TS, ExpiresAt: s.ExpiresAt.UTC()}
+	for _, id := range s.Tables {
+		if t := v.TableByID(id); t != nil {
+			d.Tables = append(d.Tables, t.Schema.Definition().Name)
+		}
+	}
+	return d
+}
