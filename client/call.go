@@ -61,7 +61,11 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 	retry := c.newRetrier()
 	uncertain := false
 	for {
-		n := retry.pick(call.table.leader(call.key))
+		leader := call.table.leader(call.key)
+		n := retry.pick(leader)
+		if n != leader {
+			call.table.refreshSoon()
+		}
 		body, f := c.attempt(ctx, n, call, &retry)
 		if f == nil {
 			return body, nil
@@ -71,9 +75,6 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		}
 		if uncertain && call.effect == deletion && isNotFound(f.code) {
 			return nil, nil
-		}
-		if f.transient && f.code != Busy && f.code != Conflict {
-			call.table.refreshSoon()
 		}
 		uncertain = uncertain || (f.uncertain && call.effect >= idempotent)
 		err := f.err
@@ -108,15 +109,15 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 		return nil, linkFailure(n, err)
 	}
 	defer resp.Body.Close()
+	if _, forwarded := resp.Header["Tidemark-Leader"]; forwarded {
+		call.table.refreshSoon()
+	}
 	if resp.StatusCode/100 != 2 {
 		return nil, refusal(n, resp)
 	}
 	body, err := readAnswer(resp)
 	if err != nil && (call.usable == nil || !call.usable(body)) {
 		return nil, linkFailure(n, err)
-	}
-	if _, forwarded := resp.Header["Tidemark-Leader"]; forwarded {
-		call.table.refreshSoon()
 	}
 	return body, nil
 }

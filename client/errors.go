@@ -68,6 +68,7 @@ type failure struct {
 	code       Code // empty unless a node answered
 	transient  bool // another attempt may succeed
 	uncertain  bool // the request may have taken effect
+	disowned   bool // the node does not know our key or signature
 	retryAfter time.Duration
 }
 
@@ -103,6 +104,8 @@ func refusal(n *node, resp *http.Response) *failure {
 	switch f.code {
 	case Busy, Unavailable, Conflict:
 		f.transient = true
+	case Unauthorized:
+		f.disowned = true
 	default: // outcome_unknown, or a proxy's own error
 		f.uncertain = resp.StatusCode >= http.StatusInternalServerError
 		f.transient = f.uncertain || resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode == http.StatusRequestTimeout

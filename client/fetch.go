@@ -124,7 +124,9 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 	if err == nil {
 		defer resp.Body.Close()
 		if resp.StatusCode != http.StatusOK {
-			return refusal(n, resp)
+			fail := refusal(n, resp)
+			fail.disowned = fail.code == Forbidden
+			return fail
 		}
 		body.Reader = resp.Body
 		err = f.receive(body, resp.Header.Get("Content-Encoding") == "zstd")

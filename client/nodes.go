@@ -18,6 +18,7 @@ const (
 	probeTimeout  = 5 * time.Second
 	firstProbeGap = 50 * time.Millisecond
 	lastProbeGap  = 2 * time.Second
+	shunFor       = time.Minute
 )
 
 // node is one place to send requests to.
@@ -34,6 +35,13 @@ type node struct {
 	probe     chan struct{} // non-nil while a probe runs; closed when it ends
 	probeGap  time.Duration
 	nextProbe time.Time
+}
+
+// shun keeps the node out of use for a while, however well it answers probes.
+func (n *node) shun() {
+	if !n.foreign.Swap(true) {
+		time.AfterFunc(shunFor, func() { n.foreign.Store(false) })
+	}
 }
 
 // patience stretches a wait that suits a nearby node to this node's distance.

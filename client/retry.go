@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
-
-	"github.com/quarrytide/tidemark/internal/base"
 )
 
 const (
@@ -46,9 +44,9 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	}
 	// Seen from behind a proxy, a node's own address may belong to something else. Only a
 	// node that the caller named can say that the key, or a signed URL, is no good.
-	stranger := !n.given && !f.transient && (f.code == "" || f.code == Unauthorized || f.code == base.Forbidden)
+	stranger := !n.given && !f.transient && (f.code == "" || f.disowned)
 	if stranger {
-		n.foreign.Store(true)
+		n.shun()
 	} else if !f.transient {
 		return f.err
 	}

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// refreshGap is the least time between two refreshes of a table's routes.
-	refreshGap = 250 * time.Millisecond
+	// The least time between two refreshes of a table's routes grows with the size of the answer.
+	refreshGap         = 250 * time.Millisecond
+	refreshGapPerRange = 500 * time.Microsecond
 	// routesMaxAge bounds how long a client that only writes, and so gets no hints, misroutes.
 	routesMaxAge = 10 * time.Second
 )
@@ -67,11 +68,11 @@ func (r *routes) leader(key []byte) *node {
 		return nil
 	}
 	list := r.ranges.Load()
-	if list == nil || time.Since(list.fetched) > routesMaxAge {
-		r.refreshSoon()
-	}
 	if list == nil {
 		return nil
+	}
+	if time.Since(list.fetched) > routesMaxAge {
+		r.refreshSoon()
 	}
 	i, exact := slices.BinarySearchFunc(list.starts, key, bytes.Compare)
 	if !exact {
@@ -89,16 +90,20 @@ func (r *routes) refreshSoon() {
 		return
 	}
 	go func() {
-		start := time.Now()
 		r.refresh()
-		// The answer grows with the table, so the gap grows with its cost.
-		gap := min(max(refreshGap, 4*time.Since(start)), time.Second)
+		gap := refreshGap
+		if list := r.ranges.Load(); list != nil {
+			gap += time.Duration(len(list.starts)) * refreshGapPerRange
+		}
 		time.AfterFunc(gap, func() { r.refreshing.Store(false) })
 	}()
 }
 
 func (r *routes) refresh() {
-	ranges, err := r.client.Ranges(r.client.background, r.name)
+	// The next call that is misrouted starts another, so this one need not try for long.
+	ctx, cancel := context.WithTimeout(r.client.background, routesMaxAge)
+	defer cancel()
+	ranges, err := r.client.Ranges(ctx, r.name)
 	if err != nil {
 		return // the old routes still work, at the price of a hop
 	}

@@ -1,0 +1,285 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	fake "github.com/quarrytide/tidemark/internal/fakecluster"
+)
+
+type downloadTest struct {
+	*fake.Cluster
+	t      testing.TB
+	client *client.Client
+	export client.Export
+	want   []byte
+}
+
+func newDownload(t testing.TB, pieces, pieceBytes int) *downloadTest {
+	d := &downloadTest{Cluster: fake.New(t, 3), t: t}
+	d.want = d.SetPieces(fake.Pieces(1, pieces, pieceBytes))
+	d.client = d.Client(t, client.Config{RetryFor: 20 * time.Second})
+	var err error
+	if d.export, err = d.client.CreateExport(t.Context(), client.ExportRequest{Table: "ledger"}); err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+// run downloads, and fails the test unless it got a right prefix, and everything if it succeeded.
+func (d *downloadTest) run(opts client.DownloadOptions) error {
+	d.t.Helper()
+	var got bytes.Buffer
+	err := d.client.Download(d.t.Context(), d.export, &got, opts)
+	want := d.want[opts.From.Offset:]
+	if !bytes.HasPrefix(want, got.Bytes()) || (err == nil && got.Len() != len(want)) {
+		d.t.Fatalf("got %d wrong or too few bytes of %d, and error %v", got.Len(), len(want), err)
+	}
+	return err
+}
+
+func (d *downloadTest) mustRun(opts client.DownloadOptions) {
+	d.t.Helper()
+	if err := d.run(opts); err != nil {
+		d.t.Fatal(err)
+	}
+}
+
+func (d *downloadTest) onDownloads(fault fake.Fault) {
+	d.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		if fake.IsDownload(r) {
+			fault(node, w, r, serve)
+		} else {
+			serve(w, r)
+		}
+	})
+}
+
+func TestDownloadTakesPiecesCompressedFromEveryHolder(t *testing.T) {
+	t.Parallel()
+	d := newDownload(t, 120, 5000)
+	var served [3]atomic.Int32
+	d.onDownloads(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		if served[node].Add(1); r.Header.Get("Accept-Encoding") != "zstd" || r.Header.Get("Authorization") != "" {
+			t.Errorf("a piece was asked for with %v", r.Header)
+		}
+		serve(w, r)
+	})
+	var positions []client.Position
+	d.mustRun(client.DownloadOptions{OnPiece: func(at client.Position) error {
+		positions = append(positions, at)
+		return nil
+	}})
+	if len(positions) != 120 || served[0].Load() == 0 || served[1].Load() == 0 || served[2].Load() == 0 {
+		t.Fatalf("%d pieces came, from the nodes %d, %d and %d times", len(positions), served[0].Load(), served[1].Load(), served[2].Load())
+	}
+
+	d.mustRun(client.DownloadOptions{From: positions[70], Parallel: 1})
+	d.mustRun(client.DownloadOptions{From: positions[119]})
+	if d.run(client.DownloadOptions{From: client.Position{Offset: positions[70].Offset}}) == nil {
+		t.Error("a position with the wrong checksum passed the final check")
+	}
+}
+
+func TestDownloadOfNothing(t *testing.T) {
+	t.Parallel()
+	newDownload(t, 0, 0).mustRun(client.DownloadOptions{})
+}
+
+func TestDownloadOverALinkThatKeepsDropping(t *testing.T) {
+	t.Parallel()
+	for name, tc := range map[string]struct {
+		pieces, pieceBytes, cut int
+		staysCompressed         bool
+	}{
+		"within a zstd block":     {2, 200_000, 3000, false},
+		"within the list":         {60, 1000, 700, false},
+		"after a few zstd blocks": {2, 2_000_000, 150_000, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDownload(t, tc.pieces, tc.pieceBytes)
+			var plain atomic.Bool
+			d.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+				if fake.IsDownload(r) && r.Header.Get("Accept-Encoding") == "" {
+					plain.Store(true)
+				}
+				serve(fake.CutAfter(w, tc.cut), r)
+			})
+			d.mustRun(client.DownloadOptions{})
+			if tc.staysCompressed && plain.Load() {
+				t.Error("it gave up compression although whole blocks arrived")
+			}
+		})
+	}
+}
+
+func TestDownloadLeavesABadNode(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(w http.ResponseWriter, r *http.Request, serve http.HandlerFunc){
+		"dead":   func(http.ResponseWriter, *http.Request, http.HandlerFunc) { panic(http.ErrAbortHandler) },
+		"paused": func(_ http.ResponseWriter, r *http.Request, _ http.HandlerFunc) { fake.Hang(r) },
+		"cut off": func(w http.ResponseWriter, _ *http.Request, _ http.HandlerFunc) {
+			fake.Refuse(w, base.Errorf(base.Unavailable, "no quorum"))
+		},
+		"healthy but trickling": func(w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if !fake.IsDownload(r) {
+				serve(w, r)
+				return
+			}
+			r.Header.Del("Accept-Encoding")
+			whole := httptest.NewRecorder()
+			for serve(whole, r); r.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
+				_, _ = w.Write(whole.Body.Next(1))
+				w.(http.Flusher).Flush()
+			}
+		},
+		"wrong bytes": func(w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if query := r.URL.Query(); fake.IsDownload(r) {
+				query.Set("offset", "0")
+				r.URL.RawQuery = query.Encode()
+			}
+			serve(w, r)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDownload(t, 45, 5000)
+			d.mustRun(client.DownloadOptions{OnPiece: func(at client.Position) error {
+				if at.Offset > d.export.Bytes/2 {
+					d.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+						if node == 0 { // the only one that the client was given
+							fault(w, r, serve)
+						} else {
+							serve(w, r)
+						}
+					})
+				}
+				return nil
+			}})
+		})
+	}
+}
+
+func TestDownloadNeverPassesOnABadPiece(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func([]byte) []byte{
+		"a changed byte":     func(b []byte) []byte { b[len(b)/2] ^= 1; return b },
+		"a clean, early end": func(b []byte) []byte { return b[:len(b)-1] },
+		"an extra row":       func(b []byte) []byte { return append(b, "{}\n"...) },
+		"far too much":       func(b []byte) []byte { return bytes.Repeat(b, 1000) },
+		"nothing":            func([]byte) []byte { return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDownload(t, 5, 5000)
+			d.onDownloads(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+				r.Header.Del("Accept-Encoding")
+				whole := httptest.NewRecorder()
+				serve(whole, r)
+				_, _ = w.Write(spoil(whole.Body.Bytes()))
+			})
+			if err := d.run(client.DownloadOptions{}); err == nil || !strings.Contains(err.Error(), "do not match") {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestDownloadReportsExpiry(t *testing.T) {
+	t.Parallel()
+	d := newDownload(t, 30, 1000)
+	err := d.run(client.DownloadOptions{OnPiece: func(client.Position) error { d.Expire(base.EndLease); return nil }})
+	if client.CodeOf(err) != client.SnapshotExpired {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestASlowWriterHoldsLittleAndIsNotIdle(t *testing.T) {
+	t.Parallel()
+	d := newDownload(t, 30, 1000)
+	var fetched, pings atomic.Int32
+	d.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		if fake.IsDownload(r) {
+			fetched.Add(1)
+		} else if strings.HasSuffix(r.URL.Path, "/pieces") {
+			pings.Add(1)
+		}
+		serve(w, r)
+	})
+	errFull := errors.New("disk full")
+	err := d.run(client.DownloadOptions{Parallel: 3, OnPiece: func(client.Position) error {
+		for deadline := time.Now().Add(20 * time.Second); pings.Load() < 3 && time.Now().Before(deadline); {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return errFull
+	}})
+	if !errors.Is(err, errFull) || pings.Load() < 3 || fetched.Load() != 3 {
+		t.Errorf("while the writer stood still, it fetched %d pieces and showed itself %d times: %v", fetched.Load(), pings.Load(), err)
+	}
+}
+
+func TestDownloadKeepsToItsRate(t *testing.T) {
+	t.Parallel()
+	d := newDownload(t, 10, 10_000)
+	d.onDownloads(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		r.Header.Del("Accept-Encoding")
+		serve(w, r)
+	})
+	start := time.Now()
+	d.mustRun(client.DownloadOptions{BytesPerSecond: 100_000})
+	if took := time.Since(start); took < 950*time.Millisecond {
+		t.Errorf("100 kB at 100 kB/s took only %s", took)
+	}
+}
+
+// BenchmarkDownload replays recorded answers, so it times the client alone: decoding and checking.
+func BenchmarkDownload(b *testing.B) {
+	d := newDownload(b, 32, 2<<20)
+	d.client = d.Client(b, client.Config{Transport: &replay{}})
+	download := func() {
+		if err := d.client.Download(b.Context(), d.export, io.Discard, client.DownloadOptions{}); err != nil {
+			b.Fatal(err)
+		}
+	}
+	download()
+	b.SetBytes(d.export.Bytes)
+	b.ReportAllocs()
+	for b.Loop() {
+		download()
+	}
+}
+
+type replay struct{ bodies sync.Map }
+
+func (p *replay) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !fake.IsDownload(r) {
+		return http.DefaultTransport.RoundTrip(r)
+	}
+	body, ok := p.bodies.Load(r.URL.RawQuery)
+	if !ok {
+		resp, err := http.DefaultTransport.RoundTrip(r)
+		if err != nil {
+			return nil, err
+		}
+		defer resp.Body.Close()
+		if body, err = io.ReadAll(resp.Body); err != nil {
+			return nil, err
+		}
+		p.bodies.Store(r.URL.RawQuery, body)
+	}
+	return &http.Response{
+		StatusCode: http.StatusOK, Header: http.Header{"Content-Encoding": {"zstd"}},
+		Body: io.NopCloser(bytes.NewReader(body.([]byte))),
+	}, nil
+}
