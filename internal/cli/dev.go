@@ -25,7 +25,7 @@ func forwardedFlags() *pflag.FlagSet {
 func changedArgs(flags *pflag.FlagSet) (args []string) {
 	flags.VisitAll(func(f *pflag.Flag) {
 		if f.Changed {
-			args = append(args, "--"+f.Name, f.Value.String())
+			args = append(args, "--"+f.Name+"="+f.Value.String())
 		}
 	})
 	return args
@@ -47,6 +47,9 @@ process id and command. A node that dies is not restarted: run its command to do
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cmd.Flags().Changed("nodes") && cfg.Nodes < 1 {
 				return usageErrorf("--nodes must be at least 1")
+			}
+			if cfg.Dir == "" {
+				return usageErrorf("--dir must name a folder")
 			}
 			stderr := cmd.ErrOrStderr()
 			cfg.NodeFlags = changedArgs(forwarded)

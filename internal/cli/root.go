@@ -40,6 +40,8 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired.`,
 	}
 	root.AddCommand(
 		newDevCommand(),
+		newDemoCommand(),
+		newBenchCommand(),
 		newLoadCommand(),
 		// commands
 		newPullCommand(),

@@ -119,7 +119,10 @@ func (l *Ledger) End() int64 { return l.ID(l.Rows) }
 // Initial reports whether a row exists at the start.
 func (l *Ledger) Initial(id int64) bool { return id < l.End() && id%groupIDs < groupRows }
 
-// Accounts returns the number of rows that are never deleted.
+// IsAccount reports whether a row is one of those that are never deleted.
+func (l *Ledger) IsAccount(id int64) bool { return id < l.End() && id%groupIDs < groupAccounts }
+
+// Accounts returns the number of accounts.
 func (l *Ledger) Accounts() int64 {
 	return l.Rows/groupRows*groupAccounts + l.Rows%groupRows
 }

@@ -27,8 +27,8 @@ import (
 // Config describes a cluster to start.
 type Config struct {
 	Binary string // the tidemark executable; this process's own if empty
-	Dir    string
-	Nodes  int // if 0, as many as Dir already has, or else 3
+	Dir    string // if empty, a temporary folder that goes when the cluster is stopped or killed
+	Nodes  int    // if 0, as many as Dir already has, or else 3
 	// Port is the first node's port; each later node's is 10 higher. If it is 0, a cluster
 	// that Dir already holds keeps its ports, and a new one takes DefaultPort.
 	Port int
@@ -41,8 +41,9 @@ type Config struct {
 
 // Cluster is a running local cluster. Its methods may be called concurrently.
 type Cluster struct {
-	cfg  Config
-	lock *os.File
+	cfg       Config
+	temporary bool
+	lock      *os.File
 
 	mu     sync.Mutex
 	layout layout
@@ -57,10 +58,16 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 			return nil, err
 		}
 	}
+	temporary := cfg.Dir == ""
+	if temporary {
+		if cfg.Dir, err = os.MkdirTemp("", "tidemark-"); err != nil {
+			return nil, err
+		}
+	}
 	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
 		return nil, err
 	}
-	c := &Cluster{cfg: cfg}
+	c := &Cluster{cfg: cfg, temporary: temporary}
 	if err := c.openDir(); err != nil {
 		return nil, err
 	}
@@ -200,7 +207,7 @@ func (c *Cluster) Stop() error {
 		wg.Go(func() { errs[i] = n.Stop() })
 	}
 	wg.Wait()
-	_ = c.lock.Close() // nothing was written to it
+	c.closeDir()
 	return errors.Join(errs...)
 }
 
@@ -209,5 +216,5 @@ func (c *Cluster) Kill() {
 	for _, n := range c.Nodes() {
 		n.Kill()
 	}
-	_ = c.lock.Close() // nothing was written to it
+	c.closeDir()
 }

@@ -66,6 +66,13 @@ func (c *Cluster) openDir() error {
 	return nil
 }
 
+func (c *Cluster) closeDir() {
+	_ = c.lock.Close() // nothing was written to it
+	if c.temporary {
+		_ = os.RemoveAll(c.cfg.Dir) // at worst it stays where temporary files belong
+	}
+}
+
 // loadLayout reconciles the configuration with what an earlier run left.
 func (c *Cluster) loadLayout() error {
 	data, err := os.ReadFile(c.path(layoutFile))

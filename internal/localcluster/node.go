@@ -155,8 +155,8 @@ func (n *Node) signal(sig os.Signal) error {
 	return p.Signal(sig)
 }
 
-// exitError explains why the node's process has ended. It is nil if it has not, or if there never was one.
-func (n *Node) exitError() error {
+// ExitError explains why the node's process has ended. It is nil if it has not, or if there never was one.
+func (n *Node) ExitError() error {
 	p := n.process()
 	if p == nil || p.running() {
 		return nil

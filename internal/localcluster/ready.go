@@ -64,7 +64,7 @@ func poll(ctx context.Context, watched []*Node, try func(context.Context) (retry
 			return err
 		}
 		for _, n := range watched {
-			if err := n.exitError(); err != nil {
+			if err := n.ExitError(); err != nil {
 				return err
 			}
 		}

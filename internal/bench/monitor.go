@@ -1,0 +1,114 @@
+package bench
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+)
+
+const (
+	sampleEvery   = 250 * time.Millisecond
+	sampleTimeout = 2 * time.Second
+	// cleanupPromise is the product's; the bench waits a little longer, to say by how much it was missed.
+	cleanupPromise, cleanupTimeout = time.Minute, 90 * time.Second
+)
+
+// Sample is what the cluster said of itself at one moment.
+type Sample struct {
+	At              Number `json:"at_s"`
+	CPU             Number `json:"cpu_s"` // of all nodes, since the first sample
+	Snapshots       int    `json:"snapshots"`
+	HistoryBytes    int64  `json:"history_bytes"`
+	CacheBytes      int64  `json:"cache_bytes"`
+	HeldBytes       int64  `json:"held_bytes"` // by the export of the table that holds most
+	UnderReplicated int    `json:"under_replicated"`
+}
+
+// monitor polls the cluster's status.
+type monitor struct {
+	client *client.Client
+	table  string
+	now    func() time.Duration
+
+	mu      sync.Mutex
+	samples []Sample
+}
+
+func (m *monitor) run(ctx context.Context) {
+	var total float64
+	last := map[uint32]float64{}
+	for ; ctx.Err() == nil; _ = sleep(ctx, sampleEvery) {
+		status, held, err := m.poll(ctx)
+		if err != nil {
+			continue // a gap in the series
+		}
+		for _, n := range status.Nodes {
+			before, known := last[n.ID]
+			if n.CPUSeconds == 0 { // it has not reported
+				continue
+			}
+			if n.CPUSeconds < before { // it has restarted
+				before = 0
+			}
+			if known {
+				total += n.CPUSeconds - before
+			}
+			last[n.ID] = n.CPUSeconds
+		}
+		m.mu.Lock()
+		m.samples = append(m.samples, Sample{
+			seconds(m.now()), Number(total), status.Snapshots, status.HistoryBytes, status.CacheBytes, held, status.UnderReplicated,
+		})
+		m.mu.Unlock()
+	}
+}
+
+func (m *monitor) poll(ctx context.Context) (status client.Status, held int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+	defer cancel()
+	if status, err = m.client.Status(ctx); err != nil || status.Snapshots == 0 {
+		return status, 0, err
+	}
+	exports, err := m.client.Exports(ctx)
+	for _, e := range exports {
+		if e.Table == m.table {
+			held = max(held, e.HeldBytes)
+		}
+	}
+	return status, held, err
+}
+
+func (m *monitor) series() []Sample {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clip(m.samples)
+}
+
+// awaitCleanup returns how long it took, from now, until the cluster held no more than at dusk.
+func (m *monitor) awaitCleanup(ctx context.Context, dusk time.Duration) (Number, error) {
+	began := m.now()
+	before := sampleAt(m.series(), seconds(dusk))
+	for m.now()-began < cleanupTimeout {
+		if err := sleep(ctx, sampleEvery/4); err != nil {
+			return 0, err
+		}
+		s := sampleAt(m.series(), infinite)
+		if s.At > seconds(began) && s.Snapshots <= before.Snapshots && s.HistoryBytes <= before.HistoryBytes && s.CacheBytes <= before.CacheBytes {
+			return s.At - seconds(began), nil
+		}
+	}
+	return infinite, nil
+}
+
+// sampleAt returns the last sample that is not after t, or a zero one.
+func sampleAt(samples []Sample, t Number) Sample {
+	for _, s := range slices.Backward(samples) {
+		if s.At <= t {
+			return s
+		}
+	}
+	return Sample{}
+}

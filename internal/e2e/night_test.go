@@ -1,0 +1,73 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/bench"
+)
+
+// The nights here are held to the gates on answers only: a shared machine says nothing about latency.
+
+func TestNightWithACrash(t *testing.T) {
+	c := startCluster(t, 3, "--split-bytes=262144")
+	cfg := bench.DefaultConfig()
+	cfg.Ledger.Rows, cfg.Ranges = 20_000, 6
+	cfg.Load.Reads, cfg.Load.Writes = 300, 1000
+	cfg.Load.Mix = bench.Mix{Transfer: 6, Update: 1, Insert: 1, Delete: 1, Append: 1}
+	cfg.Partners = bench.Partners{
+		Count: 8, Start: "mixed", Spread: 4 * time.Second, Format: "mixed", Plain: 2,
+		Slow: 5 * time.Second, Drops: 5, LinkMBps: 4, Compare: true,
+	}
+	cfg.Warmup, cfg.Baseline, cfg.Window = 0, time.Second, time.Second
+
+	r, err := bench.Run(t.Context(), cfg, bench.Env{
+		Cluster: client.Config{URLs: c.URLs(), Key: c.AdminKey()},
+		Disturb: bench.Crash(c.Nodes()[0], time.Second, 2*time.Second, t.Logf),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = r.Print(t.Output())
+	if !r.Correct || !r.Gate("cleanup").Passed || len(r.Copies) != 9 {
+		t.Error("the night went wrong")
+	}
+	if writes := r.Traffic["writes"].Night; writes.Failed*2 >= writes.Requests {
+		t.Error("most writes failed, so the copies prove little")
+	}
+}
+
+func TestBenchCommandGoesOnWithItsTable(t *testing.T) {
+	c := startCluster(t, 1)
+	for run := range 2 {
+		cmd := command(t, c, strings.Fields(`bench --json --rows 5000 --key-shape composite --reads 200 --writes 500
+			--partners 3 --warmup 0 --baseline 1s --window 500ms`)...)
+		cmd.Stderr = t.Output()
+		out, _ := cmd.Output() // it also fails for a missed latency gate
+		var r bench.Report
+		if err := json.Unmarshal(out, &r); err != nil {
+			t.Fatal(err)
+		}
+		if !r.Correct || len(r.Copies) != 3 || (r.LoadTime > 0) != (run == 0) {
+			t.Fatalf("run %d: %d copies, loading took %v s, gates %+v", run, len(r.Copies), r.LoadTime, r.Gates)
+		}
+	}
+}
+
+func TestDemo(t *testing.T) {
+	tmp := t.TempDir()
+	cmd := exec.CommandContext(t.Context(), binary(t), "demo")
+	cmd.Env, cmd.Stderr = append(os.Environ(), "TMPDIR="+tmp), t.Output()
+	out, err := cmd.Output()
+	if err != nil || strings.Count(string(out), "✓") != 4 || strings.Contains(string(out), "node 0") {
+		t.Errorf("%v\n%s", err, out)
+	}
+	if left, err := os.ReadDir(tmp); err != nil || len(left) > 0 {
+		t.Errorf("the demo left %v behind: %v", left, err)
+	}
+}
