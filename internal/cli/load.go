@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/load"
 )
 
@@ -149,7 +149,8 @@ func printLoadReport(cmd *cobra.Command, report load.Report, failure error, dryR
 		fmt.Fprintln(stderr, "Note:", note)
 	}
 	if report.Created {
-		fmt.Fprintf(stderr, "Created table %s (%s).\n", report.Table.Name, describeColumns(report.Table))
+		fmt.Fprintf(stderr, "Created table %s:\n", report.Table.Name)
+		failure = cmp.Or(failure, printColumns(stderr, describeColumns(report.Table)))
 	}
 	switch {
 	case failure != nil:
@@ -163,21 +164,6 @@ func printLoadReport(cmd *cobra.Command, report load.Report, failure error, dryR
 		}
 	}
 	return nil
-}
-
-func describeColumns(table client.Table) string {
-	var parts []string
-	for _, c := range table.Columns {
-		part := c.Name + " " + string(c.Type)
-		if c.Scale != nil {
-			part += fmt.Sprintf("(%d)", *c.Scale)
-		}
-		if c.Nullable {
-			part += " nullable"
-		}
-		parts = append(parts, part)
-	}
-	return strings.Join(parts, ", ") + "; key " + strings.Join(table.PrimaryKey, ", ")
 }
 
 // loadProgress keeps one line of a terminal up to date. Elsewhere it is quiet.
@@ -194,19 +180,19 @@ func newLoadProgress(w io.Writer) *loadProgress {
 }
 
 func (p *loadProgress) show(now load.Progress) {
-	if time.Since(p.shown) < 200*time.Millisecond {
+	if time.Since(p.shown) < redrawEvery {
 		return
 	}
 	p.shown = time.Now()
 	p.clear()
 	switch {
 	case now.Checking:
-		fmt.Fprintf(p.terminal, "Checked %d rows", now.Rows)
+		fmt.Fprintf(p.terminal, "Checked %s rows", count(now.Rows))
 	case now.Total > 0:
-		fmt.Fprintf(p.terminal, "Loaded %d of %d rows (%d%%)", now.Rows, now.Total, 100*now.Rows/now.Total)
+		fmt.Fprintf(p.terminal, "Loaded %s of %s rows (%d%%)", count(now.Rows), count(now.Total), 100*now.Rows/now.Total)
 	default:
-		fmt.Fprintf(p.terminal, "Loaded %d rows", now.Rows)
+		fmt.Fprintf(p.terminal, "Loaded %s rows", count(now.Rows))
 	}
 }
 
-func (p *loadProgress) clear() { fmt.Fprint(p.terminal, "\r\x1b[K") }
+func (p *loadProgress) clear() { fmt.Fprint(p.terminal, clearLine) }

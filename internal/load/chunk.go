@@ -91,12 +91,8 @@ func (in *input) chunksAt(extents []extent) chunks {
 		for _, e := range extents {
 			c := chunk{e.position, make([]byte, e.size)}
 			_, err := in.file.ReadAt(c.text, e.offset)
-			if err != nil && !errors.Is(err, io.EOF) {
-				err = readError(err)
-			} else if c.extent() != e {
+			if errors.Is(err, io.EOF) || err == nil && c.extent() != e {
 				err = errChanged
-			} else {
-				err = nil
 			}
 			if !yield(c, err) || err != nil {
 				return

@@ -67,7 +67,7 @@ type lane struct {
 }
 
 type batch struct {
-	json []byte
+	json bytes.Buffer // which grows in fewer steps than a slice
 	ends []int
 	keys keySpan
 }
@@ -124,11 +124,11 @@ func (w *Writer) add(rows []row) error {
 		next := sort.Search(len(w.lanes), func(i int) bool { return bytes.Compare(w.lanes[i].start, r.key) > 0 })
 		l := &w.lanes[max(next-1, 0)]
 		b := &l.batch
-		b.json = append(b.json, r.json...)
-		b.ends = append(b.ends, len(b.json))
+		b.json.Write(r.json)
+		b.ends = append(b.ends, b.json.Len())
 		b.keys.include(r.key)
 		w.openBytes += len(r.json)
-		if len(b.ends) == batchRows || len(b.json) >= batchBytes {
+		if len(b.ends) == batchRows || b.json.Len() >= batchBytes {
 			w.queue(l)
 		} else if w.openBytes > maxOpenBytes {
 			w.queueAll()
@@ -170,11 +170,11 @@ func (w *Writer) queueAll() {
 func (w *Writer) queue(l *lane) {
 	b, leader := l.batch, l.leader
 	l.batch = batch{}
-	w.openBytes -= len(b.json)
+	w.openBytes -= b.json.Len()
 	if len(b.ends) == 0 {
 		return
 	}
-	weight := int64(min(max(len(b.json), maxQueuedBytes/maxQueued), maxQueuedBytes))
+	weight := int64(min(max(b.json.Len(), maxQueuedBytes/maxQueued), maxQueuedBytes))
 	if err := w.room.Acquire(w.ctx, weight); err != nil {
 		w.fail(err)
 		return
@@ -205,7 +205,7 @@ func (w *Writer) commit(b batch, leader *semaphore.Weighted) error {
 	}
 	ops, start := make([]client.Op, len(b.ends)), 0
 	for i, end := range b.ends {
-		ops[i], start = client.Put(w.name, b.json[start:end]), end
+		ops[i], start = client.Put(w.name, b.json.Bytes()[start:end]), end
 	}
 	_, err := w.cluster.Commit(w.ctx, ops...)
 	if err == nil {

@@ -98,18 +98,47 @@ func (c *column) appendText(dst, b []byte) (out, rest []byte) {
 	}
 }
 
-// lines lends buffers to [Table.Measure]. One on the stack would escape into package crc32.
-var lines = sync.Pool{New: func() any { return new([]byte) }}
+// linePair is one row in both formats.
+type linePair struct{ json, csv []byte }
+
+// linePairs lends buffers to [Table.Measure]. Ones on the stack would escape into package crc32.
+var linePairs = sync.Pool{New: func() any { return new(linePair) }}
 
 // Measure returns what row adds to an export in each format.
 func (t *Table) Measure(row Row) base.Totals {
-	buf := lines.Get().(*[]byte)
-	totals := base.Totals{Rows: 1}
-	line := t.appendNDJSON((*buf)[:0], row)
-	totals.In[base.NDJSON] = base.Size{Bytes: int64(len(line)), Checksum: uint64(crc32.ChecksumIEEE(line))}
-	line = t.appendCSV(line[:0], row)
-	totals.In[base.CSV] = base.Size{Bytes: int64(len(line)), Checksum: Checksum(line)}
-	*buf = line
-	lines.Put(buf)
+	lines := linePairs.Get().(*linePair)
+	json, csv := t.appendBoth(lines.json[:0], lines.csv[:0], row)
+	totals := base.Totals{Rows: 1, In: [2]base.Size{
+		base.NDJSON: {Bytes: int64(len(json)), Checksum: uint64(crc32.ChecksumIEEE(json))},
+		base.CSV:    {Bytes: int64(len(csv)), Checksum: Checksum(csv)},
+	}}
+	lines.json, lines.csv = json, csv
+	linePairs.Put(lines)
 	return totals
+}
+
+// appendBoth renders row in both formats, and formats each number and time only once.
+func (t *Table) appendBoth(json, csv, row []byte) (_, _ []byte) {
+	for i := range t.columns {
+		c := &t.columns[i]
+		json = append(json, c.prefix...)
+		var ok bool
+		switch row, ok = c.present(row); {
+		case !ok:
+			json = append(json, "null"...)
+		case c.kind == kindString:
+			text, f, rest := readString(row)
+			json, csv, row = appendJSONString(json, text, f), appendCSVString(csv, text, f), rest
+		default:
+			start := len(csv)
+			if csv, row = c.appendText(csv, row); c.kind.quoted() {
+				json = appendJSONString(json, csv[start:], 0)
+			} else {
+				json = append(json, csv[start:]...)
+			}
+		}
+		csv = append(csv, ',')
+	}
+	csv[len(csv)-1] = '\n'
+	return append(json, '}', '\n'), csv
 }

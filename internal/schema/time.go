@@ -99,4 +99,11 @@ func appendTimestamp(dst []byte, micros int64) []byte {
 	return dst
 }
 
-func putTwoDigits(out []byte, n uint32) { out[0], out[1] = '0'+byte(n/10), '0'+byte(n%10) }
+var digitPairs = func() (pairs [100][2]byte) {
+	for n := range pairs {
+		pairs[n] = [2]byte{'0' + byte(n/10), '0' + byte(n%10)}
+	}
+	return pairs
+}()
+
+func putTwoDigits(out []byte, n uint32) { *(*[2]byte)(out) = digitPairs[n] }
