@@ -87,7 +87,7 @@ func (l *link) arrive(addr string, n int) (int, error) {
 		l.drops++
 		for c := range l.conns {
 			// Not Close, which would wait for readers. This one fails their reads, and their owners close them.
-			_ = c.Conn.SetDeadline(time.Unix(1, 0))
+			_ = c.SetDeadline(time.Unix(1, 0))
 		}
 	}
 	l.received += int64(n)

@@ -189,7 +189,9 @@ func (w *worker) runNight(ctx context.Context, partners []*partner, r *Report) e
 	if err := sleep(ctx, w.cfg.dusk()-w.rec.now()); err != nil {
 		return err
 	}
-	w.env.Logf("Starting the night")
+	if w.cfg.Partners.Count > 0 {
+		w.env.Logf("Exporting while the load goes on")
+	}
 
 	var rest errgroup.Group
 	rest.Go(func() error { return sleep(ctx, w.cfg.Duration) })

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -173,6 +174,10 @@ func (b *benchCommand) run(cmd *cobra.Command, _ []string) (err error) {
 		}
 		defer wait()
 	}
+
+	// The record grows all night. Without this floor under the heap, the baseline would see far more
+	// garbage collections than the night, and every ratio to it would look better than it is.
+	defer runtime.KeepAlive(make([]byte, 256<<20))
 
 	report, err := bench.Run(ctx, b.night, env)
 	if err != nil {

@@ -25,8 +25,10 @@ const (
 
 // Limits on a [Spec].
 const (
-	MinRows, MaxRows   = 100, 100_000_000_000
-	MinWidth, MaxWidth = 240, 1_000_000
+	MinRows  = 100
+	MaxRows  = 100_000_000_000
+	MinWidth = 240
+	MaxWidth = 900_000 // so that the widest row, an eighth above the mean, fits in 1 MiB
 )
 
 // Spec describes a ledger.

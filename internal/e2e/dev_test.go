@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"bufio"
+	"encoding/json"
+	"net"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/localcluster"
+)
+
+func TestDevBringsAClusterBackAndLeavesOthersProcessesAlone(t *testing.T) {
+	c := startCluster(t, 3)
+	if out, err := command(t, c, "keys", "create", "survivor", "--role", "monitor").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	if out, err := command(t, c, "dev", "--dir", c.Dir()).CombinedOutput(); err == nil {
+		t.Fatalf("a second run shared the folder: %s", out)
+	}
+	c.Kill()
+	byHand := c.Nodes()[1]
+	if err := byHand.Start(); err != nil {
+		t.Fatal(err)
+	}
+	awaitListening(t, byHand.Addr)
+
+	dev := exec.CommandContext(t.Context(), binary(t), "dev", "--dir", c.Dir())
+	dev.Stderr = t.Output()
+	stdout, err := dev.StdoutPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := dev.Start(); err != nil {
+		t.Fatal(err)
+	}
+	if !bufio.NewScanner(stdout).Scan() { // it prints once it is up
+		t.Fatal(dev.Wait())
+	}
+
+	var m localcluster.Manifest
+	data, err := os.ReadFile(c.ManifestFile())
+	if err != nil || json.Unmarshal(data, &m) != nil || m.AdminKey != c.AdminKey() || len(m.Nodes) != 3 {
+		t.Fatalf("cluster.json is %s: %v", data, err)
+	}
+	if info, err := os.Stat(c.ManifestFile()); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("cluster.json: %v, %v", info, err)
+	}
+	if out, err := command(t, c, "keys", "delete", "survivor").CombinedOutput(); err != nil {
+		t.Errorf("the key did not survive: %v: %s", err, out)
+	}
+
+	if err := dev.Process.Signal(syscall.SIGTERM); err != nil {
+		t.Fatal(err)
+	}
+	if err := dev.Wait(); err != nil {
+		t.Error(err)
+	}
+	for i, n := range m.Nodes {
+		own := i != 1
+		if n.URL != c.URLs()[i] || own != (n.PID != 0) || own && syscall.Kill(n.PID, 0) == nil {
+			t.Errorf("after dev has stopped: %+v", n)
+		}
+	}
+	if byHand.PID() == 0 {
+		t.Error("dev stopped a node that it had not started")
+	}
+}
+
+func awaitListening(t *testing.T, addr string) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		conn, err := net.Dial("tcp", addr)
+		if err == nil {
+			_ = conn.Close()
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+	}
+}
