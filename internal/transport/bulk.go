@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	bulkIdleConnsPerPeer = 16
+	bulkIdleConnsPerPeer = 64
 	// The server waits twice as long, so that it never closes a connection that is being reused.
 	bulkIdleTimeout = 30 * time.Second
 )

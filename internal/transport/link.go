@@ -34,7 +34,10 @@ type link struct {
 
 	used      atomic.Bool // real traffic has passed since the monitor last looked
 	receiving atomic.Bool // a large frame is arriving
-	liveness  liveness    // the monitor's own
+
+	// The monitor's own.
+	liveness    liveness
+	redialTicks int // how much longer frames may wait for the connection; zero: as long as the dial takes
 
 	mu     sync.Mutex
 	cause  error // why it closed

@@ -9,6 +9,7 @@ const (
 	tickInterval = 100 * time.Millisecond
 	activeTicks  = 30 // pings go on for this long after the last real traffic
 	silentTicks  = 10 // a peer that is pinged and says nothing for this long is given up
+	redialTicks  = 3  // frames wait this long for a broken connection to be made again
 
 	writesPerCore = 3000 // a second; above this, writes are spaced
 	minWriteGap   = 50 * time.Microsecond
@@ -16,7 +17,10 @@ const (
 	maxWriteGap   = time.Millisecond
 )
 
-var errSilent = errors.New("the peer has been silent for a second")
+var (
+	errSilent     = errors.New("the peer has been silent for a second")
+	errSlowRedial = errors.New("the connection broke, and the peer does not answer a new one")
+)
 
 // monitor is the one goroutine that pings, gives up silent peers and adjusts the spacing of writes.
 func (t *Transport) monitor() {
@@ -105,7 +109,10 @@ func (p *pings) take(now time.Duration) ping {
 func (l *link) tick() {
 	c := l.conn.Load()
 	if c == nil {
-		return // the dial has a timeout of its own
+		if l.redialTicks--; l.redialTicks == 0 {
+			l.t.markDown(l.addr, errSlowRedial)
+		}
+		return
 	}
 	used := l.used.Swap(false)
 	l.mu.Lock()

@@ -140,8 +140,8 @@ func (t *Transport) serve(addr string, c *conn) (*link, error) {
 	return l, nil
 }
 
-// retire takes a closing link out of service. After a mere break, new frames wait for the next
-// dial, which is quick either way; after silence that dial would hang, so they are refused.
+// retire takes a closing link out of service. After a mere break, new frames wait a moment
+// for the next dial; after silence that dial would hang, so they are refused.
 func (t *Transport) retire(l *link, cause error) {
 	t.mu.Lock()
 	delete(t.links, l)
@@ -157,6 +157,7 @@ func (t *Transport) retire(l *link, cause error) {
 		t.startDialingLocked(p, 0)
 	default:
 		p.link = t.newLinkLocked(p.addr)
+		p.link.redialTicks = redialTicks
 		t.startDialingLocked(p, minBackoff)
 	}
 	t.mu.Unlock()
@@ -189,7 +190,7 @@ func (t *Transport) keepDialing(p *peer, delay time.Duration) {
 		case errors.Is(err, errDuplicate) && t.now()-began < handshakeTimeout:
 			// The connection that won is about to arrive, or to be found dead.
 		default:
-			t.markDown(p, err)
+			t.markDown(p.addr, err)
 		}
 	}
 }
@@ -209,13 +210,14 @@ func (t *Transport) shouldDial(p *peer) bool {
 }
 
 // markDown records a failed dial, and fails the calls that waited for it.
-func (t *Transport) markDown(p *peer, cause error) {
+func (t *Transport) markDown(addr string, cause error) {
 	t.mu.Lock()
-	waiting := p.link
-	if p.connected() {
+	p := t.peers[addr]
+	if p == nil || p.connected() {
 		t.mu.Unlock()
 		return
 	}
+	waiting := p.link
 	p.link, p.down = nil, cause
 	t.mu.Unlock()
 	if waiting != nil {

@@ -1,0 +1,62 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/hex"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestWireFormatIsStable(t *testing.T) {
+	got := slices.Concat(
+		preamble(connLive),
+		hello{7, "a:1", "bb:2"}.encode(),
+		appendFrame(nil, header{kindRequest, 9, 258}, []byte("hi")),
+		ping{1, 2, 3}.appendFrame(nil),
+	)
+	want := "d7544d41524b 01 4c" +
+		"0700000000000000 0300 0400 613a31 62623a32" +
+		"02000000 02 09 0201000000000000 6869" +
+		"18000000 05 00 0000000000000000 0100000000000000 0200000000000000 0300000000000000"
+	if hex.EncodeToString(got) != strings.ReplaceAll(want, " ", "") {
+		t.Errorf("the format has changed, so it needs a new version: %x", got)
+	}
+}
+
+func TestBadPreambles(t *testing.T) {
+	for input, want := range map[string]string{
+		"\xd7GARBAGE":   "not a Tidemark peer",
+		magic + "\x02L": "wire version 2",
+		magic + "\x01X": "unknown kind",
+		magic:           "EOF",
+	} {
+		if _, err := readPreamble(strings.NewReader(input)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %s", input, err, want)
+		}
+	}
+}
+
+// FuzzDecoders checks that whatever a decoder accepts encodes to the same bytes.
+func FuzzDecoders(f *testing.F) {
+	f.Add(hello{7, "a:1", "b:2"}.encode())
+	f.Add(appendFrame(nil, header{kindRequest, 9, 258}, []byte("hi")))
+	f.Add(ping{1, 2, 3}.appendFrame(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if h, err := readHello(bytes.NewReader(data)); err == nil && !bytes.HasPrefix(data, h.encode()) {
+			t.Errorf("hello %+v", h)
+		}
+		h, size, err := readHeader(bufio.NewReader(bytes.NewReader(data)))
+		if err != nil || headerSize+size > len(data) {
+			return
+		}
+		body := data[headerSize:][:size]
+		if !bytes.HasPrefix(data, appendFrame(nil, h, body)) {
+			t.Errorf("header %+v", h)
+		}
+		if h.kind == kindPing && !bytes.HasSuffix(decodePing(body).appendFrame(nil), body) {
+			t.Errorf("ping %+v", decodePing(body))
+		}
+	})
+}
