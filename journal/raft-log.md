@@ -1,0 +1,33 @@
+# The shared Raft log
+
+## The problem
+
+A synced write takes 1.1 to 1.7 ms on the test nodes' disks, and a node has hundreds of Raft groups. They must share each
+sync. The log must also tell a torn tail, which is normal, from lost data, which makes a replica's votes unsafe.
+
+## Choices
+
+**Recycle segment files.** The guess was that preallocation makes `fdatasync` cheap. But Pebble's `Preallocate` keeps the
+file's size, so each append still changes metadata. Overwriting a trimmed segment does not. On ext4, one run of
+`go test -bench Append ./internal/raftlog` (16 entries of 300 bytes per append, AMD EPYC, a shared virtual disk):
+
+| Append | Time |
+|---|---|
+| Not synced | 12 µs |
+| Synced, into a preallocated file | 230 µs |
+| Synced, into a recycled file | 118 µs |
+
+Filling new files with zeros should do the same, but writes every byte twice. A random salt in each record keeps a recycled
+file's old records from being read as new.
+
+**Each record says how much was durable when it was written.** Unsynced pages reach the disk in any order, so a good record
+after a bad one does not prove damage. A good record that says the bad one had been synced does.
+
+**A seal ends each segment, and each record names the oldest segment needed.** Gaps in the numbering alone would miss the
+loss of the first or the last file. A manifest would be one more file to keep in step.
+
+**Trimming rewrites what idle groups still need,** so that one sleeping range cannot hold every segment. It waits while
+more than half of the bytes would have to be rewritten. Otherwise a store that is slow to flush would make the appender
+copy the same entries round and round.
+
+**Entries stay on disk.** Memory keeps 24 bytes for each, without pointers. Replay reads 600 MB/s from the page cache.
