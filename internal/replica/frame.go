@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// A frame carries all that one node's groups have for another:
+//
+//	frame    sender (4 bytes), its log's sequence number (8), messages
+//	message  range (8), kind (1), length (4), a Raft message
+const (
+	frameHeaderLen   = 12
+	messageHeaderLen = 13
+	fullFrameBytes   = 1 << 20
+)
+
+type kind uint8
+
+const (
+	plain     kind = iota // for Raft
+	goodnight             // a heartbeat, after which the leader sends no more
+	wakeUp                // asks a sleeping leader for a heartbeat
+	noReplica             // the addressee of the last message is not on this node
+)
+
+type message struct {
+	rangeID base.RangeID
+	kind    kind
+	raftpb.Message
+}
+
+// outbox gathers messages into one frame for each peer. It belongs to one goroutine.
+type outbox struct {
+	host   *Host
+	frames map[base.NodeID][]byte
+	filled []base.NodeID
+}
+
+func newOutbox(h *Host) outbox { return outbox{host: h, frames: map[base.NodeID][]byte{}} }
+
+func (o *outbox) add(id base.RangeID, k kind, m *raftpb.Message) {
+	to := base.ReplicaID(m.To).Node()
+	frame := o.frames[to]
+	if len(frame) == 0 {
+		frame = binary.BigEndian.AppendUint32(frame, uint32(o.host.Node))
+		frame = binary.BigEndian.AppendUint64(frame, o.host.Log.Seq())
+		o.filled = append(o.filled, to)
+	}
+	size := m.Size()
+	frame = append(binary.BigEndian.AppendUint64(frame, uint64(id)), byte(k))
+	frame = binary.BigEndian.AppendUint32(frame, uint32(size))
+	frame = slices.Grow(frame, size)[:len(frame)+size]
+	_, _ = m.MarshalToSizedBuffer(frame[len(frame)-size:]) // cannot fail with enough room
+	if o.frames[to] = frame; len(frame) >= fullFrameBytes {
+		o.host.Network.Send(to, frame)
+		o.frames[to] = nil
+	}
+}
+
+// flush sends the frames. Raft copes with any that are lost.
+func (o *outbox) flush() {
+	for _, to := range o.filled {
+		if frame := o.frames[to]; len(frame) > 0 {
+			o.host.Network.Send(to, frame)
+			o.frames[to] = frame[:0]
+		}
+	}
+	o.filled = o.filled[:0]
+}
+
+var errShortFrame = errors.New("the frame is cut short")
+
+func decodeFrame(frame []byte) (from base.NodeID, seq uint64, messages []message, err error) {
+	if len(frame) < frameHeaderLen {
+		return 0, 0, nil, errShortFrame
+	}
+	from, seq = base.NodeID(binary.BigEndian.Uint32(frame)), binary.BigEndian.Uint64(frame[4:])
+	for rest := frame[frameHeaderLen:]; len(rest) > 0; {
+		if len(rest) < messageHeaderLen {
+			return 0, 0, nil, errShortFrame
+		}
+		messages = append(messages, message{rangeID: base.RangeID(binary.BigEndian.Uint64(rest)), kind: kind(rest[8])})
+		size := int(binary.BigEndian.Uint32(rest[9:]))
+		if rest = rest[messageHeaderLen:]; size > len(rest) {
+			return 0, 0, nil, errShortFrame
+		}
+		if err := messages[len(messages)-1].Unmarshal(rest[:size]); err != nil {
+			return 0, 0, nil, err
+		}
+		rest = rest[size:]
+	}
+	return from, seq, messages, nil
+}
+
+// Receive takes a frame from a peer. It does not block.
+func (h *Host) Receive(frame []byte) {
+	from, seq, messages, err := decodeFrame(frame)
+	if err != nil {
+		h.Logger.Warn("dropped a malformed frame", "error", err)
+		return
+	}
+	h.Log.Witness(from, seq)
+	h.steps.push(func() {
+		for i := range messages {
+			h.raft.deliver(&messages[i])
+		}
+	})
+}

@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// group is the Raft side of a replica. All of it belongs to the stepper.
+type group struct {
+	*Replica
+	stepper *stepper
+	raft    *raft.RawNode
+
+	touched      bool
+	leading      bool
+	appliedIndex uint64
+	hard         raftpb.HardState // the latest, of which the log may lack the commit index
+	deposed      time.Duration    // when it stopped leading, while proposals may be left
+
+	structural bool // this round has a proposal that was marked so
+	probing    bool // this round, an empty append may be what finds a follower's place
+
+	lease     lease
+	promise   promise
+	sleep     sleep
+	snapshots map[base.ReplicaID]*shipment
+}
+
+// touch has the group processed at the end of this round.
+func (g *group) touch() {
+	if !g.touched {
+		g.touched = true
+		g.stepper.touched = append(g.stepper.touched, g)
+	}
+}
+
+func (g *group) step(m raftpb.Message) {
+	_ = g.raft.Step(m) // it refuses only messages from replicas that have left the group
+	g.touch()
+}
+
+func (g *group) receive(m *message) {
+	if m.kind == noReplica {
+		g.missing(base.ReplicaID(m.From))
+		return
+	}
+	if m.kind == wakeUp {
+		g.wake()
+		return
+	}
+	switch m.Type {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if m.Term >= g.raft.BasicStatus().Term {
+			g.promise = promise{leader: base.ReplicaID(m.From).Node(), since: g.stepper.now}
+			g.checkLog(m)
+		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if !g.mayVote(m) {
+			g.rouse()
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if g.host.leaving.Load() {
+			return
+		}
+	case raftpb.MsgHeartbeatResp:
+		g.probing = true
+	case raftpb.MsgAppResp:
+		g.probing = g.probing || m.Reject
+	}
+	g.step(m.Message)
+	switch {
+	case m.kind == goodnight:
+		g.followToSleep(m)
+	case m.Type != raftpb.MsgHeartbeatResp:
+		g.wake()
+	}
+}
+
+// checkLog stops the node if the leader counts on entries that it does not have.
+// A heartbeat's commit index never exceeds what its addressee has acknowledged.
+func (g *group) checkLog(m *message) {
+	if m.Type != raftpb.MsgHeartbeat {
+		return
+	}
+	if last, _ := g.log.LastIndex(); m.Commit > last {
+		g.host.Fail(fmt.Errorf("%w: range %d ends at entry %d, not %d", ErrWentBack, g.rangeID, last, m.Commit))
+	}
+}
+
+func (g *group) tick(diskStalled bool) {
+	if g.sleep.asleep {
+		g.stir()
+		return
+	}
+	if g.leading && g.fallAsleep() {
+		return
+	}
+	g.touch()
+	g.raft.Tick()
+	switch {
+	case g.leading && (diskStalled || g.host.leaving.Load()):
+		g.handOver(0)
+	case !g.leading:
+		g.replaceDeadLeader()
+		if g.deposed != 0 && g.stepper.now-g.deposed > electionTicks*tick {
+			g.deposed = 0
+			g.failPending(math.MaxUint64, ErrUnknown)
+			g.schedule() // which fails the waiters
+		}
+	}
+}
+
+// process hands out the work that Raft has ready.
+func (g *group) process() {
+	g.touched = false
+	if g.Replica.group != g {
+		return // stopped
+	}
+	if g.leading {
+		g.askForLease()
+	}
+	if g.raft.HasReady() {
+		rd := g.raft.Ready()
+		if rd.SoftState != nil || !raft.IsEmptyHardState(rd.HardState) && rd.Term != g.hard.Term {
+			g.noteLeader(&rd)
+		}
+		if g.structural && len(rd.Entries) > 0 {
+			g.lease.structural = rd.Entries[len(rd.Entries)-1].Index
+		}
+		if !raft.IsEmptyHardState(rd.HardState) {
+			g.hard = rd.HardState
+		}
+		for i := range rd.Messages {
+			g.dispatch(&rd.Messages[i], rd.MustSync)
+		}
+		g.lease.acknowledged(rd.ReadStates)
+	}
+	g.structural, g.probing = false, false
+	g.grantLease()
+}
+
+func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
+	switch m.Type {
+	case raftpb.MsgStorageAppend:
+		// A commit index alone is not worth a write: it goes with the next entries.
+		if mustSync || len(m.Responses) > 0 {
+			job := logJob{group: g, write: mustSync, hard: g.hard, entries: m.Entries, responses: m.Responses}
+			g.stepper.appends = append(g.stepper.appends, job)
+		}
+	case raftpb.MsgStorageApply:
+		g.schedule(*m)
+	case raftpb.MsgSnap:
+		g.sendSnapshot(base.ReplicaID(m.To))
+	case raftpb.MsgApp:
+		if len(m.Entries) > 0 || g.probing || g.appliedIndex < g.lease.structural {
+			g.stepper.out.add(g.rangeID, plain, m)
+		}
+	default:
+		g.stepper.out.add(g.rangeID, plain, m)
+	}
+}
+
+func (g *group) noteLeader(rd *raft.Ready) {
+	status := g.raft.BasicStatus()
+	if g.leading {
+		g.dropLease()
+		g.deposed = g.stepper.now
+	}
+	if g.leading = status.RaftState == raft.StateLeader; g.leading {
+		// A new leader's first act is to append an empty entry.
+		first := rd.Entries[len(rd.Entries)-1].Index
+		g.lease = lease{termStart: first, structural: first, serial: g.lease.serial}
+		g.deposed = 0
+		g.host.Changed()
+	}
+	g.leadership.Store(&Leadership{Node: base.ReplicaID(status.Lead).Node(), Term: status.Term})
+}

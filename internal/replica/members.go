@@ -1,0 +1,224 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+const (
+	// closeEnough is how many entries behind a follower may be and still count as caught up.
+	closeEnough = 1000
+	changeTime  = 5 * time.Second
+	pollEvery   = 10 * time.Millisecond
+)
+
+var errChanged = errors.New("the range changed meanwhile")
+
+// AddVoter gives the range a replica on a node. It returns once that has caught up and may vote.
+func (r *Replica) AddVoter(ctx context.Context, node base.NodeID) error {
+	for {
+		d := r.Descriptor()
+		member, present := d.On(node)
+		var err error
+		switch {
+		case !r.Leads():
+			return ErrNotLeader
+		case !present:
+			err = r.change(ctx, d, raftpb.ConfChangeAddLearnerNode, base.NewReplicaID(d.Generation+1, node))
+		case !member.Learner:
+			return nil
+		case !r.host.Network.Alive(node):
+			return fmt.Errorf("node %d is not answering", node)
+		case slices.Contains(r.CaughtUp(), member.ID):
+			err = r.change(ctx, d, raftpb.ConfChangeAddNode, member.ID)
+		default:
+			err = pause(ctx)
+		}
+		if err != nil && !errors.Is(err, errChanged) {
+			return err
+		}
+	}
+}
+
+// RemoveMember takes a node's replica out of the range, if enough working voters would remain.
+// Asked to remove itself, a leader hands over and returns [ErrNotLeader].
+func (r *Replica) RemoveMember(ctx context.Context, node base.NodeID) error {
+	d := r.Descriptor()
+	member, present := d.On(node)
+	switch {
+	case !r.Leads():
+		return ErrNotLeader
+	case !present:
+		return nil
+	case node == r.host.Node:
+		return errors.Join(r.HandOver(ctx, 0), ErrNotLeader)
+	}
+	caughtUp, voters, working := r.CaughtUp(), 0, 0
+	for _, other := range d.Replicas {
+		if other != member && !other.Learner {
+			if voters++; slices.Contains(caughtUp, other.ID) {
+				working++
+			}
+		}
+	}
+	if working <= voters/2 {
+		return fmt.Errorf("only %d of the other %d voters are working", working, voters)
+	}
+	return r.change(ctx, d, raftpb.ConfChangeRemoveNode, member.ID)
+}
+
+// change makes one change of members, provided that the range is still as d describes it.
+func (r *Replica) change(ctx context.Context, d base.Descriptor, kind raftpb.ConfChangeType, id base.ReplicaID) error {
+	proposal := r.host.proposals.Add(1)
+	change := raftpb.ConfChange{Type: kind, NodeID: uint64(id), ID: proposal, Context: binary.BigEndian.AppendUint32(nil, d.Generation)}
+	result := make(chan error, 1)
+	r.submit(proposal, true, func(_ []byte, err error) { result <- err },
+		func(g *group) error { return g.raft.ProposeConfChange(change) })
+
+	// Raft drops a change without a word if another is under way.
+	ctx, cancel := context.WithTimeout(ctx, changeTime)
+	defer cancel()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		r.claim(proposal)
+		return ctx.Err()
+	}
+}
+
+// applyChange applies a change of members to the machine. It returns the change for Raft
+// to make, and a function that answers the proposer once Raft is ready for the next.
+func (r *Replica) applyChange(data []byte) (change raftpb.ConfChange, announce func()) {
+	if err := change.Unmarshal(data); err != nil {
+		r.host.Fail(fmt.Errorf("range %d: undecodable change of members: %w", r.rangeID, err))
+	}
+	var outcome error
+	if d := r.machine.Descriptor(); d.Generation != binary.BigEndian.Uint32(change.Context) {
+		change.NodeID, outcome = raft.None, errChanged
+	} else {
+		id := base.ReplicaID(change.NodeID)
+		replicas := slices.DeleteFunc(slices.Clone(d.Replicas), func(m base.Replica) bool { return m.ID == id })
+		if change.Type != raftpb.ConfChangeRemoveNode {
+			replicas = append(replicas, base.Replica{ID: id, Learner: change.Type == raftpb.ConfChangeAddLearnerNode})
+		}
+		r.machine.SetReplicas(replicas)
+		r.publish()
+	}
+	done := r.claim(change.ID)
+	return change, func() {
+		if done != nil {
+			done(nil, outcome)
+			r.host.Changed()
+		}
+	}
+}
+
+// CaughtUp returns, on a leader, the members that are alive and close behind it, itself included.
+func (r *Replica) CaughtUp() []base.ReplicaID { return r.host.CaughtUp([]*Replica{r})[0] }
+
+// CaughtUp is [Replica.CaughtUp] for many replicas at once.
+func (h *Host) CaughtUp(replicas []*Replica) [][]base.ReplicaID {
+	found := make(chan [][]base.ReplicaID, 1)
+	h.steps.push(func() {
+		all := make([][]base.ReplicaID, len(replicas))
+		for i, r := range replicas {
+			if r.group != nil && r.group.leading {
+				r.group.eachCaughtUp(func(id base.ReplicaID, _ tracker.Progress) { all[i] = append(all[i], id) })
+			}
+		}
+		found <- all
+	})
+	select {
+	case all := <-found:
+		return all
+	case <-h.ctx.Done():
+		return make([][]base.ReplicaID, len(replicas))
+	}
+}
+
+func (g *group) eachCaughtUp(visit func(base.ReplicaID, tracker.Progress)) {
+	g.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, p tracker.Progress) {
+		id := base.ReplicaID(raftID)
+		near := p.State == tracker.StateReplicate && p.Match+closeEnough >= g.hard.Commit
+		if id == g.id || near && g.host.Network.Alive(id.Node()) && !g.isMissing(id) {
+			visit(id, p)
+		}
+	})
+}
+
+// HandOver passes leadership to the replica on a node or, given zero, to the best one.
+func (r *Replica) HandOver(ctx context.Context, to base.NodeID) error {
+	started := false
+	if err := r.withGroup(func(g *group) { started = g.leading && g.handOver(to) }); err != nil {
+		return err
+	}
+	if !started {
+		return errors.New("no other replica is ready to lead")
+	}
+	ctx, cancel := context.WithTimeout(ctx, electionTicks*tick)
+	defer cancel()
+	for r.Leads() {
+		if err := pause(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *group) handOver(to base.NodeID) bool {
+	if g.raft.BasicStatus().LeadTransferee != raft.None {
+		return true
+	}
+	var best base.ReplicaID
+	var furthest uint64
+	g.eachCaughtUp(func(id base.ReplicaID, p tracker.Progress) {
+		if id != g.id && !p.IsLearner && (to == 0 || id.Node() == to) && p.Match > furthest {
+			best, furthest = id, p.Match
+		}
+	})
+	if best == 0 {
+		return false
+	}
+	g.wake()
+	g.lease.forfeited = true
+	g.leaseUntil.Store(0)
+	g.raft.TransferLeader(uint64(best))
+	return true
+}
+
+// Leave gives away every leadership, now and from now on. It returns when none is left
+// that anyone could take, or when ctx ends.
+func (h *Host) Leave(ctx context.Context) {
+	h.leaving.Store(true)
+	for handing := true; handing && pause(ctx) == nil; {
+		handing = false
+		err := h.inRaft(func() {
+			for _, g := range h.raft.groups {
+				handing = g.leading && g.handOver(0) || handing
+			}
+		})
+		if err != nil {
+			return
+		}
+	}
+}
+
+func pause(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(pollEvery):
+		return nil
+	}
+}

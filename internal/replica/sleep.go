@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+const (
+	idleTicks = 20 // before a leader puts its group to sleep
+	stirTicks = 3  // between a sleeping group's looks at which nodes are alive
+)
+
+// sleep lets an idle group stop ticking, so that thousands of them cost nothing.
+// Any request or message wakes it. Sleep can delay an election, but not affect its safety.
+type sleep struct {
+	asleep bool
+	idle   int           // ticks since anything happened
+	behind []base.NodeID // followers that were down, and not caught up, when it began
+}
+
+func (g *group) wake() {
+	g.sleep.asleep, g.sleep.idle = false, 0
+	g.touch()
+}
+
+// rouse wakes the group for a request. A follower also wakes its leader: if that
+// does not answer, the follower's timer runs out in the ordinary way.
+func (g *group) rouse() {
+	if g.sleep.asleep && !g.leading {
+		g.stepper.out.add(g.rangeID, wakeUp, &raftpb.Message{From: uint64(g.id), To: g.raft.BasicStatus().Lead})
+	}
+	g.wake()
+}
+
+// stir wakes a sleeping group if its leader has gone, or a lagging follower has returned.
+func (g *group) stir() {
+	alive := g.host.Network.Alive
+	switch {
+	case g.stepper.ticks%stirTicks != 0:
+	case g.leading && (g.host.leaving.Load() || slices.ContainsFunc(g.sleep.behind, alive)):
+		g.wake()
+	case !g.leading && !alive(g.promise.leader):
+		g.rouse()
+	}
+}
+
+// fallAsleep puts an idle leader and its followers to sleep, if they have nothing left to agree on.
+func (g *group) fallAsleep() bool {
+	if g.sleep.idle++; g.sleep.idle < idleTicks || g.wantsLease() || g.host.leaving.Load() {
+		return false
+	}
+	status := g.raft.BasicStatus()
+	var level []uint64
+	var behind []base.NodeID
+	settled := status.Applied == status.Commit && status.LeadTransferee == raft.None
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		switch node := base.ReplicaID(id).Node(); {
+		case p.Match == status.Commit:
+			level = append(level, id)
+		case p.Match < status.Commit && !g.host.Network.Alive(node):
+			behind = append(behind, node)
+		default:
+			settled = false
+		}
+	})
+	if !settled {
+		return false
+	}
+	for _, id := range level {
+		if id != status.ID {
+			g.stepper.out.add(g.rangeID, goodnight, &raftpb.Message{
+				Type: raftpb.MsgHeartbeat, From: status.ID, To: id, Term: status.Term, Commit: status.Commit,
+			})
+		}
+	}
+	g.sleep = sleep{asleep: true, behind: behind}
+	return true
+}
+
+func (g *group) followToSleep(m *message) {
+	if status := g.raft.BasicStatus(); status.Lead == m.From && status.Term == m.Term {
+		g.sleep.asleep = true
+	}
+}
