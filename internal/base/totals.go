@@ -59,3 +59,14 @@ type Extent struct {
 	Span   Span
 	Totals Totals
 }
+
+// Tile reports whether the extents, in order, cover a span with no gap and no overlap.
+func Tile(extents []Extent, span Span) bool {
+	for _, e := range extents {
+		if e.Span.Start != span.Start {
+			return false
+		}
+		span.Start = e.Span.End
+	}
+	return span.Start == span.End
+}

@@ -12,7 +12,11 @@ import (
 type Catalog struct {
 	Version  uint64         // rises with every change
 	Ceiling  base.Timestamp // no timestamp this high has been issued
-	Replicas int            // the least number of replicas that a range should have
+	Replicas int            // how many replicas each range should have
+
+	Cluster      string       // random, so that nodes of two clusters cannot mix
+	SegmentBytes int64        // for new tables
+	LastTable    base.TableID // a table up to this one that is not in Tables has been deleted
 
 	Nodes     []Node
 	Tables    []Table
@@ -110,11 +114,13 @@ type Export struct {
 	Budget    int64 // zero means none
 
 	Confirmed int64          // the client has stored the bytes below this offset
+	Needs     base.Key       // the start of the first section that it may still read
 	Ended     base.EndReason // empty while it is active
 }
 
 // ExportSpec asks for an export.
 type ExportSpec struct {
+	ID       ExportID // chosen by the node that takes the request, from Repeat if there is one
 	Owner    KeyID
 	Table    string
 	Format   base.Format

@@ -1,6 +1,13 @@
 package meta
 
-import "github.com/quarrytide/tidemark/internal/base"
+import (
+	"slices"
+	"sort"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+//msgp:vartuple Range
 
 // Range is an entry of the range map.
 type Range struct {
@@ -8,4 +15,74 @@ type Range struct {
 	Leader     base.NodeID // zero if unknown
 	Term       uint64      // in which Leader was elected
 	Version    uint64      // of the map, when this entry last changed
+	// Remnant marks what is left of an entry after part of it was replaced. The range has
+	// split, and this half has not been heard of yet; its replicas are still a good guess.
+	Remnant bool
+}
+
+// RangeMap is a list of ranges in key order. Ranges are the authority on themselves, and the map
+// only collects what they have said, so it may lag, but it never goes back and has no gaps.
+type RangeMap []Range
+
+func (m RangeMap) firstEndingAfter(key base.Key) int {
+	return sort.Search(len(m), func(i int) bool { return m[i].Descriptor.Span.End > key })
+}
+
+func (m RangeMap) bounds(span base.Span) (first, end int) {
+	first = m.firstEndingAfter(span.Start)
+	rest := m[first:]
+	return first, first + sort.Search(len(rest), func(i int) bool { return rest[i].Descriptor.Span.Start >= span.End })
+}
+
+// Find returns the entry that holds a key.
+func (m RangeMap) Find(key base.Key) (Range, bool) {
+	if i := m.firstEndingAfter(key); i < len(m) && m[i].Descriptor.Span.Contains(key) {
+		return m[i], true
+	}
+	return Range{}, false
+}
+
+// Overlapping returns the part of the map that has keys in span.
+func (m RangeMap) Overlapping(span base.Span) RangeMap {
+	first, end := m.bounds(span)
+	return m[first:end]
+}
+
+// IsNews reports whether r says anything that the map does not know.
+func (m RangeMap) IsNews(r Range) bool {
+	for _, old := range m.Overlapping(r.Descriptor.Span) {
+		if old.Descriptor.Generation > r.Descriptor.Generation ||
+			old.Descriptor.Generation == r.Descriptor.Generation && (r.Leader == 0 || old.Leader != 0 && old.Term >= r.Term) {
+			return false
+		}
+	}
+	return true
+}
+
+// Update enters r, if it is news.
+func (m *RangeMap) Update(r Range) {
+	if !m.IsNews(r) {
+		return
+	}
+	span := r.Descriptor.Span
+	first, end := m.bounds(span)
+	remnant := func(old Range, span base.Span) Range {
+		old.Descriptor.Span, old.Remnant, old.Version = span, true, r.Version
+		return old
+	}
+	entries := []Range{r}
+	if first < end {
+		if old := (*m)[first]; old.Descriptor.Span.Start < span.Start {
+			entries = slices.Insert(entries, 0, remnant(old, base.Span{Start: old.Descriptor.Span.Start, End: span.Start}))
+		}
+		if old := (*m)[end-1]; old.Descriptor.Span.End > span.End {
+			entries = append(entries, remnant(old, base.Span{Start: span.End, End: old.Descriptor.Span.End}))
+		}
+	}
+	*m = slices.Replace(*m, first, end, entries...)
+}
+
+// Prune removes the ranges of tables that have been deleted.
+func (m *RangeMap) Prune(c *Catalog) {
+	*m = slices.DeleteFunc(*m, func(r Range) bool { return c.Deleted(r.Descriptor.Span.Start.Table()) })
 }

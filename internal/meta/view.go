@@ -1,7 +1,7 @@
 package meta
 
 import (
-	"fmt"
+	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/schema"
@@ -37,11 +37,7 @@ func NewView(c Catalog) *View {
 		byID:    map[base.TableID]*OpenTable{},
 	}
 	for _, t := range c.Tables {
-		compiled, err := schema.Compile(t.Definition)
-		if err != nil {
-			panic(fmt.Sprintf("the catalog holds an invalid table: %v", err))
-		}
-		open := &OpenTable{ID: t.ID, Schema: compiled}
+		open := &OpenTable{ID: t.ID, Schema: mustCompile(t.Definition)}
 		v.tables[t.Definition.Name], v.byID[t.ID] = open, open
 	}
 	return v
@@ -80,4 +76,18 @@ func (c *Catalog) Pinned(ts base.Timestamp, table base.TableID) *PinnedTable {
 		}
 	}
 	return nil
+}
+
+// Deleted reports whether a table is known to be gone, and not just newer than the catalog.
+func (c *Catalog) Deleted(table base.TableID) bool {
+	return table <= c.LastTable && !slices.ContainsFunc(c.Tables, func(t Table) bool { return t.ID == table })
+}
+
+// Released reports whether a range has no more use for the pin at ts.
+//
+// A pin begins while its timestamp is the ceiling. So a catalog with a higher ceiling
+// has seen it begin, and if the pin is not there, that is the record of its end.
+func (c *Catalog) Released(ts base.Timestamp, span base.Span) bool {
+	pinned := c.Pinned(ts, span.Start.Table())
+	return ts < c.Ceiling && (pinned == nil || span.End <= pinned.From)
 }

@@ -18,7 +18,7 @@ import (
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
-//msgp:ignore Range Version Instant Report Orphan
+//msgp:ignore Range Version Instant Report PinReport Orphan
 
 // State is the part of a range that is small enough to keep in memory and save whole.
 type State struct {

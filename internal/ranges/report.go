@@ -12,24 +12,39 @@ type Report struct {
 	Bytes        int64    // of the current rows, as NDJSON
 	Middle       base.Key // where to split; empty if it is too small
 	HistoryBytes int64
-	Pins         []base.Timestamp
-	HeldBytes    []int64 // for each of Pins
+	Pins         []PinReport
+	InFlight     bool // some transaction is prepared or decided here
+}
+
+// PinReport says how much history one pin needs.
+type PinReport struct {
+	TS    base.Timestamp
+	Held  int64
+	Alone int64 // the part of Held that no other pin needs
 }
 
 // Report describes the range's size and pins.
 func (r *Range) Report() Report {
-	pins := r.state.Pins
-	report := Report{Bytes: sumOf(r.state.Segments).In[base.NDJSON].Bytes, Middle: r.middle()}
-	steps := make([]int64, len(pins)+1) // how much more each pin holds than the one before it
+	report := Report{
+		Bytes:    sumOf(r.state.Segments).In[base.NDJSON].Bytes,
+		Middle:   r.middle(),
+		Pins:     make([]PinReport, len(r.state.Pins)),
+		InFlight: len(r.prepared)+len(r.decisions) > 0,
+	}
+	steps := make([]int64, len(report.Pins)+1) // how much more each pin holds than the one before it
 	for _, b := range r.state.Buckets {
+		first, end := r.firstPinFrom(b.Oldest), r.firstPinFrom(b.Newest+1)
 		report.HistoryBytes += b.Bytes
-		steps[r.firstPinFrom(b.Oldest)] += b.Bytes
-		steps[r.firstPinFrom(b.Newest+1)] -= b.Bytes
+		steps[first] += b.Bytes
+		steps[end] -= b.Bytes
+		if end == first+1 {
+			report.Pins[first].Alone += b.Bytes
+		}
 	}
 	var held int64
-	for i, p := range pins {
+	for i, p := range r.state.Pins {
 		held += steps[i]
-		report.Pins, report.HeldBytes = append(report.Pins, p.TS), append(report.HeldBytes, held)
+		report.Pins[i].TS, report.Pins[i].Held = p.TS, held
 	}
 	return report
 }

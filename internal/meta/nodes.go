@@ -1,0 +1,68 @@
+package meta
+
+import (
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// MaxReplicas is how many replicas a range has once the cluster has that many nodes.
+const MaxReplicas = 3
+
+// Staying reports whether a node may be given replicas.
+func (n Node) Staying() bool { return !n.Draining && !n.Lost }
+
+func (m *Machine) staying() int {
+	count := 0
+	for _, n := range m.Catalog.Nodes {
+		if n.Staying() {
+			count++
+		}
+	}
+	return count
+}
+
+func (m *Machine) join(n Node) Result {
+	m.changed()
+	if known := find(m.Catalog.Nodes, func(o Node) bool { return o.Token == n.Token }); known != nil {
+		known.Addr, known.URL = n.Addr, n.URL
+		return Result{Node: known.ID}
+	}
+	// A new store at an old address means that the old one is gone: no need to wait and see.
+	for i := range m.Catalog.Nodes {
+		if old := &m.Catalog.Nodes[i]; old.Addr == n.Addr {
+			old.Lost = true
+		}
+	}
+	m.LastNode++
+	n.ID = m.LastNode
+	m.Catalog.Nodes = append(m.Catalog.Nodes, n)
+	m.Catalog.Replicas = max(m.Catalog.Replicas, min(m.staying(), MaxReplicas))
+	return Result{Node: n.ID, Created: true}
+}
+
+func (m *Machine) drain(id base.NodeID) Result {
+	n := find(m.Catalog.Nodes, func(n Node) bool { return n.ID == id })
+	switch {
+	case n == nil:
+		return failure(base.NotFound, "there is no node %d", id)
+	case n.Staying() && m.staying() <= m.Catalog.Replicas:
+		return failure(base.InUse, "the cluster keeps %d replicas, so add a node before removing this one", m.Catalog.Replicas)
+	}
+	n.Draining = true
+	m.changed()
+	return Result{}
+}
+
+// Holds reports whether any range is known to have a replica on a node.
+func (m *Machine) Holds(id base.NodeID) bool {
+	_, held := m.State.Descriptor.On(id)
+	return held || slices.ContainsFunc(m.Ranges, func(r Range) bool { _, on := r.Descriptor.On(id); return on })
+}
+
+func (m *Machine) forget(id base.NodeID) {
+	if !m.Holds(id) {
+		m.Catalog.Nodes = slices.DeleteFunc(m.Catalog.Nodes, func(n Node) bool { return n.ID == id && !n.Staying() })
+		m.changed()
+	}
+}

@@ -1,0 +1,43 @@
+package meta
+
+import "github.com/quarrytide/tidemark/internal/base"
+
+//msgp:ignore Window Oracle
+
+// windowSize is how many timestamps one entry in the log pays for: half an hour's at
+// 150,000 a second. There are 2^36 windows, and each pin and each failover takes one.
+const windowSize = 1 << 28
+
+// Window is the timestamps strictly between two ceilings. Only the leader
+// of the term that opened it may issue them, so no leader needs another's memory.
+type Window struct {
+	Term           uint64
+	Floor, Ceiling base.Timestamp
+}
+
+// Window returns the last window that this replica has seen opened since it started.
+func (m *Machine) Window() Window { return *m.window.Load() }
+
+func (m *Machine) raiseCeiling(term uint64) {
+	floor := m.Catalog.Ceiling
+	m.Catalog.Ceiling += windowSize
+	m.window.Store(&Window{Term: term, Floor: floor, Ceiling: m.Catalog.Ceiling})
+	m.changed()
+}
+
+// Oracle issues rising timestamps for the leader of one term.
+// The caller must confirm that it leads after a request arrives, and before answering it.
+type Oracle struct {
+	Term uint64
+	last base.Timestamp
+}
+
+// Issue returns the first of n consecutive timestamps, or false if the ceiling must be raised first.
+func (o *Oracle) Issue(w Window, n int) (base.Timestamp, bool) {
+	first := max(o.last, w.Floor) + 1
+	if w.Term != o.Term || first+base.Timestamp(n) > w.Ceiling {
+		return 0, false
+	}
+	o.last = first + base.Timestamp(n) - 1
+	return first, true
+}

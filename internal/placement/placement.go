@@ -1,0 +1,258 @@
+// Package placement decides where replicas and leaders should be. It only decides:
+// the caller carries out the moves, and asks again.
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// Node is what the planner knows of a node.
+type Node struct {
+	ID      base.NodeID
+	Up      bool
+	Leaving bool // draining, lost, or down for too long: its replicas must be rebuilt elsewhere
+	Full    bool // too short of disk to take more
+}
+
+// Range is what the planner knows of a range.
+type Range struct {
+	Descriptor base.Descriptor
+	Leader     base.NodeID
+	Want       int   // replicas
+	Load       int64 // requests a second
+	Moving     *Move // under way
+}
+
+// Move is one step for one range: add a replica, then remove one; or hand over leadership.
+type Move struct {
+	Range             base.Descriptor
+	Add, Remove, Lead base.NodeID
+}
+
+const (
+	// arrivalsPerNode bounds the replicas that are being copied to one node.
+	arrivalsPerNode = 2
+	// leaderMoves bounds the handovers of one plan, since each pauses its range's writes.
+	leaderMoves = 16
+	// baseLoad is what leading an idle range counts for, in requests a second.
+	baseLoad = 100
+)
+
+// Plan returns the moves to start now: repairs first, then those that even the nodes out.
+func Plan(nodes []Node, ranges []Range) []Move {
+	p := newPlanner(nodes, ranges)
+	var moves []Move
+	steady := make([]Range, 0, len(ranges))
+	start := func(r Range, m Move) {
+		m.Range = r.Descriptor
+		p.count(r, m)
+		moves = append(moves, m)
+	}
+	for _, r := range ranges {
+		if r.Moving != nil || !p.nodes[r.Leader].Up {
+			continue
+		}
+		if m, ok := p.repair(r); ok {
+			start(r, m)
+		} else if p.isSteady(r) {
+			steady = append(steady, r)
+		}
+	}
+	handovers := 0
+	for _, r := range steady {
+		if m, ok := p.spread(r); ok {
+			start(r, m)
+		} else if m, ok := p.shiftLeader(r); ok && handovers < leaderMoves {
+			handovers++
+			start(r, m)
+		}
+	}
+	return moves
+}
+
+// First returns the nodes for a new table's range, or nil if too few are up.
+// The first of them should lead.
+func First(nodes []Node, ranges []Range, want int) []base.NodeID {
+	p := newPlanner(nodes, ranges)
+	var chosen []base.NodeID
+	for _, n := range nodes {
+		if !n.Leaving {
+			chosen = append(chosen, n.ID)
+		}
+	}
+	down := func(id base.NodeID) int64 {
+		if p.nodes[id].Up {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(chosen, func(a, b base.NodeID) int {
+		return cmp.Or(cmp.Compare(down(a), down(b)), cmp.Compare(p.replicas[a], p.replicas[b]))
+	})
+	if len(chosen) <= want/2 || down(chosen[want/2]) == 1 {
+		return nil
+	}
+	return chosen[:min(want, len(chosen))]
+}
+
+// share names the part of one table that is on one node.
+type share struct {
+	table base.TableID
+	node  base.NodeID
+}
+
+// planner counts what each node will have once the moves under way are done.
+type planner struct {
+	order    []Node
+	nodes    map[base.NodeID]Node
+	replicas map[base.NodeID]int
+	shares   map[share]int
+	arrivals map[base.NodeID]int
+	led      map[base.NodeID]int64 // load
+}
+
+func newPlanner(nodes []Node, ranges []Range) *planner {
+	p := &planner{
+		order: nodes, nodes: map[base.NodeID]Node{}, replicas: map[base.NodeID]int{},
+		shares: map[share]int{}, arrivals: map[base.NodeID]int{}, led: map[base.NodeID]int64{},
+	}
+	for _, n := range nodes {
+		p.nodes[n.ID] = n
+	}
+	for _, r := range ranges {
+		for _, member := range r.Descriptor.Replicas {
+			p.adjust(r, member.ID.Node(), +1)
+		}
+		p.led[r.Leader] += r.weight()
+		if r.Moving != nil {
+			p.count(r, *r.Moving)
+		}
+	}
+	return p
+}
+
+func (r Range) isMeta() bool { return r.Descriptor.ID == base.MetaRange }
+
+func (r Range) weight() int64 { return baseLoad + r.Load }
+
+func (r Range) on(node base.NodeID) share {
+	if r.isMeta() {
+		return share{node: node}
+	}
+	return share{r.Descriptor.Span.Start.Table(), node}
+}
+
+func (p *planner) adjust(r Range, node base.NodeID, by int) {
+	p.replicas[node] += by
+	p.shares[r.on(node)] += by
+}
+
+func (p *planner) count(r Range, m Move) {
+	if _, present := r.Descriptor.On(m.Add); m.Add != 0 {
+		if p.arrivals[m.Add]++; !present {
+			p.adjust(r, m.Add, +1)
+		}
+	}
+	if _, present := r.Descriptor.On(m.Remove); present {
+		p.adjust(r, m.Remove, -1)
+	}
+	if m.Lead != 0 {
+		p.led[r.Leader] -= r.weight()
+		p.led[m.Lead] += r.weight()
+	}
+}
+
+// byFullness orders nodes by how much they hold of r's table, and then of everything.
+func (p *planner) byFullness(r Range) func(a, b base.NodeID) int {
+	return func(a, b base.NodeID) int {
+		return cmp.Or(cmp.Compare(p.shares[r.on(a)], p.shares[r.on(b)]), cmp.Compare(p.replicas[a], p.replicas[b]))
+	}
+}
+
+// emptiest returns the best node for another replica of r, or zero if there is none for now.
+func (p *planner) emptiest(r Range) base.NodeID {
+	var best base.NodeID
+	compare := p.byFullness(r)
+	for _, n := range p.order {
+		if _, present := r.Descriptor.On(n.ID); n.Up && !n.Leaving && !n.Full && !present && (best == 0 || compare(n.ID, best) < 0) {
+			best = n.ID
+		}
+	}
+	if p.arrivals[best] >= arrivalsPerNode {
+		return 0
+	}
+	return best
+}
+
+// staying reports whether a node is a member that is not on its way out.
+func (p *planner) staying(id base.NodeID) bool {
+	n, known := p.nodes[id]
+	return known && !n.Leaving
+}
+
+// repair returns the step that brings a range nearer to its proper members.
+func (p *planner) repair(r Range) (Move, bool) {
+	var sound []base.NodeID
+	var leaving, learner base.NodeID
+	for _, member := range r.Descriptor.Replicas {
+		switch node := member.ID.Node(); {
+		case member.Learner:
+			learner = node
+		case p.staying(node):
+			sound = append(sound, node)
+		default:
+			leaving = node
+		}
+	}
+	short := len(sound) < r.Want
+	switch {
+	case learner != 0 && short && p.nodes[learner].Up && p.staying(learner):
+		return Move{Add: learner, Remove: leaving}, true
+	case learner != 0:
+		return Move{Remove: learner}, true
+	case short:
+		target := p.emptiest(r)
+		return Move{Add: target, Remove: leaving}, target != 0
+	case leaving != 0:
+		return Move{Remove: leaving}, true
+	case len(sound) > r.Want:
+		if i := slices.IndexFunc(sound, func(id base.NodeID) bool { return !p.nodes[id].Up }); i >= 0 {
+			return Move{Remove: sound[i]}, true
+		}
+		return Move{Remove: slices.MaxFunc(sound, p.byFullness(r))}, true
+	}
+	return Move{}, false
+}
+
+// isSteady reports whether a range can afford a move that it does not need.
+func (p *planner) isSteady(r Range) bool {
+	return !r.isMeta() && !slices.ContainsFunc(r.Descriptor.Replicas, func(m base.Replica) bool {
+		return !p.nodes[m.ID.Node()].Up || !p.staying(m.ID.Node())
+	})
+}
+
+// spread moves a replica if that makes its table, or else the whole, more even.
+// Taking ranges in key order, each to the emptiest node, sends neighbours to different nodes.
+func (p *planner) spread(r Range) (Move, bool) {
+	to := p.emptiest(r)
+	if to == 0 {
+		return Move{}, false
+	}
+	compare := p.byFullness(r)
+	from := slices.MaxFunc(r.Descriptor.Replicas, func(a, b base.Replica) int { return compare(a.ID.Node(), b.ID.Node()) }).ID.Node()
+	gap := p.shares[r.on(from)] - p.shares[r.on(to)]
+	return Move{Add: to, Remove: from}, gap > 1 || gap == 1 && p.replicas[from]-p.replicas[to] > 1
+}
+
+// shiftLeader hands a range over if that clearly narrows the gap between two nodes' loads.
+// The margin keeps noise in the loads from moving leaders back and forth.
+func (p *planner) shiftLeader(r Range) (Move, bool) {
+	to := slices.MinFunc(r.Descriptor.Replicas, func(a, b base.Replica) int {
+		return cmp.Compare(p.led[a.ID.Node()], p.led[b.ID.Node()])
+	}).ID.Node()
+	margin := max(r.weight()/2, p.led[r.Leader]/8)
+	return Move{Lead: to}, p.led[r.Leader]-p.led[to] > r.weight()+margin
+}

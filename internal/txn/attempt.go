@@ -1,0 +1,97 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/ranges"
+)
+
+const (
+	// lockedPatience is how long an attempt that holds locks looks for a range's leader.
+	// It is short, so that one range's outage does not spread to hot rows elsewhere.
+	lockedPatience = 100 * time.Millisecond
+	// maxWait is how long an attempt waits for younger ones. Sharers that wait for their turn
+	// can close a cycle that wait-die does not see, and this breaks it.
+	maxWait = 300 * time.Millisecond
+)
+
+// attempt is one try at committing a transaction in two phases.
+type attempt struct {
+	*transaction
+	id      ranges.TxnID
+	locked  []ranges.Bounds // where it is, or may be, prepared
+	floor   base.Timestamp
+	failure *base.Error // a condition that does not hold
+}
+
+// prepare locks every key, or returns why it could not.
+func (a *attempt) prepare(ctx context.Context) error {
+	batches := byRange(a.cluster, a.writes)
+	if a.troubled != "" {
+		i := slices.IndexFunc(batches, func(b []ranges.Write) bool { return boundsOf(b).Last >= a.troubled })
+		a.troubled = ""
+		if err := a.prepareAll(ctx, fullPatience, [][]ranges.Write{batches[i]}); err != nil {
+			return err
+		}
+		batches = slices.Delete(batches, i, i+1)
+	}
+	return a.prepareAll(ctx, lockedPatience, batches)
+}
+
+func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batches [][]ranges.Write) error {
+	var waited time.Duration
+	for pause := time.Millisecond; len(batches) > 0; pause = min(2*pause, maxBackoff) {
+		commands := make([]ranges.Command, len(batches))
+		for i, batch := range batches {
+			commands[i] = ranges.Command{Key: batch[0].Key, Prepare: &ranges.Prepare{Txn: a.id, Age: a.age, Home: a.home, Writes: batch}}
+		}
+		var again [][]ranges.Write
+		var obstacle error
+		for i, reply := range a.cluster.Send(ctx, patience, commands...) {
+			switch {
+			case reply.Err != nil:
+				if !errors.Is(reply.Err, ErrNotApplied) {
+					a.locked = append(a.locked, boundsOf(batches[i]))
+				}
+				a.troubled, obstacle = batches[i][0].Key, reply.Err
+			case reply.Status == ranges.OK:
+				a.locked, a.floor = append(a.locked, boundsOf(batches[i])), max(a.floor, reply.TS)
+			case reply.Status == ranges.Failed:
+				a.failure, obstacle = reply.Failure, reply.Failure
+			case reply.Status == ranges.Die || waited > maxWait:
+				obstacle = errContended
+			default:
+				again = append(again, byRange(a.cluster, batches[i])...)
+			}
+		}
+		if batches = again; obstacle != nil || len(batches) == 0 {
+			return obstacle
+		}
+		if waited += pause; a.cluster.Sleep(ctx, pause) != nil {
+			return errContended
+		}
+	}
+	return nil
+}
+
+// abort releases the locks of an attempt that will never commit. Any that it misses are orphans.
+func (a *attempt) abort() {
+	commands := make([]ranges.Command, len(a.locked))
+	for i, b := range a.locked {
+		commands[i] = ranges.Command{Key: b.First, Abort: &a.id}
+	}
+	a.cluster.Post(commands...)
+	a.locked = nil
+}
+
+// apply has a decided attempt applied wherever the decision itself did not do that.
+func (a *attempt) apply(ctx context.Context, decision ranges.Result) (base.Timestamp, error) {
+	rest := slices.DeleteFunc(slices.Clone(a.locked), func(b ranges.Bounds) bool {
+		return !decision.Waiting && decision.Span.Contains(b.First) && decision.Span.Contains(b.Last)
+	})
+	return a.applyAt(ctx, rest, ranges.Commit{Txn: a.id, TS: decision.TS})
+}

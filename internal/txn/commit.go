@@ -1,0 +1,168 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/ranges"
+)
+
+const (
+	maxBackoff = 32 * time.Millisecond // well under the time for which a range keeps a claim
+	ageNoise   = 1 << 16               // nanoseconds, to tell apart transactions that start together
+)
+
+// transaction is what all attempts at one request share.
+type transaction struct {
+	*Coordinator
+	writes []ranges.Write
+	home   base.Key
+	repeat string
+	age    ranges.Age
+
+	// doubt says that an attempt may have committed without our hearing of it.
+	// Only the record under repeat can then tell, so without one there are no more attempts.
+	doubt bool
+	// troubled is a key whose range had no leader. The next attempt tries it before locking others.
+	troubled base.Key
+	obstacle error // why the last attempt failed
+}
+
+var (
+	errRetry     = errors.New("the attempt did not commit")
+	errContended = errors.New("other transactions kept its rows locked")
+)
+
+// Commit runs a transaction until it has an outcome or ctx ends.
+func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, error) {
+	writes, failure := fold(req.Ops)
+	if failure != nil {
+		return 0, failure
+	}
+	t := &transaction{
+		Coordinator: c, writes: writes, home: req.Ops[0].Key, repeat: req.Repeat,
+		age: ranges.Age(c.cluster.Now()) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
+	}
+	if len(byRange(c.cluster, writes)) == 1 {
+		if ts, err := t.onePhase(ctx); !errors.Is(err, errRetry) {
+			return ts, err
+		}
+	}
+	for backoff := time.Millisecond; !t.doubt || t.repeat != ""; backoff = min(2*backoff, maxBackoff) {
+		if ts, err := t.twoPhase(ctx); !errors.Is(err, errRetry) {
+			return ts, err
+		}
+		if c.cluster.Sleep(ctx, backoff/2+time.Duration(c.cluster.Random()%uint64(backoff/2))) != nil {
+			break
+		}
+	}
+	return 0, t.giveUp()
+}
+
+func (t *transaction) giveUp() error {
+	switch {
+	case t.doubt:
+		return base.Errorf(base.OutcomeUnknown, "the transaction may have committed: %v", t.obstacle)
+	case errors.Is(t.obstacle, errContended):
+		return base.Errorf(base.Conflict, "the transaction was not committed: %v", t.obstacle)
+	}
+	return base.Errorf(base.Unavailable, "the transaction was not committed: %v", t.obstacle)
+}
+
+// retry notes why an attempt failed.
+func (t *transaction) retry(obstacle error) (base.Timestamp, error) {
+	t.obstacle = obstacle
+	return 0, errRetry
+}
+
+func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
+	ts, err := t.cluster.Timestamp(ctx)
+	if err != nil {
+		return t.retry(err)
+	}
+	reply := t.cluster.Send(ctx, fullPatience, ranges.Command{
+		Key: t.home, OnePhase: &ranges.OnePhase{TS: ts, Age: t.age, Repeat: t.repeat, Writes: t.writes},
+	})[0]
+	switch {
+	case reply.Err != nil:
+		t.doubt = !errors.Is(reply.Err, ErrNotApplied)
+		return t.retry(reply.Err)
+	case reply.Status == ranges.OK:
+		return ts, nil
+	case reply.Status == ranges.Failed, reply.Status == ranges.Repeated:
+		return t.earlierOutcome(ctx, reply.Result)
+	}
+	return t.retry(errContended)
+}
+
+func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
+	a := &attempt{transaction: t, id: t.begin()}
+	defer t.end(a.id)
+
+	decide := &ranges.Decide{Txn: a.id, Repeat: t.repeat}
+	err := a.prepare(ctx)
+	if err == nil {
+		if decide.TS, err = t.cluster.Timestamp(ctx); err == nil && decide.TS <= a.floor {
+			err = errors.New("the oracle issued a timestamp below one in use")
+		}
+	}
+	if err != nil || a.failure != nil {
+		a.abort()
+		switch {
+		case a.failure == nil:
+			return t.retry(err)
+		case t.repeat == "":
+			return 0, a.failure
+		}
+		// The condition may have failed because an earlier copy committed. If not, the failure
+		// is recorded, so that a copy that is still on its way cannot commit after this answer.
+		decide.Failure = a.failure
+	}
+	decide.Participants = a.locked
+
+	reply, doubt := t.insist(ctx, ranges.Command{Key: t.home, Decide: decide})
+	if reply.Err == nil && reply.Status == ranges.OK {
+		return a.apply(ctx, reply.Result)
+	}
+	// After a lost answer, even "aborted" may mean committed, settled by others and forgotten.
+	t.doubt = t.doubt || doubt && decide.TS != 0
+	if reply.Err == nil && reply.Txn != a.id || !doubt {
+		a.abort()
+	}
+	switch {
+	case reply.Err != nil:
+		return t.retry(reply.Err)
+	case reply.Status == ranges.Aborted:
+		return t.retry(errors.New("a range gave up waiting for it"))
+	}
+	return t.earlierOutcome(ctx, reply.Result)
+}
+
+// earlierOutcome answers with what is on record. A commit may not have been applied
+// everywhere yet, and must be before the client is told.
+func (t *transaction) earlierOutcome(ctx context.Context, record ranges.Result) (base.Timestamp, error) {
+	if record.Status == ranges.Failed {
+		return 0, record.Failure
+	}
+	if record.Txn == (ranges.TxnID{}) {
+		return record.TS, nil
+	}
+	var everywhere []ranges.Bounds
+	for _, batch := range byRange(t.cluster, t.writes) {
+		everywhere = append(everywhere, boundsOf(batch))
+	}
+	return t.applyAt(ctx, everywhere, ranges.Commit{Txn: record.Txn, TS: record.TS})
+}
+
+func (t *transaction) applyAt(ctx context.Context, where []ranges.Bounds, commit ranges.Commit) (base.Timestamp, error) {
+	if len(where) > 0 {
+		if err := Broadcast(ctx, t.cluster, spansOf(where), ranges.Command{Commit: &commit}, nil); err != nil {
+			t.doubt, t.obstacle = true, err
+			return 0, t.giveUp()
+		}
+	}
+	t.finish(commit.Txn, t.home)
+	return commit.TS, nil
+}

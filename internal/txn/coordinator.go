@@ -1,0 +1,156 @@
+// Package txn commits transactions across ranges.
+//
+// A transaction on one range takes a timestamp and commits in one Raft round. Any other
+// prepares everywhere, takes its timestamp, is decided at the range of its first key, and
+// is applied everywhere before the client hears of it. So a read never waits for a lock.
+//
+// The coordinator holds nothing that matters: if it dies, ranges settle what it left.
+// It has no clock, socket or goroutine of its own, so a simulation can drive it.
+package txn
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/ranges"
+)
+
+// ErrNotApplied means that a command certainly has not been applied, and never will be.
+// After any other error it may have been, or may yet be.
+var ErrNotApplied = errors.New("no leader took the command")
+
+// Reply is a range's answer, or why there is none.
+type Reply struct {
+	ranges.Result
+	Err error
+}
+
+// Cluster is the world as a coordinator sees it.
+type Cluster interface {
+	Now() base.Time
+	Random() uint64
+	Sleep(ctx context.Context, d time.Duration) error
+	// Timestamp returns one that was issued after the call began.
+	Timestamp(ctx context.Context) (base.Timestamp, error)
+	// Locate returns the span of the range that holds a key. It may be too wide.
+	Locate(key base.Key) base.Span
+	// Send delivers commands side by side, each at most once. It looks for each range's leader for
+	// as long as patience allows. After a [ranges.Moved], Locate knows better.
+	Send(ctx context.Context, patience time.Duration, commands ...ranges.Command) []Reply
+	// Post sends commands in the background. They may be lost.
+	Post(commands ...ranges.Command)
+}
+
+// Coordinator runs transactions for one node. It is safe for concurrent use.
+type Coordinator struct {
+	node    base.NodeID
+	cluster Cluster
+
+	mu       sync.Mutex
+	serial   uint64
+	running  map[ranges.TxnID]struct{}
+	finished []finished // decisions that can be forgotten
+}
+
+type finished struct {
+	txn  ranges.TxnID
+	home base.Key
+}
+
+// NewCoordinator returns a coordinator whose attempts differ from those of the node's earlier lives.
+func NewCoordinator(node base.NodeID, cluster Cluster) *Coordinator {
+	return &Coordinator{node: node, cluster: cluster, serial: cluster.Random() >> 1, running: map[ranges.TxnID]struct{}{}}
+}
+
+// Running reports whether an attempt is still in this coordinator's hands.
+func (c *Coordinator) Running(id ranges.TxnID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, ok := c.running[id]
+	return ok
+}
+
+func (c *Coordinator) begin() ranges.TxnID {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.serial++
+	id := ranges.TxnID{Coordinator: c.node, Serial: c.serial}
+	c.running[id] = struct{}{}
+	return id
+}
+
+func (c *Coordinator) end(id ranges.TxnID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.running, id)
+}
+
+// finish notes that every participant has applied an attempt.
+func (c *Coordinator) finish(id ranges.TxnID, home base.Key) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.finished = append(c.finished, finished{id, home})
+}
+
+// Tidy has finished decisions forgotten, with one command for each range. Call it now and then.
+func (c *Coordinator) Tidy() {
+	c.mu.Lock()
+	all := c.finished
+	c.finished = nil
+	c.mu.Unlock()
+
+	var commands []ranges.Command
+	index := map[base.Key]int{}
+	for _, f := range all {
+		start := c.cluster.Locate(f.home).Start
+		if _, ok := index[start]; !ok {
+			index[start] = len(commands)
+			commands = append(commands, ranges.Command{Key: f.home})
+		}
+		forget := &commands[index[start]].Forget
+		*forget = append(*forget, f.txn)
+	}
+	c.cluster.Post(commands...)
+}
+
+// Settle finishes an attempt whose coordinator has gone. It is safe even if it has not.
+func (c *Coordinator) Settle(ctx context.Context, o ranges.Orphan) error {
+	ts := o.Decided
+	if ts == 0 {
+		// Aborting at home first is what stops a slow coordinator from committing after all.
+		home, _ := c.insist(ctx, ranges.Command{Key: o.Home, Decide: &ranges.Decide{Txn: o.Txn}})
+		if home.Err != nil {
+			return home.Err
+		}
+		ts = home.TS
+	}
+	outcome := ranges.Command{Abort: &o.Txn}
+	if ts != 0 {
+		outcome = ranges.Command{Commit: &ranges.Commit{Txn: o.Txn, TS: ts}}
+	}
+	if err := Broadcast(ctx, c.cluster, spansOf(o.Here), outcome, nil); err != nil {
+		return err
+	}
+	if o.Decided != 0 {
+		c.finish(o.Txn, o.Home)
+	}
+	return nil
+}
+
+// insist sends a command that is safe to repeat until it is answered or ctx ends.
+// doubt says that some copy other than the answered one may have been applied.
+func (c *Coordinator) insist(ctx context.Context, command ranges.Command) (reply Reply, doubt bool) {
+	for {
+		reply = c.cluster.Send(ctx, fullPatience, command)[0]
+		if reply.Err == nil && reply.Status != ranges.Moved {
+			return reply, doubt
+		}
+		doubt = doubt || reply.Err != nil && !errors.Is(reply.Err, ErrNotApplied)
+		if err := c.cluster.Sleep(ctx, retryPause); err != nil {
+			return Reply{Err: err}, doubt
+		}
+	}
+}
