@@ -50,6 +50,7 @@ A file is checked first: if a line is bad, nothing is loaded. From a pipe, the r
 	flags.BoolVar(&opts.NoHeader, "no-header", false, "the CSV has no header, and the table's columns in order")
 	flags.BoolVar(&opts.SkipUnknown, "skip-unknown", false, "leave out columns that the table lacks")
 	flags.StringVar(&opts.Null, "null", "", "unquoted CSV `text` that means null, such as NULL")
+	flags.BoolVar(&opts.KeepEmpty, "keep-empty", false, `"" is the empty string even in a CSV that quotes every field`)
 	flags.StringVar(&own.decimalMark, "decimal-mark", "", "the `mark` in numbers, . or , (default: by the content)")
 	flags.StringVar(&own.dateOrder, "date-order", "", "`dmy` or mdy, for dates such as 01/02/2027 (default: by the content)")
 	flags.StringVar(&own.zone, "time-zone", "UTC", "the `zone` of times that name none, such as Europe/Berlin")

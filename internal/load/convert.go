@@ -162,9 +162,13 @@ func (c *converter) setString(i int, f field) error {
 	column := &c.def.Columns[i]
 	// Many programs write the empty string as nothing, so that is taken where null cannot be meant.
 	// In a key it is more likely a line of totals.
-	if f.form == csvNothing && column.Nullable {
+	switch {
+	case len(f.text) > 0:
+	case f.form == csvNothing && c.quotesAll:
+		return fmt.Errorf(`column %q is empty without quotes, in a file that seemed to write null as "": pass --keep-empty`, column.Name)
+	case column.Nullable && (f.form == csvNothing || c.quotesAll):
 		return c.builder.SetNull(i)
-	} else if f.form == csvNothing && slices.Contains(c.def.PrimaryKey, column.Name) {
+	case f.form == csvNothing && slices.Contains(c.def.PrimaryKey, column.Name):
 		return fmt.Errorf(`key column %q is empty (write "" for the empty string)`, column.Name)
 	}
 	err := c.builder.Set(i, f.text)

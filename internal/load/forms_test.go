@@ -70,6 +70,8 @@ func TestEveryFormGivesTheCleanTable(t *testing.T) {
 		"local time":       {edit(day1, "2027-01-31 10:30", day2, "2027-02-03 01:00"), Options{Zone: must(time.LoadLocation("Europe/Berlin"))}},
 		"German, reordered": {text: "sep=;\nmemo;open;booked_at;amount;id\n" +
 			`Müller, "café";yes;31.01.2027 09:30;1.234,50;1` + "\n;NO;03.02.2027;20-;2\n"},
+		"all quoted": {text: `"id","amount","booked_at","open","memo"` + "\n" +
+			`"1","1234.50","` + day1 + `","true","Müller, ""café"""` + "\n" + `"2","-20.00","` + day2 + `","false",""`},
 		"loose JSON": {text: `{"ID":"1","amount":1234.5,"bookedAt":"2027-01-31 09:30:00","open":true,"memo":"M\u00fcller, \"café\""}` + "\r\n \r\n" +
 			`{"open":false,"id":2.0,"amount":"-20","booked_at":"2027-02-03"}`},
 	}
@@ -138,6 +140,29 @@ func TestDoubtfulInputNamesLineColumnAndCause(t *testing.T) {
 			t.Errorf("%s: %d rows were loaded", c.want, len(cluster.rows))
 		}
 	}
+}
+
+func TestEmptyQuotesAreNullOnlyWhereAllIsQuoted(t *testing.T) {
+	const quoted = `"id","memo"` + "\n" + `"1",""` + "\n"
+	for _, c := range []struct {
+		text string
+		opts Options
+		want string
+	}{
+		{text: quoted, want: "1,\n"},
+		{text: quoted + `"2",`, want: "1,\"\"\n2,\n"},
+		{text: "id,memo\n" + `"1",""`, want: "1,\"\"\n"},
+		{quoted, Options{KeepEmpty: true}, "1,\"\"\n"},
+	} {
+		cluster := newCluster("*id int64", "memo string?")
+		must(Load(t.Context(), cluster, "t", file(t, c.text), c.opts))
+		if got := cluster.export(base.CSV); got != "id,memo\n"+c.want {
+			t.Errorf("%q gives %q", c.text, got)
+		}
+	}
+	late := quoted + strings.Repeat(`"1","x"`+"\n", headBytes/8) + `"2",`
+	_, err := Load(t.Context(), newCluster("*id int64", "memo string?"), "t", file(t, late), Options{})
+	wantError(t, err, "--keep-empty", "Nothing was loaded.")
 }
 
 func TestAnExportLoadsBackUnchanged(t *testing.T) {

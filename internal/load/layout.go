@@ -21,6 +21,8 @@ var (
 	jsonObjectStart = regexp.MustCompile(`^\s*\{\s*"`)
 	jsonArrayStart  = regexp.MustCompile(`^\s*\[\s*\{\s*"`)
 
+	simpleName = regexp.MustCompile(`^[\pL\pN_ ]+$`)
+
 	errJSONArray = errors.New("the input is one JSON array, not one object a line: convert it with jq -c '.[]'")
 	errNotText   = errors.New("the input is not UTF-8 text, plain or compressed with gzip or zstd")
 )
@@ -105,6 +107,21 @@ func splitHeader(line []byte, d schema.Dialect, known *names) (schema.Dialect, [
 		header[i] = f.Text
 	}
 	return d, header
+}
+
+// quotesAll reports whether every field in the head of a CSV is quoted, and a name needlessly.
+// That is never so in an export.
+func (l *layout) quotesAll(in *input) bool {
+	all := l.start != l.headerAt && slices.ContainsFunc(l.header, simpleName.Match)
+	end := l.start.offset + int64(len(in.headChunk(l).text))
+	_ = l.eachRecord(chunk{l.headerAt, in.head[l.headerAt.offset:end]}, func(record []byte) error {
+		if all && !l.filler(record) {
+			fields, _ := l.csv.Split(nil, record) // a bad record is reported when its turn comes
+			all = !slices.ContainsFunc(fields, func(f schema.Field) bool { return !f.Quoted })
+		}
+		return nil
+	})
+	return all
 }
 
 // assumeHeader takes the table's columns as the header, with the delimiter that gives as many fields.

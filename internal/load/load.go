@@ -47,6 +47,7 @@ type Options struct {
 	NoHeader    bool   // the CSV has the table's columns in order
 	SkipUnknown bool   // ignore columns that the table lacks
 	Null        string // another spelling of null in CSV, such as \N
+	KeepEmpty   bool   // "" is the empty string even in a CSV that quotes every field
 	DecimalMark byte   // '.', ',' or 0 to tell by the content
 	DateOrder   DateOrder
 	Zone        *time.Location // of times that name none; nil is UTC
@@ -71,7 +72,7 @@ type Report struct {
 	// Checked counts the rows of an input that was found good before any was written.
 	Checked int64 `json:"checked_rows"`
 	Tally
-	// Notes tell of parts of the input that were left out.
+	// Notes tell of what was left out or assumed.
 	Notes []string `json:"notes,omitempty"`
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/quarrytide/tidemark/internal/schema"
 )
@@ -17,9 +18,11 @@ type reading struct {
 	layout *layout
 	habits habits
 	opts   Options
+	// quotesAll says that the file quotes every field, so that it has only "" for null.
+	quotesAll bool
 }
 
-// newReading fits the input to a table. The notes tell of what will be left out.
+// newReading fits the input to a table. The notes tell of what is left out or assumed.
 func newReading(in *input, def schema.Definition, opts Options) (_ *reading, notes []string, err error) {
 	r := &reading{opts: opts}
 	if r.table, err = schema.Compile(def); err != nil {
@@ -46,6 +49,10 @@ func newReading(in *input, def schema.Definition, opts Options) (_ *reading, not
 	}
 	if r.layout.headerAt != in.top {
 		notes = append(notes, fmt.Sprintf("skipped the text above the header on line %d", r.layout.headerAt.line))
+	}
+	optional := func(c schema.Column) bool { return c.Nullable && c.Type == schema.String }
+	if r.quotesAll = !opts.KeepEmpty && opts.Null == "" && slices.ContainsFunc(r.def.Columns, optional) && r.layout.quotesAll(in); r.quotesAll {
+		notes = append(notes, `every field is quoted, so "" is read as null where that is allowed (--keep-empty prevents it)`)
 	}
 	return r, notes, r.checkTitle(in)
 }
