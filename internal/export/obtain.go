@@ -130,16 +130,22 @@ func (s *Service) renderers(req request) []meta.Node {
 			}
 		}
 	}
-	hash := req.piece().hash()
-	slices.SortFunc(healthy, func(a, b meta.Node) int { return cmp.Compare(affinity(hash, b.ID), affinity(hash, a.ID)) })
 	if local {
-		healthy = slices.Insert(healthy, 0, self)
+		healthy = append(healthy, self)
 	} else {
 		doubtful = slices.Insert(doubtful, 0, self)
 	}
-	// Each round starts with another replica, in case the last one's rows were wrong.
-	first := req.Round % max(1, len(healthy))
-	return slices.Concat(healthy[first:], healthy[:first], doubtful)
+	// Each round shuffles the replicas anew, and separately for each range under a piece.
+	// Totals cannot say which range's rows were wrong, so every combination must get its turn.
+	hash := req.piece().hash() + uint64(req.Round)
+	rank := func(n meta.Node) uint64 {
+		if n.ID == self.ID && req.Round == 0 {
+			return 0
+		}
+		return affinity(hash, n.ID)
+	}
+	slices.SortFunc(healthy, func(a, b meta.Node) int { return cmp.Compare(rank(a), rank(b)) })
+	return append(healthy, doubtful...)
 }
 
 // home returns the node that caches a piece. Rendezvous hashing moves only the pieces

@@ -1,0 +1,218 @@
+// Package exporttest runs export services over a table that is held in memory,
+// with switches for the ways in which replicas and peers fail.
+package exporttest
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+// The one table, and the instant at which it is pinned.
+const (
+	TableID base.TableID   = 7
+	TS      base.Timestamp = 1000
+)
+
+// Ledger is the table's definition. Row i has the id i.
+var Ledger = schema.Definition{Name: "ledger", PrimaryKey: []string{"id"}, Columns: []schema.Column{
+	{Name: "id", Type: schema.Int64}, {Name: "balance", Type: schema.Int64}, {Name: "memo", Type: schema.String, Nullable: true},
+}}
+
+// The table's shape. Ranges have split since the pin, so some pieces span two.
+const (
+	PiecesPerSection = 3
+	piecesPerRange   = 2.5
+)
+
+// Options describe a cluster.
+type Options struct {
+	Nodes, Replicas    int
+	Rows, RowsPerPiece int
+	CacheBytes         int64
+}
+
+// Cluster is some nodes that share a catalog.
+type Cluster struct {
+	Nodes    []*Node
+	Table    *schema.Table
+	Rows     []schema.Row
+	Sections []base.Extent
+	Pieces   []base.Extent // the last is empty if RowsPerPiece divides Rows
+
+	keys   []base.Key
+	ranges []meta.Range
+
+	mu   sync.Mutex
+	view atomic.Pointer[meta.View]
+}
+
+// Node is an [export.Source], and the service that reads from it.
+type Node struct {
+	*export.Service
+	CacheDir string
+
+	Scanned atomic.Int64 // rows
+	Lagging atomic.Bool  // its replicas do not have the pin
+	Corrupt atomic.Bool  // its replicas have the wrong rows
+	Paused  atomic.Bool  // it takes connections from peers, and says nothing
+	CutOff  atomic.Bool  // its view is stale
+	// ScanDelay is how long a scan takes to start, as a [time.Duration].
+	ScanDelay atomic.Int64
+
+	cluster *Cluster
+	id      base.NodeID
+	server  *httptest.Server
+}
+
+// Start runs a cluster until the test ends.
+func Start(t testing.TB, o Options) *Cluster {
+	t.Helper()
+	c := &Cluster{Table: must(schema.Compile(Ledger))}
+	c.fill(o)
+	catalog := meta.Catalog{
+		Tables: []meta.Table{{ID: TableID, Definition: c.Table.Definition()}},
+		Pins: []meta.Pin{{TS: TS, Ready: true, Tables: []meta.PinnedTable{
+			{Table: TableID, Totals: c.extent(0, o.Rows+1).Totals, From: base.TableSpan(TableID).Start},
+		}}},
+	}
+	muxes := make([]*http.ServeMux, o.Nodes)
+	for i := range muxes {
+		n := &Node{cluster: c, id: base.NodeID(i + 1), CacheDir: t.TempDir()}
+		muxes[i] = http.NewServeMux()
+		n.server = httptest.NewServer(n.pausable(muxes[i]))
+		t.Cleanup(n.Kill)
+		c.Nodes = append(c.Nodes, n)
+		catalog.Nodes = append(catalog.Nodes, meta.Node{ID: n.id, Addr: n.server.Listener.Addr().String(), URL: fmt.Sprintf("http://node%d.test", n.id)})
+	}
+	c.view.Store(meta.NewView(catalog))
+	for i, n := range c.Nodes {
+		n.Service = must(export.New(export.Config{
+			Source: n, Peers: n.server.Client(), Mux: muxes[i],
+			CacheDir: n.CacheDir, CacheBytes: o.CacheBytes, Logger: slog.New(slog.DiscardHandler),
+		}))
+		t.Cleanup(n.Close)
+	}
+	return c
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (c *Cluster) fill(o Options) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for i := range o.Rows {
+		memo := []string{
+			`null`, `""`, `"two\nlines, \"quoted\""`, fmt.Sprintf(`"%x %s"`, random.Uint64(), strings.Repeat("é", random.IntN(300))),
+		}[random.IntN(4)]
+		if i == 5 {
+			memo = `"` + strings.Repeat("longer than a frame ", 5000) + `"`
+		}
+		row := must(c.Table.ParseRow(nil, fmt.Appendf(nil, `{"id":%d,"balance":%d,"memo":%s}`, i, random.Int64(), memo)))
+		c.Rows = append(c.Rows, row)
+		c.keys = append(c.keys, base.RowKey(TableID, c.Table.AppendKey(nil, row)))
+	}
+	c.keys = append(c.keys, base.RowKey(TableID, must(c.Table.ParseKey(fmt.Appendf(nil, `{"id":%d}`, o.Rows)))))
+	c.Pieces = c.tile(o.RowsPerPiece)
+	c.Sections = c.tile(PiecesPerSection * o.RowsPerPiece)
+	for i, e := range c.tile(int(piecesPerRange * float64(o.RowsPerPiece))) {
+		d := base.Descriptor{ID: base.RangeID(i + 2), Span: e.Span}
+		for j := range o.Replicas {
+			d.Replicas = append(d.Replicas, base.Replica{ID: base.NewReplicaID(1, base.NodeID(1+(i+j)%o.Nodes))})
+		}
+		c.ranges = append(c.ranges, meta.Range{Descriptor: d, Leader: d.Replicas[0].ID.Node()})
+	}
+}
+
+func (c *Cluster) tile(rowsEach int) (extents []base.Extent) {
+	for i := 0; i <= len(c.Rows); i += rowsEach {
+		extents = append(extents, c.extent(i, i+rowsEach))
+	}
+	return extents
+}
+
+func (c *Cluster) extent(from, to int) base.Extent {
+	e := base.Extent{Span: base.TableSpan(TableID)}
+	if from > 0 {
+		e.Span.Start = c.keys[from]
+	}
+	if to < len(c.keys) {
+		e.Span.End = c.keys[to]
+	}
+	for _, row := range c.Rows[from:min(to, len(c.Rows))] {
+		e.Totals.Add(c.Table.Measure(row))
+	}
+	return e
+}
+
+// Lines returns what an export must hold: the header, if any, and each row.
+func (c *Cluster) Lines(f base.Format) (lines [][]byte) {
+	if header := c.Table.Header(f); header != nil {
+		lines = append(lines, header)
+	}
+	for _, row := range c.Rows {
+		lines = append(lines, c.Table.AppendLine(nil, f, row))
+	}
+	return lines
+}
+
+// File returns the bytes that an export must have.
+func (c *Cluster) File(f base.Format) []byte { return bytes.Join(c.Lines(f), nil) }
+
+// Change replaces the catalog with a changed copy.
+func (c *Cluster) Change(change func(*meta.Catalog)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	next := c.view.Load().Catalog
+	next.Version++
+	next.Nodes, next.Tables, next.Keys = slices.Clone(next.Nodes), slices.Clone(next.Tables), slices.Clone(next.Keys)
+	next.Exports, next.Snapshots, next.Pins = slices.Clone(next.Exports), slices.Clone(next.Snapshots), slices.Clone(next.Pins)
+	next.Pins[0].Tables = slices.Clone(next.Pins[0].Tables)
+	change(&next)
+	c.view.Store(meta.NewView(next))
+	for _, n := range c.Nodes {
+		n.Prune(c.view.Load())
+	}
+}
+
+// Export adds an active export of the table.
+func (c *Cluster) Export(f base.Format, owner meta.KeyID) meta.Export {
+	file := c.File(f)
+	e := meta.Export{
+		Owner: owner, Table: TableID, TableName: Ledger.Name, Format: f, TS: TS, ExpiresAt: time.Now().Add(time.Hour),
+		Rows: int64(len(c.Rows)), Size: base.Size{Bytes: int64(len(file)), Checksum: schema.Checksum(file)},
+	}
+	c.Change(func(catalog *meta.Catalog) {
+		e.ID = meta.ExportID(fmt.Sprintf("e%d", catalog.Version))
+		catalog.Exports = append(catalog.Exports, e)
+	})
+	return e
+}
+
+// ChangeExport changes an export in the catalog.
+func (c *Cluster) ChangeExport(id meta.ExportID, change func(*meta.Export)) {
+	c.Change(func(catalog *meta.Catalog) {
+		change(&catalog.Exports[slices.IndexFunc(catalog.Exports, func(e meta.Export) bool { return e.ID == id })])
+	})
+}
+
+// Ranges returns the table's ranges.
+func (c *Cluster) Ranges() []meta.Range { return c.ranges }

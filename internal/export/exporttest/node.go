@@ -1,0 +1,89 @@
+package exporttest
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+// Kill closes the node's port to peers. They still list it as live.
+func (n *Node) Kill() {
+	n.server.CloseClientConnections()
+	n.server.Close()
+}
+
+func (n *Node) pausable(h http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !n.Paused.Load() {
+			h.ServeHTTP(w, r)
+			return
+		}
+		_, _ = io.Copy(io.Discard, r.Body) // or the server would not notice the caller hang up
+		<-r.Context().Done()
+	}
+}
+
+// Self implements [export.Source].
+func (n *Node) Self() base.NodeID { return n.id }
+
+// View implements [export.Source].
+func (n *Node) View() (*meta.View, error) {
+	if n.CutOff.Load() {
+		return nil, base.Errorf(base.Unavailable, "this node is cut off")
+	}
+	return n.cluster.view.Load(), nil
+}
+
+// Refresh implements [export.Source].
+func (n *Node) Refresh(context.Context) (*meta.View, error) { return n.View() }
+
+// LiveNodes implements [export.Source].
+func (n *Node) LiveNodes() []meta.Node { return n.cluster.view.Load().Nodes }
+
+// Locate implements [export.Source].
+func (n *Node) Locate(key base.Key) (meta.Range, bool) {
+	i := slices.IndexFunc(n.cluster.ranges, func(r meta.Range) bool { return r.Descriptor.Span.Contains(key) })
+	return n.cluster.ranges[i], true
+}
+
+// Sections implements [export.Source].
+func (n *Node) Sections(context.Context, base.Timestamp, base.TableID) ([]base.Extent, error) {
+	return n.cluster.Sections, nil
+}
+
+// Pieces implements [export.Source].
+func (n *Node) Pieces(_ context.Context, _ base.Timestamp, section base.Span) ([]base.Extent, error) {
+	return slices.DeleteFunc(slices.Clone(n.cluster.Pieces), func(e base.Extent) bool { return !section.Overlaps(e.Span) }), nil
+}
+
+// Scan implements [export.Source].
+func (n *Node) Scan(_ base.Timestamp, span base.Span, yield func(schema.Row) error) (base.Key, error) {
+	c := n.cluster
+	local, _ := n.Locate(span.Start)
+	if _, ok := local.Descriptor.On(n.id); !ok || n.Lagging.Load() {
+		return "", export.ErrNotHere
+	}
+	time.Sleep(time.Duration(n.ScanDelay.Load()))
+	end := min(span.End, local.Descriptor.Span.End)
+	first, _ := slices.BinarySearch(c.keys, span.Start)
+	for i := first; i < len(c.Rows) && c.keys[i] < end; i++ {
+		row := c.Rows[i]
+		if n.Corrupt.Load() && i == first {
+			balance, _ := c.Table.Number(row, 1)
+			balance.Lo ^= 1 // the length stays the same, so only the checksum can tell
+			row = c.Table.WithNumber(row, 1, balance)
+		}
+		n.Scanned.Add(1)
+		if err := yield(row); err != nil {
+			return "", err
+		}
+	}
+	return end, nil
+}
