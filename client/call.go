@@ -70,7 +70,7 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		if f == nil {
 			return body, nil
 		}
-		if f.code == ConditionFailed || f.code == Overflow {
+		if f.code == ConditionFailed || f.code == Overflow || f.code == SnapshotExpired {
 			return nil, f.err // these are decided after the idempotency record is checked
 		}
 		if uncertain && call.effect == deletion && isNotFound(f.code) {

@@ -149,12 +149,14 @@ func TestAPausedNodeIsLeft(t *testing.T) {
 			c := cluster.Client(t, client.Config{RetryFor: 20 * time.Second})
 			awaitRoutes(t, c, 2)
 			var stuck atomic.Int32
+			paused, resume := context.WithCancel(t.Context())
+			defer resume()
 			cluster.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
 				if node == 1 {
 					if r.URL.Path == "/v1/txn" || strings.HasSuffix(r.URL.Path, "/row") {
 						stuck.Add(1)
 					}
-					fake.Hang(r)
+					<-paused.Done()
 				}
 				serve(w, r)
 			})
@@ -166,7 +168,7 @@ func TestAPausedNodeIsLeft(t *testing.T) {
 			if stuck.Load() != 1 {
 				t.Errorf("%d calls went to the paused node, want only the first", stuck.Load())
 			}
-			cluster.SetFault(nil)
+			resume()
 			awaitRoutes(t, c, 2)
 		})
 	}

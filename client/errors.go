@@ -93,11 +93,13 @@ func refusal(n *node, resp *http.Response) *failure {
 		f.retryAfter = time.Duration(seconds) * time.Second
 	}
 	var body struct{ Error *Error }
-	if json.NewDecoder(io.LimitReader(resp.Body, maxErrorBytes)).Decode(&body) == nil && body.Error != nil && body.Error.Code != "" {
+	err := json.NewDecoder(io.LimitReader(resp.Body, maxErrorBytes)).Decode(&body)
+	switch {
+	case err == nil && body.Error != nil && body.Error.Code != "":
 		f.err, f.code = body.Error, body.Error.Code
-	} else if f.code != "" {
+	case f.code != "":
 		f.err = base.Errorf(f.code, "%s answered %s (%s)", n.url, resp.Status, f.code)
-	} else {
+	default:
 		f.err = fmt.Errorf("%s answered %s, and not as a Tidemark node does", n.url, resp.Status)
 	}
 

@@ -114,12 +114,13 @@ func (s *nodeSet) pick(preferred *node, failed []*node) *node {
 	var best *node
 	bestRank, ties := 0, 0
 	for _, n := range all {
-		rank := 0
-		if s.usable(n) {
+		var rank int
+		switch {
+		case s.usable(n):
 			rank = 3
-		} else if n.given {
+		case n.given:
 			rank = 1
-		} else {
+		default:
 			continue
 		}
 		if fresh(n) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -22,7 +23,7 @@ const (
 type retrier struct {
 	client   *Client
 	since    time.Time
-	attempts int     // that failed
+	silences int     // attempts that were given up for want of an answer
 	failed   []*node // in this round
 	backoff  time.Duration
 }
@@ -31,8 +32,8 @@ func (c *Client) newRetrier() retrier { return retrier{client: c, since: time.No
 
 func (r *retrier) pick(preferred *node) *node { return r.client.nodes.pick(preferred, r.failed) }
 
-// stretch doubles a time limit with each failure, so that slow links and nodes get through in the end.
-func (r *retrier) stretch(limit time.Duration) time.Duration { return limit << min(r.attempts, 6) }
+// stretch doubles a time limit each time that it runs out, so that slow links and nodes get through in the end.
+func (r *retrier) stretch(limit time.Duration) time.Duration { return limit << min(r.silences, 6) }
 
 // next waits until another attempt is due, or returns the error that ends the call.
 func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
@@ -51,7 +52,9 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 		return f.err
 	}
 
-	r.attempts++
+	if errors.Is(f.err, errSilent) {
+		r.silences++
+	}
 	wait := r.wait(n, f)
 	limit := r.client.retryFor
 	if !r.client.contacted.Load() {

@@ -51,7 +51,7 @@ func newExportsCommand() *cobra.Command {
 			return printExport(cmd, flags, export)
 		}),
 	}
-	wanted.add(create, "ndjson", "csv")
+	wanted.addExportFlags(create, "ndjson", "csv")
 
 	cmd.AddCommand(create, &cobra.Command{
 		Use:     "show ID",

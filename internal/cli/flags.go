@@ -70,7 +70,7 @@ type exportFlags struct {
 	budget      byteSize
 }
 
-func (f *exportFlags) add(cmd *cobra.Command, formats ...string) {
+func (f *exportFlags) addExportFlags(cmd *cobra.Command, formats ...string) {
 	f.formats = formats
 	flags := cmd.Flags()
 	flags.StringVar(&f.format, "format", "", "one of "+strings.Join(formats, ", "))

@@ -54,7 +54,7 @@ starts a new export).`,
 	}
 	p.clientFlags = addClientFlags(cmd)
 	p.setRetryDefault(cmd, pullRetryFor)
-	p.exportFlags.add(cmd, "ndjson", "csv", "parquet")
+	p.addExportFlags(cmd, "ndjson", "csv", "parquet")
 	flags := cmd.Flags()
 	flags.StringVarP(&p.output, "output", "o", "", "the `file` to write, or - for stdout")
 	flags.BoolVar(&p.zstd, "zstd", false, "compress the output, whatever its name")

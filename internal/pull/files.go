@@ -24,11 +24,16 @@ type file interface {
 	Truncate(size int64) error
 }
 
-func (j Job) open(path string, flag int) (file, error) {
-	if j.openFile != nil {
-		return j.openFile(path, flag)
+// open opens a file that may become the target. It is no more readable than the one that it replaces.
+func (r *run) open(path string, flag int) (file, error) {
+	if r.openFile != nil {
+		return r.openFile(path, flag)
 	}
-	return os.OpenFile(path, flag, 0o666)
+	mode := os.FileMode(0o666)
+	if old, err := os.Stat(r.paths.target); err == nil {
+		mode = old.Mode().Perm() | 0o600
+	}
+	return os.OpenFile(path, flag, mode)
 }
 
 // digest identifies the bytes of a local file. Unlike an export's checksum it depends on their

@@ -61,7 +61,7 @@ func (r *run) convert(ctx context.Context) (written digest, err error) {
 
 // parquetWriter takes an NDJSON export, cut anywhere, and writes it as Parquet.
 type parquetWriter struct {
-	out      *parquet.Writer
+	out      *parquet.GenericWriter[any]
 	columns  []client.Column
 	rowsLeft int64
 	open     []byte // the start of a line
@@ -85,7 +85,7 @@ func newParquetWriter(w io.Writer, export client.Export) (*parquetWriter, error)
 		}
 		group.Group[c.Name] = node
 	}
-	out := parquet.NewWriter(w, parquet.NewSchema(export.Table, group), parquet.Compression(&parquet.Zstd),
+	out := parquet.NewGenericWriter[any](w, parquet.NewSchema(export.Table, group), parquet.Compression(&parquet.Zstd),
 		parquet.KeyValueMetadata("tidemark.export_id", export.ID),
 		parquet.KeyValueMetadata("tidemark.snapshot_ts", export.SnapshotTS.String()))
 	return &parquetWriter{out: out, columns: columns, rowsLeft: export.Rows}, nil

@@ -360,6 +360,16 @@ func TestOnlySavedProgressIsConfirmed(t *testing.T) {
 	p.finish(1, "")
 }
 
+func TestAPrivateFileStaysPrivate(t *testing.T) {
+	p := newPullTest(t)
+	p.must(os.WriteFile(p.paths.target, []byte("yesterday\n"), 0o600))
+	p.finish(1, "")
+	info, err := os.Stat(p.paths.target)
+	if p.must(err); info.Mode().Perm() != 0o600 {
+		t.Errorf("its mode is %v", info.Mode())
+	}
+}
+
 func TestASecondRunIsLockedOut(t *testing.T) {
 	p := newPullTest(t)
 	second := p.job
