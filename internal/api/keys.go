@@ -12,6 +12,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/meta"
 )
 
+var everyRole = []meta.Role{meta.Admin, meta.Monitor, meta.Writer, meta.Partner}
+
 // newSecret gives a key a random secret, of which it keeps only the hash.
 // The secret has 130 bits, so a fast hash is enough.
 func newSecret(key *meta.Key) string {
@@ -51,7 +53,7 @@ func (s *server) createKey(c *call) error {
 	switch {
 	case req.Key != "":
 		return base.Errorf(base.BadRequest, `"key" cannot be given: the server chooses the secret`)
-	case !slices.Contains([]meta.Role{meta.Admin, meta.Monitor, meta.Writer, meta.Partner}, key.Role):
+	case !slices.Contains(everyRole, key.Role):
 		return base.Errorf(base.BadRequest, "unknown role %.100q: use admin, monitor, writer or partner", key.Role)
 	case key.Role == meta.Partner && len(key.Tables) == 0:
 		return base.Errorf(base.BadRequest, `a partner's key needs at least one table in "tables"`)

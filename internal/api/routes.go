@@ -33,6 +33,9 @@ func (s *server) routes() []route {
 		dataUsers = []meta.Role{meta.Admin, meta.Writer, meta.Partner}
 	)
 	return []route{
+		{pattern: "GET /{$}", handle: pageFile("index.html", "text/html")},
+		{pattern: "GET /status.css", handle: pageFile("status.css", "text/css")},
+		{pattern: "GET /status.js", handle: pageFile("status.js", "text/javascript")},
 		{pattern: "GET /healthz", handle: s.health},
 		{pattern: "POST /v1/init", handle: s.initCluster},
 

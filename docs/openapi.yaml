@@ -1,0 +1,586 @@
+openapi: 3.0.3
+info:
+  title: Tidemark
+  version: "1"
+  description: Transactions on live tables, and resumable exports of one instant. http.md explains the rules.
+  license: {name: Apache-2.0}
+security:
+  - key: []
+
+paths:
+  /healthz:
+    get:
+      operationId: health
+      summary: Say whether this node can serve
+      security: []
+      responses:
+        "200":
+          description: It can.
+          content:
+            application/json:
+              schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/init:
+    post:
+      operationId: init
+      summary: Create the cluster and its first admin key
+      description: From another machine, the bearer must be the hex HMAC-SHA256 of "init" under the cluster secret.
+      security: [{}, {key: []}]
+      responses:
+        "201": {$ref: "#/components/responses/NewKey"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tables:
+    post:
+      operationId: createTable
+      summary: Create a table (admin)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Table"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        "201": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listTables
+      summary: List tables (admin, writer)
+      responses:
+        "200":
+          description: The tables that the key may use.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tables]
+                properties: {tables: {type: array, items: {$ref: "#/components/schemas/Table"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tables/{table}:
+    parameters: [{$ref: "#/components/parameters/Table"}]
+    get:
+      operationId: getTable
+      summary: Describe a table (admin, writer, partner)
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteTable
+      summary: Delete a table and its rows (admin)
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tables/{table}/row:
+    parameters: [{$ref: "#/components/parameters/Table"}]
+    get:
+      operationId: getRow
+      summary: Read one row (admin, writer)
+      parameters:
+        - name: key
+          in: query
+          description: One parameter for each column of the primary key.
+          style: form
+          explode: true
+          schema: {type: object, additionalProperties: {type: string}}
+      responses:
+        "200":
+          description: The row, with every write that was acknowledged before the request.
+          headers:
+            Tidemark-Leader: {description: "The node to ask next time, if not this one.", schema: {type: string}}
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [row, version]
+                properties: {row: {type: object}, version: {$ref: "#/components/schemas/Timestamp"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tables/{table}/ranges:
+    parameters: [{$ref: "#/components/parameters/Table"}]
+    get:
+      operationId: listRanges
+      summary: Say which nodes hold which keys (admin, writer)
+      responses:
+        "200":
+          description: The ranges in key order. Each ends where the next begins.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ranges]
+                properties:
+                  ranges:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [start, leader, replicas]
+                      properties:
+                        start: {type: string, description: The encoded primary key in base64.}
+                        leader: {type: string, description: A node's URL; empty if unknown.}
+                        replicas: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tables/{table}/split:
+    parameters: [{$ref: "#/components/parameters/Table"}]
+    post:
+      operationId: splitTable
+      summary: Start a range at each key, ahead of a load (admin, writer)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, properties: {keys: {type: array, maxItems: 10000, items: {type: object}}}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/txn:
+    post:
+      operationId: commit
+      summary: Commit a transaction (admin, writer)
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [ops]
+              properties: {ops: {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/Op"}}}
+      responses:
+        "200":
+          description: It has committed.
+          content:
+            application/json:
+              schema: {type: object, required: [ts], properties: {ts: {$ref: "#/components/schemas/Timestamp"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/exports:
+    post:
+      operationId: createExport
+      summary: Export a table at one instant (admin, partner)
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [table]
+              properties:
+                table: {type: string}
+                format: {$ref: "#/components/schemas/Format"}
+                lease_s: {type: number, minimum: 1, default: 28800}
+                idle_s: {type: number, minimum: 1, default: 1800}
+                storage_budget_bytes: {type: integer, format: int64, minimum: 0}
+                snapshot: {type: string, description: A named snapshot whose instant to take.}
+      responses:
+        "201": {$ref: "#/components/responses/Export"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listExports
+      summary: List active exports, and those that ended lately (admin, partner)
+      responses:
+        "200":
+          description: All of them for an admin, and its own for a partner.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [exports]
+                properties: {exports: {type: array, items: {$ref: "#/components/schemas/Export"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/exports/{id}:
+    parameters: [{$ref: "#/components/parameters/ExportID"}]
+    get:
+      operationId: getExport
+      summary: Describe an export, active or ended (admin, partner)
+      responses:
+        "200": {$ref: "#/components/responses/Export"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteExport
+      summary: Finish an export (admin, partner)
+      responses:
+        "204": {description: "It has ended, now or before."}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/exports/{id}/progress:
+    parameters: [{$ref: "#/components/parameters/ExportID"}]
+    post:
+      operationId: confirmProgress
+      summary: Let go of the bytes below an offset (admin, partner)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [offset], properties: {offset: {$ref: "#/components/schemas/Count"}}}
+      responses:
+        "204": {description: Recorded.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/exports/{id}/token:
+    parameters: [{$ref: "#/components/parameters/ExportID"}, {$ref: "#/components/parameters/Offset"}]
+    get:
+      operationId: getToken
+      summary: Make a resume token for an offset (admin, partner)
+      responses:
+        "200":
+          description: The token, and what it carries.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [token, snapshot_ts, last_key, offset]
+                properties:
+                  token: {type: string, pattern: "^[A-Za-z0-9_-]+$"}
+                  snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
+                  last_key: {type: object, nullable: true}
+                  offset: {$ref: "#/components/schemas/Count"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/exports/{id}/pieces:
+    parameters: [{$ref: "#/components/parameters/ExportID"}, {$ref: "#/components/parameters/Offset"}]
+    get:
+      operationId: listPieces
+      summary: List pieces, from the one that holds an offset (admin, partner)
+      responses:
+        "200":
+          description: Consecutive pieces. There are none only at the end of the file.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [pieces]
+                properties:
+                  pieces:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [offset, bytes, checksum, node]
+                      properties:
+                        offset: {$ref: "#/components/schemas/Count"}
+                        bytes: {$ref: "#/components/schemas/Count"}
+                        checksum: {$ref: "#/components/schemas/Checksum"}
+                        node: {type: string, description: The URL of the node that caches it.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /download/{id}/{signature}/{name}:
+    description: An export's `url`. Use it as given.
+    parameters:
+      - {$ref: "#/components/parameters/ExportID"}
+      - {name: signature, in: path, required: true, schema: {type: string}}
+      - {name: name, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: download
+      summary: Get an export's bytes. HEAD gives the headers without a scan.
+      security: []
+      parameters:
+        - {$ref: "#/components/parameters/Offset"}
+        - {name: resume, in: query, description: A token in place of offset., schema: {type: string}}
+        - {name: length, in: query, description: Exactly this many bytes., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: page_bytes, in: query, description: Whole rows of up to this many bytes., schema: {type: integer, minimum: 1}}
+        - {name: Range, in: header, schema: {type: string}}
+        - {name: If-Range, in: header, schema: {type: string}}
+        - {name: If-Match, in: header, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Bytes"}
+        "206": {$ref: "#/components/responses/Bytes"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteDownload
+      summary: Finish the export
+      security: []
+      responses:
+        "204": {description: "It has ended, now or before."}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/snapshots:
+    post:
+      operationId: createSnapshot
+      summary: Pin and name an instant (admin)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, tables]
+              properties:
+                name: {type: string}
+                tables: {type: array, minItems: 1, items: {type: string}}
+                lease_s: {type: number, minimum: 1, default: 28800}
+      responses:
+        "200": {$ref: "#/components/responses/Snapshot"}
+        "201": {$ref: "#/components/responses/Snapshot"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listSnapshots
+      summary: List live snapshots (admin)
+      responses:
+        "200":
+          description: The snapshots.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [snapshots]
+                properties: {snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/snapshots/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    delete:
+      operationId: deleteSnapshot
+      summary: End a snapshot; its exports run on (admin)
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/keys:
+    post:
+      operationId: createKey
+      summary: Create an API key (admin)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}
+      responses:
+        "201": {$ref: "#/components/responses/NewKey"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listKeys
+      summary: List keys, without their secrets (admin)
+      responses:
+        "200":
+          description: The keys.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keys]
+                properties: {keys: {type: array, items: {$ref: "#/components/schemas/Key"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/keys/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    delete:
+      operationId: deleteKey
+      summary: Revoke a key and end its exports (admin)
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+    delete:
+      operationId: removeNode
+      summary: Drain a node, and then remove it (admin)
+      responses:
+        "204": {description: Draining has begun.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/status:
+    get:
+      operationId: status
+      summary: Describe the cluster (admin, monitor)
+      responses:
+        "200":
+          description: The figures from the nodes' last reports.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Give this node's metrics and the cluster's gauges (admin, monitor)
+      responses:
+        "200":
+          description: Prometheus's text format.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    key: {type: http, scheme: bearer}
+
+  parameters:
+    Table: {name: table, in: path, required: true, schema: {type: string}}
+    Name: {name: name, in: path, required: true, schema: {type: string}}
+    ExportID: {name: id, in: path, required: true, schema: {type: string}}
+    Offset: {name: offset, in: query, description: Zero if left out., schema: {$ref: "#/components/schemas/Count"}}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A repeat with the same API key, header and body takes effect once.
+      schema: {type: string}
+
+  responses:
+    Table:
+      description: The table.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Table"}}}
+    Export:
+      description: The export.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Export"}}}
+    Snapshot:
+      description: The snapshot.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}
+    NewKey:
+      description: The key, with the only copy of its secret.
+      content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Key"}, {required: [key]}]}}}
+    Bytes:
+      description: Bytes of the export. A failure after this aborts the connection.
+      headers:
+        ETag: {required: true, schema: {type: string}}
+        Accept-Ranges: {required: true, schema: {type: string, enum: [bytes]}}
+        Content-Disposition: {required: true, schema: {type: string}}
+        Tidemark-Checksum: {required: true, description: Of the whole file., schema: {$ref: "#/components/schemas/Checksum"}}
+        Tidemark-Resume-Token: {description: On a page that is not the last., schema: {type: string}}
+        Tidemark-Complete: {description: On the last page., schema: {type: boolean}}
+      content:
+        application/x-ndjson: {}
+        text/csv: {}
+    Error:
+      description: A refusal or a failure. To a download without Range, 429 and 503 have no body unless Accept names JSON.
+      headers:
+        Tidemark-Error: {required: true, schema: {$ref: "#/components/schemas/Code"}}
+        Retry-After: {description: With 429 and 503., schema: {type: integer}}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error:
+                type: object
+                additionalProperties: false
+                required: [code, message]
+                properties:
+                  code: {$ref: "#/components/schemas/Code"}
+                  message: {type: string, minLength: 1}
+                  reason: {$ref: "#/components/schemas/Reason"}
+
+  schemas:
+    Timestamp: {type: string, pattern: "^[0-9]+$", description: An unsigned 64-bit integer.}
+    Count: {type: integer, format: int64, minimum: 0}
+    Checksum: {type: string, pattern: "^[0-9a-f]{16}$", description: The sum of the lines' CRC-32s modulo 2^64.}
+    Format: {type: string, enum: [ndjson, csv]}
+    Reason: {type: string, enum: [lease, idle, budget, released]}
+    Code:
+      type: string
+      enum: [bad_request, bad_token, unauthorized, forbidden, not_found, table_not_found, row_not_found,
+        export_not_found, snapshot_not_found, method_not_allowed, condition_failed, overflow, conflict,
+        already_exists, in_use, past_end, snapshot_expired, precondition_failed, too_large,
+        range_not_satisfiable, busy, unavailable, outcome_unknown]
+    Table:
+      type: object
+      additionalProperties: false
+      required: [name, primary_key, columns]
+      properties:
+        name: {type: string}
+        primary_key: {type: array, minItems: 1, items: {type: string}}
+        columns:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, type]
+            properties:
+              name: {type: string}
+              type: {type: string, enum: [int64, decimal, float64, bool, string, timestamp]}
+              nullable: {type: boolean}
+              scale: {type: integer, description: A decimal's places; 2 if left out.}
+    Op:
+      type: object
+      additionalProperties: false
+      required: [op, table]
+      properties:
+        op: {type: string, enum: [put, delete, add]}
+        table: {type: string}
+        row: {type: object, description: For put.}
+        key: {type: object, description: For delete and add.}
+        column: {type: string, description: For add.}
+        delta: {description: For add; a string for a decimal., oneOf: [{type: integer, format: int64}, {type: string}]}
+        if_version: {$ref: "#/components/schemas/Timestamp"}
+    Export:
+      type: object
+      additionalProperties: false
+      required: [id, table, format, state, snapshot_ts, owner, expires_at, rows, bytes, checksum, held_bytes, url, urls]
+      properties:
+        id: {type: string}
+        table: {type: string}
+        format: {$ref: "#/components/schemas/Format"}
+        state: {type: string, enum: [active, released, expired]}
+        reason: {$ref: "#/components/schemas/Reason"}
+        snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
+        snapshot: {type: string}
+        owner: {type: string, description: The name of the key that created it.}
+        expires_at: {type: string, format: date-time}
+        rows: {$ref: "#/components/schemas/Count"}
+        bytes: {$ref: "#/components/schemas/Count"}
+        checksum: {$ref: "#/components/schemas/Checksum"}
+        held_bytes: {$ref: "#/components/schemas/Count"}
+        url: {type: string}
+        urls: {type: array, minItems: 1, maxItems: 16, items: {type: string}}
+        storage_budget_bytes: {$ref: "#/components/schemas/Count"}
+        lease_left_s: {type: number}
+        confirmed_bytes: {$ref: "#/components/schemas/Count"}
+        sent_bytes: {$ref: "#/components/schemas/Count"}
+        bytes_per_s: {$ref: "#/components/schemas/Count"}
+        schema: {$ref: "#/components/schemas/Table"}
+    Snapshot:
+      type: object
+      additionalProperties: false
+      required: [name, tables, snapshot_ts, expires_at]
+      properties:
+        name: {type: string}
+        tables: {type: array, items: {type: string}}
+        snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
+        expires_at: {type: string, format: date-time}
+    Key:
+      type: object
+      additionalProperties: false
+      required: [name, role]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [admin, monitor, writer, partner]}
+        tables: {type: array, items: {type: string}}
+        max_exports: {type: integer, minimum: 0, description: Active at once; no limit of its own if left out.}
+        key: {type: string, readOnly: true}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [nodes, ranges, under_replicated, snapshots, history_bytes, cache_bytes]
+      properties:
+        ranges: {type: integer}
+        under_replicated: {type: integer}
+        snapshots: {type: integer, description: Pinned instants.}
+        history_bytes: {$ref: "#/components/schemas/Count"}
+        cache_bytes: {$ref: "#/components/schemas/Count"}
+        nodes:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, url, state]
+            properties:
+              id: {type: integer}
+              url: {type: string}
+              state: {type: string, enum: [up, down, draining]}
+              replicas: {type: integer}
+              leaders: {type: integer}
+              oracle: {type: boolean}
+              disk_bytes: {$ref: "#/components/schemas/Count"}
+              disk_free_bytes: {$ref: "#/components/schemas/Count"}
+              cpu_s: {type: number}
+              read_p99_ms: {type: number}
+              baseline_p99_ms: {type: number}
+              export_bytes_per_s: {$ref: "#/components/schemas/Count"}
