@@ -1,0 +1,33 @@
+# Serving pieces
+
+Forty partners on one instant must cost one scan, a stalled one must hurt nobody, and a dead node must pause a
+download for under two seconds. These are the choices in `internal/export`, and why.
+
+## Whole pieces in memory, small frames on the wire
+
+A piece must match its totals before any of it is sent, so it is rendered whole. It is kept as independent zstd frames of
+64 KiB. A download then needs only one frame of its own, a resume skips to its frame without decompressing the rest, and a
+client that takes zstd gets the cached frames as they are. Streaming from the home's file to the client would need less
+memory, but a peer that dies in mid-piece would then have to be replaced in mid-piece.
+
+A fixed number of buffers would let stalled clients hold them all. So a download that has had a piece for a second gives
+it up while others wait, and fetches it again when its client reads on. Each stage (client, home, renderer) has its own
+buffers, because with one pool two nodes can each fill theirs while waiting for the other.
+
+## Telling busy from dead
+
+A short timeout on a peer would fire when its scan slots are full, and asking another replica then adds load just when there
+is too much. So a peer writes "still working" every 150 ms, and only 900 ms of silence gives it up. It is then avoided for 3 s, which
+covers the time until the cluster stops listing it.
+
+## What failed
+
+Retries first rotated each range's replicas by the round number. A piece can span two ranges after a split, and totals cannot say
+which half was wrong. With one corrupt node first in one range and second in the other, no round avoided it, and
+`TestOneBadNodeIsRoutedAround` timed out. Each round now shuffles each range's replicas separately.
+
+## Seeing a slow reader
+
+The idle limit must not end an export whose client reads slowly, and must end one whose client has stopped. Finished writes
+are a poor sign, since Linux lets a send buffer grow to megabytes. Downloads set `TCP_NOTSENT_LOWAT`, and poll the
+socket's acknowledged bytes five times a second. What the client's own kernel buffers stays invisible.
