@@ -16,7 +16,8 @@ func newDemoCommand() *cobra.Command {
 		Long: `Demo starts three nodes in a temporary folder, loads a ledger and runs live transfers.
 It pulls the table over a link that drops, kills the node that serves it, resumes on another,
 proves the copy right, and cleans up.`,
-		Args: cobra.NoArgs,
+		Example: "  tidemark demo",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			result, err := demo.Run(cmd.Context(), cmd.ErrOrStderr())
 			if err != nil {
