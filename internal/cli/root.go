@@ -43,6 +43,7 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired.`,
 		newDemoCommand(),
 		newBenchCommand(),
 		newLoadCommand(),
+		newNodeCommand(),
 		// commands
 		newPullCommand(),
 		newVerifyCommand(),

@@ -50,13 +50,15 @@ func (m RangeMap) Overlapping(span base.Span) RangeMap {
 
 // IsNews reports whether r says anything that the map does not know.
 func (m RangeMap) IsNews(r Range) bool {
-	for _, old := range m.Overlapping(r.Descriptor.Span) {
-		if old.Descriptor.Generation > r.Descriptor.Generation ||
-			old.Descriptor.Generation == r.Descriptor.Generation && (r.Leader == 0 || old.Leader != 0 && old.Term >= r.Term) {
-			return false
-		}
+	return !slices.ContainsFunc(m.Overlapping(r.Descriptor.Span), func(old Range) bool { return !r.Supersedes(old) })
+}
+
+// Supersedes reports whether r is a later word on the keys that it shares with old.
+func (r Range) Supersedes(old Range) bool {
+	if r.Descriptor.Generation != old.Descriptor.Generation {
+		return r.Descriptor.Generation > old.Descriptor.Generation
 	}
-	return true
+	return r.Leader != 0 && (old.Leader == 0 || r.Term > old.Term)
 }
 
 // Update enters r, if it is news.

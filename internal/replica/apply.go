@@ -69,6 +69,7 @@ func (r *Replica) apply(committed []raftpb.Message) {
 	r.log.Applied(r.applied.Index)
 
 	index := r.applied.Index
+	r.progress.Store(index)
 	r.host.steps.push(func() {
 		if g := r.group; g != nil {
 			for _, change := range changes {

@@ -17,6 +17,9 @@ import (
 
 // Replica is this node's member of one Raft group.
 type Replica struct {
+	// Requests counts the work that it has been asked to do as a leader. It is for others to keep.
+	Requests atomic.Int64
+
 	host    *Host
 	rangeID base.RangeID
 	id      base.ReplicaID
@@ -27,6 +30,7 @@ type Replica struct {
 	leadership atomic.Pointer[Leadership]
 	leaseUntil atomic.Int64 // on the host's clock
 	lastRead   atomic.Int64 // likewise
+	progress   atomic.Uint64
 
 	group *group // owned by the Raft goroutine; nil until started, and once stopped
 
@@ -78,6 +82,9 @@ func (r *Replica) Leadership() Leadership { return *r.leadership.Load() }
 
 // Leads reports whether this replica believes that it leads. Only [Replica.Confirm] makes sure.
 func (r *Replica) Leads() bool { return r.Leadership().Node == r.host.Node }
+
+// Progress changes whenever the replica has applied something.
+func (r *Replica) Progress() uint64 { return r.progress.Load() }
 
 // Get reads a record as of the last applied command, without waiting for the next.
 func (r *Replica) Get(key string) []byte { return r.buffer.Get(key) }

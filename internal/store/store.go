@@ -52,7 +52,7 @@ func Open(cfg Config) (*Store, error) {
 
 func options(cfg Config) *pebble.Options {
 	o := &pebble.Options{
-		FS:                          cfg.FS,
+		FS:                          patientFS{cfg.FS},
 		Logger:                      logger{cfg},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
@@ -136,6 +136,6 @@ func (v *View) Close() { v.store.check(v.iter.Close()) }
 
 type logger struct{ cfg Config }
 
-func (l logger) Infof(format string, args ...any) { l.cfg.Logger.Debug(fmt.Sprintf(format, args...)) }
+func (l logger) Infof(format string, args ...any)  { l.cfg.Logger.Debug(fmt.Sprintf(format, args...)) }
 func (l logger) Errorf(format string, args ...any) { l.cfg.Logger.Error(fmt.Sprintf(format, args...)) }
 func (l logger) Fatalf(format string, args ...any) { l.cfg.Fail(fmt.Errorf(format, args...)) }

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrytide/tidemark/internal/node"
+)
+
+const (
+	minSecretBytes = 16
+	minSplitBytes  = 64 << 10
+	maxGCHeadroom  = 512 << 20
+)
+
+// nodeFlags are the flags that do not go into a [node.Config] as they are.
+type nodeFlags struct {
+	listen, advertise, secretFile string
+	certFile, keyFile             string
+	plaintext                     bool
+	level                         slog.Level
+}
+
+func newNodeCommand() *cobra.Command {
+	var f nodeFlags
+	cfg := node.Config{SplitBytes: 256 << 20, Die: die}
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node",
+		Long: `Node runs one member of a cluster, on one port for both clients and peers.
+It never creates a cluster: start the first nodes, then run init once.
+
+SIGTERM hands its work to other nodes and stops it.`,
+		Example: `  tidemark node --dir /var/lib/tidemark --listen 0.0.0.0:7400 --advertise db1 \
+    --join db1:7400,db2:7400,db3:7400 --secret-file /etc/tidemark/secret \
+    --tls-cert /etc/tidemark/cert.pem --tls-key /etc/tidemark/key.pem`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cfg.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: f.level}))
+			if err := f.complete(&cfg); err != nil {
+				return err
+			}
+			go node.RelaxCollector(min(cfg.MemoryBytes/2, maxGCHeadroom))
+			return node.Run(cmd.Context(), cfg)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.Dir, "dir", "", "`folder` for all of the node's data")
+	flags.StringVar(&f.listen, "listen", "127.0.0.1:7400", "`host:port` to listen on")
+	flags.StringVar(&f.advertise, "advertise", "", "`host`, or host:port, at which others reach this node (default as --listen)")
+	flags.StringSliceVar(&cfg.Join, "join", nil, "`host:port` of the cluster's first nodes, separated by commas")
+	flags.StringVar(&f.secretFile, "secret-file", "", "`file` with the secret that all nodes share")
+	flags.StringVar(&f.certFile, "tls-cert", "", "PEM `file` with the certificate for clients")
+	flags.StringVar(&f.keyFile, "tls-key", "", "PEM `file` with that certificate's key")
+	flags.BoolVar(&f.plaintext, "plaintext", false, "serve clients without TLS, even beyond loopback")
+	flags.Var((*byteSize)(&cfg.SplitBytes), "split-bytes", "split a range above this many bytes of rows")
+	flags.IntVar(&cfg.MaxExports, "max-exports", 256, "most active exports in the cluster")
+	flags.DurationVar(&cfg.DeadAfter, "dead-after", time.Minute, "rebuild a node's replicas once it has been silent this long")
+	flags.Var((*byteSize)(&cfg.CacheBytes), "cache-bytes", "disk for rendered exports (default up to a fifth of the disk)")
+	flags.Var((*byteSize)(&cfg.MemoryBytes), "memory-bytes", "memory for recently used rows (default an eighth of the machine's)")
+	flags.TextVar(&f.level, "log-level", slog.LevelInfo, "`level` of the log: debug, info, warn or error")
+	return cmd
+}
+
+func (f *nodeFlags) complete(cfg *node.Config) error {
+	switch {
+	case cfg.Dir == "" || f.secretFile == "":
+		return usageErrorf("--dir and --secret-file are required")
+	case cfg.SplitBytes < minSplitBytes:
+		return usageErrorf("--split-bytes must be at least %d", minSplitBytes)
+	case cfg.MaxExports < 1 || cfg.DeadAfter < 2*time.Second:
+		return usageErrorf("--max-exports must be at least 1, and --dead-after at least 2s")
+	case cfg.MemoryBytes == 0:
+		cfg.MemoryBytes = node.DefaultMemoryBytes()
+	}
+	secret, err := os.ReadFile(f.secretFile)
+	if err != nil {
+		return err
+	}
+	if cfg.Secret = bytes.TrimSpace(secret); len(cfg.Secret) < minSecretBytes {
+		return usageErrorf("%s must hold at least %d bytes; make one with: head -c 32 /dev/urandom | base64", f.secretFile, minSecretBytes)
+	}
+	if cfg.Listener, err = net.Listen("tcp", f.listen); err != nil {
+		return err
+	}
+	local := cfg.Listener.Addr().(*net.TCPAddr)
+	if f.advertise == "" && local.IP.IsUnspecified() {
+		return usageErrorf("--advertise must say at which host others reach %s", f.listen)
+	}
+	cfg.Addr = withPort(cmp.Or(f.advertise, f.listen), local.Port)
+	for i, addr := range cfg.Join {
+		cfg.Join[i] = withPort(strings.TrimSpace(addr), local.Port)
+	}
+	if cfg.TLS, err = f.clientTLS(local.IP); cfg.TLS != nil {
+		cfg.URL = "https://" + cfg.Addr
+	} else {
+		cfg.URL = "http://" + cfg.Addr
+	}
+	return err
+}
+
+// withPort turns a host, a host:port or a node's URL into a host:port.
+func withPort(addr string, port int) string {
+	if _, rest, isURL := strings.Cut(addr, "://"); isURL {
+		addr = strings.TrimSuffix(rest, "/")
+	}
+	if _, _, err := net.SplitHostPort(addr); err == nil {
+		return addr
+	}
+	return net.JoinHostPort(addr, strconv.Itoa(port))
+}
+
+func (f *nodeFlags) clientTLS(ip net.IP) (*tls.Config, error) {
+	switch wanted := f.certFile != "" || f.keyFile != ""; {
+	case wanted && f.plaintext:
+		return nil, usageErrorf("--plaintext contradicts --tls-cert")
+	case !wanted && (f.plaintext || ip.IsLoopback()):
+		return nil, nil
+	case f.certFile == "" || f.keyFile == "":
+		return nil, usageErrorf("listening on %s needs --tls-cert and --tls-key, or --plaintext to send keys and rows unencrypted", f.listen)
+	}
+	cert, err := tls.LoadX509KeyPair(f.certFile, f.keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("load the TLS certificate: %w", err)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12}, nil
+}
+
+// die ends the process, or replaces it with a fresh one that has the same id and arguments.
+func die(restart bool) {
+	if path, err := os.Executable(); restart && err == nil {
+		fmt.Fprintln(os.Stderr, "tidemark: could not start again:", syscall.Exec(path, os.Args, os.Environ()))
+	}
+	os.Exit(exitFailure)
+}

@@ -1,0 +1,53 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// settleTime is how long a new leader waits for a second opinion on the time.
+const settleTime = 2 * time.Second
+
+// clock is the cluster's time during one term: an offset from the leader's monotonic clock.
+//
+// It starts at the last time in the log, which misses the gap between leaders. Every node has gone
+// on counting through that gap, or across its own restart by its wall clock. The leader moves
+// forward to the second highest count, so that no single wrong clock can end a lease.
+type clock struct {
+	offset   base.Time
+	settled  bool
+	opinions map[base.NodeID]base.Time // as offsets
+}
+
+// hear takes a node's reckoning of the time, some while into the term.
+func (c *clock) hear(node base.NodeID, reckoning base.Time, elapsed time.Duration, members int) {
+	if c.settled {
+		return
+	}
+	if c.opinions == nil {
+		c.opinions = map[base.NodeID]base.Time{}
+	}
+	c.opinions[node] = reckoning.Add(-elapsed)
+	if need := min(2, members); len(c.opinions) >= need {
+		offsets := slices.Sorted(maps.Values(c.opinions))
+		c.offset, c.settled = max(c.offset, offsets[len(offsets)-need]), true
+	}
+	c.settled = c.settled || elapsed > settleTime
+}
+
+// at returns the time some while into the term, or zero if it is not settled.
+func (c *clock) at(elapsed time.Duration) base.Time {
+	if !c.settled {
+		return 0
+	}
+	return c.offset.Add(elapsed)
+}
+
+func (l *Leader) now() base.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.clock.at(time.Since(l.began))
+}

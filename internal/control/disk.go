@@ -1,0 +1,33 @@
+package control
+
+import "github.com/quarrytide/tidemark/internal/meta"
+
+// Pressure says how short of disk a node is. Each level gives up more than the one before,
+// so that everything held for exports has gone before a live write is refused.
+type Pressure int
+
+// The levels of pressure.
+const (
+	Roomy        Pressure = iota
+	NoNewPins             // and no new replicas
+	NoCache               // the node drops its cached pieces
+	EvictingPins          // the pin that would free most is ended, again and again
+	NoWrites
+)
+
+// PressureOf returns the pressure on a node's disk.
+func PressureOf(load meta.Load) Pressure {
+	const gib = 1 << 30
+	reserve := min(load.DiskBytes/5, max(2*gib, load.DiskBytes/100))
+	switch free := load.DiskFree; {
+	case free >= reserve:
+		return Roomy
+	case free >= reserve*3/4:
+		return NoNewPins
+	case free >= reserve/2:
+		return NoCache
+	case free >= reserve/8:
+		return EvictingPins
+	}
+	return NoWrites
+}

@@ -1,0 +1,165 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/peer"
+	"github.com/quarrytide/tidemark/internal/placement"
+	"github.com/quarrytide/tidemark/internal/route"
+)
+
+const (
+	// ViewTime is how long after sending a heartbeat a node may act on the answer.
+	ViewTime = 4 * time.Second
+	// downAfter is the silence after which a node counts as down.
+	downAfter = 2 * time.Second
+)
+
+// nodeReport is the latest word from a node. The zero value is one that was down when the term began.
+type nodeReport struct {
+	heard   time.Time
+	catalog uint64
+	load    meta.Load
+	survey  Survey
+}
+
+type rangeReport struct {
+	heard    time.Time
+	leader   base.NodeID
+	caughtUp int
+	load     int64
+	moving   *placement.Move
+	restAt   time.Time // it is left alone until then, so that the map can catch up
+}
+
+func lookup[K comparable, V any](m map[K]*V, key K) *V {
+	if m[key] == nil {
+		m[key] = new(V)
+	}
+	return m[key]
+}
+
+// silence returns for how long this leader has not heard from a node. The caller holds l.mu.
+func (l *Leader) silence(id base.NodeID) time.Duration {
+	switch n := l.nodes[id]; {
+	case n == nil:
+		return time.Since(l.began)
+	case n.heard.IsZero():
+		return time.Since(l.began) + downAfter
+	default:
+		return time.Since(n.heard)
+	}
+}
+
+// up reports whether a member seems to be working. The caller holds l.mu.
+func (l *Leader) up(n meta.Node) bool { return !n.Lost && l.silence(n.ID) < downAfter }
+
+func (l *Leader) members() (nodes []meta.Node) {
+	l.inspect(func(m *meta.Machine) { nodes = slices.Clone(m.Catalog.Nodes) })
+	return nodes
+}
+
+func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
+	b := &Briefing{Ranges: []meta.Range{route.Describe(l.replica)}}
+	var members []meta.Node
+	var news []meta.Range
+	var cluster string
+	l.inspect(func(m *meta.Machine) {
+		cluster, members, b.Map = m.Catalog.Cluster, slices.Clone(m.Catalog.Nodes), m.MapVersion
+		if hb.Catalog != m.Catalog.Version {
+			b.Catalog = new(meta.Catalog)
+			_, _ = b.Catalog.UnmarshalMsg(machine.Encode(nil, &m.Catalog)) // a deep copy
+		}
+		for i := 0; hb.Map != m.MapVersion && i < len(m.Ranges); i++ {
+			if m.Ranges[i].Version > hb.Map {
+				b.Ranges = append(b.Ranges, m.Ranges[i])
+			}
+		}
+		for i := 0; hb.Survey != nil && i < len(hb.Survey.Led); i++ {
+			if r := hb.Survey.Led[i].Range; r.Descriptor.ID != base.MetaRange && m.Ranges.IsNews(r) {
+				news = append(news, r)
+			}
+		}
+	})
+	if cluster != hb.Cluster {
+		return nil, base.Errorf(base.Forbidden, "the node's data belongs to another cluster")
+	}
+	if !slices.ContainsFunc(members, func(n meta.Node) bool { return n.ID == hb.Node && !n.Lost }) {
+		return &Briefing{Stranger: true}, nil
+	}
+	l.Host.Log.Witness(hb.Node, hb.Seq)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.record(hb)
+	l.news = append(l.news, news...)
+	l.clock.hear(hb.Node, hb.Clock, time.Since(l.began), len(members))
+	b.Clock = l.clock.at(time.Since(l.began))
+	for _, n := range members {
+		if !l.up(n) {
+			b.Down = append(b.Down, n.ID)
+		} else if r := l.nodes[n.ID]; r != nil && PressureOf(r.load) == NoWrites {
+			b.Full = append(b.Full, n.ID)
+		}
+		if hb.Survey != nil {
+			b.Marks = append(b.Marks, Mark{n.ID, l.Host.Log.Witnessed(n.ID)})
+		}
+	}
+	return b, nil
+}
+
+// record files a heartbeat. The caller holds l.mu.
+func (l *Leader) record(hb *Heartbeat) {
+	now := time.Now()
+	n := lookup(l.nodes, hb.Node)
+	n.heard, n.catalog, n.load = now, hb.Catalog, hb.Load
+	for _, a := range hb.Activity {
+		e := lookup(l.exports, a.Export)
+		e.active = now
+		e.sent += a.SentBytes
+	}
+	if hb.Survey == nil {
+		return
+	}
+	n.survey = *hb.Survey
+	for _, led := range n.survey.Led {
+		r := lookup(l.ranges, led.Range.Descriptor.ID)
+		r.heard, r.leader, r.caughtUp, r.load = now, hb.Node, led.CaughtUp, led.Load
+	}
+}
+
+// poke asks every node for a heartbeat now, so that it hears of a change at once.
+func (l *Leader) poke() {
+	for _, n := range l.members() {
+		if !n.Lost {
+			l.Book.Transport.Send(n.Addr, peer.Poke, nil)
+		}
+	}
+}
+
+// awaitNodes returns once every node has the present catalog, or has stopped serving for want of it.
+func (l *Leader) awaitNodes(ctx context.Context) error {
+	var version uint64
+	l.inspect(func(m *meta.Machine) { version = m.Catalog.Version })
+	members, deadline := l.members(), time.Now().Add(ViewTime)
+	behind := func(n meta.Node) bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		r := l.nodes[n.ID]
+		if r == nil || r.heard.IsZero() {
+			return time.Since(l.began) < ViewTime
+		}
+		return r.catalog < version && time.Since(r.heard) < ViewTime
+	}
+	for time.Now().Before(deadline) && slices.ContainsFunc(members, behind) {
+		if err := sleep(ctx, searchPause/4); err != nil {
+			return err
+		}
+	}
+	return nil
+}

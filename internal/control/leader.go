@@ -1,0 +1,209 @@
+// Package control is what the meta group's leader does, and how other nodes ask it to.
+//
+// The leader issues timestamps, pins instants, ends exports and moves replicas. All that it
+// keeps in memory can be lost: it comes from heartbeats, and the next leader gathers it again.
+package control
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/peer"
+	"github.com/quarrytide/tidemark/internal/replica"
+	"github.com/quarrytide/tidemark/internal/route"
+	"github.com/quarrytide/tidemark/internal/txn"
+)
+
+// Config is what a leader works with.
+type Config struct {
+	Host    *replica.Host
+	Router  *route.Router
+	Cluster txn.Cluster
+	Book    *peer.Book
+	Logger  *slog.Logger
+
+	MaxExports int
+	DeadAfter  time.Duration // of silence, before a node's replicas are rebuilt
+}
+
+// Leader leads the meta group for one Raft term.
+type Leader struct {
+	Config
+	ctx     context.Context // ends with the term
+	replica *replica.Replica
+	machine *meta.Machine // only for Window; see inspect
+	began   time.Time
+
+	oracleMu sync.Mutex
+	oracle   meta.Oracle
+
+	pinner pinner
+
+	mu      sync.Mutex
+	clock   clock
+	nodes   map[base.NodeID]*nodeReport
+	ranges  map[base.RangeID]*rangeReport
+	exports map[meta.ExportID]*exportReport
+	news    []meta.Range // not yet in the replicated map
+	calm    int          // how many plans in a row have had nothing to do
+	evicted time.Time    // when a pin was last ended for want of disk
+}
+
+var errDeposed = errors.New("this node no longer leads the meta group")
+
+// Lead acts as the meta leader whenever this node is elected, until ctx ends.
+func (c *Client) Lead(ctx context.Context, cfg Config) {
+	every(ctx, searchPause, func() {
+		if r := cfg.Host.Replica(base.MetaRange); r != nil && r.Leads() {
+			c.leadTerm(ctx, cfg, r)
+		}
+	})
+}
+
+func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l := &Leader{
+		Config: cfg, ctx: ctx, replica: r, began: time.Now(), oracle: meta.Oracle{Term: r.Leadership().Term},
+		nodes: map[base.NodeID]*nodeReport{}, ranges: map[base.RangeID]*rangeReport{}, exports: map[meta.ExportID]*exportReport{},
+	}
+	l.pinner.wake = make(chan struct{}, 1)
+	for _, id := range cfg.Book.Down() {
+		l.nodes[id] = &nodeReport{}
+	}
+	// The new window starts above all that an earlier leader may have issued.
+	if _, err := l.propose(ctx, &meta.Command{RaiseCeiling: true}); err != nil {
+		return
+	}
+	l.inspect(func(m *meta.Machine) { l.machine, l.clock = m, clock{offset: m.Now} })
+	if l.machine == nil {
+		return
+	}
+	l.Logger.Info("leading the meta group", "term", l.oracle.Term)
+	c.local.Store(l)
+
+	var loops sync.WaitGroup
+	loops.Go(l.pinLoop)
+	loops.Go(func() { every(ctx, placeEvery, l.place) })
+	loops.Go(func() { every(ctx, superviseEvery, l.supervise) })
+	for l.leads() && sleep(ctx, searchPause) == nil { //nolint:revive // it only waits
+	}
+	c.local.Store(nil)
+	cancel()
+	loops.Wait()
+}
+
+func (l *Leader) leads() bool {
+	return l.replica.Leadership() == replica.Leadership{Node: l.Host.Node, Term: l.oracle.Term}
+}
+
+// confirm makes sure that this term was still the latest at some moment during the call.
+func (l *Leader) confirm(ctx context.Context) error {
+	if l.replica.Confirm(ctx) != nil || !l.leads() {
+		return errDeposed
+	}
+	return nil
+}
+
+// inspect calls f between commands. What f keeps of the state, it must copy.
+func (l *Leader) inspect(f func(*meta.Machine)) {
+	l.replica.Inspect(func(m machine.Machine) { f(m.(*meta.Machine)) })
+}
+
+// propose applies a command. A refusal is in the result; an error means that the term is over.
+func (l *Leader) propose(ctx context.Context, c *meta.Command) (meta.Result, error) {
+	c.Now = l.now()
+	type answer struct {
+		result meta.Result
+		err    error
+	}
+	answered := make(chan answer, 1)
+	l.replica.Propose(machine.Encode(nil, c), false, func(reply []byte, err error) {
+		var a answer
+		if a.err = err; err == nil {
+			_, a.err = a.result.UnmarshalMsg(reply)
+		}
+		answered <- a
+	})
+	select {
+	case a := <-answered:
+		return a.result, a.err
+	case <-ctx.Done():
+		return meta.Result{}, ctx.Err()
+	}
+}
+
+func (l *Leader) serve(ctx context.Context, req *Request) Response {
+	resp, err := l.dispatch(ctx, req)
+	if err != nil {
+		return Response{Elsewhere: true}
+	}
+	return resp
+}
+
+func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err error) {
+	if err := l.confirm(ctx); err != nil {
+		return resp, err
+	}
+	switch {
+	case req.Timestamps > 0:
+		resp.Result.TS, err = l.issue(ctx, req.Timestamps)
+	case req.Heartbeat != nil:
+		resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat)
+	case l.now() == 0:
+		err = errors.New("the clock is not set yet")
+	case req.Command != nil:
+		resp.Result, err = l.command(ctx, req.Command)
+	case req.Claim != nil:
+		resp.Result, err = l.claim(ctx, *req.Claim)
+	case req.CreateTable != nil:
+		resp.Result, err = l.createTable(ctx, *req.CreateTable)
+	case req.Export != "":
+		resp.Result.Err = base.Errorf(base.ExportNotFound, "there is no export %q", req.Export)
+		l.inspect(func(m *meta.Machine) {
+			if e, ok := m.Export(req.Export); ok {
+				resp.Result = meta.Result{Export: &e}
+			}
+		})
+	case req.Sections != nil:
+		l.inspect(func(m *meta.Machine) { resp.Sections = m.Sections(req.Sections.TS, req.Sections.Table) })
+	case req.Usage:
+		resp.Usage = l.usage()
+	case req.Balance:
+		err = l.awaitBalance(ctx)
+	}
+	return resp, err
+}
+
+func (l *Leader) issue(ctx context.Context, n int) (base.Timestamp, error) {
+	l.oracleMu.Lock()
+	defer l.oracleMu.Unlock()
+	for {
+		if first, ok := l.oracle.Issue(l.machine.Window(), n); ok {
+			return first, nil
+		}
+		if _, err := l.propose(ctx, &meta.Command{RaiseCeiling: true}); err != nil || !l.leads() {
+			return 0, errDeposed
+		}
+	}
+}
+
+// command applies a user's change, and tells the nodes.
+func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, error) {
+	result, err := l.propose(ctx, c)
+	if err != nil || result.Err != nil || c.Confirm != nil {
+		return result, err
+	}
+	l.poke()
+	if c.CreateTable != nil || c.DeleteTable != "" {
+		// A node that took a name for the old table's would acknowledge writes that nobody can read.
+		err = l.awaitNodes(ctx)
+	}
+	return result, err
+}

@@ -1,0 +1,216 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/txn"
+)
+
+const (
+	// Requests share an instant if each comes within gatherQuiet of the last, for up to gatherMost.
+	gatherQuiet = 150 * time.Millisecond
+	gatherMost  = 1200 * time.Millisecond
+	// pinTime bounds one attempt. Instants are pinned one at a time, so this is also
+	// how long a table with a dead range can keep others waiting.
+	pinTime    = 8 * time.Second
+	maxWaiting = 4096
+)
+
+// pinner is the queue of requests for a new instant.
+type pinner struct {
+	wake chan struct{}
+
+	mu      sync.Mutex
+	waiting []*wish
+}
+
+type wish struct {
+	claim  meta.Claim
+	tables []base.TableID
+	came   time.Time
+	answer chan meta.Result
+}
+
+// claim grants an export or a named snapshot, pinning a new instant if it needs one.
+func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
+	c.MaxExports = l.MaxExports
+	w := &wish{claim: c, came: time.Now(), answer: make(chan meta.Result, 1)}
+	var answer *meta.Result
+	l.inspect(func(m *meta.Machine) { w.tables, answer = m.Vet(c) })
+	if answer != nil {
+		return *answer, nil
+	}
+	fresh := c.Export == nil || c.Export.Snapshot == ""
+	if refusal := l.admit(fresh); refusal != nil {
+		return meta.Result{Err: refusal}, nil
+	}
+	if !fresh {
+		return l.propose(ctx, &meta.Command{Claim: &c})
+	}
+	if !l.pinner.add(w) {
+		return meta.Result{Err: base.Errorf(base.Busy, "too many requests are waiting for an instant")}, nil
+	}
+	select {
+	case result := <-w.answer:
+		return result, nil
+	case <-ctx.Done():
+	case <-l.ctx.Done():
+	}
+	return meta.Result{}, errDeposed
+}
+
+// admit says why the cluster has no room for another export, if it has none.
+func (l *Leader) admit(fresh bool) *base.Error {
+	members := l.members()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	up, crowded := 0, 0
+	for _, n := range members {
+		r := l.nodes[n.ID]
+		if r == nil || !l.up(n) {
+			continue
+		}
+		if fresh && PressureOf(r.load) >= NoNewPins {
+			return base.Errorf(base.Busy, "node %d is too short of disk to hold another instant", n.ID)
+		}
+		if up++; r.load.Crowded {
+			crowded++
+		}
+	}
+	if crowded > up/2 {
+		return base.Errorf(base.Busy, "live traffic leaves no room for another export")
+	}
+	return nil
+}
+
+func (p *pinner) add(w *wish) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.waiting) >= maxWaiting {
+		return false
+	}
+	p.waiting = append(p.waiting, w)
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+// due returns the tables of the oldest request, and how much longer to wait for others like it.
+func (p *pinner) due() (tables []base.TableID, wait time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.waiting) == 0 {
+		return nil, time.Hour
+	}
+	first, last := p.waiting[0], p.waiting[len(p.waiting)-1]
+	return first.tables, min(gatherQuiet-time.Since(last.came), gatherMost-time.Since(first.came))
+}
+
+// take removes the requests that a pin of some tables would satisfy.
+func (p *pinner) take(tables []base.TableID) (taken []*wish) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.waiting = slices.DeleteFunc(p.waiting, func(w *wish) bool {
+		covered := !slices.ContainsFunc(w.tables, func(t base.TableID) bool { return !slices.Contains(tables, t) })
+		if covered {
+			taken = append(taken, w)
+		}
+		return covered
+	})
+	return taken
+}
+
+func (l *Leader) pinLoop() {
+	for l.ctx.Err() == nil {
+		tables, wait := l.pinner.due()
+		if wait <= 0 {
+			l.pinFor(tables)
+			continue
+		}
+		select {
+		case <-l.ctx.Done():
+		case <-l.pinner.wake:
+		case <-time.After(wait):
+		}
+	}
+}
+
+// pinFor pins some tables, and answers the requests that were waiting for them.
+func (l *Leader) pinFor(tables []base.TableID) {
+	ctx, cancel := context.WithTimeout(l.ctx, pinTime)
+	defer cancel()
+
+	ts, err := l.arm(ctx, tables)
+	// Whoever asks up to the cut may share the instant: it is later than all that they have seen.
+	wishes := l.pinner.take(tables)
+	var results []meta.Result
+	if err == nil {
+		results, err = l.complete(ctx, ts, tables, wishes)
+	}
+	if err != nil {
+		for { // abandon the pin; if the term ends first, the requests go to the next leader
+			if _, lost := l.propose(l.ctx, &meta.Command{RaiseCeiling: true}); lost == nil {
+				break
+			}
+			if sleep(l.ctx, searchPause) != nil {
+				return
+			}
+		}
+		l.Logger.Warn("could not pin an instant", "error", err)
+		refusal := base.AsError(err)
+		if refusal.Code == base.Unavailable {
+			refusal = base.Errorf(base.Unavailable, "could not pin an instant: %v", err)
+		}
+		results = slices.Repeat([]meta.Result{{Err: refusal}}, len(wishes))
+	}
+	for i, w := range wishes {
+		w.answer <- results[i]
+	}
+}
+
+func (l *Leader) arm(ctx context.Context, tables []base.TableID) (base.Timestamp, error) {
+	begun, err := l.mustApply(ctx, &meta.Command{BeginPin: tables})
+	if err != nil {
+		return 0, err
+	}
+	return begun.TS, txn.Arm(ctx, l.Cluster, begun.TS, tables)
+}
+
+func (l *Leader) complete(ctx context.Context, ts base.Timestamp, tables []base.TableID, wishes []*wish) ([]meta.Result, error) {
+	if _, err := l.mustApply(ctx, &meta.Command{Cut: ts}); err != nil {
+		return nil, err
+	}
+	sections, err := txn.Seal(ctx, l.Cluster, ts, tables)
+	if err != nil {
+		return nil, err
+	}
+	finish := &meta.FinishPin{TS: ts}
+	for _, s := range sections {
+		finish.Sections = append(finish.Sections, s)
+	}
+	for _, w := range wishes {
+		w.claim.WallTime = w.claim.WallTime.Add(time.Since(w.came))
+		finish.Claims = append(finish.Claims, w.claim)
+	}
+	// From here on the exports may exist, so the attempt's deadline no longer counts.
+	result, err := l.mustApply(l.ctx, &meta.Command{FinishPin: finish})
+	l.poke()
+	return result.Claims, err
+}
+
+// mustApply is propose for a command whose refusal is an error.
+func (l *Leader) mustApply(ctx context.Context, c *meta.Command) (meta.Result, error) {
+	result, err := l.propose(ctx, c)
+	if result.Err != nil {
+		err = errors.Join(err, result.Err)
+	}
+	return result, err
+}

@@ -1,0 +1,183 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/placement"
+	"github.com/quarrytide/tidemark/internal/route"
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+const (
+	placeEvery = 50 * time.Millisecond
+	// Once calmPlans in a row have found nothing to do, only one round in calmPlans makes a plan.
+	calmPlans   = 10
+	balanceTime = 20 * time.Second
+	// A range rests after a handover for long enough that its load is measured anew,
+	// and after a failure for long enough not to spin.
+	restAfterHandover = 3 * time.Second
+	restAfterFailure  = 500 * time.Millisecond
+	// wideMeta is the size of the meta group in a cluster that has that many nodes.
+	// Everything stops without it, so it is built to survive two losses.
+	wideMeta = 5
+)
+
+// situation is a copy of the replicated state that plans and reports start from.
+type situation struct {
+	members  []meta.Node
+	ranges   []meta.Range // the meta group first
+	exports  []meta.Export
+	replicas int
+	staying  int
+	pins     int
+}
+
+func (l *Leader) situation() situation {
+	s := situation{ranges: []meta.Range{route.Describe(l.replica)}}
+	l.inspect(func(m *meta.Machine) {
+		s.members, s.ranges = slices.Clone(m.Catalog.Nodes), append(s.ranges, m.Ranges...)
+		s.exports, s.replicas, s.pins = activeExports(m), m.Catalog.Replicas, len(m.Catalog.Pins)
+	})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range s.members {
+		if !l.leaving(n) {
+			s.staying++
+		}
+	}
+	return s
+}
+
+// want returns how many replicas a range should have.
+func (s situation) want(r meta.Range) int {
+	if r.Descriptor.ID == base.MetaRange && s.staying >= wideMeta {
+		return wideMeta
+	}
+	return s.replicas
+}
+
+// leaving reports whether a member's replicas belong elsewhere. The caller holds l.mu.
+func (l *Leader) leaving(n meta.Node) bool { return !n.Staying() || l.silence(n.ID) > l.DeadAfter }
+
+// forPlanner returns the planner's input, and whether anything is under way. The caller holds l.mu.
+func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []placement.Range, busy bool) {
+	for _, n := range s.members {
+		r := l.nodes[n.ID]
+		nodes = append(nodes, placement.Node{
+			ID: n.ID, Up: r != nil && l.up(n), Leaving: l.leaving(n), Full: r != nil && PressureOf(r.load) >= NoNewPins,
+		})
+	}
+	for _, r := range s.ranges {
+		if r.Remnant {
+			busy = true
+			continue
+		}
+		report := lookup(l.ranges, r.Descriptor.ID)
+		planned := placement.Range{Descriptor: r.Descriptor, Leader: r.Leader, Want: s.want(r), Load: report.load, Moving: report.moving}
+		if busy = busy || planned.Moving != nil; planned.Moving == nil && time.Now().Before(report.restAt) {
+			planned.Moving = &placement.Move{}
+		}
+		if report.leader != 0 && time.Since(report.heard) < downAfter {
+			planned.Leader = report.leader
+		}
+		ranges = append(ranges, planned)
+	}
+	return nodes, ranges, busy
+}
+
+// place enters what leaders have reported in the range map, and starts the moves that follow from it.
+func (l *Leader) place() {
+	l.mu.Lock()
+	news := l.news
+	if l.news = nil; len(news) > 0 {
+		l.calm = 0
+	}
+	l.calm++
+	skip := l.calm > calmPlans && l.calm%calmPlans != 0
+	l.mu.Unlock()
+	if skip {
+		return
+	}
+	if len(news) > 0 {
+		if _, err := l.propose(l.ctx, &meta.Command{Ranges: news}); err != nil {
+			return
+		}
+	}
+
+	s := l.situation()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	nodes, ranges, busy := l.forPlanner(s)
+	moves := placement.Plan(nodes, ranges)
+	if busy || len(moves) > 0 {
+		l.calm = 0
+	}
+	for _, move := range moves {
+		report := l.ranges[move.Range.ID]
+		report.moving = &move
+		go l.carryOut(move, report)
+	}
+	if len(l.ranges) > 2*len(ranges) {
+		maps.DeleteFunc(l.ranges, func(_ base.RangeID, r *rangeReport) bool { return r.moving == nil && time.Since(r.heard) > time.Minute })
+	}
+}
+
+func (l *Leader) carryOut(move placement.Move, report *rangeReport) {
+	l.Router.Map.Update(meta.Range{Descriptor: move.Range})
+	var after meta.Range
+	var err error
+	for _, step := range []route.Members{{Add: move.Add}, {Remove: move.Remove}, {Lead: move.Lead}} {
+		if step != (route.Members{}) && err == nil {
+			after, err = l.Router.ChangeMembers(l.ctx, move.Range, step)
+		}
+	}
+	if after.Descriptor.ID == move.Range.ID && move.Range.ID != base.MetaRange {
+		_, _ = l.propose(l.ctx, &meta.Command{Ranges: []meta.Range{after}}) // else its leader will report it
+	}
+	l.Logger.Debug("moved a range", "range", move.Range.ID, "add", move.Add, "remove", move.Remove, "lead", move.Lead, "error", err)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	report.moving, report.restAt = nil, time.Now().Add(placeEvery)
+	if err != nil {
+		report.restAt = time.Now().Add(restAfterFailure)
+	} else if move.Lead != 0 {
+		report.leader, report.restAt = move.Lead, time.Now().Add(restAfterHandover)
+	}
+}
+
+func (l *Leader) awaitBalance(ctx context.Context) error {
+	l.mu.Lock()
+	l.calm = 0
+	l.mu.Unlock()
+	for deadline, calm := time.Now().Add(balanceTime), 0; calm < calmPlans && time.Now().Before(deadline); {
+		if err := sleep(ctx, placeEvery); err != nil {
+			return err
+		}
+		l.mu.Lock()
+		calm = l.calm
+		l.mu.Unlock()
+	}
+	return nil
+}
+
+func (l *Leader) createTable(ctx context.Context, def schema.Definition) (meta.Result, error) {
+	s := l.situation()
+	l.mu.Lock()
+	nodes, ranges, _ := l.forPlanner(s)
+	l.mu.Unlock()
+	homes := placement.First(nodes, ranges, s.replicas)
+	if homes == nil {
+		return meta.Result{Err: base.Errorf(base.Unavailable, "too few nodes are up to keep %d replicas", s.replicas)}, nil
+	}
+	return l.command(ctx, &meta.Command{CreateTable: &meta.CreateTable{Definition: def, Range: NewRangeID(), Nodes: homes}})
+}
+
+// NewRangeID returns an id for a new range. It is random, so that a split needs no other group.
+func NewRangeID() base.RangeID { return base.MetaRange + 1 + base.RangeID(rand.Uint64()>>2) }

@@ -1,0 +1,117 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+const (
+	superviseEvery = 500 * time.Millisecond
+	// idleSlack allows for the time that news of a download takes to get here.
+	idleSlack = 1500 * time.Millisecond
+	// overBudgetFor outlasts the moment after a handover when two leaders report one range.
+	overBudgetFor = 1500 * time.Millisecond
+	// evictEvery gives the disks time to show what the last eviction freed.
+	evictEvery = 10 * time.Second
+)
+
+type exportReport struct {
+	active    time.Time // when a client last did anything
+	overSince time.Time // zero while it is within its budget
+	sent      int64
+
+	rate      int64
+	rateAt    time.Time
+	rateStart int64 // sent, at rateAt
+}
+
+// supervise moves the replicated clock, which ends leases, and ends what only a leader can judge.
+func (l *Leader) supervise() {
+	if l.now() == 0 {
+		return
+	}
+	var active []meta.Export
+	var leavers []base.NodeID
+	l.inspect(func(m *meta.Machine) {
+		active = activeExports(m)
+		for _, n := range m.Catalog.Nodes {
+			if !n.Staying() && !m.Holds(n.ID) {
+				leavers = append(leavers, n.ID)
+			}
+		}
+	})
+	commands := append(l.overdue(active, l.members()), meta.Command{})
+	for _, id := range leavers {
+		commands = append(commands, meta.Command{Forget: id})
+	}
+	for i := range commands {
+		if _, err := l.propose(l.ctx, &commands[i]); err != nil {
+			return
+		}
+	}
+}
+
+func activeExports(m *meta.Machine) []meta.Export {
+	return slices.DeleteFunc(slices.Clone(m.Catalog.Exports), func(e meta.Export) bool { return e.Ended != "" })
+}
+
+// overdue returns the commands that end idle exports, those over budget, and pins that a disk cannot hold.
+func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []meta.Command) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now, held := time.Now(), l.heldBytes()
+	ids := map[meta.ExportID]bool{}
+	for _, e := range active {
+		ids[e.ID] = true
+		if reason := lookup(l.exports, e.ID).judge(e, held[e.ID], now); reason != "" {
+			commands = append(commands, meta.Command{EndExport: &meta.EndExport{ID: e.ID, Reason: reason}})
+		}
+	}
+	maps.DeleteFunc(l.exports, func(id meta.ExportID, _ *exportReport) bool { return !ids[id] })
+
+	for _, n := range members {
+		if r := l.nodes[n.ID]; r != nil && l.up(n) && r.survey.Evict != 0 && now.Sub(l.evicted) > evictEvery {
+			l.Logger.Warn("ending a snapshot to free disk space", "snapshot_ts", r.survey.Evict, "node", n.ID)
+			commands, l.evicted = append(commands, meta.Command{EvictPin: r.survey.Evict}), now
+		}
+	}
+	return commands
+}
+
+// judge returns why an export must end, if it must.
+func (r *exportReport) judge(e meta.Export, held int64, now time.Time) base.EndReason {
+	if r.active.IsZero() {
+		r.active = now // a new leader cannot know how long it has been idle
+	}
+	if since := now.Sub(r.rateAt); since >= 2*time.Second {
+		r.rate = int64(float64(r.sent-r.rateStart) / since.Seconds())
+		r.rateAt, r.rateStart = now, r.sent
+	}
+	switch {
+	case e.Budget == 0 || held <= e.Budget:
+		r.overSince = time.Time{}
+	case r.overSince.IsZero():
+		r.overSince = now
+	case now.Sub(r.overSince) >= overBudgetFor:
+		return base.EndBudget
+	}
+	if now.Sub(r.active)-idleSlack > e.Idle {
+		return base.EndIdle
+	}
+	return ""
+}
+
+// heldBytes adds up what the live nodes say that each export holds. The caller holds l.mu.
+func (l *Leader) heldBytes() map[meta.ExportID]int64 {
+	held := map[meta.ExportID]int64{}
+	for id, n := range l.nodes {
+		for i := 0; l.silence(id) < overBudgetFor && i < len(n.survey.Held); i++ {
+			held[n.survey.Held[i].Export] += n.survey.Held[i].Bytes
+		}
+	}
+	return held
+}

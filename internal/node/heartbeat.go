@@ -1,0 +1,215 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/control"
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+const (
+	heartbeatEvery = 250 * time.Millisecond
+	// heartbeatsPerSecond is about what the meta leader gets from a cluster large enough to slow down.
+	heartbeatsPerSecond = 400
+	heartbeatTime       = time.Second
+	refreshTime         = 3 * time.Second
+)
+
+// briefing is what the meta leader last told this node.
+type briefing struct {
+	view    atomic.Pointer[meta.View]
+	goodTo  atomic.Int64                  // the uptime until which the view may be acted on
+	full    atomic.Pointer[[]base.NodeID] // nodes with no disk left
+	wanted  chan struct{}                 // has a token if a heartbeat should go now
+	mapSeen uint64                        // the version of the range map; the heartbeat loop's own
+
+	mu   sync.Mutex
+	next chan struct{} // closed when a heartbeat that has yet to be sent is answered
+}
+
+func (b *briefing) init() {
+	b.wanted, b.next = make(chan struct{}, 1), make(chan struct{})
+	b.full.Store(new([]base.NodeID))
+}
+
+func (b *briefing) request() {
+	select {
+	case b.wanted <- struct{}{}:
+	default:
+	}
+}
+
+var errCutOff = base.Errorf(base.Unavailable, "the node has not heard from the meta group lately")
+
+// View implements [api.Cluster].
+func (n *Node) View() (*meta.View, error) {
+	if int64(uptime()) < n.briefing.goodTo.Load() {
+		return n.briefing.view.Load(), nil
+	}
+	if n.member.Load() == nil {
+		return nil, errStarting
+	}
+	return nil, errCutOff
+}
+
+// Refresh implements [api.Cluster].
+func (n *Node) Refresh(ctx context.Context) (*meta.View, error) {
+	if n.member.Load() == nil {
+		return nil, errStarting
+	}
+	n.briefing.mu.Lock()
+	answered := n.briefing.next
+	n.briefing.mu.Unlock()
+	n.briefing.request()
+	select {
+	case <-answered:
+		return n.View()
+	case <-ctx.Done():
+	case <-time.After(refreshTime):
+	}
+	return nil, errCutOff
+}
+
+func (n *Node) heartbeatLoop(m *member) {
+	b := &n.briefing
+	var activity []meta.Activity
+	for {
+		b.mu.Lock()
+		answered := b.next
+		b.next = make(chan struct{})
+		b.mu.Unlock()
+
+		for activity = n.exports.TakeActivity(); !n.heartbeat(m, activity); {
+			time.Sleep(retryPause / 4)
+		}
+		close(answered)
+
+		// Unknown keys and names each ask for a heartbeat, so keep those apart.
+		time.Sleep(2 * time.Millisecond)
+		select {
+		case <-b.wanted:
+		case <-time.After(max(heartbeatEvery, time.Duration(len(b.view.Load().Nodes))*time.Second/heartbeatsPerSecond)):
+		}
+	}
+}
+
+// heartbeat reports to the meta leader, and says whether the node is now up to date.
+func (n *Node) heartbeat(m *member, activity []meta.Activity) bool {
+	id, sent := n.folder.id(), uptime()
+	hb := &control.Heartbeat{
+		Cluster: id.Cluster, Node: id.Node, Seq: m.host.Log.Seq(), Clock: n.clock.now(), Map: n.briefing.mapSeen,
+		Load: n.load(m), Survey: m.keeper.survey.Swap(nil), Activity: activity,
+	}
+	old := n.briefing.view.Load()
+	if old != nil {
+		hb.Catalog = old.Version
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), heartbeatTime)
+	defer cancel()
+	resp, err := n.meta.Call(ctx, &control.Request{Heartbeat: hb})
+	switch {
+	case base.CodeOf(err) == base.Forbidden:
+		n.fail(err)
+	case err != nil:
+		m.keeper.survey.CompareAndSwap(nil, hb.Survey)
+		return false
+	case resp.Briefing.Stranger:
+		n.leave(old)
+	}
+	n.absorb(m, resp.Briefing)
+	if resp.Briefing.Clock == 0 {
+		return false
+	}
+	n.clock.set(resp.Briefing.Clock)
+	n.briefing.goodTo.Store(int64(sent + control.ViewTime))
+	return true
+}
+
+func (n *Node) absorb(m *member, b *control.Briefing) {
+	if b.Catalog != nil {
+		n.book.Learn(b.Catalog.Nodes)
+	}
+	n.book.SetDown(b.Down)
+	n.briefing.full.Store(&b.Full)
+	for _, mark := range b.Marks {
+		m.host.Log.Witness(mark.Node, mark.Seq)
+	}
+	n.ranges.Update(b.Ranges...)
+	n.briefing.mapSeen = b.Map
+	if b.Catalog == nil {
+		return
+	}
+	view := meta.NewView(*b.Catalog)
+	n.ranges.Prune(b.Catalog)
+	old := n.briefing.view.Swap(view)
+	n.exports.Prune(view)
+	if old != nil && m.host.Replica(base.MetaRange) != nil && m.host.Replica(base.MetaRange).Leads() {
+		n.logEndings(old, view)
+	}
+	if old == nil || old.LastTable != view.LastTable || len(old.Tables) != len(view.Tables) {
+		n.briefing.request() // the leader waits to hear that every node knows
+		m.keeper.nudge()
+	}
+}
+
+// logEndings completes the audit log, on the one node that leads the meta group.
+func (n *Node) logEndings(old, view *meta.View) {
+	for _, e := range view.Exports {
+		if was := old.Export(e.ID); e.Ended != "" && (was == nil || was.Ended == "") {
+			n.Logger.Info("export ended", "audit", true, "export", e.ID, "key", e.OwnerName, "table", e.TableName,
+				"snapshot_ts", e.TS, "reason", e.Ended, "confirmed_bytes", e.Confirmed, "bytes", e.Size.Bytes)
+		}
+	}
+}
+
+// leave handles the news that this store is no longer a member. It does not return.
+func (n *Node) leave(last *meta.View) {
+	if last == nil || last.Node(n.Self()) == nil || !last.Node(n.Self()).Draining {
+		n.fail(fmt.Errorf("%w: the cluster has given it up", errDamaged))
+	}
+	n.Logger.Info("this node has been drained and removed")
+	if err := n.folder.update(func(id *identity) { id.Removed = true }); err != nil {
+		n.fail(err)
+	}
+	n.quit()
+	select {}
+}
+
+func (n *Node) load(m *member) meta.Load {
+	load := n.governor.Report()
+	load.HistoryBytes, load.CacheBytes = m.keeper.historyBytes.Load(), n.exports.CacheBytes()
+	if disk, err := vfs.Default.GetDiskUsage(n.Dir); err == nil {
+		load.DiskBytes, load.DiskFree = int64(disk.TotalBytes), int64(disk.AvailBytes)
+	}
+	var usage unix.Rusage
+	if unix.Getrusage(unix.RUSAGE_SELF, &usage) == nil {
+		load.CPU = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	return load
+}
+
+// remember keeps on disk what the node will need to find its cluster, and the time, after a restart.
+func (n *Node) remember(view *meta.View) error {
+	id, epoch := n.folder.id(), n.clock.epoch()
+	if me := view.Node(id.Node); me != nil && (me.Addr != n.Addr || me.URL != n.URL) {
+		if _, err := n.askMeta(context.Background(), &control.Request{Command: &meta.Command{Join: new(n.self())}}); err != nil {
+			return err
+		}
+	}
+	if slices.Equal(id.Members, view.Nodes) && epoch.Sub(id.Epoch).Abs() < time.Second/2 {
+		return nil
+	}
+	if err := n.folder.sweep(view); err != nil {
+		return err
+	}
+	return n.folder.update(func(id *identity) { id.Members, id.Epoch = view.Nodes, epoch })
+}

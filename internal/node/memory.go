@@ -1,0 +1,37 @@
+package node
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/pbnjay/memory"
+)
+
+// DefaultMemoryBytes returns how much of its rows a node keeps in memory unless told otherwise:
+// an eighth of what the machine or its control group has. The kernel's page cache does the rest.
+func DefaultMemoryBytes() int64 {
+	total := memory.TotalMemory()
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		total = min(total, limit)
+	}
+	return int64(max(total/8, 32<<20))
+}
+
+// RelaxCollector has the garbage collector wait for at least headroom bytes of new garbage.
+// A node's heap is small and busy, so by default it would collect many times a second,
+// and each collection shows in the latency of reads.
+func RelaxCollector(headroom int64) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	runtime.GC()
+	for ; ; time.Sleep(time.Second) {
+		metrics.Read(live)
+		debug.SetGCPercent(int(max(100, 100*headroom/max(int64(live[0].Value.Uint64()), headroom/8))))
+	}
+}

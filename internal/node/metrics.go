@@ -1,0 +1,26 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// registerMetrics adds the figures of the layers below the HTTP interface.
+func (n *Node) registerMetrics(m *member) {
+	with := promauto.With(n.metrics)
+	counter := func(name, help string, value func() uint64) {
+		with.NewCounterFunc(prometheus.CounterOpts{Namespace: "tidemark", Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge := func(name, help string, value func() int64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "tidemark", Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	counter("peer_writes_total", "Writes to peers' sockets, bulk traffic apart.", func() uint64 { return n.transport.Stats().Writes })
+	counter("peer_frames_total", "Frames sent to peers.", func() uint64 { return n.transport.Stats().FramesSent })
+	counter("peer_bytes_total", "Bytes sent to peers, bulk traffic apart.", func() uint64 { return n.transport.Stats().BytesSent })
+	counter("log_syncs_total", "Synced appends to the Raft log, over the store's life.", m.host.Log.Seq)
+	gauge("log_bytes", "Size of the Raft log.", m.host.Log.Size)
+	gauge("replicas", "Replicas on this node.", func() int64 { return int64(len(m.host.Replicas())) })
+	gauge("store_bytes", "Size of the store on disk.", func() int64 { return int64(m.host.Store.Metrics().DiskSpaceUsage()) })
+	gauge("store_read_amplification", "Files that a point read may have to look in.", func() int64 { return int64(m.host.Store.Metrics().ReadAmp()) })
+	gauge("disk_free_bytes", "Room left on the node's disk.", func() int64 { return n.load(m).DiskFree })
+}

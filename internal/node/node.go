@@ -1,0 +1,226 @@
+// Package node puts one process together: its disk, its replicas, its HTTP interface,
+// and the loops that keep it in step with the meta group.
+//
+// Invariants:
+//   - A store takes part in no Raft group until its peers have vouched for it.
+//   - A store that is damaged, or has gone back in time, is set aside and never used again.
+//     The node carries on as a new member.
+//   - A node serves users only while it has heard from the meta leader lately.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quarrytide/tidemark/internal/api"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/control"
+	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/peer"
+	"github.com/quarrytide/tidemark/internal/raftlog"
+	"github.com/quarrytide/tidemark/internal/replica"
+	"github.com/quarrytide/tidemark/internal/route"
+	"github.com/quarrytide/tidemark/internal/store"
+	"github.com/quarrytide/tidemark/internal/transport"
+)
+
+// Config is how a node is started.
+type Config struct {
+	Dir      string
+	Listener net.Listener
+	Addr     string // at which peers reach the listener
+	URL      string // at which clients do
+	Join     []string
+	Secret   []byte
+	TLS      *tls.Config // for clients; nil for plain text
+	Logger   *slog.Logger
+
+	SplitBytes  int64
+	MaxExports  int
+	DeadAfter   time.Duration
+	CacheBytes  int64 // of rendered pieces on disk; zero for a share of the disk
+	MemoryBytes int64 // of rows in memory
+
+	// Die ends the process at once, or starts it again. It is for faults that nothing can unwind from.
+	Die func(restart bool)
+}
+
+// Node is one process. It is the [api.Cluster] and the [export.Source].
+type Node struct {
+	Config
+	folder    *folder
+	transport *transport.Transport
+	book      *peer.Book
+	meta      *control.Client
+	ranges    route.Map
+	exports   *export.Service
+	metrics   *prometheus.Registry
+	clock     clock
+	briefing  briefing
+	governor  *governor
+
+	log       atomic.Pointer[raftlog.Log]
+	member    atomic.Pointer[member] // once it has joined
+	foundings chan founding
+	joined    chan struct{}
+	failing   sync.Mutex // held for good by the first fatal fault
+	quit      context.CancelFunc
+}
+
+var errStarting = base.Errorf(base.Unavailable, "the node has not joined a cluster yet")
+
+const (
+	handOverTime = 3 * time.Second
+	drainTime    = 2 * time.Second
+)
+
+// Run runs a node until ctx ends, and then hands its work to others.
+func Run(ctx context.Context, cfg Config) error {
+	n := &Node{Config: cfg, metrics: prometheus.NewRegistry(), foundings: make(chan founding), joined: make(chan struct{})}
+	ctx, n.quit = context.WithCancel(ctx)
+	defer n.quit()
+	var err error
+	if n.folder, err = openFolder(cfg.Dir); err != nil {
+		return err
+	}
+	defer n.folder.lock.Close()
+	if err := n.assemble(); err != nil {
+		return err
+	}
+	defer n.transport.Close()
+	defer n.exports.Close()
+
+	public := n.transport.Listen(cfg.Listener)
+	if cfg.TLS != nil {
+		public = tls.NewListener(public, cfg.TLS)
+	}
+	server := api.NewServer(api.New(api.Config{
+		Cluster: n, Exports: n.exports, Secret: cfg.Secret, Logger: cfg.Logger, Metrics: n.metrics, ObserveRead: n.governor.ObserveRead,
+	}), cfg.Logger)
+	go func() { _ = server.Serve(public) }() // it ends only when it is closed
+	defer server.Close()
+
+	m, err := n.becomeMember(ctx)
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // being stopped is no failure
+	}
+	if err != nil {
+		return err
+	}
+	n.Logger.Info("started", "node", m.host.Node, "url", cfg.URL)
+	<-ctx.Done()
+
+	n.Logger.Info("stopping")
+	within(handOverTime, m.host.Leave)
+	// Downloads are cut off after this, and resume elsewhere.
+	within(drainTime, func(ctx context.Context) { _ = server.Shutdown(ctx) })
+	return nil // the log has everything, so there is nothing to save
+}
+
+func within(limit time.Duration, f func(context.Context)) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	f(ctx)
+}
+
+// assemble makes the parts that work before the node is a member.
+func (n *Node) assemble() (err error) {
+	if n.transport, err = transport.New(transport.Config{Addr: n.Addr, Secret: n.Secret, Logger: n.Logger}); err != nil {
+		return err
+	}
+	n.book = peer.NewBook(n.transport)
+	n.meta = control.NewClient(n.transport, n.metaCandidates)
+	n.briefing.init()
+	n.governor = newGovernor()
+	n.handlePeers()
+
+	if n.CacheBytes == 0 {
+		disk, err := vfs.Default.GetDiskUsage(n.Dir)
+		if err != nil {
+			return err
+		}
+		n.CacheBytes = int64(min(disk.TotalBytes/5, disk.AvailBytes/3))
+	}
+	n.exports, err = export.New(export.Config{
+		Source: n, Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
+		CacheDir: filepath.Join(n.Dir, "cache"), CacheBytes: n.CacheBytes, Logger: n.Logger, Metrics: n.metrics,
+	})
+	return err
+}
+
+// becomeMember opens the node's store, or a new one if that cannot be trusted, and starts its replicas.
+func (n *Node) becomeMember(ctx context.Context) (*member, error) {
+	db, err := n.openData(ctx)
+	if untrustworthy(err) && len(n.addresses(n.folder.id().Members)) > 1 {
+		n.Logger.Error("setting this node's data aside, and rejoining with none", "error", err)
+		if err = n.folder.setAside(); err == nil {
+			db, err = n.openData(ctx)
+		}
+	}
+	if err == nil && n.folder.id().Node == 0 {
+		err = n.join(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	close(n.joined)
+	return n.startMember(db)
+}
+
+func untrustworthy(err error) bool {
+	return errors.Is(err, errDamaged) || errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, replica.ErrWentBack) || store.IsCorrupt(err)
+}
+
+func (n *Node) openData(ctx context.Context) (*store.Store, error) {
+	if err := n.folder.load(); err != nil {
+		return nil, err
+	}
+	id := n.folder.id()
+	if id.Removed {
+		return nil, fmt.Errorf("this node was removed from its cluster: empty %s to add it again", n.Dir)
+	}
+	log, err := raftlog.Open(vfs.Default, n.folder.data("log"))
+	if err != nil {
+		return nil, err
+	}
+	n.log.Store(log)
+	if id.Node != 0 {
+		err = n.proveCurrent(ctx)
+	}
+	var db *store.Store
+	if err == nil {
+		db, err = store.Open(store.Config{FS: vfs.Default, Dir: n.folder.data("store"), CacheBytes: n.MemoryBytes, Logger: n.Logger, Fail: n.fail})
+	}
+	if err != nil {
+		n.log.Store(nil)
+		return nil, errors.Join(err, log.Close())
+	}
+	return db, nil
+}
+
+// fail stops the process. If its data is at fault it starts again, to be rebuilt from its peers.
+func (n *Node) fail(err error) {
+	n.failing.Lock()
+	n.Logger.Error("the node cannot go on", "error", err)
+	n.Die(untrustworthy(err) && len(n.addresses(n.folder.id().Members)) > 1 && n.folder.condemn() == nil)
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(d):
+		return nil
+	}
+}

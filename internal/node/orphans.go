@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/peer"
+	"github.com/quarrytide/tidemark/internal/ranges"
+	"github.com/quarrytide/tidemark/internal/replica"
+)
+
+const (
+	// These only say when to ask the coordinator. A slow transaction is left alone while that answers.
+	preparedTooLong = 250 * time.Millisecond
+	decidedTooLong  = 5 * time.Second
+	askTime         = 700 * time.Millisecond
+)
+
+func (k *keeper) orphansOf(r *replica.Replica, w *ward) (orphans []ranges.Orphan) {
+	if w.report.InFlight {
+		now := k.Now()
+		r.Inspect(func(m machine.Machine) {
+			orphans = m.(*ranges.Range).Orphans(now.Add(-preparedTooLong), now.Add(-decidedTooLong))
+		})
+	}
+	return orphans
+}
+
+// settle finishes the attempts that their coordinators have abandoned, or cannot speak for.
+func (k *keeper) settle(suspects []ranges.Orphan) {
+	byCoordinator := map[base.NodeID][]ranges.Orphan{}
+	for _, o := range suspects {
+		byCoordinator[o.Txn.Coordinator] = append(byCoordinator[o.Txn.Coordinator], o)
+	}
+	type settling struct {
+		txn   ranges.TxnID
+		where ranges.Bounds
+	}
+	for coordinator, suspects := range byCoordinator {
+		k.chore(coordinator, func(ctx context.Context) {
+			running := k.askRunning(ctx, coordinator, suspects)
+			for _, o := range suspects {
+				if !running[o.Txn] {
+					// If this fails, the next round finds the orphan again.
+					k.chore(settling{o.Txn, o.Here[0]}, func(ctx context.Context) { _ = k.coordinator.Settle(ctx, o) })
+				}
+			}
+		})
+	}
+}
+
+func (k *keeper) askRunning(ctx context.Context, coordinator base.NodeID, suspects []ranges.Orphan) map[ranges.TxnID]bool {
+	addr := k.node.book.Addr(coordinator)
+	if addr == "" {
+		return nil
+	}
+	var ids attempts
+	for _, o := range suspects {
+		ids = append(ids, o.Txn)
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
+	body, err := k.node.transport.Call(ctx, addr, peer.Running, machine.Encode(nil, ids))
+	if err == nil {
+		_, err = ids.UnmarshalMsg(body)
+	}
+	running := map[ranges.TxnID]bool{}
+	for _, id := range ids {
+		running[id] = err == nil
+	}
+	return running
+}
+
+func (m *member) serveRunning(body []byte) ([]byte, error) {
+	var ids attempts
+	if _, err := ids.UnmarshalMsg(body); err != nil {
+		return nil, err
+	}
+	return machine.Encode(nil, slices.DeleteFunc(ids, func(id ranges.TxnID) bool { return !m.coordinator.Running(id) })), nil
+}

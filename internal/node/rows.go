@@ -1,0 +1,118 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/control"
+	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/ranges"
+	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/txn"
+)
+
+// The methods in this file are called only after a successful View, so the node is a member.
+
+const (
+	commitTime = 10 * time.Second
+	splitTime  = 25 * time.Second
+)
+
+// Self implements [api.Cluster].
+func (n *Node) Self() base.NodeID {
+	if m := n.member.Load(); m != nil {
+		return m.host.Node
+	}
+	return 0
+}
+
+// LiveNodes implements [api.Cluster].
+func (n *Node) LiveNodes() []meta.Node {
+	view, down := n.briefing.view.Load(), n.book.Down()
+	if view == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(view.Nodes), func(m meta.Node) bool { return m.Lost || slices.Contains(down, m.ID) })
+}
+
+// Ranges implements [api.Cluster].
+func (n *Node) Ranges(table base.TableID) []meta.Range { return n.ranges.Table(table) }
+
+// Locate implements [export.Source].
+func (n *Node) Locate(key base.Key) (meta.Range, bool) { return n.ranges.Find(key) }
+
+// Read implements [api.Cluster].
+func (n *Node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
+	version, servedBy, err := n.member.Load().router.Read(ctx, key)
+	return version.Row, version.TS, servedBy, err
+}
+
+// Commit implements [api.Cluster]. It goes on if the client hangs up, so as to leave no locks behind.
+func (n *Node) Commit(_ context.Context, req txn.Request) (base.Timestamp, error) {
+	if err := n.checkRoom(req); err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), commitTime)
+	defer cancel()
+	return n.member.Load().coordinator.Commit(ctx, req)
+}
+
+// checkRoom refuses a transaction that a range could not store on a majority of its disks.
+func (n *Node) checkRoom(req txn.Request) error {
+	full := *n.briefing.full.Load()
+	for i := 0; len(full) > 0 && i < len(req.Ops); i++ {
+		r, _ := n.ranges.Find(req.Ops[i].Key)
+		replicas := r.Descriptor.Replicas
+		roomy := slices.DeleteFunc(slices.Clone(replicas), func(m base.Replica) bool {
+			return slices.Contains(full, m.ID.Node()) || !n.book.Alive(m.ID.Node())
+		})
+		if len(roomy) <= len(replicas)/2 {
+			return base.Errorf(base.Unavailable, "the disk is full on nodes %v: writes resume when there is room", full)
+		}
+	}
+	return nil
+}
+
+// SplitTable implements [api.Cluster].
+func (n *Node) SplitTable(ctx context.Context, keys []base.Key) error {
+	ctx, cancel := context.WithTimeout(ctx, splitTime)
+	defer cancel()
+	// From the right, so that each split goes to a range that already has a leader.
+	for _, key := range slices.Backward(slices.Sorted(slices.Values(keys))) {
+		for {
+			reply := n.member.Load().Send(ctx, time.Second, ranges.Command{Key: key, Split: &ranges.Split{Right: control.NewRangeID()}})[0]
+			if reply.Err == nil && reply.Status == ranges.OK {
+				break
+			}
+			if sleep(ctx, retryPause/10) != nil {
+				return base.Errorf(base.Unavailable, "not all of the splits could be made in time; asking again is safe")
+			}
+		}
+	}
+	// The ranges exist now. If they are not yet spread out, they soon will be.
+	_, _ = n.meta.Call(ctx, &control.Request{Balance: true})
+	_, _ = n.Refresh(ctx)
+	return nil
+}
+
+// Pieces implements [export.Source].
+func (n *Node) Pieces(ctx context.Context, ts base.Timestamp, section base.Span) ([]base.Extent, error) {
+	return n.member.Load().router.Pieces(ctx, ts, section)
+}
+
+// Scan implements [export.Source].
+func (n *Node) Scan(ts base.Timestamp, span base.Span, yield func(schema.Row) error) (end base.Key, err error) {
+	m := n.member.Load()
+	found := m != nil && m.router.ReadAt(ts, span.Start, func(instant ranges.Instant, view machine.Scanner) {
+		span.End = min(span.End, instant.Span.End)
+		err = instant.Scan(view, span, yield)
+	})
+	if !found {
+		return "", export.ErrNotHere
+	}
+	return span.End, err
+}

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/control"
+	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/ranges"
+	"github.com/quarrytide/tidemark/internal/replica"
+	"github.com/quarrytide/tidemark/internal/route"
+)
+
+// takeSurvey describes the ranges that this node leads, for the meta leader.
+func (k *keeper) takeSurvey(view *meta.View) *control.Survey {
+	var led []*replica.Replica
+	var history int64
+	for r, w := range k.wards {
+		if history += w.report.HistoryBytes; r.Leads() {
+			led = append(led, r)
+		}
+	}
+	k.historyBytes.Store(history)
+
+	exportsAt := map[base.Timestamp][]*meta.Export{}
+	for i := range view.Exports {
+		if e := &view.Exports[i]; e.Ended == "" {
+			exportsAt[e.TS] = append(exportsAt[e.TS], e)
+		}
+	}
+	survey := &control.Survey{Evict: k.guardDisk(view)}
+	held := map[meta.ExportID]int64{}
+	for i, caughtUp := range k.host.CaughtUp(led) {
+		w, report := k.wards[led[i]], control.Led{Range: route.Describe(led[i])}
+		d := report.Range.Descriptor
+		if report.Range.Leader != k.host.Node || d.Generation == 0 {
+			continue
+		}
+		for _, member := range d.Replicas {
+			if !member.Learner && slices.Contains(caughtUp, member.ID) {
+				report.CaughtUp++
+			}
+		}
+		report.Load = w.load
+		survey.Led = append(survey.Led, report)
+		for _, pin := range w.report.Pins {
+			for _, e := range exportsAt[pin.TS] {
+				if e.Table == d.Span.Start.Table() && e.Needs < d.Span.End {
+					held[e.ID] += pin.Held
+				}
+			}
+		}
+	}
+	for id, bytes := range held {
+		survey.Held = append(survey.Held, control.Held{Export: id, Bytes: bytes})
+	}
+	return survey
+}
+
+// guardDisk frees what this node can by itself when its disk runs low. If that is
+// not enough, it returns the pin whose end would free most here.
+func (k *keeper) guardDisk(view *meta.View) base.Timestamp {
+	pressure := control.PressureOf(k.node.load(k.member))
+	if pressure >= control.NoCache {
+		k.node.exports.DropCache()
+	}
+	if pressure < control.EvictingPins {
+		return 0
+	}
+	sums := map[base.Timestamp]ranges.PinReport{}
+	for r, w := range k.wards {
+		span := r.Descriptor().Span
+		for _, pin := range w.report.Pins {
+			if sum := sums[pin.TS]; pin.Held > 0 && span.Start != "" && !view.Released(pin.TS, span) {
+				sums[pin.TS] = ranges.PinReport{TS: pin.TS, Held: sum.Held + pin.Held, Alone: sum.Alone + pin.Alone}
+			}
+		}
+	}
+	if len(sums) == 0 {
+		return 0
+	}
+	return slices.MaxFunc(slices.Collect(maps.Values(sums)), func(a, b ranges.PinReport) int {
+		return cmp.Or(cmp.Compare(a.Alone, b.Alone), cmp.Compare(a.Held, b.Held))
+	}).TS
+}

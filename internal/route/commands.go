@@ -1,0 +1,74 @@
+package route
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/ranges"
+	"github.com/quarrytide/tidemark/internal/txn"
+)
+
+// commandTime bounds the wait for a leader that has taken a command. The transport
+// notices a dead one much sooner; this is for one whose disk has stopped.
+const commandTime = 5 * time.Second
+
+func newCommandCall(c *ranges.Command) call {
+	action := actCommand
+	if c.Split != nil || c.Seal != 0 {
+		action = actStructural
+	}
+	return call{request: request{Action: action, Key: c.Key, Body: machine.Encode(nil, c)}, timeout: commandTime}
+}
+
+// Send delivers commands side by side, as [txn.Cluster] describes.
+func (r *Router) Send(ctx context.Context, now base.Time, patience time.Duration, commands []ranges.Command) []txn.Reply {
+	type answer struct {
+		index int
+		body  []byte
+		err   error
+	}
+	answers := make(chan answer, len(commands))
+	calls := make([]call, len(commands))
+	for i := range commands {
+		commands[i].Now = now
+		calls[i] = newCommandCall(&commands[i])
+		// The first try nearly always works, and needs no goroutine.
+		r.try(&calls[i], func(resp response) {
+			if body, final, err := calls[i].outcome(resp); final {
+				answers <- answer{i, body, err}
+				return
+			}
+			go func() {
+				body, err := r.do(ctx, &calls[i], patience)
+				answers <- answer{i, body, err}
+			}()
+		})
+	}
+
+	replies := make([]txn.Reply, len(commands))
+	for i := range replies {
+		replies[i].Err = context.DeadlineExceeded // unless it is answered
+	}
+	for range commands {
+		select {
+		case <-ctx.Done():
+			return replies
+		case a := <-answers:
+			reply := &replies[a.index]
+			if reply.Err = a.err; a.err == nil {
+				_, reply.Err = reply.UnmarshalMsg(a.body)
+			}
+		}
+	}
+	return replies
+}
+
+// Locate returns the span of the range that holds a key, or that of its table if no range is known.
+func (r *Router) Locate(key base.Key) base.Span {
+	if entry, ok := r.Map.Find(key); ok {
+		return entry.Descriptor.Span
+	}
+	return base.TableSpan(key.Table())
+}

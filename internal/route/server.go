@@ -1,0 +1,163 @@
+package route
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/ranges"
+	"github.com/quarrytide/tidemark/internal/replica"
+)
+
+const (
+	// confirmTime outlasts the time for which a leader can lack a majority without stepping down.
+	confirmTime = 2 * time.Second
+	// membersTime allows for copying a range over a slow link.
+	membersTime = 10 * time.Minute
+	// writeCost is what a command adds to a range's load, where a read adds one.
+	writeCost = 2
+)
+
+// Serve answers a peer's request. It does not block.
+func (r *Router) Serve(body []byte, reply func([]byte, error)) {
+	var req request
+	if _, err := req.UnmarshalMsg(body); err != nil {
+		reply(nil, err)
+		return
+	}
+	r.serve(&req, func(resp response) { reply(machine.Encode(nil, &resp), nil) })
+}
+
+// Describe returns what a replica knows of its range.
+func Describe(rep *replica.Replica) meta.Range {
+	leader := rep.Leadership()
+	return meta.Range{Descriptor: rep.Descriptor(), Leader: leader.Node, Term: leader.Term}
+}
+
+func (r *Router) local(key base.Key) *replica.Replica {
+	if key == "" {
+		return r.host.Replica(base.MetaRange)
+	}
+	return r.host.Holding(key)
+}
+
+func (r *Router) serve(req *request, respond func(response)) {
+	rep := r.local(req.Key)
+	if rep == nil {
+		respond(response{Status: elsewhere})
+		return
+	}
+	done := func(body []byte, err error) {
+		resp := response{Body: body}
+		if errors.Is(err, replica.ErrNotLeader) {
+			resp.Status = elsewhere
+		} else if err != nil {
+			resp = response{Status: failed, Body: []byte(err.Error())}
+		}
+		if generation := rep.Descriptor().Generation; generation != 0 && (err != nil || generation != req.Generation) {
+			resp.Hint = new(Describe(rep))
+		}
+		respond(resp)
+	}
+	switch req.Action {
+	case actCommand, actStructural:
+		rep.Requests.Add(writeCost)
+		rep.Propose(req.Body, req.Action == actStructural, done)
+	case actRead:
+		go func() { done(serveRead(rep, req.Key)) }()
+	case actPieces:
+		go func() { done(r.servePieces(req)) }()
+	case actMembers:
+		go func() { done(nil, serveMembers(rep, req.Body)) }()
+	default:
+		done(nil, errors.New("unknown action"))
+	}
+}
+
+// read is a linearizable read from a leader.
+func read(rep *replica.Replica, key base.Key) (ranges.Version, error) {
+	if !rep.HoldsLease() {
+		ctx, cancel := context.WithTimeout(context.Background(), confirmTime)
+		defer cancel()
+		if rep.Confirm(ctx) != nil {
+			return ranges.Version{}, replica.ErrNotLeader
+		}
+	}
+	rep.Requests.Add(1)
+	version := ranges.Current(rep.Get, key)
+	if !rep.Descriptor().Span.Contains(key) { // checked last, in case it split meanwhile
+		return ranges.Version{}, replica.ErrNotLeader
+	}
+	return version, nil
+}
+
+func serveRead(rep *replica.Replica, key base.Key) ([]byte, error) {
+	v, err := read(rep, key)
+	return append(binary.BigEndian.AppendUint64(nil, uint64(v.TS)), v.Row...), err
+}
+
+// ReadAt calls f with this node's replica of the range that holds key, as it stood at ts.
+// It reports false if there is none. Any replica will do, since a ready pin never changes.
+func (r *Router) ReadAt(ts base.Timestamp, key base.Key, f func(ranges.Instant, machine.Scanner)) bool {
+	rep := r.host.Holding(key)
+	if rep == nil {
+		return false
+	}
+	var read func()
+	rep.Inspect(func(m machine.Machine) {
+		if instant, ok := m.(*ranges.Range).At(ts); ok && instant.Span.Contains(key) {
+			view := r.host.Store.View()
+			read = func() { defer view.Close(); f(instant, view) }
+		}
+	})
+	if read != nil {
+		read()
+	}
+	return read != nil
+}
+
+func (r *Router) servePieces(req *request) ([]byte, error) {
+	var p pieces
+	if _, err := p.UnmarshalMsg(req.Body); err != nil {
+		return nil, err
+	}
+	found := r.ReadAt(p.TS, req.Key, func(instant ranges.Instant, view machine.Scanner) {
+		p.End = min(p.End, instant.Span.End)
+		p.Extents = instant.Pieces(view, base.Span{Start: req.Key, End: p.End})
+	})
+	if !found {
+		return nil, replica.ErrNotLeader
+	}
+	return machine.Encode(nil, &p), nil
+}
+
+func serveMembers(rep *replica.Replica, body []byte) error {
+	var m Members
+	if _, err := m.UnmarshalMsg(body); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), membersTime)
+	defer cancel()
+	switch {
+	case rep.Descriptor().ID != m.Range:
+		return errors.New("the key belongs to another range")
+	case m.Add != 0:
+		return rep.AddVoter(ctx, m.Add)
+	case m.Remove != 0:
+		return rep.RemoveMember(ctx, m.Remove)
+	case !rep.Leads():
+		return replica.ErrNotLeader
+	case rep.Leadership().Node == m.Lead:
+		return nil
+	}
+	return rep.HandOver(ctx, m.Lead)
+}
+
+// Decline answers a request on a node that has no replicas yet.
+func Decline(reply func([]byte, error)) {
+	reply(machine.Encode(nil, &response{Status: elsewhere}), nil)
+}
