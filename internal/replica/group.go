@@ -26,6 +26,10 @@ type group struct {
 	structural bool // this round has a proposal that was marked so
 	probing    bool // this round, an empty append may be what finds a follower's place
 
+	// invitation to take over, held until all that is committed has been applied.
+	// Raft would drop it if a change of members were among those entries.
+	invitation *raftpb.Message
+
 	lease     lease
 	promise   promise
 	sleep     sleep
@@ -66,9 +70,11 @@ func (g *group) receive(m *message) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:
-		if g.host.leaving.Load() {
-			return
+		if !g.host.leaving.Load() {
+			g.invitation = &m.Message
+			g.wake()
 		}
+		return
 	case raftpb.MsgHeartbeatResp:
 		g.probing = true
 	case raftpb.MsgAppResp:
@@ -125,6 +131,10 @@ func (g *group) process() {
 	}
 	if g.leading {
 		g.askForLease()
+	}
+	if g.invitation != nil && g.appliedIndex >= g.raft.BasicStatus().Commit {
+		_ = g.raft.Step(*g.invitation) // ignored if its term has passed
+		g.invitation = nil
 	}
 	if g.raft.HasReady() {
 		rd := g.raft.Ready()
