@@ -7,3 +7,15 @@ func (s *Service) SetMaxWait(d time.Duration) { s.maxWait = d }
 
 // SetReadingPieces shrinks the memory that clients share.
 func (s *Service) SetReadingPieces(n int64) { s.reading = newPool(n) }
+
+// SetAheadPieces shrinks the memory for reading ahead.
+func (s *Service) SetAheadPieces(n int64) { s.ahead = newPool(n) }
+
+// CanReadAhead asks for a buffer as a new download would.
+func (s *Service) CanReadAhead() bool {
+	b := s.ahead.tryGet()
+	if b != nil {
+		b.release()
+	}
+	return b != nil
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -17,6 +18,7 @@ var spareBuffers = sync.Pool{New: func() any { return new(buffer) }}
 type pool struct {
 	slots   *semaphore.Weighted
 	waiters atomic.Int32
+	refused atomic.Pointer[time.Time] // when tryGet last failed
 }
 
 // buffer holds one piece. It has one owner, who must release it.
@@ -29,8 +31,8 @@ func newPool(buffers int64) *pool { return &pool{slots: semaphore.NewWeighted(bu
 
 // get waits for a buffer.
 func (p *pool) get(ctx context.Context) (*buffer, error) {
-	if b := p.tryGet(); b != nil {
-		return b, nil
+	if p.slots.TryAcquire(1) {
+		return p.lend(), nil
 	}
 	p.waiters.Add(1)
 	defer p.waiters.Add(-1)
@@ -43,6 +45,7 @@ func (p *pool) get(ctx context.Context) (*buffer, error) {
 // tryGet returns a buffer, or nil if none is free.
 func (p *pool) tryGet() *buffer {
 	if !p.slots.TryAcquire(1) {
+		p.refused.Store(new(time.Now()))
 		return nil
 	}
 	return p.lend()
@@ -54,8 +57,11 @@ func (p *pool) lend() *buffer {
 	return b
 }
 
-// crowded reports whether someone is waiting for a buffer.
-func (p *pool) crowded() bool { return p.waiters.Load() > 0 }
+// crowded reports whether someone is waiting for a buffer, or has just had to do without.
+func (p *pool) crowded() bool {
+	refused := p.refused.Load()
+	return p.waiters.Load() > 0 || refused != nil && time.Since(*refused) < turn
+}
 
 func (b *buffer) release() {
 	b.pool.slots.Release(1)

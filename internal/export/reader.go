@@ -24,6 +24,7 @@ type reader struct {
 
 	mu      sync.Mutex // held by next, even while it waits
 	fetches []*fetch   // consecutive pieces, from the one that holds offset
+	slow    bool       // it has outstayed a turn, so it reads ahead only while nobody else lacks memory
 }
 
 type sliceBuffers struct{ plain, packed []byte }
@@ -113,13 +114,13 @@ func (r *reader) await(ctx context.Context) (*fetch, error) {
 		if current.err == nil || insisting {
 			return current, current.err
 		}
-		r.discardAll() // reading ahead failed, and tried only once
+		r.discardFrom(0) // reading ahead failed, and tried only once
 	}
 }
 
 // fetchAhead starts on the pieces to come, as far as there is memory to spare.
 func (r *reader) fetchAhead(ctx context.Context) {
-	if len(r.fetches) > readAhead {
+	if len(r.fetches) > readAhead || r.slow && r.file.service.ahead.crowded() {
 		return
 	}
 	if next := r.fetches[len(r.fetches)-1].end.Load(); next != 0 && next < r.end {
@@ -168,27 +169,38 @@ func (r *reader) start(ctx context.Context, offset int64, spare *buffer) *fetch 
 // makeRoom gives up the reader's pieces if it has had its turn and others need the memory.
 // It may be called from any goroutine.
 func (r *reader) makeRoom() {
-	if !r.file.service.reading.crowded() || !r.mu.TryLock() {
+	if !r.mu.TryLock() {
 		return
 	}
 	defer r.mu.Unlock()
-	if len(r.fetches) > 0 && r.fetches[0].arrived() && time.Since(r.fetches[0].since) > turn {
-		r.discardAll()
+	if len(r.fetches) == 0 {
+		return
+	}
+	current := r.fetches[0]
+	if !current.arrived() || current.err != nil || time.Since(current.since) < turn {
+		return
+	}
+	if current.buffer.pool.crowded() {
+		r.slow = true
+		r.discardFrom(0)
+	} else if r.file.service.ahead.crowded() {
+		r.slow = true
+		r.discardFrom(1)
 	}
 }
 
 func (r *reader) close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.discardAll()
+	r.discardFrom(0)
 	spareSlices.Put(r.scratch)
 }
 
-func (r *reader) discardAll() {
-	for _, f := range r.fetches {
+func (r *reader) discardFrom(i int) {
+	for _, f := range r.fetches[i:] {
 		f.discard()
 	}
-	r.fetches = nil
+	r.fetches = r.fetches[:i]
 }
 
 func (f *fetch) arrived() bool {
