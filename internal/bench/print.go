@@ -37,7 +37,7 @@ func (r *Report) Print(out io.Writer) error {
 		}
 		line("  Wait for a copy\tlongest %s, median %s", inSeconds(r.LongestWait), inSeconds(r.MedianWait))
 		line("  Delivered\t%s/s, through %d link drops", inBytes(int64(r.ExportRate)), drops)
-		line("  Per copy\t%s, %s on the wire, %.2f s of server CPU", inBytes(r.Copies[0].Bytes), inBytes(r.WireBytesPerCopy), r.CPUPerCopy)
+		line("  Per copy\t%s, %s on the wire, %.2f s of server CPU", inBytes(r.BytesPerCopy), inBytes(r.WireBytesPerCopy), r.CPUPerCopy)
 	}
 	if len(r.Copies) > 0 {
 		line("  Instants\t%d; the slowest export took %s to create", r.Instants, inSeconds(r.LongestCreate))

@@ -29,6 +29,7 @@ type Report struct {
 	BaselineCores    Number `json:"baseline_cores"`     // that the nodes keep busy
 	NightCores       Number `json:"night_cores"`
 	CPUPerCopy       Number `json:"cpu_s_per_copy"` // of the nodes, beyond the baseline's
+	BytesPerCopy     int64  `json:"bytes_per_copy"`
 	WireBytesPerCopy int64  `json:"wire_bytes_per_copy"`
 	PeakHeldBytes    int64  `json:"peak_held_bytes"`
 	PeakHistoryBytes int64  `json:"peak_history_bytes"`
@@ -226,7 +227,7 @@ func (r *Report) measureCopies() {
 	if r.Instants = len(instants); len(waits) > 0 {
 		slices.Sort(waits)
 		r.LongestWait, r.MedianWait = waits[len(waits)-1], waits[len(waits)/2]
-		r.WireBytesPerCopy = wireBytes / int64(len(waits))
+		r.BytesPerCopy, r.WireBytesPerCopy = bytes/int64(len(waits)), wireBytes/int64(len(waits))
 		r.ExportRate = Number(bytes) / max(lastDone-seconds(r.Config.dusk()), 1e-3)
 	}
 }
