@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
@@ -15,11 +16,13 @@ import (
 	"github.com/quarrytide/tidemark/internal/load"
 )
 
+// apiKeyShape tells the two uses of --key apart.
+var apiKeyShape = regexp.MustCompile(`^tm_[A-Z2-7]{26,}$`)
+
 // loadFlags are the flags of load that need checking before they are options.
 type loadFlags struct {
 	create                       bool
 	key                          repeatedFlag
-	primaryKey                   []string
 	decimalMark, dateOrder, zone string
 }
 
@@ -40,10 +43,9 @@ A file is checked first: if a line is bad, nothing is loaded. From a pipe, the r
 	var own loadFlags
 	common := addClientFlags(cmd)
 	key := cmd.PersistentFlags().Lookup("key")
-	key.Value, key.Usage = &own.key, key.Usage+"; with --create and no --primary-key, the key's columns instead"
+	key.Value, key.Usage = &own.key, key.Usage+"; with --create, also the primary key's comma-separated columns"
 	flags := cmd.Flags()
 	flags.BoolVar(&own.create, "create", false, "create the table from the file, unless it exists")
-	flags.StringSliceVar(&own.primaryKey, "primary-key", nil, "the key's `columns`, for --create")
 	flags.BoolVar(&opts.DryRun, "dry-run", false, "check the file and change nothing; with --create, print the table")
 	flags.StringVar(&opts.Format, "format", "", "`ndjson` or csv (default: by the content)")
 	flags.IntVar(&opts.SkipLines, "skip-lines", 0, "ignore the first `N` lines")
@@ -87,17 +89,15 @@ A file is checked first: if a line is bad, nothing is loaded. From a pipe, the r
 }
 
 func (f *loadFlags) apply(opts *load.Options, common *clientFlags) (err error) {
-	opts.CreateKey = f.primaryKey
-	switch {
-	case !f.create && len(f.primaryKey) > 0:
-		return usageErrorf("--primary-key goes with --create")
-	case f.create && len(f.primaryKey) == 0:
-		if len(f.key) == 0 || os.Getenv("TIDEMARK_KEY") == "" {
-			return usageErrorf("--create needs the key's columns: pass --primary-key COLUMNS, or --key COLUMNS with the API key in TIDEMARK_KEY")
+	for _, value := range f.key {
+		if !f.create || apiKeyShape.MatchString(strings.TrimSpace(value)) {
+			common.key = value
+		} else {
+			opts.CreateKey = append(opts.CreateKey, strings.Split(value, ",")...)
 		}
-		opts.CreateKey = strings.Split(f.key.String(), ",")
-	case len(f.key) > 0:
-		common.key = f.key[len(f.key)-1]
+	}
+	if f.create && len(opts.CreateKey) == 0 {
+		return usageErrorf("--create needs the primary key: pass --key COLUMNS")
 	}
 	switch opts.DateOrder = load.DateOrder(f.dateOrder); {
 	case opts.DateOrder != "" && opts.DateOrder != load.DayFirst && opts.DateOrder != load.MonthFirst:

@@ -8,26 +8,24 @@ import (
 )
 
 func TestLoadTellsKeyColumnsFromTheAPIKey(t *testing.T) {
-	for name, c := range map[string]struct {
+	const secret = "tm_ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	for _, c := range []struct {
 		flags       loadFlags
-		environment string
 		wantColumns []string
 		wantAPIKey  string
-		wantError   bool
 	}{
-		"no --create":      {flags: loadFlags{key: repeatedFlag{"secret"}}, wantAPIKey: "secret"},
-		"--primary-key":    {flags: loadFlags{create: true, key: repeatedFlag{"secret"}, primaryKey: []string{"a"}}, wantColumns: []string{"a"}, wantAPIKey: "secret"},
-		"--key repeated":   {flags: loadFlags{create: true, key: repeatedFlag{"a,b", "c"}}, environment: "secret", wantColumns: []string{"a", "b", "c"}},
-		"--key for both":   {flags: loadFlags{create: true, key: repeatedFlag{"secret", "a"}}, wantError: true},
-		"no columns":       {flags: loadFlags{create: true}, environment: "secret", wantError: true},
-		"--create missing": {flags: loadFlags{primaryKey: []string{"a"}}, wantError: true},
+		{loadFlags{key: repeatedFlag{"any"}}, nil, "any"},
+		{loadFlags{create: true, key: repeatedFlag{"a,b", "tm_id"}}, []string{"a", "b", "tm_id"}, ""},
+		{loadFlags{create: true, key: repeatedFlag{"a", secret, "b"}}, []string{"a", "b"}, secret},
 	} {
-		t.Setenv("TIDEMARK_KEY", c.environment)
 		var opts load.Options
 		var common clientFlags
-		err := c.flags.apply(&opts, &common)
-		if (err != nil) != c.wantError || err == nil && (!slices.Equal(opts.CreateKey, c.wantColumns) || common.key != c.wantAPIKey) {
-			t.Errorf("%s: columns %q, API key %q, error %v", name, opts.CreateKey, common.key, err)
+		if err := c.flags.apply(&opts, &common); err != nil || !slices.Equal(opts.CreateKey, c.wantColumns) || common.key != c.wantAPIKey {
+			t.Errorf("--key %q: columns %q, API key %q, error %v", c.flags.key, opts.CreateKey, common.key, err)
 		}
+	}
+	noColumns := loadFlags{create: true, key: repeatedFlag{secret}}
+	if noColumns.apply(new(load.Options), new(clientFlags)) == nil {
+		t.Error("--create was accepted without columns")
 	}
 }

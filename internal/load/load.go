@@ -25,6 +25,8 @@ import (
 	"github.com/quarrytide/tidemark/client"
 )
 
+const progressGap = 100 * time.Millisecond
+
 // Cluster is the part of [client.Client] that loading needs.
 type Cluster interface {
 	Table(ctx context.Context, name string) (client.Table, error)
@@ -94,10 +96,14 @@ func Load(ctx context.Context, cluster Cluster, table string, r io.Reader, opts 
 		opts.OnProgress = func(Progress) {}
 	}
 	j := &job{cluster: cluster, opts: opts}
-	if err := j.run(ctx, table, r); err != nil {
-		return j.report, fmt.Errorf("%w\n%s", err, j.report.outcome(err))
+	err := j.run(ctx, table, r)
+	if err == nil {
+		return j.report, nil
 	}
-	return j.report, nil
+	if errors.Is(err, context.Canceled) {
+		err = errors.New("interrupted") // not wrapped, lest callers drop what follows as noise
+	}
+	return j.report, fmt.Errorf("%w. %s", err, j.report.outcome(err))
 }
 
 // outcome tells the user where a failed load has left the table.
@@ -182,15 +188,31 @@ func (j *job) write(ctx context.Context, source chunks) error {
 	if err != nil {
 		return err
 	}
+	defer j.watch(w)()
 	var stopped error
 	for b, err := range inParallel(ctx, source, j.reading.convert) {
 		// With an error come the good rows before it.
 		if stopped = cmp.Or(w.add(b.rows), err); stopped != nil {
 			break
 		}
-		j.opts.OnProgress(Progress{Rows: w.Tally().Rows, Total: j.report.Checked})
 	}
 	err = w.Close()
 	j.report.Tally = w.Tally()
 	return cmp.Or(err, stopped)
+}
+
+// watch reports the writer's progress until it is stopped.
+func (j *job) watch(w *Writer) (stop func()) {
+	done := make(chan struct{})
+	go func() {
+		for tick := time.Tick(progressGap); ; {
+			select {
+			case <-tick:
+				j.opts.OnProgress(Progress{Rows: w.Tally().Rows, Total: j.report.Checked})
+			case done <- struct{}{}:
+				return
+			}
+		}
+	}()
+	return func() { <-done }
 }

@@ -15,7 +15,7 @@ const (
 var (
 	errNotNumber = errors.New("is not a number")
 	errOtherMark = errors.New("does not have the decimal mark of the other numbers")
-	errWhichMark = errors.New("could have a decimal mark or a thousands separator: pass --decimal-mark . or --decimal-mark ,")
+	errWhichMark = errors.New("could have a decimal mark or a thousands separator: pass --decimal-mark '.' or --decimal-mark ','")
 	errRounded   = errors.New("may have lost digits in a spreadsheet: write it in full")
 
 	// groupSpaces turns the thousands separators that cannot be decimal marks into one.
