@@ -31,3 +31,18 @@ which half was wrong. With one corrupt node first in one range and second in the
 The idle limit must not end an export whose client reads slowly, and must end one whose client has stopped. Finished writes
 are a poor sign, since Linux lets a send buffer grow to megabytes. Downloads set `TCP_NOTSENT_LOWAT`, and poll the
 socket's acknowledged bytes five times a second. What the client's own kernel buffers stays invisible.
+
+## Measured
+
+Five nodes on one shared machine (16 cores), a million rows of 249 bytes, no live load, one uncompressed download, one run each.
+The cache held 69 MB for the 249 MB file.
+
+| Case | Whole file | Longest pause |
+|---|---|---|
+| Nothing cached | 1.9 s | 0.05 s |
+| All cached | 0.6 s | 0.02 s |
+| Another node killed in mid-download (4 runs) | 1.3 to 1.5 s | 0.05 s |
+| Another node paused (4 runs) | 3.1 to 4.1 s | 0.92 s |
+| Cached, beside 400 newly stalled connections, which with it added 91 MiB to the node | 2.4 s | 1.3 s |
+
+A resume at a random offset took at most 57 ms to its first byte (20 tries, most not cached).
