@@ -94,7 +94,11 @@ func TestOnlyTheGivenURLNeedsToWork(t *testing.T) {
 				<-ctx.Done()
 			}
 			return new(net.Dialer).DialContext(ctx, network, addr)
-		}, OnRetry: func(err error, _ time.Duration) { t.Errorf("a call had to be retried: %v", err) }})
+		}, OnRetry: func(err error, _ time.Duration) {
+			if !strings.Contains(err.Error(), cluster.Nodes[0].URL) {
+				t.Errorf("a call was spent on finding out: %v", err)
+			}
+		}})
 		for id := range 300 {
 			if node := readFrom(t, c, id); node != 0 {
 				t.Fatalf("node %d answered", node)

@@ -18,8 +18,9 @@ import (
 
 const (
 	// stallCheck is how long a fetch may gain nothing before its node is probed, and then how
-	// long the probe may take. A paused node is left after two to three of these.
-	stallCheck = 400 * time.Millisecond
+	// long the probe may take.
+	stallCheck = 350 * time.Millisecond
+	watchEvery = 50 * time.Millisecond
 	// maxBadCopies is how often a piece may arrive whole but wrong before the download fails.
 	maxBadCopies = 3
 	// bufferSlack lets the zstd decoder use its fast path, which writes a little past the end.
@@ -185,17 +186,23 @@ func fill(buf []byte, r io.Reader) ([]byte, error) {
 // nodes could be asked. A node that answers probes may be silent: it is rendering, or holding back.
 func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, body *watchedBody, interval, slow time.Duration) {
 	start := time.Now()
-	heard := start
-	for tick := time.Tick(interval); ; {
+	heard, probed := start, start
+	for tick := time.Tick(watchEvery); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick:
 		}
-		if body.moved.Swap(false) || body.throttled.Load() {
+		switch {
+		case body.moved.Swap(false) || body.throttled.Load():
 			heard = time.Now()
-		} else if time.Since(heard) > silenceLimit || (!f.client.nodes.answers(n, interval) && !body.moved.Load()) {
+		case time.Since(heard) > silenceLimit:
 			cancel(errSilent)
+		case time.Since(heard) > interval && time.Since(probed) > interval:
+			if !f.client.nodes.answers(n, interval) && !body.moved.Load() {
+				cancel(errSilent)
+			}
+			probed = time.Now()
 		}
 		if f.limiter == nil && time.Since(start) > slow && f.client.nodes.hasOther(append(f.pace.slowNodes(), n)) {
 			cancel(errSlow)

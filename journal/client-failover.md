@@ -19,6 +19,21 @@ export, makes all pieces slow, and changing node then only adds a hop.
 
 These options were reasoned about, not built and compared. `client/download_test.go` and `client/client_test.go` hold each case.
 
+## Measured
+
+The longest wait of any request while one node fails. Local node processes on a busy shared machine, one million rows,
+32 clients mixing reads and two-row transfers, and one download. No request failed.
+
+| Fault | Runs | Write | Read | Download pause |
+|---|---|---|---|---|
+| Kill, 3 nodes | 3 | 0.7 s | 0.7 s | 0.1 s |
+| Pause, 3 nodes, first version | 3 | 1.1 to 1.6 s | 0.8 to 2.1 s | 1.7 to 2.1 s |
+| Pause, 4 nodes, as it is now | 6 | 1.1 to 1.5 s | 0.8 to 1.1 s | 0.9 to 1.7 s |
+
+The first version looked at a piece only every 400 ms, so it could take 1.2 s to leave a paused node. It now looks every
+50 ms and leaves after 0.7 to 0.8 s. The rest of each wait is the cluster's own: an election, or the next node's finding out
+that its peer is silent. The one read of 2.1 s, with the oracle's node paused, did not come back and is not explained.
+
 ## Traps
 
 - `net/http` resends a POST by itself if it has an `Idempotency-Key` and a `GetBody`. A refused connection on that hidden

@@ -9,11 +9,16 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"time"
 
 	"github.com/gofrs/flock"
 )
 
-const copyBufferBytes = 1 << 20
+const (
+	copyBufferBytes = 1 << 20
+	// lockGrace is for a run that has just been killed: it holds its lock until its last sync returns.
+	lockGrace = 2 * time.Second
+)
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -97,8 +102,10 @@ func renameDurably(from, to string) error {
 // lock keeps other runs away from a target. The system drops it if the process dies.
 func lock(p paths) (unlock func(), err error) {
 	l := flock.New(p.lock)
-	locked, err := l.TryLock()
-	if err != nil {
+	ctx, cancel := context.WithTimeout(context.Background(), lockGrace)
+	defer cancel()
+	locked, err := l.TryLockContext(ctx, lockGrace/100)
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return nil, fmt.Errorf("cannot write beside %s: %w", p.target, err)
 	}
 	// The last holder removes the file, and a lock on a removed file keeps nobody out.

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/quarrytide/tidemark/client"
@@ -373,11 +374,22 @@ func TestAPrivateFileStaysPrivate(t *testing.T) {
 func TestASecondRunIsLockedOut(t *testing.T) {
 	p := newPullTest(t)
 	second := p.job
-	p.job.Progress = func(int64, int64) {
+	p.job.Progress = func(done, _ int64) {
+		if done > 0 {
+			return
+		}
 		if _, err := second.ToFile(t.Context(), p.paths.target); err == nil || !strings.Contains(err.Error(), "another tidemark pull") {
 			t.Errorf("the second run gave %v", err)
 		}
 	}
+	p.finish(1, "")
+}
+
+func TestARunWaitsForADyingOne(t *testing.T) {
+	p := newPullTest(t)
+	dying := flock.New(p.paths.lock)
+	p.must(dying.Lock())
+	time.AfterFunc(100*time.Millisecond, func() { _ = dying.Unlock() })
 	p.finish(1, "")
 }
 
