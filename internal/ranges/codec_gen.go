@@ -742,8 +742,8 @@ func (z *Command) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -757,6 +757,7 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "TS")
 		return
 	}
+	o = msgp.AppendBool(o, z.Await)
 	return
 }
 
@@ -811,6 +812,14 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Await, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Await")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -825,7 +834,7 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Commit) Msgsize() (s int) {
-	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.TS.Msgsize()
+	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.TS.Msgsize() + msgp.BoolSize
 	return
 }
 

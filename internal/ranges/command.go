@@ -16,7 +16,7 @@ type Command struct {
 	OnePhase *OnePhase
 	Prepare  *Prepare
 	Decide   *Decide
-	Commit   *Commit // answered once every write is applied
+	Commit   *Commit
 	Abort    *TxnID
 	Forget   []TxnID // decisions that every participant has acted on
 
@@ -73,6 +73,9 @@ type Bounds struct{ First, Last base.Key }
 type Commit struct {
 	Txn TxnID
 	TS  base.Timestamp
+	// Await holds the answer until every write here is applied. Ask for that only once all
+	// participants have been told: two attempts can each be waiting for the other's commit.
+	Await bool
 }
 
 // Split cuts a range in two. The left half keeps the range's id.
@@ -116,7 +119,7 @@ type Result struct {
 	// TS is the commit timestamp or, after Prepare, a floor that the commit must exceed.
 	TS      base.Timestamp
 	Txn     TxnID
-	Waiting bool // after Decide: some of the writes here are not applied yet
+	Waiting bool // after Decide or Commit: some of the writes here are not applied yet
 	Failure *base.Error
 	Section base.Extent // after Seal
 }

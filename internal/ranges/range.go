@@ -136,7 +136,10 @@ func (r *Range) dispatch(c *Command) machine.Outcome {
 		return r.answer(r.decide(c.Key, c.Decide))
 	case c.Commit != nil:
 		r.commit(c.Commit.Txn, c.Commit.TS)
-		return r.await(c.Key, func() (Result, bool) { return Result{}, r.prepared[c.Commit.Txn] == nil })
+		return r.await(c.Key, func() (Result, bool) {
+			waiting := r.prepared[c.Commit.Txn] != nil
+			return Result{Waiting: waiting}, !waiting || !c.Commit.Await
+		})
 	case c.Abort != nil:
 		r.abort(*c.Abort)
 	case c.Forget != nil:

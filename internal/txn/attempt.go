@@ -90,8 +90,12 @@ func (a *attempt) abort() {
 
 // apply has a decided attempt applied wherever the decision itself did not do that.
 func (a *attempt) apply(ctx context.Context, decision ranges.Result) (base.Timestamp, error) {
-	rest := slices.DeleteFunc(slices.Clone(a.locked), func(b ranges.Bounds) bool {
-		return !decision.Waiting && decision.Span.Contains(b.First) && decision.Span.Contains(b.Last)
+	untold := slices.DeleteFunc(slices.Clone(a.locked), func(b ranges.Bounds) bool {
+		return decision.Span.Contains(b.First) && decision.Span.Contains(b.Last)
 	})
-	return a.applyAt(ctx, rest, ranges.Commit{Txn: a.id, TS: decision.TS})
+	var waiting []base.Span
+	if decision.Waiting {
+		waiting = append(waiting, decision.Span)
+	}
+	return a.applyAt(ctx, untold, waiting, ranges.Commit{Txn: a.id, TS: decision.TS})
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -22,7 +23,7 @@ var ErrRefused = errors.New("a range refused the command")
 // It goes by the spans that the ranges answer with, so that a split cannot hide one from it.
 // visit, if not nil, sees each answer; a range may be seen more than once.
 func Broadcast(ctx context.Context, cluster Cluster, spans []base.Span, command ranges.Command, visit func(ranges.Result)) error {
-	for {
+	for len(spans) > 0 {
 		var parts []base.Span
 		var commands []ranges.Command
 		for _, span := range spans {
@@ -50,12 +51,13 @@ func Broadcast(ctx context.Context, cluster Cluster, spans []base.Span, command 
 			}
 		}
 		if len(spans) == 0 {
-			return nil
+			break
 		}
 		if err := cluster.Sleep(ctx, retryPause); err != nil {
-			return errors.Join(err, failure)
+			return cmp.Or(failure, err)
 		}
 	}
+	return nil
 }
 
 func spansOf(bounds []ranges.Bounds) []base.Span {

@@ -153,16 +153,26 @@ func (t *transaction) earlierOutcome(ctx context.Context, record ranges.Result) 
 	for _, batch := range byRange(t.cluster, t.writes) {
 		everywhere = append(everywhere, boundsOf(batch))
 	}
-	return t.applyAt(ctx, everywhere, ranges.Commit{Txn: record.Txn, TS: record.TS})
+	return t.applyAt(ctx, everywhere, nil, ranges.Commit{Txn: record.Txn, TS: record.TS})
 }
 
-func (t *transaction) applyAt(ctx context.Context, where []ranges.Bounds, commit ranges.Commit) (base.Timestamp, error) {
-	if len(where) > 0 {
-		if err := Broadcast(ctx, t.cluster, spansOf(where), ranges.Command{Commit: &commit}, nil); err != nil {
-			t.doubt, t.obstacle = true, err
-			return 0, t.giveUp()
+// applyAt tells the participants that do not know of a commit, and then waits
+// for those where it has to take its turn behind other sharers of a key.
+func (t *transaction) applyAt(ctx context.Context, untold []ranges.Bounds, waiting []base.Span, commit ranges.Commit) (base.Timestamp, error) {
+	err := Broadcast(ctx, t.cluster, spansOf(untold), ranges.Command{Commit: &commit}, func(r ranges.Result) {
+		if r.Waiting {
+			waiting = append(waiting, r.Span)
 		}
+	})
+	if err == nil {
+		t.finish(commit.Txn, t.home)
+		await := commit
+		await.Await = true
+		err = Broadcast(ctx, t.cluster, waiting, ranges.Command{Commit: &await}, nil)
 	}
-	t.finish(commit.Txn, t.home)
+	if err != nil {
+		t.doubt, t.obstacle = true, err
+		return 0, t.giveUp()
+	}
 	return commit.TS, nil
 }
