@@ -1,0 +1,27 @@
+# Hot accounts
+
+## Problem
+
+Under Zipf 0.99 one account takes about 1,900 writes a second. A lock held across a two-phase commit lasts
+about 10 ms on a real network, which allows 100.
+
+## Decision
+
+Writes that succeed in any order share a key: adds with adds, and puts and deletes with each other. They are applied
+in timestamp order. A transaction takes its timestamp after its prepares, so a committed write waits only for sharers
+that were prepared before its commit reached the log. An add that could overflow in some order does not share.
+
+Applying sharers in arrival order would have been simpler, but a pin between two of their timestamps would then see a
+sum that never existed.
+
+Writes that cannot share follow wait-die. A refused one leaves a claim for 200 ms that keeps younger ones out,
+or a stream of adds would starve an `if_version` for ever.
+
+## What failed
+
+A commit used to be answered only once it was applied. With a node killed under Zipf load, one run in three had
+transactions hang for 10 s. Two of them each waited, in one range, for the other's commit. Both commits had been lost
+with the node, and each coordinator would resend only after its other answers were in.
+
+We had reasoned about this cycle for the decision, and missed that any resend closes it again. Now a coordinator tells
+every participant first, and only then waits.
