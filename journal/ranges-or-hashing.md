@@ -25,7 +25,7 @@ The plan kept totals for each range. That had two faults. A split would have to 
 while writes went on. And a resume would scan as much to find its row: half a second, against a target of 0.2.
 
 So totals are kept for segments of at most 4 MiB. A segment that outgrows that is halved by a scan in the apply loop,
-which takes about 10 ms and needs no protocol, since every replica does the same. Ranges split at segment boundaries,
+which reads some 8,000 narrow rows and needs no protocol, since every replica does the same. Ranges split at segment boundaries,
 with no scan. The segments at a pin are the export's pieces.
 
 The price is about 100 totals in each range's state, which is one reason for the [write buffer](write-buffer.md).

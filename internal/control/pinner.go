@@ -47,8 +47,8 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 		return *answer, nil
 	}
 	fresh := c.Export == nil || c.Export.Snapshot == ""
-	if refusal := l.admit(fresh); refusal != nil {
-		return meta.Result{Err: refusal}, nil
+	if verdict := (meta.Result{Err: l.admit(fresh)}); verdict.Err != nil {
+		return verdict, nil
 	}
 	if !fresh {
 		return l.propose(ctx, &meta.Command{Claim: &c})

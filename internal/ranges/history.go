@@ -49,7 +49,7 @@ func (r *Range) keep(key base.Key, old Version, ts base.Timestamp, bytes int64) 
 		r.state.Buckets = slices.Insert(r.state.Buckets, i, bucket)
 	}
 	r.state.Buckets[i].Bytes += bytes
-	r.store.Set(bucket.prefix()+string(key), old.Row)
+	r.store.Set(bucket.prefix()+string(key), old.encode())
 }
 
 func (r *Range) dropUnseenBuckets() {

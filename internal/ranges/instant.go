@@ -84,7 +84,7 @@ func (in Instant) history(view machine.Scanner, span base.Span) []oldRow {
 				arena = make([]byte, 0, max(need, arenaBytes))
 			}
 			both := append(append(arena, key...), value...)
-			rows, arena = append(rows, oldRow{both[:len(key)], both[len(key):]}), both[len(both):]
+			rows, arena = append(rows, oldRow{both[:len(key)], decodeVersion(both[len(key):]).Row}), both[len(both):]
 			return true
 		})
 	}

@@ -23,6 +23,10 @@ func Current(get func(key string) []byte, key base.Key) Version {
 	return decodeVersion(get(machine.RowSpace + string(key)))
 }
 
+func (v Version) encode() []byte {
+	return append(appendTimestamp(make([]byte, 0, timestampLen+len(v.Row)), v.TS), v.Row...)
+}
+
 func decodeVersion(value []byte) Version {
 	if value == nil {
 		return Version{}
@@ -102,7 +106,7 @@ func (r *Range) replace(key base.Key, old Version, ts base.Timestamp, row schema
 		r.store.Delete(machine.RowSpace + string(key))
 	} else {
 		change = r.table.Measure(row)
-		value := append(appendTimestamp(make([]byte, 0, timestampLen+len(row)), ts), row...)
+		value := Version{ts, row}.encode()
 		r.store.Set(machine.RowSpace+string(key), value)
 		now = decodeVersion(value)
 	}

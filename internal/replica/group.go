@@ -126,7 +126,7 @@ func (g *group) tick(diskStalled bool) {
 // process hands out the work that Raft has ready.
 func (g *group) process() {
 	g.touched = false
-	if g.Replica.group != g {
+	if g.group != g {
 		return // stopped
 	}
 	if g.leading {
