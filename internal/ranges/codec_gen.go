@@ -364,25 +364,35 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Abort == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Abort.Coordinator.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Abort", "Coordinator")
 			return
 		}
 		o = msgp.AppendUint64(o, z.Abort.Serial)
+		o, err = z.Abort.Began.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Abort", "Began")
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Forget)))
 	for za0001 := range z.Forget {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Forget[za0001].Coordinator.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Forget", za0001, "Coordinator")
 			return
 		}
 		o = msgp.AppendUint64(o, z.Forget[za0001].Serial)
+		o, err = z.Forget[za0001].Began.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Forget", za0001, "Began")
+			return
+		}
 	}
 	o, err = z.Arm.MarshalMsg(o)
 	if err != nil {
@@ -550,6 +560,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0002--; zb0002 == 0 {
 					break
 				}
+				bts, err = z.Abort.Began.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Abort", "Began")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
 				for ; zb0002 > 0; zb0002-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -592,6 +610,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Forget[za0001].Serial, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Forget", za0001, "Serial")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Forget[za0001].Began.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forget", za0001, "Began")
 					return
 				}
 				if zb0004--; zb0004 == 0 {
@@ -721,11 +747,11 @@ func (z *Command) Msgsize() (s int) {
 	if z.Abort == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Abort.Coordinator.Msgsize() + msgp.Uint64Size
+		s += 1 + z.Abort.Coordinator.Msgsize() + msgp.Uint64Size + z.Abort.Began.Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0001 := range z.Forget {
-		s += 1 + z.Forget[za0001].Coordinator.Msgsize() + msgp.Uint64Size
+		s += 1 + z.Forget[za0001].Coordinator.Msgsize() + msgp.Uint64Size + z.Forget[za0001].Began.Msgsize()
 	}
 	s += z.Arm.Msgsize() + z.Seal.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.Unpin {
@@ -744,14 +770,19 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Txn", "Coordinator")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Txn.Serial)
+	o, err = z.Txn.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn", "Began")
+		return
+	}
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -788,6 +819,14 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Txn.Serial, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Txn", "Serial")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Txn.Began.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn", "Began")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -834,7 +873,7 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Commit) Msgsize() (s int) {
-	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.TS.Msgsize() + msgp.BoolSize
+	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + z.TS.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -843,14 +882,19 @@ func (z *Decide) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Txn", "Coordinator")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Txn.Serial)
+	o, err = z.Txn.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn", "Began")
+		return
+	}
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -911,6 +955,14 @@ func (z *Decide) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Txn.Serial, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Txn", "Serial")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Txn.Began.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn", "Began")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1023,7 +1075,7 @@ func (z *Decide) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Decide) Msgsize() (s int) {
-	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.TS.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + z.TS.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Participants {
 		s += 1 + z.Participants[za0001].First.Msgsize() + z.Participants[za0001].Last.Msgsize()
 	}
@@ -1041,14 +1093,19 @@ func (z *Decision) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Txn", "Coordinator")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Txn.Serial)
+	o, err = z.Txn.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn", "Began")
+		return
+	}
 	o, err = z.Home.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Home")
@@ -1109,6 +1166,14 @@ func (z *Decision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Txn.Serial, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Txn", "Serial")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Txn.Began.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn", "Began")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1210,7 +1275,7 @@ func (z *Decision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Decision) Msgsize() (s int) {
-	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Home.Msgsize() + z.TS.Msgsize() + z.Since.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + z.Home.Msgsize() + z.TS.Msgsize() + z.Since.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Participants {
 		s += 1 + z.Participants[za0001].First.Msgsize() + z.Participants[za0001].Last.Msgsize()
 	}
@@ -1385,14 +1450,19 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "TS")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Txn", "Coordinator")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Txn.Serial)
+	o, err = z.Txn.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn", "Began")
+		return
+	}
 	if z.Failure == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1445,6 +1515,14 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
+			bts, err = z.Txn.Began.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn", "Began")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
 			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -1489,7 +1567,7 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 1 + z.TS.Msgsize() + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size
+	s = 1 + z.TS.Msgsize() + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize()
 	if z.Failure == nil {
 		s += msgp.NilSize
 	} else {
@@ -1657,14 +1735,19 @@ func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Txn", "Coordinator")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Txn.Serial)
+	o, err = z.Txn.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn", "Began")
+		return
+	}
 	o = msgp.AppendUint64(o, uint64(z.Age))
 	o, err = z.Home.MarshalMsg(o)
 	if err != nil {
@@ -1709,6 +1792,14 @@ func (z *Prepare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Txn.Serial, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Txn", "Serial")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Txn.Began.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn", "Began")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1780,7 +1871,7 @@ func (z *Prepare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Prepare) Msgsize() (s int) {
-	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Home.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + msgp.Uint64Size + z.Home.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
@@ -1792,14 +1883,19 @@ func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
 	o = append(o, 0x98)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Txn", "Coordinator")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Txn.Serial)
+	o, err = z.Txn.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn", "Began")
+		return
+	}
 	o = msgp.AppendUint64(o, uint64(z.Age))
 	o, err = z.Home.MarshalMsg(o)
 	if err != nil {
@@ -1856,6 +1952,14 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Txn.Serial, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Txn", "Serial")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Txn.Began.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn", "Began")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1959,7 +2063,7 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Prepared) Msgsize() (s int) {
-	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Home.Msgsize() + z.Since.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + msgp.Uint64Size + z.Home.Msgsize() + z.Since.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
@@ -1970,8 +2074,8 @@ func (z *Prepared) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
@@ -1983,14 +2087,19 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "TS")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Txn", "Coordinator")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Txn.Serial)
+	o, err = z.Txn.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn", "Began")
+		return
+	}
 	o = msgp.AppendBool(o, z.Waiting)
 	if z.Failure == nil {
 		o = msgp.AppendNil(o)
@@ -2004,6 +2113,11 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Section.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Section")
+		return
+	}
+	o, err = z.Veto.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Veto")
 		return
 	}
 	return
@@ -2069,6 +2183,14 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0003--; zb0003 == 0 {
 				break
 			}
+			bts, err = z.Txn.Began.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn", "Began")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
 			for ; zb0003 > 0; zb0003-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -2115,6 +2237,14 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Veto.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Veto")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2129,13 +2259,13 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Result) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Span.Msgsize() + z.TS.Msgsize() + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + z.Span.Msgsize() + z.TS.Msgsize() + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + msgp.BoolSize
 	if z.Failure == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Failure.Msgsize()
 	}
-	s += z.Section.Msgsize()
+	s += z.Section.Msgsize() + z.Veto.Msgsize()
 	return
 }
 
@@ -2251,9 +2381,9 @@ func (z *Split) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 16
+	// map header, size 17
 	// string "Descriptor"
-	o = append(o, 0xde, 0x0, 0x10, 0xaa, 0x44, 0x65, 0x73, 0x63, 0x72, 0x69, 0x70, 0x74, 0x6f, 0x72)
+	o = append(o, 0xde, 0x0, 0x11, 0xaa, 0x44, 0x65, 0x73, 0x63, 0x72, 0x69, 0x70, 0x74, 0x6f, 0x72)
 	o, err = z.Descriptor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Descriptor")
@@ -2343,6 +2473,13 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Claims", za0004)
 			return
 		}
+	}
+	// string "Veto"
+	o = append(o, 0xa4, 0x56, 0x65, 0x74, 0x6f)
+	o, err = z.Veto.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Veto")
+		return
 	}
 	// string "Epochs"
 	o = append(o, 0xa6, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
@@ -2568,6 +2705,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Veto":
+			bts, err = z.Veto.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Veto")
+				return
+			}
 		case "Epochs":
 			var zb0007 uint32
 			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2709,7 +2852,7 @@ func (z *State) Msgsize() (s int) {
 	for za0004 := range z.Claims {
 		s += z.Claims[za0004].Msgsize()
 	}
-	s += 7 + msgp.ArrayHeaderSize + (len(z.Epochs) * (msgp.Uint32Size)) + 5 + msgp.ArrayHeaderSize
+	s += 5 + z.Veto.Msgsize() + 7 + msgp.ArrayHeaderSize + (len(z.Epochs) * (msgp.Uint32Size)) + 5 + msgp.ArrayHeaderSize
 	for za0006 := range z.Pins {
 		s += z.Pins[za0006].Msgsize()
 	}
@@ -2752,14 +2895,19 @@ func (z Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TxnID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Coordinator.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Coordinator")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Serial)
+	o, err = z.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Began")
+		return
+	}
 	return
 }
 
@@ -2788,6 +2936,14 @@ func (z *TxnID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Began.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Began")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2802,7 +2958,7 @@ func (z *TxnID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TxnID) Msgsize() (s int) {
-	s = 1 + z.Coordinator.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Coordinator.Msgsize() + msgp.Uint64Size + z.Began.Msgsize()
 	return
 }
 

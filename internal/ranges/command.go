@@ -30,6 +30,7 @@ type Command struct {
 type TxnID struct {
 	Coordinator base.NodeID
 	Serial      uint64
+	Began       base.Time // only compared with a veto, so a wrong clock does no harm
 }
 
 // Age ranks transactions that want the same key: the lower is the older, and goes first.
@@ -105,7 +106,7 @@ const (
 	Moved           // the range does not hold all of the keys
 	Wait            // a younger transaction is in the way: keep other locks and try again
 	Die             // an older one is in the way: give up all locks and try again
-	Stale           // the timestamp is too low: take a new one
+	Stale           // the timestamp is too low, or the attempt is under a veto: take a new one
 	Failed          // a condition does not hold; see Failure
 	Aborted         // the attempt is not prepared here, and will never commit from now on
 	Repeated        // the transaction was committed earlier, by the attempt in Txn
@@ -122,4 +123,5 @@ type Result struct {
 	Waiting bool // after Decide or Commit: some of the writes here are not applied yet
 	Failure *base.Error
 	Section base.Extent // after Seal
+	Veto    base.Time   // after a stale Prepare: the next attempt must not begin before this
 }

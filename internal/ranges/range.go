@@ -4,6 +4,7 @@
 // Invariants:
 //   - The writes to one row are applied in timestamp order.
 //   - The segments tile the span, and their totals are those of the current rows.
+//   - An attempt that was found aborted at its home never commits.
 //   - A replaced version is kept in history if, and only if, a pin here can see it.
 //   - Once a pin is ready, no write at or below its timestamp is ever applied.
 //   - A range does not split between a pin's arming and its being ready.
@@ -35,7 +36,10 @@ type State struct {
 	Prepared  []*Prepared
 	Decisions []Decision
 	Claims    []Claim
-	Epochs    []Epoch // that hold outcomes for repeats, oldest first
+	// Veto bars the attempts that began before it from preparing at their home. It stands in
+	// for a record of each one that was aborted here before its prepare arrived.
+	Veto   base.Time
+	Epochs []Epoch // that hold outcomes for repeats, oldest first
 
 	Pins      []Pin // oldest first
 	Buckets   []Bucket

@@ -74,6 +74,9 @@ func (r *Range) prepare(c *Prepare) Result {
 	if !r.holdsAll(c.Writes) {
 		return Result{Status: Moved}
 	}
+	if c.Txn.Began < r.state.Veto && r.span().Contains(c.Home) {
+		return Result{Status: Stale, Veto: r.state.Veto}
+	}
 	if status := r.contend(c); status != OK {
 		return Result{Status: status}
 	}
@@ -127,7 +130,11 @@ func (r *Range) decide(home base.Key, c *Decide) Result {
 		r.record(home, c.Repeat, Outcome{Failure: c.Failure})
 		return Result{Status: Failed, Failure: c.Failure}
 	}
-	if c.TS == 0 || r.prepared[c.Txn] == nil {
+	if r.prepared[c.Txn] == nil {
+		r.state.Veto = max(r.state.Veto, c.Txn.Began+1)
+		return Result{Status: Aborted}
+	}
+	if c.TS == 0 {
 		r.abort(c.Txn)
 		return Result{Status: Aborted}
 	}
@@ -172,14 +179,16 @@ func (l *lock) place(txn *Prepared) int {
 }
 
 // gather returns the whole state, with only those prepared writes that are not yet applied.
+// Replicas that have applied the same commands gather the same state.
 func (r *Range) gather() State {
 	s := r.state
 	for _, txn := range r.prepared {
 		s.Prepared = append(s.Prepared, txn.only(func(w Write) bool { return r.locks[w.Key].place(txn) >= 0 }))
 	}
 	slices.SortFunc(s.Prepared, func(a, b *Prepared) int { return cmp.Compare(a.Serial, b.Serial) })
-	s.Decisions = slices.Collect(maps.Values(r.decisions))
-	s.Claims = slices.Collect(maps.Values(r.claims))
+	s.Decisions = slices.SortedFunc(maps.Values(r.decisions), func(a, b Decision) int { return cmp.Compare(a.TS, b.TS) })
+	s.Claims = slices.SortedFunc(maps.Values(r.claims), func(a, b Claim) int { return cmp.Compare(a.Key, b.Key) })
+	s.Claims = slices.DeleteFunc(s.Claims, func(c Claim) bool { return c.Until <= s.Now })
 	return s
 }
 

@@ -62,6 +62,9 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 				a.locked, a.floor = append(a.locked, boundsOf(batches[i])), max(a.floor, reply.TS)
 			case reply.Status == ranges.Failed:
 				a.failure, obstacle = reply.Failure, reply.Failure
+			case reply.Status == ranges.Stale:
+				a.heed(reply.Veto)
+				obstacle = errGivenUp
 			case reply.Status == ranges.Die || waited > maxWait:
 				obstacle = errContended
 			default:

@@ -33,6 +33,7 @@ type transaction struct {
 var (
 	errRetry     = errors.New("the attempt did not commit")
 	errContended = errors.New("other transactions kept its rows locked")
+	errGivenUp   = errors.New("a range gave up waiting for it")
 )
 
 // Commit runs a transaction until it has an outcome or ctx ends.
@@ -135,7 +136,7 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 	case reply.Err != nil:
 		return t.retry(reply.Err)
 	case reply.Status == ranges.Aborted:
-		return t.retry(errors.New("a range gave up waiting for it"))
+		return t.retry(errGivenUp)
 	}
 	return t.earlierOutcome(ctx, reply.Result)
 }

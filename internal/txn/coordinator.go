@@ -51,6 +51,7 @@ type Coordinator struct {
 
 	mu       sync.Mutex
 	serial   uint64
+	veto     base.Time // the highest that any range has answered with
 	running  map[ranges.TxnID]struct{}
 	finished []finished // decisions that can be forgotten
 }
@@ -74,12 +75,20 @@ func (c *Coordinator) Running(id ranges.TxnID) bool {
 }
 
 func (c *Coordinator) begin() ranges.TxnID {
+	now := c.cluster.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.serial++
-	id := ranges.TxnID{Coordinator: c.node, Serial: c.serial}
+	id := ranges.TxnID{Coordinator: c.node, Serial: c.serial, Began: max(now, c.veto)}
 	c.running[id] = struct{}{}
 	return id
+}
+
+// heed makes later attempts pass a range's veto, even if this node's clock is behind.
+func (c *Coordinator) heed(veto base.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.veto = max(c.veto, veto)
 }
 
 func (c *Coordinator) end(id ranges.TxnID) {
