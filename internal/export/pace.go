@@ -1,6 +1,19 @@
 package export
 
-import "context"
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/governor"
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+// Governor says when background work may go on.
+type Governor interface {
+	Wait(ctx context.Context, party governor.Party, cost time.Duration) error
+}
 
 // sliceBytes is the most that is rendered, decompressed or sent between two calls of
 // [Service.pace]. It is also the uncompressed size of a frame.
@@ -17,9 +30,61 @@ const (
 	workKinds
 )
 
-// pace accounts for one slice of work, and says whether to go on. All of an export's
-// work passes through here, with no lock held, so this is where it can be slowed.
+// nanosPerByte is about what each kind of work costs a core. Only the ratios matter much,
+// since the governor finds its rate by watching latency.
+var nanosPerByte = [workKinds]float64{rendering: 6, inspecting: 1, toPeer: 1, toClient: 1}
+
+type pacer struct {
+	governor Governor
+	wire     atomic.Int64 // bytes sent to clients
+
+	mu       sync.Mutex
+	lastWire int64
+	lastAt   time.Time
+	rate     int64
+}
+
+type partyKey struct{}
+
+// withParty charges what is done under ctx to the export's partner.
+// Other keys stand for no one partner, so each of their exports counts as one.
+func (f *File) withParty(ctx context.Context) context.Context {
+	party := governor.Party(f.export.ID)
+	if v, err := f.service.source.View(); err == nil {
+		for _, key := range v.Keys {
+			if key.ID == f.export.Owner && key.Role == meta.Partner {
+				party = governor.Party("key " + key.Name)
+			}
+		}
+	}
+	return context.WithValue(ctx, partyKey{}, party)
+}
+
+// pace accounts for one slice of work, and waits until there is room for it.
+// All of an export's work passes through here, with no lock held.
 func (s *Service) pace(ctx context.Context, w work, bytes int) error {
 	s.metrics.paced[w].Add(float64(bytes))
-	return context.Cause(ctx)
+	if w == toClient {
+		s.pacer.wire.Add(int64(bytes))
+	}
+	if err := context.Cause(ctx); err != nil || s.pacer.governor == nil {
+		return err
+	}
+	party := governor.Everyone
+	if w == toClient || w == inspecting {
+		party, _ = ctx.Value(partyKey{}).(governor.Party)
+	}
+	return s.pacer.governor.Wait(ctx, party, time.Duration(nanosPerByte[w]*float64(bytes)))
+}
+
+// WireRate returns the bytes a second that this node has lately sent to clients.
+func (s *Service) WireRate() int64 {
+	p := &s.pacer
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if since := time.Since(p.lastAt); since >= time.Second {
+		wire := p.wire.Load()
+		p.rate, p.lastWire, p.lastAt = int64(float64(wire-p.lastWire)/since.Seconds()), wire, time.Now()
+	}
+	return p.rate
 }

@@ -31,6 +31,7 @@ import (
 // Config is what a [Service] is built from.
 type Config struct {
 	Source     Source
+	Governor   Governor       // nil for no limit
 	Peers      *http.Client   // reaches the other nodes' Mux
 	Mux        *http.ServeMux // only peers may reach it
 	CacheDir   string         // emptied at the start
@@ -54,6 +55,7 @@ const sweepEvery = time.Second
 // Service is one node's part in serving exports.
 type Service struct {
 	source  Source
+	pacer   pacer
 	log     *slog.Logger
 	metrics *metrics
 	codec   *codec
@@ -87,6 +89,7 @@ func New(cfg Config) (*Service, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Service{
 		source:  cfg.Source,
+		pacer:   pacer{governor: cfg.Governor},
 		log:     cfg.Logger,
 		metrics: newMetrics(cfg.Metrics, cache),
 		codec:   codec,

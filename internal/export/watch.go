@@ -44,7 +44,7 @@ type watch struct {
 
 func (f *File) watch(ctx context.Context, request watched) *watch {
 	w := &watch{done: make(chan struct{}), started: time.Now()}
-	w.ctx, w.cancel = context.WithCancelCause(ctx)
+	w.ctx, w.cancel = context.WithCancelCause(f.withParty(ctx))
 	s := f.service
 	report := func() {
 		if request.poll() {

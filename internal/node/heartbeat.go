@@ -185,7 +185,8 @@ func (n *Node) leave(last *meta.View) {
 }
 
 func (n *Node) load(m *member) meta.Load {
-	load := n.governor.Report()
+	room := n.governor.Report()
+	load := meta.Load{ReadP99: room.ReadP99, BaselineP99: room.BaselineP99, Crowded: room.Crowded, ExportRate: n.exports.WireRate()}
 	load.HistoryBytes, load.CacheBytes = m.keeper.historyBytes.Load(), n.exports.CacheBytes()
 	if disk, err := vfs.Default.GetDiskUsage(n.Dir); err == nil {
 		load.DiskBytes, load.DiskFree = int64(disk.TotalBytes), int64(disk.AvailBytes)

@@ -27,6 +27,8 @@ const (
 	// A range with more requests a second than hotLoad splits, while its table has few ranges.
 	hotLoad          = 4000
 	hotRangesPerNode = 8
+	// A range with more than liveLoad has live traffic, and not just chores.
+	liveLoad = 20
 )
 
 // keeper looks after a node's replicas. It compares each with the catalog again and again, and
@@ -117,7 +119,9 @@ func (k *keeper) round(view *meta.View, urgent bool) {
 			k.chore(r, func(context.Context) { k.host.Remove(r) })
 			continue
 		}
-		wards[r] = k.look(r)
+		if wards[r] = k.look(r); wards[r].load > liveLoad {
+			k.node.governor.Stir()
+		}
 		if d.ID != base.MetaRange && r.Leads() {
 			k.tend(view, r, d, wards[r])
 			orphans = append(orphans, k.orphansOf(r, wards[r])...)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/control"
+	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/peer"
@@ -35,6 +36,8 @@ type member struct {
 const (
 	snapshotPath = "/snapshot"
 	postTime     = 5 * time.Second
+	// repairCost is about what either end spends on a byte of a snapshot.
+	repairCost = 3 * time.Nanosecond
 )
 
 // startMember starts the replicas and the loops. They run for as long as the process.
@@ -143,7 +146,9 @@ func (n network) Send(to base.NodeID, frame []byte) bool {
 
 func (n network) Alive(id base.NodeID) bool { return n.book.Alive(id) }
 
-func (n network) Pace(ctx context.Context, bytes int) error { return n.governor.Repair(ctx, bytes) }
+func (n network) Pace(ctx context.Context, bytes int) error {
+	return n.governor.Wait(ctx, governor.Everyone, time.Duration(bytes)*repairCost)
+}
 
 func (n network) Post(ctx context.Context, to base.NodeID, body io.Reader) error {
 	addr := n.book.Addr(to)

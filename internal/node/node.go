@@ -27,6 +27,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/control"
 	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/raftlog"
 	"github.com/quarrytide/tidemark/internal/replica"
@@ -68,7 +69,7 @@ type Node struct {
 	metrics   *prometheus.Registry
 	clock     clock
 	briefing  briefing
-	governor  *governor
+	governor  *governor.Governor
 
 	log       atomic.Pointer[raftlog.Log]
 	member    atomic.Pointer[member] // once it has joined
@@ -106,7 +107,8 @@ func Run(ctx context.Context, cfg Config) error {
 		public = tls.NewListener(public, cfg.TLS)
 	}
 	server := api.NewServer(api.New(api.Config{
-		Cluster: n, Exports: n.exports, Secret: cfg.Secret, Logger: cfg.Logger, Metrics: n.metrics, ObserveRead: n.governor.ObserveRead,
+		Cluster: n, Exports: n.exports, Secret: cfg.Secret, Logger: cfg.Logger, Metrics: n.metrics,
+		ObserveRead: func(d time.Duration) { n.governor.Observe(governor.Read, d) },
 	}), cfg.Logger)
 	go func() { _ = server.Serve(public) }() // it ends only when it is closed
 	defer server.Close()
@@ -142,7 +144,8 @@ func (n *Node) assemble() (err error) {
 	n.book = peer.NewBook(n.transport)
 	n.meta = control.NewClient(n.transport, n.metaCandidates)
 	n.briefing.init()
-	n.governor = newGovernor()
+	n.governor = governor.Start(context.Background())
+	n.transport.OnRoundTrip(func(_ string, rtt time.Duration) { n.governor.Observe(governor.Peer, rtt) })
 	n.handlePeers()
 
 	if n.CacheBytes == 0 {
@@ -153,7 +156,7 @@ func (n *Node) assemble() (err error) {
 		n.CacheBytes = int64(min(disk.TotalBytes/5, disk.AvailBytes/3))
 	}
 	n.exports, err = export.New(export.Config{
-		Source: n, Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
+		Source: n, Governor: n.governor, Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
 		CacheDir: filepath.Join(n.Dir, "cache"), CacheBytes: n.CacheBytes, Logger: n.Logger, Metrics: n.metrics,
 	})
 	return err

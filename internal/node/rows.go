@@ -8,6 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/control"
 	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/ranges"
@@ -58,7 +59,10 @@ func (n *Node) Commit(_ context.Context, req txn.Request) (base.Timestamp, error
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), commitTime)
 	defer cancel()
-	return n.member.Load().coordinator.Commit(ctx, req)
+	began := time.Now()
+	ts, err := n.member.Load().coordinator.Commit(ctx, req)
+	n.governor.Observe(governor.Commit, time.Since(began))
+	return ts, err
 }
 
 // checkRoom refuses a transaction that a range could not store on a majority of its disks.

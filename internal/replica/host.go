@@ -47,7 +47,7 @@ type Network interface {
 	Alive(base.NodeID) bool
 	// Post streams a body to a peer's [Host.ServeSnapshot].
 	Post(ctx context.Context, to base.NodeID, body io.Reader) error
-	// Pace waits until some more bytes of a snapshot may be sent.
+	// Pace waits until some more bytes of a snapshot may be sent or stored.
 	Pace(ctx context.Context, bytes int) error
 }
 

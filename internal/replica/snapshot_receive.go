@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -25,7 +26,8 @@ func (h *Host) ServeSnapshot(w http.ResponseWriter, req *http.Request) {
 		if err := control.SetReadDeadline(time.Now().Add(snapshotStall)); err != nil {
 			return 0, err
 		}
-		return req.Body.Read(p)
+		n, err := req.Body.Read(p)
+		return n, cmp.Or(err, h.Network.Pace(req.Context(), n))
 	}))
 	if err != nil {
 		w.Header().Set("Connection", "close")

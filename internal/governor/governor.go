@@ -1,0 +1,172 @@
+// Package governor gives exports and replica repair whatever room live traffic leaves on a node.
+//
+// It does not try to know what is scarce. CPU, disk and network all show up as the latency of live
+// requests, so it watches that, compares it with its level when no background work runs, and
+// moves one rate up or down. Background work asks for leave in slices of under a millisecond.
+package governor
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxSamples bounds one signal's samples in a period.
+	maxSamples = 1024
+	probeEvery = time.Millisecond
+	// liveFor is how long after the last live request the node still counts as having live traffic.
+	liveFor       = 2 * time.Second
+	reportPeriods = 20
+)
+
+// Governor is safe for concurrent use.
+type Governor struct {
+	queue   queue
+	samples [signals]samples
+	stirred atomic.Bool // there has been live traffic in this period
+	live    atomic.Bool
+	report  atomic.Pointer[Report]
+}
+
+// Report describes the last two seconds.
+type Report struct {
+	// ReadP99 is the tail of a point read as the node can see it: waking up, and then the handler.
+	ReadP99     time.Duration
+	BaselineP99 time.Duration // the same, when no background work last ran
+	Share       float64       // of one core, that background work may use; negative for no limit
+	Used        float64
+	Crowded     bool // live traffic leaves next to nothing
+}
+
+type samples struct {
+	mu   sync.Mutex
+	kept []time.Duration
+	seen int
+}
+
+// Start runs a governor until ctx ends.
+func Start(ctx context.Context) *Governor {
+	g := &Governor{}
+	g.queue.init()
+	g.report.Store(&Report{Share: unlimited})
+	go g.queue.run(ctx)
+	go g.steer(ctx)
+	go g.probe(ctx)
+	return g
+}
+
+// Wait returns when a party may do work that takes about so much of a core's time.
+func (g *Governor) Wait(ctx context.Context, party Party, cost time.Duration) error {
+	return g.queue.wait(ctx, party, cost)
+}
+
+// Observe records one latency.
+func (g *Governor) Observe(signal Signal, latency time.Duration) {
+	if signal == Read || signal == Commit {
+		g.Stir()
+	}
+	s := &g.samples[signal]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.seen++; len(s.kept) < maxSamples {
+		s.kept = append(s.kept, latency)
+	} else if i := rand.IntN(s.seen); i < maxSamples {
+		s.kept[i] = latency
+	}
+}
+
+// Stir says that the node is working for live requests, if only those that other nodes took.
+func (g *Governor) Stir() {
+	if !g.stirred.Load() {
+		g.stirred.Store(true)
+	}
+}
+
+// Report returns the latest figures.
+func (g *Governor) Report() Report { return *g.report.Load() }
+
+func (s *samples) take(reuse []time.Duration) []time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken := s.kept
+	s.kept, s.seen = reuse[:0], 0
+	return taken
+}
+
+func (g *Governor) steer(ctx context.Context) {
+	var steering steering
+	var reporter reporter
+	var taken [signals][]time.Duration
+	var lastLive time.Time
+	for last, tick := time.Now(), time.Tick(period); ctx.Err() == nil; {
+		<-tick
+		now := time.Now()
+		if g.stirred.Swap(false) {
+			lastLive = now
+		}
+		used, throttled := g.queue.account()
+		o := observation{live: now.Sub(lastLive) < liveFor, used: float64(used) / float64(now.Sub(last)), throttled: throttled}
+		for i := range taken {
+			taken[i] = g.samples[i].take(taken[i])
+			o.latency[i] = quantile(taken[i], quantiles[i])
+		}
+		share := steering.step(o)
+		g.queue.setShare(share)
+		g.live.Store(o.live)
+		if report, ready := reporter.add(taken, o.used); ready {
+			report.Share, report.Crowded = share, steering.crowded()
+			g.report.Store(&report)
+		}
+		last = now
+	}
+}
+
+// probe measures the wait that a request has before any handler could start a stopwatch.
+// Go's own figure for scheduling latency misses it: that counts only from when the network is polled.
+func (g *Governor) probe(ctx context.Context) {
+	alarm := newAlarm()
+	defer alarm.close()
+	for ctx.Err() == nil {
+		if !g.live.Load() {
+			time.Sleep(period)
+			continue
+		}
+		pause := probeEvery/2 + rand.N(probeEvery)
+		began := time.Now()
+		alarm.sleep(pause)
+		// Requests would have kept coming during a stall, and each would have waited for the rest of it.
+		late := min(max(time.Since(began)-pause, 1), period)
+		for ; late > 0; late -= probeEvery {
+			g.Observe(Wake, late)
+		}
+	}
+}
+
+// reporter gathers periods into reports.
+type reporter struct {
+	wakes, reads []time.Duration
+	used         float64
+	periods      int
+	baselines    []time.Duration // of the last quiet reports
+}
+
+func (r *reporter) add(taken [signals][]time.Duration, used float64) (report Report, ready bool) {
+	r.wakes, r.reads = append(r.wakes, taken[Wake]...), append(r.reads, taken[Read]...)
+	r.used += used / reportPeriods
+	if r.periods++; r.periods < reportPeriods {
+		return report, false
+	}
+	if report.Used = r.used; len(r.reads) > 0 {
+		report.ReadP99 = quantile(r.wakes, 0.99) + quantile(r.reads, 0.99)
+		if r.used <= leastShare {
+			r.baselines = append(r.baselines[max(0, len(r.baselines)+1-baselinePeriods/reportPeriods):], report.ReadP99)
+		}
+	}
+	report.BaselineP99 = quantile(slices.Clone(r.baselines), 0.5)
+	r.wakes, r.reads, r.used, r.periods = r.wakes[:0], r.reads[:0], 0, 0
+	return report, true
+}

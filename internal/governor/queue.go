@@ -1,0 +1,165 @@
+package governor
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Party is whoever a piece of background work is for. Parties that wait get equal shares,
+// however many goroutines each has.
+type Party string
+
+// Everyone is the party of work that is done once for all, such as rendering a piece.
+// The others all wait on it, so it weighs as much as they do together.
+const Everyone Party = ""
+
+// burstTime is how long a share can be saved up for. It covers the lateness of a timer.
+const burstTime = 1500 * time.Microsecond
+
+// queue hands out time at a given rate, in fair turns.
+type queue struct {
+	nudge chan struct{}
+
+	mu        sync.Mutex
+	share     float64       // time handed out for each unit of time that passes
+	credit    time.Duration // negative after a grant that it did not cover
+	filledAt  time.Time
+	lines     map[Party]*line // of the parties that wait
+	turn      time.Duration   // where a party that starts to wait joins in
+	used      time.Duration
+	throttled bool
+}
+
+type line struct {
+	served  time.Duration // weighted; the line with the least goes next
+	waiters []*waiter
+}
+
+type waiter struct {
+	cost    time.Duration
+	granted chan struct{}
+}
+
+func (q *queue) init() {
+	q.nudge, q.lines, q.share = make(chan struct{}, 1), map[Party]*line{}, unlimited
+}
+
+func (q *queue) wait(ctx context.Context, party Party, cost time.Duration) error {
+	q.mu.Lock()
+	if len(q.lines) == 0 && q.refill() {
+		q.spend(cost)
+		q.mu.Unlock()
+		return nil
+	}
+	l := q.lines[party]
+	if l == nil {
+		l = &line{served: q.turn}
+		q.lines[party] = l
+	}
+	w := &waiter{cost, make(chan struct{})}
+	l.waiters, q.throttled = append(l.waiters, w), true
+	first := len(q.lines) == 1 && len(l.waiters) == 1
+	q.mu.Unlock()
+	if first {
+		q.wake()
+	}
+
+	select {
+	case <-w.granted:
+		return nil
+	case <-ctx.Done():
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		l.waiters = slices.DeleteFunc(l.waiters, func(o *waiter) bool { return o == w })
+		return context.Cause(ctx)
+	}
+}
+
+func (q *queue) wake() {
+	select {
+	case q.nudge <- struct{}{}:
+	default:
+	}
+}
+
+// refill reports whether there is credit for more work.
+func (q *queue) refill() bool {
+	if q.share == unlimited {
+		q.credit = 0
+		return true
+	}
+	now := time.Now()
+	q.credit = min(q.credit+time.Duration(q.share*float64(min(now.Sub(q.filledAt), time.Second))), time.Duration(q.share*float64(burstTime)))
+	q.filledAt = now
+	return q.credit > 0
+}
+
+func (q *queue) spend(cost time.Duration) {
+	q.credit -= cost
+	q.used += cost
+}
+
+// grant lets waiters go while there is credit, and returns how long until there will be more.
+func (q *queue) grant() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for len(q.lines) > 0 {
+		if !q.refill() {
+			return time.Duration(float64(-q.credit)/q.share) + time.Microsecond
+		}
+		party, l := q.next()
+		// A line is kept until its turn comes round, or a party could jump the queue by leaving it.
+		if len(l.waiters) == 0 {
+			delete(q.lines, party)
+			continue
+		}
+		w, weight := l.waiters[0], 1
+		if party == Everyone {
+			weight = len(q.lines)
+		}
+		q.turn, l.served, l.waiters = l.served, l.served+w.cost/time.Duration(weight), l.waiters[1:]
+		q.spend(w.cost)
+		close(w.granted)
+	}
+	return time.Hour
+}
+
+func (q *queue) next() (party Party, next *line) {
+	for p, l := range q.lines {
+		if next == nil || l.served < next.served {
+			party, next = p, l
+		}
+	}
+	return party, next
+}
+
+func (q *queue) run(ctx context.Context) {
+	timer := time.NewTimer(0)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-q.nudge:
+		case <-timer.C:
+		}
+		timer.Reset(q.grant())
+	}
+}
+
+// account returns what has been used since the last call, and whether any of it had to wait.
+func (q *queue) account() (used time.Duration, throttled bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	used, throttled = q.used, q.throttled
+	q.used, q.throttled = 0, len(q.lines) > 0
+	return used, throttled
+}
+
+func (q *queue) setShare(share float64) {
+	q.mu.Lock()
+	q.share = share
+	q.mu.Unlock()
+	q.wake()
+}

@@ -1,0 +1,154 @@
+package governor
+
+import (
+	"slices"
+	"time"
+)
+
+// Signal is one measure of how live traffic is faring.
+type Signal uint8
+
+// The signals. The first three add up to what a client sees of a point read.
+const (
+	Wake   Signal = iota // from an event in the kernel to the goroutine that waited for it
+	Read                 // a point read, inside its handler
+	Peer                 // a round trip to another node
+	Commit               // a transaction, inside its handler
+	signals
+)
+
+// quantiles says which latency stands for a period. Each is as far into the tail as the
+// signal's samples in one period can show. That of peers is low, so that it rises
+// when this node's link is the cause, and not when one other node is slow.
+var quantiles = [signals]float64{Wake: 0.98, Read: 0.98, Peer: 0.7, Commit: 0.9}
+
+const (
+	period = 100 * time.Millisecond
+
+	// The baseline is a high quantile of the last quiet periods, so that the node's
+	// own hiccups are not blamed on exports.
+	baselinePeriods  = 150
+	baselineQuantile = 0.85
+	learnPeriods     = 5
+	// restEvery makes one period in so many quiet, or a long export would never see the baseline again.
+	restEvery = 50
+
+	// How far above the baseline a period may be.
+	readMargin   = 0.25
+	commitMargin = 0.5
+	leastMargin  = 100 * time.Microsecond
+
+	// The share settles where one period in five is over its margin.
+	gain, loss, steepLoss = 1.05, 0.82, 0.5
+	startGain             = 1.5
+
+	leastShare = 0.03 // of one core: exports always make some progress
+	firstShare = 0.25
+	// crowdedPeriods in a row near the least share mean that there is no room for another export.
+	crowdedPeriods = 50
+)
+
+// observation is what happened in one period.
+type observation struct {
+	live      bool                   // there was live traffic
+	latency   [signals]time.Duration // zero for a signal with no samples
+	used      float64                // by background work, in cores
+	throttled bool                   // some of that work had to wait
+}
+
+// steering decides how much of the node background work may use. It has no clock:
+// it is given an observation for each period.
+type steering struct {
+	share    float64 // in cores
+	starting bool    // no harm has been seen yet, so the share grows fast
+	quiet    [signals][]time.Duration
+	worked   int // periods since the last quiet one
+	idle     int // periods since there was any work
+	pinched  int // periods in a row near the least share
+}
+
+// unlimited is the share when there is nothing to protect.
+const unlimited = -1
+
+// step returns the share for the next period.
+func (s *steering) step(o observation) float64 {
+	if s.idle++; o.used > 0 {
+		s.idle = 0
+	}
+	if !o.live {
+		*s = steering{}
+		return unlimited
+	}
+	if s.worked++; o.used <= 1.5*leastShare {
+		s.learn(o)
+	}
+	switch {
+	case len(s.quiet[Wake]) < learnPeriods:
+		return leastShare
+	case s.share == 0 || s.idle > baselinePeriods:
+		s.share, s.starting = firstShare, true
+	case o.used > 0:
+		s.adjust(o)
+	}
+	if s.pinched++; !o.throttled || s.share > 3*leastShare {
+		s.pinched = 0
+	}
+	if s.worked >= restEvery {
+		return leastShare
+	}
+	return s.share
+}
+
+// learn adds a period with next to no background work to the baseline. If live load rises,
+// the share falls until periods count as quiet, and so the baseline follows it up.
+func (s *steering) learn(o observation) {
+	s.worked = 0
+	for i, latency := range o.latency {
+		if latency > 0 {
+			s.quiet[i] = append(s.quiet[i][max(0, len(s.quiet[i])+1-baselinePeriods):], latency)
+		}
+	}
+}
+
+func (s *steering) adjust(o observation) {
+	switch harm := s.harm(o); {
+	case harm > 8:
+		s.share, s.starting = min(s.share, 2*o.used)*steepLoss, false
+	case harm > 1:
+		s.share, s.starting = s.share*loss, false
+	case o.throttled && s.starting:
+		s.share *= startGain
+	case o.throttled:
+		s.share *= gain
+	}
+	s.share = max(s.share, leastShare)
+}
+
+// harm returns by how many margins the worst signal was above its baseline.
+func (s *steering) harm(o observation) (worst float64) {
+	var base [signals]time.Duration
+	for i := range base {
+		base[i] = quantile(slices.Clone(s.quiet[i]), baselineQuantile)
+	}
+	for i, latency := range o.latency {
+		margin := readMargin * float64(base[Wake]+base[Read]+base[Peer])
+		if Signal(i) == Commit {
+			margin = commitMargin * float64(base[Commit])
+		}
+		if base[i] > 0 {
+			worst = max(worst, float64(latency-base[i])/max(margin, float64(leastMargin)))
+		}
+	}
+	return worst
+}
+
+func (s *steering) crowded() bool { return s.pinched >= crowdedPeriods }
+
+// quantile sorts samples, and returns zero if there are none.
+func quantile(samples []time.Duration, q float64) time.Duration {
+	if len(samples) == 0 {
+		return 0
+	}
+	slices.Sort(samples)
+	return samples[int(q*float64(len(samples)-1)+0.5)]
+}
