@@ -62,6 +62,7 @@ It exits with 1 if the night fails a gate. docs/benchmark.md has the method.`,
 	flags.IntVar(&b.dev.Nodes, "dev", 0, "start a local cluster of `N` nodes, rather than use --url")
 	flags.StringVar(&b.dev.Dir, "dir", "", "with --dev: keep the cluster in this `folder` (default: a temporary one)")
 	flags.IntVar(&b.dev.Port, "port", 0, "with --dev: the first node's port (default: a free one)")
+	flags.BoolVar(&b.dev.TLS, "tls", false, "with --dev: the nodes serve HTTPS")
 	flags.IntVar(&b.killNode, "kill-node", 0, "with --dev: kill node `N` (from 1) in the night, and restart it")
 	flags.DurationVar(&b.killAfter, "kill-after", 3*time.Second, "how far into the night")
 	flags.DurationVar(&b.killFor, "kill-for", 5*time.Second, "how long it stays down")
@@ -129,8 +130,8 @@ func (b *benchCommand) validate() (worker int, err error) {
 		return 0, errors.New("--coordinator needs --worker")
 	case b.dev.Nodes < 0 || b.dev.Nodes > 0 && (b.coordinator != "" || b.client.url != ""):
 		return 0, errors.New("--dev takes a number of nodes, and goes with neither --url nor --coordinator")
-	case b.dev.Nodes == 0 && (b.dev.Dir != "" || b.dev.Port != 0 || len(changedArgs(b.nodeFlags)) > 0):
-		return 0, errors.New("--dir, --port and the nodes' flags need --dev")
+	case b.dev.Nodes == 0 && (b.dev.Dir != "" || b.dev.Port != 0 || b.dev.TLS || len(changedArgs(b.nodeFlags)) > 0):
+		return 0, errors.New("--dir, --port, --tls and the nodes' flags need --dev")
 	case b.killNode < 0 || b.killNode > b.dev.Nodes:
 		return 0, errors.New("--kill-node must name one of the nodes of --dev")
 	}
@@ -199,9 +200,16 @@ func (b *benchCommand) startCluster(ctx context.Context, env *bench.Env, fail fu
 	if err != nil {
 		return nil, err
 	}
-	env.Cluster = client.Config{URLs: c.URLs(), Key: c.AdminKey(), RetryFor: b.client.retryFor}
-	if b.killNode > 0 {
-		env.Disturb = bench.Crash(c.Nodes()[b.killNode-1], b.killAfter, b.killFor, env.Logf)
+	env.Cluster = client.Config{URLs: c.URLs(), Key: c.AdminKey(), RetryFor: b.client.retryFor, TLS: c.ClientTLS()}
+	b.client.caFile = c.CAFile() // for the partners' process
+	for _, n := range c.Nodes() {
+		if n.Number == b.killNode {
+			env.Disturb = bench.Crash(n, b.killAfter, b.killFor, env.Logf)
+		}
+	}
+	if b.killNode > 0 && env.Disturb == nil {
+		c.Kill()
+		return nil, usageErrorf("--kill-node %d was removed from this cluster", b.killNode)
 	}
 	return c.Kill, nil
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,13 +14,19 @@ import (
 // forwardedFlags are the flags that dev hands on to its nodes, which own their defaults and checks.
 func forwardedFlags() *pflag.FlagSet {
 	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
-	flags.Int64("split-bytes", 0, "split a range above this many bytes of rows (default 256 MiB)")
+	flags.Var(new(exactSize), "split-bytes", "split a range above this many bytes of rows (default 256 MiB)")
 	flags.Int("max-exports", 0, "most active exports in the cluster (default 256)")
-	flags.Int64("cache-bytes", 0, "as for the node command")
+	flags.Var(new(exactSize), "cache-bytes", "each node's disk for rendered exports (default up to a fifth of the disk)")
+	flags.Var(new(exactSize), "memory-bytes", "each node's memory for recently used rows (default: they share an eighth of the machine's)")
 	flags.Duration("dead-after", 0, "rebuild a node's replicas once it has been silent this long (default 1m)")
-	flags.String("log-level", "", "as for the node command")
+	flags.String("log-level", "", "`level` of the nodes' logs: debug, info, warn or error")
 	return flags
 }
+
+// exactSize is a [byteSize] that prints without rounding, so that it can be handed on.
+type exactSize struct{ byteSize }
+
+func (s *exactSize) String() string { return strconv.FormatInt(int64(s.byteSize), 10) }
 
 // changedArgs returns the flags that were set, as arguments.
 func changedArgs(flags *pflag.FlagSet) (args []string) {
@@ -41,7 +48,8 @@ func newDevCommand() *cobra.Command {
 Run again on the same folder, it brings the same cluster back.
 
 Once the cluster takes writes, DIR/cluster.json holds the admin key and each node's URL,
-process id and command. A node that dies is not restarted: run its command to do that.`,
+process id and command. A node that dies is not restarted: run its command to do that.
+One that was removed from the cluster stays out until you empty its folder.`,
 		Example: "  tidemark dev --nodes 5 --dir /tmp/cluster --port 7400",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -64,6 +72,9 @@ process id and command. A node that dies is not restarted: run its command to do
 			}
 			fmt.Fprintf(stderr, "The cluster is up, and described in %s. Ctrl-C stops it. To use it:\n\n", c.ManifestFile())
 			fmt.Fprintf(cmd.OutOrStdout(), "export TIDEMARK_URL=%s\nexport TIDEMARK_KEY=%s\n", strings.Join(c.URLs(), ","), c.AdminKey())
+			if cfg.TLS {
+				fmt.Fprintf(cmd.OutOrStdout(), "export TIDEMARK_CA_FILE=%s\n", shellQuote(c.CAFile()))
+			}
 			<-cmd.Context().Done()
 			return c.Stop()
 		},
@@ -72,9 +83,12 @@ process id and command. A node that dies is not restarted: run its command to do
 	flags.IntVar(&cfg.Nodes, "nodes", 0, "number of nodes (default 3, or as many as the folder has)")
 	flags.StringVar(&cfg.Dir, "dir", "tidemark-dev", "`folder` for the cluster's data and logs")
 	flags.IntVar(&cfg.Port, "port", 0, "the first node's port; each later one's is 10 higher (default 7400, or as before)")
+	flags.BoolVar(&cfg.TLS, "tls", false, "serve HTTPS, with a certificate from a new authority in DIR/ca.pem")
 	flags.AddFlagSet(forwarded)
 	return cmd
 }
+
+func shellQuote(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
 
 func exitReason(err error) string {
 	if err == nil {

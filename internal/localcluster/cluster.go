@@ -6,6 +6,7 @@
 //	1, 2, ...      each node's state, and nothing else
 //	logs/1.log     each node's log, appended to across restarts
 //	secret         the cluster secret
+//	*.pem          with TLS: the authority, and the nodes' certificate and key
 //	layout.json    what a later run needs to bring the same cluster back
 //	cluster.json   URLs, process ids and the admin key; written once the cluster takes writes
 //
@@ -14,6 +15,7 @@ package localcluster
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -22,6 +24,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"github.com/quarrytide/tidemark/internal/node"
 )
 
 // Config describes a cluster to start.
@@ -35,6 +39,7 @@ type Config struct {
 	// DefaultPort is the port of a new cluster when Port is 0. If it is 0 too, free ports are found.
 	DefaultPort int
 	NodeFlags   []string // added to every node's command line
+	TLS         bool     // serve clients with a certificate from an authority made for the folder
 	// OnExit, if set, is told of each node that exits without having been told to.
 	OnExit func(n *Node, err error)
 }
@@ -44,6 +49,7 @@ type Cluster struct {
 	cfg       Config
 	temporary bool
 	lock      *os.File
+	clientTLS *tls.Config
 
 	mu     sync.Mutex
 	layout layout
@@ -52,6 +58,7 @@ type Cluster struct {
 
 // Start starts the cluster in cfg.Dir, creating it if there is none, and returns once it takes writes.
 // A node that is already running, because someone restarted it by hand, is left alone.
+// One that was drained and removed is left out, until its folder is emptied.
 func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	if cfg.Binary == "" {
 		if cfg.Binary, err = os.Executable(); err != nil {
@@ -82,9 +89,17 @@ func (c *Cluster) boot(ctx context.Context) error {
 	if err := c.loadLayout(); err != nil {
 		return err
 	}
+	if c.cfg.TLS {
+		if err := c.prepareTLS(); err != nil {
+			return err
+		}
+	}
 	created := c.layout.AdminKey != ""
 	for i := range c.layout.Nodes {
 		n := c.newNode(i)
+		if wasRemoved(n.Dir) {
+			continue
+		}
 		c.nodes = append(c.nodes, n)
 		if err := checkFree(n.Addr); err != nil {
 			if created {
@@ -120,23 +135,34 @@ func (c *Cluster) newNode(i int) *Node {
 		Dir:    c.path(name),
 		Log:    c.path(logsDir, name+".log"),
 		onExit: c.cfg.OnExit,
+		direct: directClient(c.ClientTLS()),
 	}
 	n.URL = "http://" + n.Addr
 	join := make([]string, c.layout.Founders)
 	for j := range join {
 		join[j] = nodeAddr(c.layout.Port, j)
 	}
-	n.Command = append([]string{
+	n.Command = []string{
 		c.cfg.Binary, "node", "--dir", n.Dir, "--listen", n.Addr, "--advertise", loopback,
 		"--join", strings.Join(join, ","), "--secret-file", c.SecretFile(),
-	}, c.cfg.NodeFlags...)
+	}
+	if c.cfg.TLS {
+		n.URL = "https://" + n.Addr
+		n.Command = append(n.Command, "--tls-cert", c.path(certFile), "--tls-key", c.path(keyFile))
+	}
+	// A node's own default assumes that it has the machine to itself.
+	const memoryFlag = "--memory-bytes"
+	if !slices.ContainsFunc(c.cfg.NodeFlags, func(flag string) bool { return strings.HasPrefix(flag, memoryFlag) }) {
+		n.Command = append(n.Command, memoryFlag, strconv.FormatInt(node.DefaultMemoryBytes()/int64(c.layout.Nodes), 10))
+	}
+	n.Command = append(n.Command, c.cfg.NodeFlags...)
 	return n
 }
 
 // AddNode starts one more node, and returns once it serves.
 func (c *Cluster) AddNode(ctx context.Context) (*Node, error) {
 	c.mu.Lock()
-	n := c.newNode(len(c.nodes))
+	n := c.newNode(c.layout.Nodes)
 	c.nodes = append(c.nodes, n)
 	c.layout.Nodes++
 	err := c.writeFile(layoutFile, c.layout)

@@ -33,6 +33,7 @@ type layout struct {
 // Manifest is the content of cluster.json.
 type Manifest struct {
 	AdminKey string         `json:"admin_key"`
+	CAFile   string         `json:"ca_file,omitempty"`
 	Nodes    []ManifestNode `json:"nodes"`
 }
 
@@ -116,8 +117,16 @@ func (c *Cluster) newLayout() (err error) {
 	return writeAtomically(c.SecretFile(), []byte(rand.Text()+rand.Text()+"\n"))
 }
 
+// wasRemoved reports whether a node's folder says that it has left the cluster.
+// If that cannot be read, the node is started, and says what is wrong.
+func wasRemoved(dir string) bool {
+	var identity struct{ Removed bool }
+	data, err := os.ReadFile(filepath.Join(dir, "data", "identity.json"))
+	return err == nil && json.Unmarshal(data, &identity) == nil && identity.Removed
+}
+
 func (c *Cluster) writeManifest() error {
-	m := Manifest{AdminKey: c.AdminKey()}
+	m := Manifest{AdminKey: c.AdminKey(), CAFile: c.CAFile()}
 	for _, n := range c.Nodes() {
 		m.Nodes = append(m.Nodes, ManifestNode{URL: n.URL, PID: n.PID(), Dir: n.Dir, Command: n.Command, Log: n.Log})
 	}

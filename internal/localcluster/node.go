@@ -3,6 +3,7 @@ package localcluster
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"runtime"
@@ -26,6 +27,7 @@ type Node struct {
 	Command []string
 
 	onExit func(*Node, error)
+	direct *http.Client
 
 	mu   sync.Mutex
 	proc *process // the last one started; nil if there was none

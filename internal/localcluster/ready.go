@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,14 +18,16 @@ const (
 	pollInterval = 25 * time.Millisecond
 )
 
-// direct bypasses any proxy, and keeps no connection to a node that may be killed next.
-var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: time.Minute}
+// directClient bypasses any proxy, and keeps no connection to a node that may be killed next.
+func directClient(trust *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: trust}, Timeout: time.Minute}
+}
 
 // initialize creates the cluster and returns its admin key. A caller on loopback needs no proof of the secret.
 func (c *Cluster) initialize(ctx context.Context) (string, error) {
 	var key client.Key
 	err := poll(ctx, c.nodes, func(ctx context.Context) (retry bool, err error) {
-		status, body, err := call(ctx, http.MethodPost, c.nodes[0].URL+"/v1/init")
+		status, body, err := c.nodes[0].call(ctx, http.MethodPost, "/v1/init")
 		switch {
 		case err != nil:
 			return true, err
@@ -42,7 +45,7 @@ func (c *Cluster) initialize(ctx context.Context) (string, error) {
 // WaitReady returns once the node serves. It fails if the node exits first.
 func (n *Node) WaitReady(ctx context.Context) error {
 	err := poll(ctx, []*Node{n}, func(ctx context.Context) (retry bool, err error) {
-		status, body, err := call(ctx, http.MethodGet, n.URL+"/healthz")
+		status, body, err := n.call(ctx, http.MethodGet, "/healthz")
 		if err == nil && status != http.StatusOK {
 			err = fmt.Errorf("status %d: %s", status, body)
 		}
@@ -76,12 +79,12 @@ func poll(ctx context.Context, watched []*Node, try func(context.Context) (retry
 	}
 }
 
-func call(ctx context.Context, method, url string) (status int, body []byte, err error) {
-	req, err := http.NewRequestWithContext(ctx, method, url, nil)
+func (n *Node) call(ctx context.Context, method, path string) (status int, body []byte, err error) {
+	req, err := http.NewRequestWithContext(ctx, method, n.URL+path, nil)
 	if err != nil {
 		return 0, nil, err
 	}
-	resp, err := direct.Do(req)
+	resp, err := n.direct.Do(req)
 	if err != nil {
 		return 0, nil, err
 	}
