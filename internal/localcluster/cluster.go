@@ -14,6 +14,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -40,6 +41,11 @@ type Config struct {
 	DefaultPort int
 	NodeFlags   []string // added to every node's command line
 	TLS         bool     // serve clients with a certificate from an authority made for the folder
+	// Advertise is the host at which nodes reach each other, if not the one on which they listen.
+	// Whatever relays between the two can be set up in OnNew.
+	Advertise string
+	// OnNew, if set, is given each node before its first start.
+	OnNew func(n *Node) error
 	// OnExit, if set, is told of each node that exits without having been told to.
 	OnExit func(n *Node, err error)
 }
@@ -96,7 +102,10 @@ func (c *Cluster) boot(ctx context.Context) error {
 	}
 	created := c.layout.AdminKey != ""
 	for i := range c.layout.Nodes {
-		n := c.newNode(i)
+		n, err := c.newNode(i)
+		if err != nil {
+			return err
+		}
 		if wasRemoved(n.Dir) {
 			continue
 		}
@@ -127,7 +136,7 @@ func (c *Cluster) boot(ctx context.Context) error {
 	return c.writeManifest()
 }
 
-func (c *Cluster) newNode(i int) *Node {
+func (c *Cluster) newNode(i int) (*Node, error) {
 	name := strconv.Itoa(i + 1)
 	n := &Node{
 		Number: i + 1,
@@ -138,12 +147,13 @@ func (c *Cluster) newNode(i int) *Node {
 		direct: directClient(c.ClientTLS()),
 	}
 	n.URL = "http://" + n.Addr
+	host := cmp.Or(c.cfg.Advertise, loopback)
 	join := make([]string, c.layout.Founders)
 	for j := range join {
-		join[j] = nodeAddr(c.layout.Port, j)
+		join[j] = host + strings.TrimPrefix(nodeAddr(c.layout.Port, j), loopback)
 	}
 	n.Command = []string{
-		c.cfg.Binary, "node", "--dir", n.Dir, "--listen", n.Addr, "--advertise", loopback,
+		c.cfg.Binary, "node", "--dir", n.Dir, "--listen", n.Addr, "--advertise", host,
 		"--join", strings.Join(join, ","), "--secret-file", c.SecretFile(),
 	}
 	if c.cfg.TLS {
@@ -156,16 +166,21 @@ func (c *Cluster) newNode(i int) *Node {
 		n.Command = append(n.Command, memoryFlag, strconv.FormatInt(node.DefaultMemoryBytes()/int64(c.layout.Nodes), 10))
 	}
 	n.Command = append(n.Command, c.cfg.NodeFlags...)
-	return n
+	if c.cfg.OnNew != nil {
+		return n, c.cfg.OnNew(n)
+	}
+	return n, nil
 }
 
 // AddNode starts one more node, and returns once it serves.
 func (c *Cluster) AddNode(ctx context.Context) (*Node, error) {
 	c.mu.Lock()
-	n := c.newNode(c.layout.Nodes)
-	c.nodes = append(c.nodes, n)
-	c.layout.Nodes++
-	err := c.writeFile(layoutFile, c.layout)
+	n, err := c.newNode(c.layout.Nodes)
+	if err == nil {
+		c.nodes = append(c.nodes, n)
+		c.layout.Nodes++
+		err = c.writeFile(layoutFile, c.layout)
+	}
 	c.mu.Unlock()
 	if err != nil {
 		return nil, err

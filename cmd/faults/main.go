@@ -1,0 +1,107 @@
+// Command faults checks Tidemark's promises while nodes fail. It is a development tool.
+//
+//	go run ./cmd/faults                                     start a cluster and break it
+//	go run ./cmd/faults --url A,B,C --key K --duration 5m   only load and check a cluster that others break
+//	go run ./cmd/faults --check DIR/record.jsonl            check a record again
+//
+// It exits with 0 if every promise held, 1 if one broke, and 2 if it could not tell.
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/faults"
+	"github.com/quarrytide/tidemark/internal/faults/history"
+)
+
+type options struct {
+	faults.Config
+	local            faults.Local
+	urls, key, check string
+}
+
+func main() {
+	o := options{Config: faults.Config{Log: os.Stderr}}
+	flag.Uint64Var(&o.Seed, "seed", 0, "fixes the faults and the clients' choices (default random)")
+	flag.DurationVar(&o.Duration, "duration", 5*time.Minute, "how long to go on")
+	flag.IntVar(&o.Rate, "rate", 500, "transactions a second at most, and as many point reads")
+	flag.StringVar(&o.Dir, "dir", "", "new `folder` for the record, data and logs (default a temporary one, kept if a promise broke)")
+	flag.StringVar(&o.local.Binary, "binary", "", "the tidemark `executable` (default built from this module)")
+	flag.IntVar(&o.local.Nodes, "nodes", 5, "nodes to start")
+	flag.IntVar(&o.local.Port, "port", 0, "the first node's port (default any)")
+	flag.Func("faults", "inject only these, separated by commas: "+strings.Join(faults.Kinds(), ", "), func(list string) error {
+		o.local.Kinds = strings.FieldsFunc(list, func(r rune) bool { return r == ',' })
+		return nil
+	})
+	flag.StringVar(&o.urls, "url", "", "node `URLs` of a running cluster, separated by commas; no faults are injected")
+	flag.StringVar(&o.key, "key", "", "that cluster's admin key (default $TIDEMARK_KEY)")
+	flag.StringVar(&o.check, "check", "", "only check the record in this `file`")
+	flag.Parse()
+
+	verdict, err := o.run()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "faults:", err)
+		os.Exit(2)
+	}
+	if faults.Report(os.Stdout, verdict); len(verdict.Broken) > 0 {
+		os.Exit(1)
+	}
+}
+
+func (o options) run() (verdict history.Verdict, err error) {
+	switch {
+	case flag.NArg() > 0 || o.Rate < 1 || o.local.Nodes < 4:
+		return verdict, errors.New("there are no arguments but flags, --rate is at least 1, and --nodes at least 4")
+	case o.check != "":
+		events, err := history.Load(o.check)
+		return history.Check(events), err
+	case o.Seed == 0:
+		o.Seed = uint64(rand.Uint32())
+	}
+	if o.Dir == "" {
+		if o.Dir, err = os.MkdirTemp("", "tidemark-faults-"); err != nil {
+			return verdict, err
+		}
+		defer func() {
+			if err == nil && len(verdict.Broken) == 0 {
+				err = os.RemoveAll(o.Dir)
+			}
+		}()
+	}
+	// The first signal ends the faults, and the run is still checked; a second ends the process.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	if o.urls != "" {
+		return faults.Observe(ctx, o.Config, strings.Split(o.urls, ","), cmp.Or(o.key, os.Getenv("TIDEMARK_KEY")))
+	}
+	if o.local.Binary == "" {
+		if o.local.Binary, err = build(ctx, o.Dir); err != nil {
+			return verdict, err
+		}
+	}
+	return faults.Inject(ctx, o.Config, o.local)
+}
+
+func build(ctx context.Context, dir string) (string, error) {
+	path, err := filepath.Abs(filepath.Join(dir, "tidemark"))
+	if err != nil {
+		return "", err
+	}
+	if out, err := exec.CommandContext(ctx, "go", "build", "-o", path, "github.com/quarrytide/tidemark/cmd/tidemark").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building tidemark: %w\n%s", err, out)
+	}
+	return path, nil
+}

@@ -1,0 +1,183 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Promise names something that the product guarantees.
+type Promise string
+
+// The promises that a record is held to.
+const (
+	KnownAnswers   Promise = "only documented answers"
+	Progress       Promise = "a retrying client gets through"
+	AtMostOnce     Promise = "a repeat gets the first outcome"
+	RealTimeOrder  Promise = "timestamps follow real time"
+	Conditions     Promise = "conditions are judged rightly"
+	Linearizable   Promise = "point reads are linearizable"
+	ExactInstant   Promise = "an export equals the replay at its timestamp"
+	FreshInstant   Promise = "an export has all that was acknowledged before it"
+	IdenticalBytes Promise = "resumed bytes are identical"
+	FullTerm       Promise = "an export does not end early"
+	Expiry         Promise = "an export ends in time, and for ever"
+	Healing        Promise = "the cluster heals"
+	Cleanup        Promise = "cleanup takes under 60 s"
+)
+
+// Verdict is the result of checking a record.
+type Verdict struct {
+	Broken map[Promise][]string // the evidence, by promise; empty if all were kept
+
+	Committed, Failed, Abandoned int // transactions
+	InDoubt, Repeats             int // attempts: without an outcome; after one
+	Reads                        int
+	Exports, Fetches, Refusals   int // Refusals are 410s
+	FetchedBytes                 int64
+
+	Faults      []Fault
+	WriteWaits  []Span // of transactions, from the first attempt to the outcome
+	StalledPull []Span
+}
+
+type checker struct {
+	Verdict
+	txns    map[int64]*txn
+	commits []*txn // in timestamp order
+	rows    map[Key]*timeline
+	exports map[string]*export
+}
+
+func (c *checker) broke(p Promise, format string, args ...any) {
+	c.Broken[p] = append(c.Broken[p], fmt.Sprintf(format, args...))
+}
+
+// Check holds a record to every promise.
+func Check(events []Event) Verdict {
+	c := &checker{txns: map[int64]*txn{}, rows: map[Key]*timeline{}, exports: map[string]*export{}}
+	c.Broken = map[Promise][]string{}
+	for _, e := range events {
+		c.file(e)
+	}
+	for _, t := range c.txns {
+		c.settle(t)
+	}
+	slices.SortFunc(c.commits, func(a, b *txn) int { return cmp.Compare(a.outcome.TS, b.outcome.TS) })
+	c.checkOrder()
+	c.replay()
+	for key, line := range c.rows {
+		c.checkReads(key, line)
+	}
+	for _, t := range c.txns {
+		c.checkFailure(t)
+	}
+	c.checkExports()
+	return c.Verdict
+}
+
+// file sorts an event in. A transaction or an export is recorded before whatever refers to it.
+func (c *checker) file(e Event) {
+	switch {
+	case e.Txn != nil:
+		c.txns[e.Txn.ID] = &txn{Txn: e.Txn}
+	case e.Attempt != nil:
+		t := c.txns[e.Attempt.Txn]
+		t.attempts = append(t.attempts, e.Attempt)
+	case e.Read != nil && (e.Read.OK() || e.Read.Code == "row_not_found"):
+		line := c.timeline(e.Read.Key)
+		line.reads = append(line.reads, e.Read)
+	case e.Read != nil && e.Read.Final():
+		c.broke(KnownAnswers, "read of %v: %v", e.Read.Key, e.Read.Call)
+	case e.Export != nil:
+		c.exports[e.Export.ID] = &export{Export: e.Export}
+	case e.Fetch != nil:
+		x := c.exports[e.Fetch.Export]
+		x.fetches = append(x.fetches, e.Fetch)
+	case e.Release != nil:
+		x := c.exports[e.Release.Export]
+		x.releases = append(x.releases, e.Release)
+	case e.Stall != nil:
+		c.StalledPull = append(c.StalledPull, *e.Stall)
+	case e.Fault != nil:
+		c.Faults = append(c.Faults, *e.Fault)
+	case e.Complaint != nil:
+		c.broke(e.Complaint.Promise, "at %.3fs: %s", e.Complaint.At.Seconds(), e.Complaint.Detail)
+	}
+}
+
+// txn is a transaction with all that clients learnt of it.
+type txn struct {
+	*Txn
+	attempts []*Attempt
+	outcome  *Attempt // the first answer that settled it; nil if none did
+	span     Span     // from the first attempt to that answer
+}
+
+func (t *txn) String() string {
+	text := fmt.Sprintf("transaction %d", t.ID)
+	for _, op := range t.Ops[:min(len(t.Ops), 4)] {
+		text += " " + string(op.AppendJSON(nil, fmt.Sprint(op.Table)))
+	}
+	for _, a := range t.attempts[max(0, len(t.attempts)-6):] {
+		text += fmt.Sprintf("\n    %v ts=%d", a.Call, a.TS)
+	}
+	return text
+}
+
+// settle works out a transaction's outcome. One that was only ever refused is taken at its word:
+// if it did write, reads and exports will not match the replay.
+func (c *checker) settle(t *txn) {
+	slices.SortFunc(t.attempts, func(a, b *Attempt) int { return cmp.Compare(a.End, b.End) })
+	t.span.Start = forever
+	doubted := false
+	for _, a := range t.attempts {
+		t.span.Start = min(t.span.Start, a.Start)
+		switch {
+		case a.InDoubt():
+			doubted = true
+			c.InDoubt++
+		case a.Refused():
+		case !a.OK() && a.Code != "condition_failed" && a.Code != "overflow":
+			c.broke(KnownAnswers, "%v", t)
+		case t.outcome == nil:
+			t.outcome, t.span.End = a, a.End
+		case a.TS != t.outcome.TS:
+			c.broke(AtMostOnce, "%v", t)
+		default:
+			c.Repeats++
+		}
+	}
+	switch {
+	case t.outcome == nil && doubted:
+		c.broke(Progress, "never settled: %v", t)
+		return
+	case t.outcome == nil:
+		c.Abandoned++
+		return
+	case t.outcome.OK():
+		c.Committed++
+		c.commits = append(c.commits, t)
+	default:
+		c.Failed++
+	}
+	c.WriteWaits = append(c.WriteWaits, t.span)
+}
+
+const forever = time.Duration(1<<63 - 1)
+
+// checkOrder finds commits that were sent after one with a higher timestamp was acknowledged.
+func (c *checker) checkOrder() {
+	var sentLast *txn
+	for i, t := range c.commits {
+		if i > 0 && c.commits[i-1].outcome.TS == t.outcome.TS {
+			c.broke(RealTimeOrder, "one timestamp for %v\n  and %v", c.commits[i-1], t)
+		}
+		if sentLast == nil || t.span.Start > sentLast.span.Start {
+			sentLast = t
+		} else if t.span.End < sentLast.span.Start {
+			c.broke(RealTimeOrder, "%v\n  was acknowledged before, but is ordered after, %v", t, sentLast)
+		}
+	}
+}

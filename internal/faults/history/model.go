@@ -1,0 +1,120 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+)
+
+// Columns is the part of the workload's table definitions that follows the name.
+const Columns = `"primary_key":["id"],"columns":[{"name":"id","type":"int64"},{"name":"balance","type":"int64"},` +
+	`{"name":"writer","type":"int64"},{"name":"memo","type":"string","nullable":true}]`
+
+const csvHeader = "id,balance,writer,memo\n"
+
+// Key names a row of one of the workload's tables.
+type Key struct {
+	Table int
+	ID    int64
+}
+
+func (k Key) compare(o Key) int {
+	return cmp.Or(cmp.Compare(k.Table, o.Table), cmp.Compare(k.ID, o.ID))
+}
+
+// Row is a row's columns besides its key.
+type Row struct {
+	Balance int64
+	Writer  int64 // the transaction that put it, so that no two puts look alike
+	Memo    Memo
+}
+
+// Memo picks a text: 0 is null, 1 the empty string, and the rest need escapes and quotes.
+type Memo int
+
+// Memos is the number of different memos.
+const Memos = 200
+
+func (m Memo) text() string {
+	if m <= 1 {
+		return ""
+	}
+	awkward := []string{"plain", "a,b", `say "hi"`, "two\nlines", "cr\r", `back\slash`, "tab\t", "naïve ☃", "\x01<&>"}
+	return awkward[int(m)%len(awkward)] + strings.Repeat(string(rune('a'+m%26)), int(m))
+}
+
+var jsonEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`, "\n", `\n`, "\r", `\r`, "\t", `\t`, "\x01", `\u0001`)
+
+// memoFields holds each memo as a JSON value and as a CSV field.
+var memoFields = func() (fields [Memos]struct{ json, csv string }) {
+	fields[0].json = "null"
+	for m := Memo(1); m < Memos; m++ {
+		text := m.text()
+		fields[m].json, fields[m].csv = `"`+jsonEscaper.Replace(text)+`"`, text
+		if text == "" || strings.ContainsAny(text, ",\"\r\n") {
+			fields[m].csv = `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
+		}
+	}
+	return fields
+}()
+
+// AppendJSON appends the row as the server must write it.
+func (r Row) AppendJSON(dst []byte, id int64) []byte {
+	dst = strconv.AppendInt(append(dst, `{"id":`...), id, 10)
+	dst = strconv.AppendInt(append(dst, `,"balance":`...), r.Balance, 10)
+	dst = strconv.AppendInt(append(dst, `,"writer":`...), r.Writer, 10)
+	return append(append(append(dst, `,"memo":`...), memoFields[r.Memo].json...), '}')
+}
+
+func (r Row) appendLine(dst []byte, id int64, format string) []byte {
+	if format != "csv" {
+		return append(r.AppendJSON(dst, id), '\n')
+	}
+	for _, n := range [...]int64{id, r.Balance, r.Writer} {
+		dst = append(strconv.AppendInt(dst, n, 10), ',')
+	}
+	return append(append(dst, memoFields[r.Memo].csv...), '\n')
+}
+
+// Op is one operation: a put if Row is set, an add if Delta is, and otherwise a delete.
+type Op struct {
+	Key
+	Row       *Row    `json:",omitempty"`
+	Delta     int64   `json:",omitempty"`
+	IfVersion *uint64 `json:",omitempty"`
+}
+
+// AppendJSON appends the operation as a request holds it.
+func (op Op) AppendJSON(dst []byte, table string) []byte {
+	dst = fmt.Appendf(dst, `{"table":%q,`, table)
+	switch {
+	case op.Row != nil:
+		dst = op.Row.AppendJSON(append(dst, `"op":"put","row":`...), op.ID)
+	case op.Delta != 0:
+		dst = fmt.Appendf(dst, `"op":"add","key":{"id":%d},"column":"balance","delta":%d`, op.ID, op.Delta)
+	default:
+		dst = fmt.Appendf(dst, `"op":"delete","key":{"id":%d}`, op.ID)
+	}
+	if op.IfVersion != nil {
+		dst = fmt.Appendf(dst, `,"if_version":"%d"`, *op.IfVersion)
+	}
+	return append(dst, '}')
+}
+
+// apply returns the row after op, or the error code with which op must fail.
+// An absent row is nil, and has version 0.
+func (op Op) apply(row *Row, version uint64) (after *Row, code string) {
+	switch {
+	case op.IfVersion != nil && *op.IfVersion != version, op.Delta != 0 && row == nil:
+		return nil, "condition_failed"
+	case op.Delta == 0:
+		return op.Row, ""
+	case op.Delta > 0 && row.Balance > math.MaxInt64-op.Delta, op.Delta < 0 && row.Balance < math.MinInt64-op.Delta:
+		return nil, "overflow"
+	}
+	sum := *row
+	sum.Balance += op.Delta
+	return &sum, ""
+}

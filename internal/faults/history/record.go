@@ -1,0 +1,211 @@
+// Package history holds a record of what HTTP clients sent and got, and checks it against
+// Tidemark's promises.
+//
+// The check is an outsider's: it imports nothing of the product, keeps its own model of the
+// tables and renders its own files. It needs no search, because the workload repeats every
+// transaction until its outcome is settled, and commit timestamps then give the order of writes.
+// All times are offsets on one process's monotonic clock.
+package history
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+)
+
+// Span is a stretch of time, counted from the start of the run.
+type Span struct{ Start, End time.Duration }
+
+// Length returns how long the span lasts.
+func (s Span) Length() time.Duration { return s.End - s.Start }
+
+// Overlaps reports whether two spans share a moment.
+func (s Span) Overlaps(o Span) bool { return s.Start <= o.End && o.Start <= s.End }
+
+func (s Span) String() string {
+	return fmt.Sprintf("[%.3fs, %.3fs]", s.Start.Seconds(), s.End.Seconds())
+}
+
+// Call is one HTTP request and the head of its answer.
+type Call struct {
+	Span
+	Node    string
+	Status  int    // 0 if no answer came
+	Code    string `json:",omitempty"`
+	Reason  string `json:",omitempty"`
+	Message string `json:",omitempty"`
+}
+
+// OK reports whether the answer was a 2xx.
+func (c Call) OK() bool { return c.Status/100 == 2 }
+
+// Refused reports whether the answer says that nothing was done, and that a later try may succeed.
+func (c Call) Refused() bool { return c.Status == 429 || c.Status == 503 || c.Code == "conflict" }
+
+// InDoubt reports whether the request may or may not have had its effect.
+func (c Call) InDoubt() bool { return c.Status == 0 || c.Status == 504 }
+
+// Final reports whether repeating the request would be pointless.
+func (c Call) Final() bool { return !c.Refused() && !c.InDoubt() }
+
+func (c Call) String() string {
+	return fmt.Sprintf("%s %s: %d %s %s", c.Span, c.Node, c.Status, c.Code, c.Message)
+}
+
+// Txn is a transaction. Its operations name different rows.
+type Txn struct {
+	ID  int64
+	Ops []Op
+}
+
+// Attempt is one sending of a transaction, always with the same body and Idempotency-Key.
+type Attempt struct {
+	Call
+	Txn int64
+	TS  uint64 `json:",omitempty"`
+}
+
+// Read is a point read.
+type Read struct {
+	Call
+	Key     Key
+	Version uint64 `json:",omitempty"`
+	Row     string `json:",omitempty"`
+}
+
+// Export is a created export. Its span runs from the first POST to the answer to the last.
+type Export struct {
+	Span
+	ID     string
+	Table  int
+	Format string
+	Lease  time.Duration
+	Idle   time.Duration
+	Budget int64 `json:",omitempty"`
+	// Named is set if it took a named snapshot's instant: the span of creating that snapshot.
+	Named   *Span  `json:",omitempty"`
+	NamedTS uint64 `json:",omitempty"`
+
+	TS          uint64
+	Rows, Bytes int64
+	Checksum    string
+	Body        string `json:",omitempty"` // kept of the last exports, to name the rows that differ
+}
+
+// Fetch is one request to a download URL.
+type Fetch struct {
+	Call
+	Export string
+	How    string // the way of resuming
+	Offset int64
+	Bytes  int64  // that arrived, after decompression
+	CRC    uint32 // of those
+	// Whole says that the body ended properly, in which case it must reach Until, or the end of
+	// the file if that comes first. A page must only end on a row.
+	Whole     bool  `json:",omitempty"`
+	Until     int64 `json:",omitempty"`
+	PageBytes int64 `json:",omitempty"`
+	LastPage  bool  `json:",omitempty"`
+}
+
+// Release is a DELETE of an export, or its progress. Its span covers all tries.
+type Release struct {
+	Call
+	Export string
+	Below  int64 `json:",omitempty"` // zero for a DELETE
+}
+
+// Fault is one injected fault. It lasts until the cluster is whole again.
+type Fault struct {
+	Span
+	Kind, Target string
+	Repair       time.Duration // from the end of the injection to full replication
+	EvictsPins   bool          `json:",omitempty"`
+}
+
+// Complaint is a broken promise that showed at once, such as a cluster that never healed.
+type Complaint struct {
+	At      time.Duration
+	Promise Promise
+	Detail  string
+}
+
+// Event is one line of a record. One field is set.
+type Event struct {
+	Txn       *Txn       `json:",omitempty"`
+	Attempt   *Attempt   `json:",omitempty"`
+	Read      *Read      `json:",omitempty"`
+	Export    *Export    `json:",omitempty"`
+	Fetch     *Fetch     `json:",omitempty"`
+	Release   *Release   `json:",omitempty"`
+	Stall     *Span      `json:",omitempty"` // a download wanted bytes and got none
+	Fault     *Fault     `json:",omitempty"`
+	Complaint *Complaint `json:",omitempty"`
+}
+
+// Recorder writes events to a file, as JSON lines. Its methods may be called concurrently.
+type Recorder struct {
+	began time.Time
+	file  *os.File
+
+	mu  sync.Mutex
+	out *bufio.Writer
+	err error
+}
+
+// Create starts a record, and its clock.
+func Create(path string) (*Recorder, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	return &Recorder{began: time.Now(), file: file, out: bufio.NewWriterSize(file, 1<<20)}, nil
+}
+
+// Now reads the record's clock.
+func (r *Recorder) Now() time.Duration { return time.Since(r.began) }
+
+// Add appends an event. Close reports a failure to write it.
+func (r *Recorder) Add(e Event) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.err == nil {
+		r.err = json.NewEncoder(r.out).Encode(e)
+	}
+}
+
+// Complain records a broken promise.
+func (r *Recorder) Complain(p Promise, format string, args ...any) {
+	r.Add(Event{Complaint: &Complaint{r.Now(), p, fmt.Sprintf(format, args...)}})
+}
+
+// Close completes the file.
+func (r *Recorder) Close() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return errors.Join(r.err, r.out.Flush(), r.file.Close())
+}
+
+// Load reads a record.
+func Load(path string) ([]Event, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var events []Event
+	for in := json.NewDecoder(file); ; {
+		var e Event
+		if err := in.Decode(&e); errors.Is(err, io.EOF) {
+			return events, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%s, event %d: %w", path, len(events)+1, err)
+		}
+		events = append(events, e)
+	}
+}

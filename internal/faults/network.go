@@ -1,0 +1,142 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/quarrytide/tidemark/internal/localcluster"
+)
+
+// relayHost is the loopback address that nodes advertise. They listen on 127.0.0.1, where clients
+// go, so only what they send each other passes through the relays.
+const relayHost = "127.0.0.2"
+
+// cut says whether what one node sends to another is held up. Nodes go by their numbers.
+type cut func(from, to int) bool
+
+// network relays the nodes' connections to each other, and so can partition them without
+// privileges. As with TCP over a broken link, bytes that are held up arrive late or never.
+type network struct {
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	mu    sync.Mutex
+	nodes []*localcluster.Node
+	cut   cut
+}
+
+func newNetwork() *network {
+	n := &network{}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	return n
+}
+
+func (n *network) close() {
+	n.stop()
+	n.workers.Wait()
+}
+
+// partition replaces the cut; nil heals.
+func (n *network) partition(c cut) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cut = c
+}
+
+func (n *network) state() ([]*localcluster.Node, cut) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.nodes, n.cut
+}
+
+func relayAddr(node *localcluster.Node) string {
+	_, port, _ := net.SplitHostPort(node.Addr)
+	return net.JoinHostPort(relayHost, port)
+}
+
+// attach puts a relay in front of a node.
+func (n *network) attach(node *localcluster.Node) error {
+	l, err := net.Listen("tcp", relayAddr(node))
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(n.ctx, func() { l.Close() })
+	n.mu.Lock()
+	n.nodes = append(n.nodes, node)
+	n.mu.Unlock()
+	n.workers.Go(func() {
+		for {
+			conn, err := l.Accept()
+			if err != nil {
+				return
+			}
+			n.workers.Go(func() { n.relay(conn, node) })
+		}
+	})
+	return nil
+}
+
+func (n *network) relay(near net.Conn, to *localcluster.Node) {
+	defer near.Close()
+	far, err := net.Dial("tcp", to.Addr)
+	if err != nil {
+		return
+	}
+	ctx, hangUp := context.WithCancel(n.ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { near.Close(); far.Close() })
+	from := sync.OnceValue(func() int { return n.dialer(near) })
+	n.workers.Go(func() {
+		defer hangUp()
+		n.pump(ctx, near, far, func(c cut) bool { return c(to.Number, from()) })
+	})
+	n.pump(ctx, far, near, func(c cut) bool { return c(from(), to.Number) })
+}
+
+// pump copies one direction of a connection. A cut holds up its end too.
+func (n *network) pump(ctx context.Context, dst, src net.Conn, held func(cut) bool) {
+	buf := make([]byte, 32<<10)
+	for {
+		got, readErr := src.Read(buf)
+		for _, c := n.state(); c != nil && held(c); _, c = n.state() {
+			if !sleep(ctx, 10*time.Millisecond) {
+				return
+			}
+		}
+		if _, err := dst.Write(buf[:got]); err != nil || readErr != nil {
+			return
+		}
+	}
+}
+
+// dialer returns the number of the node at the far end of an accepted connection, or 0 if it has gone.
+// The connection is encrypted, so only the kernel can tell.
+func (n *network) dialer(conn net.Conn) int {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	sockets, _ := proc.NetTCP()
+	ours, theirs := conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)
+	nodes, _ := n.state()
+	for _, s := range sockets {
+		if int(s.LocalPort) != theirs.Port || int(s.RemPort) != ours.Port || !s.RemAddr.Equal(ours.IP) {
+			continue
+		}
+		for _, node := range nodes {
+			if p, err := proc.Proc(node.PID()); err == nil {
+				if files, _ := p.FileDescriptorTargets(); slices.Contains(files, fmt.Sprintf("socket:[%d]", s.Inode)) {
+					return node.Number
+				}
+			}
+		}
+	}
+	return 0
+}
