@@ -1,0 +1,36 @@
+package e2e
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/faults"
+)
+
+func TestPromisesHoldUnderAFewFaults(t *testing.T) {
+	t.Parallel()
+	runFaults(t, 1, "kill", "isolate", "empty-disk")
+}
+
+func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
+	needLongTests(t)
+	runFaults(t, 2)
+}
+
+// runFaults injects each kind of fault once.
+func runFaults(t *testing.T, seed uint64, kinds ...string) {
+	if runtime.GOOS != "linux" {
+		t.Skip("partitions need Linux")
+	}
+	cfg := faults.Config{Dir: t.ArtifactDir(), Seed: seed, Rate: 200, Log: t.Output()}
+	verdict, err := faults.Inject(t.Context(), cfg, faults.Local{Binary: binary(t), Nodes: 5, Kinds: kinds})
+	noError(t, err)
+	faults.Report(t.Output(), verdict)
+	if len(verdict.Broken) > 0 {
+		t.Errorf("to try again: go run ./cmd/faults --seed %d --rate %d --duration 0 --faults=%s", seed, cfg.Rate, strings.Join(kinds, ","))
+	}
+	if min(verdict.Committed, verdict.Failed, verdict.Repeats, verdict.Reads, verdict.Fetches, verdict.Refusals, len(verdict.Faults)) == 0 {
+		t.Error("some kind of operation never happened, so its promises were not checked")
+	}
+}
