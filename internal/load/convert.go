@@ -21,6 +21,7 @@ type row struct {
 // block is the rows of a chunk.
 type block struct {
 	extent
+	text chunk
 	rows []row
 }
 
@@ -39,7 +40,7 @@ var (
 // convert returns the rows of a chunk. With an error it returns those before the bad one.
 func (r *reading) convert(text chunk) (block, error) {
 	c := r.newConverter()
-	b := block{extent: text.extent(), rows: make([]row, 0, r.layout.countLines(text.text)+1)}
+	b := block{extent: text.extent(), text: text, rows: make([]row, 0, r.layout.countLines(text.text)+1)}
 	var arena []byte
 	err := r.layout.eachRecord(text, func(record []byte) error {
 		asItIs, err := c.parse(record)
@@ -63,6 +64,19 @@ func (r *reading) convert(text chunk) (block, error) {
 		return nil
 	})
 	return b, err
+}
+
+// blame returns err as the fault of a chunk's i-th row.
+func (r *reading) blame(text chunk, i int, err error) error {
+	c := r.newConverter()
+	return r.layout.eachRecord(text, func(record []byte) error {
+		if _, notRow := c.parse(record); notRow == nil {
+			if i--; i < 0 {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // converter turns records into rows. Each value is first tried as an export would write it.

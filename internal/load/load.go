@@ -4,7 +4,7 @@
 // gathers the rows into one-range transactions. The invariants:
 //
 //   - The table ends as if the rows had been put one by one: a key's last row wins. So loading
-//     a file again is harmless.
+//     a file again is harmless. But a key that the user has just chosen must not repeat.
 //   - A value is read in one way or refused. Where two readings are left, the error says which
 //     option decides. Strings are never altered.
 //   - A file that can be read twice is checked whole before anything is written. From a pipe,
@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"time"
 
@@ -41,6 +42,8 @@ type Cluster interface {
 type Options struct {
 	// CreateKey, if set, creates a missing table from the input, with these columns as its key.
 	CreateKey []string
+	// KeepLast allows a key to repeat in spite of CreateKey. Without CreateKey it always may.
+	KeepLast bool
 	// DryRun checks the input and changes nothing.
 	DryRun bool
 
@@ -163,15 +166,35 @@ func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 	if err := Spread(ctx, j.cluster, j.reading.table, found.sample.keys, found.sample.bytes); err != nil {
 		return fmt.Errorf("splitting the table: %w", err)
 	}
-	if j.input.plain {
-		return j.write(ctx, j.input.chunksAt(found.order()))
+	switch {
+	case j.input.file == nil:
+		return j.write(ctx, j.firstPass(ctx))
+	case j.input.plain:
+		return j.write(ctx, inParallel(ctx, j.input.chunksAt(found.order()), j.reading.convert))
 	}
-	return j.write(ctx, j.input.chunks(j.reading.layout))
+	return j.write(ctx, inParallel(ctx, j.input.chunks(j.reading.layout), j.reading.convert))
+}
+
+// firstPass yields the rows in the input's order, up to the first fault.
+func (j *job) firstPass(ctx context.Context) iter.Seq2[block, error] {
+	blocks := inParallel(ctx, j.input.chunks(j.reading.layout), j.reading.convert)
+	if len(j.opts.CreateKey) == 0 || j.opts.KeepLast {
+		return blocks
+	}
+	return func(yield func(block, error) bool) {
+		keys := newRepeats()
+		for b, err := range blocks {
+			if err = cmp.Or(keys.refuse(&b, j.reading), err); !yield(b, err) || err != nil {
+				return
+			}
+		}
+		j.report.Notes = append(j.report.Notes, keys.doubts()...)
+	}
 }
 
 func (j *job) check(ctx context.Context, found *survey) error {
 	var checked int64
-	for b, err := range inParallel(ctx, j.input.chunks(j.reading.layout), j.reading.convert) {
+	for b, err := range j.firstPass(ctx) {
 		if err != nil {
 			return err
 		}
@@ -183,14 +206,14 @@ func (j *job) check(ctx context.Context, found *survey) error {
 	return nil
 }
 
-func (j *job) write(ctx context.Context, source chunks) error {
+func (j *job) write(ctx context.Context, blocks iter.Seq2[block, error]) error {
 	w, err := NewWriter(ctx, j.cluster, j.reading.table)
 	if err != nil {
 		return err
 	}
 	defer j.watch(w)()
 	var stopped error
-	for b, err := range inParallel(ctx, source, j.reading.convert) {
+	for b, err := range blocks {
 		// With an error come the good rows before it.
 		if stopped = cmp.Or(w.add(b.rows), err); stopped != nil {
 			break

@@ -112,7 +112,7 @@ func TestASortedFileIsReadAllOverAtOnce(t *testing.T) {
 	var s survey
 	for i := range chunks {
 		key := fmt.Appendf(nil, "%05d", i)
-		s.add(block{extent{position: position{offset: int64(i)}}, []row{{key: key}}})
+		s.add(block{extent: extent{position: position{offset: int64(i)}}, rows: []row{{key: key}}})
 	}
 	order := s.order()
 	for window := range slices.Chunk(order, 100) {
