@@ -60,7 +60,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Table"}]
     get:
       operationId: getTable
-      summary: Describe a table (admin, writer, partner)
+      summary: Describe a table (admin, writer)
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}

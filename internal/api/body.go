@@ -23,9 +23,6 @@ func untilFirstByte(request context.Context) (ctx context.Context, gotBytes func
 	return ctx, func() { timer.Stop() }
 }
 
-// connKey finds a request's net.Conn in its context.
-type connKey struct{}
-
 // downloadBody is a response as an [export.Client]. It holds back the status line until
 // there are bytes to send, so that a 2xx always means export bytes.
 type downloadBody struct {
@@ -38,8 +35,10 @@ type downloadBody struct {
 
 func newDownloadBody(c *call, writeHead func()) *downloadBody {
 	b := &downloadBody{w: c.w, control: http.NewResponseController(c.w), writeHead: writeHead}
-	conn, _ := c.ctx().Value(connKey{}).(net.Conn)
-	if b.socket = socketOf(conn); b.socket != nil {
+	if conn := connectionOf(c.r); conn != nil {
+		b.socket = socketOf(conn.Conn)
+	}
+	if b.socket != nil {
 		limitUnsent(b.socket)
 	}
 	// The export's idle limit ends a stalled download. A server without deadlines has none to lift.

@@ -22,24 +22,20 @@ type selection struct {
 	pageBytes  int64 // if not zero, end is yet to be found
 }
 
-// signedExport returns the export that a download URL opens.
+// signedExport returns the export that a download URL opens. Its route has checked the signature.
 func (s *server) signedExport(c *call) (e meta.Export, err error) {
-	id := meta.ExportID(c.r.PathValue("id"))
-	if !sameSecret(c.r.PathValue("signature"), s.signer.signature(id, c.r.PathValue("name"))) {
-		return e, errAlteredURL
-	}
 	if c.view, err = s.Cluster.View(); err != nil {
 		return e, err
 	}
-	return s.findExport(c, id)
+	return s.findExport(c, meta.ExportID(c.r.PathValue("id")))
 }
 
 func (s *server) deleteByURL(c *call) error {
 	e, err := s.signedExport(c)
-	if err != nil || e.Ended != "" {
-		return c.replyDone(err)
+	if err != nil {
+		return err
 	}
-	return c.replyDone(s.Cluster.ReleaseExport(c.ctx(), e.ID))
+	return s.release(c, &e)
 }
 
 func (s *server) download(c *call) error {

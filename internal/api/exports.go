@@ -42,7 +42,7 @@ func (s *server) createExport(c *call) error {
 		return err
 	}
 	s.audit(c, "export created", "export", e.ID, "table", e.TableName, "format", e.Format.String(),
-		"snapshot_ts", e.TS, "snapshot", e.Snapshot, "rows", e.Rows, "bytes", e.Size.Bytes)
+		"snapshot_ts", e.TS.String(), "snapshot", e.Snapshot, "rows", e.Rows, "bytes", e.Size.Bytes)
 	return s.replyExport(c, http.StatusCreated, &e)
 }
 
@@ -121,7 +121,7 @@ func (s *server) describeExport(v *meta.View, e *meta.Export, usage *meta.Usage)
 		SnapshotTS: e.TS, Snapshot: e.Snapshot, ExpiresAt: e.ExpiresAt.UTC(),
 		Rows: e.Rows, Bytes: e.Size.Bytes, Checksum: checksumText(e.Size),
 		URL: urls[0], URLs: urls,
-		StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed,
+		StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed, SentBytes: e.Confirmed,
 	}
 	if e.Ended != "" {
 		return d
@@ -131,12 +131,15 @@ func (s *server) describeExport(v *meta.View, e *meta.Export, usage *meta.Usage)
 		left = e.Deadline.Sub(max(usage.Now, e.Created))
 		if i := slices.IndexFunc(usage.Exports, func(u meta.ExportUsage) bool { return u.ID == e.ID }); i >= 0 {
 			u := usage.Exports[i]
-			d.HeldBytes, d.SentBytes, d.BytesPerSecond = u.HeldBytes, u.SentBytes, u.Rate
+			d.HeldBytes, d.SentBytes, d.BytesPerSecond = u.HeldBytes, sentBytes(e, u), u.Rate
 		}
 	}
 	d.LeaseLeftSeconds = max(left, 0).Round(time.Millisecond).Seconds()
 	return d
 }
+
+// sentBytes does not fall below what the client has confirmed when a new meta leader counts from zero.
+func sentBytes(e *meta.Export, u meta.ExportUsage) int64 { return max(u.SentBytes, e.Confirmed) }
 
 func stateOf(e *meta.Export) string {
 	switch e.Ended {
@@ -166,10 +169,20 @@ func (s *server) downloadURLs(v *meta.View, e *meta.Export) []string {
 
 func (s *server) deleteExport(c *call) error {
 	e, err := s.ownExport(c)
-	if err != nil || e.Ended != "" {
-		return c.replyDone(err)
+	if err != nil {
+		return err
 	}
-	return c.replyDone(s.Cluster.ReleaseExport(c.ctx(), e.ID))
+	return s.release(c, &e)
+}
+
+func (s *server) release(c *call, e *meta.Export) error {
+	if e.Ended == "" {
+		if err := s.Cluster.ReleaseExport(c.ctx(), e.ID); err != nil {
+			return err
+		}
+		s.audit(c, "export deleted", "export", e.ID)
+	}
+	return c.replyDone(nil)
 }
 
 func (s *server) confirmProgress(c *call) error {

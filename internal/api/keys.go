@@ -62,6 +62,9 @@ func (s *server) createKey(c *call) error {
 	case key.MaxExports < 0:
 		return base.Errorf(base.BadRequest, "max_exports must not be negative, but is %d", key.MaxExports)
 	}
+	if key.Role == meta.Partner && key.MaxExports == 0 {
+		key.MaxExports = defaultPartnerExports
+	}
 	secret := newSecret(&key)
 	if err := s.Cluster.CreateKey(c.ctx(), key); err != nil {
 		return err

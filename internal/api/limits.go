@@ -15,6 +15,12 @@ const (
 	maxPageBytes    = 4 << 20
 )
 
+// maxConnections is well above the calls and downloads together, so that some are always idle.
+const maxConnections = 16384
+
+// defaultPartnerExports keeps one partner's runaway job from taking all of the cluster's exports.
+const defaultPartnerExports = 64
+
 // What a node takes on at once. Beyond that it answers 429.
 const (
 	maxCalls              = 8192

@@ -4,8 +4,10 @@ import (
 	"context"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/quarrytide/tidemark/internal/control"
 	"github.com/quarrytide/tidemark/internal/meta"
 )
 
@@ -16,7 +18,7 @@ type metrics struct {
 }
 
 func newMetrics(r *prometheus.Registry, cluster Cluster) *metrics {
-	r.MustRegister(clusterCollector{cluster})
+	r.MustRegister(clusterCollector{cluster}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	auto := promauto.With(r)
 	return &metrics{
 		latency: auto.NewHistogramVec(prometheus.HistogramOpts{
@@ -47,6 +49,9 @@ func clusterDesc(name, help string) *prometheus.Desc {
 var (
 	reachableDesc = clusterDesc("reachable", "1 if the meta group gave its figures; if not, the other cluster gauges are left out.")
 	nodesDesc     = prometheus.NewDesc("tidemark_cluster_nodes", "Nodes, by state.", []string{"state"}, nil)
+	lateDesc      = clusterDesc("late_exports", "Exports that at their present rate will not finish within their leases.")
+	slowdownDesc  = clusterDesc("read_slowdown_ratio", "Point-read p99 over its baseline, on the node where that is highest; 0 without reads.")
+	pressureDesc  = clusterDesc("disk_pressure", "On the fullest node: 0 none, 1 no new instants, 2 no cache, 3 ending snapshots, 4 refusing writes.")
 	clusterGauges = []clusterGauge{
 		{clusterDesc("ranges", "Ranges."), func(u *meta.Usage) int64 { return int64(u.Ranges) }},
 		{clusterDesc("under_replicated_ranges", "Ranges with too few caught-up replicas on live nodes."), func(u *meta.Usage) int64 { return int64(u.UnderReplicated) }},
@@ -58,8 +63,9 @@ var (
 )
 
 func (clusterCollector) Describe(descs chan<- *prometheus.Desc) {
-	descs <- reachableDesc
-	descs <- nodesDesc
+	for _, desc := range []*prometheus.Desc{reachableDesc, nodesDesc, lateDesc, slowdownDesc, pressureDesc} {
+		descs <- desc
+	}
 	for _, g := range clusterGauges {
 		descs <- g.desc
 	}
@@ -81,10 +87,32 @@ func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
 		gauge(g.desc, g.value(&usage))
 	}
 	nodes := map[meta.NodeState]int64{meta.Up: 0, meta.Down: 0, meta.Draining: 0}
+	var slowdown float64
+	var pressure control.Pressure
 	for _, n := range usage.Nodes {
 		nodes[n.State]++
+		pressure = max(pressure, control.PressureOf(n.Load))
+		if n.Load.BaselineP99 > 0 {
+			slowdown = max(slowdown, float64(n.Load.ReadP99)/float64(n.Load.BaselineP99))
+		}
+	}
+	out <- prometheus.MustNewConstMetric(slowdownDesc, prometheus.GaugeValue, slowdown)
+	gauge(pressureDesc, int64(pressure))
+	if view, err := c.cluster.View(); err == nil {
+		gauge(lateDesc, lateExports(view, &usage))
 	}
 	for state, count := range nodes {
 		gauge(nodesDesc, count, string(state))
 	}
+}
+
+// lateExports leaves out those that are not being downloaded, which the idle limit deals with.
+func lateExports(view *meta.View, usage *meta.Usage) (late int64) {
+	for _, u := range usage.Exports {
+		if e := view.Export(u.ID); e != nil && u.Rate > 0 &&
+			float64(e.Size.Bytes-sentBytes(e, u))/float64(u.Rate) > e.Deadline.Sub(usage.Now).Seconds() {
+			late++
+		}
+	}
+	return late
 }

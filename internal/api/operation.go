@@ -51,12 +51,3 @@ func (s *server) removeNode(c *call) error {
 	s.audit(c, "node draining", "target", id)
 	return c.replyDone(nil)
 }
-
-// audit logs who did something that changes access to data.
-func (s *server) audit(c *call, what string, details ...any) {
-	who := []any{"audit", true, "from", c.r.RemoteAddr}
-	if c.key != nil {
-		who = append(who, "by", c.key.Name)
-	}
-	s.Logger.Info(what, append(who, details...)...)
-}

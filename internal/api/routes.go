@@ -19,6 +19,7 @@ const (
 type route struct {
 	pattern  string
 	roles    []meta.Role // whose keys may call it; nil if it takes no key
+	signed   bool        // its path must carry an export's signature
 	handle   func(*call) error
 	download bool                // it may last for hours, so it has a limit of its own
 	observe  func(time.Duration) // optional
@@ -26,11 +27,10 @@ type route struct {
 
 func (s *server) routes() []route {
 	var (
-		admins    = []meta.Role{meta.Admin}
-		monitors  = []meta.Role{meta.Admin, meta.Monitor}
-		writers   = []meta.Role{meta.Admin, meta.Writer}
-		partners  = []meta.Role{meta.Admin, meta.Partner}
-		dataUsers = []meta.Role{meta.Admin, meta.Writer, meta.Partner}
+		admins   = []meta.Role{meta.Admin}
+		monitors = []meta.Role{meta.Admin, meta.Monitor}
+		writers  = []meta.Role{meta.Admin, meta.Writer}
+		partners = []meta.Role{meta.Admin, meta.Partner}
 	)
 	return []route{
 		{pattern: "GET /{$}", handle: pageFile("index.html", "text/html")},
@@ -41,7 +41,7 @@ func (s *server) routes() []route {
 
 		{pattern: "POST /v1/tables", roles: admins, handle: s.createTable},
 		{pattern: "GET /v1/tables", roles: writers, handle: s.listTables},
-		{pattern: "GET /v1/tables/{table}", roles: dataUsers, handle: s.getTable},
+		{pattern: "GET /v1/tables/{table}", roles: writers, handle: s.getTable},
 		{pattern: "DELETE /v1/tables/{table}", roles: admins, handle: s.deleteTable},
 		{pattern: "GET /v1/tables/{table}/ranges", roles: writers, handle: s.listRanges},
 		{pattern: "POST /v1/tables/{table}/split", roles: writers, handle: s.splitTable},
@@ -55,8 +55,8 @@ func (s *server) routes() []route {
 		{pattern: "POST /v1/exports/{id}/progress", roles: partners, handle: s.confirmProgress},
 		{pattern: "GET /v1/exports/{id}/token", roles: partners, handle: s.getToken},
 		{pattern: "GET /v1/exports/{id}/pieces", roles: partners, handle: s.listPieces},
-		{pattern: "GET " + downloadPattern, handle: s.download, download: true},
-		{pattern: "DELETE " + downloadPattern, handle: s.deleteByURL},
+		{pattern: "GET " + downloadPattern, handle: s.download, signed: true, download: true},
+		{pattern: "DELETE " + downloadPattern, handle: s.deleteByURL, signed: true},
 
 		{pattern: "POST /v1/snapshots", roles: admins, handle: s.createSnapshot},
 		{pattern: "GET /v1/snapshots", roles: admins, handle: s.listSnapshots},

@@ -4,14 +4,14 @@
 // Invariants:
 //   - Nothing is said not to exist until a fresh view has been asked.
 //   - A 2xx to a download means export bytes, and a failure after that aborts the connection.
-//   - Requests are bounded in number, size and time.
+//   - Connections and requests are bounded in number, size and time.
 //   - Keys and download URLs never reach a log.
 package api
 
 import (
 	"context"
+	stdlog "log"
 	"log/slog"
-	"net"
 	"net/http"
 	"path"
 	"strings"
@@ -80,6 +80,7 @@ func NewServer(h http.Handler, log *slog.Logger) *http.Server {
 	// Only on HTTP/1 does a download have a connection of its own, to watch and to abort.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
+	conns := newConnections(connectionLimit())
 	return &http.Server{
 		Handler:           h,
 		Protocols:         &protocols,
@@ -88,11 +89,22 @@ func NewServer(h http.Handler, log *slog.Logger) *http.Server {
 		ReadTimeout:       time.Minute,
 		WriteTimeout:      2 * time.Minute, // downloads lift it
 		IdleTimeout:       2 * time.Minute,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, connKey{}, c)
-		},
+		ErrorLog:          stdlog.New(serverLog{log}, "", 0),
+		ConnContext:       conns.admit,
+		ConnState:         conns.forgetClosed,
 	}
+}
+
+// serverLog takes net/http's complaints.
+type serverLog struct{ *slog.Logger }
+
+func (l serverLog) Write(line []byte) (int, error) {
+	level, text := slog.LevelWarn, strings.TrimSpace(string(line))
+	if strings.HasPrefix(text, "http: TLS handshake error") {
+		level = slog.LevelDebug // anyone can cause one, and each TCP health check does
+	}
+	l.Log(context.Background(), level, text)
+	return len(line), nil
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -106,26 +118,10 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) handler(route route) http.HandlerFunc {
 	latency := s.metrics.latency.WithLabelValues(route.pattern)
-	limit := &s.calls
-	if route.download {
-		limit = &s.downloads
-	}
 	return func(w http.ResponseWriter, r *http.Request) {
 		start := time.Now()
 		c := &call{w: w, r: r}
-		if !limit.take(1) {
-			s.fail(c, base.Errorf(base.Busy, "this node has too many requests in progress"))
-			return
-		}
-		defer limit.give(1)
-		var err error
-		if route.roles != nil {
-			err = s.authorize(c, route.roles)
-		}
-		if err == nil {
-			err = route.handle(c)
-		}
-		if err != nil {
+		if err := s.serve(c, &route); err != nil {
 			s.fail(c, err)
 		}
 		took := time.Since(start)
@@ -134,6 +130,36 @@ func (s *server) handler(route route) http.HandlerFunc {
 			route.observe(took)
 		}
 	}
+}
+
+// serve admits a call and runs it. Only callers who have shown a key or a signature count
+// against the node's quotas, so that strangers cannot use those up.
+func (s *server) serve(c *call, route *route) error {
+	limit := &s.calls
+	switch {
+	case route.roles != nil:
+		if err := s.authorize(c, route.roles); err != nil {
+			return err
+		}
+	case route.signed:
+		if !s.signer.opens(c.r) {
+			return errAlteredURL
+		}
+	default:
+		return route.handle(c)
+	}
+	if route.download {
+		limit = &s.downloads
+	}
+	if !limit.take(1) {
+		return base.Errorf(base.Busy, "this node has too many requests in progress")
+	}
+	defer limit.give(1)
+	if conn := connectionOf(c.r); conn != nil {
+		conn.work()
+		defer conn.rest()
+	}
+	return route.handle(c)
 }
 
 // noRoute answers what no route matches, in JSON as the mux would not.

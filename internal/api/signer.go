@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"net/http"
 	"net/url"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -55,6 +56,11 @@ func fileName(e *meta.Export) string { return fmt.Sprintf("%s-%s.%s", e.TableNam
 // signature covers the file name too, so that no part of a URL can be changed.
 func (s signer) signature(id meta.ExportID, name string) string {
 	return hex.EncodeToString(mac(s.urlKey, id, []byte(name)))
+}
+
+// opens reports whether a request for a download URL bears the right signature.
+func (s signer) opens(r *http.Request) bool {
+	return sameSecret(r.PathValue("signature"), s.signature(meta.ExportID(r.PathValue("id")), r.PathValue("name")))
 }
 
 func (s signer) downloadPath(e *meta.Export) string {

@@ -31,7 +31,7 @@ func (s *server) createSnapshot(c *call) error {
 		return err
 	}
 	if created {
-		s.audit(c, "snapshot created", "snapshot", snapshot.Name, "snapshot_ts", snapshot.TS, "tables", req.Tables)
+		s.audit(c, "snapshot created", "snapshot", snapshot.Name, "snapshot_ts", snapshot.TS.String(), "tables", req.Tables)
 	}
 	return c.reply(createdOrOK(created), describeSnapshot(c.view, snapshot))
 }

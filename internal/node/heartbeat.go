@@ -152,22 +152,12 @@ func (n *Node) absorb(m *member, b *control.Briefing) {
 	n.ranges.Prune(b.Catalog)
 	old := n.briefing.view.Swap(view)
 	n.exports.Prune(view)
-	if old != nil && m.host.Replica(base.MetaRange) != nil && m.host.Replica(base.MetaRange).Leads() {
+	if old != nil {
 		n.logEndings(old, view)
 	}
 	if old == nil || old.LastTable != view.LastTable || len(old.Tables) != len(view.Tables) {
 		n.briefing.request() // the leader waits to hear that every node knows
 		m.keeper.nudge()
-	}
-}
-
-// logEndings completes the audit log, on the one node that leads the meta group.
-func (n *Node) logEndings(old, view *meta.View) {
-	for _, e := range view.Exports {
-		if was := old.Export(e.ID); e.Ended != "" && (was == nil || was.Ended == "") {
-			n.Logger.Info("export ended", "audit", true, "export", e.ID, "key", e.OwnerName, "table", e.TableName,
-				"snapshot_ts", e.TS, "reason", e.Ended, "confirmed_bytes", e.Confirmed, "bytes", e.Size.Bytes)
-		}
 	}
 }
 

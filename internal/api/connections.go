@@ -1,0 +1,101 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// connections caps a server's open connections. At the cap it closes those that have been idle longest,
+// rather than refuse new ones: otherwise anyone could shut others out by connecting and saying nothing.
+// A connection is idle unless it carries a call with a valid key, or a download.
+type connections struct {
+	limit int
+	clock func() time.Duration // monotonic and positive
+
+	mu   sync.Mutex
+	open map[net.Conn]*connection
+}
+
+type connection struct {
+	net.Conn
+	clock     func() time.Duration
+	idleSince atomic.Int64 // zero while it is working
+}
+
+// connectionKey finds a request's connection in its context.
+type connectionKey struct{}
+
+func newConnections(limit int) *connections {
+	began := time.Now()
+	return &connections{limit: limit, clock: func() time.Duration { return time.Since(began) + 1 }, open: map[net.Conn]*connection{}}
+}
+
+// connectionLimit leaves half of the process's file descriptors to its store and its peers.
+func connectionLimit() int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return maxConnections
+	}
+	return int(min(maxConnections, files.Cur/2))
+}
+
+// admit is an [http.Server.ConnContext].
+func (cs *connections) admit(ctx context.Context, conn net.Conn) context.Context {
+	c := &connection{Conn: conn, clock: cs.clock}
+	c.rest()
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.open[conn] = c; len(cs.open) > cs.limit {
+		cs.evict()
+	}
+	return context.WithValue(ctx, connectionKey{}, c)
+}
+
+// forgetClosed is an [http.Server.ConnState].
+func (cs *connections) forgetClosed(conn net.Conn, state http.ConnState) {
+	if state == http.StateClosed {
+		cs.mu.Lock()
+		defer cs.mu.Unlock()
+		delete(cs.open, conn)
+	}
+}
+
+// evict closes several connections, so that few arrivals pay for the search.
+// The newest goes only if all others are working. The caller holds cs.mu.
+func (cs *connections) evict() {
+	type candidate struct {
+		conn  net.Conn
+		since int64
+	}
+	var idle []candidate
+	for conn, c := range cs.open {
+		if since := c.idleSince.Load(); since != 0 {
+			idle = append(idle, candidate{conn, since})
+		}
+	}
+	slices.SortFunc(idle, func(a, b candidate) int { return cmp.Compare(a.since, b.since) })
+	for _, c := range idle[:1+len(idle)/64] {
+		delete(cs.open, c.conn)
+		if secure, ok := c.conn.(*tls.Conn); ok {
+			c.conn = secure.NetConn() // TLS's own farewell could block
+		}
+		_ = c.conn.Close()
+	}
+}
+
+// connectionOf returns nil for a request that did not come through [NewServer].
+func connectionOf(r *http.Request) *connection {
+	c, _ := r.Context().Value(connectionKey{}).(*connection)
+	return c
+}
+
+func (c *connection) work() { c.idleSince.Store(0) }
+func (c *connection) rest() { c.idleSince.Store(int64(c.clock())) }
