@@ -4,6 +4,8 @@ package placement
 
 import (
 	"cmp"
+	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -62,7 +64,7 @@ func Plan(nodes []Node, ranges []Range) []Move {
 		}
 	}
 	handovers := 0
-	for _, r := range steady {
+	for r := range scattered(steady) {
 		if m, ok := p.spread(r); ok {
 			start(r, m)
 		} else if m, ok := p.shiftLeader(r); ok && handovers < leaderMoves {
@@ -71,6 +73,20 @@ func Plan(nodes []Node, ranges []Range) []Move {
 		}
 	}
 	return moves
+}
+
+// scattered yields ranges by their bit-reversed positions, so that any first few are evenly spaced.
+// Moves stop once the nodes are even. In key order, that would leave a table's whole tail
+// on the nodes where it was split, and every download would end up waiting for those.
+func scattered(ranges []Range) iter.Seq[Range] {
+	return func(yield func(Range) bool) {
+		width := bits.Len(uint(len(ranges)))
+		for n := range uint(1) << width {
+			if i := int(bits.Reverse(n) >> (bits.UintSize - width)); i < len(ranges) && !yield(ranges[i]) {
+				return
+			}
+		}
+	}
 }
 
 // First returns the nodes for a new table's range, or nil if too few are up.
@@ -235,7 +251,6 @@ func (p *planner) isSteady(r Range) bool {
 }
 
 // spread moves a replica if that makes its table, or else the whole, more even.
-// Taking ranges in key order, each to the emptiest node, sends neighbours to different nodes.
 func (p *planner) spread(r Range) (Move, bool) {
 	to := p.emptiest(r)
 	if to == 0 {

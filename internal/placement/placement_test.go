@@ -1,0 +1,209 @@
+package placement
+
+import (
+	"encoding/binary"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+type cluster struct {
+	t      *testing.T
+	nodes  []Node
+	ranges []Range
+}
+
+// newCluster returns tables that have just been split, so that all ranges are on the first three nodes.
+func newCluster(t *testing.T, nodes int, rangesPerTable ...int) *cluster {
+	c := &cluster{t: t}
+	for id := range base.NodeID(nodes) {
+		c.nodes = append(c.nodes, Node{ID: id + 1, Up: true})
+	}
+	for table, count := range rangesPerTable {
+		for i := range uint32(count) {
+			d := base.Descriptor{ID: base.RangeID(len(c.ranges) + 2), Replicas: []base.Replica{{ID: 1}, {ID: 2}, {ID: 3}}}
+			d.Span.Start = base.RowKey(base.TableID(table+1), binary.BigEndian.AppendUint32(nil, i))
+			c.ranges = append(c.ranges, Range{Descriptor: d, Leader: 1, Want: 3})
+		}
+	}
+	return c
+}
+
+func (c *cluster) carryOut(m Move) {
+	r := &c.ranges[m.Range.ID-2]
+	replicas := slices.DeleteFunc(slices.Clone(r.Descriptor.Replicas), func(member base.Replica) bool {
+		return member.ID.Node() == m.Remove || member.ID.Node() == m.Add
+	})
+	if m.Add != 0 {
+		if n := c.nodes[m.Add-1]; !n.Up || n.Leaving || n.Full {
+			c.t.Fatalf("a replica was sent to %+v", n)
+		}
+		replicas = append(replicas, base.Replica{ID: base.ReplicaID(m.Add)})
+	}
+	if r.Descriptor.Replicas = replicas; len(replicas) < r.Want {
+		c.t.Fatalf("%+v left the range short", m)
+	}
+	if m.Lead != 0 {
+		r.Leader = m.Lead
+	} else if m.Remove == r.Leader {
+		r.Leader = replicas[0].ID.Node()
+	}
+}
+
+// settle carries out plans until one is empty, and returns how many replicas were copied.
+func (c *cluster) settle() (copies int) {
+	c.t.Helper()
+	for range 1000 {
+		moves := Plan(c.nodes, c.ranges)
+		if len(moves) == 0 {
+			return copies
+		}
+		for _, m := range moves {
+			if c.carryOut(m); m.Add != 0 {
+				copies++
+			}
+		}
+	}
+	c.t.Fatal("the plans never end")
+	return 0
+}
+
+func replicasByNode(ranges []Range) map[base.NodeID]int {
+	counts := map[base.NodeID]int{}
+	for _, r := range ranges {
+		for _, member := range r.Descriptor.Replicas {
+			counts[member.ID.Node()]++
+		}
+	}
+	return counts
+}
+
+func (c *cluster) wantEven(ranges []Range, nodes int) {
+	c.t.Helper()
+	counts := slices.Sorted(maps.Values(replicasByNode(ranges)))
+	if len(counts) != nodes || counts[nodes-1]-counts[0] > 1 {
+		c.t.Errorf("replicas by node: %v", replicasByNode(ranges))
+	}
+}
+
+func TestEachTableEndsUpEven(t *testing.T) {
+	for _, nodes := range []int{3, 4, 5, 16, 64} {
+		c := newCluster(t, nodes, 200, 64)
+		copies := c.settle()
+		c.wantEven(c.ranges[:200], nodes)
+		c.wantEven(c.ranges[200:], nodes)
+		if least := 3 * 264 * (nodes - 3) / nodes; copies > least+least/10 {
+			t.Errorf("%d nodes: %d copies, where %d would do", nodes, copies, least)
+		}
+	}
+}
+
+func TestSmallTablesSpreadToo(t *testing.T) {
+	c := newCluster(t, 5, slices.Repeat([]int{1}, 20)...)
+	c.settle()
+	c.wantEven(c.ranges, 5)
+}
+
+// A download reads ranges in key order, a few at a time, and must find them on many nodes.
+func TestNeighboursAreOnDifferentNodes(t *testing.T) {
+	const window = 8
+	for _, nodes := range []int{5, 16, 64} {
+		c := newCluster(t, nodes, 200)
+		c.settle()
+		for i := range len(c.ranges) - window {
+			if counts := replicasByNode(c.ranges[i : i+window]); len(counts) < min(nodes, window) {
+				t.Errorf("%d nodes: the %d ranges from %d on are all on %v", nodes, window, i, counts)
+				break
+			}
+		}
+	}
+}
+
+func TestLeadersFollowLoadButNotItsNoise(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	c := newCluster(t, 5, 50)
+	measure := func() {
+		for i := range c.ranges {
+			c.ranges[i].Load = int64(20_000 / float64(i+10) * (0.95 + random.Float64()/10))
+		}
+	}
+	for range 10 {
+		measure()
+		c.settle()
+	}
+	led := map[base.NodeID]int64{}
+	for _, r := range c.ranges {
+		led[r.Leader] += r.Load
+	}
+	if loads := slices.Sorted(maps.Values(led)); len(loads) < 5 || loads[4] > loads[0]*3/2 {
+		t.Errorf("load by node: %v", led)
+	}
+	for range 100 {
+		if measure(); len(Plan(c.nodes, c.ranges)) > 0 {
+			t.Fatal("noise of 5% moved a leader")
+		}
+	}
+}
+
+func TestALeavingNodeIsEmptiedAndAFullOneIsSpared(t *testing.T) {
+	c := newCluster(t, 6, 60)
+	c.settle()
+	c.nodes[0].Leaving, c.nodes[1].Full = true, true
+	c.settle()
+	if counts := replicasByNode(c.ranges); counts[1] != 0 || counts[2] > 30 {
+		t.Errorf("replicas by node: %v", counts)
+	}
+}
+
+func TestANodeThatIsOnlyDownKeepsItsReplicas(t *testing.T) {
+	c := newCluster(t, 5, 20)
+	c.settle()
+	c.nodes[4].Up = false
+	if copies := c.settle(); copies != 0 {
+		t.Errorf("%d replicas were copied", copies)
+	}
+}
+
+func TestMovesUnderWayAreCounted(t *testing.T) {
+	c := newCluster(t, 4, 40)
+	for _, m := range Plan(c.nodes, c.ranges) {
+		c.ranges[m.Range.ID-2].Moving = &m
+	}
+	for _, m := range Plan(c.nodes, c.ranges) {
+		if m.Add != 0 || c.ranges[m.Range.ID-2].Moving != nil {
+			t.Errorf("%+v was planned beside the moves under way", m)
+		}
+	}
+}
+
+func TestAnyClusterSettles(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		c := newCluster(t, 5+random.IntN(12), 1+random.IntN(40), 1+random.IntN(8), 1)
+		for i := range c.ranges {
+			c.ranges[i].Load = random.Int64N(1 << random.IntN(16))
+		}
+		c.settle()
+		leaver := 1 + base.NodeID(random.IntN(len(c.nodes)))
+		c.nodes[leaver-1].Leaving = true
+		c.nodes[random.IntN(len(c.nodes))].Full = true
+		if c.settle(); replicasByNode(c.ranges)[leaver] != 0 {
+			t.Errorf("seed %d: the leaving node still has replicas", seed)
+		}
+	}
+}
+
+func TestANewTableNeedsAMajority(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	c.nodes[0].Up = false
+	if got := First(c.nodes, c.ranges, 3); !slices.Equal(got, []base.NodeID{4, 2, 3}) {
+		t.Errorf("chose %v", got)
+	}
+	c.nodes[1].Up, c.nodes[2].Up = false, false
+	if got := First(c.nodes, c.ranges, 3); got != nil {
+		t.Errorf("chose %v with one node up", got)
+	}
+}
