@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 
@@ -19,23 +20,31 @@ import (
 type Buffer struct {
 	store *Store
 
-	mu      sync.RWMutex      // held by the owner only to change the next two fields
-	writes  map[string][]byte // a nil value is a deletion
+	mu      sync.RWMutex // held by the owner only to change the next two fields
+	writes  map[string]write
 	cleared []machine.Interval
 	bytes   int
 }
 
+// write is void if its key lies in an interval that was cleared after it.
+type write struct {
+	value []byte // nil for a deletion
+	after int    // this many of the cleared intervals
+}
+
 // NewBuffer returns an empty buffer.
-func (s *Store) NewBuffer() *Buffer { return &Buffer{store: s, writes: map[string][]byte{}} }
+func (s *Store) NewBuffer() *Buffer { return &Buffer{store: s, writes: map[string]write{}} }
 
 // Get implements [machine.Store].
 func (b *Buffer) Get(key string) []byte {
 	b.mu.RLock()
-	value, buffered := b.writes[key]
-	buffered = buffered || b.isCleared(key)
+	w, buffered := b.writes[key]
+	cleared := covers(b.cleared[w.after:], key)
 	b.mu.RUnlock()
-	if buffered {
-		return value
+	if cleared {
+		return nil
+	} else if buffered {
+		return w.value
 	}
 	value, closer, err := b.store.db.Get([]byte(key))
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -46,50 +55,56 @@ func (b *Buffer) Get(key string) []byte {
 	return bytes.Clone(value)
 }
 
-func (b *Buffer) isCleared(key string) bool {
-	return slices.ContainsFunc(b.cleared, func(in machine.Interval) bool { return in.Start <= key && key < in.End })
+func covers(intervals []machine.Interval, key string) bool {
+	return slices.ContainsFunc(intervals, func(in machine.Interval) bool { return in.Start <= key && key < in.End })
 }
 
 // Set implements [machine.Store].
 func (b *Buffer) Set(key string, value []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	before := len(b.writes)
-	if b.writes[key] = value; len(b.writes) > before {
-		b.bytes += len(key) + len(value)
+	old, present := b.writes[key]
+	if !present {
+		b.bytes += len(key)
 	}
+	b.writes[key], b.bytes = write{value, len(b.cleared)}, b.bytes+len(value)-len(old.value)
 }
 
 // Delete implements [machine.Store].
 func (b *Buffer) Delete(key string) { b.Set(key, nil) }
 
-// DeleteRange implements [machine.Store].
+// DeleteRange implements [machine.Store]. It takes constant time, since one command may call it thousands of times.
 func (b *Buffer) DeleteRange(start, end string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for key := range b.writes {
-		if start <= key && key < end {
-			delete(b.writes, key)
-		}
-	}
 	b.cleared = append(b.cleared, machine.Interval{Start: start, End: end})
 }
 
-type write struct {
-	key   string
-	value []byte
+type keyedWrite struct {
+	key string
+	write
 }
 
-// sorted returns the buffered writes that keep accepts, in key order.
-func (b *Buffer) sorted(keep func(key string) bool) []write {
-	var writes []write
-	for key, value := range b.writes {
+// sorted returns the buffered writes that keep accepts and that are not void, in key order.
+func (b *Buffer) sorted(keep func(key string) bool) []keyedWrite {
+	var writes []keyedWrite
+	for key, w := range b.writes {
 		if keep(key) {
-			writes = append(writes, write{key, value})
+			writes = append(writes, keyedWrite{key, w})
 		}
 	}
-	slices.SortFunc(writes, func(a, b write) int { return strings.Compare(a.key, b.key) })
-	return writes
+	slices.SortFunc(writes, func(a, b keyedWrite) int { return strings.Compare(a.key, b.key) })
+
+	const void = -1
+	for n, in := range b.cleared {
+		i := sort.Search(len(writes), func(i int) bool { return writes[i].key >= in.Start })
+		for ; i < len(writes) && writes[i].key < in.End; i++ {
+			if writes[i].after <= n {
+				writes[i].after = void
+			}
+		}
+	}
+	return slices.DeleteFunc(writes, func(w keyedWrite) bool { return w.after == void })
 }
 
 // Scan implements [machine.Store].
@@ -109,7 +124,7 @@ func (b *Buffer) Scan(start, end string, yield func(key, value []byte) bool) {
 			yieldWrite()
 		}
 		replaced := len(writes) > 0 && writes[0].key == string(key)
-		if more && !replaced && (len(b.cleared) == 0 || !b.isCleared(string(key))) {
+		if more && !replaced && (len(b.cleared) == 0 || !covers(b.cleared, string(key))) {
 			more = yield(key, value)
 		}
 		return more
@@ -138,8 +153,9 @@ func (b *Buffer) Commit() {
 		}
 	}
 	s.check(batch.Commit(pebble.NoSync))
+	s.reclaimer.note(b.cleared)
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.writes, b.cleared, b.bytes = map[string][]byte{}, nil, 0
+	b.writes, b.cleared, b.bytes = map[string]write{}, nil, 0
 }
