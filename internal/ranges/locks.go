@@ -3,6 +3,7 @@ package ranges
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -167,19 +168,22 @@ func (r *Range) letGo(key base.Key, l *lock, i int) {
 // drain applies as many of a key's committed writes as are sure of their turn.
 //
 // A transaction takes its timestamp after its prepare. So one that was prepared after a
-// commit reached this log has the higher timestamp, and that commit need not wait for it.
+// commit reached this log has the higher timestamp, and neither that commit nor any below it
+// need wait for it.
 func (r *Range) drain(key base.Key) {
 	for l := r.locks[key]; l != nil && len(l.holders) > 0; {
-		next, undecided := -1, -1 // the lowest timestamp, and the earliest prepare without one
+		next := -1                                                     // the holder with the lowest timestamp
+		var undecided, barrier uint64 = math.MaxUint64, math.MaxUint64 // the earliest of each
 		for i, h := range l.holders {
-			switch {
-			case h.txn.TS == 0 && undecided < 0:
-				undecided = i
-			case h.txn.TS != 0 && (next < 0 || h.txn.TS < l.holders[next].txn.TS):
+			if h.txn.TS == 0 {
+				undecided = min(undecided, h.txn.Serial)
+				continue
+			}
+			if barrier = min(barrier, h.txn.Barrier); next < 0 || h.txn.TS < l.holders[next].txn.TS {
 				next = i
 			}
 		}
-		if next < 0 || undecided >= 0 && l.holders[undecided].txn.Serial <= l.holders[next].txn.Barrier {
+		if next < 0 || undecided <= barrier {
 			return
 		}
 		h := l.holders[next]
