@@ -1,0 +1,63 @@
+package meta
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+func entry(id base.RangeID, start, end base.Key, generation uint32) Range {
+	return Range{Descriptor: base.Descriptor{ID: id, Span: base.Span{Start: start, End: end}, Generation: generation}}
+}
+
+func TestHalfASplitLeavesARemnant(t *testing.T) {
+	m := RangeMap{entry(2, "a", "z", 1)}
+	m.Update(entry(3, "m", "z", 2))
+	m.Update(entry(2, "a", "z", 1))
+	remnant := entry(2, "a", "m", 1)
+	remnant.Remnant = true
+	equal(t, "map", m, RangeMap{remnant, entry(3, "m", "z", 2)})
+
+	for key, want := range map[base.Key]base.RangeID{"": 0, "a": 2, "l": 2, "m": 3, "z": 0} {
+		got, _ := m.Find(key)
+		equal(t, "the range of "+string(key), got.Descriptor.ID, want)
+	}
+}
+
+func TestTheMapEndsUpRightWhateverOrderNewsComesIn(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		truth := RangeMap{entry(2, "a", "z", 1)}
+		m := slices.Clone(truth)
+		var news []Range
+		for step := range base.RangeID(30) {
+			at := base.Key(rune('a' + random.IntN(25)))
+			i := truth.firstEndingAfter(at)
+			r := &truth[i]
+			r.Leader = base.NodeID(1 + random.IntN(5))
+			r.Term++
+			if random.IntN(2) == 0 && at != r.Descriptor.Span.Start {
+				r.Descriptor.Generation++
+				right := *r
+				right.Descriptor.ID, right.Descriptor.Span.Start, r.Descriptor.Span.End = step+3, at, at
+				truth, news = slices.Insert(truth, i+1, right), append(news, right)
+			}
+			news = append(news, truth[i])
+		}
+		news = append(news, news...)
+		random.Shuffle(len(news), func(i, j int) { news[i], news[j] = news[j], news[i] })
+
+		for _, r := range news {
+			m.Update(r)
+			// A coordinator relies on this: each range must lie within one entry.
+			for _, actual := range truth {
+				if known, _ := m.Find(actual.Descriptor.Span.Start); known.Descriptor.Span.End < actual.Descriptor.Span.End {
+					t.Fatalf("seed %d: %+v does not cover %+v", seed, known, actual)
+				}
+			}
+		}
+		equal(t, "map", m, truth)
+	}
+}

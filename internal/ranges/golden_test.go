@@ -1,0 +1,89 @@
+package ranges
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// The golden files are never rewritten: they stand for the logs and stores of earlier releases.
+// A format may gain fields, and then gains a file.
+
+// golden returns the lines of a file, each a name and a value in hexadecimal.
+func golden(file string) map[string][]byte {
+	all := map[string][]byte{}
+	for line := range bytes.Lines(must(os.ReadFile("testdata/" + file))) {
+		var name string
+		var value []byte
+		must(fmt.Sscanf(string(line), "%q %x", &name, &value))
+		all[name] = value
+	}
+	return all
+}
+
+func goldenCommands() map[string]Command {
+	id := TxnID{Coordinator: 3, Serial: 4, Began: 5}
+	writes := []Write{ifVersion(6, put(1, 7)), del(2), add(3, -8)}
+	return map[string]Command{
+		"one phase": {Key: key(1), Now: 9, OnePhase: &OnePhase{TS: 10, Age: 11, Repeat: "r", Writes: writes}},
+		"prepare":   {Key: key(1), Prepare: &Prepare{Txn: id, Age: 11, Home: key(2), Writes: writes}},
+		"decide": {Key: key(2), Decide: &Decide{
+			Txn: id, TS: 10, Participants: []Bounds{{key(1), key(3)}}, Repeat: "r", Failure: base.Errorf(base.Overflow, "why"),
+		}},
+		"commit": {Commit: &Commit{Txn: id, TS: 10, Await: true}},
+		"abort":  {Abort: &id},
+		"forget": {Forget: []TxnID{id}},
+		"arm":    {Arm: 100},
+		"seal":   {Seal: 100},
+		"unpin":  {Unpin: []base.Timestamp{100, 200}},
+		"split":  {Key: key(2), Split: &Split{Right: 12}},
+	}
+}
+
+func TestOldCommandsStillDecode(t *testing.T) {
+	encoded := golden("commands.txt")
+	for name, want := range goldenCommands() {
+		var got Command
+		must(got.UnmarshalMsg(encoded[name]))
+		equal(t, name, got, want)
+	}
+}
+
+func TestAnOldRangeCarriesOn(t *testing.T) {
+	records := golden("range.txt")
+	state, db := records["state"], newStore(t)
+	delete(records, "state")
+	restore := db.NewBuffer()
+	for key, value := range records {
+		restore.Set(key, value)
+	}
+	restore.Commit()
+	r := openRig(t, db, state)
+
+	equal(t, "descriptor", r.Descriptor(), base.Descriptor{
+		ID: 2, Span: base.TableSpan(1), Generation: 1, Replicas: []base.Replica{{ID: 7}, {ID: 8, Learner: true}},
+	})
+	r.wantRow(1, "1,2@110")
+	r.wantInstant(100, "1,1", "2,1")
+	instant, _ := r.At(100)
+	equal(t, "pieces", instant.Pieces(r.buffer, instant.Span), []base.Extent{r.expect(OK, Command{Seal: 100}).Section})
+	equal(t, "pins", r.Report().Pins, []PinReport{{TS: 100, Held: lineBytes, Alone: lineBytes}, {TS: 200}})
+
+	decide := func(n uint64, repeat string) Command {
+		return Command{Key: key(1), Decide: &Decide{Txn: attempt(n), Repeat: repeat}}
+	}
+	equal(t, "a decision", r.expect(OK, decide(1, "")).TS, 110)
+	equal(t, "an outcome", r.expect(Repeated, decide(9, "r")).TS, 110)
+	r.expect(Stale, prepare(9, put(3, 1))) // under the veto
+	claimed := prepare(9, add(2, 1))
+	claimed.Prepare.Txn.Began = 1
+	r.expect(Die, claimed)
+
+	seal := r.apply(Command{Seal: 200})
+	r.expect(OK, commit(3, 120))
+	equal(t, "rows at the pin that was armed", seal.Poll().(*Result).Section.Totals.Rows, 2)
+	r.wantInstant(200, "1,2", "2,6")
+}

@@ -1,0 +1,137 @@
+package ranges
+
+import (
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
+)
+
+const lineBytes = int64(len(`{"id":1,"n":1}` + "\n"))
+
+func TestAPinIsNotOneTickOff(t *testing.T) {
+	r := newRig(t)
+	r.write(10, put(1, 0), put(2, 0), put(3, 0))
+	r.pinAt(50)
+	r.expect(OK, Command{Arm: 100})
+	r.write(101, put(3, 1))
+	r.write(99, put(1, 1))
+	r.write(100, put(2, 1))
+	section := r.expect(OK, Command{Seal: 100}).Section
+	r.wantInstant(100, "1,1", "2,1", "3,0")
+
+	r.write(200, put(1, 2), put(2, 2), put(3, 2))
+	r.release(50)
+	r.wantInstant(100, "1,1", "2,1", "3,0")
+	equal(t, "versions kept", r.stored(machine.HistorySpace), 3)
+
+	var want base.Totals
+	for _, w := range []Write{put(1, 1), put(2, 1), put(3, 0)} {
+		want.Add(table.Measure(w.Row))
+	}
+	equal(t, "totals", section.Totals, want)
+}
+
+func TestASealWaitsForWhatWasPreparedBeforeIt(t *testing.T) {
+	r := newRig(t)
+	r.expect(OK, Command{Arm: 100})
+	r.expect(OK, prepare(1, put(1, 1)))
+	r.expect(OK, prepare(2, put(2, 1)))
+	seal := r.apply(Command{Seal: 100})
+	equal(t, "the floor of a prepare after the seal", r.expect(OK, prepare(3, put(3, 1))).TS, 100)
+	r.expect(Stale, onePhase(99, put(4, 1)))
+	r.expect(Refused, Command{Key: key(2), Split: &Split{Right: 3}})
+
+	r.expect(OK, commit(1, 101))
+	equal(t, "the seal's answer while one is undecided", seal.Poll(), nil)
+	r.expect(OK, commit(2, 98))
+	equal(t, "rows", seal.Poll().(*Result).Section.Totals.Rows, 1)
+	r.wantInstant(100, "2,1")
+}
+
+func TestALateArmIsRefused(t *testing.T) {
+	r := newRig(t)
+	r.pinAt(100)
+	r.release(100)
+	r.expect(Refused, Command{Arm: 100})
+	r.expect(Refused, Command{Seal: 100})
+	r.write(201, put(1, 1))
+	r.expect(Refused, Command{Arm: 200})
+}
+
+func TestHistoryHoldsOnlyWhatPinsSee(t *testing.T) {
+	r := newRig(t)
+	r.write(10, put(1, 1), put(2, 1))
+	r.pinAt(100)
+	r.write(110, put(2, 2))
+	r.write(120, put(2, 3)) // replaces a version that no pin sees
+	r.pinAt(200)
+	r.write(210, put(2, 4))
+	r.pinAt(300)
+	r.write(310, del(1), del(2))
+	equal(t, "held", r.Report().Pins, []PinReport{
+		{TS: 100, Held: 2 * lineBytes, Alone: lineBytes},
+		{TS: 200, Held: 2 * lineBytes, Alone: lineBytes},
+		{TS: 300, Held: 2 * lineBytes, Alone: lineBytes},
+	})
+
+	r.release(200)
+	equal(t, "versions kept", r.stored(machine.HistorySpace), 3)
+	r.wantInstant(100, "1,1", "2,1")
+	r.release(100)
+	equal(t, "bytes kept", r.Report().HistoryBytes, 2*lineBytes)
+	r.wantInstant(300, "1,1", "2,4")
+	r.release(300)
+	equal(t, "records left", r.stored(machine.HistorySpace)+r.stored(machine.PieceSpace), 0)
+}
+
+func TestCleanupStopsAtASplit(t *testing.T) {
+	left := newRig(t)
+	left.write(10, put(1, 1), put(5, 1))
+	left.pinAt(100)
+	left.write(110, put(1, 2), put(5, 2))
+	right := left.splitAt(5)
+
+	left.release(100) // decided on before the split, and applied after it
+	right.wantInstant(100, "5,1")
+	right.release(100)
+	equal(t, "versions kept", right.stored(machine.HistorySpace), 0)
+	left.wantRow(1, "1,2@110")
+	right.wantRow(5, "5,2@110")
+}
+
+func TestCleanupSparesARewriteOfTheSameKey(t *testing.T) {
+	r := newRig(t)
+	r.write(10, put(1, 1))
+	r.pinAt(100)
+	r.write(110, del(1))
+	r.write(120, put(1, 2))
+	r.pinAt(200)
+	r.write(210, put(1, 3)) // still in the buffer when the cleanup comes
+	r.release(100)
+	r.wantRow(1, "1,3@210")
+	r.wantInstant(200, "1,2")
+	r.release(200)
+	r.wantRow(1, "1,3@210")
+}
+
+func TestAScanCrosses100000DeletedKeys(t *testing.T) {
+	const gap = 100_000
+	r := newRig(t)
+	puts, deletes := make([]Write, gap), make([]Write, gap)
+	for i := range gap {
+		puts[i], deletes[i] = put(i+1, 0), del(i+1)
+	}
+	r.write(10, put(0, 1), put(gap+1, 1))
+	r.write(20, puts...)
+	r.buffer.Commit()
+	r.db.Flush()
+	r.write(30, deletes...)
+	equal(t, "rows", r.pinAt(100).Totals.Rows, 2)
+	r.wantInstant(100, "0,1", "100001,1")
+
+	// Now the gap is rows that are too new, and both ends are in history.
+	r.write(110, puts...)
+	r.write(120, del(0), del(gap+1))
+	r.wantInstant(100, "0,1", "100001,1")
+}

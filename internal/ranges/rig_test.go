@@ -1,0 +1,170 @@
+package ranges
+
+import (
+	"fmt"
+	"log/slog"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/store"
+)
+
+var (
+	definition = schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{
+		{Name: "id", Type: schema.Int64}, {Name: "n", Type: schema.Int64},
+	}}
+	table = must(schema.Compile(definition))
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func equal[T any](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("%s: got %+v, want %+v", what, got, want)
+	}
+}
+
+func key(id int) base.Key {
+	return base.RowKey(1, must(table.ParseKey(fmt.Appendf(nil, `{"id":%d}`, id))))
+}
+
+func put(id int, n int64) Write {
+	return Write{Key: key(id), Replace: true, Row: must(table.ParseRow(nil, fmt.Appendf(nil, `{"id":%d,"n":%d}`, id, n)))}
+}
+
+func del(id int) Write { return Write{Key: key(id), Replace: true} }
+
+func add(id int, delta int64) Write {
+	return Write{Key: key(id), Adds: []Add{{Column: 1, Delta: schema.Number{Hi: delta >> 63, Lo: uint64(delta)}}}}
+}
+
+func ifVersion(ts base.Timestamp, w Write) Write {
+	w.IfVersion = &ts
+	return w
+}
+
+// show writes a row as "id,n".
+func show(row schema.Row) string {
+	return strings.TrimSpace(string(table.AppendLine(nil, base.CSV, row)))
+}
+
+// rig is one replica of a range, on a real store.
+type rig struct {
+	*Range
+	t      *testing.T
+	db     *store.Store
+	buffer *store.Buffer
+	now    base.Time
+}
+
+func newStore(t *testing.T) *store.Store {
+	db := must(store.Open(store.Config{
+		FS: vfs.NewMem(), Dir: "store", CacheBytes: 8 << 20,
+		Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
+	}))
+	t.Cleanup(func() { must(0, db.Close()) })
+	return db
+}
+
+func openRig(t *testing.T, db *store.Store, state []byte) *rig {
+	buffer := db.NewBuffer()
+	return &rig{Range: must(Open(state, buffer)), t: t, db: db, buffer: buffer}
+}
+
+func newRig(t *testing.T) *rig {
+	return openRig(t, newStore(t), EmptyState(base.Descriptor{ID: 2, Span: base.TableSpan(1)}, definition, 1<<20))
+}
+
+func (r *rig) apply(c Command) machine.Outcome {
+	if c.Now = r.now; c.Key == "" {
+		c.Key = r.span().Start
+	}
+	out := r.Apply(1, machine.Encode(nil, &c))
+	if out.Save {
+		r.buffer.Commit()
+	}
+	return out
+}
+
+// expect applies a command that must be answered at once, with the given status.
+func (r *rig) expect(status Status, c Command) *Result {
+	r.t.Helper()
+	result, ok := r.apply(c).Reply.(*Result)
+	if !ok {
+		r.t.Fatal("the command was not answered")
+	}
+	equal(r.t, "status", result.Status, status)
+	return result
+}
+
+func onePhase(ts base.Timestamp, writes ...Write) Command {
+	return Command{Key: writes[0].Key, OnePhase: &OnePhase{TS: ts, Writes: writes}}
+}
+
+func attempt(n uint64) TxnID { return TxnID{Coordinator: 1, Serial: n} }
+
+// prepare is for attempt n, which is older than those with higher numbers.
+func prepare(n uint64, writes ...Write) Command {
+	return Command{Key: writes[0].Key, Prepare: &Prepare{Txn: attempt(n), Age: Age(n), Home: writes[0].Key, Writes: writes}}
+}
+
+func commit(n uint64, ts base.Timestamp) Command {
+	return Command{Commit: &Commit{Txn: attempt(n), TS: ts}}
+}
+
+func (r *rig) write(ts base.Timestamp, writes ...Write) {
+	r.t.Helper()
+	r.expect(OK, onePhase(ts, writes...))
+}
+
+func (r *rig) pinAt(ts base.Timestamp) base.Extent {
+	r.t.Helper()
+	r.expect(OK, Command{Arm: ts})
+	return r.expect(OK, Command{Seal: ts}).Section
+}
+
+func (r *rig) release(ts ...base.Timestamp) { r.expect(OK, Command{Unpin: ts}) }
+
+// splitAt returns the right half, which shares the store.
+func (r *rig) splitAt(id int) *rig {
+	return openRig(r.t, r.db, r.apply(Command{Key: key(id), Split: &Split{Right: 3}}).Child.State)
+}
+
+func (r *rig) wantRow(id int, want string) {
+	r.t.Helper()
+	got := ""
+	if v := Current(r.buffer.Get, key(id)); v.Row != nil {
+		got = fmt.Sprint(show(v.Row), "@", v.TS)
+	}
+	equal(r.t, "the current row", got, want)
+}
+
+func (r *rig) wantInstant(ts base.Timestamp, want ...string) {
+	r.t.Helper()
+	r.buffer.Commit()
+	instant, ok := r.At(ts)
+	equal(r.t, "the instant is ready", ok, true)
+	view := r.db.View()
+	defer view.Close()
+	var got []string
+	must(0, instant.Scan(view, instant.Span, func(row schema.Row) error { got = append(got, show(row)); return nil }))
+	equal(r.t, "the rows at "+ts.String(), got, want)
+}
+
+// stored counts the records of one kind, of all ranges.
+func (r *rig) stored(space string) (count int) {
+	r.buffer.Scan(space, string(space[0]+1), func(_, _ []byte) bool { count++; return true })
+	return count
+}

@@ -1,0 +1,101 @@
+package ranges
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
+)
+
+func TestSharersApplyInTimestampOrder(t *testing.T) {
+	r := newRig(t)
+	r.expect(OK, prepare(1, put(1, 1)))
+	r.expect(OK, prepare(2, put(1, 2)))
+	equal(t, "waiting for the undecided one", r.expect(OK, commit(1, 20)).Waiting, true)
+	r.expect(OK, prepare(3, put(1, 3))) // its timestamp must be higher, so it holds up neither
+	r.wantRow(1, "")
+
+	r = openRig(t, r.db, r.AppendState(nil))
+	r.expect(OK, commit(2, 10))
+	r.wantRow(1, "1,1@20")
+}
+
+func TestAddsShareOnlyWhileEveryOrderFits(t *testing.T) {
+	r := newRig(t)
+	r.write(10, put(1, math.MaxInt64-10))
+	r.expect(OK, prepare(5, add(1, 6)))
+	r.expect(OK, prepare(6, add(1, -100)))
+	r.expect(OK, prepare(7, add(1, 4)))
+	r.expect(Die, prepare(8, add(1, 1)))
+
+	r.expect(OK, Command{Abort: new(attempt(6))})
+	r.expect(OK, commit(5, 20))
+	r.expect(OK, commit(7, 21))
+	equal(t, "code", r.expect(Failed, prepare(8, add(1, 1))).Failure.Code, base.Overflow)
+	r.wantRow(1, "1,9223372036854775807@21")
+}
+
+func TestTheOlderWaitsAndIsNotOvertaken(t *testing.T) {
+	r := newRig(t)
+	r.write(10, put(1, 0))
+	r.expect(OK, prepare(2, add(1, 1)))
+	r.expect(Die, prepare(3, ifVersion(10, del(1))))
+	r.expect(Wait, prepare(1, del(1)))
+	r.expect(Die, prepare(4, add(1, 1)))
+	r.expect(OK, commit(2, 20))
+	r.expect(OK, prepare(1, del(1)))
+}
+
+func TestAWriteCannotSlipUnderADelete(t *testing.T) {
+	r := newRig(t)
+	r.write(20, del(1))
+	r.expect(Stale, onePhase(19, ifVersion(0, put(1, 1))))
+	r.wantRow(1, "")
+}
+
+func TestAHomeKeepsItsWordThatAnAttemptIsAborted(t *testing.T) {
+	left := newRig(t)
+	left.expect(Aborted, Command{Key: key(5), Decide: &Decide{Txn: attempt(1)}})
+	home := left.splitAt(5)
+	veto := home.expect(Stale, prepare(1, put(5, 1))).Veto
+	home.expect(Aborted, Command{Key: key(5), Decide: &Decide{Txn: attempt(1), TS: 10}})
+	home.wantRow(5, "")
+
+	next := prepare(2, put(5, 1))
+	next.Prepare.Txn.Began = veto
+	home.expect(OK, next)
+}
+
+func TestASplitDividesAPrepare(t *testing.T) {
+	left := newRig(t)
+	left.expect(OK, prepare(1, put(1, 1), put(5, 1)))
+	right := left.splitAt(3)
+	left.expect(Moved, onePhase(9, put(2, 2), put(6, 2)))
+	right.expect(Wait, onePhase(9, put(5, 2)))
+
+	left.expect(OK, Command{Key: key(1), Decide: &Decide{Txn: attempt(1), TS: 10}})
+	left.wantRow(1, "1,1@10")
+	right.wantRow(5, "")
+	right.expect(OK, commit(1, 10))
+	right.wantRow(5, "5,1@10")
+}
+
+func TestAnOutcomeIsKeptForTenMinutesAndThenDropped(t *testing.T) {
+	repeatable := func(ts base.Timestamp) Command {
+		c := onePhase(ts, ifVersion(0, put(5, 1)))
+		c.OnePhase.Repeat = "r"
+		return c
+	}
+	left := newRig(t)
+	left.now = base.Time(epochLength) - 1
+	left.expect(OK, repeatable(10))
+
+	r := left.splitAt(5)
+	r.now = left.now.Add(10 * time.Minute)
+	equal(t, "the first timestamp", r.expect(Repeated, repeatable(20)).TS, 10)
+	r.now = r.now.Add(epochLength)
+	r.expect(OK, Command{})
+	equal(t, "outcomes left", r.stored(machine.RepeatSpace), 0)
+}

@@ -1,0 +1,287 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/ranges"
+	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/store"
+)
+
+var (
+	table = must(schema.Compile(schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{
+		{Name: "id", Type: schema.Int64}, {Name: "n", Type: schema.Int64},
+	}}))
+	errLost = errors.New("no answer")
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func equal[T any](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("%s: got %+v, want %+v", what, got, want)
+	}
+}
+
+func key(id int) base.Key {
+	return base.RowKey(1, must(table.ParseKey(fmt.Appendf(nil, `{"id":%d}`, id))))
+}
+
+func put(id int, n int64) Op {
+	return Op{Kind: Put, Table: table, Key: key(id), Row: must(table.ParseRow(nil, fmt.Appendf(nil, `{"id":%d,"n":%d}`, id, n)))}
+}
+
+func add(id int, delta int64) Op {
+	return Op{Kind: Add, Table: table, Key: key(id), Column: 1, Delta: schema.Number{Hi: delta >> 63, Lo: uint64(delta)}}
+}
+
+// The two accounts lie in different ranges, and a transfer is decided at the first.
+const home, away = 1, 9
+
+var transfer = []Op{add(home, -30), add(away, 30)}
+
+// cluster is two real ranges that answer at once. Its clock stands still unless someone sleeps.
+type cluster struct {
+	*Coordinator
+	t        *testing.T
+	buffer   *store.Buffer
+	ranges   [2]*ranges.Range
+	now      base.Time
+	deadline base.Time
+	ts       base.Timestamp
+	// network, if set, decides what becomes of a command.
+	network func(c ranges.Command) Reply
+}
+
+func newCluster(t *testing.T) *cluster {
+	db := must(store.Open(store.Config{
+		FS: vfs.NewMem(), Dir: "store", CacheBytes: 1 << 20,
+		Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
+	}))
+	t.Cleanup(func() { must(0, db.Close()) })
+	c := &cluster{t: t, buffer: db.NewBuffer()}
+	c.Coordinator = NewCoordinator(1, c)
+	whole := base.TableSpan(1)
+	for i, span := range []base.Span{{Start: whole.Start, End: key(away)}, {Start: key(away), End: whole.End}} {
+		c.ranges[i] = must(ranges.Open(ranges.EmptyState(base.Descriptor{Span: span}, table.Definition(), 1<<20), c.buffer))
+	}
+	must(c.commit("", put(home, 100), put(away, 100)))
+	c.Tidy()
+	return c
+}
+
+func (c *cluster) Now() base.Time                { return c.now }
+func (c *cluster) Random() uint64                { return 0 }
+func (c *cluster) Locate(key base.Key) base.Span { return c.rangeOf(key).Descriptor().Span }
+
+func (c *cluster) Post(commands ...ranges.Command) { c.Send(context.Background(), 0, commands...) }
+
+func (c *cluster) Timestamp(context.Context) (base.Timestamp, error) {
+	c.ts++
+	return c.ts, nil
+}
+
+func (c *cluster) Sleep(_ context.Context, d time.Duration) error {
+	if c.now = c.now.Add(d); c.now > c.deadline {
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
+func (c *cluster) Send(_ context.Context, _ time.Duration, commands ...ranges.Command) (replies []Reply) {
+	for _, command := range commands {
+		if command.Now = c.now; c.network != nil {
+			replies = append(replies, c.network(command))
+		} else {
+			replies = append(replies, c.apply(command))
+		}
+	}
+	return replies
+}
+
+func (c *cluster) rangeOf(k base.Key) *ranges.Range {
+	if k < key(away) {
+		return c.ranges[0]
+	}
+	return c.ranges[1]
+}
+
+func (c *cluster) apply(command ranges.Command) Reply {
+	return Reply{Result: *c.rangeOf(command.Key).Apply(1, machine.Encode(nil, &command)).Reply.(*ranges.Result)}
+}
+
+func (c *cluster) commit(repeat string, ops ...Op) (base.Timestamp, error) {
+	c.deadline = c.now.Add(time.Second)
+	return c.Commit(context.Background(), Request{Ops: ops, Repeat: repeat})
+}
+
+// settle does a keeper's round for the range of an account, taking every attempt for an orphan.
+func (c *cluster) settle(account int) {
+	for _, o := range c.rangeOf(key(account)).Orphans(math.MaxInt64, math.MaxInt64) {
+		_ = c.Settle(context.Background(), o) // the tests look at what it left
+	}
+	c.Tidy()
+}
+
+func (c *cluster) wantBalances(want string) {
+	c.t.Helper()
+	var got []byte
+	for _, id := range []int{home, away} {
+		got = table.AppendLine(got, base.CSV, ranges.Current(c.buffer.Get, key(id)).Row)
+	}
+	equal(c.t, "balances", strings.Fields(string(got)), strings.Fields(want))
+}
+
+func (c *cluster) wantNothingInFlight() {
+	c.t.Helper()
+	c.settle(home)
+	for _, r := range c.ranges {
+		equal(c.t, "something is in flight", r.Report().InFlight, false)
+	}
+}
+
+func TestADecisionOutlivesAStalledParticipant(t *testing.T) {
+	c := newCluster(t)
+	c.network = func(command ranges.Command) Reply {
+		if command.Commit != nil && command.Key == key(away) {
+			return Reply{Err: errLost}
+		}
+		return c.apply(command)
+	}
+	_, err := c.commit("", transfer...)
+	equal(t, "code", base.CodeOf(err), base.OutcomeUnknown)
+	for range 3 {
+		c.now = c.now.Add(time.Hour)
+		c.settle(home)
+	}
+	c.wantBalances("1,70 9,100")
+
+	c.network = nil
+	c.settle(away)
+	c.wantBalances("1,70 9,130")
+	c.wantNothingInFlight()
+}
+
+func TestAnAttemptThatIsSettledBeforeItsHomeHasItCannotCommit(t *testing.T) {
+	c := newCluster(t)
+	held := 0
+	c.network = func(command ranges.Command) Reply {
+		if command.Prepare != nil && command.Key == key(home) {
+			switch held++; held {
+			case 1:
+				return Reply{Result: ranges.Result{Status: ranges.Wait}}
+			case 2:
+				c.settle(away)
+			}
+		}
+		return c.apply(command)
+	}
+	must(c.commit("", transfer...))
+	c.wantBalances("1,70 9,130")
+	c.wantNothingInFlight()
+}
+
+func TestAVetoFromTheFutureDoesNotStopACoordinator(t *testing.T) {
+	c := newCluster(t)
+	c.apply(ranges.Command{Key: key(home), Decide: &ranges.Decide{Txn: ranges.TxnID{Began: c.now.Add(time.Hour)}}})
+	must(c.commit("", transfer...))
+	c.wantBalances("1,70 9,130")
+}
+
+// loseDecision has the next decision applied, settled by others and forgotten, while its answer is lost.
+func (c *cluster) loseDecision() {
+	c.network = func(command ranges.Command) Reply {
+		reply := c.apply(command)
+		if command.Decide == nil {
+			return reply
+		}
+		c.network = nil
+		c.settle(home)
+		return Reply{Err: errLost}
+	}
+}
+
+func TestAForgottenDecisionIsNotTakenForAnAbort(t *testing.T) {
+	c := newCluster(t)
+	c.loseDecision()
+	_, err := c.commit("", transfer...)
+	equal(t, "code", base.CodeOf(err), base.OutcomeUnknown)
+	c.wantBalances("1,70 9,130")
+}
+
+func TestARepeatGetsTheFirstTimestamp(t *testing.T) {
+	c := newCluster(t)
+	c.loseDecision()
+	guarded := []Op{add(home, -30), add(away, 30)}
+	guarded[1].IfVersion = new(c.ts)
+	equal(t, "the first answer", must(c.commit("r", guarded...)), 2)
+	equal(t, "the answer once the condition no longer holds", must(c.commit("r", guarded...)), 2)
+	c.wantBalances("1,70 9,130")
+	c.wantNothingInFlight()
+}
+
+func TestAFailedRepeatStaysFailed(t *testing.T) {
+	c := newCluster(t)
+	ops := []Op{add(home, 1), add(away, math.MaxInt64)}
+	_, first := c.commit("r", ops...)
+	must(c.commit("", put(away, 0)))
+	_, again := c.commit("r", ops...)
+	equal(t, "codes", []base.Code{base.CodeOf(first), base.CodeOf(again)}, []base.Code{base.Overflow, base.Overflow})
+	c.wantBalances("1,100 9,0")
+}
+
+func TestAnOldTimestampIsNotUsed(t *testing.T) {
+	c := newCluster(t)
+	c.ts = 5
+	must(c.commit("", transfer...))
+	c.ts = 2 // as if from a deposed oracle
+	equal(t, "timestamp", must(c.commit("", transfer...)), 7)
+	c.wantBalances("1,40 9,160")
+}
+
+func TestOperationsOnOneRowApplyInOrder(t *testing.T) {
+	c := newCluster(t)
+	must(c.commit("", add(away, 1), put(home, 5), put(away, 7), add(home, 2)))
+	c.wantBalances("1,7 9,7")
+
+	_, err := c.commit("", add(home, math.MaxInt64), put(home, 0))
+	equal(t, "an overflow that is then overwritten", base.CodeOf(err), base.Overflow)
+	_, err = c.commit("", Op{Kind: Delete, Key: key(home)}, add(home, 1))
+	equal(t, "an add after a delete", base.CodeOf(err), base.ConditionFailed)
+	c.wantBalances("1,7 9,7")
+}
+
+func TestAPinFailsIfARangeIsDown(t *testing.T) {
+	c := newCluster(t)
+	tables := []base.TableID{1}
+	must(0, Arm(t.Context(), c, 100, tables))
+	c.network = func(command ranges.Command) Reply {
+		if command.Key == key(away) {
+			return Reply{Err: ErrNotApplied}
+		}
+		return c.apply(command)
+	}
+	_, err := Seal(t.Context(), c, 100, tables)
+	equal(t, "the seal failed for want of a leader", errors.Is(err, ErrNotApplied), true)
+
+	c.network = nil
+	equal(t, "sections", len(must(Seal(t.Context(), c, 100, tables))[0]), 2)
+}
