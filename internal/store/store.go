@@ -15,7 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/machine"
 )
+
+const minMemTableBytes = 2 << 20
 
 // Config says where a store lives.
 type Config struct {
@@ -29,9 +33,10 @@ type Config struct {
 
 // Store is a node's database.
 type Store struct {
-	cfg     Config
-	options *pebble.Options
-	db      *pebble.DB
+	cfg       Config
+	options   *pebble.Options
+	db        *pebble.DB
+	reclaimer *reclaimer
 }
 
 // IsCorrupt reports whether err means that stored data is damaged.
@@ -39,7 +44,9 @@ func IsCorrupt(err error) bool { return pebble.IsCorruptionError(err) }
 
 // Open opens or creates a store.
 func Open(cfg Config) (*Store, error) {
-	s := &Store{cfg: cfg, options: options(cfg)}
+	unit := unitBytes(cfg)
+	s := &Store{cfg: cfg, options: options(cfg, unit), reclaimer: newReclaimer(unit)}
+	s.options.EventListener.FlushEnd = func(pebble.FlushInfo) { s.reclaimer.nudge() }
 	var err error
 	if s.db, err = pebble.Open(cfg.Dir, s.options); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
@@ -47,29 +54,41 @@ func Open(cfg Config) (*Store, error) {
 	if err := s.clearImports(); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
+	s.reclaimer.start(s)
 	return s, nil
 }
 
-func options(cfg Config) *pebble.Options {
+// unitBytes is the scale of the store's flushes and compactions. On a small disk it is smaller,
+// so that one of them cannot use up the room in which the disk guard acts.
+func unitBytes(cfg Config) int64 {
+	const most = 64 << 20
+	disk, err := cfg.FS.GetDiskUsage(cfg.FS.PathDir(cfg.Dir))
+	if err != nil {
+		return most // a file system in memory has no size
+	}
+	return int64(min(max(disk.TotalBytes/128, minMemTableBytes), most))
+}
+
+func options(cfg Config, unit int64) *pebble.Options {
 	o := &pebble.Options{
 		FS:                          patientFS{cfg.FS},
 		Logger:                      logger{cfg},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   cfg.CacheBytes,
-		MemTableSize:                uint64(min(max(cfg.CacheBytes/8, 4<<20), 64<<20)),
+		MemTableSize:                uint64(min(max(cfg.CacheBytes/8, 2*minMemTableBytes), unit)),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       6,
 		L0StopWritesThreshold:       48,
-		LBaseMaxBytes:               256 << 20,
+		LBaseMaxBytes:               4 * unit,
 		MaxOpenFiles:                8192,
-		FlushDelayDeleteRange:       2 * time.Second, // a deleted bucket frees no disk until it is flushed
+		FlushDelayDeleteRange:       30 * time.Second, // the reclaimer flushes sooner, if much is to be gained
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { cfg.Fail(info.Details) },
 		},
 	}
-	o.TargetFileSizes[0] = 8 << 20
+	o.TargetFileSizes[0] = unit / 8
 	for i := range o.Levels {
 		o.Levels[i] = pebble.LevelOptions{
 			BlockSize:    8 << 10,
@@ -78,7 +97,6 @@ func options(cfg Config) *pebble.Options {
 		}
 	}
 	o.Experimental.ReadSamplingMultiplier = -1 // scans must not set off compactions
-	o.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return true }
 	// No file mixes kinds of record, so that history goes by deleting files, not by rewriting rows.
 	o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 		if len(start) == 0 {
@@ -90,11 +108,25 @@ func options(cfg Config) *pebble.Options {
 	return o
 }
 
+// DiskBytes estimates how much of the store's files one kind of record takes, deleted ones included.
+func (s *Store) DiskBytes(space byte) int64 {
+	return s.estimate(machine.Interval{Start: string(space), End: string(space + 1)})
+}
+
+func (s *Store) estimate(in machine.Interval) int64 {
+	bytes, err := s.db.EstimateDiskUsage([]byte(in.Start), []byte(in.End))
+	s.check(err)
+	return int64(bytes)
+}
+
 // Flush makes everything that has been committed durable.
 func (s *Store) Flush() { s.check(s.db.Flush()) }
 
 // Close closes the store. What was not flushed is lost.
-func (s *Store) Close() error { return s.db.Close() }
+func (s *Store) Close() error {
+	s.reclaimer.stop()
+	return s.db.Close()
+}
 
 // Metrics returns the database's own figures.
 func (s *Store) Metrics() *pebble.Metrics { return s.db.Metrics() }

@@ -1,0 +1,146 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/machine"
+)
+
+const (
+	// reclaimPause lets deletions gather, and lets the database drop the files that they cover whole.
+	reclaimPause = 500 * time.Millisecond
+	// A stretch is compacted if that frees minGainBytes, and a byte for every rewriteRatio that it reads.
+	minGainBytes = 256 << 10
+	rewriteRatio = 4
+	// maxDeletions is how many a stretch may have, however little they cover: each slows reads.
+	maxDeletions = 1024
+)
+
+// reclaimer gives the disk back after range deletions. Left alone, the database frees only the
+// files that lie wholly under one, in a lower level; the rest waits for writes that may never come.
+type reclaimer struct {
+	store *Store
+	wake  chan struct{}
+	stop  func()
+
+	stretchBytes int64 // bounds one compaction, and so the spare disk that it needs
+	edgeBytes    int64 // about how far the files at a stretch's two ends reach beyond it
+
+	mu    sync.Mutex
+	fresh []machine.Interval
+
+	waiting []machine.Interval // deleted, and not yet worth compacting; the loop's own
+}
+
+// stretch is a part of the store with some deletions close together.
+type stretch struct {
+	machine.Interval
+	deleted []machine.Interval
+}
+
+func newReclaimer(unit int64) *reclaimer {
+	return &reclaimer{wake: make(chan struct{}, 1), stretchBytes: 2 * unit, edgeBytes: unit / 2}
+}
+
+func (r *reclaimer) start(s *Store) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	r.store, r.stop = s, func() {
+		cancel()
+		running.Wait()
+	}
+	running.Go(func() {
+		for ctx.Err() == nil {
+			select {
+			case <-r.wake:
+				r.round(ctx)
+			case <-ctx.Done():
+			}
+		}
+	})
+}
+
+// note takes deletions that have been committed.
+func (r *reclaimer) note(deleted []machine.Interval) {
+	if len(deleted) > 0 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.fresh = append(r.fresh, deleted...)
+		r.nudge()
+	}
+}
+
+func (r *reclaimer) nudge() {
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (r *reclaimer) round(ctx context.Context) {
+	if !pause(ctx) {
+		return
+	}
+	r.mu.Lock()
+	r.waiting, r.fresh = append(r.waiting, r.fresh...), nil
+	r.mu.Unlock()
+
+	stretches := r.stretches()
+	// Flushing for every deletion would make small files, and have all rows compacted far more often.
+	if !slices.ContainsFunc(stretches, r.worthwhile) {
+		return
+	}
+	if _, err := r.store.db.AsyncFlush(); err != nil || !pause(ctx) {
+		return
+	}
+	r.waiting = nil
+	for _, s := range stretches {
+		if !r.worthwhile(s) {
+			r.waiting = append(r.waiting, s.deleted...)
+		} else if err := r.store.db.Compact(ctx, []byte(s.Start), []byte(s.End), false); err != nil && ctx.Err() == nil {
+			r.store.cfg.Logger.Warn("could not compact deleted records", "error", err)
+		}
+	}
+}
+
+func pause(ctx context.Context) bool {
+	select {
+	case <-time.After(reclaimPause):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (r *reclaimer) stretches() (all []stretch) {
+	slices.SortFunc(r.waiting, func(a, b machine.Interval) int { return strings.Compare(a.Start, b.Start) })
+	for _, in := range r.waiting {
+		if len(all) == 0 || !r.reaches(all[len(all)-1].Start, in.End) {
+			all = append(all, stretch{Interval: in})
+		}
+		last := &all[len(all)-1]
+		last.End, last.deleted = max(last.End, in.End), append(last.deleted, in)
+	}
+	return all
+}
+
+// reaches reports whether one stretch may run from start to end. No file has two kinds of record.
+func (r *reclaimer) reaches(start, end string) bool {
+	return start[0] == end[0] && r.store.estimate(machine.Interval{Start: start, End: end}) <= r.stretchBytes
+}
+
+func (r *reclaimer) worthwhile(s stretch) bool {
+	if len(s.deleted) > maxDeletions {
+		return true
+	}
+	var gain int64
+	for _, in := range s.deleted {
+		gain += r.store.estimate(in)
+	}
+	read := min(r.store.estimate(s.Interval)+r.edgeBytes, r.store.DiskBytes(s.Start[0]))
+	return gain >= max(minGainBytes, read/rewriteRatio)
+}
