@@ -156,8 +156,8 @@ func (z *Bounds) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Oldest.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Oldest")
@@ -169,6 +169,7 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendString(o, string(z.Shelf))
 	return
 }
 
@@ -205,6 +206,18 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 string
+			zb0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shelf")
+				return
+			}
+			z.Shelf = Shelf(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -219,7 +232,7 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Bucket) Msgsize() (s int) {
-	s = 1 + z.Oldest.Msgsize() + z.Newest.Msgsize() + msgp.Int64Size
+	s = 1 + z.Oldest.Msgsize() + z.Newest.Msgsize() + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Shelf))
 	return
 }
 
@@ -2331,6 +2344,34 @@ func (z *Segment) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Shelf) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Shelf) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Shelf(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Shelf) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Split) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -2381,9 +2422,9 @@ func (z *Split) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 17
+	// map header, size 18
 	// string "Descriptor"
-	o = append(o, 0xde, 0x0, 0x11, 0xaa, 0x44, 0x65, 0x73, 0x63, 0x72, 0x69, 0x70, 0x74, 0x6f, 0x72)
+	o = append(o, 0xde, 0x0, 0x12, 0xaa, 0x44, 0x65, 0x73, 0x63, 0x72, 0x69, 0x70, 0x74, 0x6f, 0x72)
 	o, err = z.Descriptor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Descriptor")
@@ -2501,20 +2542,15 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
 	for za0007 := range z.Buckets {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Buckets[za0007].Oldest.MarshalMsg(o)
+		o, err = z.Buckets[za0007].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Buckets", za0007, "Oldest")
+			err = msgp.WrapError(err, "Buckets", za0007)
 			return
 		}
-		o, err = z.Buckets[za0007].Newest.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Buckets", za0007, "Newest")
-			return
-		}
-		o = msgp.AppendInt64(o, z.Buckets[za0007].Bytes)
 	}
+	// string "Splits"
+	o = append(o, 0xa6, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x73)
+	o = msgp.AppendUint32(o, z.Splits)
 	// string "LastArmed"
 	o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x41, 0x72, 0x6d, 0x65, 0x64)
 	o, err = z.LastArmed.MarshalMsg(o)
@@ -2766,45 +2802,17 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Buckets = make([]Bucket, zb0010)
 			}
 			for za0007 := range z.Buckets {
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Buckets[za0007].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Buckets", za0007)
 					return
 				}
-				for zb0011 > 0 {
-					bts, err = z.Buckets[za0007].Oldest.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Buckets", za0007, "Oldest")
-						return
-					}
-					if zb0011--; zb0011 == 0 {
-						break
-					}
-					bts, err = z.Buckets[za0007].Newest.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Buckets", za0007, "Newest")
-						return
-					}
-					if zb0011--; zb0011 == 0 {
-						break
-					}
-					z.Buckets[za0007].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Buckets", za0007, "Bytes")
-						return
-					}
-					if zb0011--; zb0011 == 0 {
-						break
-					}
-					for ; zb0011 > 0; zb0011-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
+			}
+		case "Splits":
+			z.Splits, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Splits")
+				return
 			}
 		case "LastArmed":
 			bts, err = z.LastArmed.UnmarshalMsg(bts)
@@ -2858,9 +2866,9 @@ func (z *State) Msgsize() (s int) {
 	}
 	s += 8 + msgp.ArrayHeaderSize
 	for za0007 := range z.Buckets {
-		s += 1 + z.Buckets[za0007].Oldest.Msgsize() + z.Buckets[za0007].Newest.Msgsize() + msgp.Int64Size
+		s += z.Buckets[za0007].Msgsize()
 	}
-	s += 10 + z.LastArmed.Msgsize() + 9 + z.LastSeal.Msgsize()
+	s += 7 + msgp.Uint32Size + 10 + z.LastArmed.Msgsize() + 9 + z.LastSeal.Msgsize()
 	return
 }
 

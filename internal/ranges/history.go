@@ -2,6 +2,7 @@ package ranges
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"sort"
 
@@ -11,23 +12,39 @@ import (
 
 //msgp:vartuple Bucket
 
+// Shelf is the part of the history space where one range files its new buckets, until it splits.
+// No other range has records there, so one deletion can take many neighbouring buckets.
+// After a split the buckets stay where they are, and each half has its own keys in them.
+type Shelf string
+
+func (s *State) shelf() Shelf {
+	return Shelf(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(s.Descriptor.ID)), s.Splits))
+}
+
+func (s Shelf) whole() machine.Interval {
+	const never = ^base.Timestamp(0)
+	return machine.Interval{Start: Bucket{Shelf: s}.prefix(), End: Bucket{Shelf: s, Oldest: never, Newest: never}.prefix()}
+}
+
 // Bucket holds the replaced versions that are seen by just the pins from Oldest to Newest.
 // They all become useless at once, when the last of those pins ends, so releasing
-// them costs one range deletion however many there are.
+// them costs at most one range deletion however many there are.
 type Bucket struct {
 	Oldest, Newest base.Timestamp
 	// Bytes is the size of the versions as NDJSON. A split leaves the count with the left
 	// half: every pin in the bucket has both halves in one section, so they go together.
 	Bytes int64
+	Shelf Shelf
 }
 
 func (b Bucket) prefix() string {
-	key := make([]byte, 0, len(machine.HistorySpace)+2*timestampLen)
-	return string(appendTimestamp(appendTimestamp(append(key, machine.HistorySpace...), b.Newest), b.Oldest))
+	key := append(append(make([]byte, 0, 32), machine.HistorySpace...), b.Shelf...)
+	return string(appendTimestamp(appendTimestamp(key, b.Newest), b.Oldest))
 }
 
 func (b Bucket) seenAt(ts base.Timestamp) bool { return b.Oldest <= ts && ts <= b.Newest }
 
+// compareBuckets gives the order of the buckets in a range's state, and on a shelf.
 func compareBuckets(a, b Bucket) int {
 	return cmp.Or(cmp.Compare(a.Newest, b.Newest), cmp.Compare(a.Oldest, b.Oldest))
 }
@@ -46,18 +63,46 @@ func (r *Range) keep(key base.Key, old Version, ts base.Timestamp, bytes int64) 
 	bucket := Bucket{Oldest: seers[0].TS, Newest: seers[len(seers)-1].TS}
 	i, found := slices.BinarySearchFunc(r.state.Buckets, bucket, compareBuckets)
 	if !found {
+		bucket.Shelf = r.state.shelf()
 		r.state.Buckets = slices.Insert(r.state.Buckets, i, bucket)
 	}
 	r.state.Buckets[i].Bytes += bytes
-	r.store.Set(bucket.prefix()+string(key), old.encode())
+	r.store.Set(r.state.Buckets[i].prefix()+string(key), old.encode())
 }
 
+// dropUnseenBuckets uses as few deletions as it can: each slows the store's reads until it is compacted.
 func (r *Range) dropUnseenBuckets() {
+	own, extend := r.state.shelf(), false
+	var runs []machine.Interval
 	r.state.Buckets = slices.DeleteFunc(r.state.Buckets, func(b Bucket) bool {
-		if i := r.firstPinFrom(b.Oldest); i < len(r.state.Pins) && b.seenAt(r.state.Pins[i].TS) {
-			return false
+		i := r.firstPinFrom(b.Oldest)
+		unseen := i == len(r.state.Pins) || !b.seenAt(r.state.Pins[i].TS)
+		switch {
+		case !unseen:
+			extend = extend && b.Shelf != own
+		case b.Shelf != own:
+			r.drop(b.prefix())
+		case extend:
+			runs[len(runs)-1].End = within(b.prefix(), r.span()).End
+		default:
+			runs, extend = append(runs, within(b.prefix(), r.span())), true
 		}
-		r.drop(b.prefix())
-		return true
+		return unseen
 	})
+	for _, run := range runs {
+		r.store.DeleteRange(run.Start, run.End)
+		r.save = true
+	}
+}
+
+// historyIntervals returns the parts of the store that hold this range's history.
+func (r *Range) historyIntervals() []machine.Interval {
+	own := r.state.shelf()
+	all := []machine.Interval{own.whole()}
+	for _, b := range r.state.Buckets {
+		if b.Shelf != own {
+			all = append(all, within(b.prefix(), r.span()))
+		}
+	}
+	return all
 }

@@ -43,6 +43,7 @@ type State struct {
 
 	Pins      []Pin // oldest first
 	Buckets   []Bucket
+	Splits    uint32 // names the range's [Shelf], with its id
 	LastArmed base.Timestamp
 	LastSeal  base.Timestamp
 }
@@ -102,10 +103,7 @@ func (r *Range) AppendState(dst []byte) []byte {
 
 // Intervals implements [machine.Machine].
 func (r *Range) Intervals() []machine.Interval {
-	all := []machine.Interval{within(machine.RowSpace, r.span())}
-	for _, b := range r.state.Buckets {
-		all = append(all, within(b.prefix(), r.span()))
-	}
+	all := append(r.historyIntervals(), within(machine.RowSpace, r.span()))
 	for _, e := range r.state.Epochs {
 		all = append(all, within(e.prefix(), r.span()))
 	}

@@ -32,8 +32,15 @@ func (r *Range) Report() Report {
 		InFlight: len(r.prepared)+len(r.decisions) > 0,
 	}
 	steps := make([]int64, len(report.Pins)+1) // how much more each pin holds than the one before it
+	var first, end int                         // the pins that see the bucket
+	var newest base.Timestamp
 	for _, b := range r.state.Buckets {
-		first, end := r.firstPinFrom(b.Oldest), r.firstPinFrom(b.Newest+1)
+		if b.Newest != newest {
+			newest, first, end = b.Newest, 0, r.firstPinFrom(b.Newest+1)
+		}
+		for r.state.Pins[first].TS < b.Oldest {
+			first++
+		}
 		report.HistoryBytes += b.Bytes
 		steps[first] += b.Bytes
 		steps[end] -= b.Bytes

@@ -19,6 +19,7 @@ func (r *Range) split(at base.Key, id base.RangeID) (Result, *machine.Child) {
 	r.boundaryAt(at)
 	whole := r.gather()
 	whole.Descriptor.Generation++
+	whole.Splits++
 
 	right := whole.part(base.Span{Start: at, End: r.span().End})
 	right.Descriptor.ID = id

@@ -132,7 +132,7 @@ func (w *world) holdingOf(g *group) holding {
 	for _, pin := range h.report.Pins {
 		h.live[pin.TS] = !w.meta().Catalog.Released(pin.TS, h.span)
 	}
-	const bucketLen = len(machine.HistorySpace) + 16
+	const bucketLen = len(machine.HistorySpace) + 12 + 16 // a shelf, and two pins
 	stored := w.truth.keys(machine.HistorySpace, machine.HistorySpace+"\xff")
 	for _, k := range w.keys {
 		h.applied[k] = len(w.history.writes[k.encoded])
