@@ -1294,10 +1294,13 @@ func (z *Survey) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// string "Evict"
 	o = append(o, 0xa5, 0x45, 0x76, 0x69, 0x63, 0x74)
-	o, err = z.Evict.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Evict")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Evict)))
+	for za0003 := range z.Evict {
+		o, err = z.Evict[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Evict", za0003)
+			return
+		}
 	}
 	return
 }
@@ -1419,10 +1422,23 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Evict":
-			bts, err = z.Evict.UnmarshalMsg(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Evict")
 				return
+			}
+			if cap(z.Evict) >= int(zb0006) {
+				z.Evict = (z.Evict)[:zb0006]
+			} else {
+				z.Evict = make([]base.Timestamp, zb0006)
+			}
+			for za0003 := range z.Evict {
+				bts, err = z.Evict[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Evict", za0003)
+					return
+				}
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -1446,6 +1462,9 @@ func (z *Survey) Msgsize() (s int) {
 	for za0002 := range z.Held {
 		s += 1 + z.Held[za0002].Export.Msgsize() + msgp.Int64Size
 	}
-	s += 6 + z.Evict.Msgsize()
+	s += 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Evict {
+		s += z.Evict[za0003].Msgsize()
+	}
 	return
 }

@@ -12,6 +12,7 @@ const (
 	NoNewPins             // and no new replicas
 	NoCache               // the node drops its cached pieces
 	EvictingPins          // the pin that would free most is ended, again and again
+	NoPins                // every pin that takes room on the node is ended at once
 	NoWrites
 )
 
@@ -26,8 +27,10 @@ func PressureOf(load meta.Load) Pressure {
 		return NoNewPins
 	case free >= reserve/2:
 		return NoCache
-	case free >= reserve/8:
+	case free >= reserve/4:
 		return EvictingPins
+	case free >= reserve/16:
+		return NoPins
 	}
 	return NoWrites
 }

@@ -60,8 +60,9 @@ type Heartbeat struct {
 type Survey struct {
 	Led  []Led
 	Held []Held
-	// Evict is the pin that would free most on this node, if its disk is nearly full.
-	Evict base.Timestamp
+	// Evict has the pins that take room on this node, if its disk is nearly full.
+	// The one whose end would free most comes first.
+	Evict []base.Timestamp
 }
 
 // Led is a leader's report of its range.

@@ -16,7 +16,7 @@ const (
 	// overBudgetFor outlasts the moment after a handover when two leaders report one range.
 	overBudgetFor = 1500 * time.Millisecond
 	// evictEvery gives the disks time to show what the last eviction freed.
-	evictEvery = 10 * time.Second
+	evictEvery = 5 * time.Second
 )
 
 type exportReport struct {
@@ -74,12 +74,25 @@ func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []
 	maps.DeleteFunc(l.exports, func(id meta.ExportID, _ *exportReport) bool { return !ids[id] })
 
 	for _, n := range members {
-		if r := l.nodes[n.ID]; r != nil && l.up(n) && r.survey.Evict != 0 && now.Sub(l.evicted) > evictEvery {
-			l.Logger.Warn("ending a snapshot to free disk space", "snapshot_ts", r.survey.Evict, "node", n.ID)
-			commands, l.evicted = append(commands, meta.Command{EvictPin: r.survey.Evict}), now
+		if r := l.nodes[n.ID]; r != nil && l.up(n) {
+			for _, ts := range r.evictions(now.Sub(l.evicted)) {
+				l.Logger.Warn("ending a snapshot to free disk space", "snapshot_ts", ts, "node", n.ID, "free_bytes", r.load.DiskFree)
+				commands, l.evicted = append(commands, meta.Command{EvictPin: ts}), now
+			}
 		}
 	}
 	return commands
+}
+
+// evictions returns the pins that must end now for the sake of a node's disk.
+func (r *nodeReport) evictions(sinceLast time.Duration) []base.Timestamp {
+	switch pins, pressure := r.survey.Evict, PressureOf(r.load); {
+	case pressure >= NoPins:
+		return pins
+	case pressure == EvictingPins && sinceLast > evictEvery:
+		return pins[:min(1, len(pins))]
+	}
+	return nil
 }
 
 // judge returns why an export must end, if it must.

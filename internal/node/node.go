@@ -193,7 +193,12 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	if id.Removed {
 		return nil, fmt.Errorf("this node was removed from its cluster: empty %s to add it again", n.Dir)
 	}
-	log, err := raftlog.Open(vfs.Default, n.folder.data("log"))
+	disk, err := vfs.Default.GetDiskUsage(n.Dir)
+	if err != nil {
+		return nil, err
+	}
+	// A segment is allocated whole, so it must be small beside the room in which the disk guard acts.
+	log, err := raftlog.OpenSized(vfs.Default, n.folder.data("log"), int64(min(max(disk.TotalBytes/256, 1<<20), 64<<20)))
 	if err != nil {
 		return nil, err
 	}

@@ -60,14 +60,14 @@ func (k *keeper) takeSurvey(view *meta.View) *control.Survey {
 }
 
 // guardDisk frees what this node can by itself when its disk runs low. If that is
-// not enough, it returns the pin whose end would free most here.
-func (k *keeper) guardDisk(view *meta.View) base.Timestamp {
-	pressure := control.PressureOf(k.node.load(k.member))
-	if pressure >= control.NoCache {
-		k.node.exports.DropCache()
+// not enough, it returns the pins that take room here, by how much their end would free.
+func (k *keeper) guardDisk(view *meta.View) (evict []base.Timestamp) {
+	pressure := func() control.Pressure { return control.PressureOf(k.node.load(k.member)) }
+	if pressure() < control.NoCache {
+		return nil
 	}
-	if pressure < control.EvictingPins {
-		return 0
+	if k.node.exports.DropCache(); pressure() < control.EvictingPins {
+		return nil
 	}
 	sums := map[base.Timestamp]ranges.PinReport{}
 	for r, w := range k.wards {
@@ -78,10 +78,10 @@ func (k *keeper) guardDisk(view *meta.View) base.Timestamp {
 			}
 		}
 	}
-	if len(sums) == 0 {
-		return 0
+	for _, pin := range slices.SortedFunc(maps.Values(sums), func(a, b ranges.PinReport) int {
+		return cmp.Or(cmp.Compare(b.Alone, a.Alone), cmp.Compare(b.Held, a.Held))
+	}) {
+		evict = append(evict, pin.TS)
 	}
-	return slices.MaxFunc(slices.Collect(maps.Values(sums)), func(a, b ranges.PinReport) int {
-		return cmp.Or(cmp.Compare(a.Alone, b.Alone), cmp.Compare(a.Held, b.Held))
-	}).TS
+	return evict
 }

@@ -78,7 +78,7 @@ type Log struct {
 // anywhere else, or a missing segment, is [ErrCorrupt].
 func Open(fs vfs.FS, dir string) (*Log, error) { return OpenSized(fs, dir, defaultSegmentSize) }
 
-// OpenSized is Open with a segment size, for tests that want Trim to act on a small log.
+// OpenSized is Open with a segment size, for small disks and for tests.
 func OpenSized(fs vfs.FS, dir string, segmentSize int64) (*Log, error) {
 	if segmentSize <= segmentHeaderSize || segmentSize > maxRecordSize {
 		return nil, fmt.Errorf("raft log: segment size %d is out of range", segmentSize)
