@@ -9,15 +9,20 @@
  * @typedef {{id: string, owner: string, table: string, format: string, state: string, reason?: string,
  *   bytes: number, sent_bytes: number, confirmed_bytes: number, bytes_per_s: number, held_bytes: number,
  *   storage_budget_bytes?: number, lease_left_s: number}} Export
- * @typedef {{at: number, live: number, baseline: number}} Sample
+ * @typedef {{at: number, live: number, baseline: number, limit: number, traffic: number}} Sample
+ * @typedef {{done: number, sent: number, rates: number[]}} Progress
  */
 
 const pollMs = 2000;
 const chartMs = 5 * 60 * 1000;
+const ratesAveraged = 10; // pieces are large, so a single poll's rate jumps about
+const endedShown = 5;
 const keyItem = "tidemark-key";
 
 /** @type {Sample[]} */
 let samples = [];
+/** @type {Map<string, Progress>} by export */
+let progress = new Map();
 
 /** @param {string} id */
 const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -38,11 +43,23 @@ function shape(tag, attributes, text = "") {
   return e;
 }
 
-/** @param {string} className @param {...(string | Node)} cells */
-const row = (className, ...cells) => element("tr", className, ...cells.map((c) => element("td", "", c)));
+/** @param {...(string | Node)} content */
+const cell = (...content) => element("td", "", ...content);
 
-/** @param {boolean} bad @param {string} text */
-const flagged = (bad, text) => element("span", bad ? "bad" : "", text);
+/** @param {string} text */
+const numberCell = (text) => element("td", "number", text);
+
+/** @param {string} name @param {string} detail */
+const nameCell = (name, detail) => element("td", "name", name, element("small", "", detail));
+
+/** @param {"good" | "warn" | "bad" | "faint"} tone @param {string} text */
+const badge = (tone, text) => element("span", `badge ${tone}`, text);
+
+/** @param {number} ms */
+const millis = (ms) => `${Number(ms.toPrecision(3))} ms`;
+
+/** @param {number} n */
+const perSecond = (n) => `${bytes(n)}/s`;
 
 /** @param {number} n */
 function bytes(n) {
@@ -79,6 +96,7 @@ async function call(method, path) {
 
 /** @param {unknown} error */
 function showProblem(error) {
+  byId("status").classList.toggle("stale", Boolean(error));
   byId("problem").hidden = !error;
   byId("problem").textContent = error instanceof Error ? error.message : "";
 }
@@ -86,62 +104,100 @@ function showProblem(error) {
 /** @param {Status} status */
 function showStatus(status) {
   const up = status.nodes.filter((n) => n.state !== "down");
-  /** @type {[string, string | Node][]} */
+  const down = status.nodes.length - up.length;
+  /** @type {[name: string, value: string, bad?: boolean][]} */
   const totals = [
-    ["Nodes up", flagged(up.length < status.nodes.length, `${up.length} of ${status.nodes.length}`)],
+    ["Nodes up", `${up.length} of ${status.nodes.length}`, down > 0],
     ["Ranges", `${status.ranges}`],
-    ["Under-replicated", flagged(status.under_replicated > 0, `${status.under_replicated}`)],
+    ["Under-replicated", `${status.under_replicated}`, status.under_replicated > 0],
     ["Pinned instants", `${status.snapshots}`],
     ["Old versions", bytes(status.history_bytes)],
-    ["Cache", bytes(status.cache_bytes)],
+    ["Export cache", bytes(status.cache_bytes)],
   ];
-  byId("totals").replaceChildren(...totals.map(([name, value]) =>
-    element("div", "", element("dt", "", name), element("dd", "", value))));
-  byId("nodes").replaceChildren(...status.nodes.map((n) => row("",
-    `${n.id}`, n.url, flagged(n.state === "down", n.oracle ? `${n.state}, oracle` : n.state), `${n.replicas}`, `${n.leaders}`,
-    `${n.read_p99_ms.toFixed(2)} ms`, `${bytes(n.export_bytes_per_s)}/s`, bytes(n.disk_free_bytes))));
+  byId("health").replaceChildren(down > 0 || status.under_replicated > 0 ? badge("warn", "degraded") : badge("good", "healthy"));
+  byId("totals").replaceChildren(...totals.map(([name, value, bad]) =>
+    element("div", "", element("dt", "", name), element("dd", bad ? "bad" : "", value))));
+  byId("nodes").replaceChildren(...status.nodes.map(nodeRow));
 
   const slowest = up.toSorted((a, b) => b.read_p99_ms - a.read_p99_ms)[0];
-  const now = performance.now();
-  samples = samples.filter((s) => now - s.at < chartMs);
-  if (slowest) samples.push({ at: now, live: slowest.read_p99_ms, baseline: slowest.baseline_p99_ms });
-  showChart(now);
+  const [at, live, baseline] = [performance.now(), slowest?.read_p99_ms ?? 0, slowest?.baseline_p99_ms ?? 0];
+  const traffic = up.reduce((sum, n) => sum + n.export_bytes_per_s, 0);
+  samples = [...samples.filter((s) => at - s.at < chartMs), { at, live, baseline, limit: 1.5 * baseline, traffic }];
+  showChart("reads-chart", ["live", "baseline", "limit"], millis, 1);
+  showChart("traffic-chart", ["traffic"], perSecond, 1e6);
 }
 
-/** @param {number} now */
-function showChart(now) {
-  const [left, right, top, bottom] = [60, 995, 10, 150];
-  const highest = 1.1 * Math.max(0.1, ...samples.flatMap((s) => [s.live, 1.5 * s.baseline]));
-  const span = Math.max(30_000, now - (samples[0]?.at ?? now));
-  const y = (/** @type {number} */ ms) => bottom - (ms / highest) * (bottom - top);
-  /** @param {string} name @param {(s: Sample) => number} value */
-  const series = (name, value) => shape("polyline", {
-    class: name,
-    points: samples.map((s) => `${right - ((now - s.at) / span) * (right - left)},${y(value(s))}`).join(" "),
-  });
-  byId("chart").replaceChildren(
-    ...[0, highest / 2, highest].flatMap((ms) => [
-      shape("line", { x1: left, x2: right, y1: y(ms), y2: y(ms) }),
-      shape("text", { x: 0, y: y(ms) + 4 }, `${ms.toFixed(2)} ms`),
+/** @param {ClusterNode} n */
+function nodeRow(n) {
+  const figures = [
+    n.read_p99_ms ? millis(n.read_p99_ms) : "–", n.baseline_p99_ms ? millis(n.baseline_p99_ms) : "–",
+    perSecond(n.export_bytes_per_s), bytes(n.disk_free_bytes),
+  ];
+  const state = badge(n.state === "up" ? "good" : n.state === "down" ? "bad" : "warn", n.state);
+  return element("tr", "",
+    cell(`${n.id}`), cell(n.url), cell(state, " ", n.oracle ? badge("faint", "oracle") : ""),
+    numberCell(`${n.replicas}`), numberCell(`${n.leaders}`), ...figures.map((text) => numberCell(n.state === "down" ? "–" : text)));
+}
+
+/**
+ * @param {string} id
+ * @param {(keyof Sample)[]} series the first is shaded
+ * @param {(value: number) => string} label
+ * @param {number} least the axis reaches at least this far
+ */
+function showChart(id, series, label, least) {
+  const [left, right, top, bottom] = [72, 636, 8, 138];
+  const peak = Math.max(least, ...samples.flatMap((s) => series.map((name) => s[name])));
+  const magnitude = 10 ** Math.floor(Math.log10(peak));
+  const highest = Math.ceil(peak / magnitude) * magnitude;
+  const [first, last] = [samples[0].at, samples[samples.length - 1].at];
+  const span = Math.max(30_000, last - first);
+  const x = (/** @type {number} */ at) => right - ((last - at) / span) * (right - left);
+  const y = (/** @type {number} */ value) => bottom - (value / highest) * (bottom - top);
+  const points = (/** @type {keyof Sample} */ name) => samples.map((s) => `${x(s.at)},${y(s[name])}`).join(" ");
+  byId(id).replaceChildren(
+    ...[0, highest / 2, highest].flatMap((value) => [
+      shape("line", { x1: left, x2: right, y1: y(value), y2: y(value) }),
+      shape("text", { x: left - 8, y: y(value) + 4, "text-anchor": "end" }, label(value)),
     ]),
-    shape("text", { x: left, y: bottom + 16 }, `${duration(span / 1000)} ago`),
-    shape("text", { x: right, y: bottom + 16, "text-anchor": "end" }, "now"),
-    series("limit", (s) => 1.5 * s.baseline),
-    series("baseline", (s) => s.baseline),
-    series("live", (s) => s.live),
+    shape("text", { x: left, y: bottom + 17 }, `${duration(span / 1000)} ago`),
+    shape("text", { x: right, y: bottom + 17, "text-anchor": "end" }, "now"),
+    shape("polygon", { class: series[0], points: `${x(first)},${bottom} ${points(series[0])} ${right},${bottom}` }),
+    ...series.toReversed().map((name) => shape("polyline", { class: name, points: points(name) })),
   );
+}
+
+/**
+ * Estimates how far a download has come. The cluster's count of bytes sent starts again
+ * under a new meta leader, so only its gains are added up.
+ * @param {Export} e @param {Progress} [before] @returns {Progress}
+ */
+function advance(e, before = { done: 0, sent: 0, rates: [] }) {
+  const done = before.done + Math.max(0, e.sent_bytes - before.sent);
+  return {
+    done: Math.min(e.bytes, Math.max(done, e.confirmed_bytes)),
+    sent: e.sent_bytes,
+    rates: [...before.rates, e.bytes_per_s].slice(-ratesAveraged),
+  };
 }
 
 /** @param {Export} e */
 function exportRow(e) {
-  const names = [e.id, e.owner, `${e.table}.${e.format}`];
-  if (e.state !== "active") {
-    return row("ended", ...names, "", "", "", "", "", e.state === "expired" ? `expired (${e.reason})` : e.state, "");
+  const names = [nameCell(e.owner, e.id), nameCell(e.table, e.format)];
+  const known = progress.get(e.id);
+  if (!known) {
+    const state = e.state === "expired" ? badge("warn", `expired (${e.reason})`) : badge("faint", e.state);
+    return element("tr", "ended", ...names, Object.assign(cell(bytes(e.bytes)), { colSpan: 5 }), cell(state), cell());
   }
-  // Bytes sent include repeats, so they are only an estimate of progress.
-  const done = Math.min(e.bytes, Math.max(e.sent_bytes, e.confirmed_bytes));
-  const secondsLeft = e.bytes_per_s > 0 ? (e.bytes - done) / e.bytes_per_s : null;
+  const { done, rates } = known;
+  const recent = rates.slice(Math.max(0, rates.findIndex((r) => r > 0))); // since it began to move
+  const rate = recent.reduce((sum, r) => sum + r) / recent.length;
+  const secondsLeft = rate > 0 && done < e.bytes ? (e.bytes - done) / rate : null;
   const late = secondsLeft !== null && secondsLeft > e.lease_left_s;
+  let state = badge("good", "downloading");
+  if (late) state = badge("bad", "will miss its lease");
+  else if (rate === 0) state = badge("faint", done < e.bytes ? "waiting" : "sent");
+
   const bar = Object.assign(document.createElement("progress"), { value: e.bytes ? done / e.bytes : 1 });
   const cancel = element("button", "", "Cancel");
   cancel.onclick = () => {
@@ -149,14 +205,13 @@ function exportRow(e) {
       call("DELETE", `v1/exports/${encodeURIComponent(e.id)}`).then(refresh, showProblem);
     }
   };
-  return row("", ...names,
-    element("span", "", bar, `${bytes(done)} of ${bytes(e.bytes)}`),
-    `${bytes(e.bytes_per_s)}/s`,
-    secondsLeft === null ? "–" : duration(secondsLeft),
-    duration(e.lease_left_s),
-    bytes(e.held_bytes) + (e.storage_budget_bytes ? ` of ${bytes(e.storage_budget_bytes)}` : ""),
-    flagged(late, late ? "will miss its lease" : "active"),
-    cancel);
+  return element("tr", late ? "late" : "", ...names,
+    cell(bar, `${bytes(done)} of ${bytes(e.bytes)}`),
+    numberCell(perSecond(rate)),
+    numberCell(secondsLeft === null ? "–" : duration(secondsLeft)),
+    numberCell(duration(e.lease_left_s)),
+    numberCell(bytes(e.held_bytes) + (e.storage_budget_bytes ? ` of ${bytes(e.storage_budget_bytes)}` : "")),
+    cell(state), cell(cancel));
 }
 
 /** @returns {Promise<Export[] | null>} null for a monitor's key, which may not list exports */
@@ -171,9 +226,13 @@ async function listExports() {
 
 /** @param {Export[] | null} exports */
 function showExports(exports) {
-  byId("exports-section").hidden = !exports;
-  const activeFirst = exports?.toSorted((a, b) => Number(b.state === "active") - Number(a.state === "active")) ?? [];
-  byId("exports").replaceChildren(...activeFirst.map(exportRow));
+  const active = exports?.filter((e) => e.state === "active") ?? [];
+  const ended = exports?.filter((e) => e.state !== "active").slice(-endedShown).reverse() ?? [];
+  progress = new Map(active.map((e) => [e.id, advance(e, progress.get(e.id))]));
+  byId("exports").replaceChildren(...[...active, ...ended].map(exportRow));
+  byId("exports-table").hidden = !exports?.length;
+  byId("exports-note").hidden = Boolean(exports?.length);
+  byId("exports-note").textContent = exports ? "There have been none yet." : "Only an admin key can see exports.";
 }
 
 /** @param {string | null} key */
@@ -181,17 +240,22 @@ function useKey(key) {
   if (key) sessionStorage.setItem(keyItem, key);
   else sessionStorage.removeItem(keyItem);
   byId("sign-in").hidden = Boolean(key);
-  byId("sign-out").hidden = byId("status").hidden = !key;
+  byId("sign-out").hidden = !key;
+  byId("status").hidden = byId("health").hidden = true; // until the key has worked
 }
 
 async function refresh() {
   if (!sessionStorage.getItem(keyItem)) return;
   try {
-    showStatus(await call("GET", "v1/status"));
-    showExports(await listExports());
+    const [status, exports] = [await call("GET", "v1/status"), await listExports()];
+    if (!sessionStorage.getItem(keyItem)) return; // forgotten meanwhile
+    showStatus(status);
+    showExports(exports);
+    byId("status").hidden = byId("health").hidden = false;
     showProblem(null);
   } catch (error) {
     if (error instanceof Refusal && [401, 403].includes(error.status)) useKey(null);
+    byId("health").replaceChildren(badge("bad", "no answer"));
     showProblem(error);
   }
 }
