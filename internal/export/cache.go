@@ -1,182 +1,223 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// cache keeps compressed pieces on disk, one file each, and drops the least recently
-// used. Its index lives only in memory, so nothing is ever synced.
+// cache keeps renderings on disk, and drops the least recently used.
+// Its index lives only in memory, so nothing is ever synced.
 type cache struct {
 	dir string
 	log *slog.Logger
 
-	mu      sync.Mutex
-	index   *simplelru.LRU[pieceID, cacheFile]
-	filling map[pieceID]chan struct{} // closed when the piece's renderer is done
-	limit   int64
-	bytes   int64 // of the files in index and of those being written
-	serial  uint64
+	mu     sync.Mutex
+	pieces map[pieceID][]*entry // by instant
+	recent *simplelru.LRU[*entry, time.Time]
+	turns  map[pieceID]*fillers
+	limit  int64
+	bytes  int64 // of all files, and of what is being written to them
+	serial uint64
 }
 
-type cacheFile struct {
-	serial uint64
-	bytes  int64
+// entry is a piece's rendering at one instant. It never changes.
+type entry struct {
+	piece    pieceID
+	ts       base.Timestamp
+	plainLen int64
+	file     *cacheFile
+	layout   []stretch // of the file: joined, they are the frames
+}
+
+// fillers are those who want to render one piece.
+type fillers struct {
+	turn  chan struct{}
+	count int
 }
 
 func openCache(dir string, limit int64, log *slog.Logger) (*cache, error) {
 	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
 		return nil, fmt.Errorf("emptying the export cache: %w", err)
 	}
-	index, err := simplelru.NewLRU[pieceID, cacheFile](math.MaxInt, nil)
+	recent, err := simplelru.NewLRU[*entry, time.Time](math.MaxInt, nil)
 	if err != nil {
 		return nil, err
 	}
-	return &cache{dir: dir, log: log, index: index, filling: map[pieceID]chan struct{}{}, limit: limit}, nil
+	return &cache{dir: dir, log: log, pieces: map[pieceID][]*entry{}, recent: recent, turns: map[pieceID]*fillers{}, limit: limit}, nil
 }
 
-// load puts a piece of plainLen bytes into b, from the disk or else by calling fill.
-// While one caller fills a piece the others wait, and then read it from the disk.
-func (c *cache) load(ctx context.Context, id pieceID, plainLen int64, b *buffer, fill func() error) (hit bool, err error) {
-	// A waiter may find that the filler's client went away, and then one of them takes over.
-	// If that leaves nothing cached either, the disk is full, and taking turns would only be slow.
-	for range 2 {
-		file, cached, filled := c.claim(id)
-		if filled != nil {
-			select {
-			case <-filled:
-				continue
-			case <-ctx.Done():
-				return false, context.Cause(ctx)
-			}
-		}
-		if !cached {
-			defer c.unclaim(id)
-			return false, c.fill(id, b, fill)
-		}
-		if c.read(id, file, plainLen, b) {
-			return true, nil
-		}
-	}
-	return false, c.fill(id, b, fill)
-}
-
-// claim returns the piece's file, or a channel to wait on, or else makes the caller its filler.
-func (c *cache) claim(id pieceID) (file cacheFile, cached bool, filled <-chan struct{}) {
+// nearest returns the piece's rendering at ts, or else the last one before, or else the first one after.
+// It returns nil if there is none.
+func (c *cache) nearest(piece pieceID, ts base.Timestamp) *entry {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if file, ok := c.index.Get(id); ok {
-		return file, true, nil
+	entries := c.pieces[piece]
+	if len(entries) == 0 {
+		return nil
 	}
-	if filled, ok := c.filling[id]; ok {
-		return cacheFile{}, false, filled
+	i, found := search(entries, ts)
+	if !found {
+		i = max(i-1, 0)
 	}
-	c.filling[id] = make(chan struct{})
-	return cacheFile{}, false, nil
+	c.recent.Add(entries[i], time.Now())
+	return entries[i]
 }
 
-func (c *cache) unclaim(id pieceID) {
+func search(entries []*entry, ts base.Timestamp) (int, bool) {
+	return slices.BinarySearchFunc(entries, ts, func(e *entry, ts base.Timestamp) int { return cmp.Compare(e.ts, ts) })
+}
+
+// awaitTurn lets one caller at a time render a piece, at whatever instant, so that each can use
+// what the last one left. They go in the order in which they came.
+func (c *cache) awaitTurn(ctx context.Context, piece pieceID) (done func(), err error) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	close(c.filling[id])
-	delete(c.filling, id)
+	f := c.turns[piece]
+	if f == nil {
+		f = &fillers{turn: make(chan struct{}, 1)}
+		c.turns[piece] = f
+	}
+	f.count++
+	c.mu.Unlock()
+	leave := func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if f.count--; f.count == 0 {
+			delete(c.turns, piece)
+		}
+	}
+	select {
+	case f.turn <- struct{}{}:
+		return func() { <-f.turn; leave() }, nil
+	case <-ctx.Done():
+		leave()
+		return nil, context.Cause(ctx)
+	}
 }
 
-// read reports whether the file was there and sound. If not, it is forgotten.
-func (c *cache) read(id pieceID, file cacheFile, plainLen int64, b *buffer) bool {
-	b.frames = slices.Grow(b.frames[:0], int(file.bytes))[:file.bytes]
-	f, err := os.Open(c.path(file))
-	if err == nil {
-		_, err = io.ReadFull(f, b.frames)
-		f.Close()
-	}
-	if err == nil {
-		err = b.frames.check(plainLen)
+// read puts a rendering into b, and reports whether it was there and sound. If not, it is forgotten.
+func (c *cache) read(e *entry, b *buffer) bool {
+	var err error
+	if b.frames, err = e.file.read(b.frames[:0], e.layout); err == nil {
+		err = b.frames.check(e.plainLen)
 	}
 	if err == nil {
 		return true
 	}
+	b.frames = b.frames[:0]
 	if !errors.Is(err, os.ErrNotExist) {
-		c.log.Warn("dropping an unreadable piece from the export cache", "file", c.path(file), "error", err)
+		c.log.Warn("dropping an unreadable piece from the export cache", "file", e.file.path, "error", err)
 	}
-	c.retain(func(other pieceID) bool { return other != id })
+	c.retain(func(other *entry, _ standing) bool { return other.file != e.file })
 	return false
 }
 
-func (c *cache) fill(id pieceID, b *buffer, fill func() error) error {
-	if err := fill(); err != nil {
-		return err
+// add keeps a rendering if there is room. The caller has the piece's turn. If the rendering is mostly
+// parts of old, only the others are written.
+func (c *cache) add(e entry, content frames, old *entry, parts []part) {
+	var fresh int64
+	for _, p := range parts {
+		if !p.reused {
+			fresh += p.len()
+		}
 	}
-	file, evicted, ok := c.reserve(int64(len(b.frames)))
-	c.remove(evicted)
-	if !ok {
-		return nil
-	}
-	err := os.WriteFile(c.path(file), b.frames, 0o600)
-	if err != nil {
-		c.log.Debug("not caching a piece", "error", err)
-	}
+	whole := int64(len(content))
+
 	c.mu.Lock()
-	keep := err == nil && c.limit > 0 && !c.index.Contains(id)
-	if keep {
-		c.index.Add(id, file)
+	if old != nil && c.recent.Contains(old) && 2*fresh < whole && old.file.bytes+fresh <= maxFileGrowth*whole {
+		e.file = old.file
 	} else {
-		c.bytes -= file.bytes
+		c.serial++
+		e.file, fresh, parts = newCacheFile(c.dir, c.serial), whole, []part{{stretch: stretch{0, whole}}}
+	}
+	e.file.users++
+	end := e.file.bytes
+	unused, err := c.reserve(e.file, fresh)
+	c.mu.Unlock()
+	c.remove(unused)
+
+	if err == nil {
+		e.layout, err = e.file.extend(end, content, parts, old)
+	}
+	c.mu.Lock()
+	if i, found := search(c.pieces[e.piece], e.ts); err == nil && c.limit > 0 && !found {
+		c.pieces[e.piece], unused = slices.Insert(c.pieces[e.piece], i, &e), nil
+		c.recent.Add(&e, time.Now())
+	} else {
+		c.log.Debug("not caching a piece", "error", err)
+		unused = c.letGo(nil, e.file)
 	}
 	c.mu.Unlock()
-	if !keep {
-		c.remove([]cacheFile{file})
-	}
-	return nil
+	c.remove(unused)
 }
 
-// reserve makes room for a new file, if it can. The caller removes the evicted ones.
-func (c *cache) reserve(bytes int64) (file cacheFile, evicted []cacheFile, ok bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+var errNoRoom = errors.New("the cache has no room")
+
+// reserve makes room for a file to grow, if it can. The caller holds mu, and removes the unused files.
+func (c *cache) reserve(file *cacheFile, bytes int64) (unused []*cacheFile, err error) {
 	for c.bytes+bytes > c.limit {
-		if bytes > c.limit || c.index.Len() == 0 {
-			return cacheFile{}, evicted, false
+		oldest, _, ok := c.recent.GetOldest()
+		if !ok || file.bytes+bytes > c.limit {
+			return unused, errNoRoom
 		}
-		_, oldest, _ := c.index.RemoveOldest()
-		c.bytes -= oldest.bytes
-		evicted = append(evicted, oldest)
+		unused = c.forget(unused, oldest)
 	}
-	c.serial++
-	c.bytes += bytes
-	return cacheFile{c.serial, bytes}, evicted, true
+	c.bytes, file.bytes = c.bytes+bytes, file.bytes+bytes
+	return unused, nil
 }
 
-// retain drops every piece for which keep is false.
-func (c *cache) retain(keep func(pieceID) bool) {
-	var dropped []cacheFile
+// standing is what there is to know about an entry, in deciding whether to keep it.
+type standing struct {
+	newest bool // of its piece
+	used   time.Time
+}
+
+// retain drops every rendering for which keep is false.
+func (c *cache) retain(keep func(*entry, standing) bool) {
+	var unused []*cacheFile
 	c.mu.Lock()
-	for _, id := range c.index.Keys() {
-		if !keep(id) {
-			file, _ := c.index.Peek(id)
-			c.index.Remove(id)
-			c.bytes -= file.bytes
-			dropped = append(dropped, file)
+	for _, e := range c.recent.Keys() {
+		used, _ := c.recent.Peek(e)
+		if siblings := c.pieces[e.piece]; !keep(e, standing{e == siblings[len(siblings)-1], used}) {
+			unused = c.forget(unused, e)
 		}
 	}
 	c.mu.Unlock()
-	c.remove(dropped)
+	c.remove(unused)
 }
 
-func (c *cache) remove(files []cacheFile) {
+// forget drops an entry, and appends its file to unused if it was the last user. The caller holds mu.
+func (c *cache) forget(unused []*cacheFile, e *entry) []*cacheFile {
+	c.recent.Remove(e)
+	c.pieces[e.piece] = slices.DeleteFunc(c.pieces[e.piece], func(other *entry) bool { return other == e })
+	if len(c.pieces[e.piece]) == 0 {
+		delete(c.pieces, e.piece)
+	}
+	return c.letGo(unused, e.file)
+}
+
+func (c *cache) letGo(unused []*cacheFile, file *cacheFile) []*cacheFile {
+	if file.users--; file.users > 0 {
+		return unused
+	}
+	c.bytes -= file.bytes
+	return append(unused, file)
+}
+
+func (c *cache) remove(files []*cacheFile) {
 	for _, file := range files {
-		if err := os.Remove(c.path(file)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		if err := os.Remove(file.path); err != nil && !errors.Is(err, os.ErrNotExist) {
 			c.log.Warn("cannot remove a piece from the export cache", "error", err)
 		}
 	}
@@ -188,14 +229,12 @@ func (c *cache) size() int64 {
 	return c.bytes
 }
 
+func (c *cache) clear() { c.retain(func(*entry, standing) bool { return false }) }
+
 // close empties the cache, and keeps fetches that are still in flight from adding to it.
 func (c *cache) close() {
 	c.mu.Lock()
 	c.limit = 0
 	c.mu.Unlock()
-	c.retain(func(pieceID) bool { return false })
-}
-
-func (c *cache) path(file cacheFile) string {
-	return filepath.Join(c.dir, strconv.FormatUint(file.serial, 10))
+	c.clear()
 }

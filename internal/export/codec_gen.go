@@ -7,10 +7,176 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *mark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Start.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Start")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Rows)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Start.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Rows, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *mark) Msgsize() (s int) {
+	s = 1 + z.Start.Msgsize() + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *offer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
+	for za0001 := range z.Blocks {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Blocks[za0001].Start.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blocks", za0001, "Start")
+			return
+		}
+		o = msgp.AppendInt64(o, z.Blocks[za0001].Rows)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.TS.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TS")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blocks")
+			return
+		}
+		if cap(z.Blocks) >= int(zb0002) {
+			z.Blocks = (z.Blocks)[:zb0002]
+		} else {
+			z.Blocks = make([]mark, zb0002)
+		}
+		for za0001 := range z.Blocks {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blocks", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Blocks[za0001].Start.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blocks", za0001, "Start")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Blocks[za0001].Rows, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blocks", za0001, "Rows")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *offer) Msgsize() (s int) {
+	s = 1 + z.TS.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Blocks {
+		s += 1 + z.Blocks[za0001].Start.Msgsize() + msgp.Int64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -35,6 +201,24 @@ func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt(o, z.Round)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Offer.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Offer", "TS")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Offer.Blocks)))
+	for za0001 := range z.Offer.Blocks {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Offer.Blocks[za0001].Start.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Offer", "Blocks", za0001, "Start")
+			return
+		}
+		o = msgp.AppendInt64(o, z.Offer.Blocks[za0001].Rows)
+	}
 	return
 }
 
@@ -113,6 +297,79 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offer")
+			return
+		}
+		for zb0003 > 0 {
+			bts, err = z.Offer.TS.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offer", "TS")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offer", "Blocks")
+				return
+			}
+			if cap(z.Offer.Blocks) >= int(zb0004) {
+				z.Offer.Blocks = (z.Offer.Blocks)[:zb0004]
+			} else {
+				z.Offer.Blocks = make([]mark, zb0004)
+			}
+			for za0001 := range z.Offer.Blocks {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Offer", "Blocks", za0001)
+					return
+				}
+				for zb0005 > 0 {
+					bts, err = z.Offer.Blocks[za0001].Start.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Offer", "Blocks", za0001, "Start")
+						return
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					z.Offer.Blocks[za0001].Rows, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Offer", "Blocks", za0001, "Rows")
+						return
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					for ; zb0005 > 0; zb0005-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -127,15 +384,18 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *request) Msgsize() (s int) {
-	s = 1 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize
+	s = 1 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + 1 + z.Offer.TS.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Offer.Blocks {
+		s += 1 + z.Offer.Blocks[za0001].Start.Msgsize() + msgp.Int64Size
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.End.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "End")
@@ -151,6 +411,10 @@ func (z *result) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.FrameSize)
 	o = msgp.AppendString(o, z.Failure)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unchanged)))
+	for za0001 := range z.Unchanged {
+		o = msgp.AppendBool(o, z.Unchanged[za0001])
+	}
 	return
 }
 
@@ -221,6 +485,27 @@ func (z *result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unchanged")
+			return
+		}
+		if cap(z.Unchanged) >= int(zb0003) {
+			z.Unchanged = (z.Unchanged)[:zb0003]
+		} else {
+			z.Unchanged = make([]bool, zb0003)
+		}
+		for za0001 := range z.Unchanged {
+			z.Unchanged[za0001], bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unchanged", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -235,7 +520,7 @@ func (z *result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *result) Msgsize() (s int) {
-	s = 1 + z.End.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + msgp.Int64Size + msgp.StringPrefixSize + len(z.Failure)
+	s = 1 + z.End.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + msgp.Int64Size + msgp.StringPrefixSize + len(z.Failure) + msgp.ArrayHeaderSize + (len(z.Unchanged) * (msgp.BoolSize))
 	return
 }
 

@@ -125,7 +125,7 @@ func (f *File) describe(p piece) Piece {
 	if p.isHeader() {
 		size = base.Size{Bytes: p.end, Checksum: schema.Checksum(f.header)}
 	}
-	return Piece{Offset: p.start, Size: size, Home: f.service.home(pieceID{f.id, p.Span.Start})}
+	return Piece{Offset: p.start, Size: size, Home: f.service.home(pieceID{f.id.format, p.Span})}
 }
 
 // pieceAt returns the piece that holds an offset below the file's size.

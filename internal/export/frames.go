@@ -5,40 +5,53 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 // frames is rendered rows as they are kept in memory, cached and sent between nodes:
-// a run of independent zstd frames, cut without regard to rows. Each follows a header
-// of three big-endian 32-bit words:
+// a run of independent zstd frames, each after a big-endian header:
 //
-//	CRC-32C of the rest | uncompressed length | compressed length | zstd frame
+//	CRC-32C of the rest (4) | uncompressed length (4) | compressed length (4) |
+//	rows (4) | checksum (8) | key length (4) | key | zstd frame
 //
-// Runs can be joined by appending, and a frame can go to a client as it is.
+// Runs can be joined by appending, and a zstd frame can go to a client as it is.
+//
+// A block is some whole rows, and is what instants share. It is one frame, or several if its rows
+// are long. Its first frame has its rows, their checksum and the first row's key; the others have zeros.
 type frames []byte
 
-const frameHeaderLen = 12
+const (
+	crcAt, plainLenAt, packedLenAt, rowsAt, checksumAt, keyLenAt = 0, 4, 8, 12, 16, 24
+
+	frameHeaderLen = 28
+)
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	errDamaged = errors.New("a compressed piece is damaged")
 )
 
+func (f frames) word(at int) int64 { return int64(binary.BigEndian.Uint32(f[at:])) }
+
 // cut splits off the first frame of frames that have passed [frames.check].
 func (f frames) cut() (frame []byte, plainLen int64, rest frames) {
-	end := frameHeaderLen + int(binary.BigEndian.Uint32(f[8:]))
-	return f[frameHeaderLen:end], int64(binary.BigEndian.Uint32(f[4:])), f[end:]
+	start := frameHeaderLen + f.word(keyLenAt)
+	end := start + f.word(packedLenAt)
+	return f[start:end], f.word(plainLenAt), f[end:]
 }
 
 // check verifies frames from a disk or a peer, which should hold plainLen bytes.
 func (f frames) check(plainLen int64) error {
 	for len(f) > 0 {
-		if len(f) < frameHeaderLen || int64(binary.BigEndian.Uint32(f[8:])) > int64(len(f)-frameHeaderLen) {
+		if len(f) < frameHeaderLen || frameHeaderLen+f.word(keyLenAt)+f.word(packedLenAt) > int64(len(f)) {
 			return errDamaged
 		}
 		_, n, rest := f.cut()
-		if binary.BigEndian.Uint32(f) != crc32.Checksum(f[4:len(f)-len(rest)], castagnoli) {
+		if f.word(crcAt) != int64(crc32.Checksum(f[plainLenAt:len(f)-len(rest)], castagnoli)) {
 			return errDamaged
 		}
 		f, plainLen = rest, plainLen-n
@@ -47,6 +60,37 @@ func (f frames) check(plainLen int64) error {
 		return errDamaged
 	}
 	return nil
+}
+
+// block is a block's description, and its place in some frames.
+type block struct {
+	first base.Key
+	tally tally
+	stretch
+}
+
+// stretch is the bytes from start up to end.
+type stretch struct{ start, end int64 }
+
+func (s stretch) len() int64 { return s.end - s.start }
+
+// blocks lists the blocks of frames that have passed [frames.check].
+func (f frames) blocks() (list []block) {
+	for at := int64(0); at < int64(len(f)); {
+		head := f[at:]
+		if rows := head.word(rowsAt); rows > 0 || list == nil {
+			list = append(list, block{
+				first:   base.Key(head[frameHeaderLen:][:head.word(keyLenAt)]),
+				tally:   tally{Rows: rows, Size: base.Size{Checksum: binary.BigEndian.Uint64(head[checksumAt:])}},
+				stretch: stretch{start: at},
+			})
+		}
+		_, plainLen, rest := head.cut()
+		at = int64(len(f) - len(rest))
+		last := &list[len(list)-1]
+		last.tally.Size.Bytes, last.end = last.tally.Size.Bytes+plainLen, at
+	}
+	return list
 }
 
 // codec compresses and decompresses single frames. It is safe for concurrent use.
@@ -68,13 +112,32 @@ func newCodec() (*codec, error) {
 	return &codec{encoder, decoder}, nil
 }
 
-// appendFrame adds plain, which is a slice at most, to f.
-func (c *codec) appendFrame(f frames, plain []byte) frames {
+// appendFrame adds plain, which is a slice at most, to f. begins is the block that the frame begins, if any.
+func (c *codec) appendFrame(f frames, plain []byte, begins block) frames {
 	start := len(f)
-	f = c.encoder.EncodeAll(plain, append(f, make([]byte, frameHeaderLen)...))
+	f = append(append(f, make([]byte, frameHeaderLen)...), begins.first...)
+	f = c.encoder.EncodeAll(plain, f)
 	added := f[start:]
-	binary.BigEndian.PutUint32(added[4:], uint32(len(plain)))
-	binary.BigEndian.PutUint32(added[8:], uint32(len(added)-frameHeaderLen))
-	binary.BigEndian.PutUint32(added, crc32.Checksum(added[4:], castagnoli))
+	binary.BigEndian.PutUint32(added[plainLenAt:], uint32(len(plain)))
+	binary.BigEndian.PutUint32(added[packedLenAt:], uint32(len(added)-frameHeaderLen-len(begins.first)))
+	binary.BigEndian.PutUint32(added[rowsAt:], uint32(begins.tally.Rows))
+	binary.BigEndian.PutUint64(added[checksumAt:], begins.tally.Size.Checksum)
+	binary.BigEndian.PutUint32(added[keyLenAt:], uint32(len(begins.first)))
+	binary.BigEndian.PutUint32(added[crcAt:], crc32.Checksum(added[plainLenAt:], castagnoli))
 	return f
+}
+
+// appendPlain appends to dst the plainLen bytes that a zstd frame holds.
+func (c *codec) appendPlain(dst, frame []byte, plainLen int64) ([]byte, error) {
+	// With some room to spare the decoder takes its fast path, which writes a little past the end.
+	const slack = 64
+	dst = slices.Grow(dst, int(plainLen)+slack)
+	plain, err := c.decoder.DecodeAll(frame, dst[len(dst):]) // its size limit would count dst too
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	if int64(len(plain)) != plainLen {
+		return nil, errDamaged
+	}
+	return append(dst, plain...), nil // which moves nothing if it was decoded in place
 }

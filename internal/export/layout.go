@@ -28,10 +28,10 @@ type fileID struct {
 
 func fileOf(e *meta.Export) fileID { return fileID{instant{e.TS, e.Table}, e.Format} }
 
-// pieceID names a piece's rendering.
+// pieceID names the renderings of a piece at all instants. A piece's span seldom changes between them.
 type pieceID struct {
-	fileID
-	start base.Key
+	format base.Format
+	span   base.Span
 }
 
 // tiling is a run of extents with no gap between them, which can be searched by offset.

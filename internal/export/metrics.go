@@ -10,6 +10,7 @@ type metrics struct {
 	sent       prometheus.Counter
 	cacheHits  prometheus.Counter
 	assembled  prometheus.Counter
+	reused     prometheus.Counter
 	retries    prometheus.Counter
 	mismatches prometheus.Counter
 	downloads  prometheus.Gauge
@@ -25,6 +26,7 @@ func newMetrics(r prometheus.Registerer, c *cache) *metrics {
 	return &metrics{
 		paced: [workKinds]prometheus.Counter{
 			rendering:  counter("rendered_bytes_total", "Bytes scanned and rendered, before compression."),
+			surveying:  counter("surveyed_bytes_total", "Bytes of rows scanned to find what differs between two instants."),
 			toPeer:     counter("peer_bytes_total", "Compressed bytes sent to other nodes."),
 			toClient:   counter("wire_bytes_total", "Bytes sent to clients, as encoded."),
 			inspecting: counter("inspected_bytes_total", "Bytes read to find row ends for pages and tokens."),
@@ -32,6 +34,7 @@ func newMetrics(r prometheus.Registerer, c *cache) *metrics {
 		sent:       counter("sent_bytes_total", "Bytes sent to clients, before compression."),
 		cacheHits:  counter("cache_hits_total", "Pieces read from the cache."),
 		assembled:  counter("cache_misses_total", "Pieces that had to be rendered."),
+		reused:     counter("reused_bytes_total", "Bytes taken from another instant's rendering, before compression."),
 		retries:    counter("retries_total", "Times that a download had to wait and try again."),
 		mismatches: counter("mismatches_total", "Renderings that did not match their totals, and were not sent."),
 		downloads:  auto.NewGauge(prometheus.GaugeOpts{Name: "tidemark_export_downloads", Help: "Downloads in progress."}),

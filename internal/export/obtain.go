@@ -19,7 +19,7 @@ func (f *File) load(ctx context.Context, p piece, round int, b *buffer) error {
 	s := f.service
 	if p.isHeader() {
 		for slice := range slices.Chunk(f.header, sliceBytes) {
-			b.frames = s.codec.appendFrame(b.frames, slice)
+			b.frames = s.codec.appendFrame(b.frames, slice, block{})
 		}
 		return nil
 	}
@@ -51,35 +51,74 @@ func (s *Service) servePiece(ctx context.Context, req request, b *buffer) (resul
 
 // obtain puts a piece into b from this node's cache, which it fills if need be.
 func (s *Service) obtain(ctx context.Context, req request, b *buffer) (result, error) {
-	hit, err := s.cache.load(ctx, req.piece(), req.Want.Size.Bytes, b, func() error { return s.assemble(ctx, req, b) })
-	if hit {
-		s.metrics.cacheHits.Inc()
+	whole := result{End: req.Span.End, Tally: req.Want}
+	for {
+		if e := s.cache.nearest(req.piece(), req.TS); e != nil && e.ts == req.TS && s.cache.read(e, b) {
+			s.metrics.cacheHits.Inc()
+			return whole, nil
+		}
+		if filled, err := s.fill(ctx, req, b); filled || err != nil {
+			return whole, err
+		}
 	}
-	return result{End: req.Span.End, Tally: req.Want}, err
 }
 
-// assemble has a piece rendered by the ranges that hold it now, and checks it against its totals.
-func (s *Service) assemble(ctx context.Context, req request, b *buffer) error {
+// fill puts a piece into b and the cache, and checks it against its totals.
+// It does nothing if someone else caches the piece first.
+func (s *Service) fill(ctx context.Context, req request, b *buffer) (filled bool, err error) {
+	done, err := s.cache.awaitTurn(ctx, req.piece())
+	if err != nil {
+		return false, err
+	}
+	defer done()
+	old := s.cache.nearest(req.piece(), req.TS)
+	if old != nil && old.ts == req.TS {
+		return false, nil
+	}
 	s.metrics.assembled.Inc()
 	b.frames = b.frames[:0]
-	var got tally
-	var renderers []base.NodeID
-	for rest := req; rest.Span.Start < rest.Span.End; {
-		part, node, err := s.renderAnywhere(ctx, rest, b)
-		if err != nil {
-			return err
-		}
-		got.add(part.Tally)
-		renderers = append(renderers, node)
-		rest.Span.Start = part.End
+	var blocks []block
+	// A retry starts from nothing, in case the old rendering is what was wrong.
+	if old != nil && req.Round == 0 && s.cache.read(old, b) {
+		blocks = b.frames.blocks()
+		req.Offer = offerOf(old.ts, req.Span, blocks)
 	}
-	if got != req.Want {
+	freshAt := int64(len(b.frames))
+	got, renderers, err := s.assemble(ctx, req, b)
+	if err != nil {
+		return false, err
+	}
+	var parts []part
+	var reused tally
+	if blocks == nil {
+		old = nil
+	} else {
+		parts, reused = splice(b, blocks, got.Unchanged, freshAt)
+	}
+	if got.Tally.add(reused); got.Tally != req.Want {
 		s.metrics.mismatches.Inc()
 		s.log.Error("a rendered piece does not match its totals", "ts", req.TS, "start", fmt.Sprintf("%x", req.Span.Start),
-			"nodes", renderers, "got", got, "want", req.Want)
-		return fmt.Errorf("the rows from nodes %v do not match their totals", renderers)
+			"nodes", renderers, "got", got.Tally, "reused", reused, "want", req.Want)
+		return false, fmt.Errorf("the rows from nodes %v do not match their totals", renderers)
 	}
-	return nil
+	s.metrics.reused.Add(float64(reused.Size.Bytes))
+	s.cache.add(entry{piece: req.piece(), ts: req.TS, plainLen: req.Want.Size.Bytes}, b.frames, old, parts)
+	return true, nil
+}
+
+// assemble appends to b what the ranges that hold a piece now make of it.
+func (s *Service) assemble(ctx context.Context, req request, b *buffer) (whole result, renderers []base.NodeID, err error) {
+	for req.Span.Start < req.Span.End {
+		part, node, err := s.renderAnywhere(ctx, req, b)
+		if err != nil {
+			return result{}, nil, err
+		}
+		whole.Tally.add(part.Tally)
+		whole.Unchanged = part.Unchanged
+		renderers = append(renderers, node)
+		req.Span.Start, req.Offer = part.End, offer{}
+	}
+	return whole, renderers, nil
 }
 
 // renderAnywhere appends the first part of a span to b, from the first replica that can render it.
@@ -148,8 +187,8 @@ func (s *Service) renderers(req request) []meta.Node {
 	return append(healthy, doubtful...)
 }
 
-// home returns the node that caches a piece. Rendezvous hashing moves only the pieces
-// of a node that comes or goes, and nodes that disagree for a moment lose only a scan.
+// home returns the node that caches a piece, at every instant. Rendezvous hashing moves only the
+// pieces of a node that comes or goes, and nodes that disagree for a moment lose only a scan.
 func (s *Service) home(id pieceID) meta.Node {
 	home := meta.Node{ID: s.source.Self()}
 	hash, best := id.hash(), uint64(0)
@@ -161,10 +200,7 @@ func (s *Service) home(id pieceID) meta.Node {
 	return home
 }
 
-func (id pieceID) hash() uint64 {
-	b := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(id.ts))
-	return xxhash.Sum64(append(append(b, byte(id.format)), id.start...))
-}
+func (id pieceID) hash() uint64 { return xxhash.Sum64String(string(id.span.Start)) + uint64(id.format) }
 
 func affinity(piece uint64, node base.NodeID) uint64 {
 	var b [12]byte

@@ -15,8 +15,8 @@ type Governor interface {
 	Wait(ctx context.Context, party governor.Party, cost time.Duration) error
 }
 
-// sliceBytes is the most that is rendered, decompressed or sent between two calls of
-// [Service.pace]. It is also the uncompressed size of a frame.
+// sliceBytes is the most that is rendered or sent to a peer between two calls of
+// [Service.pace]. It is also the most that a frame holds.
 const sliceBytes = 64 << 10
 
 // work is something that exports spend a node's CPU, disk or network on.
@@ -24,6 +24,7 @@ type work uint8
 
 const (
 	rendering work = iota
+	surveying
 	inspecting
 	toPeer
 	toClient
@@ -32,7 +33,7 @@ const (
 
 // nanosPerByte is about what each kind of work costs a core. Only the ratios matter much,
 // since the governor finds its rate by watching latency.
-var nanosPerByte = [workKinds]float64{rendering: 6, inspecting: 1, toPeer: 1, toClient: 1}
+var nanosPerByte = [workKinds]float64{rendering: 6, surveying: 0.7, inspecting: 1, toPeer: 1, toClient: 1}
 
 type pacer struct {
 	governor Governor

@@ -29,7 +29,7 @@ const (
 	callTimeout    = 12 * time.Second       // for a peer that keeps talking, but whose disk is stuck
 	suspectFor     = 3 * time.Second        // long enough for the cluster to notice a death
 
-	maxMessageBytes = 64 << 10
+	maxMessageBytes = 2 << 20 // an offer has a key for each block
 )
 
 var errSilent = errors.New("the peer went silent")

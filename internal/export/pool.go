@@ -65,6 +65,10 @@ func (p *pool) crowded() bool {
 
 func (b *buffer) release() {
 	b.pool.slots.Release(1)
+	b.recycle()
+}
+
+func (b *buffer) recycle() {
 	if cap(b.frames) <= maxSpareBytes {
 		spareBuffers.Put(b)
 	}

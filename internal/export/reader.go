@@ -2,7 +2,6 @@ package export
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,8 @@ const (
 	readAhead = 2
 	// turn is how long a reader may keep a piece while others are waiting for memory.
 	turn = time.Second
+	// sendBytes is the most that goes to a client in one write. Each write costs up to three system calls.
+	sendBytes = 128 << 10
 )
 
 // reader yields part of a file, a slice at a time. A slice is a copy, so the pieces
@@ -27,7 +28,7 @@ type reader struct {
 	slow    bool       // it has outstayed a turn, so it reads ahead only while nobody else lacks memory
 }
 
-type sliceBuffers struct{ plain, packed []byte }
+type sliceBuffers struct{ plain, out []byte }
 
 var spareSlices = sync.Pool{New: func() any { return new(sliceBuffers) }}
 
@@ -49,7 +50,7 @@ func (f *File) newReader(start, end int64) *reader {
 }
 
 // next returns the bytes at r.offset, which must be below r.end, and moves past them.
-// If compress is set they come as one zstd frame. They are valid until the next call.
+// If compress is set they come as zstd frames. They are valid until the next call.
 func (r *reader) next(ctx context.Context, compress bool) ([]byte, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -59,41 +60,49 @@ func (r *reader) next(ctx context.Context, compress bool) ([]byte, error) {
 	}
 	r.fetchAhead(ctx)
 
-	var frame []byte
-	var start int64
-	for current.at <= r.offset {
-		var n int64
-		frame, n, current.unread = current.unread.cut()
-		start, current.at = current.at, current.at+n
+	out := r.scratch.out[:0]
+	for len(current.unread) > 0 && r.offset < r.end {
+		frame, plainLen, rest := current.unread.cut()
+		if from := r.offset - current.at; from < plainLen {
+			size := int(plainLen)
+			if compress {
+				size = len(frame)
+			}
+			if len(out) > 0 && len(out)+size > sendBytes {
+				break
+			}
+			to := min(plainLen, r.end-current.at)
+			if out, err = r.extract(out, frame, plainLen, stretch{from, to}, compress); err != nil {
+				return nil, err
+			}
+			r.offset = current.at + to
+		}
+		current.unread, current.at = rest, current.at+plainLen
 	}
-	from, to := r.offset-start, min(current.at, r.end)-start
-	slice, err := r.extract(frame, current.at-start, from, to, compress)
-	r.offset = start + to
 	if len(current.unread) == 0 {
 		current.discard()
 		r.fetches = r.fetches[1:]
 	}
-	return slice, err
+	r.scratch.out = out
+	return out, nil
 }
 
-// extract copies part of a frame. A whole frame is not compressed again.
-func (r *reader) extract(frame []byte, plainLen, from, to int64, compress bool) (slice []byte, err error) {
+// extract appends part of a frame to out. A whole frame is not compressed again.
+func (r *reader) extract(out, frame []byte, plainLen int64, part stretch, compress bool) (_ []byte, err error) {
 	codec, b := r.file.service.codec, r.scratch
-	if compress && to-from == plainLen {
-		b.packed = append(b.packed[:0], frame...)
-		return b.packed, nil
+	switch whole := part.len() == plainLen; {
+	case whole && compress:
+		return append(out, frame...), nil
+	case whole:
+		return codec.appendPlain(out, frame, plainLen)
 	}
-	if b.plain, err = codec.decoder.DecodeAll(frame, b.plain[:0]); err != nil {
-		return nil, fmt.Errorf("%w: %w", errDamaged, err)
-	}
-	if int64(len(b.plain)) != plainLen {
-		return nil, errDamaged
+	if b.plain, err = codec.appendPlain(b.plain[:0], frame, plainLen); err != nil {
+		return nil, err
 	}
 	if compress {
-		b.packed = codec.encoder.EncodeAll(b.plain[from:to], b.packed[:0])
-		return b.packed, nil
+		return codec.encoder.EncodeAll(b.plain[part.start:part.end], out), nil
 	}
-	return b.plain[from:to], nil
+	return append(out, b.plain[part.start:part.end]...), nil
 }
 
 // await returns the piece that holds r.offset.

@@ -3,13 +3,19 @@ package export
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
-// render scans this node's replica, and appends to b the rows from the start of a span
-// up to its end or the range's. It never waits for a client or a peer while it holds a scan slot.
-func (s *Service) render(ctx context.Context, req request, b *buffer) (result, error) {
+// blockBytes is how much text makes a block. Smaller ones compress worse, but a changed row spoils less.
+const blockBytes = 32 << 10
+
+// render scans this node's replica, and appends to b the rows from the start of a span up to its end
+// or the range's. It leaves out the offered blocks that are unchanged.
+// It never waits for a client or a peer while it holds a scan slot.
+func (s *Service) render(ctx context.Context, req request, b *buffer) (res result, err error) {
 	table, err := s.tableOf(ctx, req)
 	if err != nil {
 		return result{}, err
@@ -21,45 +27,74 @@ func (s *Service) render(ctx context.Context, req request, b *buffer) (result, e
 	scratch := spareSlices.Get().(*sliceBuffers)
 	defer spareSlices.Put(scratch)
 
-	var (
-		got     tally
-		sum     schema.Summer
-		pending = scratch.plain[:0]
-	)
-	// flush compresses pending until fewer than atLeast bytes are left.
-	flush := func(atLeast int) error {
-		rest := pending
-		for len(rest) >= atLeast {
-			slice := rest[:min(len(rest), sliceBytes)]
-			rest = rest[len(slice):]
-			if got.Size.Bytes += int64(len(slice)); got.Size.Bytes > req.Want.Size.Bytes {
-				s.metrics.mismatches.Inc()
-				return fmt.Errorf("the replica holds more than the %d bytes that its totals say", req.Want.Size.Bytes)
-			}
-			_, _ = sum.Write(slice) // it cannot fail
-			b.frames = s.codec.appendFrame(b.frames, slice)
-			if err := s.pace(ctx, rendering, len(slice)); err != nil {
-				return err
+	r := renderer{service: s, table: table, req: req, out: b, text: scratch.plain[:0]}
+	err = s.source.Scan(req.TS, req.Span, func(rows Rows) (err error) {
+		res.End = rows.Span().End
+		if res.Unchanged, err = s.compare(ctx, req, rows); err != nil {
+			return err
+		}
+		if res.Unchanged == nil {
+			return r.render(ctx, rows, rows.Span(), blockBytes)
+		}
+		for i, unchanged := range res.Unchanged {
+			// A block may grow before it is cut again, or every insert would leave a splinter.
+			if !unchanged && err == nil {
+				err = r.render(ctx, rows, req.blockSpan(i), 2*blockBytes)
 			}
 		}
-		pending = append(pending[:0], rest...)
-		return nil
+		return err
+	})
+	if cap(r.text) <= 2*sendBytes {
+		scratch.plain = r.text
 	}
-	end, err := s.source.Scan(req.TS, req.Span, func(row schema.Row) error {
-		got.Rows++
-		if pending = table.AppendLine(pending, req.Format, row); len(pending) < sliceBytes {
+	res.Tally = r.done
+	return res, err
+}
+
+// renderer turns rows into blocks.
+type renderer struct {
+	service *Service
+	table   *schema.Table
+	req     request
+	out     *buffer
+
+	done tally  // of the blocks in out
+	open block  // the one being filled
+	text []byte // its rows
+}
+
+// render adds the rows of a span. A block ends with the row that takes it to cutAt bytes.
+func (r *renderer) render(ctx context.Context, rows Rows, span base.Span, cutAt int) error {
+	err := rows.Scan(span, func(_ base.Timestamp, row schema.Row) error {
+		if r.open.tally.Rows++; r.open.tally.Rows == 1 {
+			r.open.first = base.RowKey(span.Start.Table(), r.table.AppendKey(nil, row))
+		}
+		if r.text = r.table.AppendLine(r.text, r.req.Format, row); len(r.text) < cutAt {
 			return nil
 		}
-		return flush(sliceBytes)
+		return r.endBlock(ctx)
 	})
-	if err == nil {
-		err = flush(1)
+	if err != nil {
+		return err
 	}
-	if cap(pending) <= 2*sliceBytes {
-		scratch.plain = pending
+	return r.endBlock(ctx)
+}
+
+func (r *renderer) endBlock(ctx context.Context) error {
+	s := r.service
+	r.open.tally.Size = base.Size{Bytes: int64(len(r.text)), Checksum: schema.Checksum(r.text)}
+	if r.done.add(r.open.tally); r.done.Size.Bytes > r.req.Want.Size.Bytes {
+		s.metrics.mismatches.Inc()
+		return fmt.Errorf("the replica holds more than the %d bytes that its totals say", r.req.Want.Size.Bytes)
 	}
-	got.Size.Checksum = sum.Sum64()
-	return result{End: end, Tally: got}, err
+	for slice := range slices.Chunk(r.text, sliceBytes) {
+		r.out.frames, r.open = s.codec.appendFrame(r.out.frames, slice, r.open), block{}
+		if err := s.pace(ctx, rendering, len(slice)); err != nil {
+			return err
+		}
+	}
+	r.text = r.text[:0]
+	return nil
 }
 
 func (s *Service) tableOf(ctx context.Context, req request) (*schema.Table, error) {

@@ -3,7 +3,8 @@
 // A file is its CSV header, if any, then the table's sections, each tiled by pieces.
 // The pieces' totals come from the write path and give every offset, length and
 // checksum without a scan. A piece's bytes are rendered beside a replica, compressed,
-// and cached on one node, its home, for every export of that instant.
+// and cached on one node, its home, for every export of that instant. Other instants
+// reuse the blocks of it in which no row has changed.
 //
 // Invariants:
 //   - No byte of a piece is sent before the whole piece has matched its totals.
@@ -51,6 +52,10 @@ const (
 
 // sweepEvery bounds the life of whatever a fetch in flight adds after the last [Service.Prune].
 const sweepEvery = time.Second
+
+// spareFor is how long a piece's newest rendering waits, unused, for the next instant to build on it,
+// while the table has other exports. Linux writes a file out after 30 s, so most never reach the disk.
+const spareFor = 20 * time.Second
 
 // Service is one node's part in serving exports.
 type Service struct {
@@ -125,7 +130,7 @@ func (s *Service) Prune(v *meta.View) {
 func (s *Service) CacheBytes() int64 { return s.cache.size() }
 
 // DropCache empties the cache.
-func (s *Service) DropCache() { s.cache.retain(func(pieceID) bool { return false }) }
+func (s *Service) DropCache() { s.cache.clear() }
 
 // Close stops background work and empties the cache.
 func (s *Service) Close() {
@@ -154,16 +159,18 @@ func (s *Service) sweep(ctx context.Context) {
 func (s *Service) prune(v *meta.View) {
 	firstNeeded := map[fileID]base.Key{}
 	instants := map[instant]bool{}
+	exported := map[base.TableID]bool{}
 	for i := range v.Exports {
 		e := &v.Exports[i]
 		if pinned := v.Pinned(e.TS, e.Table); e.Ended == "" && pinned != nil {
 			firstNeeded[fileOf(e)] = pinned.From
-			instants[fileOf(e).instant] = true
+			instants[fileOf(e).instant], exported[e.Table] = true, true
 		}
 	}
 	s.layouts.retain(instants)
-	s.cache.retain(func(id pieceID) bool {
-		from, ok := firstNeeded[id.fileID]
-		return ok && id.start >= from
+	s.cache.retain(func(e *entry, is standing) bool {
+		start := e.piece.span.Start
+		from, active := firstNeeded[fileID{instant{e.ts, start.Table()}, e.piece.format}]
+		return active && start >= from || exported[start.Table()] && is.newest && time.Since(is.used) < spareFor
 	})
 }

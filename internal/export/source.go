@@ -34,8 +34,18 @@ type Source interface {
 	// Pieces returns the extents that tile a section. Each holds a few megabytes of rows at most,
 	// or none. They never change. It asks replicas, so callers should keep the answer.
 	Pieces(ctx context.Context, ts base.Timestamp, section base.Span) ([]base.Extent, error)
-	// Scan yields, in key order, the rows at ts from span.Start up to the returned key: span.End,
-	// or the end of the local range if that comes first. A row is valid only during the call.
-	// It reads this node's replica or fails with ErrNotHere, and stops at yield's first error.
-	Scan(ts base.Timestamp, span base.Span, yield func(schema.Row) error) (end base.Key, err error)
+	// Scan calls read with the rows at ts from span.Start up to span.End, or to the end of the local
+	// range if that comes first. It reads this node's replica or fails with ErrNotHere.
+	Scan(ts base.Timestamp, span base.Span, read func(Rows) error) error
+}
+
+// Rows is a span of a replica, at an instant.
+type Rows interface {
+	Span() base.Span
+	// Scan yields the rows of a part of the span in key order, each with the time at which it was
+	// written. A row is valid only during the call. Scan stops at yield's first error.
+	Scan(part base.Span, yield func(written base.Timestamp, row schema.Row) error) error
+	// Replaced returns, in any order, the keys of the rows that the earlier of this instant and another
+	// has, and that were overwritten or deleted by the later. That is known only while both are pinned here.
+	Replaced(other base.Timestamp) (keys []base.Key, known bool)
 }

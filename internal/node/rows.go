@@ -109,14 +109,13 @@ func (n *Node) Pieces(ctx context.Context, ts base.Timestamp, section base.Span)
 }
 
 // Scan implements [export.Source].
-func (n *Node) Scan(ts base.Timestamp, span base.Span, yield func(schema.Row) error) (end base.Key, err error) {
-	m := n.member.Load()
-	found := m != nil && m.router.ReadAt(ts, span.Start, func(instant ranges.Instant, view machine.Scanner) {
-		span.End = min(span.End, instant.Span.End)
-		err = instant.Scan(view, span, yield)
-	})
-	if !found {
-		return "", export.ErrNotHere
+func (n *Node) Scan(ts base.Timestamp, span base.Span, read func(export.Rows) error) error {
+	err := export.ErrNotHere
+	if m := n.member.Load(); m != nil {
+		m.router.ReadAt(ts, span.Start, func(instant ranges.Instant, view machine.Scanner) {
+			span.End = min(span.End, instant.Span.End)
+			err = read(instant.Read(view, span))
+		})
 	}
-	return span.End, err
+	return err
 }

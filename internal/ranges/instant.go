@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
@@ -16,7 +17,8 @@ import (
 type Instant struct {
 	Span    base.Span
 	ts      base.Timestamp
-	buckets []Bucket
+	buckets []Bucket         // all of the range's
+	ready   []base.Timestamp // the pins that are complete here
 }
 
 // At returns the range at ts, if that pin is ready here.
@@ -24,7 +26,13 @@ func (r *Range) At(ts base.Timestamp) (Instant, bool) {
 	if p := r.pin(ts); p == nil || !p.Ready {
 		return Instant{}, false
 	}
-	return Instant{r.span(), ts, filter(r.state.Buckets, func(b Bucket) bool { return b.seenAt(ts) })}, true
+	in := Instant{Span: r.span(), ts: ts, buckets: slices.Clone(r.state.Buckets)}
+	for _, p := range r.state.Pins {
+		if p.Ready {
+			in.ready = append(in.ready, p.TS)
+		}
+	}
+	return in, true
 }
 
 // Pieces returns the pieces that start in span, which must lie within the instant's.
@@ -43,53 +51,104 @@ func (in Instant) Pieces(view machine.Scanner, span base.Span) []base.Extent {
 }
 
 // Scan yields the rows of span, which must lie within the instant's, in key order.
-// It holds the span's history in memory, so a span should be no more than a piece.
-func (in Instant) Scan(view machine.Scanner, span base.Span, yield func(schema.Row) error) (err error) {
-	old := in.history(view, span)
-	rows := within(machine.RowSpace, span)
-	view.Scan(rows.Start, rows.End, func(key, value []byte) bool {
+func (in Instant) Scan(view machine.Scanner, span base.Span, yield func(schema.Row) error) error {
+	return in.Read(view, span).Scan(span, func(_ base.Timestamp, row schema.Row) error { return yield(row) })
+}
+
+//msgp:ignore Reading
+
+// Reading is a span of an instant that can be scanned in parts.
+// It holds the span's history in memory, so the span should be no more than a piece.
+type Reading struct {
+	in   Instant
+	view machine.Scanner
+	span base.Span
+	old  []oldRow // nil until the first scan
+}
+
+// Read opens a span, which must lie within the instant's.
+func (in Instant) Read(view machine.Scanner, span base.Span) *Reading {
+	return &Reading{in: in, view: view, span: span}
+}
+
+// Span returns the keys that can be scanned.
+func (r *Reading) Span() base.Span { return r.span }
+
+// Scan yields the rows of a part of the span in key order, each with the timestamp of its version.
+func (r *Reading) Scan(part base.Span, yield func(base.Timestamp, schema.Row) error) (err error) {
+	if r.old == nil {
+		r.old = r.history()
+	}
+	old := r.old[r.oldBefore(part.Start):r.oldBefore(part.End)]
+	rows := within(machine.RowSpace, part)
+	r.view.Scan(rows.Start, rows.End, func(key, value []byte) bool {
 		for key = key[len(machine.RowSpace):]; len(old) > 0 && bytes.Compare(old[0].key, key) < 0; old = old[1:] {
-			if err = yield(old[0].row); err != nil {
+			if err = yield(old[0].TS, old[0].Row); err != nil {
 				return false
 			}
 		}
-		if v := decodeVersion(value); v.TS <= in.ts {
-			err = yield(v.Row)
+		if v := decodeVersion(value); v.TS <= r.in.ts {
+			err = yield(v.TS, v.Row)
 		}
 		return err == nil
 	})
 	for ; err == nil && len(old) > 0; old = old[1:] {
-		err = yield(old[0].row)
+		err = yield(old[0].TS, old[0].Row)
 	}
 	return err
 }
 
-type oldRow struct {
-	key []byte
-	row schema.Row
+// Replaced returns the keys of the versions that the earlier of this instant and another sees, and the
+// later does not. They are in no order. History knows them only if the other instant is ready here too.
+func (r *Reading) Replaced(other base.Timestamp) (keys []base.Key, known bool) {
+	if !slices.Contains(r.in.ready, other) {
+		return nil, false
+	}
+	earlier, later := min(r.in.ts, other), max(r.in.ts, other)
+	for _, b := range r.in.buckets {
+		if b.seenAt(earlier) && !b.seenAt(later) {
+			r.scanBucket(b, func(key, _ []byte) { keys = append(keys, base.Key(key)) })
+		}
+	}
+	return keys, true
 }
 
-// history returns the replaced versions that the instant sees in span: at most one for each key.
+type oldRow struct {
+	key []byte
+	Version
+}
+
+func (r *Reading) oldBefore(key base.Key) int {
+	return sort.Search(len(r.old), func(i int) bool { return string(r.old[i].key) >= string(key) })
+}
+
+// history returns the replaced versions that the instant sees in the span: at most one for each key.
 // Collecting and sorting them needs one iterator, where a merge would need one for each bucket.
-func (in Instant) history(view machine.Scanner, span base.Span) []oldRow {
-	const arenaBytes = 64 << 10
-	var rows []oldRow
-	var arena []byte
-	for _, b := range in.buckets {
-		prefix := b.prefix()
-		records := within(prefix, span)
-		view.Scan(records.Start, records.End, func(key, value []byte) bool {
-			key = key[len(prefix):]
+func (r *Reading) history() []oldRow {
+	const firstArenaBytes, arenaBytes = 4 << 10, 64 << 10
+	rows := []oldRow{}
+	arena := make([]byte, 0, firstArenaBytes)
+	for _, b := range r.in.buckets {
+		if !b.seenAt(r.in.ts) {
+			continue
+		}
+		r.scanBucket(b, func(key, value []byte) {
 			if need := len(key) + len(value); cap(arena) < need {
 				arena = make([]byte, 0, max(need, arenaBytes))
 			}
 			both := append(append(arena, key...), value...)
-			rows, arena = append(rows, oldRow{both[:len(key)], decodeVersion(both[len(key):]).Row}), both[len(both):]
-			return true
+			rows, arena = append(rows, oldRow{both[:len(key)], decodeVersion(both[len(key):])}), both[len(both):]
 		})
 	}
-	if len(in.buckets) > 1 {
-		slices.SortFunc(rows, func(a, b oldRow) int { return bytes.Compare(a.key, b.key) })
-	}
+	slices.SortFunc(rows, func(a, b oldRow) int { return bytes.Compare(a.key, b.key) })
 	return rows
+}
+
+func (r *Reading) scanBucket(b Bucket, yield func(key, value []byte)) {
+	prefix := b.prefix()
+	records := within(prefix, r.span)
+	r.view.Scan(records.Start, records.End, func(key, value []byte) bool {
+		yield(key[len(prefix):], value)
+		return true
+	})
 }

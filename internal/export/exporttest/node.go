@@ -64,16 +64,30 @@ func (n *Node) Pieces(_ context.Context, _ base.Timestamp, section base.Span) ([
 }
 
 // Scan implements [export.Source].
-func (n *Node) Scan(_ base.Timestamp, span base.Span, yield func(schema.Row) error) (base.Key, error) {
-	c := n.cluster
+func (n *Node) Scan(_ base.Timestamp, span base.Span, read func(export.Rows) error) error {
 	local, _ := n.Locate(span.Start)
 	if _, ok := local.Descriptor.On(n.id); !ok || n.Lagging.Load() {
-		return "", export.ErrNotHere
+		return export.ErrNotHere
 	}
 	time.Sleep(time.Duration(n.ScanDelay.Load()))
-	end := min(span.End, local.Descriptor.Span.End)
-	first, _ := slices.BinarySearch(c.keys, span.Start)
-	for i := first; i < len(c.Rows) && c.keys[i] < end; i++ {
+	span.End = min(span.End, local.Descriptor.Span.End)
+	return read(rows{n, span})
+}
+
+// rows is part of a table that never changes.
+type rows struct {
+	node *Node
+	span base.Span
+}
+
+func (r rows) Span() base.Span { return r.span }
+
+func (r rows) Replaced(base.Timestamp) ([]base.Key, bool) { return nil, true }
+
+func (r rows) Scan(part base.Span, yield func(base.Timestamp, schema.Row) error) error {
+	n, c := r.node, r.node.cluster
+	first, _ := slices.BinarySearch(c.keys, part.Start)
+	for i := first; i < len(c.Rows) && c.keys[i] < part.End; i++ {
 		row := c.Rows[i]
 		if n.Corrupt.Load() && i == first {
 			balance, _ := c.Table.Number(row, 1)
@@ -81,9 +95,9 @@ func (n *Node) Scan(_ base.Timestamp, span base.Span, yield func(schema.Row) err
 			row = c.Table.WithNumber(row, 1, balance)
 		}
 		n.Scanned.Add(1)
-		if err := yield(row); err != nil {
-			return "", err
+		if err := yield(TS, row); err != nil {
+			return err
 		}
 	}
-	return end, nil
+	return nil
 }
