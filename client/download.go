@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -15,8 +14,7 @@ import (
 )
 
 const (
-	defaultParallel = 4
-	shortestIdle    = time.Second
+	shortestIdle = time.Second
 	// maxPieceBytes is far above any real piece. It bounds what a wrong list can make us allocate.
 	maxPieceBytes = 64 << 20
 )
@@ -33,8 +31,9 @@ type DownloadOptions struct {
 	From Position
 	// OnPiece is called after each write, with the position reached. An error stops the download.
 	OnPiece func(Position) error
-	// Parallel is how many pieces are fetched at once; 4 by default.
-	// Memory use is about twice that many pieces, of a few megabytes each.
+	// Parallel is how many pieces are fetched at once. By default that is 4, and grows to 4 for each
+	// node, 64 or 192 MiB while the cluster's rendering is what the download waits for.
+	// Memory use is up to twice that many pieces, of a few megabytes each.
 	Parallel int
 	// BytesPerSecond, if positive, limits what is read from the network.
 	BytesPerSecond int64
@@ -57,7 +56,7 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 	if err != nil {
 		return fmt.Errorf("export %s has no valid download URL", export.ID) // err would show the signature
 	}
-	d := &download{client: c, export: export, path: file.EscapedPath(), pace: newPace()}
+	d := &download{client: c, export: export, path: file.EscapedPath(), pace: newPace(), window: newWindow(opts.Parallel)}
 	if opts.BytesPerSecond > 0 {
 		burst := min(max(opts.BytesPerSecond/50, 1), 1<<20)
 		d.limiter = rate.NewLimiter(rate.Limit(opts.BytesPerSecond), int(burst))
@@ -70,13 +69,13 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer cancel()
-	// The piece that the writer waits for has left the queue, and the lister holds none that has started.
-	queue := make(chan *fetch, max(cmp.Or(opts.Parallel, defaultParallel), 1)-1)
+	queue := make(chan *fetch, max(opts.Parallel, maxWindowPieces)+1) // room for the window, and a failure
 	group.Go(func() { d.keepAlive(ctx, max(opts.Idle, shortestIdle)/3) })
 	group.Go(func() { d.list(ctx, &group, opts.From.Offset, queue) })
 
 	at := opts.From
 	for f := range queue {
+		awaited := len(f.done) == 0
 		if err := <-f.done; err != nil {
 			return err
 		}
@@ -89,6 +88,7 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 				return err
 			}
 		}
+		d.window.leave(f.Piece, f.timing, awaited)
 	}
 	if at.Offset < export.Bytes && ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -107,10 +107,11 @@ type download struct {
 	path    string        // signed: it must stay out of errors
 	limiter *rate.Limiter // nil for no limit
 	pace    *pace
+	window  *window
 	asked   atomic.Bool // a request for bytes has started since keepAlive last looked
 }
 
-// list queues a fetch for each piece from offset on, and starts it once it has a place in the queue.
+// list queues a fetch for each piece from offset on, and starts it once it has a place in the window.
 // Its own failure is queued too, so that the pieces before it are still written.
 func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64, queue chan<- *fetch) {
 	defer close(queue)
@@ -124,12 +125,10 @@ func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64
 		if err == nil {
 			err = f.assign(pieces, offset)
 		}
-		select {
-		case queue <- f:
-		case <-ctx.Done():
-			return
+		if err == nil {
+			err = d.window.enter(ctx, f.Piece)
 		}
-		if err != nil {
+		if queue <- f; err != nil {
 			f.done <- err
 			return
 		}

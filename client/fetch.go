@@ -49,6 +49,7 @@ type fetch struct {
 	Piece
 	checksum uint64
 	done     chan error
+	timing   timing
 
 	data *[]byte // the bytes so far; from pieceBuffers
 	// plain is set once the link has dropped within one zstd block, of which nothing can be kept.
@@ -122,6 +123,7 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 	start := time.Now()
 	f.asked.Store(true)
 	resp, err := f.client.roundTrip(req)
+	toBegin := time.Since(start)
 	if err == nil {
 		defer resp.Body.Close()
 		if resp.StatusCode != http.StatusOK {
@@ -133,6 +135,7 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 		err = f.receive(body, resp.Header.Get("Content-Encoding") == "zstd")
 	}
 	if err == nil {
+		f.timing = timing{toBegin, time.Since(start) - toBegin}
 		f.pace.record(time.Since(start))
 		return nil
 	}

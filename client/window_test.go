@@ -1,0 +1,48 @@
+package client
+
+import (
+	"strconv"
+	"testing"
+	"time"
+)
+
+func TestWindowAdapts(t *testing.T) {
+	t.Parallel()
+	const ms = time.Millisecond
+	rendering := timing{toBegin: 30 * ms, toArrive: 5 * ms}
+	for name, tc := range map[string]struct {
+		parallel, nodes int
+		pieceBytes      int64
+		then            timing // after a start in which rendering is what takes time
+		slowWriter      bool
+		want            int
+	}{
+		"one node":     {nodes: 1, pieceBytes: 1 << 20, then: rendering, want: 4},
+		"five nodes":   {nodes: 5, pieceBytes: 1 << 20, then: rendering, want: 20},
+		"many nodes":   {nodes: 100, pieceBytes: 1 << 20, then: rendering, want: 64},
+		"large pieces": {nodes: 16, pieceBytes: 64 << 20, then: rendering, want: 3},
+		"full link":    {nodes: 16, pieceBytes: 1 << 20, then: timing{30 * ms, 900 * ms}, want: 4},
+		"busy cluster": {nodes: 16, pieceBytes: 1 << 20, then: timing{3000 * ms, 5 * ms}, want: 4},
+		"slow writer":  {nodes: 16, pieceBytes: 1 << 20, then: rendering, slowWriter: true, want: 4},
+		"fixed":        {parallel: 7, nodes: 16, pieceBytes: 64 << 20, then: rendering, want: 7},
+	} {
+		w, entered := newWindow(tc.parallel), 0
+		piece := func(i int) Piece { return Piece{Bytes: tc.pieceBytes, Node: strconv.Itoa(i % tc.nodes)} }
+		fill := func() {
+			for w.tryEnter(piece(entered)) {
+				entered++
+			}
+		}
+		const written = 200
+		for i := range written {
+			took := rendering
+			if fill(); i > written/2 {
+				took = tc.then
+			}
+			w.leave(piece(i), took, !tc.slowWriter)
+		}
+		if fill(); entered-written != tc.want {
+			t.Errorf("%s: the window holds %d pieces, want %d", name, entered-written, tc.want)
+		}
+	}
+}
