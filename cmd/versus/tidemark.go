@@ -1,0 +1,170 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/ledger"
+	"github.com/quarrytide/tidemark/internal/localcluster"
+)
+
+const tableName = "ledger"
+
+// tidemark is one node, with one replica of each range and every setting at its default.
+type tidemark struct {
+	cfg     *config
+	table   *ledger.Ledger
+	cluster *localcluster.Cluster
+	client  *client.Client
+}
+
+func startTidemark(ctx context.Context, cfg *config, table *ledger.Ledger) (*tidemark, error) {
+	program, err := filepath.Abs(cfg.tidemark)
+	if err != nil {
+		return nil, err
+	}
+	cfg.tidemark = program
+	cluster, err := localcluster.Start(ctx, localcluster.Config{
+		Binary: program, Dir: filepath.Join(cfg.dir, fmt.Sprint("tidemark-", cfg.rows)), Nodes: 1, Port: cfg.port,
+	})
+	if err != nil {
+		return nil, err
+	}
+	c, err := client.New(client.Config{URLs: cluster.URLs(), Key: cluster.AdminKey()})
+	if err != nil {
+		return nil, errors.Join(err, cluster.Stop())
+	}
+	return &tidemark{cfg, table, cluster, c}, nil
+}
+
+func (t *tidemark) String() string { return "Tidemark" }
+func (t *tidemark) pid() int       { return t.cluster.Nodes()[0].PID() }
+
+func (t *tidemark) stop() error {
+	t.client.Close()
+	return t.cluster.Stop()
+}
+
+func (t *tidemark) load(ctx context.Context) error {
+	const rangeRows, batchRows = 500_000, 2000
+	return once(t.cluster.Dir()+".loaded", func() error {
+		log.Printf("loading %d rows into Tidemark", t.table.Rows)
+		if err := t.client.CreateTable(ctx, t.table.Table(tableName)); err != nil {
+			return err
+		}
+		g, ctx := errgroup.WithContext(ctx)
+		g.SetLimit(4)
+		for first := int64(0); first < t.table.Rows; first += rangeRows {
+			g.Go(func() error {
+				err := t.client.SplitTable(ctx, tableName, []json.RawMessage{t.key(t.table.ID(first))})
+				for n, end := first, min(first+rangeRows, t.table.Rows); n < end && err == nil; {
+					var ops []client.Op
+					for ; n < end && len(ops) < batchRows; n++ {
+						ops = append(ops, client.Put(tableName, t.table.AppendJSON(nil, t.table.Row(t.table.ID(n), 0))))
+					}
+					_, err = t.client.Commit(ctx, ops...)
+				}
+				return err
+			})
+		}
+		return g.Wait()
+	})
+}
+
+func (t *tidemark) key(id int64) json.RawMessage { return t.table.AppendKey(nil, id) }
+
+func (t *tidemark) read(ctx context.Context, id int64) error {
+	_, err := t.client.Get(ctx, tableName, t.key(id))
+	return err
+}
+
+func (t *tidemark) transfer(ctx context.Context, from, to, amount int64) error {
+	_, err := t.client.Commit(ctx,
+		client.Add(tableName, t.key(from), ledger.BalanceColumn, -amount), client.Add(tableName, t.key(to), ledger.BalanceColumn, amount))
+	return err
+}
+
+func (t *tidemark) plan(n night) int { return n.copies }
+
+func (t *tidemark) copy(ctx context.Context, n night) error {
+	if n.plain {
+		return t.withExport(ctx, n.format.String(), func(e client.Export) error {
+			size, err := output(t.cfg.asPartner(ctx, "curl", "--silent", "--show-error", "--fail", "--noproxy", "*",
+				"--output", os.DevNull, "--write-out", "%{size_download}", e.URL))
+			if err == nil && size != strconv.FormatInt(e.Bytes, 10) {
+				err = fmt.Errorf("curl got %s of %d bytes", size, e.Bytes)
+			}
+			return err
+		})
+	}
+	// pull checks each piece, and the whole, against the export's length and checksum.
+	pull := t.cfg.asPartner(ctx, t.cfg.tidemark, "pull", tableName, "--output", "-", "--format", n.format.String())
+	var complaints bytes.Buffer
+	pull.Env, pull.Stderr = append(os.Environ(), "TIDEMARK_URL="+t.cluster.URLs()[0], "TIDEMARK_KEY="+t.cluster.AdminKey()), &complaints
+	if err := pull.Run(); err != nil {
+		return fmt.Errorf("pull: %w: %s", err, &complaints)
+	}
+	return nil
+}
+
+func (t *tidemark) withExport(ctx context.Context, format string, use func(client.Export) error) error {
+	e, err := t.client.CreateExport(ctx, client.ExportRequest{Table: tableName, Format: format})
+	if err != nil {
+		return err
+	}
+	if e.Rows != t.table.Rows {
+		err = fmt.Errorf("the export has %d of %d rows", e.Rows, t.table.Rows)
+	} else {
+		err = use(e)
+	}
+	return errors.Join(err, t.client.DeleteExport(context.WithoutCancel(ctx), e.ID))
+}
+
+// firstByte waits until nothing is cached, so that it times a scan.
+func (t *tidemark) firstByte(ctx context.Context, from float64) (instant, first time.Duration, err error) {
+	for cached := true; cached && err == nil; {
+		var files []os.DirEntry
+		if files, err = os.ReadDir(filepath.Join(t.cluster.Nodes()[0].Dir, "cache")); err == nil {
+			cached, err = len(files) > 0, sleep(ctx, 10*time.Millisecond)
+		}
+	}
+	if err != nil {
+		return 0, 0, err
+	}
+	asked := time.Now()
+	err = t.withExport(ctx, "ndjson", func(e client.Export) error {
+		instant = time.Since(asked)
+		req, err := http.NewRequestWithContext(ctx, http.MethodGet, e.URL, nil)
+		if err != nil {
+			return err
+		}
+		req.Header.Set("Range", fmt.Sprintf("bytes=%d-", int64(from*float64(e.Bytes))))
+		resp, err := http.DefaultClient.Do(req)
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		if resp.StatusCode != http.StatusPartialContent {
+			return fmt.Errorf("a resume was answered with %s", resp.Status)
+		}
+		_, err = io.CopyN(io.Discard, resp.Body, 1)
+		first = time.Since(asked) - instant
+		return err
+	})
+	return instant, first, err
+}

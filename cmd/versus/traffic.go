@@ -1,0 +1,120 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrytide/tidemark/internal/ledger"
+)
+
+const (
+	skew = 0.9
+	// inFlight bounds the reads, and the transfers, that are being answered. The others wait, and that counts.
+	inFlight = 64
+)
+
+// accounts draws ids from a Zipf distribution, with the popular ones scattered over the table.
+type accounts struct {
+	table      *ledger.Ledger
+	cumulative []float64
+}
+
+func newAccounts(table *ledger.Ledger) *accounts {
+	a := &accounts{table, make([]float64, table.Accounts())}
+	var sum float64
+	for rank := range a.cumulative {
+		sum += math.Pow(float64(rank+1), -skew)
+		a.cumulative[rank] = sum
+	}
+	return a
+}
+
+func (a *accounts) draw() int64 {
+	const prime = 2_654_435_761
+	rank, _ := slices.BinarySearch(a.cumulative, rand.Float64()*a.cumulative[len(a.cumulative)-1])
+	return a.table.Account(int64(rank) * prime % a.table.Accounts())
+}
+
+// stream is one kind of live request, sent at even gaps whatever became of earlier ones.
+type stream struct {
+	mu      sync.Mutex
+	samples []sample
+}
+
+type sample struct {
+	due     time.Time
+	latency time.Duration // from then
+}
+
+// run returns when every request that fell due before until ended has been answered.
+func (s *stream) run(ctx, until context.Context, rate float64, send func(context.Context) error) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(inFlight)
+	for due := time.Now(); until.Err() == nil && ctx.Err() == nil; due = due.Add(time.Duration(float64(time.Second) / rate)) {
+		// time.Sleep can be a millisecond late, which would pad the baseline and flatter every ratio to it.
+		for wait := time.Until(due); wait > 0; wait = time.Until(due) {
+			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(wait))), nil) // a signal only cuts it short
+		}
+		sample := sample{due: due}
+		g.Go(func() error {
+			err := send(ctx)
+			sample.latency = time.Since(sample.due)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.samples = append(s.samples, sample)
+			return err
+		})
+	}
+	return g.Wait()
+}
+
+// p99 covers the requests that fell due in a period. The stream must have ended.
+func (s *stream) p99(from, to time.Time) time.Duration {
+	var latencies []time.Duration
+	for _, sample := range s.samples {
+		if !sample.due.Before(from) && sample.due.Before(to) {
+			latencies = append(latencies, sample.latency)
+		}
+	}
+	return quantile(latencies, 0.99)
+}
+
+func quantile(samples []time.Duration, q float64) time.Duration {
+	if len(samples) == 0 {
+		return 0
+	}
+	slices.Sort(samples)
+	return samples[int(math.Ceil(q*float64(len(samples))))-1]
+}
+
+// traffic is the live load.
+type traffic struct{ reads, transfers stream }
+
+// during keeps the load on a system while f runs. Any request that fails ends it.
+func (t *traffic) during(ctx context.Context, cfg *config, s system, keys *accounts, f func(context.Context) error) error {
+	g, ctx := errgroup.WithContext(ctx)
+	until, stop := context.WithCancel(ctx)
+	g.Go(func() error {
+		return t.reads.run(ctx, until, cfg.reads, func(ctx context.Context) error { return s.read(ctx, keys.draw()) })
+	})
+	g.Go(func() error {
+		return t.transfers.run(ctx, until, cfg.transfers, func(ctx context.Context) error {
+			a, b := keys.draw(), keys.draw()
+			return s.transfer(ctx, min(a, b), max(a, b), rand.Int64N(2001)-1000) // in key order, so no two deadlock
+		})
+	})
+	g.Go(func() error {
+		defer stop()
+		return f(ctx)
+	})
+	return g.Wait()
+}
