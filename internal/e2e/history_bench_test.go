@@ -63,7 +63,7 @@ func measureHistory(b *testing.B, c *churn, count int) {
 		want, before, slowest := c.need(staying...), c.settledCPU(), c.probe()
 		began := time.Now()
 		c.end(ending...)
-		c.until("the release", func() bool { return c.status().HistoryBytes <= want+want/10 })
+		c.until("the release", func() bool { return c.status().HistoryBytes <= want+want/100 })
 		b.ReportMetric(time.Since(began).Seconds(), name+"-s")
 		time.Sleep(time.Until(began.Add(10 * time.Second)))
 		b.ReportMetric(float64(c.storeBytes())/mb, name+"-store-MB")
