@@ -76,7 +76,7 @@ func TestADamagedNodeIsRebuilt(t *testing.T) {
 			r := newRig(t, 3)
 			victim, backup := r.Nodes()[2], t.TempDir()
 			store := r.storeID(victim)
-			_, path := r.export("")
+			path := r.export("")
 			noError(t, faults.CopyFolder(backup, victim.Dir))
 			balance := 1
 			await(t, "rows to reach the store's files", func() bool {
@@ -94,7 +94,7 @@ func TestADamagedNodeIsRebuilt(t *testing.T) {
 			r.holdsBalances(balance)
 			await(t, "the node to give up its data", func() bool { id := r.storeID(victim); return id != 0 && id != store })
 			r.awaitWhole()
-			_, now := r.export("")
+			now := r.export("")
 			r.exportAlone(victim, map[string]string{path: r.file, now: accountsAt(balance)})
 		})
 	}
@@ -133,7 +133,7 @@ func TestAForgetfulNodeMakesNoMajority(t *testing.T) {
 func TestReplicasAgreeAfterAllAreKilled(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3)
-	_, before := r.export("")
+	before := r.export("")
 	const acknowledged = 3
 	for range acknowledged {
 		r.raiseBalances()
@@ -150,7 +150,7 @@ func TestReplicasAgreeAfterAllAreKilled(t *testing.T) {
 		a, _ := r.try(time.Minute, r.Nodes()[1], http.MethodPost, "/v1/txn", last, "Idempotency-Key", "cut short")
 		return a.status == 200
 	})
-	_, after := r.export("")
+	after := r.export("")
 	for _, n := range r.Nodes() {
 		r.exportAlone(n, map[string]string{before: r.file, after: accountsAt(1 + acknowledged + 2)})
 	}
@@ -159,7 +159,7 @@ func TestReplicasAgreeAfterAllAreKilled(t *testing.T) {
 func TestAnExportOutlivesEveryReplicaThatItBeganOn(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3)
-	_, path := r.export("")
+	path := r.export("")
 	r.raiseBalances()
 	for _, n := range r.Nodes() {
 		store := r.storeID(n)

@@ -108,13 +108,13 @@ func (r *rig) insist(n *localcluster.Node, method, path, body string) (a answer)
 	return a
 }
 
-// export creates an export, and returns the answer and the path of its download.
-func (r *rig) export(settings string) (answer, string) {
+// export creates an export, and returns the path of its download.
+func (r *rig) export(settings string) string {
 	r.t.Helper()
 	e := r.insist(r.running()[0], http.MethodPost, "/v1/exports", `{"table":"t"`+settings+`}`).is(201)
 	link, err := url.Parse(e.text("url"))
 	noError(r.t, err)
-	return e, link.Path
+	return link.Path
 }
 
 func accountsAt(balance int) string {
@@ -150,7 +150,7 @@ func (r *rig) serves(path, want string) {
 // holdsBalances checks the whole table as it is now.
 func (r *rig) holdsBalances(balance int) {
 	r.t.Helper()
-	_, path := r.export("")
+	path := r.export("")
 	r.serves(path, accountsAt(balance))
 	r.insist(r.running()[0], http.MethodDelete, path, "").is(204)
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -20,17 +21,17 @@ func wantRetryAfter(t *testing.T, status int, header http.Header) {
 func TestTooManyDownloadsAreRefused(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, "--max-exports", "1")
-	_, path := r.export("")
+	path := r.export("")
 	second := r.via().post("/v1/exports", `{"table":"t"}`).fails(429, "busy")
 	wantRetryAfter(t, second.status, second.header)
 
-	var stalled []*http.Response
+	var stalled []io.Closer
 	for range 200 {
 		resp, err := r.open(t.Context(), r.Nodes()[0], http.MethodGet, path, "")
 		noError(t, err)
 		defer resp.Body.Close()
 		if resp.StatusCode == http.StatusOK {
-			stalled = append(stalled, resp)
+			stalled = append(stalled, resp.Body)
 		} else {
 			wantRetryAfter(t, resp.StatusCode, resp.Header)
 		}
@@ -39,8 +40,8 @@ func TestTooManyDownloadsAreRefused(t *testing.T) {
 		t.Errorf("a node took %d downloads of one export, want 128", len(stalled))
 	}
 	r.via().post("/v1/txn", addToAll()).is(200)
-	for _, resp := range stalled {
-		resp.Body.Close()
+	for _, body := range stalled {
+		body.Close()
 	}
 	r.serves(path, r.file)
 }

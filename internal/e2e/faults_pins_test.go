@@ -55,7 +55,7 @@ func (r *rig) killOneRange() (liveID int) {
 func TestAnExportNeverSkipsADeadRange(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 9)
-	_, path := r.export("")
+	path := r.export("")
 	r.raiseBalances()
 	liveID := r.killOneRange()
 	survivor := r.running()[0]
@@ -115,7 +115,7 @@ func TestNoPinOutlivesItsCreator(t *testing.T) {
 func TestANodeThatMissedAReleaseCleansUp(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3)
-	_, path := r.export("")
+	path := r.export("")
 	r.raiseBalances()
 	r.serves(path, r.file)
 	await(t, "history and cached pieces to show", func() bool { s := r.status(); return s.HistoryBytes > 0 && s.CacheBytes > 0 })
@@ -139,7 +139,7 @@ func TestAnExportEndsInMidDownload(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, 3)
 			earliest := time.Now().Add(limit)
-			_, path := r.export(settings)
+			path := r.export(settings)
 			resp, err := r.open(t.Context(), r.Nodes()[0], http.MethodGet, path, "")
 			noError(t, err)
 			defer resp.Body.Close()

@@ -123,7 +123,7 @@ func (n *network) dialer(conn net.Conn) int {
 	if err != nil {
 		return 0
 	}
-	sockets, _ := proc.NetTCP()
+	sockets, _ := proc.NetTCP() //nolint:staticcheck // slow on a busy server, but asked only during a partition
 	ours, theirs := conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)
 	nodes, _ := n.state()
 	for _, s := range sockets {

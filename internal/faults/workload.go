@@ -23,7 +23,9 @@ const (
 	registerGap = 500
 	hotSlot     = slots / 2
 
-	writerCount, readerCount = 24, 8
+	// Writers are many and each is slow, so that those stuck on one range leave others to meet
+	// whatever the fault does next.
+	writerCount, readerCount = 400, 8
 
 	// patience is how long requests may take to get through once the faults are over.
 	patience     = 90 * time.Second
