@@ -81,8 +81,10 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 	return nil
 }
 
-// abort releases the locks of an attempt that will never commit. Any that it misses are orphans.
+// abort releases the locks of an attempt that will never commit. Any that it misses are orphans from
+// this moment: the transaction may go on to wait for an earlier copy that those very locks hold up.
 func (a *attempt) abort() {
+	a.end(a.id)
 	commands := make([]ranges.Command, len(a.locked))
 	for i, b := range a.locked {
 		commands[i] = ranges.Command{Key: b.First, Abort: &a.id}
