@@ -2,8 +2,10 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
@@ -124,23 +126,29 @@ type holding struct {
 	report  ranges.Report
 	live    map[base.Timestamp]bool // the pins that it still has a use for
 	applied map[key]int             // how many writes each row has had
-	kept    map[key][]string
+	kept    map[key][]oldVersion
+}
+
+type oldVersion struct {
+	ts   base.Timestamp
+	line string
 }
 
 func (w *world) holdingOf(g *group) holding {
-	h := holding{g.span(), g.witness.asRange().Report(), map[base.Timestamp]bool{}, map[key]int{}, map[key][]string{}}
+	h := holding{g.span(), g.witness.asRange().Report(), map[base.Timestamp]bool{}, map[key]int{}, map[key][]oldVersion{}}
 	for _, pin := range h.report.Pins {
 		h.live[pin.TS] = !w.meta().Catalog.Released(pin.TS, h.span)
 	}
-	const bucketLen = len(machine.HistorySpace) + 12 + 16 // a shelf, and two pins
 	stored := w.truth.keys(machine.HistorySpace, machine.HistorySpace+"\xff")
 	for _, k := range w.keys {
 		h.applied[k] = len(w.history.writes[k.encoded])
 		for _, storeKey := range stored {
-			if h.span.Contains(k.encoded) && storeKey[bucketLen:] == string(k.encoded) {
-				h.kept[k] = append(h.kept[k], ndjson(decode(w.truth.records[storeKey]).Row))
+			if h.span.Contains(k.encoded) && strings.HasSuffix(storeKey, string(k.encoded)) {
+				old := decode(w.truth.records[storeKey])
+				h.kept[k] = append(h.kept[k], oldVersion{old.TS, ndjson(old.Row)})
 			}
 		}
+		slices.SortFunc(h.kept[k], func(a, b oldVersion) int { return cmp.Compare(a.ts, b.ts) })
 	}
 	return h
 }
@@ -160,10 +168,10 @@ func (h holding) check(m model, sum *figures) {
 				seers[i] = append(seers[i], pin.TS)
 			}
 		}
-		var want []string
+		var want []oldVersion
 		for _, i := range slices.Sorted(maps.Keys(seers)) {
 			line := m.versions[k][i].row.line(base.NDJSON)
-			want, sum.all = append(want, line), sum.all+int64(len(line))
+			want, sum.all = append(want, oldVersion{m.versions[k][i].ts, line}), sum.all+int64(len(line))
 			for _, ts := range seers[i] {
 				if h.live[ts] {
 					sum.held[ts] += int64(len(line))
@@ -174,7 +182,7 @@ func (h holding) check(m model, sum *figures) {
 			}
 		}
 		if !slices.Equal(h.kept[k], want) {
-			failf("the history of %s is %q, not %q", k, h.kept[k], want)
+			failf("the history of %s is %v, not %v", k, h.kept[k], want)
 		}
 	}
 }

@@ -11,7 +11,8 @@ import (
 // weather is how badly the world behaves. Each seed has its own,
 // since some bugs need a storm and others need most things to work.
 type weather struct {
-	loss       float64 // of answers
+	breaks     float64 // connections that fail at once, with a request perhaps on its way
+	loss       float64 // of what is sent in the background
 	stalls     float64 // messages and disks that take hundreds of times longer
 	duplicates float64
 	suspicion  float64 // that a coordinator does not answer for its attempt in time
@@ -22,12 +23,13 @@ type weather struct {
 
 const longestStall = time.Second
 
-// Nothing is lost in fair weather, so no timeout may be needed to make progress.
+// Nothing goes silent in fair weather, so no timeout may be needed to make progress.
 var fair = weather{pinGap: 100 * time.Millisecond, timeout: time.Hour}
 
 func (w *world) someWeather() weather {
 	return weather{
 		timeout:    answerTime,
+		breaks:     pick(w, 0, 0.005, 0.05),
 		loss:       pick(w, 0, 0.005, 0.05),
 		stalls:     pick(w, 0, 0.002, 0.01, 0.03),
 		duplicates: pick(w, 0, 0.05, 0.3),

@@ -90,8 +90,8 @@ func (n *node) call(serve func(answer), done answer) {
 		return
 	}
 	timeout := n.weather.timeout
-	if n.chance(n.weather.loss) {
-		timeout = n.latency() // the connection breaks, with the request perhaps on its way
+	if n.chance(n.weather.breaks) {
+		timeout = n.latency()
 	}
 	n.after(timeout, func() { once(nil, errNoAnswer) })
 	if n.isCut() && n.chance(0.5) {

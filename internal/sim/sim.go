@@ -25,7 +25,8 @@ import (
 
 const (
 	stormTime  = 4 * time.Second
-	healTime   = 5 * time.Second // outlasts every message, deadline and lease
+	healTime   = 5 * time.Second  // outlasts every message, deadline and lease
+	rushTime   = 10 * time.Second // what a real node gives a transaction
 	auditEvery = 100 * time.Millisecond
 	nodeCount  = 3
 )
@@ -142,18 +143,25 @@ func (w *world) heal() {
 	w.audit()
 }
 
-// rush requires that transactions that fight over rows, while their ranges split, all get an outcome.
+// rush requires that transactions that fight over rows all get an outcome,
+// though their ranges split, connections break, and what is sent in the background gets lost.
 func (w *world) rush() {
 	const transactions, splits, during = 24, 6, 60 * time.Millisecond
 	before := len(w.history.calls)
+	w.weather.breaks, w.weather.loss = 0.1, 0.3
+	defer func() { w.weather = fair }()
 	for range transactions {
-		w.after(w.upTo(during), func() { w.send(w.someRequest(), healTime) })
+		req := w.someRequest()
+		req.repeat = w.newRepeat()
+		for range 1 + w.rand.IntN(2) {
+			w.after(w.upTo(during), func() { w.send(req, rushTime) })
+		}
 	}
 	for range splits {
 		w.after(w.upTo(during), w.split)
 	}
 	w.runFor(during, nil)
-	w.runFor(2*healTime, func() bool { return w.inFlight() == 0 })
+	w.runFor(2*rushTime, func() bool { return w.inFlight() == 0 })
 	for _, c := range w.history.calls[before:] {
 		if c.ts == 0 && c.code != base.ConditionFailed && c.code != base.Overflow {
 			failf("a transaction starved or deadlocked in fair weather, and was answered %q", c.code)

@@ -105,6 +105,8 @@ func (w *world) someRequest() *request {
 	return req
 }
 
+func (w *world) newRepeat() string { return fmt.Sprintf("%016x", w.moment()) }
+
 func (w *world) transact() {
 	if w.inFlight() > 16 {
 		return
@@ -114,7 +116,7 @@ func (w *world) transact() {
 		return pick(w, w.upTo(30*time.Millisecond), time.Second, 2*time.Second, 2*time.Second)
 	}
 	if w.chance(w.mix.repeats) {
-		req.repeat = fmt.Sprintf("%016x", w.moment())
+		req.repeat = w.newRepeat()
 		for range w.rand.IntN(3) {
 			w.after(w.upTo(pick(w, 3*time.Millisecond, time.Second)), func() { w.send(req, timeout()) })
 		}
