@@ -35,8 +35,14 @@ func (f *File) Send(ctx context.Context, client Client, start, end int64, compre
 		_, err := client.Write(s.codec.encoder.EncodeAll(nil, nil))
 		return err
 	}
+	if !compress {
+		defer s.unpacker.join()()
+	}
 	for start < end {
 		slice, err := d.reader.next(w.ctx, compress)
+		if err == nil && d.reader.unpacked > 0 {
+			err = s.pace(w.ctx, unpacking, d.reader.unpacked)
+		}
 		if err == nil {
 			err = s.pace(w.ctx, toClient, len(slice))
 		}

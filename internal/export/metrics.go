@@ -27,6 +27,7 @@ func newMetrics(r prometheus.Registerer, c *cache) *metrics {
 		paced: [workKinds]prometheus.Counter{
 			rendering:  counter("rendered_bytes_total", "Bytes scanned and rendered, before compression."),
 			surveying:  counter("surveyed_bytes_total", "Bytes of rows scanned to find what differs between two instants."),
+			unpacking:  counter("unpacked_bytes_total", "Bytes decompressed for clients that take them plain."),
 			toPeer:     counter("peer_bytes_total", "Compressed bytes sent to other nodes."),
 			toClient:   counter("wire_bytes_total", "Bytes sent to clients, as encoded."),
 			inspecting: counter("inspected_bytes_total", "Bytes read to find row ends for pages and tokens."),

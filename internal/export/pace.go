@@ -26,6 +26,7 @@ const (
 	rendering work = iota
 	surveying
 	inspecting
+	unpacking
 	toPeer
 	toClient
 	workKinds
@@ -33,7 +34,7 @@ const (
 
 // nanosPerByte is about what each kind of work costs a core. Only the ratios matter much,
 // since the governor finds its rate by watching latency.
-var nanosPerByte = [workKinds]float64{rendering: 6, surveying: 0.7, inspecting: 1, toPeer: 1, toClient: 1}
+var nanosPerByte = [workKinds]float64{rendering: 6, surveying: 0.7, inspecting: 1, unpacking: 1.5, toPeer: 1, toClient: 1}
 
 type pacer struct {
 	governor Governor
@@ -72,7 +73,7 @@ func (s *Service) pace(ctx context.Context, w work, bytes int) error {
 		return err
 	}
 	party := governor.Everyone
-	if w == toClient || w == inspecting {
+	if w == toClient || w == inspecting || w == unpacking {
 		party, _ = ctx.Value(partyKey{}).(governor.Party)
 	}
 	return s.pacer.governor.Wait(ctx, party, time.Duration(nanosPerByte[w]*float64(bytes)))

@@ -22,6 +22,7 @@ type reader struct {
 	file        *File
 	offset, end int64
 	scratch     *sliceBuffers
+	unpacked    int // bytes that were decompressed for the last slice
 
 	mu      sync.Mutex // held by next, even while it waits
 	fetches []*fetch   // consecutive pieces, from the one that holds offset
@@ -61,6 +62,7 @@ func (r *reader) next(ctx context.Context, compress bool) ([]byte, error) {
 	r.fetchAhead(ctx)
 
 	out := r.scratch.out[:0]
+	r.unpacked = 0
 	for len(current.unread) > 0 && r.offset < r.end {
 		frame, plainLen, rest := current.unread.cut()
 		if from := r.offset - current.at; from < plainLen {
@@ -94,7 +96,11 @@ func (r *reader) extract(out, frame []byte, plainLen int64, part stretch, compre
 	case whole && compress:
 		return append(out, frame...), nil
 	case whole:
-		return codec.appendPlain(out, frame, plainLen)
+		out, worked, err := r.file.service.unpacker.appendPlain(out, frame, plainLen)
+		if worked {
+			r.unpacked += int(plainLen)
+		}
+		return out, err
 	}
 	if b.plain, err = codec.appendPlain(b.plain[:0], frame, plainLen); err != nil {
 		return nil, err

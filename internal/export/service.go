@@ -59,13 +59,14 @@ const spareFor = 20 * time.Second
 
 // Service is one node's part in serving exports.
 type Service struct {
-	source  Source
-	pacer   pacer
-	log     *slog.Logger
-	metrics *metrics
-	codec   *codec
-	cache   *cache
-	peers   *peers
+	source   Source
+	pacer    pacer
+	log      *slog.Logger
+	metrics  *metrics
+	codec    *codec
+	unpacker unpacker
+	cache    *cache
+	peers    *peers
 
 	layouts  layouts
 	activity activity
@@ -93,21 +94,22 @@ func New(cfg Config) (*Service, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Service{
-		source:  cfg.Source,
-		pacer:   pacer{governor: cfg.Governor},
-		log:     cfg.Logger,
-		metrics: newMetrics(cfg.Metrics, cache),
-		codec:   codec,
-		cache:   cache,
-		peers:   &peers{client: cfg.Peers},
-		scans:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
-		reading: newPool(readingPieces),
-		ahead:   newPool(aheadPieces),
-		homing:  newPool(homePieces),
-		renders: newPool(renderPieces),
-		maxWait: 24 * time.Second,
-		views:   make(chan *meta.View, 1),
-		stop:    stop,
+		source:   cfg.Source,
+		pacer:    pacer{governor: cfg.Governor},
+		log:      cfg.Logger,
+		metrics:  newMetrics(cfg.Metrics, cache),
+		codec:    codec,
+		unpacker: unpacker{codec: codec},
+		cache:    cache,
+		peers:    &peers{client: cfg.Peers},
+		scans:    semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+		reading:  newPool(readingPieces),
+		ahead:    newPool(aheadPieces),
+		homing:   newPool(homePieces),
+		renders:  newPool(renderPieces),
+		maxWait:  24 * time.Second,
+		views:    make(chan *meta.View, 1),
+		stop:     stop,
 	}
 	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(s.homing, s.servePiece))
 	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(s.renders, s.render))
@@ -149,6 +151,7 @@ func (s *Service) sweep(ctx context.Context) {
 		case v := <-s.views:
 			s.prune(v)
 		case <-tick.C:
+			s.unpacker.trim()
 			if v, err := s.source.View(); err == nil {
 				s.prune(v)
 			}

@@ -1,0 +1,71 @@
+package export
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+)
+
+// unpackedFrames is how many frames a node keeps decompressed: about 45 MiB, and 128 MiB at the very most.
+const unpackedFrames = 1024
+
+// unpacker decompresses frames for clients that take plain bytes, and remembers the last ones.
+// Whoever is ahead pays for the others, who therefore catch up, so partners come to move together.
+type unpacker struct {
+	codec *codec
+
+	mu      sync.Mutex
+	clients int
+	slots   atomic.Pointer[[unpackedFrames]unpacked] // nil unless there are several clients
+}
+
+type unpacked struct {
+	mu           sync.Mutex
+	frame, plain []byte
+}
+
+// join counts a client until leave is called.
+func (u *unpacker) join() (leave func()) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.clients++; u.clients > 1 && u.slots.Load() == nil {
+		u.slots.Store(new([unpackedFrames]unpacked))
+	}
+	return func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.clients--
+	}
+}
+
+// trim frees the memory if nobody could share it. Leaving does not, since short requests come and go all the time.
+func (u *unpacker) trim() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.clients < 2 {
+		u.slots.Store(nil)
+	}
+}
+
+// appendPlain appends a frame's bytes to dst, and says whether it had to decompress them.
+func (u *unpacker) appendPlain(dst, frame []byte, plainLen int64) (_ []byte, worked bool, err error) {
+	slots := u.slots.Load()
+	if slots == nil {
+		dst, err = u.codec.appendPlain(dst, frame, plainLen)
+		return dst, true, err
+	}
+	// A frame is known by its whole content, so it is shared between instants, and never mistaken.
+	// It ends with a hash of that.
+	slot := &slots[binary.LittleEndian.Uint32(frame[len(frame)-4:])%unpackedFrames]
+	slot.mu.Lock()
+	defer slot.mu.Unlock()
+	if worked = !bytes.Equal(slot.frame, frame); worked {
+		slot.frame = slot.frame[:0]
+		if slot.plain, err = u.codec.appendPlain(slot.plain[:0], frame, plainLen); err != nil {
+			return nil, true, err
+		}
+		slot.frame = append(slot.frame, frame...)
+	}
+	return append(dst, slot.plain...), worked, nil
+}

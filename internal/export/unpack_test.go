@@ -1,0 +1,48 @@
+package export
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+	"testing"
+)
+
+func TestUnpackerSharesFramesAndConfusesNone(t *testing.T) {
+	t.Parallel()
+	u := unpacker{codec: must(newCodec())}
+	unpack := func(i int) (worked bool) {
+		want := fmt.Appendf(nil, "row %8d\n", i)
+		got, worked, err := u.appendPlain([]byte("before"), u.codec.encoder.EncodeAll(want, nil), int64(len(want)))
+		if err != nil || !bytes.Equal(got, append([]byte("before"), want...)) {
+			t.Errorf("frame %d came back as %q, with the error %v", i, got, err)
+		}
+		return worked
+	}
+	leaveFirst, leaveSecond := u.join(), u.join()
+	if u.trim(); !unpack(0) || unpack(0) {
+		t.Error("two clients did not decompress one frame just once")
+	}
+	var clients sync.WaitGroup
+	for range 3 {
+		clients.Go(func() {
+			for i := range 2 * unpackedFrames { // so that frames meet in a slot
+				unpack(i)
+			}
+		})
+	}
+	clients.Wait()
+
+	damaged := u.codec.encoder.EncodeAll([]byte("row\n"), nil)
+	damaged[len(damaged)-5] ^= 1
+	for range 2 {
+		if got, _, err := u.appendPlain(nil, damaged, 4); err == nil {
+			t.Errorf("a damaged frame came back as %q", got)
+		}
+	}
+
+	leaveFirst()
+	if u.trim(); u.slots.Load() != nil {
+		t.Error("one client keeps the memory")
+	}
+	leaveSecond()
+}
