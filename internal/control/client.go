@@ -17,8 +17,8 @@ const (
 	searchPause = 10 * time.Millisecond
 	// quickTry bounds one try at a request that the leader answers from memory.
 	quickTry = 500 * time.Millisecond
-	// oracleTime bounds the wait for a batch of timestamps. It outlasts an election.
-	oracleTime = 3 * time.Second
+	// oracleTime bounds the wait for a batch of timestamps. Its callers hold locks, and will ask again.
+	oracleTime = 600 * time.Millisecond
 )
 
 // Client finds the meta leader and asks it things.

@@ -79,7 +79,7 @@ func (t *transaction) retry(obstacle error) (base.Timestamp, error) {
 }
 
 func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
-	ts, err := t.cluster.Timestamp(ctx)
+	ts, err := t.timestamp(ctx)
 	if err != nil {
 		return t.retry(err)
 	}
@@ -99,13 +99,18 @@ func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
 }
 
 func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
+	if t.oracleLost.Load() { // find it before taking locks that would be held meanwhile
+		if _, err := t.timestamp(ctx); err != nil {
+			return t.retry(err)
+		}
+	}
 	a := &attempt{transaction: t, id: t.begin()}
 	defer t.end(a.id)
 
 	decide := &ranges.Decide{Txn: a.id, Repeat: t.repeat}
 	err := a.prepare(ctx)
 	if err == nil {
-		if decide.TS, err = t.cluster.Timestamp(ctx); err == nil && decide.TS <= a.floor {
+		if decide.TS, err = t.timestamp(ctx); err == nil && decide.TS <= a.floor {
 			err = errors.New("the oracle issued a timestamp below one in use")
 		}
 	}
@@ -124,6 +129,7 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 	decide.Participants = a.locked
 
 	reply, doubt := t.insist(ctx, ranges.Command{Key: t.home, Decide: decide})
+	t.end(a.id) // a participant that we cannot reach may now ask the home itself
 	if reply.Err == nil && reply.Status == ranges.OK {
 		return a.apply(ctx, reply.Result)
 	}

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -48,6 +49,8 @@ type Cluster interface {
 type Coordinator struct {
 	node    base.NodeID
 	cluster Cluster
+
+	oracleLost atomic.Bool // the last request for a timestamp failed
 
 	mu       sync.Mutex
 	serial   uint64
@@ -97,7 +100,13 @@ func (c *Coordinator) end(id ranges.TxnID) {
 	delete(c.running, id)
 }
 
-// finish notes that every participant has applied an attempt.
+func (c *Coordinator) timestamp(ctx context.Context) (base.Timestamp, error) {
+	ts, err := c.cluster.Timestamp(ctx)
+	c.oracleLost.Store(err != nil)
+	return ts, err
+}
+
+// finish notes that every participant knows of an attempt's commit.
 func (c *Coordinator) finish(id ranges.TxnID, home base.Key) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -149,13 +158,16 @@ func (c *Coordinator) Settle(ctx context.Context, o ranges.Orphan) error {
 	return nil
 }
 
-// insist sends a command that is safe to repeat until it is answered or ctx ends.
+// insist sends a decision until it is answered or ctx ends.
 // doubt says that some copy other than the answered one may have been applied.
 func (c *Coordinator) insist(ctx context.Context, command ranges.Command) (reply Reply, doubt bool) {
-	for {
-		reply = c.cluster.Send(ctx, fullPatience, command)[0]
+	for patience := lockedPatience; ; patience = fullPatience {
+		reply = c.cluster.Send(ctx, patience, command)[0]
 		if reply.Err == nil && reply.Status != ranges.Moved {
 			return reply, doubt
+		}
+		if reply.Err != nil {
+			c.end(command.Decide.Txn) // others may reach its home when we cannot
 		}
 		doubt = doubt || reply.Err != nil && !errors.Is(reply.Err, ErrNotApplied)
 		if err := c.cluster.Sleep(ctx, retryPause); err != nil {
