@@ -58,7 +58,7 @@ starts a new export).`,
 	flags := cmd.Flags()
 	flags.StringVarP(&p.output, "output", "o", "", "the `file` to write, or - for stdout")
 	flags.BoolVar(&p.zstd, "zstd", false, "compress the output, whatever its name")
-	flags.IntVar(&p.parallel, "parallel", 4, "pieces to fetch at once")
+	flags.IntVar(&p.parallel, "parallel", 0, "pieces to fetch at once (by default it adapts)")
 	flags.Var(&p.limitRate, "limit-rate", "most bytes a second to take from the network, such as 20MB")
 	return cmd
 }
@@ -108,7 +108,7 @@ func (p *pullCommand) job(cmd *cobra.Command, table string) (pull.Job, error) {
 	if p.output == "" {
 		return job, usageErrorf("say where to write: -o FILE, or -o - for stdout")
 	}
-	if p.parallel < 1 || p.parallel > maxPullParallel {
+	if p.parallel < 0 || p.parallel > maxPullParallel {
 		return job, usageErrorf("--parallel must be from 1 to %d", maxPullParallel)
 	}
 	name, compressed := strings.CutSuffix(strings.ToLower(p.output), ".zst")
