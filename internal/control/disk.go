@@ -20,7 +20,15 @@ const (
 func PressureOf(load meta.Load) Pressure {
 	const gib = 1 << 30
 	reserve := min(load.DiskBytes/5, max(2*gib, load.DiskBytes/100))
-	switch free := load.DiskFree; {
+	// Ending a pin takes a few seconds to free anything, so the guard looks that far ahead.
+	const secondsToFree = 3
+	free := load.DiskFree
+	if load.HistoryBytes > 0 {
+		free -= min(secondsToFree*load.DiskFilling, reserve)
+	}
+	switch {
+	case load.DiskFree < reserve/16:
+		return NoWrites
 	case free >= reserve:
 		return Roomy
 	case free >= reserve*3/4:
@@ -29,8 +37,6 @@ func PressureOf(load meta.Load) Pressure {
 		return NoCache
 	case free >= reserve/4:
 		return EvictingPins
-	case free >= reserve/16:
-		return NoPins
 	}
-	return NoWrites
+	return NoPins
 }

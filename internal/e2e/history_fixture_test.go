@@ -164,8 +164,8 @@ func (c *churn) status() client.Status {
 // copies is how many replicas each range has.
 func (c *churn) copies() int64 { return int64(min(3, len(c.cluster.Nodes()))) }
 
-// until waits for at most as long as cleanup may take, and returns how long it waited.
-func (c *churn) until(what string, done func() bool) time.Duration {
+// until waits for at most as long as cleanup may take.
+func (c *churn) until(what string, done func() bool) {
 	c.Helper()
 	began := time.Now()
 	for ; !done(); time.Sleep(50 * time.Millisecond) {
@@ -173,14 +173,13 @@ func (c *churn) until(what string, done func() bool) time.Duration {
 			c.Fatalf("waited a minute for %s; the cluster says %+v", what, c.status())
 		}
 	}
-	return time.Since(began)
 }
 
 // untilKept waits until the cluster keeps exactly what some instants need.
-func (c *churn) untilKept(instants ...instant) time.Duration {
+func (c *churn) untilKept(instants ...instant) {
 	c.Helper()
 	want := c.copies() * c.need(instants...)
-	return c.until("history to be what its instants need", func() bool {
+	c.until("history to be what its instants need", func() bool {
 		status := c.status()
 		return status.HistoryBytes == want && status.Snapshots == len(instants)
 	})

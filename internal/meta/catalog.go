@@ -170,6 +170,7 @@ type Load struct {
 	CacheBytes   int64
 	DiskBytes    int64
 	DiskFree     int64
+	DiskFilling  int64         // bytes a second that go into the store, before compression
 	CPU          time.Duration // used since the process started
 	ReadP99      time.Duration // of point reads, over the last few seconds
 	BaselineP99  time.Duration // the same, when no export was running

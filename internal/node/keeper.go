@@ -43,6 +43,7 @@ type keeper struct {
 
 	survey       atomic.Pointer[control.Survey] // waiting for the next heartbeat
 	historyBytes atomic.Int64
+	filling      meter // of the store
 }
 
 // ward is what the keeper last saw of a replica.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/control"
@@ -23,6 +25,7 @@ func (k *keeper) takeSurvey(view *meta.View) *control.Survey {
 		}
 	}
 	k.historyBytes.Store(history)
+	k.filling.read(k.host.Store.Written(), uptime())
 
 	exportsAt := map[base.Timestamp][]*meta.Export{}
 	for i := range view.Exports {
@@ -84,4 +87,18 @@ func (k *keeper) guardDisk(view *meta.View) (evict []base.Timestamp) {
 		evict = append(evict, pin.TS)
 	}
 	return evict
+}
+
+// meter turns the readings of a counter into its growth in about the last second.
+type meter struct {
+	rate  atomic.Int64
+	count int64
+	at    time.Duration
+}
+
+func (m *meter) read(count int64, now time.Duration) {
+	if since := now - m.at; since >= time.Second {
+		m.rate.Store(int64(float64(count-m.count) / since.Seconds()))
+		m.count, m.at = count, now
+	}
 }

@@ -153,6 +153,7 @@ func (b *Buffer) Commit() {
 		}
 	}
 	s.check(batch.Commit(pebble.NoSync))
+	s.written.Add(int64(b.bytes))
 	s.reclaimer.note(b.cleared)
 
 	b.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,6 +38,7 @@ type Store struct {
 	options   *pebble.Options
 	db        *pebble.DB
 	reclaimer *reclaimer
+	written   atomic.Int64
 }
 
 // IsCorrupt reports whether err means that stored data is damaged.
@@ -107,6 +109,9 @@ func options(cfg Config, unit int64) *pebble.Options {
 	o.EnsureDefaults()
 	return o
 }
+
+// Written returns how many bytes buffers have committed since the store was opened.
+func (s *Store) Written() int64 { return s.written.Load() }
 
 // DiskBytes estimates how much of the store's files one kind of record takes, deleted ones included.
 func (s *Store) DiskBytes(space byte) int64 {
