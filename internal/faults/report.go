@@ -12,7 +12,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/faults/history"
 )
 
-const shownPerPromise = 4
+// The first evidence says when it went wrong, and the last exports say which rows did.
+const shownAtEachEnd = 2
 
 // Report writes a verdict for people to read.
 func Report(out io.Writer, v history.Verdict) {
@@ -29,8 +30,10 @@ func Report(out io.Writer, v history.Verdict) {
 	for _, promise := range slices.Sorted(maps.Keys(v.Broken)) {
 		evidence := v.Broken[promise]
 		fmt.Fprintf(out, "\nBROKEN: %s (%d times)\n", promise, len(evidence))
-		for _, e := range evidence[:min(len(evidence), shownPerPromise)] {
-			fmt.Fprintf(out, "- %s\n", e)
+		for i, e := range evidence {
+			if i < shownAtEachEnd || i >= len(evidence)-shownAtEachEnd {
+				fmt.Fprintf(out, "- %s\n", e)
+			}
 		}
 	}
 	if len(v.Broken) == 0 {
