@@ -89,12 +89,12 @@ func (n *node) call(serve func(answer), done answer) {
 		n.after(0, func() { once(nil, errNotLeader) }) // it could not even be sent
 		return
 	}
-	timeout := n.weather.timeout
-	if n.chance(n.weather.breaks) {
+	timeout, broken := n.weather.timeout, n.chance(n.weather.breaks)
+	if broken {
 		timeout = n.latency()
 	}
 	n.after(timeout, func() { once(nil, errNoAnswer) })
-	if n.isCut() && n.chance(0.5) {
+	if (broken || n.isCut()) && n.chance(0.5) {
 		return
 	}
 	n.after(n.latency(), func() {

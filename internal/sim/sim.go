@@ -20,7 +20,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/ranges"
-	"github.com/quarrytide/tidemark/internal/txn"
 )
 
 const (
@@ -123,10 +122,9 @@ func (w *world) heal() {
 	w.runFor(healTime, nil)
 	w.rush()
 
-	everything, reads := &request{}, len(w.history.reads)
+	reads := len(w.history.reads)
 	for _, k := range w.keys {
 		w.read(k)
-		everything.ops = append(everything.ops, op{kind: txn.Put, key: k, row: w.someRow(k.id)})
 	}
 	if !w.runFor(healTime, func() bool { return len(w.history.reads) == reads+len(w.keys) }) {
 		failf("not every row can be read after the faults have ended")
@@ -136,7 +134,7 @@ func (w *world) heal() {
 		failf("no instant can be pinned after the faults have ended")
 	}
 	w.pinning = false
-	c := w.send(everything, healTime)
+	c := w.send(w.putAll(w.keys), healTime)
 	if w.runFor(2*healTime, func() bool { return c.answered != 0 }); c.ts == 0 {
 		failf("a transaction was answered %q after the faults had ended", c.code)
 	}
@@ -150,8 +148,13 @@ func (w *world) rush() {
 	before := len(w.history.calls)
 	w.weather.breaks, w.weather.loss = 0.1, 0.3
 	defer func() { w.weather = fair }()
+	// Puts share their keys, and so wait for each other in many ranges at once.
+	hot, mixed := []key{w.keys[0], w.keys[1], w.keys[len(w.keys)-2], w.keys[len(w.keys)-1]}, pick(w, 0, 0.5, 1)
 	for range transactions {
-		req := w.someRequest()
+		req := w.putAll(hot)
+		if w.chance(mixed) {
+			req = w.someRequest()
+		}
 		req.repeat = w.newRepeat()
 		for range 1 + w.rand.IntN(2) {
 			w.after(w.upTo(during), func() { w.send(req, rushTime) })

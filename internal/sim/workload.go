@@ -105,6 +105,14 @@ func (w *world) someRequest() *request {
 	return req
 }
 
+func (w *world) putAll(keys []key) *request {
+	req := &request{}
+	for _, k := range keys {
+		req.ops = append(req.ops, op{kind: txn.Put, key: k, row: w.someRow(k.id)})
+	}
+	return req
+}
+
 func (w *world) newRepeat() string { return fmt.Sprintf("%016x", w.moment()) }
 
 func (w *world) transact() {
