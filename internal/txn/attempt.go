@@ -23,7 +23,8 @@ const (
 type attempt struct {
 	*transaction
 	id      ranges.TxnID
-	locked  []ranges.Bounds // where it is, or may be, prepared
+	locked  []ranges.Bounds // where it is prepared
+	unsure  []ranges.Bounds // where it may be, since no answer came
 	floor   base.Timestamp
 	failure *base.Error // a condition that does not hold
 }
@@ -55,7 +56,7 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 			switch {
 			case reply.Err != nil:
 				if !errors.Is(reply.Err, ErrNotApplied) {
-					a.locked = append(a.locked, boundsOf(batches[i]))
+					a.unsure = append(a.unsure, boundsOf(batches[i]))
 				}
 				a.troubled, obstacle = batches[i][0].Key, reply.Err
 			case reply.Status == ranges.OK:
@@ -85,12 +86,29 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 // this moment: the transaction may go on to wait for an earlier copy that those very locks hold up.
 func (a *attempt) abort() {
 	a.end(a.id)
-	commands := make([]ranges.Command, len(a.locked))
-	for i, b := range a.locked {
+	a.cluster.Post(a.aborts(slices.Concat(a.locked, a.unsure))...)
+	a.locked, a.unsure = nil, nil
+}
+
+// withdraw is abort for a transaction that will try again. It waits for the ranges that have just
+// answered, or each try could leave locks behind for the next, and for everyone else, to wait on.
+func (a *attempt) withdraw(ctx context.Context) {
+	var missed []ranges.Bounds
+	for i, reply := range a.cluster.Send(ctx, lockedPatience, a.aborts(a.locked)...) {
+		if reply.Err != nil || reply.Status == ranges.Moved {
+			missed = append(missed, a.locked[i])
+		}
+	}
+	a.locked = missed
+	a.abort()
+}
+
+func (a *attempt) aborts(where []ranges.Bounds) []ranges.Command {
+	commands := make([]ranges.Command, len(where))
+	for i, b := range where {
 		commands[i] = ranges.Command{Key: b.First, Abort: &a.id}
 	}
-	a.cluster.Post(commands...)
-	a.locked = nil
+	return commands
 }
 
 // apply has a decided attempt applied wherever the decision itself did not do that.

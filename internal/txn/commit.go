@@ -114,12 +114,13 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 			err = errors.New("the oracle issued a timestamp below one in use")
 		}
 	}
-	if err != nil || a.failure != nil {
+	if err != nil && a.failure == nil {
+		a.withdraw(ctx)
+		return t.retry(err)
+	}
+	if a.failure != nil {
 		a.abort()
-		switch {
-		case a.failure == nil:
-			return t.retry(err)
-		case t.repeat == "":
+		if t.repeat == "" {
 			return 0, a.failure
 		}
 		// The condition may have failed because an earlier copy committed. If not, the failure
