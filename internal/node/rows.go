@@ -52,8 +52,10 @@ func (n *Node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timesta
 	return version.Row, version.TS, servedBy, err
 }
 
-// Commit implements [api.Cluster]. It goes on if the client hangs up, so as to leave no locks behind.
-func (n *Node) Commit(_ context.Context, req txn.Request) (base.Timestamp, error) {
+// Commit implements [api.Cluster]. If the client hangs up it finishes the attempt under way,
+// so as to leave no locks behind, but makes no other.
+func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, error) {
+	req.Wanted = func() bool { return client.Err() == nil }
 	if err := n.checkRoom(req); err != nil {
 		return 0, err
 	}

@@ -324,6 +324,67 @@ func (z *Claim) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Clash) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Mode))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Clash) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mode")
+				return
+			}
+			z.Mode = Mode(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Clash) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 12
@@ -2087,8 +2148,8 @@ func (z *Prepared) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
@@ -2133,6 +2194,14 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Veto")
 		return
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Clash.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Clash", "Key")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Clash.Mode))
 	return
 }
 
@@ -2258,6 +2327,44 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clash")
+			return
+		}
+		for zb0004 > 0 {
+			bts, err = z.Clash.Key.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Clash", "Key")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			{
+				var zb0005 uint8
+				zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Clash", "Mode")
+					return
+				}
+				z.Clash.Mode = Mode(zb0005)
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2278,7 +2385,7 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Failure.Msgsize()
 	}
-	s += z.Section.Msgsize() + z.Veto.Msgsize()
+	s += z.Section.Msgsize() + z.Veto.Msgsize() + 1 + z.Clash.Key.Msgsize() + msgp.Uint8Size
 	return
 }
 

@@ -5,7 +5,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
-//msgp:vartuple Command OnePhase Prepare Decide Commit Split Write Add TxnID Bounds Result
+//msgp:vartuple Command OnePhase Prepare Decide Commit Split Write Add TxnID Bounds Result Clash
 
 // Command is one entry of a range's log. It goes to the range that holds Key,
 // and exactly one of the fields after Now is set.
@@ -124,4 +124,11 @@ type Result struct {
 	Failure *base.Error
 	Section base.Extent // after Seal
 	Veto    base.Time   // after a stale Prepare: the next attempt must not begin before this
+	Clash   Clash       // after a Prepare that must wait or die
+}
+
+// Clash names a key that could not be locked, and the mode that was needed.
+type Clash struct {
+	Key  base.Key
+	Mode Mode
 }

@@ -34,7 +34,8 @@ func (w *Write) mode() Mode {
 	return Adding
 }
 
-func (m Mode) sharesWith(o Mode) bool { return m == o && m != Exclusive }
+// SharesWith reports whether writes of two modes can hold one key together.
+func (m Mode) SharesWith(o Mode) bool { return m == o && m != Exclusive }
 
 // lock is a key with prepared writes.
 type lock struct {
@@ -75,10 +76,10 @@ func (r *Range) clash(w *Write, age Age) (status Status, mode Mode) {
 	if l != nil && mode == Adding && l.holders[0].write.mode() == Adding && !r.fitsInAnyOrder(l, w) {
 		mode = Exclusive
 	}
-	if c, ok := r.claims[w.Key]; ok && c.Until > r.state.Now && c.Age < age && !c.Mode.sharesWith(mode) {
+	if c, ok := r.claims[w.Key]; ok && c.Until > r.state.Now && c.Age < age && !c.Mode.SharesWith(mode) {
 		return Die, mode
 	}
-	if l == nil || l.holders[0].write.mode().sharesWith(mode) {
+	if l == nil || l.holders[0].write.mode().SharesWith(mode) {
 		return OK, mode
 	}
 	for _, h := range l.holders {

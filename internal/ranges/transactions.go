@@ -77,8 +77,8 @@ func (r *Range) prepare(c *Prepare) Result {
 	if c.Txn.Began < r.state.Veto && r.span().Contains(c.Home) {
 		return Result{Status: Stale, Veto: r.state.Veto}
 	}
-	if status := r.contend(c); status != OK {
-		return Result{Status: status}
+	if refusal := r.contend(c); refusal.Status != OK {
+		return refusal
 	}
 	r.unclaim(c.Writes, c.Age)
 
@@ -100,15 +100,15 @@ func (r *Range) prepare(c *Prepare) Result {
 	return Result{TS: floor}
 }
 
-// contend returns the worst clash among a prepare's keys. If there is one it claims
+// contend returns the worst clash among a prepare's keys. One that is next in turn claims
 // them all, or a large transaction would find other keys taken at every try.
-func (r *Range) contend(c *Prepare) Status {
-	worst := OK
+func (r *Range) contend(c *Prepare) (worst Result) {
 	for i := range c.Writes {
-		status, _ := r.clash(&c.Writes[i], c.Age)
-		worst = max(worst, status)
+		if status, mode := r.clash(&c.Writes[i], c.Age); status > worst.Status {
+			worst = Result{Status: status, Clash: Clash{c.Writes[i].Key, mode}}
+		}
 	}
-	if worst != OK {
+	if worst.Status == Wait {
 		for i := range c.Writes {
 			_, mode := r.clash(&c.Writes[i], c.Age)
 			r.claim(c.Writes[i].Key, c.Age, mode)

@@ -67,7 +67,7 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 				a.heed(reply.Veto)
 				obstacle = errGivenUp
 			case reply.Status == ranges.Die || waited > maxWait:
-				obstacle = errContended
+				a.troubled, a.clash, obstacle = reply.Clash.Key, reply.Clash, errContended
 			default:
 				again = append(again, byRange(a.cluster, batches[i])...)
 			}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	maxBackoff = 32 * time.Millisecond // well under the time for which a range keeps a claim
+	maxBackoff = 16 * time.Millisecond // well under the time for which a range keeps a claim
 	ageNoise   = 1 << 16               // nanoseconds, to tell apart transactions that start together
 )
 
@@ -21,13 +21,16 @@ type transaction struct {
 	home   base.Key
 	repeat string
 	age    ranges.Age
+	wanted func() bool
 
 	// doubt says that an attempt may have committed without our hearing of it.
 	// Only the record under repeat can then tell, so without one there are no more attempts.
 	doubt bool
-	// troubled is a key whose range had no leader. The next attempt tries it before locking others.
+	// troubled is a key that was taken, or had no leader. The next attempt tries it before locking others.
 	troubled base.Key
-	obstacle error // why the last attempt failed
+	clash    ranges.Clash // what the last attempt was refused
+	place    *place       // in the line for a key
+	obstacle error        // why the last attempt failed
 }
 
 var (
@@ -43,9 +46,10 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		return 0, failure
 	}
 	t := &transaction{
-		Coordinator: c, writes: writes, home: req.Ops[0].Key, repeat: req.Repeat,
+		Coordinator: c, writes: writes, home: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted,
 		age: ranges.Age(c.cluster.Now()) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
+	defer t.leaveLine()
 	if len(byRange(c.cluster, writes)) == 1 {
 		if ts, err := t.onePhase(ctx); !errors.Is(err, errRetry) {
 			return ts, err
@@ -55,7 +59,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		if ts, err := t.twoPhase(ctx); !errors.Is(err, errRetry) {
 			return ts, err
 		}
-		if c.cluster.Sleep(ctx, backoff/2+time.Duration(c.cluster.Random()%uint64(backoff/2))) != nil {
+		if !t.awaitTurn(ctx, backoff/2+time.Duration(c.cluster.Random()%uint64(backoff/2))) {
 			break
 		}
 	}
@@ -110,6 +114,7 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 	decide := &ranges.Decide{Txn: a.id, Repeat: t.repeat}
 	err := a.prepare(ctx)
 	if err == nil {
+		t.leaveLine()
 		if decide.TS, err = t.timestamp(ctx); err == nil && decide.TS <= a.floor {
 			err = errors.New("the oracle issued a timestamp below one in use")
 		}

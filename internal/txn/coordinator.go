@@ -50,6 +50,7 @@ type Coordinator struct {
 	node    base.NodeID
 	cluster Cluster
 
+	lines      lines
 	oracleLost atomic.Bool // the last request for a timestamp failed
 
 	mu       sync.Mutex

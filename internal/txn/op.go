@@ -32,4 +32,6 @@ type Request struct {
 	// Repeat is a digest of the API key, the idempotency key and the body.
 	// It is empty if the client gave no idempotency key.
 	Repeat string
+	// Wanted, if not nil, is asked between attempts whether anyone still waits for the answer.
+	Wanted func() bool
 }
