@@ -18,6 +18,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -37,6 +38,9 @@ type config struct {
 	baseline                 time.Duration
 	rounds                   int
 	nights                   string
+	series                   bool
+
+	launcher launcher
 }
 
 // system is a database that holds the ledger.
@@ -74,6 +78,7 @@ func main() {
 	flag.DurationVar(&cfg.baseline, "baseline", 10*time.Second, "live load without exports, before each night")
 	flag.IntVar(&cfg.rounds, "rounds", 3, "how often to run each night")
 	flag.StringVar(&cfg.nights, "nights", "rush,curl,csv,instants,alone,resume", "what to measure")
+	flag.BoolVar(&cfg.series, "series", false, "log the latency of each half second")
 	flag.Parse()
 	log.SetFlags(0)
 
@@ -118,6 +123,7 @@ func run(ctx context.Context, cfg *config) (err error) {
 	}
 
 	keys := newAccounts(table)
+	debug.SetGCPercent(1000) // each collection would show as latency
 	fmt.Println(resultHeader)
 	for range cfg.rounds {
 		for _, n := range chosen {
@@ -177,7 +183,9 @@ func start(ctx context.Context, cfg *config, table *ledger.Ledger) (systems []sy
 		}
 		systems, loads = append(systems, p), append(loads, p.load)
 	}
-	err = confine(ctx, cfg.loadCPUs)
+	if err = confine(ctx, cfg.loadCPUs); err == nil {
+		cfg.launcher, err = newLauncher(ctx, cfg.partnerCPUs)
+	}
 	for i := 0; i < len(loads) && err == nil; i++ {
 		err = loads[i](ctx)
 	}

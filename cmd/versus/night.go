@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 const (
 	warmup = 3 * time.Second
 	window = 5 * time.Second
+	step   = 500 * time.Millisecond // of the series
 	// resumes is how many random offsets are tried.
 	resumes = 20
 )
@@ -71,7 +73,7 @@ func (n night) run(ctx context.Context, cfg *config, s system, keys *accounts) (
 	var begun, dusk, dawn mark
 	waits := make([]time.Duration, copies)
 	err := live.during(ctx, cfg, s, keys, func(ctx context.Context) error {
-		for _, step := range []func() error{
+		for _, phase := range []func() error{
 			func() error { return sleep(ctx, warmup) },
 			func() error { return begun.set(s) },
 			func() error { return sleep(ctx, cfg.baseline) },
@@ -79,7 +81,7 @@ func (n night) run(ctx context.Context, cfg *config, s system, keys *accounts) (
 			func() error { return n.copyAll(ctx, s, waits) },
 			func() error { return dawn.set(s) },
 		} {
-			if err := step(); err != nil {
+			if err := phase(); err != nil {
 				return err
 			}
 		}
@@ -89,6 +91,12 @@ func (n night) run(ctx context.Context, cfg *config, s system, keys *accounts) (
 		return "", err
 	}
 
+	if cfg.series {
+		for at := dusk.at.Add(-time.Second); at.Before(dawn.at); at = at.Add(step) {
+			log.Printf("%6.1f s: read p99 %.2f ms, write p99 %.2f ms", at.Sub(dusk.at).Seconds(),
+				ms(live.reads.p99(at, at.Add(step))), ms(live.transfers.p99(at, at.Add(step))))
+		}
+	}
 	took := dawn.at.Sub(dusk.at).Seconds()
 	liveCores := (dusk.cpu - begun.cpu).Seconds() / dusk.at.Sub(begun.at).Seconds()
 	cpu := ((dawn.cpu - dusk.cpu).Seconds() - liveCores*took) / float64(copies)

@@ -99,7 +99,7 @@ func (p *postgres) create() error {
 		err = os.Chown(p.dir, nobody, nobody)
 	}
 	if err == nil {
-		_, err = output(p.command("initdb", "-D", p.dir, "-U", "versus", "-A", "trust", "-E", "UTF8", "--locale", "C"))
+		_, err = output(p.command("initdb", "-D", p.dir, "-U", "versus", "-A", "trust", "-E", "UTF8", "--locale", "C"), (*exec.Cmd).Start)
 	}
 	return err
 }
@@ -211,7 +211,7 @@ func (p *postgres) copy(ctx context.Context, n night) error {
 		return err
 	}
 	defer p.exports.Release(1)
-	psql := p.cfg.asPartner(ctx, filepath.Join(p.cfg.postgres, "psql"), "-XAtq", "-v", "ON_ERROR_STOP=1", p.url)
+	psql := exec.CommandContext(ctx, filepath.Join(p.cfg.postgres, "psql"), "-XAtq", "-v", "ON_ERROR_STOP=1", p.url)
 	var complaints bytes.Buffer
 	psql.Stderr = &complaints
 	in, err := psql.StdinPipe()
@@ -222,7 +222,7 @@ func (p *postgres) copy(ctx context.Context, n night) error {
 	if err != nil {
 		return err
 	}
-	if err := psql.Start(); err != nil {
+	if err := p.cfg.launcher.start(psql); err != nil {
 		return err
 	}
 	ask := func(question string) (answer int, err error) {

@@ -3,13 +3,15 @@
 package main
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"runtime"
 	"strconv"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -17,22 +19,48 @@ import (
 
 // confine moves this process, and so those that it starts from now on, to some cores.
 func confine(ctx context.Context, cpus string) error {
-	_, err := output(exec.CommandContext(ctx, "taskset", "--all-tasks", "--cpu-list", "--pid", cpus, strconv.Itoa(os.Getpid())))
+	_, err := output(exec.CommandContext(ctx, "taskset", "--all-tasks", "--cpu-list", "--pid", cpus, strconv.Itoa(os.Getpid())), (*exec.Cmd).Start)
 	return err
 }
 
-// asPartner returns a command that runs on the partners' cores.
-func (cfg *config) asPartner(ctx context.Context, command ...string) *exec.Cmd {
-	return exec.CommandContext(ctx, "taskset", append([]string{"--cpu-list", cfg.partnerCPUs}, command...)...)
+// launcher starts programs on the partners' cores, from a thread that lives there. Were they to begin
+// on the live load's cores, forty at once would hold it up, and that would pass for the server's latency.
+type launcher chan<- func()
+
+func newLauncher(ctx context.Context, cpus string) (launcher, error) {
+	jobs, thread := make(chan func()), make(chan int)
+	go func() {
+		runtime.LockOSThread()
+		thread <- syscall.Gettid()
+		for job := range jobs {
+			job()
+		}
+	}()
+	_, err := output(exec.CommandContext(ctx, "taskset", "--cpu-list", "--pid", cpus, strconv.Itoa(<-thread)), (*exec.Cmd).Start)
+	return jobs, err
 }
 
-// output runs a command, and puts what it complained of into the error.
-func output(cmd *exec.Cmd) (string, error) {
-	out, err := cmd.Output()
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		err = fmt.Errorf("%w: %s", err, bytes.TrimSpace(exit.Stderr))
+func (l launcher) start(cmd *exec.Cmd) error {
+	result := make(chan error)
+	l <- func() { result <- cmd.Start() }
+	return <-result
+}
+
+// output runs a command, and puts what it complained of into the error. It returns the standard
+// output, unless the command has its own.
+func output(cmd *exec.Cmd, start func(*exec.Cmd) error) (string, error) {
+	var out, complaints strings.Builder
+	if cmd.Stderr = &complaints; cmd.Stdout == nil {
+		cmd.Stdout = &out
 	}
-	return string(out), err
+	err := start(cmd)
+	if err == nil {
+		err = cmd.Wait()
+	}
+	if err != nil {
+		return "", fmt.Errorf("%s: %w: %s", filepath.Base(cmd.Path), err, strings.TrimSpace(complaints.String()))
+	}
+	return out.String(), nil
 }
 
 // cpuTime returns what a process and its children, living or not, have used.

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +11,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"time"
@@ -104,22 +104,24 @@ func (t *tidemark) plan(n night) int { return n.copies }
 func (t *tidemark) copy(ctx context.Context, n night) error {
 	if n.plain {
 		return t.withExport(ctx, n.format.String(), func(e client.Export) error {
-			size, err := output(t.cfg.asPartner(ctx, "curl", "--silent", "--show-error", "--fail", "--noproxy", "*",
-				"--output", os.DevNull, "--write-out", "%{size_download}", e.URL))
+			size, err := output(exec.CommandContext(ctx, "curl", "--silent", "--show-error", "--fail", "--noproxy", "*",
+				"--output", os.DevNull, "--write-out", "%{size_download}", e.URL), t.cfg.launcher.start)
 			if err == nil && size != strconv.FormatInt(e.Bytes, 10) {
 				err = fmt.Errorf("curl got %s of %d bytes", size, e.Bytes)
 			}
 			return err
 		})
 	}
-	// pull checks each piece, and the whole, against the export's length and checksum.
-	pull := t.cfg.asPartner(ctx, t.cfg.tidemark, "pull", tableName, "--output", "-", "--format", n.format.String())
-	var complaints bytes.Buffer
-	pull.Env, pull.Stderr = append(os.Environ(), "TIDEMARK_URL="+t.cluster.URLs()[0], "TIDEMARK_KEY="+t.cluster.AdminKey()), &complaints
-	if err := pull.Run(); err != nil {
-		return fmt.Errorf("pull: %w: %s", err, &complaints)
+	discard, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	if err != nil {
+		return err
 	}
-	return nil
+	defer discard.Close()
+	// pull checks each piece, and the whole, against the export's length and checksum.
+	pull := exec.CommandContext(ctx, t.cfg.tidemark, "pull", tableName, "--output", "-", "--format", n.format.String())
+	pull.Env, pull.Stdout = append(os.Environ(), "TIDEMARK_URL="+t.cluster.URLs()[0], "TIDEMARK_KEY="+t.cluster.AdminKey()), discard
+	_, err = output(pull, t.cfg.launcher.start)
+	return err
 }
 
 func (t *tidemark) withExport(ctx context.Context, format string, use func(client.Export) error) error {

@@ -4,8 +4,11 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -57,24 +60,35 @@ type sample struct {
 
 // run returns when every request that fell due before until ended has been answered.
 func (s *stream) run(ctx, until context.Context, rate float64, send func(context.Context) error) error {
+	// time.Sleep can be a millisecond late, which would pad the baseline and flatter every ratio to it.
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	ticks := os.NewFile(uintptr(fd), "timer")
+	defer ticks.Close()
+	due, gap := time.Now(), time.Duration(float64(time.Second)/rate)
+	every := unix.NsecToTimespec(int64(gap))
+	err = unix.TimerfdSettime(fd, 0, &unix.ItimerSpec{Value: every, Interval: every}, nil)
+
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(inFlight)
-	for due := time.Now(); until.Err() == nil && ctx.Err() == nil; due = due.Add(time.Duration(float64(time.Second) / rate)) {
-		// time.Sleep can be a millisecond late, which would pad the baseline and flatter every ratio to it.
-		for wait := time.Until(due); wait > 0; wait = time.Until(due) {
-			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(wait))), nil) // a signal only cuts it short
+	for err == nil && until.Err() == nil && ctx.Err() == nil {
+		var elapsed uint64
+		for err = binary.Read(ticks, binary.NativeEndian, &elapsed); elapsed > 0; elapsed-- {
+			due = due.Add(gap)
+			sample := sample{due: due}
+			g.Go(func() error {
+				err := send(ctx)
+				sample.latency = time.Since(sample.due)
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				s.samples = append(s.samples, sample)
+				return err
+			})
 		}
-		sample := sample{due: due}
-		g.Go(func() error {
-			err := send(ctx)
-			sample.latency = time.Since(sample.due)
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.samples = append(s.samples, sample)
-			return err
-		})
 	}
-	return g.Wait()
+	return errors.Join(err, g.Wait())
 }
 
 // p99 covers the requests that fell due in a period. The stream must have ended.
