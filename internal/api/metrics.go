@@ -51,7 +51,7 @@ var (
 	nodesDesc     = prometheus.NewDesc("tidemark_cluster_nodes", "Nodes, by state.", []string{"state"}, nil)
 	lateDesc      = clusterDesc("late_exports", "Exports that at their present rate will not finish within their leases.")
 	slowdownDesc  = clusterDesc("read_slowdown_ratio", "Point-read p99 over its baseline, on the node where that is highest; 0 without reads.")
-	pressureDesc  = clusterDesc("disk_pressure", "On the fullest node: 0 none, 1 no new instants, 2 no cache, 3 ending snapshots, 4 refusing writes.")
+	pressureDesc  = clusterDesc("disk_pressure", "On the fullest node: 0 none, 1 no new instants, 2 no cache, 3 ending instants one by one, 4 ending all, 5 refusing writes.")
 	clusterGauges = []clusterGauge{
 		{clusterDesc("ranges", "Ranges."), func(u *meta.Usage) int64 { return int64(u.Ranges) }},
 		{clusterDesc("under_replicated_ranges", "Ranges with too few caught-up replicas on live nodes."), func(u *meta.Usage) int64 { return int64(u.UnderReplicated) }},

@@ -74,7 +74,7 @@ func newKeysCreateCommand(flags *clientFlags) *cobra.Command {
 		}),
 	}
 	cmd.Flags().StringVar(&key.Role, "role", "", "admin, monitor, writer or partner")
-	cmd.Flags().StringSliceVar(&key.Tables, "tables", nil, "the `tables` that a partner may export")
+	cmd.Flags().StringSliceVar(&key.Tables, "tables", nil, "the `tables` that a partner may export, or that a writer is confined to")
 	cmd.Flags().IntVar(&key.MaxExports, "max-exports", 0, "the most exports that the key may have at once (default 64 for a partner)")
 	roles := []string{"admin", "monitor", "writer", "partner"}
 	_ = cmd.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(roles, cobra.ShellCompDirectiveNoFileComp))

@@ -77,7 +77,7 @@ The draining goes on if this command is interrupted.`,
 }
 
 func awaitRemoval(cmd *cobra.Command, c *client.Client, id uint32) error {
-	for reported := -1; ; {
+	for reported := ""; ; {
 		status, err := c.Status(cmd.Context())
 		if err != nil {
 			return fmt.Errorf("node %d is draining, but its progress is unknown: %w", id, err)
@@ -86,9 +86,13 @@ func awaitRemoval(cmd *cobra.Command, c *client.Client, id uint32) error {
 		if i < 0 {
 			return nil
 		}
-		if left := status.Nodes[i].Replicas; left != reported {
-			fmt.Fprintf(cmd.ErrOrStderr(), "node %d: %d replicas left\n", id, left)
-			reported = left
+		report := fmt.Sprintf("node %d: %d replicas left", id, status.Nodes[i].Replicas)
+		if down := slices.IndexFunc(status.Nodes, func(n client.Node) bool { return n.ID != id && n.State == "down" }); down >= 0 {
+			report += fmt.Sprintf("; node %d is down, and they may need it to move", status.Nodes[down].ID)
+		}
+		if report != reported {
+			fmt.Fprintln(cmd.ErrOrStderr(), report)
+			reported = report
 		}
 		select {
 		case <-cmd.Context().Done():

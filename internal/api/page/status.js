@@ -148,8 +148,8 @@ function nodeRow(n) {
 function showChart(id, series, label, least) {
   const [left, right, top, bottom] = [72, 636, 8, 138];
   const peak = Math.max(least, ...samples.flatMap((s) => series.map((name) => s[name])));
-  const magnitude = 10 ** Math.floor(Math.log10(peak));
-  const highest = Math.ceil(peak / magnitude) * magnitude;
+  const step = 10 ** Math.floor(Math.log10(peak / 2));
+  const highest = Math.ceil(peak / step) * step;
   const [first, last] = [samples[0].at, samples[samples.length - 1].at];
   const span = Math.max(30_000, last - first);
   const x = (/** @type {number} */ at) => right - ((last - at) / span) * (right - left);

@@ -1,0 +1,22 @@
+# Guarding a node against idle connections
+
+**The problem.** Calls, downloads and body bytes had limits, but connections had none, and each holds a file descriptor
+that the store may need. Reading the handler showed a second hole: the quota of calls was taken before the key was
+checked, so callers without one could fill it.
+
+| At the cap | Result |
+|---|---|
+| Stop accepting (`netutil.LimitListener`) | Peers share the port, so they would wait too. Applied after the peers are sorted out, the connections would only pile up in front of it. |
+| Refuse new connections | Whoever opens enough and stays quiet shuts everyone else out until the timeouts. |
+| Close those idle longest | A newcomer always gets in. A client's pool may lose a connection, which HTTP clients expect. |
+
+**The choice** is the last (`93b69b4`). "Idle" is not `net/http`'s state of that name: a request whose body never
+comes is *active* there for a minute, key or no key. A connection counts as working only from the moment that its key or
+signature has been checked, which costs two atomic stores a call and no lock.
+
+**Checked** on a node with TLS and 20,000 descriptors, so a cap of 10,000. With 15,000 connections that each sent one
+byte, it held 9,999 descriptors and answered `/healthz` in 12 ms. A header sent a byte a second was cut off at
+10.0 s, and such a body at 60.0 s.
+
+**Left open.** A connection that sends nothing at all spends its first 10 s in the transport, which waits to see whether
+it is a peer's, and is not counted there. The systemd unit's million descriptors are the only margin for that.
