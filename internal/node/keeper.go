@@ -190,7 +190,7 @@ func (k *keeper) tend(view *meta.View, r *replica.Replica, d base.Descriptor, w 
 			command.Unpin = append(command.Unpin, pin.TS)
 		}
 	}
-	if command.Sweep = command.Unpin == nil && w.report.Unswept; command.Unpin == nil && !command.Sweep {
+	if command.Unpin == nil {
 		if !d.Span.Contains(w.report.Middle) || !k.shouldSplit(view, d, w) {
 			return
 		}

@@ -156,21 +156,20 @@ func (z *Bounds) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Oldest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Oldest")
+		return
+	}
 	o, err = z.Newest.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Newest")
 		return
 	}
 	o = msgp.AppendInt64(o, z.Bytes)
-	o = msgp.AppendInt64(o, z.Opens)
 	o = msgp.AppendString(o, string(z.Shelf))
-	o, err = z.Unswept.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Unswept")
-		return
-	}
 	return
 }
 
@@ -183,6 +182,14 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
+		bts, err = z.Oldest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Oldest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		bts, err = z.Newest.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Newest")
@@ -199,14 +206,6 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Opens, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Opens")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		{
 			var zb0002 string
 			zb0002, bts, err = msgp.ReadStringBytes(bts)
@@ -215,14 +214,6 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 			z.Shelf = Shelf(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Unswept.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unswept")
-			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -241,7 +232,7 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Bucket) Msgsize() (s int) {
-	s = 1 + z.Newest.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Shelf)) + z.Unswept.Msgsize()
+	s = 1 + z.Oldest.Msgsize() + z.Newest.Msgsize() + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Shelf))
 	return
 }
 
@@ -335,8 +326,8 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -445,7 +436,6 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.Sweep)
 	return
 }
 
@@ -732,14 +722,6 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Sweep, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sweep")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -793,7 +775,6 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Split.Right.Msgsize()
 	}
-	s += msgp.BoolSize
 	return
 }
 

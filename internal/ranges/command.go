@@ -24,7 +24,6 @@ type Command struct {
 	Seal  base.Timestamp   // answered once the instant is complete here
 	Unpin []base.Timestamp // these instants are over
 	Split *Split           // Key becomes the start of a range
-	Sweep bool             // delete some of the versions that no pin sees
 }
 
 // TxnID names one attempt at a transaction.

@@ -1,6 +1,7 @@
 package ranges
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -22,40 +23,35 @@ func (s *State) shelf() Shelf {
 
 func (s Shelf) whole() machine.Interval {
 	const never = ^base.Timestamp(0)
-	return machine.Interval{Start: Bucket{Shelf: s}.prefix(), End: Bucket{Shelf: s, Newest: never}.prefix()}
+	return machine.Interval{Start: Bucket{Shelf: s}.prefix(), End: Bucket{Shelf: s, Oldest: never, Newest: never}.prefix()}
 }
 
-// Bucket holds the replaced versions that no pin after Newest can see. There is one for each pin,
-// and it outlasts that pin while an older one is left. A reader filters it by timestamp.
+// Bucket holds the replaced versions that are seen by just the pins from Oldest to Newest.
+// They all become useless at once, when the last of those pins ends, so releasing
+// them costs at most one range deletion however many there are.
 type Bucket struct {
-	Newest base.Timestamp
-	// Bytes is the size of the versions as NDJSON. Opens is that of the versions, in any bucket,
-	// that were written after the bucket before this one. A split leaves both with the left half.
-	Bytes, Opens int64
-	Shelf        Shelf
-	// Unswept is the first key at which it may hold versions that no pin sees; empty if there is none.
-	Unswept base.Key
+	Oldest, Newest base.Timestamp
+	// Bytes is the size of the versions as NDJSON. A split leaves the count with the left
+	// half: every pin in the bucket has both halves in one section, so they go together.
+	Bytes int64
+	Shelf Shelf
 }
-
-// sweepRecords bounds what one command reads, since the range's writes wait behind it.
-const sweepRecords = 1000
 
 func (b Bucket) prefix() string {
 	key := append(append(make([]byte, 0, 32), machine.HistorySpace...), b.Shelf...)
-	return string(appendTimestamp(key, b.Newest))
+	return string(appendTimestamp(appendTimestamp(key, b.Newest), b.Oldest))
 }
 
-func (b Bucket) seenAt(ts base.Timestamp) bool {
-	return ts <= b.Newest
+func (b Bucket) seenAt(ts base.Timestamp) bool { return b.Oldest <= ts && ts <= b.Newest }
+
+// compareBuckets gives the order of the buckets in a range's state, and on a shelf.
+func compareBuckets(a, b Bucket) int {
+	return cmp.Or(cmp.Compare(a.Newest, b.Newest), cmp.Compare(a.Oldest, b.Oldest))
 }
 
 // firstPinFrom returns the index of the first pin at or above ts.
 func (r *Range) firstPinFrom(ts base.Timestamp) int {
 	return sort.Search(len(r.state.Pins), func(i int) bool { return r.state.Pins[i].TS >= ts })
-}
-
-func (r *Range) firstBucketFrom(ts base.Timestamp) int {
-	return sort.Search(len(r.state.Buckets), func(i int) bool { return r.state.Buckets[i].Newest >= ts })
 }
 
 // keep copies a version that is replaced at ts to history, if any pin can see it.
@@ -64,69 +60,38 @@ func (r *Range) keep(key base.Key, old Version, ts base.Timestamp, bytes int64) 
 	if len(seers) == 0 {
 		return
 	}
-	b := &r.state.Buckets[r.firstBucketFrom(seers[len(seers)-1].TS)]
-	b.Bytes += bytes
-	r.state.Buckets[r.firstBucketFrom(old.TS)].Opens += bytes
-	r.store.Set(b.prefix()+string(key), old.encode())
-}
-
-// markUnswept marks the buckets whose versions the pin at ts may be the last to see.
-func (r *Range) markUnswept(ts base.Timestamp) {
-	for i := r.firstBucketFrom(ts); i < len(r.state.Buckets); i++ {
-		b := &r.state.Buckets[i]
-		if b.Newest > ts && r.pin(b.Newest) != nil {
-			return
-		}
-		b.Unswept = r.span().Start
+	bucket := Bucket{Oldest: seers[0].TS, Newest: seers[len(seers)-1].TS}
+	i, found := slices.BinarySearchFunc(r.state.Buckets, bucket, compareBuckets)
+	if !found {
+		bucket.Shelf = r.state.shelf()
+		r.state.Buckets = slices.Insert(r.state.Buckets, i, bucket)
 	}
+	r.state.Buckets[i].Bytes += bytes
+	r.store.Set(r.state.Buckets[i].prefix()+string(key), old.encode())
 }
 
-// dropUnseenBuckets drops the buckets that are older than every pin.
+// dropUnseenBuckets uses as few deletions as it can: each slows the store's reads until it is compacted.
 func (r *Range) dropUnseenBuckets() {
-	n := len(r.state.Buckets)
-	if len(r.state.Pins) > 0 {
-		n = r.firstBucketFrom(r.state.Pins[0].TS)
-	}
-	var open int64
-	for _, b := range r.state.Buckets[:n] {
-		open += b.Opens - b.Bytes
-		r.drop(b.prefix())
-	}
-	if r.state.Buckets = r.state.Buckets[n:]; len(r.state.Buckets) > 0 {
-		r.state.Buckets[0].Opens += open
-	}
-}
-
-func unswept(b Bucket) bool { return b.Unswept != "" }
-
-// sweep deletes some of the versions that no pin sees, one by one.
-func (r *Range) sweep() {
-	for budget := sweepRecords; budget > 0; budget-- {
-		i := slices.IndexFunc(r.state.Buckets, unswept)
-		if i < 0 {
-			return
+	own, extend := r.state.shelf(), false
+	var runs []machine.Interval
+	r.state.Buckets = slices.DeleteFunc(r.state.Buckets, func(b Bucket) bool {
+		i := r.firstPinFrom(b.Oldest)
+		unseen := i == len(r.state.Pins) || !b.seenAt(r.state.Pins[i].TS)
+		switch {
+		case !unseen:
+			extend = extend && b.Shelf != own
+		case b.Shelf != own:
+			r.drop(b.prefix())
+		case extend:
+			runs[len(runs)-1].End = within(b.prefix(), r.span()).End
+		default:
+			runs, extend = append(runs, within(b.prefix(), r.span())), true
 		}
-		b := &r.state.Buckets[i]
-		prefix, seer := b.prefix(), r.state.Pins[r.firstPinFrom(b.Newest+1)-1].TS
-		rest := within(prefix, base.Span{Start: max(b.Unswept, r.span().Start), End: r.span().End})
-		if b.Unswept = ""; rest.Start >= rest.End {
-			continue
-		}
-		var unseen []string
-		r.store.Scan(rest.Start, rest.End, func(key, value []byte) bool {
-			if budget--; budget < 0 {
-				b.Unswept = base.Key(key[len(prefix):])
-			} else if v := decodeVersion(value); v.TS > seer {
-				bytes := r.table.Measure(v.Row).In[base.NDJSON].Bytes
-				b.Bytes -= bytes
-				r.state.Buckets[r.firstBucketFrom(v.TS)].Opens -= bytes
-				unseen = append(unseen, string(key))
-			}
-			return budget >= 0
-		})
-		for _, key := range unseen {
-			r.store.Delete(key)
-		}
+		return unseen
+	})
+	for _, run := range runs {
+		r.store.DeleteRange(run.Start, run.End)
+		r.save = true
 	}
 }
 

@@ -107,7 +107,7 @@ func (r *Reading) Replaced(other base.Timestamp) (keys []base.Key, known bool) {
 	earlier, later := min(r.in.ts, other), max(r.in.ts, other)
 	for _, b := range r.in.buckets {
 		if b.seenAt(earlier) && !b.seenAt(later) {
-			r.scanBucket(b, earlier, func(key, _ []byte) { keys = append(keys, base.Key(key)) })
+			r.scanBucket(b, func(key, _ []byte) { keys = append(keys, base.Key(key)) })
 		}
 	}
 	return keys, true
@@ -132,7 +132,7 @@ func (r *Reading) history() []oldRow {
 		if !b.seenAt(r.in.ts) {
 			continue
 		}
-		r.scanBucket(b, r.in.ts, func(key, value []byte) {
+		r.scanBucket(b, func(key, value []byte) {
 			if need := len(key) + len(value); cap(arena) < need {
 				arena = make([]byte, 0, max(need, arenaBytes))
 			}
@@ -144,13 +144,11 @@ func (r *Reading) history() []oldRow {
 	return rows
 }
 
-func (r *Reading) scanBucket(b Bucket, at base.Timestamp, yield func(key, value []byte)) {
+func (r *Reading) scanBucket(b Bucket, yield func(key, value []byte)) {
 	prefix := b.prefix()
 	records := within(prefix, r.span)
 	r.view.Scan(records.Start, records.End, func(key, value []byte) bool {
-		if decodeVersion(value).TS <= at {
-			yield(key[len(prefix):], value)
-		}
+		yield(key[len(prefix):], value)
 		return true
 	})
 }

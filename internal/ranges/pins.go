@@ -46,7 +46,6 @@ func (r *Range) arm(ts base.Timestamp) Result {
 		return Result{Status: Refused}
 	}
 	r.state.LastArmed = ts
-	r.state.Buckets = append(r.state.Buckets, Bucket{Newest: ts, Shelf: r.state.shelf()})
 	r.state.Pins = append(r.state.Pins, Pin{TS: ts, Segments: slices.Clone(r.state.Segments)})
 	return Result{}
 }
@@ -108,9 +107,6 @@ func (r *Range) awaitsPrepared(p *Pin) bool {
 }
 
 func (r *Range) unpin(ended []base.Timestamp) {
-	for _, ts := range ended {
-		r.markUnswept(ts)
-	}
 	r.state.Pins = slices.DeleteFunc(r.state.Pins, func(p Pin) bool {
 		if !slices.Contains(ended, p.TS) {
 			return false

@@ -155,8 +155,6 @@ func (r *Range) dispatch(c *Command) machine.Outcome {
 		return r.await(c.Key, func() (Result, bool) { return r.sealed(c.Seal) })
 	case c.Unpin != nil:
 		r.unpin(c.Unpin)
-	case c.Sweep:
-		r.sweep()
 	case c.Split != nil:
 		result, child := r.split(c.Key, c.Split.Right)
 		out := r.answer(result)

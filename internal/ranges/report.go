@@ -13,7 +13,6 @@ type Report struct {
 	Middle       base.Key // where to split; empty if it is too small
 	HistoryBytes int64
 	Pins         []PinReport
-	Unswept      bool // it keeps versions that no pin sees
 	InFlight     bool // some transaction is prepared or decided here
 }
 
@@ -32,16 +31,28 @@ func (r *Range) Report() Report {
 		Pins:     make([]PinReport, len(r.state.Pins)),
 		InFlight: len(r.prepared)+len(r.decisions) > 0,
 	}
-	var held int64
-	pins := report.Pins[:0]
+	steps := make([]int64, len(report.Pins)+1) // how much more each pin holds than the one before it
+	var first, end int                         // the pins that see the bucket
+	var newest base.Timestamp
 	for _, b := range r.state.Buckets {
-		if held += b.Opens; len(pins) < len(r.state.Pins) && r.state.Pins[len(pins)].TS == b.Newest {
-			pins = append(pins, PinReport{TS: b.Newest, Held: held, Alone: min(b.Opens, b.Bytes)}) // Alone is only a guess
+		if b.Newest != newest {
+			newest, first, end = b.Newest, 0, r.firstPinFrom(b.Newest+1)
 		}
-		held -= b.Bytes
+		for r.state.Pins[first].TS < b.Oldest {
+			first++
+		}
 		report.HistoryBytes += b.Bytes
+		steps[first] += b.Bytes
+		steps[end] -= b.Bytes
+		if end == first+1 {
+			report.Pins[first].Alone += b.Bytes
+		}
 	}
-	report.Unswept = slices.ContainsFunc(r.state.Buckets, unswept)
+	var held int64
+	for i, p := range r.state.Pins {
+		held += steps[i]
+		report.Pins[i].TS, report.Pins[i].Held = p.TS, held
+	}
 	return report
 }
 

@@ -25,7 +25,7 @@ func (r *Range) split(at base.Key, id base.RangeID) (Result, *machine.Child) {
 	right.Descriptor.ID = id
 	right.Buckets = slices.Clone(right.Buckets)
 	for i := range right.Buckets {
-		right.Buckets[i].Bytes, right.Buckets[i].Opens = 0, 0
+		right.Buckets[i].Bytes = 0
 	}
 	r.index(whole.part(base.Span{Start: r.span().Start, End: at}))
 	r.save = true
