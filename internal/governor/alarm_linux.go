@@ -32,3 +32,6 @@ func (a alarm) sleep(d time.Duration) {
 }
 
 func (a alarm) close() { a.file.Close() }
+
+// yield lets the kernel run a thread that it has queued behind this one, although other cores were idle.
+func yield() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }

@@ -162,7 +162,7 @@ func (r *reporter) add(taken [signals][]time.Duration, used float64) (report Rep
 	}
 	if report.Used = r.used; len(r.reads) > 0 {
 		report.ReadP99 = quantile(r.wakes, 0.99) + quantile(r.reads, 0.99)
-		if r.used <= leastShare {
+		if r.used <= leastShare/2 {
 			r.baselines = append(r.baselines[max(0, len(r.baselines)+1-baselinePeriods/reportPeriods):], report.ReadP99)
 		}
 	}

@@ -15,8 +15,9 @@ type Party string
 // The others all wait on it, so it weighs as much as they do together.
 const Everyone Party = ""
 
-// burstTime is how long a share can be saved up for. It covers the lateness of a timer.
-const burstTime = 1500 * time.Microsecond
+// burst is the most work that is let go at once. More would put a slice on every
+// processor, and a request that arrived then would have to wait for one of them.
+const burst = 200 * time.Microsecond
 
 // queue hands out time at a given rate, in fair turns.
 type queue struct {
@@ -48,7 +49,7 @@ func (q *queue) init() {
 
 func (q *queue) wait(ctx context.Context, party Party, cost time.Duration) error {
 	q.mu.Lock()
-	if len(q.lines) == 0 && q.refill() {
+	if q.share == unlimited {
 		q.spend(cost)
 		q.mu.Unlock()
 		return nil
@@ -68,6 +69,7 @@ func (q *queue) wait(ctx context.Context, party Party, cost time.Duration) error
 
 	select {
 	case <-w.granted:
+		yield()
 		return nil
 	case <-ctx.Done():
 		q.mu.Lock()
@@ -91,7 +93,7 @@ func (q *queue) refill() bool {
 		return true
 	}
 	now := time.Now()
-	q.credit = min(q.credit+time.Duration(q.share*float64(min(now.Sub(q.filledAt), time.Second))), time.Duration(q.share*float64(burstTime)))
+	q.credit = min(q.credit+time.Duration(q.share*float64(min(now.Sub(q.filledAt), time.Second))), burst)
 	q.filledAt = now
 	return q.credit > 0
 }
@@ -101,7 +103,8 @@ func (q *queue) spend(cost time.Duration) {
 	q.used += cost
 }
 
-// grant lets waiters go while there is credit, and returns how long until there will be more.
+// grant lets waiters go while there is credit, and returns how long
+// until there will be more, or zero if nobody waits.
 func (q *queue) grant() time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -123,7 +126,7 @@ func (q *queue) grant() time.Duration {
 		q.spend(w.cost)
 		close(w.granted)
 	}
-	return time.Hour
+	return 0
 }
 
 func (q *queue) next() (party Party, next *line) {
@@ -135,16 +138,20 @@ func (q *queue) next() (party Party, next *line) {
 	return party, next
 }
 
+// run grants work as credit allows. It always sleeps on an alarm first, which only rings once the
+// scheduler has run out of goroutines and polled the network. So live requests go ahead of every slice.
 func (q *queue) run(ctx context.Context) {
-	timer := time.NewTimer(0)
+	alarm := newAlarm()
+	defer alarm.close()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-q.nudge:
-		case <-timer.C:
 		}
-		timer.Reset(q.grant())
+		for pause := time.Microsecond; pause > 0; pause = q.grant() {
+			alarm.sleep(min(pause, period))
+		}
 	}
 }
 

@@ -20,32 +20,36 @@ const (
 // quantiles says which latency stands for a period. Each is as far into the tail as the
 // signal's samples in one period can show. That of peers is low, so that it rises
 // when this node's link is the cause, and not when one other node is slow.
-var quantiles = [signals]float64{Wake: 0.98, Read: 0.98, Peer: 0.7, Commit: 0.9}
+var quantiles = [signals]float64{Wake: 0.98, Read: 0.95, Peer: 0.7, Commit: 0.8}
 
 const (
 	period = 100 * time.Millisecond
 
 	// The baseline is a high quantile of the last quiet periods, so that the node's
 	// own hiccups are not blamed on exports.
-	baselinePeriods  = 150
+	baselinePeriods  = 80
 	baselineQuantile = 0.85
-	learnPeriods     = 5
-	// restEvery makes one period in so many quiet, or a long export would never see the baseline again.
-	restEvery = 50
+	learnPeriods     = 4
+	// Work rests for a period now and then, or a long export would never see the baseline again.
+	// It rests more often the smaller its share, since the cause may be that live load has risen.
+	restEvery = 40
 
 	// How far above the baseline a period may be.
-	readMargin   = 0.25
-	commitMargin = 0.5
-	leastMargin  = 100 * time.Microsecond
+	readMargin   = 0.3
+	commitMargin = 0.7
+	leastMargin  = 180 * time.Microsecond
+	steepHarm    = 6 // margins
 
-	// The share settles where one period in five is over its margin.
-	gain, loss, steepLoss = 1.05, 0.82, 0.5
-	startGain             = 1.5
+	// The share settles where about one period in five is over its margin.
+	gain, loss, steepLoss = 1.04, 0.86, 0.5
+	startGain             = 1.4
 
-	leastShare = 0.03 // of one core: exports always make some progress
-	firstShare = 0.25
+	// Shares, in cores.
+	restShare  = 0.01
+	leastShare = 0.1 // exports always make some progress
+	firstShare = 0.3
 	// crowdedPeriods in a row near the least share mean that there is no room for another export.
-	crowdedPeriods = 50
+	crowdedPeriods = 100
 )
 
 // observation is what happened in one period.
@@ -61,6 +65,7 @@ type observation struct {
 type steering struct {
 	share    float64 // in cores
 	starting bool    // no harm has been seen yet, so the share grows fast
+	lastHarm float64
 	quiet    [signals][]time.Duration
 	worked   int // periods since the last quiet one
 	idle     int // periods since there was any work
@@ -79,28 +84,27 @@ func (s *steering) step(o observation) float64 {
 		*s = steering{}
 		return unlimited
 	}
-	if s.worked++; o.used <= 1.5*leastShare {
+	if s.worked++; o.used <= leastShare/2 {
 		s.learn(o)
 	}
 	switch {
 	case len(s.quiet[Wake]) < learnPeriods:
-		return leastShare
-	case s.share == 0 || s.idle > baselinePeriods:
+		return restShare
+	case s.share == 0 || s.idle > 3*baselinePeriods:
 		s.share, s.starting = firstShare, true
-	case o.used > 0:
+	case o.used > leastShare/2:
 		s.adjust(o)
 	}
-	if s.pinched++; !o.throttled || s.share > 3*leastShare {
+	if s.pinched++; !o.throttled || s.share > 1.5*leastShare {
 		s.pinched = 0
 	}
-	if s.worked >= restEvery {
-		return leastShare
+	if float64(s.worked) >= restEvery*min(s.share, 1) {
+		return restShare
 	}
 	return s.share
 }
 
-// learn adds a period with next to no background work to the baseline. If live load rises,
-// the share falls until periods count as quiet, and so the baseline follows it up.
+// learn adds a period with next to no background work to the baseline.
 func (s *steering) learn(o observation) {
 	s.worked = 0
 	for i, latency := range o.latency {
@@ -111,11 +115,12 @@ func (s *steering) learn(o observation) {
 }
 
 func (s *steering) adjust(o observation) {
-	switch harm := s.harm(o); {
-	case harm > 8:
+	harm, before := s.harm(o), s.lastHarm
+	switch s.lastHarm = harm; {
+	case harm > steepHarm && before > steepHarm: // one stall alone may have any cause
 		s.share, s.starting = min(s.share, 2*o.used)*steepLoss, false
 	case harm > 1:
-		s.share, s.starting = s.share*loss, false
+		s.share, s.starting = min(s.share, 2*o.used)*loss, s.starting && before <= 1
 	case o.throttled && s.starting:
 		s.share *= startGain
 	case o.throttled:
