@@ -56,7 +56,7 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 	if err != nil {
 		return fmt.Errorf("export %s has no valid download URL", export.ID) // err would show the signature
 	}
-	d := &download{client: c, export: export, path: file.EscapedPath(), pace: newPace(), window: newWindow(opts.Parallel)}
+	d := &download{client: c, export: export, path: file.EscapedPath(), pace: newPace(), window: newWindow(opts)}
 	if opts.BytesPerSecond > 0 {
 		burst := min(max(opts.BytesPerSecond/50, 1), 1<<20)
 		d.limiter = rate.NewLimiter(rate.Limit(opts.BytesPerSecond), int(burst))

@@ -24,6 +24,7 @@ const (
 // but on a full link or a busy cluster it only makes each piece take longer.
 type window struct {
 	fixed   bool
+	least   int
 	changed chan struct{} // for the one caller of enter
 
 	mu      sync.Mutex
@@ -39,12 +40,15 @@ type timing struct {
 	toArrive time.Duration // from then until it ended
 }
 
-// newWindow returns a window of so many pieces, or if that is not positive, one that adapts.
-func newWindow(pieces int) *window {
-	w := &window{fixed: pieces > 0, limit: pieces, changed: make(chan struct{}, 1), holders: map[string]bool{}}
-	if !w.fixed {
-		w.limit = piecesPerNode
+func newWindow(opts DownloadOptions) *window {
+	w := &window{fixed: opts.Parallel > 0, least: piecesPerNode, changed: make(chan struct{}, 1), holders: map[string]bool{}}
+	switch {
+	case w.fixed:
+		w.least = opts.Parallel
+	case opts.BytesPerSecond > 0:
+		w.least = 1 // pieces that share a limit all end together, so progress would be confirmed late
 	}
+	w.limit = w.least
 	return w
 }
 
@@ -80,7 +84,7 @@ func (w *window) leave(p Piece, t timing, awaited bool) {
 	switch {
 	case w.fixed:
 	case t.toBegin > queuedAfter || t.toArrive > fullLinkFactor*t.toBegin:
-		w.limit = max(w.limit-1, piecesPerNode)
+		w.limit = max(w.limit-1, w.least)
 	case awaited:
 		w.limit = min(w.limit+piecesPerNode, piecesPerNode*len(w.holders), maxWindowPieces)
 	}

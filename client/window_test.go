@@ -11,22 +11,23 @@ func TestWindowAdapts(t *testing.T) {
 	const ms = time.Millisecond
 	rendering := timing{toBegin: 30 * ms, toArrive: 5 * ms}
 	for name, tc := range map[string]struct {
-		parallel, nodes int
-		pieceBytes      int64
-		then            timing // after a start in which rendering is what takes time
-		slowWriter      bool
-		want            int
+		parallel, nodes  int
+		pieceBytes, rate int64
+		then             timing // after a start in which rendering is what takes time
+		slowWriter       bool
+		want             int
 	}{
 		"one node":     {nodes: 1, pieceBytes: 1 << 20, then: rendering, want: 4},
 		"five nodes":   {nodes: 5, pieceBytes: 1 << 20, then: rendering, want: 20},
 		"many nodes":   {nodes: 100, pieceBytes: 1 << 20, then: rendering, want: 64},
 		"large pieces": {nodes: 16, pieceBytes: 64 << 20, then: rendering, want: 3},
 		"full link":    {nodes: 16, pieceBytes: 1 << 20, then: timing{30 * ms, 900 * ms}, want: 4},
+		"limited rate": {nodes: 16, pieceBytes: 1 << 20, rate: 1e6, then: timing{30 * ms, 900 * ms}, want: 1},
 		"busy cluster": {nodes: 16, pieceBytes: 1 << 20, then: timing{3000 * ms, 5 * ms}, want: 4},
 		"slow writer":  {nodes: 16, pieceBytes: 1 << 20, then: rendering, slowWriter: true, want: 4},
 		"fixed":        {parallel: 7, nodes: 16, pieceBytes: 64 << 20, then: rendering, want: 7},
 	} {
-		w, entered := newWindow(tc.parallel), 0
+		w, entered := newWindow(DownloadOptions{Parallel: tc.parallel, BytesPerSecond: tc.rate}), 0
 		piece := func(i int) Piece { return Piece{Bytes: tc.pieceBytes, Node: strconv.Itoa(i % tc.nodes)} }
 		fill := func() {
 			for w.tryEnter(piece(entered)) {

@@ -20,8 +20,10 @@ import (
 // cache keeps renderings on disk, and drops the least recently used.
 // Its index lives only in memory, so nothing is ever synced.
 type cache struct {
-	dir string
-	log *slog.Logger
+	dir  string
+	log  *slog.Logger
+	pace paceFunc
+	hot  *hotSet
 
 	mu     sync.Mutex
 	pieces map[pieceID][]*entry // by instant
@@ -55,7 +57,14 @@ func openCache(dir string, limit int64, log *slog.Logger) (*cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &cache{dir: dir, log: log, pieces: map[pieceID][]*entry{}, recent: recent, turns: map[pieceID]*fillers{}, limit: limit}, nil
+	hot, err := newHotSet()
+	if err != nil {
+		return nil, err
+	}
+	return &cache{
+		dir: dir, log: log, hot: hot, limit: limit,
+		pieces: map[pieceID][]*entry{}, recent: recent, turns: map[pieceID]*fillers{},
+	}, nil
 }
 
 // nearest returns the piece's rendering at ts, or else the last one before, or else the first one after.
@@ -106,16 +115,34 @@ func (c *cache) awaitTurn(ctx context.Context, piece pieceID) (done func(), err 
 	}
 }
 
+// share is read for a caller that will not write to b.
+func (c *cache) share(ctx context.Context, e *entry, b *buffer) bool {
+	if c.hot.lend(e, b) {
+		return true
+	}
+	if !c.read(ctx, e, b) {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.recent.Contains(e) {
+		c.hot.keep(e, b)
+	}
+	return true
+}
+
 // read puts a rendering into b, and reports whether it was there and sound. If not, it is forgotten.
-func (c *cache) read(e *entry, b *buffer) bool {
+func (c *cache) read(ctx context.Context, e *entry, b *buffer) bool {
 	var err error
-	if b.frames, err = e.file.read(b.frames[:0], e.layout); err == nil {
+	if b.frames, err = e.file.read(ctx, b.frames[:0], e.layout, c.pace); err == nil {
 		err = b.frames.check(e.plainLen)
 	}
 	if err == nil {
 		return true
 	}
-	b.frames = b.frames[:0]
+	if b.frames = b.frames[:0]; ctx.Err() != nil {
+		return false
+	}
 	if !errors.Is(err, os.ErrNotExist) {
 		c.log.Warn("dropping an unreadable piece from the export cache", "file", e.file.path, "error", err)
 	}
@@ -123,16 +150,16 @@ func (c *cache) read(e *entry, b *buffer) bool {
 	return false
 }
 
-// add keeps a rendering if there is room. The caller has the piece's turn. If the rendering is mostly
-// parts of old, only the others are written.
-func (c *cache) add(e entry, content frames, old *entry, parts []part) {
+// add keeps the rendering in b if there is room. The caller has the piece's turn, and will not write to b.
+// If the rendering is mostly parts of old, only the others are written.
+func (c *cache) add(ctx context.Context, e entry, b *buffer, old *entry, parts []part) {
 	var fresh int64
 	for _, p := range parts {
 		if !p.reused {
 			fresh += p.len()
 		}
 	}
-	whole := int64(len(content))
+	whole := int64(len(b.frames))
 
 	c.mu.Lock()
 	if old != nil && c.recent.Contains(old) && 2*fresh < whole && old.file.bytes+fresh <= maxFileGrowth*whole {
@@ -148,12 +175,13 @@ func (c *cache) add(e entry, content frames, old *entry, parts []part) {
 	c.remove(unused)
 
 	if err == nil {
-		e.layout, err = e.file.extend(end, content, parts, old)
+		e.layout, err = e.file.extend(ctx, end, b.frames, parts, old, c.pace)
 	}
 	c.mu.Lock()
 	if i, found := search(c.pieces[e.piece], e.ts); err == nil && c.limit > 0 && !found {
 		c.pieces[e.piece], unused = slices.Insert(c.pieces[e.piece], i, &e), nil
 		c.recent.Add(&e, time.Now())
+		c.hot.keep(&e, b)
 	} else {
 		c.log.Debug("not caching a piece", "error", err)
 		unused = c.letGo(nil, e.file)
@@ -200,6 +228,7 @@ func (c *cache) retain(keep func(*entry, standing) bool) {
 // forget drops an entry, and appends its file to unused if it was the last user. The caller holds mu.
 func (c *cache) forget(unused []*cacheFile, e *entry) []*cacheFile {
 	c.recent.Remove(e)
+	c.hot.drop(e)
 	c.pieces[e.piece] = slices.DeleteFunc(c.pieces[e.piece], func(other *entry) bool { return other == e })
 	if len(c.pieces[e.piece]) == 0 {
 		delete(c.pieces, e.piece)

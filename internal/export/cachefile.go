@@ -1,15 +1,19 @@
 package export
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 )
 
-// maxFileGrowth is how many times as long as a rendering its file may be.
-const maxFileGrowth = 3
+const (
+	// maxFileGrowth is how many times as long as a rendering its file may be.
+	maxFileGrowth = 3
+	// diskSliceBytes is the most that is read or written between two calls of [Service.pace].
+	diskSliceBytes = 192 << 10
+)
 
 // cacheFile holds the frames of one piece at some instants. It is only ever appended to,
 // so that an instant which changes a few blocks costs the disk only those.
@@ -25,8 +29,11 @@ func newCacheFile(dir string, serial uint64) *cacheFile {
 	return &cacheFile{path: filepath.Join(dir, strconv.FormatUint(serial, 10))}
 }
 
+// paceFunc is [Service.pace].
+type paceFunc func(ctx context.Context, w work, bytes int) error
+
 // read appends some stretches of the file to dst.
-func (c *cacheFile) read(dst frames, layout []stretch) (frames, error) {
+func (c *cacheFile) read(ctx context.Context, dst frames, layout []stretch, pace paceFunc) (frames, error) {
 	f, err := os.Open(c.path)
 	if err != nil {
 		return dst, err
@@ -36,32 +43,56 @@ func (c *cacheFile) read(dst frames, layout []stretch) (frames, error) {
 	for _, s := range layout {
 		total += s.len()
 	}
-	dst = slices.Grow(dst, int(total))
+	dst = dst.withRoom(total)
+	read := sliced(ctx, f.ReadAt, fromCache, pace)
 	for _, s := range layout {
 		at := len(dst)
 		dst = dst[:at+int(s.len())]
-		if _, err := f.ReadAt(dst[at:], s.start); err != nil {
+		if err := read(dst[at:], s.start); err != nil {
 			return dst, err
 		}
 	}
 	return dst, nil
 }
 
+// sliced paces reads or writes. Short ones add up to a slice, since pacing has its own cost.
+func sliced(ctx context.Context, transfer func([]byte, int64) (int, error), w work, pace paceFunc) func([]byte, int64) error {
+	var paid int
+	return func(p []byte, at int64) error {
+		for len(p) > 0 {
+			if paid == 0 {
+				if err := pace(ctx, w, diskSliceBytes); err != nil {
+					return err
+				}
+				paid = diskSliceBytes
+			}
+			n, err := transfer(p[:min(len(p), paid)], at)
+			if err != nil {
+				return err
+			}
+			p, at, paid = p[n:], at+int64(n), paid-n
+		}
+		return nil
+	}
+}
+
 // extend writes, from the file's end on, the parts of content that old has not put there already.
 // It returns the layout of content.
-func (c *cacheFile) extend(end int64, content frames, parts []part, old *entry) (layout []stretch, err error) {
+func (c *cacheFile) extend(ctx context.Context, end int64, content frames, parts []part, old *entry, pace paceFunc) (layout []stretch, err error) {
 	f, err := os.OpenFile(c.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
+	write := sliced(ctx, f.WriteAt, toCache, pace)
 	for _, p := range parts {
 		start := end
 		if p.reused {
 			start = old.locate(p.from)
-		} else if _, err := f.WriteAt(content[p.start:p.end], start); err != nil {
-			return nil, err
 		} else {
+			if err := write(content[p.start:p.end], start); err != nil {
+				return nil, err
+			}
 			end += p.len()
 		}
 		if last := len(layout) - 1; last >= 0 && layout[last].end == start {

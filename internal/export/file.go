@@ -15,6 +15,8 @@ const (
 	layoutTimeout = 10 * time.Second
 	// A listing ends after this many pieces or sections. Each section may cost a round trip.
 	listedPieces, listedSections = 256, 16
+	// piecesPerSlice can be listed for about the cost of inspecting a slice.
+	piecesPerSlice = 16
 )
 
 // File is an active export, seen as a run of bytes. It holds no resources.
@@ -95,6 +97,11 @@ func (f *File) Pieces(ctx context.Context, offset int64) ([]Piece, error) {
 	defer w.close()
 	var list []Piece
 	for sections := 0; offset < f.Size() && len(list) < listedPieces && sections < listedSections; {
+		if len(list)%piecesPerSlice == 0 {
+			if err := f.service.pace(w.ctx, inspecting, sliceBytes); err != nil {
+				return nil, err
+			}
+		}
 		var p piece
 		locate := func(int) (err error) {
 			p, err = f.pieceAt(w.ctx, offset)

@@ -19,3 +19,13 @@ func (s *Service) CanReadAhead() bool {
 	}
 	return b != nil
 }
+
+// CoolCache makes the next reads come from the disk.
+func (s *Service) CoolCache() {
+	s.cache.hot.mu.Lock()
+	defer s.cache.hot.mu.Unlock()
+	s.cache.hot.recent.Purge()
+}
+
+// PruneNow does what the next sweep would.
+func (s *Service) PruneNow() { s.prune(must(s.source.View())) }

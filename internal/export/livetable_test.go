@@ -154,8 +154,8 @@ func (l *liveTable) requests(ts base.Timestamp, format base.Format) (list []requ
 // export obtains every piece at its first attempt, so that no retry can hide a mistake.
 func (l *liveTable) export(s *Service, ts base.Timestamp, format base.Format) (text []byte) {
 	for _, req := range l.requests(ts, format) {
-		var b buffer
-		if _, err := s.obtain(l.t.Context(), req, &b); err != nil {
+		b := s.reading.tryGet()
+		if _, err := s.obtain(l.t.Context(), req, b); err != nil {
 			l.t.Errorf("at %d: %v", ts, err)
 			return nil
 		}
@@ -163,6 +163,7 @@ func (l *liveTable) export(s *Service, ts base.Timestamp, format base.Format) (t
 			frame, plainLen, next := rest.cut()
 			text, rest = must(s.codec.appendPlain(text, frame, plainLen)), next
 		}
+		b.release()
 	}
 	return text
 }

@@ -52,8 +52,8 @@ func (s *Service) servePiece(ctx context.Context, req request, b *buffer) (resul
 // obtain puts a piece into b from this node's cache, which it fills if need be.
 func (s *Service) obtain(ctx context.Context, req request, b *buffer) (result, error) {
 	whole := result{End: req.Span.End, Tally: req.Want}
-	for {
-		if e := s.cache.nearest(req.piece(), req.TS); e != nil && e.ts == req.TS && s.cache.read(e, b) {
+	for ctx.Err() == nil {
+		if e := s.cache.nearest(req.piece(), req.TS); e != nil && e.ts == req.TS && s.cache.share(ctx, e, b) {
 			s.metrics.cacheHits.Inc()
 			return whole, nil
 		}
@@ -61,6 +61,7 @@ func (s *Service) obtain(ctx context.Context, req request, b *buffer) (result, e
 			return whole, err
 		}
 	}
+	return result{}, context.Cause(ctx)
 }
 
 // fill puts a piece into b and the cache, and checks it against its totals.
@@ -79,7 +80,7 @@ func (s *Service) fill(ctx context.Context, req request, b *buffer) (filled bool
 	b.frames = b.frames[:0]
 	var blocks []block
 	// A retry starts from nothing, in case the old rendering is what was wrong.
-	if old != nil && req.Round == 0 && s.cache.read(old, b) {
+	if old != nil && req.Round == 0 && s.cache.read(ctx, old, b) {
 		blocks = b.frames.blocks()
 		req.Offer = offerOf(old.ts, req.Span, blocks)
 	}
@@ -102,7 +103,7 @@ func (s *Service) fill(ctx context.Context, req request, b *buffer) (filled bool
 		return false, fmt.Errorf("the rows from nodes %v do not match their totals", renderers)
 	}
 	s.metrics.reused.Add(float64(reused.Size.Bytes))
-	s.cache.add(entry{piece: req.piece(), ts: req.TS, plainLen: req.Want.Size.Bytes}, b.frames, old, parts)
+	s.cache.add(ctx, entry{piece: req.piece(), ts: req.TS, plainLen: req.Want.Size.Bytes}, b, old, parts)
 	return true, nil
 }
 

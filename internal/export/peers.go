@@ -95,7 +95,7 @@ func (p *peers) exchange(ctx context.Context, url string, req request, b *buffer
 		return res, fmt.Errorf("the peer offers %d bytes for a piece of %d", res.FrameSize, req.Want.Size.Bytes)
 	}
 	kept := len(b.frames)
-	b.frames = slices.Grow(b.frames, int(res.FrameSize))[:kept+int(res.FrameSize)]
+	b.frames = b.frames.withRoom(res.FrameSize)[:kept+int(res.FrameSize)]
 	if _, err := io.ReadFull(body, b.frames[kept:]); err != nil {
 		return res, err
 	}

@@ -2,6 +2,7 @@ package export
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,8 +12,6 @@ import (
 
 // maxSpareBytes keeps the rare huge piece from pinning its memory for ever.
 const maxSpareBytes = 8 << 20
-
-var spareBuffers = sync.Pool{New: func() any { return new(buffer) }}
 
 // pool lends a bounded number of buffers, first come, first served.
 type pool struct {
@@ -24,6 +23,7 @@ type pool struct {
 // buffer holds one piece. It has one owner, who must release it.
 type buffer struct {
 	frames frames
+	shared *sharedFrames // if not nil, it owns frames
 	pool   *pool
 }
 
@@ -51,11 +51,7 @@ func (p *pool) tryGet() *buffer {
 	return p.lend()
 }
 
-func (p *pool) lend() *buffer {
-	b := spareBuffers.Get().(*buffer)
-	b.frames, b.pool = b.frames[:0], p
-	return b
-}
+func (p *pool) lend() *buffer { return &buffer{pool: p} }
 
 // crowded reports whether someone is waiting for a buffer, or has just had to do without.
 func (p *pool) crowded() bool {
@@ -65,11 +61,29 @@ func (p *pool) crowded() bool {
 
 func (b *buffer) release() {
 	b.pool.slots.Release(1)
-	b.recycle()
+	if b.shared != nil {
+		b.shared.letGo()
+	} else {
+		b.frames.recycle()
+	}
 }
 
-func (b *buffer) recycle() {
-	if cap(b.frames) <= maxSpareBytes {
-		spareBuffers.Put(b)
+// spareFrames holds *frames. Memory for pieces is reused, since each collection shows in live latency.
+var spareFrames sync.Pool
+
+// withRoom returns f with room for so many more bytes.
+func (f frames) withRoom(bytes int64) frames {
+	if f == nil {
+		if spare, ok := spareFrames.Get().(*frames); ok {
+			f = (*spare)[:0]
+		}
+	}
+	return slices.Grow(f, int(bytes))
+}
+
+// recycle gives up f's memory.
+func (f frames) recycle() {
+	if cap(f) > 0 && cap(f) <= maxSpareBytes {
+		spareFrames.Put(&f)
 	}
 }

@@ -27,6 +27,7 @@ func (s *Service) render(ctx context.Context, req request, b *buffer) (res resul
 	scratch := spareSlices.Get().(*sliceBuffers)
 	defer spareSlices.Put(scratch)
 
+	b.frames = b.frames.withRoom(0)
 	r := renderer{service: s, table: table, req: req, out: b, text: scratch.plain[:0]}
 	err = s.source.Scan(req.TS, req.Span, func(rows Rows) (err error) {
 		res.End = rows.Span().End

@@ -103,9 +103,7 @@ type part struct {
 // splice turns b, which holds an old rendering and from freshAt on its changed blocks, into the new
 // rendering. It returns the parts of that, and the totals of those that were reused.
 func splice(b *buffer, old []block, unchanged []bool, freshAt int64) (parts []part, reused tally) {
-	spare := spareBuffers.Get().(*buffer)
-	defer spare.recycle()
-	out := slices.Grow(spare.frames[:0], len(b.frames))
+	out := frames(nil).withRoom(freshAt)
 	take := func(next block, source frames, isOld bool) {
 		at := int64(len(out))
 		out = append(out, source[next.start:next.end]...)
@@ -126,6 +124,7 @@ func splice(b *buffer, old []block, unchanged []bool, freshAt int64) (parts []pa
 	for _, next := range fresh {
 		take(next, freshFrames, false)
 	}
-	b.frames, spare.frames = out, b.frames
+	b.frames.recycle()
+	b.frames = out
 	return parts, reused
 }

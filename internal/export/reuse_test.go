@@ -74,6 +74,9 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 				if l.rangeEnd = ""; random.IntN(8) == 0 {
 					l.rangeEnd = l.key(anyID())
 				}
+				if random.IntN(2) == 0 {
+					s.CoolCache()
+				}
 				l.check(s, pins[random.IntN(len(pins))], base.Format(seed/6))
 				for len(pins) > random.IntN(8) {
 					i := random.IntN(len(pins))
@@ -194,6 +197,25 @@ func TestDamagedRenderingIsNotBuiltOn(t *testing.T) {
 	l.check(l.holder, l.remember(l.pin(nil)), base.NDJSON)
 }
 
+func TestSharedPieceOutlastsTheCache(t *testing.T) {
+	t.Parallel()
+	l := newLiveTable(t, narrowRows(1000), 1<<20, 1<<30)
+	s, p := l.holder, l.remember(l.pin(nil))
+	req, first, second := l.requests(p.ts, base.NDJSON)[0], s.reading.tryGet(), s.reading.tryGet()
+	must(s.obtain(t.Context(), req, first))
+	must(s.obtain(t.Context(), req, second))
+	if read := l.spent(fromCache); read > 0 {
+		t.Errorf("read %d bytes from the disk for a piece that was in memory", read)
+	}
+	want := slices.Clone(second.frames)
+	first.release()
+	s.DropCache()
+	l.check(s, p, base.CSV) // this takes whatever memory has been given up
+	if !bytes.Equal(second.frames, want) {
+		t.Error("a piece changed while it was being sent")
+	}
+}
+
 // BenchmarkNextInstant times the rendering of a table when some rows have been written since the last one.
 func BenchmarkNextInstant(b *testing.B) {
 	const rows = 500_000
@@ -204,10 +226,11 @@ func BenchmarkNextInstant(b *testing.B) {
 		"zipf":    func(n int64) int64 { return int64(math.Pow(float64(n), random.Float64())) * 2_654_435_761 % n }, // exponent 1
 	}
 	render := func(ts base.Timestamp) (packed int) {
-		var buf buffer
 		for _, req := range l.requests(ts, base.NDJSON) {
-			must(l.holder.obtain(b.Context(), req, &buf))
+			buf := l.holder.reading.tryGet()
+			must(l.holder.obtain(b.Context(), req, buf))
 			packed += len(buf.frames)
+			buf.release()
 		}
 		return packed
 	}

@@ -170,6 +170,7 @@ func TestCacheIsBoundedAndDisposable(t *testing.T) {
 	if onDisk == 0 || onDisk > small.CacheBytes || onDisk != n.CacheBytes() {
 		t.Errorf("%d bytes on disk, %d reported, and the limit is %d", onDisk, n.CacheBytes(), small.CacheBytes)
 	}
+	n.CoolCache()
 	// The file's end is what the cache holds, and compressed frames are passed on unopened.
 	start := e.Size.Bytes * 85 / 100
 	if got, err := read(t, open(t, n, e), start, e.Size.Bytes, true); err != nil || !bytes.Equal(got, c.File(e.Format)[start:]) {
@@ -177,6 +178,22 @@ func TestCacheIsBoundedAndDisposable(t *testing.T) {
 	}
 	c.ChangeExport(e.ID, func(e *meta.Export) { e.Ended = base.EndReleased })
 	eventually(t, "the cache was emptied", func() bool { return n.CacheBytes() == 0 && len(files()) == 0 })
+}
+
+func TestRenderingsOutliveTheirExportWhileTheTableHasOthers(t *testing.T) {
+	t.Parallel()
+	c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, Rows: 800, RowsPerPiece: 80, CacheBytes: 1 << 30})
+	n, read, other := c.Nodes[0], c.Export(base.NDJSON, 1), c.Export(base.CSV, 2)
+	wantWholeFile(t, c, n, read)
+	cached := n.CacheBytes()
+	c.ChangeExport(read.ID, func(e *meta.Export) { e.Ended = base.EndReleased })
+	if n.PruneNow(); cached == 0 || n.CacheBytes() != cached {
+		t.Errorf("the cache went from %d to %d bytes", cached, n.CacheBytes())
+	}
+	c.ChangeExport(other.ID, func(e *meta.Export) { e.Ended = base.EndReleased })
+	if n.PruneNow(); n.CacheBytes() != 0 {
+		t.Errorf("with no export, the cache has %d bytes", n.CacheBytes())
+	}
 }
 
 func TestStalledDownloadIsBrokenOff(t *testing.T) {

@@ -111,6 +111,7 @@ func New(cfg Config) (*Service, error) {
 		views:    make(chan *meta.View, 1),
 		stop:     stop,
 	}
+	cache.pace = s.pace
 	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(s.homing, s.servePiece))
 	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(s.renders, s.render))
 	s.sweeper.Go(func() { s.sweep(ctx) })
