@@ -165,6 +165,8 @@ func TestStatusPage(t *testing.T) {
 	if done := evaluate[float64](b, `%s.querySelector("progress").value`, exportRow(steady.text("id"))); done < 0.49 || done > 0.51 {
 		t.Errorf("under a new meta leader, half an export shows as %v", done)
 	}
+	admin.get(fmt.Sprintf("%s?offset=%d&length=%d", steady.text("url"), size/2, size/4)).is(200)
+	b.awaitText("#exports tr", steady.text("id"), fmt.Sprintf("%.1f kB of", float64(size/2+size/4)/1000))
 	if points := evaluate[int](b, `document.querySelector("#reads-chart polyline.live").points.length`); points < 2 {
 		t.Errorf("the chart has %d points", points)
 	}

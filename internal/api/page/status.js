@@ -10,7 +10,7 @@
  *   bytes: number, sent_bytes: number, confirmed_bytes: number, bytes_per_s: number, held_bytes: number,
  *   storage_budget_bytes?: number, lease_left_s: number}} Export
  * @typedef {{at: number, live: number, baseline: number, limit: number, traffic: number}} Sample
- * @typedef {{done: number, sent: number, rates: number[]}} Progress
+ * @typedef {{carried: number, sent: number, rates: number[]}} Progress
  */
 
 const pollMs = 2000;
@@ -168,15 +168,16 @@ function showChart(id, series, label, least) {
 }
 
 /**
- * Estimates how far a download has come. The cluster's count of bytes sent starts again
- * under a new meta leader, so only its gains are added up.
+ * Estimates how far a download has come. The count of bytes sent starts again under a new meta leader,
+ * so what earlier leaders counted is carried. A count that is only the confirmed bytes tells nothing:
+ * the leader may just have been slow to answer.
  * @param {Export} e @param {Progress} [before] @returns {Progress}
  */
-function advance(e, before = { done: 0, sent: 0, rates: [] }) {
-  const done = before.done + Math.max(0, e.sent_bytes - before.sent);
+function advance(e, before = { carried: 0, sent: 0, rates: [] }) {
+  const sent = e.sent_bytes > e.confirmed_bytes ? e.sent_bytes : before.sent;
   return {
-    done: Math.min(e.bytes, Math.max(done, e.confirmed_bytes)),
-    sent: e.sent_bytes,
+    carried: before.carried + (sent < before.sent ? before.sent : 0),
+    sent,
     rates: [...before.rates, e.bytes_per_s].slice(-ratesAveraged),
   };
 }
@@ -189,7 +190,8 @@ function exportRow(e) {
     const state = e.state === "expired" ? badge("warn", `expired (${e.reason})`) : badge("faint", e.state);
     return element("tr", "ended", ...names, Object.assign(cell(bytes(e.bytes)), { colSpan: 5 }), cell(state), cell());
   }
-  const { done, rates } = known;
+  const { carried, sent, rates } = known;
+  const done = Math.min(e.bytes, Math.max(carried + sent, e.confirmed_bytes));
   const recent = rates.slice(Math.max(0, rates.findIndex((r) => r > 0))); // since it began to move
   const rate = recent.reduce((sum, r) => sum + r) / recent.length;
   const secondsLeft = rate > 0 && done < e.bytes ? (e.bytes - done) / rate : null;
