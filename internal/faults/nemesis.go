@@ -125,7 +125,7 @@ func (n *nemesis) inject(ctx context.Context, k kind, rng *rand.Rand) error {
 	if err != nil {
 		return err
 	}
-	f := history.Fault{Kind: k.name, Target: fmt.Sprintf("node %d, %s", b.node.Number, role), EvictsPins: k.name == fullDisk}
+	f := history.Fault{Kind: k.name, Target: fmt.Sprintf("node %d, %s", b.node.Number, role), Node: b.node.URL, EvictsPins: k.name == fullDisk}
 	f.Start = n.record.Now()
 	defer func() {
 		f.End = n.record.Now()

@@ -37,8 +37,11 @@ type Verdict struct {
 	Exports, Fetches, Refusals   int // Refusals are 410s
 	FetchedBytes                 int64
 
-	Faults      []Fault
-	WriteWaits  []Span // of transactions, from the first attempt to the outcome
+	Faults     []Fault
+	WriteWaits []Span // of transactions, from the first attempt to the outcome
+	// Bystanders are the WriteWaits of transactions that were never sent to a fault's target. They
+	// leave out the time that a client takes to give up on a silent node.
+	Bystanders  []Span
 	StalledPull []Span
 }
 
@@ -163,6 +166,13 @@ func (c *checker) settle(t *txn) {
 		c.Failed++
 	}
 	c.WriteWaits = append(c.WriteWaits, t.span)
+	if !slices.ContainsFunc(t.attempts, c.metTarget) {
+		c.Bystanders = append(c.Bystanders, t.span)
+	}
+}
+
+func (c *checker) metTarget(a *Attempt) bool {
+	return slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Node == a.Node && f.Overlaps(a.Span) })
 }
 
 const forever = time.Duration(1<<63 - 1)

@@ -124,6 +124,7 @@ type Release struct {
 type Fault struct {
 	Span
 	Kind, Target string
+	Node         string        // the target's URL
 	Repair       time.Duration // from the end of the injection to full replication
 	EvictsPins   bool          `json:",omitempty"`
 }
