@@ -137,13 +137,11 @@ func (t *tidemark) withExport(ctx context.Context, format string, use func(clien
 	return errors.Join(err, t.client.DeleteExport(context.WithoutCancel(ctx), e.ID))
 }
 
-// firstByte waits until nothing is cached, so that it times a scan.
+// firstByte deletes the node's cache, which is disposable, so that it times a piece's whole rendering.
 func (t *tidemark) firstByte(ctx context.Context, from float64) (instant, first time.Duration, err error) {
-	for cached := true; cached && err == nil; {
-		var files []os.DirEntry
-		if files, err = os.ReadDir(filepath.Join(t.cluster.Nodes()[0].Dir, "cache")); err == nil {
-			cached, err = len(files) > 0, sleep(ctx, 10*time.Millisecond)
-		}
+	cached, err := filepath.Glob(filepath.Join(t.cluster.Nodes()[0].Dir, "cache", "*"))
+	for _, file := range cached {
+		err = errors.Join(err, os.RemoveAll(file))
 	}
 	if err != nil {
 		return 0, 0, err

@@ -27,5 +27,5 @@ func (s *Service) CoolCache() {
 	s.cache.hot.recent.Purge()
 }
 
-// PruneNow does what the next sweep would.
-func (s *Service) PruneNow() { s.prune(must(s.source.View())) }
+// PruneAfter does what a sweep would if so much time passed.
+func (s *Service) PruneAfter(d time.Duration) { s.prune(must(s.source.View()), time.Now().Add(d)) }

@@ -180,19 +180,23 @@ func TestCacheIsBoundedAndDisposable(t *testing.T) {
 	eventually(t, "the cache was emptied", func() bool { return n.CacheBytes() == 0 && len(files()) == 0 })
 }
 
-func TestRenderingsOutliveTheirExportWhileTheTableHasOthers(t *testing.T) {
+func TestRenderingsOutliveTheirExportForAWhile(t *testing.T) {
 	t.Parallel()
-	c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, Rows: 800, RowsPerPiece: 80, CacheBytes: 1 << 30})
-	n, read, other := c.Nodes[0], c.Export(base.NDJSON, 1), c.Export(base.CSV, 2)
-	wantWholeFile(t, c, n, read)
-	cached := n.CacheBytes()
-	c.ChangeExport(read.ID, func(e *meta.Export) { e.Ended = base.EndReleased })
-	if n.PruneNow(); cached == 0 || n.CacheBytes() != cached {
-		t.Errorf("the cache went from %d to %d bytes", cached, n.CacheBytes())
-	}
-	c.ChangeExport(other.ID, func(e *meta.Export) { e.Ended = base.EndReleased })
-	if n.PruneNow(); n.CacheBytes() != 0 {
-		t.Errorf("with no export, the cache has %d bytes", n.CacheBytes())
+	for _, tc := range []struct {
+		otherExport bool
+		after       time.Duration
+		kept        bool
+	}{{false, 0, true}, {false, 4 * time.Second, false}, {true, 4 * time.Second, true}, {true, time.Minute, false}} {
+		c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, Rows: 80, RowsPerPiece: 20, CacheBytes: 1 << 30})
+		n, e := c.Nodes[0], c.Export(base.NDJSON, 1)
+		if tc.otherExport {
+			c.Export(base.CSV, 2)
+		}
+		wantWholeFile(t, c, n, e)
+		c.ChangeExport(e.ID, func(e *meta.Export) { e.Ended = base.EndReleased })
+		if n.PruneAfter(tc.after); (n.CacheBytes() > 0) != tc.kept {
+			t.Errorf("%+v: the cache has %d bytes", tc, n.CacheBytes())
+		}
 	}
 }
 

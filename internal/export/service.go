@@ -53,9 +53,14 @@ const (
 // sweepEvery bounds the life of whatever a fetch in flight adds after the last [Service.Prune].
 const sweepEvery = time.Second
 
-// spareFor is how long a piece's newest rendering waits, unused, for the next instant to build on it,
-// while the table has other exports. Linux writes a file out after 30 s, so most never reach the disk.
-const spareFor = 20 * time.Second
+// A piece's newest rendering outlives its exports, so that the next instant can build on it.
+const (
+	// spareFor is how long it may lie unused while the table has other exports.
+	// Linux writes a file out after 30 s, so most never reach the disk.
+	spareFor = 20 * time.Second
+	// lingerFor is the same when it has none. It bridges the gaps between exports that end quickly.
+	lingerFor = 3 * time.Second
+)
 
 // Service is one node's part in serving exports.
 type Service struct {
@@ -121,7 +126,7 @@ func New(cfg Config) (*Service, error) {
 // TakeActivity returns the exports that clients have used since the last call.
 func (s *Service) TakeActivity() []meta.Activity { return s.activity.take() }
 
-// Prune drops what no active export in v can read. It returns before that is done.
+// Prune drops what no active export in v can read, or is likely to build on. It returns before that is done.
 func (s *Service) Prune(v *meta.View) {
 	select {
 	case s.views <- v:
@@ -150,17 +155,17 @@ func (s *Service) sweep(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case v := <-s.views:
-			s.prune(v)
+			s.prune(v, time.Now())
 		case <-tick.C:
 			s.unpacker.trim()
 			if v, err := s.source.View(); err == nil {
-				s.prune(v)
+				s.prune(v, time.Now())
 			}
 		}
 	}
 }
 
-func (s *Service) prune(v *meta.View) {
+func (s *Service) prune(v *meta.View, now time.Time) {
 	firstNeeded := map[fileID]base.Key{}
 	instants := map[instant]bool{}
 	exported := map[base.TableID]bool{}
@@ -175,6 +180,7 @@ func (s *Service) prune(v *meta.View) {
 	s.cache.retain(func(e *entry, is standing) bool {
 		start := e.piece.span.Start
 		from, active := firstNeeded[fileID{instant{e.ts, start.Table()}, e.piece.format}]
-		return active && start >= from || exported[start.Table()] && is.newest && time.Since(is.used) < spareFor
+		unused := now.Sub(is.used)
+		return active && start >= from || is.newest && (unused < lingerFor || unused < spareFor && exported[start.Table()])
 	})
 }
