@@ -127,7 +127,14 @@ func Run(ctx context.Context, cfg Config) error {
 	within(handOverTime, m.host.Leave)
 	// Downloads are cut off after this, and resume elsewhere.
 	within(drainTime, func(ctx context.Context) { _ = server.Shutdown(ctx) })
-	return nil // the log has everything, so there is nothing to save
+	// The log has everything, so this only shortens the next start, and a full disk must not hold it up.
+	saved := make(chan struct{})
+	go func() { m.host.Checkpoint(); close(saved) }()
+	select {
+	case <-saved:
+	case <-time.After(drainTime):
+	}
+	return nil
 }
 
 func within(limit time.Duration, f func(context.Context)) {

@@ -30,9 +30,12 @@ type group struct {
 	// Raft would drop it if a change of members were among those entries.
 	invitation *raftpb.Message
 
-	lease     lease
-	promise   promise
-	sleep     sleep
+	lease   lease
+	promise promise
+	sleep   sleep
+	// ready says which followers could lead at once. One that has just restarted
+	// has the whole log well before it has applied it, and writes would wait for that.
+	ready     map[base.ReplicaID]bool
 	snapshots map[base.ReplicaID]*shipment
 }
 
@@ -77,6 +80,7 @@ func (g *group) receive(m *message) {
 		return
 	case raftpb.MsgHeartbeatResp:
 		g.probing = true
+		g.ready[base.ReplicaID(m.From)] = m.kind != lagging
 	case raftpb.MsgAppResp:
 		g.probing = g.probing || m.Reject
 	}
@@ -172,6 +176,12 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 		if len(m.Entries) > 0 || g.probing || g.appliedIndex < g.lease.structural {
 			g.stepper.out.add(g.rangeID, plain, m)
 		}
+	case raftpb.MsgHeartbeatResp:
+		if g.hard.Commit > g.appliedIndex+closeEnough {
+			g.stepper.out.add(g.rangeID, lagging, m)
+			return
+		}
+		fallthrough
 	default:
 		g.stepper.out.add(g.rangeID, plain, m)
 	}

@@ -124,11 +124,10 @@ func Start(cfg Config) (*Host, error) {
 	return h, nil
 }
 
-// Close stops every replica, and saves what they have applied.
+// Close stops every replica. What they have not saved is in the log.
 func (h *Host) Close() {
 	h.stop()
 	h.running.Wait()
-	h.checkpoint()
 }
 
 // now is the time on the monotonic clock, which is the only one that leases trust.

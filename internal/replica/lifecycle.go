@@ -109,7 +109,7 @@ func (r *Replica) start(heir base.NodeID) {
 	}
 	g := &group{
 		Replica: r, stepper: &h.raft, raft: node, appliedIndex: r.applied.Index,
-		hard: node.BasicStatus().HardState, snapshots: map[base.ReplicaID]*shipment{},
+		hard: node.BasicStatus().HardState, ready: map[base.ReplicaID]bool{}, snapshots: map[base.ReplicaID]*shipment{},
 	}
 	h.steps.push(func() {
 		r.group, h.raft.groups[r.rangeID] = g, g

@@ -159,15 +159,16 @@ func (g *group) eachCaughtUp(visit func(base.ReplicaID, tracker.Progress)) {
 
 // HandOver passes leadership to the replica on a node or, given zero, to the best one.
 func (r *Replica) HandOver(ctx context.Context, to base.NodeID) error {
-	started := false
-	if err := r.withGroup(func(g *group) { started = g.leading && g.handOver(to) }); err != nil {
-		return err
-	}
-	if !started {
-		return errors.New("no other replica is ready to lead")
-	}
-	ctx, cancel := context.WithTimeout(ctx, electionTicks*tick)
+	ctx, cancel := context.WithTimeout(ctx, 2*electionTicks*tick)
 	defer cancel()
+	for started := false; !started && r.Leads(); {
+		if err := r.withGroup(func(g *group) { started = g.leading && g.handOver(to) }); err != nil {
+			return err
+		}
+		if !started && pause(ctx) != nil {
+			return errors.New("no other replica is ready to lead")
+		}
+	}
 	for r.Leads() {
 		if err := pause(ctx); err != nil {
 			return err
@@ -183,35 +184,45 @@ func (g *group) handOver(to base.NodeID) bool {
 	var best base.ReplicaID
 	var furthest uint64
 	g.eachCaughtUp(func(id base.ReplicaID, p tracker.Progress) {
-		if id != g.id && !p.IsLearner && (to == 0 || id.Node() == to) && p.Match > furthest {
+		if id != g.id && !p.IsLearner && g.ready[id] && (to == 0 || id.Node() == to) && p.Match > furthest {
 			best, furthest = id, p.Match
 		}
 	})
-	if best == 0 {
+	if g.wake(); best == 0 {
 		return false
 	}
-	g.wake()
 	g.lease.forfeited = true
 	g.leaseUntil.Store(0)
 	g.raft.TransferLeader(uint64(best))
 	return true
 }
 
-// Leave gives away every leadership, now and from now on. It returns when none is left
-// that anyone could take, or when ctx ends.
+// Leave gives away every leadership, now and from now on.
+// It returns when the successors have been elected, or when ctx ends.
 func (h *Host) Leave(ctx context.Context) {
 	h.leaving.Store(true)
 	for handing := true; handing && pause(ctx) == nil; {
 		handing = false
 		err := h.inRaft(func() {
 			for _, g := range h.raft.groups {
-				handing = g.leading && g.handOver(0) || handing
+				if g.leading && g.hasLivePeer() {
+					g.handOver(0)
+					handing = true
+				} else if g.deposed != 0 && g.Leadership().Node == 0 {
+					handing = true // its successor may need its vote
+				}
 			}
 		})
 		if err != nil {
 			return
 		}
 	}
+}
+
+func (g *group) hasLivePeer() bool {
+	return slices.ContainsFunc(g.Descriptor().Replicas, func(r base.Replica) bool {
+		return r.ID != g.id && !r.Learner && g.host.Network.Alive(r.ID.Node())
+	})
 }
 
 func pause(ctx context.Context) error {

@@ -82,8 +82,8 @@ func (h *Host) checkpointLoop() {
 	}
 }
 
-// checkpoint makes all that is applied durable, and returns how far that is for each replica.
-func (h *Host) checkpoint() map[base.RangeID]uint64 {
+// Checkpoint makes all that is applied durable, and returns how far that is for each replica.
+func (h *Host) Checkpoint() map[base.RangeID]uint64 {
 	durable := map[base.RangeID]uint64{}
 	for _, r := range h.Replicas() {
 		durable[r.rangeID] = r.saveIfOlder(0)
@@ -93,7 +93,7 @@ func (h *Host) checkpoint() map[base.RangeID]uint64 {
 }
 
 func (h *Host) trimLog() {
-	durable := h.checkpoint()
+	durable := h.Checkpoint()
 	_ = h.writer.exclusively(func() { // fails only when the host stops
 		err := h.Log.Trim(h.LogBytes, func(id base.RangeID) uint64 { return durable[id] })
 		if err != nil && !errors.Is(err, syscall.ENOSPC) {
