@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/raftlog"
 )
 
 const (
@@ -103,6 +104,7 @@ func (r *Replica) applyChange(data []byte) (change raftpb.ConfChange, announce f
 	if err := change.Unmarshal(data); err != nil {
 		r.host.Fail(fmt.Errorf("range %d: undecodable change of members: %w", r.rangeID, err))
 	}
+	r.recordCommit()
 	var outcome error
 	if d := r.machine.Descriptor(); d.Generation != binary.BigEndian.Uint32(change.Context) {
 		change.NodeID, outcome = raft.None, errChanged
@@ -122,6 +124,18 @@ func (r *Replica) applyChange(data []byte) (change raftpb.ConfChange, announce f
 			r.host.Changed()
 		}
 	}
+}
+
+// recordCommit syncs the commit index, which otherwise waits for the next entries. Members that
+// forgot a change in a power cut would wait for the vote of a replica that has since been deleted.
+func (r *Replica) recordCommit() {
+	index, w := r.applied.Index, &r.host.writer
+	_ = w.exclusively(func() { // fails only when the host stops
+		if hard := r.log.HardState(); hard.Commit < index {
+			hard.Commit = index
+			w.append([]raftlog.Write{{Range: r.rangeID, Replica: r.id, HardState: hard}})
+		}
+	})
 }
 
 // CaughtUp returns, on a leader, the members that are alive and close behind it, itself included.
