@@ -59,13 +59,17 @@ func (g *group) askForLease() {
 	if len(l.asking) == 0 && !renew {
 		return
 	}
+	if g.raft.BasicStatus().RaftState != raft.StateLeader {
+		return // deposed in this round: Raft would pass the serial to a leader that has its own
+	}
 	l.serial++
 	l.rounds = append(l.rounds, round{serial: l.serial, sentAt: g.stepper.now, readers: l.asking})
 	l.asking, l.lastAt = nil, g.stepper.now
 	g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, l.serial))
 }
 
-// acknowledged notes the rounds that a majority has answered.
+// acknowledged notes the rounds that a majority has answered. An answer counts for earlier
+// rounds too: Raft forgets those that are open when the leader becomes the only voter.
 //
 // A read need not wait for all that is committed, since this leader has answered none of what it
 // has not applied. It must wait for earlier terms, and for a split, whose other half
@@ -73,8 +77,10 @@ func (g *group) askForLease() {
 func (l *lease) acknowledged(states []raft.ReadState) {
 	for _, s := range states {
 		serial := binary.BigEndian.Uint64(s.RequestCtx)
-		if i := slices.IndexFunc(l.rounds, func(r round) bool { return r.serial == serial }); i >= 0 {
-			l.rounds[i].needs = max(l.termStart, min(s.Index, l.structural))
+		for i := range l.rounds {
+			if r := &l.rounds[i]; r.serial <= serial && r.needs == 0 {
+				r.needs = max(l.termStart, min(s.Index, l.structural))
+			}
 		}
 	}
 }
