@@ -47,7 +47,13 @@ func (g *group) touch() {
 	}
 }
 
+// halted reports whether the replica has left the stepper. Its log may be gone, so Raft must not run.
+func (g *group) halted() bool { return g.group != g }
+
 func (g *group) step(m raftpb.Message) {
+	if g.halted() {
+		return
+	}
 	_ = g.raft.Step(m) // it refuses only messages from replicas that have left the group
 	g.touch()
 }
@@ -130,8 +136,8 @@ func (g *group) tick(diskStalled bool) {
 // process hands out the work that Raft has ready.
 func (g *group) process() {
 	g.touched = false
-	if g.group != g {
-		return // stopped
+	if g.halted() {
+		return
 	}
 	if g.leading {
 		g.askForLease()
