@@ -58,8 +58,10 @@ func (r *Router) serve(req *request, respond func(response)) {
 		} else if err != nil {
 			resp = response{Status: failed, Body: []byte(err.Error())}
 		}
-		if generation := rep.Descriptor().Generation; generation != 0 && (err != nil || generation != req.Generation) {
-			resp.Hint = new(Describe(rep))
+		// A replica that is being removed has a blank descriptor, which must not reach a map.
+		known := Describe(rep)
+		if generation := known.Descriptor.Generation; generation != 0 && (err != nil || generation != req.Generation) {
+			resp.Hint = new(known)
 		}
 		respond(resp)
 	}
