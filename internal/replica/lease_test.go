@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// inject hands a node a message from another member of firstRange.
+func (r *rig) inject(from, to base.NodeID, m raftpb.Message) {
+	m.From, m.To = uint64(base.NewReplicaID(base.FirstGeneration, from)), uint64(base.NewReplicaID(base.FirstGeneration, to))
+	r.host(to).Receive(frameOf(r.t, make([]byte, frameHeaderLen), []message{{firstRange, plain, m}}))
+}
+
+// wouldVote cuts every link, and reports whether a node answers a well-qualified candidate with a yes.
+func (r *rig) wouldVote(voter, candidate base.NodeID) (granted bool) {
+	r.lose(func(from, _ base.NodeID, m *message) bool {
+		granted = granted || from == voter && m.Type == raftpb.MsgPreVoteResp && !m.Reject
+		return true
+	})
+	r.inject(candidate, voter, raftpb.Message{Type: raftpb.MsgPreVote, Term: 99, LogTerm: 98, Index: 99})
+	synctest.Wait()
+	return granted
+}
+
+func TestALeaseNeedsNoMessagesAndRunsOut(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.check(propose(leader, "k 1"))
+		r.reads(leader, "k", "1")
+		r.isolate(1)
+		time.Sleep(leaseTime - time.Millisecond)
+		if !leader.HoldsLease() {
+			t.Fatal("the lease ended early")
+		}
+		time.Sleep(time.Millisecond)
+		if err := confirm(leader); !errors.Is(err, ErrNotLeader) {
+			t.Fatalf("a read after the lease got %v", err)
+		}
+	})
+}
+
+func TestACutOffLeaderServesNoStaleRead(t *testing.T) {
+	for name, idle := range map[string]time.Duration{"awake": 0, "asleep": 2 * keepLease} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 3, 3, func(t *testing.T, r *rig) {
+				old := r.leader("k", 1)
+				r.check(propose(old, "k 1"))
+				r.reads(old, "k", "1")
+				time.Sleep(idle)
+				r.isolate(1)
+				for _, id := range []base.NodeID{2, 3} { // as a client that looks for the leader does
+					if err := confirm(r.host(id).Holding("k")); !errors.Is(err, ErrNotLeader) {
+						t.Fatalf("a read from a follower got %v", err)
+					}
+				}
+				next := r.leader("k", 2, 3)
+				r.check(propose(next, "k 2"))
+				if err := confirm(old); !errors.Is(err, ErrNotLeader) {
+					t.Fatalf("a read from the old leader got %v", err)
+				}
+				r.reads(next, "k", "12")
+			})
+		})
+	}
+}
+
+func TestAFollowerKeepsItsPromise(t *testing.T) {
+	for name, restart := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 3, 3, func(t *testing.T, r *rig) {
+				leader := r.leader("k", 1)
+				r.reads(leader, "k", "")
+				r.lose(func(_, _ base.NodeID, _ *message) bool { return true })
+				if restart {
+					r.crash(2)
+					r.start(2)
+				}
+				for ; leader.HoldsLease(); time.Sleep(10 * time.Millisecond) {
+					if r.wouldVote(2, 3) {
+						t.Fatal("it would elect another while the leader holds its lease")
+					}
+				}
+				if time.Sleep(promiseTime - leaseTime); !r.wouldVote(2, 3) {
+					t.Fatal("it would not vote once its promise had run out")
+				}
+			})
+		})
+	}
+}
+
+func TestAnInvitationEndsTheLeaseForTheTerm(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		old := r.leader("k", 1)
+		r.reads(old, "k", "")
+		var delayed raftpb.Message
+		r.lose(func(_, _ base.NodeID, m *message) bool {
+			if m.Type == raftpb.MsgTimeoutNow {
+				delayed = m.Message
+			}
+			return m.Type == raftpb.MsgTimeoutNow
+		})
+		if old.HandOver(t.Context(), 2) == nil {
+			t.Fatal("the handover worked without its invitation")
+		}
+		r.reads(old, "k", "")
+
+		r.isolate(1)
+		r.inject(1, 2, delayed)
+		r.check(propose(r.leader("k", 2), "k 1"))
+		if err := confirm(old); !errors.Is(err, ErrNotLeader) {
+			t.Fatalf("a read from the old leader got %v", err)
+		}
+	})
+}
+
+// The followers learn that the split is committed, and the leader's own disk never confirms it.
+func TestASplitOutlastsItsParentsLease(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		old := r.leader("x", 1)
+		r.reads(old, "x", "")
+		resume := make(chan struct{})
+		defer close(resume)
+		r.host(1).writer.jobs.push(logJob{alone: func() { <-resume }})
+		submit(old, "split m")
+
+		r.check(propose(r.leader("x", 2, 3), "x 1"))
+		r.await("the old leader's followers to apply the split", func() bool { return r.host(3).Replica(secondRange) != nil })
+		if !old.Descriptor().Span.Contains("x") || !old.Leads() {
+			t.Fatal("the old leader was meant to go on leading the whole range")
+		}
+		if confirm(old) == nil {
+			t.Fatal("it answers for a key that has been written elsewhere")
+		}
+	})
+}
+
+// Raft forwards a follower's ReadIndex, and the next leader could take its serial for one of its own.
+func TestADeposedLeaderForwardsNoRound(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		old := r.leader("k", 1)
+		r.lose(func(_, _ base.NodeID, m *message) bool {
+			if m.Type == raftpb.MsgReadIndex {
+				t.Error("the round was forwarded")
+			}
+			return true
+		})
+		resume, read := make(chan struct{}), make(chan error)
+		r.host(1).steps.push(func() { <-resume })
+		synctest.Wait()
+		go func() { read <- confirm(old) }()
+		synctest.Wait()
+		r.inject(2, 1, raftpb.Message{Type: raftpb.MsgHeartbeat, Term: 99})
+		close(resume)
+		if err := <-read; !errors.Is(err, ErrNotLeader) {
+			t.Fatalf("the read got %v", err)
+		}
+		synctest.Wait()
+	})
+}
+
+// Raft never answers a round that was waiting for a member when that was removed.
+func TestARoundThatIsNeverAnsweredBlocksNoOther(t *testing.T) {
+	withRig(t, 2, 2, func(_ *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.lose(func(_, _ base.NodeID, m *message) bool { return m.Type == raftpb.MsgHeartbeatResp })
+		read := make(chan error)
+		go func() { read <- confirm(leader) }()
+		synctest.Wait()
+		r.check(leader.RemoveMember(r.t.Context(), 2))
+		r.check(<-read)
+		r.reads(leader, "k", "")
+	})
+}
+
+func TestAnIdleGroupSleepsUntilItsLeaderDies(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		r.check(propose(r.leader("k", 1), "k 1"))
+		time.Sleep(2 * idleTicks * tick)
+		r.lose(func(from, _ base.NodeID, m *message) bool {
+			t.Errorf("node %d sent %v", from, m.Type)
+			return false
+		})
+		time.Sleep(5 * time.Second)
+		r.heal()
+		r.crash(1)
+		r.reads(r.leader("k", 2, 3), "k", "1")
+	})
+}
