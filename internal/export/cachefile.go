@@ -5,15 +5,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 )
 
-const (
-	// maxFileGrowth is how many times as long as a rendering its file may be.
-	maxFileGrowth = 3
-	// diskSliceBytes is the most that is read or written between two calls of [Service.pace].
-	diskSliceBytes = 192 << 10
-)
+// maxFileGrowth is how many times as long as a rendering its file may be.
+const maxFileGrowth = 3
 
 // cacheFile holds the frames of one piece at some instants. It is only ever appended to,
 // so that an instant which changes a few blocks costs the disk only those.
@@ -29,7 +26,7 @@ func newCacheFile(dir string, serial uint64) *cacheFile {
 	return &cacheFile{path: filepath.Join(dir, strconv.FormatUint(serial, 10))}
 }
 
-// paceFunc is [Service.pace].
+// paceFunc is [Service.paceLater].
 type paceFunc func(ctx context.Context, w work, bytes int) error
 
 // read appends some stretches of the file to dst.
@@ -55,22 +52,17 @@ func (c *cacheFile) read(ctx context.Context, dst frames, layout []stretch, pace
 	return dst, nil
 }
 
-// sliced paces reads or writes. Short ones add up to a slice, since pacing has its own cost.
+// sliced makes paced reads or writes of a file's ReadAt or WriteAt.
 func sliced(ctx context.Context, transfer func([]byte, int64) (int, error), w work, pace paceFunc) func([]byte, int64) error {
-	var paid int
 	return func(p []byte, at int64) error {
-		for len(p) > 0 {
-			if paid == 0 {
-				if err := pace(ctx, w, diskSliceBytes); err != nil {
-					return err
-				}
-				paid = diskSliceBytes
-			}
-			n, err := transfer(p[:min(len(p), paid)], at)
-			if err != nil {
+		for slice := range slices.Chunk(p, tabBytes) {
+			if err := pace(ctx, w, len(slice)); err != nil {
 				return err
 			}
-			p, at, paid = p[n:], at+int64(n), paid-n
+			if _, err := transfer(slice, at); err != nil {
+				return err
+			}
+			at += int64(len(slice))
 		}
 		return nil
 	}

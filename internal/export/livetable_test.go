@@ -183,7 +183,7 @@ func (l *liveTable) spent(w work) int {
 		l.t.Fatal(err)
 	}
 	l.holder.metrics.paced[w] = prometheus.NewCounter(prometheus.CounterOpts{Name: "spent"})
-	return int(m.GetCounter().GetValue())
+	return int(m.GetCounter().GetValue()) + int(l.holder.tabs[w].Swap(0))
 }
 
 type liveNode struct {

@@ -90,7 +90,7 @@ func (s *Service) survey(ctx context.Context, rows Rows, span base.Span) (count 
 	if err != nil {
 		return 0, 0, err
 	}
-	return count, newest, s.pace(ctx, surveying, bytes)
+	return count, newest, s.paceLater(ctx, surveying, bytes)
 }
 
 // part is a stretch of a new rendering. from is where it lay in the old one, if it is reused.

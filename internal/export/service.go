@@ -65,6 +65,7 @@ const (
 // Service is one node's part in serving exports.
 type Service struct {
 	source   Source
+	tabs     tabs
 	pacer    pacer
 	log      *slog.Logger
 	metrics  *metrics
@@ -116,7 +117,7 @@ func New(cfg Config) (*Service, error) {
 		views:    make(chan *meta.View, 1),
 		stop:     stop,
 	}
-	cache.pace = s.pace
+	cache.pace = s.paceLater
 	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(s.homing, s.servePiece))
 	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(s.renders, s.render))
 	s.sweeper.Go(func() { s.sweep(ctx) })
