@@ -48,7 +48,7 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	}
 	fresh := c.Export == nil || c.Export.Snapshot == ""
 	if verdict := (meta.Result{Err: l.admit(fresh)}); verdict.Err != nil {
-		return verdict, nil
+		return verdict, nil //nolint:nilerr // a refusal is in the result
 	}
 	if !fresh {
 		return l.propose(ctx, &meta.Command{Claim: &c})

@@ -1,0 +1,89 @@
+package governor
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// crowd is a party's goroutines, which ask for one slice after another.
+type crowd struct {
+	party      Party
+	goroutines int
+	slice      time.Duration
+	from       time.Duration // when they begin
+	want       float64       // their part of all that is handed out in the last second
+}
+
+func TestPartiesTakeFairTurns(t *testing.T) {
+	const share, us = 0.25, time.Microsecond
+	for name, crowds := range map[string][]crowd{
+		"however many goroutines":  {{"a", 1, 200 * us, 0, 0.5}, {"b", 64, 200 * us, 0, 0.5}},
+		"however large the slices": {{"a", 2, 100 * us, 0, 0.5}, {"b", 2, 900 * us, 0, 0.5}},
+		"with no credit for being late": {
+			{"a", 2, 200 * us, 0, 0.5}, {"b", 2, 200 * us, time.Second, 0.5},
+		},
+		"and shared work gets more": {
+			{Everyone, 8, 200 * us, 0, 3. / 5}, {"a", 8, 200 * us, 0, 1. / 5}, {"b", 8, 200 * us, 0, 1. / 5},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				for i, got := range serve(t.Context(), share, crowds) {
+					if want := share * crowds[i].want; math.Abs(got.Seconds()/want-1) > 0.02 {
+						t.Errorf("party %q got %v of a second, want %.3fs", crowds[i].party, got, want)
+					}
+				}
+			})
+		})
+	}
+}
+
+// serve runs a queue for two seconds, and returns what each crowd was given in the second one.
+func serve(ctx context.Context, share float64, crowds []crowd) []time.Duration {
+	ctx, stop := context.WithCancel(ctx)
+	var q queue
+	q.init()
+	q.setShare(share)
+	began, got := time.Now(), make([]time.Duration, len(crowds))
+	var mu sync.Mutex
+	var working sync.WaitGroup
+	for i, c := range crowds {
+		for range c.goroutines {
+			working.Go(func() {
+				for time.Sleep(c.from); q.wait(ctx, c.party, c.slice) == nil; {
+					if mu.Lock(); time.Since(began) >= time.Second {
+						got[i] += c.slice
+					}
+					mu.Unlock()
+				}
+			})
+		}
+	}
+	for time.Since(began) < 2*time.Second { // as queue.run does, but on the test's clock
+		synctest.Wait()
+		time.Sleep(max(q.grant(), time.Microsecond))
+	}
+	stop()
+	working.Wait()
+	return got
+}
+
+func TestAWaiterThatGivesUpCostsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q queue
+		q.init()
+		q.setShare(1)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := q.wait(ctx, "a", time.Millisecond)
+		pause := q.grant()
+		if used, _ := q.account(); !errors.Is(err, context.DeadlineExceeded) || used != 0 || pause != 0 || len(q.lines) > 0 {
+			t.Errorf("it got %v and used %v, and the queue has %d lines", err, used, len(q.lines))
+		}
+	})
+}

@@ -1,0 +1,117 @@
+package governor
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// plant is a node whose live requests slow down once background work takes more than the room they leave.
+type plant struct {
+	steering
+	random  *rand.Rand
+	base    time.Duration // of a read, with no background work
+	room    float64       // in cores
+	demand  float64       // likewise
+	allowed float64
+}
+
+// eachPlant runs a test on plants that differ in their noise, and have had live traffic for a while.
+func eachPlant(t *testing.T, room float64, test func(p *plant)) {
+	for seed := uint64(0); seed < 50 && !t.Failed(); seed++ {
+		p := &plant{random: rand.New(rand.NewPCG(seed, 0)), base: time.Millisecond, room: room}
+		p.run(10 * time.Second)
+		p.demand = 64
+		if test(p); t.Failed() {
+			t.Logf("with seed %d", seed)
+		}
+	}
+}
+
+// run returns the background work that was done in each period.
+func (p *plant) run(d time.Duration) (used []float64) {
+	for range d / period {
+		o := observation{live: true, used: min(p.demand, p.allowed), throttled: p.demand > p.allowed}
+		slowdown := 1 + 4*max(0, o.used/p.room-1)
+		for i, part := range [signals]float64{Wake: 0.2, Read: 0.5, Peer: 0.3, Commit: 5} {
+			o.latency[i] = time.Duration(float64(p.base) * part * slowdown * (0.9 + 0.2*p.random.Float64()))
+		}
+		p.allowed, used = p.step(o), append(used, o.used)
+	}
+	return used
+}
+
+func mean(values []float64) (m float64) {
+	for _, v := range values {
+		m += v / float64(len(values))
+	}
+	return m
+}
+
+// keepsTo requires that work takes most of the room, and never much more.
+func (p *plant) keepsTo(t *testing.T, d time.Duration) {
+	t.Helper()
+	if used := p.run(d); mean(used) < 0.8*p.room || slices.Max(used) > 1.35*p.room {
+		t.Errorf("with room for %.2f cores, work took %.2f on average and %.2f at most", p.room, mean(used), slices.Max(used))
+	}
+}
+
+func TestItFindsTheRoom(t *testing.T) {
+	for _, room := range []float64{0.25, 1, 6} {
+		eachPlant(t, room, func(p *plant) {
+			p.run(3 * time.Second)
+			if p.keepsTo(t, time.Minute); p.crowded() {
+				t.Errorf("room for %.2f cores counts as crowded", room)
+			}
+		})
+	}
+}
+
+func TestItBacksOffWithinASecondAndComesBack(t *testing.T) {
+	eachPlant(t, 4, func(p *plant) {
+		p.run(10*time.Second + time.Duration(p.random.IntN(restEvery))*period)
+		p.room = 0.5
+		p.run(time.Second)
+		p.keepsTo(t, 10*time.Second)
+		p.room = 4
+		p.run(8 * time.Second)
+		p.keepsTo(t, 10*time.Second)
+	})
+}
+
+// Reads are now slower with no background work at all, which the governor must not blame on it for long.
+func TestItFollowsADoubledLoad(t *testing.T) {
+	eachPlant(t, 2, func(p *plant) {
+		p.run(20 * time.Second)
+		p.base, p.room = 2*p.base, 1
+		p.run(time.Second)
+		if most := slices.Max(p.run(20 * time.Second)); most > 1.35*p.room {
+			t.Errorf("work took %.2f cores while it learned the new baseline", most)
+		}
+		p.keepsTo(t, 20*time.Second)
+	})
+}
+
+func TestWorkGoesOnWhenThereIsNoRoom(t *testing.T) {
+	eachPlant(t, leastShare/2, func(p *plant) {
+		p.run(3 * time.Second)
+		if used := p.run(2 * crowdedPeriods * period); mean(used) < leastShare/2 || slices.Max(used) > leastShare || !p.crowded() {
+			t.Errorf("work took %.2f cores on average and %.2f at most, and crowded is %t", mean(used), slices.Max(used), p.crowded())
+		}
+		if share := p.step(observation{}); share != unlimited || p.crowded() {
+			t.Errorf("with no live traffic the share is %.2f, and crowded is %t", share, p.crowded())
+		}
+	})
+}
+
+func TestAShareThatIsNotUsedDoesNotGrow(t *testing.T) {
+	eachPlant(t, 1, func(p *plant) {
+		p.demand = 0.5
+		p.run(time.Minute)
+		p.demand = 64
+		if first := p.run(period)[0]; first > p.room {
+			t.Errorf("a rush was given %.2f cores at once", first)
+		}
+	})
+}

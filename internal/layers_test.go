@@ -1,0 +1,130 @@
+// Package internal holds only the test of the layers that docs/architecture.md describes.
+package internal
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const prefix = "github.com/quarrytide/tidemark/internal/"
+
+// pureImports are all that a package without I/O may import from outside this module.
+// Each has the names that it must not use, as a pattern.
+var pureImports = map[string]string{
+	"bytes": "", "cmp": "", "encoding/binary": "", "errors": "", "hash/crc32": "", "io": "", "iter": "",
+	"maps": "", "math": "", "math/bits": "", "net/url": "", "reflect": "", "regexp": "", "slices": "",
+	"sort": "", "strconv": "", "strings": "", "sync": "", "sync/atomic": "", "unicode": "", "unicode/utf8": "",
+	"github.com/go-json-experiment/json/jsontext": "", "github.com/tinylib/msgp/msgp": "",
+
+	"context": "With(Timeout|Deadline).*|AfterFunc",
+	"fmt":     "(Print|Scan).*",
+	"time":    "Now|Since|Until|Sleep|After.*|Tick|New.*|Local|LoadLocation",
+}
+
+type layer struct {
+	name     string
+	packages []string
+	pure     bool
+}
+
+// layers reads the table in the documentation, lowest layer first.
+func layers(t *testing.T) (all []layer) {
+	page, err := os.ReadFile("../docs/architecture.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, row := range regexp.MustCompile("(?m)^\\| (\\w+) \\| `(.*)` \\| (yes|no) \\|$").FindAllStringSubmatch(string(page), -1) {
+		all = append(all, layer{row[1], strings.Split(row[2], "`, `"), row[3] == "no"})
+	}
+	if !slices.ContainsFunc(all, func(l layer) bool { return l.pure }) {
+		t.Fatal("the table of layers was not found")
+	}
+	return all
+}
+
+// eachFile visits a package's files, other than its tests.
+func eachFile(t *testing.T, pkg string, visit func(path string, file *ast.File, imports []string)) {
+	paths, _ := filepath.Glob(pkg + "/*.go")
+	if len(paths) == 0 {
+		t.Errorf("there is no package %s", pkg)
+	}
+	for _, path := range paths {
+		if strings.HasSuffix(path, "_test.go") {
+			continue
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var imports []string
+		for _, spec := range file.Imports {
+			imported, _ := strconv.Unquote(spec.Path.Value)
+			imports = append(imports, imported)
+		}
+		visit(path, file, imports)
+	}
+}
+
+func TestNoPackageImportsAHigherLayer(t *testing.T) {
+	all := layers(t)
+	for height, l := range all {
+		for _, pkg := range l.packages {
+			eachFile(t, pkg, func(path string, _ *ast.File, imports []string) {
+				for _, imported := range imports {
+					name, ours := strings.CutPrefix(imported, prefix)
+					theirs := slices.IndexFunc(all, func(o layer) bool { return slices.Contains(o.packages, name) })
+					switch {
+					case !ours:
+					case pkg == "node" && theirs >= 0 && all[theirs].name == "Serving": // it assembles the process
+					case theirs > height || theirs < 0 && l.pure:
+						t.Errorf("%s imports %s, which is not in the %s layer or below", path, name, l.name)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestTheProtocolHasNoIOClocksOrGoroutines(t *testing.T) {
+	for _, l := range layers(t) {
+		for i := 0; l.pure && i < len(l.packages); i++ {
+			eachFile(t, l.packages[i], func(path string, file *ast.File, imports []string) {
+				for _, imported := range imports {
+					if _, pure := pureImports[imported]; !pure && !strings.HasPrefix(imported, prefix) {
+						t.Errorf("%s imports %s", path, imported)
+					}
+				}
+				for node := range ast.Preorder(file) {
+					if what := impurity(node); what != "" {
+						t.Errorf("%s uses %s", path, what)
+					}
+				}
+			})
+		}
+	}
+}
+
+func impurity(node ast.Node) string {
+	switch node := node.(type) {
+	case *ast.GoStmt:
+		return "a go statement"
+	case *ast.SelectorExpr:
+		if node.Sel.Name == "Go" {
+			return "a method that starts a goroutine"
+		}
+		if pkg, ok := node.X.(*ast.Ident); ok && pureImports[pkg.Name] != "" {
+			if banned, _ := regexp.MatchString("^("+pureImports[pkg.Name]+")$", node.Sel.Name); banned {
+				return pkg.Name + "." + node.Sel.Name
+			}
+		}
+	}
+	return ""
+}

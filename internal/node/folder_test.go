@@ -1,0 +1,86 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+func must(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// memberFolder returns the folder of node 2 of two.
+func memberFolder(t *testing.T) *folder {
+	f, err := openFolder(t.TempDir())
+	must(t, err)
+	t.Cleanup(func() { f.lock.Close() })
+	must(t, f.load(), os.Mkdir(f.data("log"), 0o700), f.update(func(id *identity) {
+		id.Node, id.Members = 2, []meta.Node{{ID: 1, Addr: "one:1"}, {ID: 2, Addr: "two:2"}}
+	}))
+	return f
+}
+
+func TestADamagedFolderIsNeverTakenForANewOne(t *testing.T) {
+	for name, damage := range map[string]func(*folder) error{
+		"no identity":      func(f *folder) error { return os.Remove(f.data("identity.json")) },
+		"half an identity": func(f *folder) error { return os.Truncate(f.data("identity.json"), 20) },
+		"condemned":        (*folder).condemn,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := memberFolder(t)
+			must(t, f.load(), damage(f))
+			if err := f.load(); !untrustworthy(err) {
+				t.Fatalf("loading it gave %v", err)
+			}
+		})
+	}
+}
+
+func TestAnotherFormatIsRefusedAndNotSetAside(t *testing.T) {
+	f := memberFolder(t)
+	must(t, f.update(func(id *identity) { id.Format++ }))
+	if err := f.load(); err == nil || untrustworthy(err) {
+		t.Fatalf("loading it gave %v", err)
+	}
+}
+
+func TestACopyIsNoticed(t *testing.T) {
+	f := memberFolder(t)
+	if must(t, f.load()); f.isCopy() {
+		t.Fatal("the original passes for a copy")
+	}
+	// File times are coarse, so the first copies may be as old as the original.
+	for range 10_000 {
+		copied := &folder{dir: filepath.Join(t.TempDir(), "copy")}
+		if must(t, os.CopyFS(copied.dir, os.DirFS(f.dir)), copied.load()); copied.isCopy() {
+			return
+		}
+	}
+	t.Fatal("a copy passes for the original")
+}
+
+func TestSetAsideDataStaysUntilTheClusterHasDoneWithIt(t *testing.T) {
+	f := memberFolder(t)
+	old := f.id()
+	must(t, f.condemn(), f.setAside(), f.load())
+	if id := f.id(); id.Node != 0 || id.Token == old.Token || !slices.Equal(id.Members, old.Members) || exists(f.data("log")) {
+		t.Fatalf("the new store is %+v", id)
+	}
+	for _, c := range []struct {
+		members []meta.Node
+		kept    int
+	}{{old.Members, 1}, {old.Members[:1], 0}} {
+		must(t, f.sweep(meta.NewView(meta.Catalog{Nodes: c.members})))
+		if logs, _ := filepath.Glob(filepath.Join(f.dir, "set-aside-*", "log")); len(logs) != c.kept {
+			t.Fatalf("with the members %v, what is left is %v", c.members, logs)
+		}
+	}
+}
