@@ -26,6 +26,7 @@ type Range struct {
 	Want       int   // replicas
 	Load       int64 // requests a second
 	Moving     *Move // under way
+	NewLeader  bool  // so Load is not yet to be trusted
 }
 
 // Move is one step for one range: add a replica, then remove one; or hand over leadership.
@@ -38,6 +39,7 @@ const (
 	// arrivalsPerNode bounds the replicas that are being copied to one node.
 	arrivalsPerNode = 2
 	// leaderMoves bounds the handovers of one plan, since each pauses its range's writes.
+	// A large cluster may make one for every two nodes.
 	leaderMoves = 16
 	// baseLoad is what leading an idle range counts for, in requests a second.
 	baseLoad = 100
@@ -66,8 +68,8 @@ func Plan(nodes []Node, ranges []Range) []Move {
 	handovers := 0
 	for r := range scattered(steady) {
 		if m, ok := p.spread(r); ok {
-			start(r, m)
-		} else if m, ok := p.shiftLeader(r); ok && handovers < leaderMoves {
+			start(r, p.keepPeersFew(r, m))
+		} else if m, ok := p.shiftLeader(r); ok && !r.NewLeader && handovers < max(leaderMoves, len(nodes)/2) {
 			handovers++
 			start(r, m)
 		}
@@ -122,21 +124,30 @@ type share struct {
 
 // planner counts what each node will have once the moves under way are done.
 type planner struct {
-	order    []Node
+	ranges   []Range
 	nodes    map[base.NodeID]Node
 	replicas map[base.NodeID]int
 	shares   map[share]int
 	arrivals map[base.NodeID]int
 	led      map[base.NodeID]int64 // load
+	peers    peers                 // nil until needed
+
+	takers []base.NodeID // may be given replicas
+	// ranked has the emptiest few takers for each table, until a count changes.
+	// Without it, a plan would look at every node for every range.
+	ranked map[base.TableID][]base.NodeID
 }
 
 func newPlanner(nodes []Node, ranges []Range) *planner {
 	p := &planner{
-		order: nodes, nodes: map[base.NodeID]Node{}, replicas: map[base.NodeID]int{},
+		ranges: ranges, nodes: map[base.NodeID]Node{}, replicas: map[base.NodeID]int{},
 		shares: map[share]int{}, arrivals: map[base.NodeID]int{}, led: map[base.NodeID]int64{},
+		ranked: map[base.TableID][]base.NodeID{},
 	}
 	for _, n := range nodes {
-		p.nodes[n.ID] = n
+		if p.nodes[n.ID] = n; n.Up && !n.Leaving && !n.Full {
+			p.takers = append(p.takers, n.ID)
+		}
 	}
 	for _, r := range ranges {
 		for _, member := range r.Descriptor.Replicas {
@@ -164,6 +175,7 @@ func (r Range) on(node base.NodeID) share {
 func (p *planner) adjust(r Range, node base.NodeID, by int) {
 	p.replicas[node] += by
 	p.shares[r.on(node)] += by
+	clear(p.ranked)
 }
 
 func (p *planner) count(r Range, m Move) {
@@ -190,17 +202,35 @@ func (p *planner) byFullness(r Range) func(a, b base.NodeID) int {
 
 // emptiest returns the best node for another replica of r, or zero if there is none for now.
 func (p *planner) emptiest(r Range) base.NodeID {
-	var best base.NodeID
-	compare := p.byFullness(r)
-	for _, n := range p.order {
-		if _, present := r.Descriptor.On(n.ID); n.Up && !n.Leaving && !n.Full && !present && (best == 0 || compare(n.ID, best) < 0) {
-			best = n.ID
+	for _, id := range p.rank(r) {
+		if _, present := r.Descriptor.On(id); present {
+			continue
 		}
+		if p.arrivals[id] < arrivalsPerNode {
+			return id
+		}
+		break
 	}
-	if p.arrivals[best] >= arrivalsPerNode {
-		return 0
+	return 0
+}
+
+// rank returns the emptiest takers for r's table, in order: more than r has replicas, if there are that many.
+func (p *planner) rank(r Range) []base.NodeID {
+	table, count := r.on(0).table, len(r.Descriptor.Replicas)+1
+	if len(p.ranked[table]) >= min(count, len(p.takers)) {
+		return p.ranked[table]
 	}
-	return best
+	var few []base.NodeID
+	compare := p.byFullness(r)
+	for _, id := range p.takers {
+		at := len(few)
+		for at > 0 && compare(id, few[at-1]) < 0 {
+			at--
+		}
+		few = slices.Insert(few, at, id)[:min(len(few)+1, count)]
+	}
+	p.ranked[table] = few
+	return few
 }
 
 // staying reports whether a node is a member that is not on its way out.

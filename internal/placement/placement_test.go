@@ -207,3 +207,58 @@ func TestANewTableNeedsAMajority(t *testing.T) {
 		t.Errorf("chose %v with one node up", got)
 	}
 }
+
+// BenchmarkPlan times what the meta leader does twice a second when nothing needs to move.
+func BenchmarkPlan(b *testing.B) {
+	const nodes = 256
+	c := newCluster(nil, nodes, 20_000)
+	for i := range c.ranges {
+		r := &c.ranges[i]
+		for j := range r.Descriptor.Replicas {
+			r.Descriptor.Replicas[j].ID = base.ReplicaID((i+j*85)%nodes + 1)
+		}
+		r.Leader = r.Descriptor.Replicas[0].ID.Node()
+	}
+	for b.Loop() {
+		if moves := Plan(c.nodes, c.ranges); len(moves) > 0 {
+			b.Fatalf("%d moves in an even cluster", len(moves))
+		}
+	}
+}
+
+func TestANodeHasEnoughPeersAndFewMore(t *testing.T) {
+	const nodes = 256
+	c := newCluster(t, nodes, 8*nodes)
+	// In lockstep, moves would fall into a pattern that a real cluster never has.
+	random := rand.New(rand.NewPCG(1, 2))
+	for moves := Plan(c.nodes, c.ranges); len(moves) > 0; moves = Plan(c.nodes, c.ranges) {
+		for _, m := range moves {
+			if random.IntN(3) == 0 {
+				c.carryOut(m)
+			}
+		}
+	}
+	c.wantEven(c.ranges, nodes)
+	all := peers{}
+	for _, r := range c.ranges {
+		all.add(r, Move{})
+	}
+	var counts []int
+	for _, others := range all {
+		counts = append(counts, len(others))
+	}
+	slices.Sort(counts)
+	if median := counts[nodes/2]; median < enoughPeers || median > 2*enoughPeers {
+		t.Errorf("peers by node: %v", counts)
+	}
+}
+
+func TestARangeWithANewLeaderKeepsItButMaySpread(t *testing.T) {
+	c := newCluster(t, 4, 32)
+	for i := range c.ranges {
+		c.ranges[i].NewLeader = true
+	}
+	if moves := Plan(c.nodes, c.ranges); len(moves) != arrivalsPerNode || moves[0].Add != 4 || moves[1].Add != 4 {
+		t.Errorf("moves: %+v", moves)
+	}
+}
