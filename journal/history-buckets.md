@@ -1,0 +1,69 @@
+# How history is bucketed
+
+## Problem
+
+Each old version is seen by a run of pins. When they have all ended it must go within seconds, even while a slow partner
+holds an older pin. How it is filed decides what a release costs, and how many places a scan must look in.
+
+## Options
+
+- **Oldest and newest pin** (`1d38571`). With P pins a range has up to P²/2 buckets, and a scan visits up to P²/4.
+  A bucket is useless all at once, so a release is a range deletion.
+- **Newest pin alone** (`de0256d`, removed by `e9b2175`). P buckets, which a scan filters by timestamp. While an older pin
+  lives, a release must sweep them, 1,000 versions to a command so that writes can pass.
+
+Both ran in the product, under `BenchmarkHistory` in `internal/e2e`: one node, 256 MB in 24 ranges, 1.08 writes a row in
+transactions of 500, the instants spread over the first 0.2. Then all instants but the oldest end at once, and then that one.
+Each pair is *oldest and newest / newest alone*. They are medians of three runs on a very busy machine, not all at the
+same time, so CPU figures within 25% are equal. Release times have about 0.2 s of polling in them.
+
+| Row bytes | Skew | Instants | Held MB (both) | CPU µs a write | Oldest export, MB a CPU second | Middle export | Release of the others, s | History files 10 s later, MB | Release of the last, s |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 256 | uniform | 0 | | 20 | | | | | |
+| 256 | uniform | 1 | 170 | 26 / 23 | 71 / 83 | | | | 0.10 / 0.17 |
+| 256 | uniform | 40 | 201 | 27 / 27 | 62 / 69 | 75 / 66 | 0.13 / 0.91 | 82 / 99 | 0.18 / 0.26 |
+| 256 | uniform | 160 | 202 | 29 / 29 | 72 / 55 | 72 / 73 | 0.17 / 0.91 | 83 / 100 | 0.21 / 0.16 |
+| 256 | Zipf | 0 | | 13 | | | | | |
+| 256 | Zipf | 1 | 61 | 13 / 11 | 91 / 88 | | | | 0.17 / 0.20 |
+| 256 | Zipf | 40 | 83 | 16 / 14 | 91 / 79 | 83 / 78 | 0.16 / 0.48 | 30 / 42 | 0.18 / 0.16 |
+| 256 | Zipf | 160 | 88 | 19 / 17 | 86 / 74 | 76 / 79 | 0.23 / 0.54 | 30 / 45 | 0.11 / 0.11 |
+| 1667 | uniform | 0 | | 48 | | | | | |
+| 1667 | uniform | 1 | 169 | 62 / 70 | 66 / 70 | | | | 0.06 / 0.26 |
+| 1667 | uniform | 40 | 200 | 75 / 70 | 63 / 67 | 81 / 88 | 0.12 / 0.21 | 187 / 190 | 0.16 / 0.21 |
+| 1667 | uniform | 160 | 200 | 87 / 92 | 81 / 59 | 61 / 75 | 0.12 / 0.23 | 164 / 190 | 0.11 / 0.11 |
+| 1667 | Zipf | 0 | | 31 | | | | | |
+| 1667 | Zipf | 1 | 67 | 34 / 34 | 79 / 88 | | | | 0.22 / 0.06 |
+| 1667 | Zipf | 40 | 92 | 42 / 43 | 67 / 75 | 113 / 124 | 0.16 / 0.26 | 63 / 87 | 0.12 / 0.22 |
+| 1667 | Zipf | 160 | 98 | 61 / 59 | 68 / 75 | 90 / 114 | 0.20 / 0.22 | 63 / 93 | 0.21 / 0.10 |
+
+No write took over 0.1 s during a release, in either. Ten seconds after the last, neither had any history on disk.
+
+## Decision
+
+Oldest and newest pin. Writes and exports cost the same either way, even with 160 instants: an export's time goes into
+rendering and compressing, not seeking. The difference is the release. Sweeping 785,000 narrow versions took four times
+as long as sweeping 120,000 wide ones, and a production node would have over 100 million. The sweep's own deletions
+also made the files grow. And exact buckets name the rows that differ between two instants, which patches use.
+
+![Bytes held over a night](history-buckets.svg)
+
+The night has 40 partners at 40 instants and one slow partner, under 1.08 uniform writes a row (`913e666`). The solid line is
+`history_bytes`, for one copy. The dashed line is not measured: it is the writes since the oldest export began. The copies
+were right; the latency gates failed, on a machine that other jobs were using.
+
+    tidemark bench --dev 3 --rows 500000 --ranges 32 --writes 5000 --reads 500 --skew 0 --mix transfer=1 \
+        --warmup 5s --baseline 5s --start staggered --link-mb 1 --slow 108s --json |
+        python3 journal/history-buckets.py > journal/history-buckets.svg
+
+## Wrong guesses
+
+- **That the scan would be the price.** The price was the number of deletions: one for each bucket in each range, so 12,880
+  with 160 instants. Keys now begin with the range, and one deletion takes a run of buckets (`43f595d`).
+  Buckets from before a split still go one by one; with all of them split, the worst write took 57 ms.
+- **That a flush gives the disk back.** Pebble drops only files that lie wholly under a deletion, in a lower level. After 40
+  instants an idle store stayed at 205 MB, where its rows alone took 125. Now the store compacts such spans itself (`7b2ea42`).
+  That replaces the flush 2 s after every deletion, which a night of confirmations would have set off all the time.
+- **That free space is enough for the disk guard to go by.** On a 256 MB disk filling at 18 MB/s, writes were refused before the
+  ended instants had freed anything. The guard now looks three seconds ahead.
+- **That only the number of ranges limits what progress frees.** Four pieces that share a slow link finish together, so
+  confirmations lagged by four pieces: 0.45 of a 51 MB table was held, against 0.30 with one piece at a time.
