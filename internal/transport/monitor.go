@@ -11,10 +11,12 @@ const (
 	silentTicks  = 10 // a peer that is pinged and says nothing for this long is given up
 	redialTicks  = 3  // frames wait this long for a broken connection to be made again
 
-	writesPerCore = 3000 // a second; above this, writes are spaced
+	// Above writesPerCore a second, or leastWrites on a small machine, writes are spaced.
+	writesPerCore = 1000
+	leastWrites   = 4000
 	minWriteGap   = 50 * time.Microsecond
 	firstWriteGap = 250 * time.Microsecond
-	maxWriteGap   = time.Millisecond
+	maxWriteGap   = 3 * time.Millisecond
 )
 
 var (

@@ -112,7 +112,7 @@ func New(cfg Config) (*Transport, error) {
 		tls:         tlsConfig,
 		log:         cfg.Logger,
 		started:     time.Now(),
-		writeBudget: float64(writesPerCore * runtime.GOMAXPROCS(0)),
+		writeBudget: float64(max(leastWrites, writesPerCore*runtime.GOMAXPROCS(0))),
 		peers:       make(map[string]*peer),
 		links:       make(map[*link]struct{}),
 	}
