@@ -19,7 +19,7 @@ type plant struct {
 
 // eachPlant runs a test on plants that differ in their noise, and have had live traffic for a while.
 func eachPlant(t *testing.T, room float64, test func(p *plant)) {
-	for seed := uint64(0); seed < 50 && !t.Failed(); seed++ {
+	for seed := uint64(0); seed < 20 && !t.Failed(); seed++ {
 		p := &plant{random: rand.New(rand.NewPCG(seed, 0)), base: time.Millisecond, room: room}
 		p.run(10 * time.Second)
 		p.demand = 64

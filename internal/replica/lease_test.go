@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,14 +19,17 @@ func (r *rig) inject(from, to base.NodeID, m raftpb.Message) {
 }
 
 // wouldVote cuts every link, and reports whether a node answers a well-qualified candidate with a yes.
-func (r *rig) wouldVote(voter, candidate base.NodeID) (granted bool) {
+func (r *rig) wouldVote(voter, candidate base.NodeID) bool {
+	var granted atomic.Bool
 	r.lose(func(from, _ base.NodeID, m *message) bool {
-		granted = granted || from == voter && m.Type == raftpb.MsgPreVoteResp && !m.Reject
+		if from == voter && m.Type == raftpb.MsgPreVoteResp && !m.Reject {
+			granted.Store(true)
+		}
 		return true
 	})
 	r.inject(candidate, voter, raftpb.Message{Type: raftpb.MsgPreVote, Term: 99, LogTerm: 98, Index: 99})
 	synctest.Wait()
-	return granted
+	return granted.Load()
 }
 
 func TestALeaseNeedsNoMessagesAndRunsOut(t *testing.T) {
