@@ -15,7 +15,7 @@ holds an older pin. How it is filed decides what a release costs, and how many p
 Both ran in the product, under `BenchmarkHistory` in `internal/e2e`: one node, 256 MB in 24 ranges, 1.08 writes a row in
 transactions of 500, the instants spread over the first 0.2. Then all instants but the oldest end at once, and then that one.
 Each pair is *oldest and newest / newest alone*. They are medians of three runs on a very busy machine, not all at the
-same time, so CPU figures within 25% are equal. Release times have about 0.2 s of polling in them.
+same time, so CPU figures within about a third are equal. Release times have about 0.2 s of polling in them.
 
 | Row bytes | Skew | Instants | Held MB (both) | CPU µs a write | Oldest export, MB a CPU second | Middle export | Release of the others, s | History files 10 s later, MB | Release of the last, s |
 |--:|---|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -61,7 +61,7 @@ were right; the latency gates failed, on a machine that other jobs were using.
   with 160 instants. Keys now begin with the range, and one deletion takes a run of buckets (`43f595d`).
   Buckets from before a split still go one by one; with all of them split, the worst write took 57 ms.
 - **That a flush gives the disk back.** Pebble drops only files that lie wholly under a deletion, in a lower level. After 40
-  instants an idle store stayed at 205 MB, where its rows alone took 125. Now the store compacts such spans itself (`7b2ea42`).
+  instants an idle store was still at 205 MB ten seconds on, where its rows alone took 125. Now the store compacts such spans itself (`7b2ea42`).
   That replaces the flush 2 s after every deletion, which a night of confirmations would have set off all the time.
 - **That free space is enough for the disk guard to go by.** On a 256 MB disk filling at 18 MB/s, writes were refused before the
   ended instants had freed anything. The guard now looks three seconds ahead.

@@ -30,4 +30,4 @@ separately, and a crash could keep an overwrite and lose the version that it rep
 
 - Excising a span that overlaps the memtable stalled all commits for 130 to 240 ms. We use range deletions (under 3 ms).
 - A range deletion frees nothing until it is flushed, and deleting part of a file frees nothing at all.
-  So the store flushes 2 s after one, and cuts its files where history begins and ends.
+  So the store cuts its files where history begins and ends, and [compacts what was deleted](history-buckets.md).
