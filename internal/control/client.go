@@ -19,6 +19,9 @@ const (
 	quickTry = 500 * time.Millisecond
 	// oracleTime bounds the wait for a batch of timestamps. Its callers hold locks, and will ask again.
 	oracleTime = 600 * time.Millisecond
+	// batchesPerSecond bounds the requests for timestamps of all nodes together. Unbounded, a fast
+	// network would make every transaction a batch of its own, and the leader's load would grow with theirs.
+	batchesPerSecond = 20_000
 )
 
 // Client finds the meta leader and asks it things.
@@ -28,6 +31,7 @@ type Client struct {
 	local      atomic.Pointer[Leader]
 	leader     atomic.Pointer[string] // the address that last answered
 	turn       atomic.Uint32
+	batchEvery atomic.Int64 // a duration
 
 	mu       sync.Mutex
 	next     *batch // gathers callers while a request for timestamps is under way
@@ -39,6 +43,15 @@ func NewClient(t *transport.Transport, candidates func() []string) *Client {
 	c := &Client{transport: t, candidates: candidates}
 	c.leader.Store(new(""))
 	return c
+}
+
+// ShareOracle tells the client how many nodes ask for timestamps.
+func (c *Client) ShareOracle(nodes int) {
+	gap := time.Duration(nodes) * time.Second / batchesPerSecond
+	if gap < time.Millisecond {
+		gap = 0 // a sleep may last a millisecond however short it is meant to be
+	}
+	c.batchEvery.Store(int64(gap))
 }
 
 // Call asks the meta leader, until it answers or ctx ends. A refusal is returned as the error.
@@ -146,11 +159,13 @@ func (c *Client) fetchTimestamps() {
 		if b == nil {
 			return
 		}
+		next := time.Now().Add(time.Duration(c.batchEvery.Load()))
 		ctx, cancel := context.WithTimeout(context.Background(), oracleTime)
 		resp, err := c.Call(ctx, &Request{Timestamps: b.size})
 		cancel()
 		b.first, b.err = resp.Result.TS, err
 		close(b.done)
+		time.Sleep(time.Until(next))
 	}
 }
 

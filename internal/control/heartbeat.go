@@ -16,6 +16,10 @@ import (
 const (
 	// ViewTime is how long after sending a heartbeat a node may act on the answer.
 	ViewTime = 4 * time.Second
+	// MapPage is about the most entries of the range map in one briefing. One that has
+	// more than this, with the meta group's, may have left the rest for the next.
+	// A whole large map for every node would take the leader longer than they wait for it.
+	MapPage = 1000
 	// downAfter is the silence after which a node counts as down.
 	downAfter = 2 * time.Second
 )
@@ -35,6 +39,7 @@ type rangeReport struct {
 	load     int64
 	moving   *placement.Move
 	restAt   time.Time // it is left alone until then, so that the map can catch up
+	handedAt time.Time // of its last handover
 }
 
 func lookup[K comparable, V any](m map[K]*V, key K) *V {
@@ -70,16 +75,13 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	var news []meta.Range
 	var cluster string
 	l.inspect(func(m *meta.Machine) {
-		cluster, members, b.Map = m.Catalog.Cluster, slices.Clone(m.Catalog.Nodes), m.MapVersion
+		cluster, members = m.Catalog.Cluster, slices.Clone(m.Catalog.Nodes)
 		if hb.Catalog != m.Catalog.Version {
 			b.Catalog = new(meta.Catalog)
 			_, _ = b.Catalog.UnmarshalMsg(machine.Encode(nil, &m.Catalog)) // a deep copy
 		}
-		for i := 0; hb.Map != m.MapVersion && i < len(m.Ranges); i++ {
-			if m.Ranges[i].Version > hb.Map {
-				b.Ranges = append(b.Ranges, m.Ranges[i])
-			}
-		}
+		changed, reached := m.Ranges.Since(hb.Map, m.MapVersion, MapPage)
+		b.Ranges, b.Map = append(b.Ranges, changed...), reached
 		for i := 0; hb.Survey != nil && i < len(hb.Survey.Led); i++ {
 			if r := hb.Survey.Led[i].Range; r.Descriptor.ID != base.MetaRange && m.Ranges.IsNews(r) {
 				news = append(news, r)

@@ -19,8 +19,8 @@ const (
 	// Once calmPlans in a row have found nothing to do, only one round in calmPlans makes a plan.
 	calmPlans   = 10
 	balanceTime = 20 * time.Second
-	// A range rests after a handover for long enough that its load is measured anew,
-	// and after a failure for long enough not to spin.
+	// A range keeps a new leader for long enough that its load is measured anew,
+	// and rests after a failure for long enough not to spin.
 	restAfterHandover = 3 * time.Second
 	restAfterFailure  = 500 * time.Millisecond
 	// wideMeta is the size of the meta group in a cluster that has that many nodes.
@@ -67,6 +67,8 @@ func (l *Leader) leaving(n meta.Node) bool { return !n.Staying() || l.silence(n.
 
 // forPlanner returns the planner's input, and whether anything is under way. The caller holds l.mu.
 func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []placement.Range, busy bool) {
+	now := time.Now()
+	ranges = make([]placement.Range, 0, len(s.ranges))
 	for _, n := range s.members {
 		r := l.nodes[n.ID]
 		nodes = append(nodes, placement.Node{
@@ -80,10 +82,11 @@ func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []place
 		}
 		report := lookup(l.ranges, r.Descriptor.ID)
 		planned := placement.Range{Descriptor: r.Descriptor, Leader: r.Leader, Want: s.want(r), Load: report.load, Moving: report.moving}
-		if busy = busy || planned.Moving != nil; planned.Moving == nil && time.Now().Before(report.restAt) {
+		planned.NewLeader = now.Sub(report.handedAt) < restAfterHandover
+		if busy = busy || planned.Moving != nil; planned.Moving == nil && now.Before(report.restAt) {
 			planned.Moving = &placement.Move{}
 		}
-		if report.leader != 0 && time.Since(report.heard) < downAfter {
+		if report.leader != 0 && now.Sub(report.heard) < downAfter {
 			planned.Leader = report.leader
 		}
 		ranges = append(ranges, planned)
@@ -104,17 +107,20 @@ func (l *Leader) place() {
 	if skip {
 		return
 	}
-	if len(news) > 0 {
-		if _, err := l.propose(l.ctx, &meta.Command{Ranges: news}); err != nil {
+	for some := range slices.Chunk(news, MapPage) { // a briefing cannot divide one version of the map
+		if _, err := l.propose(l.ctx, &meta.Command{Ranges: some}); err != nil {
 			return
 		}
 	}
 
 	s := l.situation()
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	nodes, ranges, busy := l.forPlanner(s)
-	moves := placement.Plan(nodes, ranges)
+	l.mu.Unlock()
+	moves := placement.Plan(nodes, ranges) // without the lock, which heartbeats need
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if busy || len(moves) > 0 {
 		l.calm = 0
 	}
@@ -148,7 +154,7 @@ func (l *Leader) carryOut(move placement.Move, report *rangeReport) {
 	if err != nil {
 		report.restAt = time.Now().Add(restAfterFailure)
 	} else if move.Lead != 0 {
-		report.leader, report.restAt = move.Lead, time.Now().Add(restAfterHandover)
+		report.leader, report.handedAt = move.Lead, time.Now()
 	}
 }
 

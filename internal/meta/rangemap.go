@@ -31,6 +31,9 @@ func (m RangeMap) firstEndingAfter(key base.Key) int {
 func (m RangeMap) bounds(span base.Span) (first, end int) {
 	first = m.firstEndingAfter(span.Start)
 	rest := m[first:]
+	if len(rest) > 0 && rest[0].Descriptor.Span == span {
+		return first, first + 1 // as for nearly every report
+	}
 	return first, first + sort.Search(len(rest), func(i int) bool { return rest[i].Descriptor.Span.Start >= span.End })
 }
 
@@ -46,6 +49,31 @@ func (m RangeMap) Find(key base.Key) (Range, bool) {
 func (m RangeMap) Overlapping(span base.Span) RangeMap {
 	first, end := m.bounds(span)
 	return m[first:end]
+}
+
+// Since returns the entries that changed after one version of the map and up to another, in key order.
+// If more than page changed, it stops short, at the first version that makes a full page.
+func (m RangeMap) Since(after, upTo uint64, page int) (news []Range, reached uint64) {
+	if after >= upTo {
+		return nil, upTo
+	}
+	var versions []uint64
+	for i := range m {
+		if m[i].Version > after {
+			versions = append(versions, m[i].Version)
+		}
+	}
+	if len(versions) > page {
+		slices.Sort(versions)
+		upTo = versions[page-1]
+	}
+	news = make([]Range, 0, min(len(versions), page))
+	for i := range m {
+		if after < m[i].Version && m[i].Version <= upTo {
+			news = append(news, m[i])
+		}
+	}
+	return news, upTo
 }
 
 // IsNews reports whether r says anything that the map does not know.

@@ -61,3 +61,45 @@ func TestTheMapEndsUpRightWhateverOrderNewsComesIn(t *testing.T) {
 		equal(t, "map", m, truth)
 	}
 }
+
+func TestACopyCatchesUpPageByPageWhileTheMapChanges(t *testing.T) {
+	const page, mostPerVersion = 4, 3
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		truth, version := RangeMap{entry(2, "a", "z", 1)}, uint64(1)
+		truth[0].Version = version
+		split := func() { // the halves come in one version, or the left one in the next
+			version++
+			at := base.Key(rune('a' + random.IntN(25)))
+			left, _ := truth.Find(at)
+			left.Descriptor.Generation++
+			left.Version = version
+			right := left
+			right.Descriptor.ID, right.Descriptor.Span.Start, left.Descriptor.Span.End = base.RangeID(version+1), at, at
+			if truth.Update(right); left.Descriptor.Span.Start != at {
+				version += random.Uint64N(2)
+				left.Version = version
+				truth.Update(left)
+			}
+		}
+		for range 30 {
+			split()
+		}
+
+		var copied RangeMap
+		for seen, more := uint64(0), true; more; {
+			if random.IntN(3) == 0 {
+				split()
+			}
+			var news []Range
+			news, seen = truth.Since(seen, version, page)
+			if more = len(news) >= page; len(news) >= page+mostPerVersion || !more && seen != version {
+				t.Fatalf("seed %d: %d entries reach version %d of %d", seed, len(news), seen, version)
+			}
+			for _, r := range news {
+				copied.Update(r)
+			}
+		}
+		equal(t, "copy", copied, truth)
+	}
+}

@@ -81,15 +81,20 @@ func (n *Node) Refresh(ctx context.Context) (*meta.View, error) {
 
 func (n *Node) heartbeatLoop(m *member) {
 	b := &n.briefing
-	var activity []meta.Activity
 	for {
 		b.mu.Lock()
 		answered := b.next
 		b.next = make(chan struct{})
 		b.mu.Unlock()
 
-		for activity = n.exports.TakeActivity(); !n.heartbeat(m, activity); {
-			time.Sleep(retryPause / 4)
+		for activity := n.exports.TakeActivity(); ; time.Sleep(retryPause / 4) {
+			heard, current := n.heartbeat(m, activity)
+			if current {
+				break
+			}
+			if heard {
+				activity = n.exports.TakeActivity()
+			}
 		}
 		close(answered)
 
@@ -102,8 +107,8 @@ func (n *Node) heartbeatLoop(m *member) {
 	}
 }
 
-// heartbeat reports to the meta leader, and says whether the node is now up to date.
-func (n *Node) heartbeat(m *member, activity []meta.Activity) bool {
+// heartbeat reports to the meta leader, and says whether that heard, and whether the node is now up to date.
+func (n *Node) heartbeat(m *member, activity []meta.Activity) (heard, current bool) {
 	id, sent := n.folder.id(), uptime()
 	hb := &control.Heartbeat{
 		Cluster: id.Cluster, Node: id.Node, Seq: m.host.Log.Seq(), Clock: n.clock.now(), Map: n.briefing.mapSeen,
@@ -121,22 +126,27 @@ func (n *Node) heartbeat(m *member, activity []meta.Activity) bool {
 		n.fail(err)
 	case err != nil:
 		m.keeper.survey.CompareAndSwap(nil, hb.Survey)
-		return false
+		return false, false
 	case resp.Briefing.Stranger:
 		n.leave(old)
 	}
 	n.absorb(m, resp.Briefing)
 	if resp.Briefing.Clock == 0 {
-		return false
+		return true, false
 	}
 	n.clock.set(resp.Briefing.Clock)
-	n.briefing.goodTo.Store(int64(sent + control.ViewTime))
-	return true
+	// A map that lags does no harm, but a node that was away may have gaps in it until the last page.
+	current = len(resp.Briefing.Ranges) <= control.MapPage
+	if current || int64(sent) < n.briefing.goodTo.Load() {
+		n.briefing.goodTo.Store(int64(sent + control.ViewTime))
+	}
+	return true, current
 }
 
 func (n *Node) absorb(m *member, b *control.Briefing) {
 	if b.Catalog != nil {
 		n.book.Learn(b.Catalog.Nodes)
+		n.meta.ShareOracle(len(b.Catalog.Nodes))
 	}
 	n.book.SetDown(b.Down)
 	n.briefing.full.Store(&b.Full)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	mathrand "math/rand/v2"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -15,6 +16,9 @@ import (
 
 const (
 	initTime = 20 * time.Second
+	// joinSample is how many addresses a new node asks at a time. Hundreds of nodes
+	// that each asked all the others would leave no time for the init command.
+	joinSample = 5
 	// maxSegmentBytes is the largest piece of an export. A resume renders one before its first byte.
 	maxSegmentBytes = 4 << 20
 )
@@ -35,7 +39,8 @@ func (n *Node) self() meta.Node {
 func (n *Node) join(ctx context.Context) error {
 	n.Logger.Info("waiting to join a cluster, or for the init command")
 	for {
-		for _, t := range n.canvass(ctx, n.addresses(n.folder.id().Members)) {
+		addrs := n.addresses(n.folder.id().Members)
+		for _, t := range n.canvass(ctx, sample(addrs, joinSample)) {
 			if t.Cluster == "" {
 				continue
 			}
@@ -55,6 +60,12 @@ func (n *Node) join(ctx context.Context) error {
 		case <-time.After(retryPause):
 		}
 	}
+}
+
+// sample shuffles some addresses, and returns up to count of them.
+func sample(addrs []string, count int) []string {
+	mathrand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return addrs[:min(count, len(addrs))]
 }
 
 // found makes this store the first member of a new cluster. The meta group's first state goes into

@@ -19,6 +19,8 @@ const (
 	keepEvery   = 200 * time.Millisecond
 	surveyEvery = 500 * time.Millisecond
 	choreTime   = 5 * time.Second
+	// hurriesPerSecond bounds the early heartbeats of all nodes together, for when all have news at once.
+	hurriesPerSecond = 500
 
 	// A small table splits early, at splitStep for each range that it has. That spreads it over
 	// the nodes, and lets an export's progress release it in small steps.
@@ -40,6 +42,7 @@ type keeper struct {
 
 	wards      map[*replica.Replica]*ward
 	surveyedAt time.Duration
+	hurriedAt  time.Duration
 
 	survey       atomic.Pointer[control.Survey] // waiting for the next heartbeat
 	historyBytes atomic.Int64
@@ -135,7 +138,8 @@ func (k *keeper) round(view *meta.View, urgent bool) {
 		k.surveyedAt = uptime()
 		k.survey.Store(k.takeSurvey(view))
 	}
-	if urgent {
+	if urgent && uptime()-k.hurriedAt >= time.Duration(len(view.Nodes))*time.Second/hurriesPerSecond {
+		k.hurriedAt = uptime()
 		k.node.briefing.request()
 	}
 }

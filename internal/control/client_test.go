@@ -1,0 +1,61 @@
+package control
+
+import (
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/peer"
+	"github.com/quarrytide/tidemark/internal/transport"
+)
+
+func TestANodeKeepsToItsShareOfTheOracle(t *testing.T) {
+	const nodes, callers, each = 256, 8, 10
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	addr := listener.Addr().String()
+	wire, err := transport.New(transport.Config{Addr: addr, Secret: []byte("sixteen bytes or more"), Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer wire.Close()
+	var batches, issued atomic.Int64
+	wire.Handle(peer.Meta, func(body []byte, reply func([]byte, error)) {
+		var req Request
+		_, err := req.UnmarshalMsg(body)
+		batches.Add(1)
+		first := issued.Add(int64(req.Timestamps)) - int64(req.Timestamps) + 1
+		reply(machine.Encode(nil, &Response{Result: meta.Result{TS: base.Timestamp(first)}}), err)
+	})
+	wire.Listen(listener)
+
+	c := NewClient(wire, func() []string { return []string{addr} })
+	c.ShareOracle(nodes)
+	began := time.Now()
+	var seen sync.Map
+	var calling sync.WaitGroup
+	for range callers {
+		calling.Go(func() {
+			for range each {
+				floor := base.Timestamp(issued.Load())
+				ts, err := c.Timestamp(t.Context())
+				if _, twice := seen.LoadOrStore(ts, nil); err != nil || twice || ts <= floor {
+					t.Errorf("got %d (twice: %v, error: %v) after %d was issued", ts, twice, err, floor)
+				}
+			}
+		})
+	}
+	calling.Wait()
+	// A slow machine only raises the allowance.
+	if allowed := 1 + int64(time.Since(began).Seconds()*batchesPerSecond/nodes); batches.Load() > allowed {
+		t.Errorf("%d batches, where the node's share was %d", batches.Load(), allowed)
+	}
+}
