@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/control"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/machine"
@@ -18,10 +17,7 @@ import (
 
 // The methods in this file are called only after a successful View, so the node is a member.
 
-const (
-	commitTime = 10 * time.Second
-	splitTime  = 25 * time.Second
-)
+const commitTime = 10 * time.Second
 
 // Self implements [api.Cluster].
 func (n *Node) Self() base.NodeID {
@@ -80,28 +76,6 @@ func (n *Node) checkRoom(req txn.Request) error {
 			return base.Errorf(base.Unavailable, "the disk is full on nodes %v: writes resume when there is room", full)
 		}
 	}
-	return nil
-}
-
-// SplitTable implements [api.Cluster].
-func (n *Node) SplitTable(ctx context.Context, keys []base.Key) error {
-	ctx, cancel := context.WithTimeout(ctx, splitTime)
-	defer cancel()
-	// From the right, so that each split goes to a range that already has a leader.
-	for _, key := range slices.Backward(slices.Sorted(slices.Values(keys))) {
-		for {
-			reply := n.member.Load().Send(ctx, time.Second, ranges.Command{Key: key, Split: &ranges.Split{Right: control.NewRangeID()}})[0]
-			if reply.Err == nil && reply.Status == ranges.OK {
-				break
-			}
-			if sleep(ctx, retryPause/10) != nil {
-				return base.Errorf(base.Unavailable, "not all of the splits could be made in time; asking again is safe")
-			}
-		}
-	}
-	// The ranges exist now. If they are not yet spread out, they soon will be.
-	_, _ = n.meta.Call(ctx, &control.Request{Balance: true})
-	_, _ = n.Refresh(ctx)
 	return nil
 }
 
