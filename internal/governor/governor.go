@@ -115,7 +115,7 @@ func (g *Governor) steer(ctx context.Context) {
 			o.latency[i] = quantile(taken[i], quantiles[i])
 		}
 		share := steering.step(o)
-		g.queue.setShare(share)
+		g.queue.setShare(share, steering.margin())
 		g.live.Store(o.live)
 		if report, ready := reporter.add(taken, o.used); ready {
 			report.Share, report.Crowded = share, steering.crowded()

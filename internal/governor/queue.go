@@ -15,16 +15,15 @@ type Party string
 // The others all wait on it, so it weighs as much as they do together.
 const Everyone Party = ""
 
-// burst is the most work that is let go at once. More would put a slice on every
-// processor, and a request that arrived then would have to wait for one of them.
-const burst = 200 * time.Microsecond
-
 // queue hands out time at a given rate, in fair turns.
 type queue struct {
 	nudge chan struct{}
 
-	mu        sync.Mutex
-	share     float64       // time handed out for each unit of time that passes
+	mu    sync.Mutex
+	share float64 // time handed out for each unit of time that passes
+	// burst is the most work that is let go at once. A request that
+	// arrives just after it may have to wait for about that long.
+	burst     time.Duration
 	credit    time.Duration // negative after a grant that it did not cover
 	filledAt  time.Time
 	lines     map[Party]*line // of the parties that wait
@@ -50,7 +49,7 @@ func (q *queue) init() {
 func (q *queue) wait(ctx context.Context, party Party, cost time.Duration) error {
 	q.mu.Lock()
 	if q.share == unlimited {
-		q.spend(cost)
+		q.used += cost // but no debt, which would have to be paid once live traffic began
 		q.mu.Unlock()
 		return nil
 	}
@@ -93,7 +92,7 @@ func (q *queue) refill() bool {
 		return true
 	}
 	now := time.Now()
-	q.credit = min(q.credit+time.Duration(q.share*float64(min(now.Sub(q.filledAt), time.Second))), burst)
+	q.credit = min(q.credit+time.Duration(q.share*float64(min(now.Sub(q.filledAt), time.Second))), q.burst)
 	q.filledAt = now
 	return q.credit > 0
 }
@@ -164,9 +163,9 @@ func (q *queue) account() (used time.Duration, throttled bool) {
 	return used, throttled
 }
 
-func (q *queue) setShare(share float64) {
+func (q *queue) setShare(share float64, burst time.Duration) {
 	q.mu.Lock()
-	q.share = share
+	q.share, q.burst = share, burst
 	q.mu.Unlock()
 	q.wake()
 }

@@ -48,7 +48,7 @@ func serve(ctx context.Context, share float64, crowds []crowd) []time.Duration {
 	ctx, stop := context.WithCancel(ctx)
 	var q queue
 	q.init()
-	q.setShare(share)
+	q.setShare(share, leastMargin)
 	began, got := time.Now(), make([]time.Duration, len(crowds))
 	var mu sync.Mutex
 	var working sync.WaitGroup
@@ -77,7 +77,7 @@ func TestAWaiterThatGivesUpCostsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var q queue
 		q.init()
-		q.setShare(1)
+		q.setShare(1, leastMargin)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		err := q.wait(ctx, "a", time.Millisecond)

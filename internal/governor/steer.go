@@ -67,6 +67,7 @@ type steering struct {
 	starting bool    // no harm has been seen yet, so the share grows fast
 	lastHarm float64
 	quiet    [signals][]time.Duration
+	base     [signals]time.Duration
 	worked   int // periods since the last quiet one
 	idle     int // periods since there was any work
 	pinched  int // periods in a row near the least share
@@ -110,6 +111,7 @@ func (s *steering) learn(o observation) {
 	for i, latency := range o.latency {
 		if latency > 0 {
 			s.quiet[i] = append(s.quiet[i][max(0, len(s.quiet[i])+1-baselinePeriods):], latency)
+			s.base[i] = quantile(slices.Clone(s.quiet[i]), baselineQuantile)
 		}
 	}
 }
@@ -129,19 +131,20 @@ func (s *steering) adjust(o observation) {
 	s.share = max(s.share, leastShare)
 }
 
+// margin returns how much longer than its baseline a read may take.
+func (s *steering) margin() time.Duration {
+	return max(leastMargin, time.Duration(readMargin*float64(s.base[Wake]+s.base[Read]+s.base[Peer])))
+}
+
 // harm returns by how many margins the worst signal was above its baseline.
 func (s *steering) harm(o observation) (worst float64) {
-	var base [signals]time.Duration
-	for i := range base {
-		base[i] = quantile(slices.Clone(s.quiet[i]), baselineQuantile)
-	}
 	for i, latency := range o.latency {
-		margin := readMargin * float64(base[Wake]+base[Read]+base[Peer])
+		margin := float64(s.margin())
 		if Signal(i) == Commit {
-			margin = commitMargin * float64(base[Commit])
+			margin = max(margin, commitMargin*float64(s.base[Commit]))
 		}
-		if base[i] > 0 {
-			worst = max(worst, float64(latency-base[i])/max(margin, float64(leastMargin)))
+		if s.base[i] > 0 {
+			worst = max(worst, float64(latency-s.base[i])/margin)
 		}
 	}
 	return worst
