@@ -17,6 +17,10 @@ const (
 	stallTime     = 1500 * time.Millisecond
 	diskFullPause = 200 * time.Millisecond
 	maxWriteBytes = 16 << 20
+	// A sync costs much the same CPU however little it carries, and on a fast disk they would
+	// follow one another without a break. So once busyJobs share one, the next waits for syncEvery.
+	busyJobs  = 3
+	syncEvery = 2 * time.Millisecond
 	// marksEvery is how often an idle log stores what it has witnessed of its peers.
 	marksEvery = time.Second
 )
@@ -67,9 +71,13 @@ func (w *logWriter) run() {
 			w.append(nil)
 		case <-w.jobs.ready:
 		}
+		began := time.Now()
 		jobs = w.jobs.take(jobs)
 		for rest := jobs; len(rest) > 0; {
 			rest = rest[w.runSome(rest):]
+		}
+		if len(jobs) >= busyJobs {
+			time.Sleep(syncEvery - time.Since(began))
 		}
 	}
 }
