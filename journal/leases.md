@@ -1,0 +1,70 @@
+# Leader leases
+
+## Problem
+
+A point read must be linearizable, and so must a timestamp from the oracle. A replica that believes it leads may have
+been deposed a moment ago, so it needs proof before it answers.
+
+| Option | For | Against |
+|---|---|---|
+| Ask a majority for each batch of reads (Raft's ReadIndex) | Trusts no clock | A round trip for every read and every timestamp, and work on three nodes |
+| The Raft library's lease mode | No messages | It counts ticks, which stand still in a paused process or a sleeping group |
+| **A lease on the monotonic clock, granted by a ReadIndex round** | No message for a read; a paused leader wakes to find it expired | Assumes that monotonic clocks run within a fifth of each other |
+
+## Measurement
+
+Commit `127cd37`, against the same code with `HoldsLease` always false, so that reads and timestamps ask a majority.
+Three nodes and the load shared 8 cores of a 32-core AMD EPYC guest, over loopback. The two builds ran alternately.
+
+```
+tidemark bench --dev 3 --partners 0 --rows 100000 --reads 10000 --writes 2000 --warmup 4s --baseline 15s
+```
+
+| Baseline phase, three runs | Lease | Majority |
+|---|---|---|
+| Read p50, ms | 0.36, 0.49, 0.53 | 0.80, 1.11, 0.86 |
+| Read p99, ms | 2.0, 2.4, 2.9 | 8.8, 4.5, 3.4 |
+| Write p50, ms | 4.0, 5.6, 6.3 | 5.6, 7.9, 6.2 |
+| Server cores | 3.09, 2.80, 2.86 | 4.02, 3.38, 3.30 |
+
+By the medians, a lease takes 43% off a read's p50, 47% off its p99, and 15% off the servers' CPU. The gap in writes
+is within the noise. Loopback flatters the majority: between zones, each of its reads would pay a real round trip.
+
+Other jobs kept the guest's load average at 18 to 28. An earlier set of six runs, at 160 to 220, had a read p50 of
+0.36 to 0.67 ms against 0.66 to 1.69 ms. Its p99 says nothing: with leases alone it ran from 2.8 to 57 ms.
+
+## The design
+
+A leader answers by itself for 450 ms from when it *sent* a heartbeat that a majority answered. A follower that has
+heard from a leader votes for nobody else for 550 ms, and does not stand any sooner. The price is that a dead leader
+cannot be replaced in less than that. A read that finds no lease starts a round and waits, so an expired lease costs
+one round trip, and no error.
+
+| Hazard | Rule |
+|---|---|
+| A follower restarts, and forgets its promise | Every replica starts with a promise to nobody. |
+| A handover lets the successor ignore promises, and its invitation may arrive at any time | The leader that invites has no lease for the rest of its term. |
+| A new leader has not applied what the last one answered | A round counts only once the term's first entry is applied. |
+| The right half of a split takes writes while the parent still answers for its keys | A round also waits for a committed split. The new range's replicas start with a promise to the parent's leader, which alone may be elected at once. |
+| A follower's election timer runs fast after a stall | Ticks come from a timer that is set anew each time, so they never bunch up. |
+
+A read does not wait for everything that is committed, as ReadIndex normally does. A command is answered only after
+its leader has applied it, so nobody can know of a write that the leader has yet to apply.
+
+## Leases and sleep
+
+Renewing a lease takes a round every 150 ms, which thousands of idle ranges cannot afford. So a leader renews only for
+5 s after its last read, and a group with nothing to do for 2 s stops ticking. Any request wakes it, and so does the
+loss of its leader's node. Promises are kept on the clock and not in ticks, so sleep can delay an election but cannot
+make one unsafe.
+
+## What failed
+
+Rounds were first granted strictly in order, on the belief that Raft answers every one. It forgets those that are open
+when the leader becomes the only voter, and that leader then served no read for the rest of its term. An answer now
+counts for all earlier rounds. `internal/replica/lease_test.go` has this case.
+
+## Limit
+
+Go's monotonic clock stops while a machine is suspended. A leader that is suspended, and resumed after the others have
+moved on, could answer stale reads for what was left of its 450 ms. A paused or starved process is safe.
