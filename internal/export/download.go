@@ -60,6 +60,9 @@ func (f *File) Send(ctx context.Context, client Client, start, end int64, compre
 		s.metrics.sent.Add(float64(sent))
 		start += sent
 	}
+	if compress && end < f.Size() { // a client that takes the file piece by piece, or page by page
+		f.renderAhead(w.ctx, end)
+	}
 	return nil
 }
 

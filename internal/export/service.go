@@ -76,6 +76,7 @@ type Service struct {
 
 	layouts  layouts
 	activity activity
+	vanguard vanguard
 
 	scans                           *semaphore.Weighted
 	reading, ahead, homing, renders *pool
