@@ -19,11 +19,12 @@ const (
 	maxWriteBytes = 16 << 20
 	// A sync costs much the same CPU however little it carries, and on a fast disk they would
 	// follow one another without a break. So once busyJobs share one, the next waits for syncEvery.
-	busyJobs  = 3
-	syncEvery = 2 * time.Millisecond
+	busyJobs = 3
 	// marksEvery is how often an idle log stores what it has witnessed of its peers.
 	marksEvery = time.Second
 )
+
+var syncEvery = 2 * time.Millisecond // a variable for the tests' sake
 
 // logWriter appends for every group. Whatever gathers during one sync shares the next.
 type logWriter struct {

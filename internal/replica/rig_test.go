@@ -26,6 +26,10 @@ const (
 	secondRange = base.MetaRange + 2
 )
 
+// synctest's clock stands still while a goroutine waits for a mutex. A replica holds
+// its own while it waits for the log, so a pause in the log's writer might never end.
+func init() { syncEvery = 0 }
+
 // notebook is a machine with two commands. "KEY TEXT" adds to a key's value, so that a command
 // which is lost, or applied twice, shows. "split KEY" gives the keys from there on to secondRange.
 type notebook struct {
