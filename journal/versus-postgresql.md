@@ -2,7 +2,7 @@
 
 The aim was ten times PostgreSQL's rows a second in a rush, four times with curl or as CSV, and for 40 instants a quarter of its
 time and a tenth of its CPU, all with read p99 within 1.5 times its baseline. **That has not been met.** With no limit on exports
-the speed is there, and latency is ruined. With the governor, speed is 1.7 to 3.3 times PostgreSQL's, and latency is still over the limit.
+the speed is there, and latency is ruined. With the governor, speed is at best 3.3 times PostgreSQL's, and with many partners latency is still over the limit.
 
 ## Method
 
