@@ -24,8 +24,8 @@ const (
 
 	// A small table splits early, at splitStep for each range that it has. That spreads it over
 	// the nodes, and lets an export's progress release it in small steps.
-	splitStep     = 2 << 20
-	minSplitBytes = 8 << 20
+	splitStep     = 1 << 20
+	minSplitBytes = 4 << 20
 	// A range with more requests a second than hotLoad splits, while its table has few ranges.
 	hotLoad          = 4000
 	hotRangesPerNode = 8
