@@ -48,13 +48,13 @@ type samples struct {
 	seen int
 }
 
-// Start runs a governor until ctx ends.
-func Start(ctx context.Context) *Governor {
+// Start runs a governor until ctx ends. clock is one that all nodes share.
+func Start(ctx context.Context, clock func() time.Duration) *Governor {
 	g := &Governor{}
 	g.queue.init()
 	g.report.Store(&Report{Share: unlimited})
 	go g.queue.run(ctx)
-	go g.steer(ctx)
+	go g.steer(ctx, clock)
 	go g.probe(ctx)
 	return g
 }
@@ -97,19 +97,21 @@ func (s *samples) take(reuse []time.Duration) []time.Duration {
 	return taken
 }
 
-func (g *Governor) steer(ctx context.Context) {
+func (g *Governor) steer(ctx context.Context, clock func() time.Duration) {
 	var steering steering
 	var reporter reporter
 	var taken [signals][]time.Duration
 	var lastLive time.Time
-	for last, tick := time.Now(), time.Tick(period); ctx.Err() == nil; {
-		<-tick
+	for last := time.Now(); ctx.Err() == nil; {
+		at := max(clock(), 0)
+		serial := (at + period/2) / period // rounded, since the clock is adjusted at every heartbeat
+		time.Sleep((serial+1)*period - at)
 		now := time.Now()
 		if g.stirred.Swap(false) {
 			lastLive = now
 		}
 		used, throttled := g.queue.account()
-		o := observation{live: now.Sub(lastLive) < liveFor, used: float64(used) / float64(now.Sub(last)), throttled: throttled}
+		o := observation{serial: int64(serial), live: now.Sub(lastLive) < liveFor, used: float64(used) / float64(now.Sub(last)), throttled: throttled}
 		for i := range taken {
 			taken[i] = g.samples[i].take(taken[i])
 			o.latency[i] = quantile(taken[i], quantiles[i])

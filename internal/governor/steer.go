@@ -32,11 +32,12 @@ const (
 	learnPeriods     = 4
 	// Work rests for a period now and then, or a long export would never see the baseline again.
 	// It rests more often the smaller its share, since the cause may be that live load has risen.
+	// The intervals divide one another, so that all nodes rest together.
 	restEvery = 40
 
 	// How far above the baseline a period may be.
-	readMargin   = 0.3
-	commitMargin = 0.7
+	readMargin   = 0.2
+	commitMargin = 0.5
 	leastMargin  = 180 * time.Microsecond
 	steepHarm    = 6 // margins
 
@@ -54,6 +55,7 @@ const (
 
 // observation is what happened in one period.
 type observation struct {
+	serial    int64                  // of the period, by the cluster's clock
 	live      bool                   // there was live traffic
 	latency   [signals]time.Duration // zero for a signal with no samples
 	used      float64                // by background work, in cores
@@ -68,7 +70,7 @@ type steering struct {
 	lastHarm float64
 	quiet    [signals][]time.Duration
 	base     [signals]time.Duration
-	worked   int // periods since the last quiet one
+	resting  bool
 	idle     int // periods since there was any work
 	pinched  int // periods in a row near the least share
 }
@@ -85,11 +87,12 @@ func (s *steering) step(o observation) float64 {
 		*s = steering{}
 		return unlimited
 	}
-	if s.worked++; o.used <= leastShare/2 {
+	// A lull on this node alone is not quiet: its peers may be busy, and the baseline would creep up.
+	if o.used <= leastShare/2 && (s.resting || s.idle > restEvery || len(s.quiet[Wake]) == 0) {
 		s.learn(o)
 	}
-	switch {
-	case len(s.quiet[Wake]) < learnPeriods:
+	switch s.resting = len(s.quiet[Wake]) < learnPeriods; {
+	case s.resting:
 		return restShare
 	case s.share == 0 || s.idle > 3*baselinePeriods:
 		s.share, s.starting = firstShare, true
@@ -99,7 +102,11 @@ func (s *steering) step(o observation) float64 {
 	if s.pinched++; !o.throttled || s.share > 1.5*leastShare {
 		s.pinched = 0
 	}
-	if float64(s.worked) >= restEvery*min(s.share, 1) {
+	every := int64(restEvery)
+	for share := s.share; share < 1 && every%2 == 0; share *= 2 {
+		every /= 2
+	}
+	if s.resting = (o.serial+1)%every == 0; s.resting {
 		return restShare
 	}
 	return s.share
@@ -107,7 +114,6 @@ func (s *steering) step(o observation) float64 {
 
 // learn adds a period with next to no background work to the baseline.
 func (s *steering) learn(o observation) {
-	s.worked = 0
 	for i, latency := range o.latency {
 		if latency > 0 {
 			s.quiet[i] = append(s.quiet[i][max(0, len(s.quiet[i])+1-baselinePeriods):], latency)

@@ -15,6 +15,7 @@ type plant struct {
 	room    float64       // in cores
 	demand  float64       // likewise
 	allowed float64
+	serial  int64
 }
 
 // eachPlant runs a test on plants that differ in their noise, and have had live traffic for a while.
@@ -32,7 +33,8 @@ func eachPlant(t *testing.T, room float64, test func(p *plant)) {
 // run returns the background work that was done in each period.
 func (p *plant) run(d time.Duration) (used []float64) {
 	for range d / period {
-		o := observation{live: true, used: min(p.demand, p.allowed), throttled: p.demand > p.allowed}
+		p.serial++
+		o := observation{serial: p.serial, live: true, used: min(p.demand, p.allowed), throttled: p.demand > p.allowed}
 		slowdown := 1 + 4*max(0, o.used/p.room-1)
 		for i, part := range [signals]float64{Wake: 0.2, Read: 0.5, Peer: 0.3, Commit: 5} {
 			o.latency[i] = time.Duration(float64(p.base) * part * slowdown * (0.9 + 0.2*p.random.Float64()))
