@@ -95,6 +95,9 @@ func (f *folder) load() error {
 	if f.identity.Format != diskFormat {
 		return fmt.Errorf("%s has disk format %d, and this release reads format %d", f.dir, f.identity.Format, diskFormat)
 	}
+	if f.identity.Node != 0 && !exists(f.data("log")) {
+		return fmt.Errorf("%w: its log is missing", errDamaged)
+	}
 	if exists(f.data("condemned")) {
 		return fmt.Errorf("%w: it was found so while running", errDamaged)
 	}
