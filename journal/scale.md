@@ -1,0 +1,46 @@
+# Hundreds of nodes, tens of thousands of ranges
+
+The question was what the *number* of nodes and ranges costs, apart from data. `BenchmarkScale` asks it with 256 processes
+on 16 CPUs; [docs/scale.md](../docs/scale.md) has the method and today's figures. Each figure here is from one run on a shared machine.
+
+## What stopped it
+
+| Found | How | Change | Result |
+|---|---|---|---|
+| The cluster collapsed at 10,000 ranges, and had not recovered when the run was stopped. | A node that fell behind was sent all that it lacked of the map. That outlasted the heartbeat's 500 ms, so it asked again, for more. The leader's profile was encoding and copying. | A briefing has a page of 1,000 entries, oldest changes first (8f4984b). | 20,000 ranges in 64 s |
+| A plan took 223 ms, twice a second, under the lock that heartbeats need. | `BenchmarkPlan`. It searched all nodes for each range. | Keep the emptiest few until a count changes; plan outside the lock (92e91bb). | 11 ms |
+| A pin took 5.3 to 8.1 s. | It wakes every range, and each node then exchanges heartbeats with each peer ten times a second. | Among equally empty nodes, prefer those that are peers already (92e91bb). | 3.4 to 4.4 s; splitting 37 s |
+| Moves ran at about 280 a second, so 60,000 would take minutes. | The status during a split. | Spread 8 ranges a node, and split the rest in place (82f5d70). | A tenth of the moves |
+| The wait for balance ended early. | 1,200 ranges on 4 nodes took 26 s. A range rested for 3 s after a handover, and a plan in which all rested looked calm. | The rest bars only another handover (92e91bb). | 4 s |
+| 256 nodes took 29 s to start. | Each asked all the others about the cluster, ten times a second. | Ask five at a time (8f4984b). | 10 to 15 s |
+
+## Choices
+
+**Pages by version, not by key.** A node then needs no cursor beyond the version that it already sends, and the map may
+change between pages. Only a node that is not serving waits for the last page, since only its map can have gaps worth the name.
+
+**Twelve peers before peers are spared.** With no floor, the planner's test made closed trios: two peers each. Two nodes would
+then rebuild a dead one alone, and no load could leave its trio. With the floor, the same planner under moves in random
+order gives a median of 20 peers, against 44 with no preference. Real runs give about 28, since ranges split while they move.
+
+**Eight seeds a node.** One would need fewest moves, but 78 neighbours would share three nodes, and a scan would sit on
+them. Eight leaves runs of ten.
+
+**Spacing the oracle's batches.** A node has one request for timestamps under way, and we had counted on that to batch them.
+At 520 transactions a second for each node and a round trip under a millisecond, it batches next to nothing. On 64 nodes, 4,000 writes
+a second cost the leader about 0.3 of a core beyond its idle load and its own ranges, so 130,000 transactions would cost ten. Nodes now share 20,000 batches
+a second. This comes from arithmetic: one machine cannot offer that load. The price is a longer wait for a timestamp.
+
+## Wrong guesses
+
+- *Reporting every range twice a second would be the leader's main load.* It was a fifth of it, and planning a seventh. Most of the
+  rest was the transport, answering the pings of 255 links. Reports stayed whole, so a new leader needs no special case.
+- *Some idle ranges would never sleep.* An idle node used 2.9% of a core with 94 replicas, and 2.4% with 234 and slower heartbeats.
+  Its timers cost more than its ranges.
+- *Lockstep would do for testing the planner's peers.* It gave 7 peers a node with no preference at all. Moves that end in random order gave 44.
+
+## Left alone
+
+- Entering a split in the map shifts its tail, on every node. It shows only while thousands of ranges split at once.
+- Every node looks a hundred times a second whether it leads the meta group.
+- A pin wakes each range for two seconds of heartbeats, which cost more than its two entries.
