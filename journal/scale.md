@@ -13,6 +13,7 @@ on 16 CPUs; [docs/scale.md](../docs/scale.md) has the method and today's figures
 | Moves ran at about 280 a second, so 60,000 would take minutes. | The status during a split. | Spread 8 ranges a node, and split the rest in place (82f5d70). | A tenth of the moves |
 | The wait for balance ended early. | 1,200 ranges on 4 nodes took 26 s. A range rested for 3 s after a handover, and a plan in which all rested looked calm. | The rest bars only another handover (92e91bb). | 4 s |
 | 256 nodes took 29 s to start. | Each asked all the others about the cluster, ten times a second. | Ask five at a time (8f4984b). | 10 to 15 s |
+| Every node woke a hundred times a second to see whether it led the meta group. | Profiles of nodes were mostly the scheduler. | Five times, outside the group. | Idle CPU from 2.5% to 2.2%; pins from 3.2–4.6 s to 2.2–3.6 s |
 
 ## Choices
 
@@ -42,5 +43,4 @@ a second. This comes from arithmetic: one machine cannot offer that load. The pr
 ## Left alone
 
 - Entering a split in the map shifts its tail, on every node. It shows only while thousands of ranges split at once.
-- Every node looks a hundred times a second whether it leads the meta group.
 - A pin wakes each range for two seconds of heartbeats, which cost more than its two entries.

@@ -55,12 +55,18 @@ type Leader struct {
 	evicted time.Time    // when a pin was last ended for want of disk
 }
 
+// outsiderPause is how seldom a node outside the meta group looks whether it has been given a replica.
+const outsiderPause = 200 * time.Millisecond
+
 var errDeposed = errors.New("this node no longer leads the meta group")
 
 // Lead acts as the meta leader whenever this node is elected, until ctx ends.
 func (c *Client) Lead(ctx context.Context, cfg Config) {
 	every(ctx, searchPause, func() {
-		if r := cfg.Host.Replica(base.MetaRange); r != nil && r.Leads() {
+		switch r := cfg.Host.Replica(base.MetaRange); {
+		case r == nil:
+			_ = sleep(ctx, outsiderPause) // every looks at ctx too
+		case r.Leads():
 			c.leadTerm(ctx, cfg, r)
 		}
 	})
