@@ -83,7 +83,6 @@ func TestNoPackageImportsAHigherLayer(t *testing.T) {
 					theirs := slices.IndexFunc(all, func(o layer) bool { return slices.Contains(o.packages, name) })
 					switch {
 					case !ours:
-					case pkg == "node" && theirs >= 0 && all[theirs].name == "Serving": // it assembles the process
 					case theirs > height || theirs < 0 && l.pure:
 						t.Errorf("%s imports %s, which is not in the %s layer or below", path, name, l.name)
 					}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -74,9 +75,9 @@ func (n night) run(ctx context.Context, cfg *config, s system, keys *accounts) (
 	waits := make([]time.Duration, copies)
 	err := live.during(ctx, cfg, s, keys, func(ctx context.Context) error {
 		for _, phase := range []func() error{
-			func() error { return sleep(ctx, warmup) },
+			func() error { return wait.For(ctx, warmup) },
 			func() error { return begun.set(s) },
-			func() error { return sleep(ctx, cfg.baseline) },
+			func() error { return wait.For(ctx, cfg.baseline) },
 			func() error { return dusk.set(s) },
 			func() error { return n.copyAll(ctx, s, waits) },
 			func() error { return dawn.set(s) },
@@ -116,7 +117,7 @@ func (n night) copyAll(ctx context.Context, s system, waits []time.Duration) err
 	g, ctx := errgroup.WithContext(ctx)
 	for i := range waits {
 		g.Go(func() error {
-			if err := sleep(ctx, time.Duration(i)*n.gap); err != nil {
+			if err := wait.For(ctx, time.Duration(i)*n.gap); err != nil {
 				return err
 			}
 			asked := time.Now()
@@ -137,7 +138,7 @@ func worstWindow(s *stream, from, to time.Time) (worst time.Duration) {
 }
 
 func (n night) timeFirstBytes(ctx context.Context, s system) (string, error) {
-	if err := sleep(ctx, warmup); err != nil {
+	if err := wait.For(ctx, warmup); err != nil {
 		return "", err
 	}
 	var fresh, resumed []time.Duration

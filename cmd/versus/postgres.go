@@ -23,6 +23,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/ledger"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -86,7 +87,7 @@ func startPostgres(ctx context.Context, cfg *config, table *ledger.Ledger) (*pos
 		if err = p.reads.QueryRow(ctx, "SHOW data_directory").Scan(&dir); err == nil && dir == p.dir {
 			return p, nil
 		}
-		if err == nil || time.Now().After(deadline) || sleep(ctx, 100*time.Millisecond) != nil {
+		if err == nil || time.Now().After(deadline) || wait.For(ctx, 100*time.Millisecond) != nil {
 			said, _ := os.ReadFile(logFile.Name())
 			return nil, errors.Join(fmt.Errorf("PostgreSQL did not start on port %s: %s", port, said), err, p.stop())
 		}

@@ -86,12 +86,3 @@ func once(marker string, load func() error) error {
 	}
 	return os.WriteFile(marker, nil, 0o644)
 }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}

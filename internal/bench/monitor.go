@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -40,7 +41,7 @@ type monitor struct {
 func (m *monitor) run(ctx context.Context) {
 	var total float64
 	last := map[uint32]float64{}
-	for ; ctx.Err() == nil; _ = sleep(ctx, sampleEvery) {
+	for ; ctx.Err() == nil; _ = wait.For(ctx, sampleEvery) {
 		status, held, err := m.poll(ctx)
 		if err != nil {
 			continue // a gap in the series
@@ -92,7 +93,7 @@ func (m *monitor) awaitCleanup(ctx context.Context, dusk time.Duration) (Number,
 	began := m.now()
 	before := sampleAt(m.series(), seconds(dusk))
 	for m.now()-began < cleanupTimeout {
-		if err := sleep(ctx, sampleEvery/4); err != nil {
+		if err := wait.For(ctx, sampleEvery/4); err != nil {
 			return 0, err
 		}
 		s := sampleAt(m.series(), infinite)

@@ -24,6 +24,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/ledger"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 // Env is what differs between the workers of one run.
@@ -186,7 +187,7 @@ func (w *worker) runNight(ctx context.Context, partners []*partner, r *Report) e
 		defer background(ctx, m.run)()
 	}
 	w.env.Logf("Running the live load alone for %v", w.cfg.dusk())
-	if err := sleep(ctx, w.cfg.dusk()-w.rec.now()); err != nil {
+	if err := wait.For(ctx, w.cfg.dusk()-w.rec.now()); err != nil {
 		return err
 	}
 	if w.cfg.Partners.Count > 0 {
@@ -194,7 +195,7 @@ func (w *worker) runNight(ctx context.Context, partners []*partner, r *Report) e
 	}
 
 	var rest errgroup.Group
-	rest.Go(func() error { return sleep(ctx, w.cfg.Duration) })
+	rest.Go(func() error { return wait.For(ctx, w.cfg.Duration) })
 	if w.env.Disturb != nil {
 		rest.Go(func() error { return w.env.Disturb(ctx) })
 	}
@@ -224,7 +225,7 @@ func (w *worker) runNight(ctx context.Context, partners []*partner, r *Report) e
 		return err
 	}
 	w.dawn.Store(agreed)
-	err = sleep(ctx, time.Duration(agreed)-w.rec.now())
+	err = wait.For(ctx, time.Duration(agreed)-w.rec.now())
 	r.Samples = m.series()
 	return err
 }

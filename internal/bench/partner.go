@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -138,7 +139,7 @@ func (p *partner) run(ctx context.Context) {
 
 func (p *partner) pull(ctx context.Context) (err error) {
 	cfg, rec := p.worker.cfg, p.worker.rec
-	if err := sleep(ctx, cfg.dusk()+p.start-rec.now()); err != nil {
+	if err := wait.For(ctx, cfg.dusk()+p.start-rec.now()); err != nil {
 		return err
 	}
 	req := client.ExportRequest{Table: cfg.Table, Format: p.Format}
@@ -153,7 +154,7 @@ func (p *partner) pull(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, p.client.DeleteExport(ctx, export.ID)) }()
 	p.Created, p.SnapshotTS, p.Rows, p.Bytes = seconds(rec.now()), export.SnapshotTS, export.Rows, export.Bytes
 
-	if err := sleep(ctx, cfg.Partners.Hold); err != nil {
+	if err := wait.For(ctx, cfg.Partners.Hold); err != nil {
 		return err
 	}
 	if !cfg.Partners.NoDownload {
@@ -199,7 +200,7 @@ func (p *partner) download(ctx context.Context, export client.Export) error {
 			midway(p.link.busiest(), done)
 		}
 		if p.Slow {
-			return len(b), sleep(ctx, began+time.Duration(float64(cfg.Slow)*float64(done)/float64(export.Bytes))-now)
+			return len(b), wait.For(ctx, began+time.Duration(float64(cfg.Slow)*float64(done)/float64(export.Bytes))-now)
 		}
 		return len(b), nil
 	})
@@ -220,7 +221,7 @@ func (p *partner) download(ctx context.Context, export client.Export) error {
 // confirm tells the cluster what it may let go of, as the pull command does.
 func (p *partner) confirm(ctx context.Context, id string, stored *atomic.Int64) {
 	var confirmed int64
-	for sleep(ctx, confirmEvery) == nil {
+	for wait.For(ctx, confirmEvery) == nil {
 		// A failure costs only some storage, until the next try.
 		if n := stored.Load(); n > confirmed && p.client.ConfirmProgress(ctx, id, n) == nil {
 			confirmed = n

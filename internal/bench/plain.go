@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 // silenceLimit is a little more than the longest that a working node says nothing.
@@ -59,7 +60,7 @@ func (c plainClient) retry(ctx context.Context, export client.Export, try func(u
 		}
 		if gained {
 			lastGain = time.Now()
-		} else if time.Since(lastGain) > c.patience || sleep(ctx, 50*time.Millisecond) != nil {
+		} else if time.Since(lastGain) > c.patience || wait.For(ctx, 50*time.Millisecond) != nil {
 			return err
 		}
 	}

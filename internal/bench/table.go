@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/ledger"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -100,7 +101,7 @@ func (w *worker) awaitReplication(ctx context.Context) error {
 			w.env.Logf("Going on with %d ranges under-replicated", status.UnderReplicated)
 			return nil
 		}
-		if err := sleep(ctx, sampleEvery); err != nil {
+		if err := wait.For(ctx, sampleEvery); err != nil {
 			return err
 		}
 	}

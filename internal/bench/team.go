@@ -13,6 +13,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -97,7 +99,7 @@ func joinTeam(ctx context.Context, addr string, index int, cfg Config, key strin
 	var dialer net.Dialer
 	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	for err != nil {
-		if cause := sleep(ctx, 100*time.Millisecond); cause != nil {
+		if cause := wait.For(ctx, 100*time.Millisecond); cause != nil {
 			return nil, fmt.Errorf("reaching worker 0: %w", errors.Join(cause, err))
 		}
 		conn, err = dialer.DialContext(ctx, "tcp", addr)

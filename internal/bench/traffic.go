@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 // stream is a kind of request, with its own schedule and its own latency figures.
@@ -183,7 +184,7 @@ func (w *worker) settle(ctx context.Context, key string, ops []client.Op) (clien
 	defer cancel()
 	for {
 		ts, err := w.client.CommitWithKey(ctx, key, ops...)
-		if settled(err) || sleep(ctx, 100*time.Millisecond) != nil {
+		if settled(err) || wait.For(ctx, 100*time.Millisecond) != nil {
 			return ts, err
 		}
 	}
@@ -193,13 +194,4 @@ func (w *worker) settle(ctx context.Context, key string, ops []client.Op) (clien
 func settled(err error) bool {
 	code := client.CodeOf(err)
 	return err == nil || code == client.ConditionFailed || code == client.Overflow
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

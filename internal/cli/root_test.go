@@ -52,7 +52,7 @@ func TestWrongUsageExitsWith2AndDoesNothing(t *testing.T) {
 		"pull ledger -o x.parquet.zst":           "compressed already",
 		"pull ledger -o x --lease -1h":           "--lease",
 		"pull ledger -o x --limit-rate fast":     "positive size",
-		"pull ledger -o x --parallel -1":          "--parallel",
+		"pull ledger -o x --parallel -1":         "--parallel",
 		"pull ledger -o x --snapshot=":           "--snapshot is empty",
 		"pull ledger -o x --url db1:7400":        "not a node URL",
 		"verify x":                               "--checksum",

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/transport"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -70,7 +71,7 @@ func (c *Client) Call(ctx context.Context, req *Request) (Response, error) {
 			addr = resp.Leader
 			continue
 		}
-		if sleep(ctx, searchPause) != nil {
+		if wait.For(ctx, searchPause) != nil {
 			return resp, base.Errorf(base.Unavailable, "the meta group has no working leader")
 		}
 		candidates := c.candidates()
@@ -169,18 +170,9 @@ func (c *Client) fetchTimestamps() {
 	}
 }
 
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
-}
-
 // every calls f at intervals until ctx ends.
 func every(ctx context.Context, interval time.Duration, f func()) {
-	for sleep(ctx, interval) == nil {
+	for wait.For(ctx, interval) == nil {
 		f()
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/placement"
 	"github.com/quarrytide/tidemark/internal/route"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -159,7 +160,7 @@ func (l *Leader) awaitNodes(ctx context.Context) error {
 		return r.catalog < version && time.Since(r.heard) < ViewTime
 	}
 	for time.Now().Before(deadline) && slices.ContainsFunc(members, behind) {
-		if err := sleep(ctx, searchPause/4); err != nil {
+		if err := wait.For(ctx, searchPause/4); err != nil {
 			return err
 		}
 	}

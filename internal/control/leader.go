@@ -18,6 +18,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/replica"
 	"github.com/quarrytide/tidemark/internal/route"
 	"github.com/quarrytide/tidemark/internal/txn"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 // Config is what a leader works with.
@@ -65,7 +66,7 @@ func (c *Client) Lead(ctx context.Context, cfg Config) {
 	every(ctx, searchPause, func() {
 		switch r := cfg.Host.Replica(base.MetaRange); {
 		case r == nil:
-			_ = sleep(ctx, outsiderPause) // every looks at ctx too
+			_ = wait.For(ctx, outsiderPause) // every looks at ctx too
 		case r.Leads():
 			c.leadTerm(ctx, cfg, r)
 		}
@@ -98,7 +99,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 	loops.Go(l.pinLoop)
 	loops.Go(func() { every(ctx, placeEvery, l.place) })
 	loops.Go(func() { every(ctx, superviseEvery, l.supervise) })
-	for l.leads() && sleep(ctx, searchPause) == nil { //nolint:revive // it only waits
+	for l.leads() && wait.For(ctx, searchPause) == nil { //nolint:revive // it only waits
 	}
 	c.local.Store(nil)
 	cancel()

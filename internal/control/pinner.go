@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/txn"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -160,7 +161,7 @@ func (l *Leader) pinFor(tables []base.TableID) {
 			if _, lost := l.propose(l.ctx, &meta.Command{RaiseCeiling: true}); lost == nil {
 				break
 			}
-			if sleep(l.ctx, searchPause) != nil {
+			if wait.For(l.ctx, searchPause) != nil {
 				return
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/placement"
 	"github.com/quarrytide/tidemark/internal/route"
 	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -163,7 +164,7 @@ func (l *Leader) awaitBalance(ctx context.Context) error {
 	l.calm = 0
 	l.mu.Unlock()
 	for deadline, calm := time.Now().Add(balanceTime), 0; calm < calmPlans && time.Now().Before(deadline); {
-		if err := sleep(ctx, placeEvery); err != nil {
+		if err := wait.For(ctx, placeEvery); err != nil {
 			return err
 		}
 		l.mu.Lock()

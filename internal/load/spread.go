@@ -19,7 +19,7 @@ const (
 	minRangeBytes = 4 << 20
 	maxRangeBytes = 128 << 20 // half the size at which a range splits by default
 
-	keysPerSplit = 16 // so that no one request takes long
+	keysPerSplit = 128 // so that no one request takes long
 )
 
 // sample is keys taken at even gaps of bytes. The gap doubles whenever there are too many.

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/peer"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -125,7 +126,7 @@ func (n *Node) Init(ctx context.Context, admin meta.Key) error {
 		return errExists
 	}
 	// The key exists now, so it must be handed out even if the cluster is slow to form.
-	for sleep(ctx, retryPause/4) == nil {
+	for wait.For(ctx, retryPause/4) == nil {
 		if u, err := n.Usage(ctx); err == nil && len(u.Nodes) >= len(tokens) && u.UnderReplicated == 0 {
 			break
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/route"
 	"github.com/quarrytide/tidemark/internal/store"
 	"github.com/quarrytide/tidemark/internal/txn"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 // member is the parts of a node that need an id. It is the [txn.Cluster].
@@ -175,7 +176,7 @@ func (m *member) Now() base.Time                { return m.node.clock.now() }
 func (m *member) Random() uint64                { return rand.Uint64() }
 func (m *member) Locate(key base.Key) base.Span { return m.router.Locate(key) }
 
-func (m *member) Sleep(ctx context.Context, d time.Duration) error { return sleep(ctx, d) }
+func (m *member) Sleep(ctx context.Context, d time.Duration) error { return wait.For(ctx, d) }
 
 func (m *member) Timestamp(ctx context.Context) (base.Timestamp, error) {
 	return m.node.meta.Timestamp(ctx)

@@ -230,12 +230,3 @@ func (n *Node) fail(err error) {
 	n.Logger.Error("the node cannot go on", "error", err)
 	n.Die(untrustworthy(err) && len(n.addresses(n.folder.id().Members)) > 1 && n.folder.condemn() == nil)
 }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
-}

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/replica"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -89,7 +90,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		if round%50 == 0 {
 			n.Logger.Warn("waiting for peers to confirm that this node's data is current", "heard", len(heard)-1, "copied", isCopy)
 		}
-		if err := sleep(ctx, retryPause); err != nil {
+		if err := wait.For(ctx, retryPause); err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/raftlog"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -43,7 +44,7 @@ func (r *Replica) AddVoter(ctx context.Context, node base.NodeID) error {
 		case slices.Contains(r.CaughtUp(), member.ID):
 			err = r.change(ctx, d, raftpb.ConfChangeAddNode, member.ID)
 		default:
-			err = pause(ctx)
+			err = wait.For(ctx, pollEvery)
 		}
 		if err != nil && !errors.Is(err, errChanged) {
 			return err
@@ -179,12 +180,12 @@ func (r *Replica) HandOver(ctx context.Context, to base.NodeID) error {
 		if err := r.withGroup(func(g *group) { started = g.leading && g.handOver(to) }); err != nil {
 			return err
 		}
-		if !started && pause(ctx) != nil {
+		if !started && wait.For(ctx, pollEvery) != nil {
 			return errors.New("no other replica is ready to lead")
 		}
 	}
 	for r.Leads() {
-		if err := pause(ctx); err != nil {
+		if err := wait.For(ctx, pollEvery); err != nil {
 			return err
 		}
 	}
@@ -215,7 +216,7 @@ func (g *group) handOver(to base.NodeID) bool {
 // It returns when the successors have been elected, or when ctx ends.
 func (h *Host) Leave(ctx context.Context) {
 	h.leaving.Store(true)
-	for handing := true; handing && pause(ctx) == nil; {
+	for handing := true; handing && wait.For(ctx, pollEvery) == nil; {
 		handing = false
 		err := h.inRaft(func() {
 			for _, g := range h.raft.groups {
@@ -237,13 +238,4 @@ func (g *group) hasLivePeer() bool {
 	return slices.ContainsFunc(g.Descriptor().Replicas, func(r base.Replica) bool {
 		return r.ID != g.id && !r.Learner && g.host.Network.Alive(r.ID.Node())
 	})
-}
-
-func pause(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(pollEvery):
-		return nil
-	}
 }
