@@ -25,3 +25,12 @@ with the node, and each coordinator would resend only after its other answers we
 
 We had reasoned about this cycle for the decision, and missed that any resend closes it again. Now a coordinator tells
 every participant first, and only then waits.
+
+**Settling an orphan could lose a write.** A range that gave up on an attempt aborted it at its home first. But if the
+home's own prepare was still on its way, that abort found nothing, the prepare landed afterwards, and the attempt committed
+without the aborted half. The [simulation](simulation.md) found it; homes now keep a veto (`68ff154`).
+
+**Retrying through the log collapsed.** With 400 clients on 32 rows, every loser polled its range every few milliseconds,
+and so did copies whose clients had timed out. Commits fell from 750 to about 60 a second, with no error to show it.
+Longer pauses would have left the key idle under its claim. So each node now queues its losers by key and only the
+oldest tries, and a copy stops when its client hangs up. The same load then ran at 870 a second.

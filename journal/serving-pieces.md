@@ -6,7 +6,7 @@ download for under two seconds. These are the choices in `internal/export`, and 
 ## Whole pieces in memory, small frames on the wire
 
 A piece must match its totals before any of it is sent, so it is rendered whole. It is kept as independent zstd frames of
-64 KiB. A download then needs only one frame of its own, a resume skips to its frame without decompressing the rest, and a
+a few tens of kilobytes ([now cut at rows](sharing-scans.md)). A download then needs only one frame of its own, a resume skips to its frame without decompressing the rest, and a
 client that takes zstd gets the cached frames as they are. Streaming from the home's file to the client would need less
 memory, but a peer that dies in mid-piece would then have to be replaced in mid-piece.
 
