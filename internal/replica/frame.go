@@ -27,7 +27,7 @@ const (
 	goodnight             // a heartbeat, after which the leader sends no more
 	wakeUp                // asks a sleeping leader for a heartbeat
 	noReplica             // the addressee of the last message is not on this node
-	lagging               // the answer to a heartbeat, from a follower with much left to apply
+	lagging               // the answer to a heartbeat, from a follower that would be slow to lead
 )
 
 type message struct {

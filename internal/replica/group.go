@@ -183,7 +183,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 			g.stepper.out.add(g.rangeID, plain, m)
 		}
 	case raftpb.MsgHeartbeatResp:
-		if g.hard.Commit > g.appliedIndex+closeEnough {
+		if g.hard.Commit > g.appliedIndex+closeEnough || g.host.writer.stalled(g.stepper.now) {
 			g.stepper.out.add(g.rangeID, lagging, m)
 			return
 		}

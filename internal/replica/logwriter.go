@@ -13,7 +13,10 @@ import (
 )
 
 const (
-	// stallTime is how long one write may take before the node gives its leaderships away.
+	// A leader applies nothing before its own log has it. So the node gives its leaderships away
+	// once one write takes stallTime, or slowWrites in a row each take slowTime.
+	slowWrites    = 3
+	slowTime      = 200 * time.Millisecond
 	stallTime     = 1500 * time.Millisecond
 	diskFullPause = 200 * time.Millisecond
 	maxWriteBytes = 16 << 20
@@ -32,6 +35,7 @@ type logWriter struct {
 	jobs      *queue[logJob]
 	out       outbox
 	writes    []raftlog.Write
+	slowInRow atomic.Int32
 	busySince atomic.Int64 // on the host's clock; zero when idle
 }
 
@@ -50,7 +54,7 @@ func (w *logWriter) init(h *Host) { w.host, w.jobs, w.out = h, newQueue[logJob](
 
 func (w *logWriter) stalled(now time.Duration) bool {
 	since := time.Duration(w.busySince.Load())
-	return since != 0 && now-since > stallTime
+	return since != 0 && now-since > stallTime || w.slowInRow.Load() >= slowWrites
 }
 
 // exclusively runs f after the appends that are queued, and waits for it.
@@ -100,8 +104,14 @@ func (w *logWriter) runSome(jobs []logJob) int {
 			}
 		}
 	}
+	began := w.host.now()
 	if len(w.writes) == 0 || w.append(w.writes) {
 		w.respond(jobs[:n])
+	}
+	if took := w.host.now() - began; took > slowTime {
+		w.slowInRow.Add(1)
+	} else if len(w.writes) > 0 {
+		w.slowInRow.Store(0)
 	}
 	clear(w.writes)
 	w.writes = w.writes[:0]
