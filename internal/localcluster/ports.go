@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"sync/atomic"
 )
 
 const (
@@ -38,11 +39,20 @@ func checkFree(addr string) error {
 	return l.Close()
 }
 
+// portCursor moves on with each search, so that two clusters of one process never meet,
+// even while a node of one is down. Other processes start theirs elsewhere.
+var portCursor = func() *atomic.Int64 {
+	var cursor atomic.Int64
+	cursor.Store(rand.Int64N(lastFreePort - firstFreePort))
+	return &cursor
+}()
+
 // findPorts returns a first port from which every node's port is free just now.
 func findPorts(nodes int) (int, error) {
 search:
 	for range 100 {
-		port := firstFreePort + rand.IntN(lastFreePort-firstFreePort)
+		size := int64(portsPerNode * (nodes + spareNodes))
+		port := firstFreePort + int((portCursor.Add(size)-size)%(lastFreePort-firstFreePort))
 		for i := range nodes + spareNodes {
 			if checkFree(nodeAddr(port, i)) != nil {
 				continue search
