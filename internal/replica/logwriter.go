@@ -31,10 +31,14 @@ var syncEvery = 2 * time.Millisecond // a variable for the tests' sake
 
 // logWriter appends for every group. Whatever gathers during one sync shares the next.
 type logWriter struct {
-	host      *Host
-	jobs      *queue[logJob]
-	out       outbox
-	writes    []raftlog.Write
+	host   *Host
+	jobs   *queue[logJob]
+	out    outbox
+	writes []raftlog.Write
+	// grown has a token when the log is due to be cut. That cannot wait for a timer: a bulk load
+	// could fill a small disk meanwhile, and cutting the log needs room to flush the store.
+	grown chan struct{}
+
 	slowInRow atomic.Int32
 	busySince atomic.Int64 // on the host's clock; zero when idle
 }
@@ -50,7 +54,9 @@ type logJob struct {
 	alone func()
 }
 
-func (w *logWriter) init(h *Host) { w.host, w.jobs, w.out = h, newQueue[logJob](), newOutbox(h) }
+func (w *logWriter) init(h *Host) {
+	w.host, w.jobs, w.out, w.grown = h, newQueue[logJob](), newOutbox(h), make(chan struct{}, 1)
+}
 
 func (w *logWriter) stalled(now time.Duration) bool {
 	since := time.Duration(w.busySince.Load())
@@ -112,6 +118,12 @@ func (w *logWriter) runSome(jobs []logJob) int {
 		w.slowInRow.Add(1)
 	} else if len(w.writes) > 0 {
 		w.slowInRow.Store(0)
+	}
+	if w.host.logIsLong() {
+		select {
+		case w.grown <- struct{}{}:
+		default:
+		}
 	}
 	clear(w.writes)
 	w.writes = w.writes[:0]

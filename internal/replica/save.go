@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -67,20 +68,23 @@ func (r *Replica) saveIfOlder(age time.Duration) uint64 {
 func (h *Host) checkpointLoop() {
 	ticker := time.NewTicker(saveEvery / 10)
 	defer ticker.Stop()
-	for {
+	for grown := h.writer.grown; ; {
 		select {
 		case <-h.ctx.Done():
 			return
+		case <-grown:
 		case <-ticker.C:
+			for _, r := range h.Replicas() {
+				r.saveIfOlder(saveEvery)
+			}
 		}
-		for _, r := range h.Replicas() {
-			r.saveIfOlder(saveEvery)
-		}
-		if h.Log.Size() > 2*h.LogBytes {
-			h.trimLog()
+		if grown = h.writer.grown; h.logIsLong() && !h.trimLog() {
+			grown = nil // it cannot be cut yet, so do not flush again for every append
 		}
 	}
 }
+
+func (h *Host) logIsLong() bool { return h.Log.Size() > 2*h.LogBytes }
 
 // Checkpoint makes all that is applied durable, and returns how far that is for each replica.
 func (h *Host) Checkpoint() map[base.RangeID]uint64 {
@@ -92,12 +96,17 @@ func (h *Host) Checkpoint() map[base.RangeID]uint64 {
 	return durable
 }
 
-func (h *Host) trimLog() {
+// trimLog reports whether it made the log shorter.
+func (h *Host) trimLog() bool {
 	durable := h.Checkpoint()
+	var shorter atomic.Bool
 	_ = h.writer.exclusively(func() { // fails only when the host stops
+		before := h.Log.Size()
 		err := h.Log.Trim(h.LogBytes, func(id base.RangeID) uint64 { return durable[id] })
 		if err != nil && !errors.Is(err, syscall.ENOSPC) {
 			h.Fail(fmt.Errorf("trim the log: %w", err))
 		}
+		shorter.Store(h.Log.Size() < before)
 	})
+	return shorter.Load()
 }
