@@ -67,3 +67,8 @@ were right; the latency gates failed, on a machine that other jobs were using.
   ended instants had freed anything. The guard now looks three seconds ahead.
 - **That only the number of ranges limits what progress frees.** Four pieces that share a slow link finish together, so
   confirmations lagged by four pieces: 0.45 of a 51 MB table was held, against 0.30 with one piece at a time.
+
+## More sections for small tables
+
+A steady `pull` held 0.23 to 0.30 of a 256 MB table (18 to 26 ranges), and 0.30 to 0.45 of a 51 MB one (7 ranges). Small tables now
+split at half the size (`db3183f`), and a rate-limited `pull` keeps one piece in flight. One run of each then held 0.26 and 0.27.
