@@ -51,6 +51,11 @@ func (c *churn) leaveFree(bytes int64) {
 	c.must(err)
 }
 
+func (c *churn) settledCache() int64 {
+	c.settledCPU()
+	return c.status().CacheBytes
+}
+
 // tryExport returns false if the cluster is too busy for one.
 func (c *churn) tryExport() bool {
 	c.Helper()
@@ -67,8 +72,11 @@ func TestTheDiskGuardActsInOrder(t *testing.T) {
 	for _, writes := range []float64{0.05, 1, 1, 0.05} { // the first two share theirs, so the third frees most
 		all = append(all, c.export(client.ExportRequest{}))
 		c.write(writes)
+		c.settledCPU() // the guard looks ahead, and would rightly act on such a burst
 	}
+	time.Sleep(5 * time.Second) // and on the replicas' buffers, which reach the store this much later
 	c.wantFile(all[0])
+	cached := c.settledCache()
 	wantActive := func(active ...bool) {
 		t.Helper()
 		c.write(0.001)
@@ -81,10 +89,13 @@ func TestTheDiskGuardActsInOrder(t *testing.T) {
 
 	c.leaveFree(smallReserve * 7 / 8)
 	time.Sleep(2 * time.Second)
-	if granted := c.tryExport(); granted || c.status().CacheBytes == 0 {
-		t.Fatalf("a new instant was granted (%v), or the cache has gone", granted)
+	if c.tryExport() {
+		t.Fatal("a new instant was granted")
 	}
 	wantActive(true, true, true, true)
+	if left := c.settledCache(); left < cached || left < smallReserve/8 {
+		t.Fatalf("the cache went too soon: %d of %d bytes are left", left, cached)
+	}
 
 	c.leaveFree(smallReserve * 7 / 16) // the cache alone makes up enough of that
 	c.until("the cache to go", func() bool { return c.status().CacheBytes == 0 })
@@ -95,7 +106,9 @@ func TestTheDiskGuardActsInOrder(t *testing.T) {
 	c.until("an instant to end", func() bool { return c.status().Snapshots < len(all) })
 	time.Sleep(7 * time.Second) // it has freed enough, so no other follows
 	wantActive(true, true, false, true)
-	c.wantFile(all[3])
+	for _, i := range []int{0, 1, 3} {
+		c.wantFile(all[i])
+	}
 
 	c.leaveFree(smallReserve / 6)
 	c.untilKept()
