@@ -72,3 +72,9 @@ were right; the latency gates failed, on a machine that other jobs were using.
 
 A steady `pull` held 0.23 to 0.30 of a 256 MB table (18 to 26 ranges), and 0.30 to 0.45 of a 51 MB one (7 ranges). Small tables now
 split at half the size (`db3183f`), and a rate-limited `pull` keeps one piece in flight. One run of each then held 0.26 and 0.27.
+
+## Holding or releasing?
+
+On eight busy CPUs, read p99 with 40 instants was 1.40 times that without (1.27 to 1.63, six pairs), and we suspected the larger store.
+Looking at each window on a quieter machine showed otherwise: it was level while the instants were held, and 1.6 times while they were
+released. The likely cause is the range deletions in the memtable, which every read must look through until the flush. That is not confirmed.
