@@ -75,7 +75,9 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	var members []meta.Node
 	var news []meta.Range
 	var cluster string
+	var logged base.Time
 	l.inspect(func(m *meta.Machine) {
+		logged = m.Now
 		cluster, members = m.Catalog.Cluster, slices.Clone(m.Catalog.Nodes)
 		if hb.Catalog != m.Catalog.Version {
 			b.Catalog = new(meta.Catalog)
@@ -102,7 +104,16 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	l.record(hb)
 	l.news = append(l.news, news...)
 	l.clock.hear(hb.Node, hb.Clock, time.Since(l.began), len(members))
-	b.Clock = l.clock.at(time.Since(l.began))
+	// Leases may have run out since the last term. The time lets a node serve,
+	// so it gets none until the catalog that goes with it has caught up.
+	now := l.clock.at(time.Since(l.began))
+	if l.firstTime == 0 && now != 0 {
+		l.firstTime = now
+		go func() { _, _ = l.propose(l.ctx, &meta.Command{}) }() // or else the next round of supervise does it
+	}
+	if logged >= l.firstTime {
+		b.Clock = now
+	}
 	for _, n := range members {
 		if !l.up(n) {
 			b.Down = append(b.Down, n.ID)

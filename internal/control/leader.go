@@ -46,14 +46,15 @@ type Leader struct {
 
 	pinner pinner
 
-	mu      sync.Mutex
-	clock   clock
-	nodes   map[base.NodeID]*nodeReport
-	ranges  map[base.RangeID]*rangeReport
-	exports map[meta.ExportID]*exportReport
-	news    []meta.Range // not yet in the replicated map
-	calm    int          // how many plans in a row have had nothing to do
-	evicted time.Time    // when a pin was last ended for want of disk
+	mu        sync.Mutex
+	clock     clock
+	firstTime base.Time // at which the clock was settled
+	nodes     map[base.NodeID]*nodeReport
+	ranges    map[base.RangeID]*rangeReport
+	exports   map[meta.ExportID]*exportReport
+	news      []meta.Range // not yet in the replicated map
+	calm      int          // how many plans in a row have had nothing to do
+	evicted   time.Time    // when a pin was last ended for want of disk
 }
 
 // outsiderPause is how seldom a node outside the meta group looks whether it has been given a replica.
