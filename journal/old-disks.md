@@ -31,3 +31,8 @@ a power cut from which A did not return, and that must not need an operator. No 
 The filesystem often can. Each store records the change time of a file that it never writes again, which no
 copying tool can preserve. A store that finds it changed waits for all of its peers, or for one that is serving.
 A snapshot of the whole disk still passes, and the [operator's page](../docs/operations.md) says so.
+
+## Slow disks
+
+A leader applies nothing before its own log has it. We handed leadership over only when one sync took 1.5 s, and a disk capped at
+30 operations a second never quite did: writes waited for 14.7 s. Three slow syncs in a row now count too, and the wait was 1.6 to 3.4 s.

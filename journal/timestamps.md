@@ -43,3 +43,7 @@ Leases run on a cluster clock that advances with the meta leader's monotonic clo
 the last logged value, which made every failover, and any full outage, lengthen every lease. Taking the new leader's
 wall clock instead would let one wrong clock end them all. Now each node keeps counting, across its own restart by its
 wall clock, and a new leader moves forward to the second highest count.
+
+The fault suite found a gap in that, once in two rounds. After all nodes were killed, the new leader had the right time and let nodes
+serve, but had not yet logged it, so an export whose lease had run out was served 6.0 s after its end, where 5 are allowed. A node now
+gets the time only with a catalog that has caught up with it (`a0ff0dd`).
