@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/iofunc"
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
@@ -186,7 +187,7 @@ func (p *partner) download(ctx context.Context, export client.Export) error {
 	var d digester
 	var stored atomic.Int64
 	began := rec.now()
-	sink := writerFunc(func(b []byte) (int, error) {
+	sink := iofunc.Writer(func(b []byte) (int, error) {
 		if _, err := d.Write(b); err != nil {
 			return 0, err
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/iofunc"
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
@@ -93,7 +94,7 @@ func (c plainClient) get(ctx context.Context, address string, offset int64, w io
 		}
 		return 0, refusedError{err}
 	}
-	return io.CopyBuffer(writerFunc(func(p []byte) (int, error) {
+	return io.CopyBuffer(iofunc.Writer(func(p []byte) (int, error) {
 		watchdog.Stop()
 		defer watchdog.Reset(silenceLimit)
 		n, err := w.Write(p)
@@ -103,7 +104,3 @@ func (c plainClient) get(ctx context.Context, address string, offset int64, w io
 		return n, err
 	}), resp.Body, make([]byte, 256<<10))
 }
-
-type writerFunc func(p []byte) (int, error)
-
-func (f writerFunc) Write(p []byte) (int, error) { return f(p) }

@@ -66,7 +66,8 @@ func (w *worker) runTraffic(ctx context.Context, nextID int64) error {
 
 // runStream is an open loop: requests fall due as a Poisson process, whatever became of earlier ones.
 func (w *worker) runStream(ctx context.Context, s stream, rate float64, source *workload) error {
-	alarm, err := newAlarm()
+	// Waking late would pad the baseline's latency, and flatter every ratio to it.
+	alarm, err := wait.NewAlarm()
 	if err != nil {
 		return err
 	}
@@ -98,14 +99,12 @@ func (w *worker) runStream(ctx context.Context, s stream, rate float64, source *
 			if ctx.Err() != nil || min(due, w.rec.now()) >= time.Duration(w.dawn.Load()) {
 				return context.Cause(ctx)
 			}
-			wait := due - w.rec.now()
-			if wait <= 0 {
-				w.rec.update(func() { w.rec.Lateness.add(-wait) })
+			early := due - w.rec.now()
+			if early <= 0 {
+				w.rec.update(func() { w.rec.Lateness.add(-early) })
 				break
 			}
-			if err := alarm.sleep(min(wait, 100*time.Millisecond)); err != nil {
-				return err
-			}
+			alarm.Sleep(min(early, 100*time.Millisecond))
 		}
 		select {
 		case queue <- req:

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/faults/history"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -180,13 +181,7 @@ func (c *caller) status(ctx context.Context) (s status, ok bool) {
 }
 
 // sleep waits, and reports whether ctx is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
-}
+func sleep(ctx context.Context, d time.Duration) bool { return wait.For(ctx, d) == nil }
 
 // between returns a duration from lo up to hi.
 func between(rng *rand.Rand, lo, hi time.Duration) time.Duration {

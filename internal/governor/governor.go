@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -130,8 +132,8 @@ func (g *Governor) steer(ctx context.Context, clock func() time.Duration) {
 // probe measures the wait that a request has before any handler could start a stopwatch.
 // Go's own figure for scheduling latency misses it: that counts only from when the network is polled.
 func (g *Governor) probe(ctx context.Context) {
-	alarm := newAlarm()
-	defer alarm.close()
+	alarm, _ := wait.NewAlarm() // a late alarm is better than none
+	defer alarm.Close()
 	for ctx.Err() == nil {
 		if !g.live.Load() {
 			time.Sleep(period)
@@ -139,7 +141,7 @@ func (g *Governor) probe(ctx context.Context) {
 		}
 		pause := probeEvery/2 + rand.N(probeEvery)
 		began := time.Now()
-		alarm.sleep(pause)
+		alarm.Sleep(pause)
 		// Requests would have kept coming during a stall, and each would have waited for the rest of it.
 		late := min(max(time.Since(began)-pause, 1), period)
 		for ; late > 0; late -= probeEvery {

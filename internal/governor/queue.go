@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 // Party is whoever a piece of background work is for. Parties that wait get equal shares,
@@ -140,8 +142,8 @@ func (q *queue) next() (party Party, next *line) {
 // run grants work as credit allows. It always sleeps on an alarm first, which only rings once the
 // scheduler has run out of goroutines and polled the network. So live requests go ahead of every slice.
 func (q *queue) run(ctx context.Context) {
-	alarm := newAlarm()
-	defer alarm.close()
+	alarm, _ := wait.NewAlarm() // a late alarm is better than none
+	defer alarm.Close()
 	for {
 		select {
 		case <-ctx.Done():
@@ -149,7 +151,7 @@ func (q *queue) run(ctx context.Context) {
 		case <-q.nudge:
 		}
 		for pause := time.Microsecond; pause > 0; pause = q.grant() {
-			alarm.sleep(min(pause, period))
+			alarm.Sleep(min(pause, period))
 		}
 	}
 }

@@ -172,7 +172,7 @@ func (n *Node) assemble() (err error) {
 // becomeMember opens the node's store, or a new one if that cannot be trusted, and starts its replicas.
 func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 	db, err := n.openData(ctx)
-	if untrustworthy(err) && len(n.addresses(n.folder.id().Members)) > 1 {
+	if n.curedByRebuilding(err) {
 		n.Logger.Error("setting this node's data aside, and rejoining with none", "error", err)
 		if err = n.folder.setAside(); err == nil {
 			db, err = n.openData(ctx)
@@ -186,6 +186,11 @@ func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 	}
 	close(n.joined)
 	return n.startMember(db)
+}
+
+// curedByRebuilding reports whether err is the fault of this node's data, and there is a peer to rebuild that from.
+func (n *Node) curedByRebuilding(err error) bool {
+	return untrustworthy(err) && len(n.addresses(n.folder.id().Members)) > 1
 }
 
 func untrustworthy(err error) bool {
@@ -228,5 +233,5 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 func (n *Node) fail(err error) {
 	n.failing.Lock()
 	n.Logger.Error("the node cannot go on", "error", err)
-	n.Die(untrustworthy(err) && len(n.addresses(n.folder.id().Members)) > 1 && n.folder.condemn() == nil)
+	n.Die(n.curedByRebuilding(err) && n.folder.condemn() == nil)
 }

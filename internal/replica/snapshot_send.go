@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/iofunc"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/store"
 )
@@ -120,7 +121,7 @@ func (r *Replica) ship(to base.ReplicaID) error {
 		posted <- h.Network.Post(ctx, to.Node(), body)
 		body.Close()
 	}()
-	sink.CloseWithError(s.writeTo(writerFunc(func(p []byte) (int, error) {
+	sink.CloseWithError(s.writeTo(iofunc.Writer(func(p []byte) (int, error) {
 		watchdog.Stop()
 		err := h.Network.Pace(ctx, len(p))
 		if watchdog.Reset(snapshotStall); err != nil {
@@ -154,7 +155,3 @@ func (s snapshot) writeTo(sink io.Writer) error {
 	}
 	return errors.Join(field(nil), w.Flush())
 }
-
-type writerFunc func([]byte) (int, error)
-
-func (f writerFunc) Write(p []byte) (int, error) { return f(p) }

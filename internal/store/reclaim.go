@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -82,7 +83,7 @@ func (r *reclaimer) nudge() {
 }
 
 func (r *reclaimer) round(ctx context.Context) {
-	if !pause(ctx) {
+	if wait.For(ctx, reclaimPause) != nil {
 		return
 	}
 	r.mu.Lock()
@@ -94,7 +95,7 @@ func (r *reclaimer) round(ctx context.Context) {
 	if !slices.ContainsFunc(stretches, r.worthwhile) {
 		return
 	}
-	if _, err := r.store.db.AsyncFlush(); err != nil || !pause(ctx) {
+	if _, err := r.store.db.AsyncFlush(); err != nil || wait.For(ctx, reclaimPause) != nil {
 		return
 	}
 	r.waiting = nil
@@ -104,15 +105,6 @@ func (r *reclaimer) round(ctx context.Context) {
 		} else if err := r.store.db.Compact(ctx, []byte(s.Start), []byte(s.End), false); err != nil && ctx.Err() == nil {
 			r.store.cfg.Logger.Warn("could not compact deleted records", "error", err)
 		}
-	}
-}
-
-func pause(ctx context.Context) bool {
-	select {
-	case <-time.After(reclaimPause):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

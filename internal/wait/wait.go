@@ -1,4 +1,4 @@
-// Package wait is sleeping that a context can cut short.
+// Package wait is sleeping: until a context ends, or more precisely than Go's timers can.
 package wait
 
 import (
@@ -6,12 +6,11 @@ import (
 	"time"
 )
 
-// For returns nil after d, or the reason why the context ended first.
+// For waits for d, or less if the context ends. It returns why the context has ended, or nil if it has not.
 func For(ctx context.Context, d time.Duration) error {
 	select {
 	case <-ctx.Done():
-		return context.Cause(ctx)
 	case <-time.After(d):
-		return nil
 	}
+	return context.Cause(ctx)
 }
