@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"strings"
+	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/pull"
 )
 
@@ -34,8 +37,9 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify FILE (--export ID | --checksum HEX)",
 		Short: "Check a copy against its export's length and checksum",
 		Long: `Verify reads an NDJSON or CSV copy, plain or compressed with zstd (- is stdin), and
-exits with 1 unless it is the export. --export works after the export has ended too;
---checksum needs no cluster. The checksum does not depend on the order of the lines.`,
+exits with 1 unless it is the export. A Parquet file from pull counts as the NDJSON that its
+rows make. --export works after the export has ended too; --checksum needs no cluster.
+The checksum does not depend on the order of the lines.`,
 		Example: `  tidemark verify ledger.ndjson --export "$ID"
   tidemark verify ledger.csv.zst --checksum 017d8c2a41e09b3f --bytes 12800000000`,
 		Args: exactArgs("FILE"),
@@ -53,9 +57,6 @@ exits with 1 unless it is the export. --export works after the export has ended 
 
 func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 	result := verdict{File: args[0]}
-	if strings.HasSuffix(strings.ToLower(result.File), ".parquet") {
-		return usageErrorf("a checksum describes NDJSON or CSV; pull verifies a Parquet file's rows before it converts them")
-	}
 	var err error
 	if result.WantChecksum, result.WantBytes, err = v.expected(cmd); err != nil {
 		return err
@@ -65,7 +66,7 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	defer in.Close()
-	got, err := pull.Measure(cmd.Context(), in)
+	got, err := measure(cmd.Context(), in)
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", result.File, err)
 	}
@@ -83,6 +84,15 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: OK, %s bytes with checksum %s\n", result.File, count(result.Bytes), result.Checksum)
 	}
 	return errors.Join(mismatch, err)
+}
+
+func measure(ctx context.Context, in io.Reader) (base.Size, error) {
+	if file, ok := in.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && pull.IsParquet(file, info.Size()) {
+			return pull.MeasureParquet(ctx, file, info.Size())
+		}
+	}
+	return pull.Measure(ctx, in)
 }
 
 func (v *verifyCommand) expected(cmd *cobra.Command) (checksum string, bytes *int64, err error) {

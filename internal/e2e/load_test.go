@@ -75,3 +75,24 @@ func TestLoadCreateSaysThatAKeyIsNotUnique(t *testing.T) {
 	tidemark(t, cluster, "load", "accounts", file, "--create", "--key", "tenant,id")
 	c.post("/v1/exports", `{"table":"accounts"}`).is(201).has("rows", "3")
 }
+
+func TestVerifyReadsTheParquetThatPullWrote(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	c, rows := newCaller(t, cluster), awkwardRows()
+	c.post("/v1/tables", everyTypeTable("t")).is(201)
+	var ops []string
+	for _, row := range rows {
+		ops = append(ops, putOp("t", row))
+	}
+	c.txn(ops...).is(200)
+	file := filepath.Join(t.TempDir(), "copy")
+	tidemark(t, cluster, "pull", "t", "-o", file, "--format", "parquet")
+	tidemark(t, cluster, "verify", file, "--checksum", lineChecksum(strings.Join(rows, "\n")+"\n"))
+
+	c.txn(putOp("t", `{"tenant":"new","id":1}`)).is(200)
+	later := c.post("/v1/exports", `{"table":"t"}`).is(201).text("id")
+	if out, err := command(t, cluster, "verify", file, "--export", later).CombinedOutput(); err == nil || !strings.Contains(string(out), "is not the export") {
+		t.Errorf("against a later export it said %q, %v", out, err)
+	}
+}
