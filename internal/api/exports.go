@@ -151,7 +151,7 @@ func stateOf(e *meta.Export) string {
 	return "expired"
 }
 
-func checksumText(size base.Size) string { return fmt.Sprintf("%016x", size.Checksum) }
+func checksumText(size base.Size) string { return client.FormatChecksum(size.Checksum) }
 
 // downloadURLs lists this node, and then the live ones that follow it, so that
 // the clients of a large cluster do not all fall back on the same few.

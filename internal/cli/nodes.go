@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const drainPollEvery = 500 * time.Millisecond
@@ -94,10 +95,8 @@ func awaitRemoval(cmd *cobra.Command, c *client.Client, id uint32) error {
 			fmt.Fprintln(cmd.ErrOrStderr(), report)
 			reported = report
 		}
-		select {
-		case <-cmd.Context().Done():
-			return cmd.Context().Err()
-		case <-time.After(drainPollEvery):
+		if err := wait.For(cmd.Context(), drainPollEvery); err != nil {
+			return err
 		}
 	}
 }

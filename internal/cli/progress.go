@@ -38,12 +38,21 @@ type progressSample struct {
 	done int64
 }
 
+// terminalOf returns the descriptor of the terminal that w is, if it is one.
+func terminalOf(w io.Writer) (fd int, ok bool) {
+	f, ok := w.(*os.File)
+	if !ok {
+		return 0, false
+	}
+	return int(f.Fd()), term.IsTerminal(int(f.Fd()))
+}
+
 func newProgressBar(out io.Writer) *progressBar {
 	b := &progressBar{out: out}
-	if f, ok := out.(*os.File); ok && term.IsTerminal(int(f.Fd())) {
+	if fd, ok := terminalOf(out); ok {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.terminal, b.fd = true, int(f.Fd())
+		b.terminal, b.fd = true, fd
 		b.redraw = time.AfterFunc(redrawEvery, b.draw)
 	}
 	return b

@@ -44,7 +44,6 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired.`,
 		newBenchCommand(),
 		newLoadCommand(),
 		newNodeCommand(),
-		// commands
 		newPullCommand(),
 		newVerifyCommand(),
 		newInitCommand(),

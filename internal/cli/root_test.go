@@ -55,6 +55,7 @@ func TestWrongUsageExitsWith2AndDoesNothing(t *testing.T) {
 		"pull ledger -o x --parallel -1":         "--parallel",
 		"pull ledger -o x --snapshot=":           "--snapshot is empty",
 		"pull ledger -o x --url db1:7400":        "not a node URL",
+		"load ledger":                            "missing FILE",
 		"verify x":                               "--checksum",
 		"verify x --checksum 12":                 "16 hexadecimal",
 		"verify x --checksum 12 --export e":      "none of the others",

@@ -3,8 +3,6 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -76,20 +74,12 @@ The types are int64, decimal, float64, bool, string and timestamp.`,
 	return cmd
 }
 
-// openInput opens a file, or stdin for "-".
-func openInput(cmd *cobra.Command, path string) (io.ReadCloser, error) {
-	if path == "-" {
-		return io.NopCloser(cmd.InOrStdin()), nil
-	}
-	return os.Open(path)
-}
-
 func readDefinition(cmd *cobra.Command, path string) (table client.Table, err error) {
-	in, err := openInput(cmd, path)
+	in, done, err := openInput(cmd, path)
 	if err != nil {
 		return table, err
 	}
-	defer in.Close()
+	defer done()
 	dec := json.NewDecoder(in)
 	dec.DisallowUnknownFields()
 	if err := dec.Decode(&table); err != nil {

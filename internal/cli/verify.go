@@ -61,11 +61,11 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 	if result.WantChecksum, result.WantBytes, err = v.expected(cmd); err != nil {
 		return err
 	}
-	in, err := openInput(cmd, result.File)
+	in, done, err := openInput(cmd, result.File)
 	if err != nil {
 		return err
 	}
-	defer in.Close()
+	defer done()
 	got, err := measure(cmd.Context(), in)
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", result.File, err)

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -137,19 +136,6 @@ func skipDowntime(t *testing.T, dir string, downtime time.Duration) {
 		identity["epoch"] = toJSON(t, epoch.Add(downtime))
 		noError(t, os.WriteFile(path, toJSON(t, identity), 0o600))
 	}
-}
-
-func toJSON(t *testing.T, v any) []byte {
-	text, err := json.Marshal(v)
-	noError(t, err)
-	return text
-}
-
-// pathOf returns the path of an export's download.
-func pathOf(export answer) string {
-	link, err := url.Parse(export.text("url"))
-	noError(export.t, err)
-	return link.Path
 }
 
 // collect makes the call at a node, for as long as it is told to try again, and checks the answer.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -149,4 +150,11 @@ func (a answer) urls() (urls []string) {
 	a.t.Helper()
 	noError(a.t, json.Unmarshal([]byte(a.text("urls")), &urls))
 	return urls
+}
+
+// pathOf returns the path of an export's download.
+func pathOf(export answer) string {
+	link, err := url.Parse(export.text("url"))
+	noError(export.t, err)
+	return link.Path
 }

@@ -6,19 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/quarrytide/tidemark/internal/localcluster"
 )
-
-// tidemark runs a command against c that must succeed, and returns all that it printed.
-func tidemark(t *testing.T, c *localcluster.Cluster, args ...string) string {
-	t.Helper()
-	out, err := command(t, c, args...).CombinedOutput()
-	if err != nil {
-		t.Fatalf("tidemark %v: %v\n%s", args, err, out)
-	}
-	return string(out)
-}
 
 func everyTypeTable(name string) string {
 	return `{"name":"` + name + `","primary_key":["tenant","id"],"columns":[

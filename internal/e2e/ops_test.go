@@ -13,13 +13,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/localcluster"
 )
 
-func readText(t *testing.T, path string) string {
-	t.Helper()
-	text, err := os.ReadFile(path)
-	noError(t, err)
-	return string(text)
-}
-
 func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	c := newCaller(t, startCluster(t, 1))
 	c.get("/v1/nothing").is(404) // a counter with labels appears once it has counted

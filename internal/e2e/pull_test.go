@@ -15,7 +15,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -63,13 +62,6 @@ func newPullFixture(t *testing.T) *pullFixture {
 	return f
 }
 
-func noError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func (f *pullFixture) content() []byte { return bytes.Join(f.rows, nil) }
 
 // change rewrites a row in every range.
@@ -114,15 +106,6 @@ func (f *pullFixture) startSlowPull(t *testing.T, file string, beyond int64, fla
 		return json.Unmarshal(data, &state) == nil && state.Mark.Offset > beyond
 	})
 	return cmd, state
-}
-
-func await(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !done(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting for", what)
-		}
-	}
 }
 
 func killPull(t *testing.T, cmd *exec.Cmd, file string) {

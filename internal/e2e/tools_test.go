@@ -25,18 +25,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/localcluster"
 )
 
-// needTool skips a test whose tool is not installed, except in CI, which must have them all.
-func needTool(t *testing.T, name string) string {
-	t.Helper()
-	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("CI") == "true" {
-		t.Fatal(err)
-	} else if err != nil {
-		t.Skip(err)
-	}
-	return path
-}
-
 // recipe returns the first code block under a heading of the partners' page.
 func recipe(t *testing.T, heading string) string {
 	t.Helper()
