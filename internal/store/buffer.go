@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-	"errors"
 	"slices"
 	"sort"
 	"strings"
@@ -46,13 +44,7 @@ func (b *Buffer) Get(key string) []byte {
 	} else if buffered {
 		return w.value
 	}
-	value, closer, err := b.store.db.Get([]byte(key))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	}
-	b.store.check(err)
-	defer closer.Close()
-	return bytes.Clone(value)
+	return b.store.get(key)
 }
 
 func covers(intervals []machine.Interval, key string) bool {
@@ -145,7 +137,8 @@ func (b *Buffer) Commit() {
 	for _, in := range b.cleared {
 		s.check(batch.DeleteRange([]byte(in.Start), []byte(in.End), nil))
 	}
-	for _, w := range b.sorted(func(string) bool { return true }) {
+	writes := b.sorted(func(string) bool { return true })
+	for _, w := range writes {
 		if w.value == nil {
 			s.check(batch.Delete([]byte(w.key), nil))
 		} else {
@@ -153,6 +146,7 @@ func (b *Buffer) Commit() {
 		}
 	}
 	s.check(batch.Commit(pebble.NoSync))
+	s.committed(b.cleared, writes)
 	s.written.Add(int64(b.bytes))
 	s.reclaimer.note(b.cleared)
 

@@ -52,7 +52,7 @@ func scanStore(s *Store) []string {
 func TestBufferAgreesWithAModel(t *testing.T) {
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		someKey := func() string { return fmt.Sprintf("%c%d", "ch"[random.IntN(2)], random.IntN(15)) }
+		someKey := func() string { return fmt.Sprintf("%c%d", "chi"[random.IntN(3)], random.IntN(15)) }
 		s := open(t, vfs.NewMem())
 		b, want, committed := s.NewBuffer(), model{}, model{}
 		for step := range 2000 {

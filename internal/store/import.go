@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/machine"
 )
 
 // importFileBytes keeps imported files small enough for compactions to work on.
@@ -20,6 +23,9 @@ type Import struct {
 	paths  []string
 	writer *sstable.Writer
 	space  byte // of the writer's keys
+
+	firstRow, lastRow []byte   // for the row cache
+	outcomes          []uint64 // for the filter
 }
 
 // NewImport starts an import. The caller must Discard it in the end.
@@ -52,6 +58,14 @@ func (im *Import) Set(key, value []byte) error {
 		im.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(6, s.db.TableFormat()))
 		im.paths, im.space = append(im.paths, path), key[0]
 	}
+	switch string(key[:1]) {
+	case machine.RowSpace:
+		if im.lastRow = append(im.lastRow[:0], key...); im.firstRow == nil {
+			im.firstRow = bytes.Clone(key)
+		}
+	case machine.RepeatSpace:
+		im.outcomes = append(im.outcomes, im.store.repeats.hash(string(key)))
+	}
 	return im.writer.Set(key, value)
 }
 
@@ -71,6 +85,10 @@ func (im *Import) Finish() error { return im.closeFile() }
 func (im *Import) Commit() {
 	im.store.check(im.store.db.Ingest(context.Background(), im.paths))
 	im.paths = nil
+	if im.firstRow != nil {
+		im.store.rows.void(machine.Interval{Start: string(im.firstRow), End: string(im.lastRow) + "\x00"})
+	}
+	im.store.repeats.add(im.outcomes)
 }
 
 // Discard removes whatever was not committed.

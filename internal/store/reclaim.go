@@ -26,7 +26,6 @@ const (
 type reclaimer struct {
 	store *Store
 	wake  chan struct{}
-	stop  func()
 
 	stretchBytes int64 // bounds one compaction, and so the spare disk that it needs
 	edgeBytes    int64 // about how far the files at a stretch's two ends reach beyond it
@@ -43,26 +42,18 @@ type stretch struct {
 	deleted []machine.Interval
 }
 
-func newReclaimer(unit int64) *reclaimer {
-	return &reclaimer{wake: make(chan struct{}, 1), stretchBytes: 2 * unit, edgeBytes: unit / 2}
+func newReclaimer(s *Store, unit int64) *reclaimer {
+	return &reclaimer{store: s, wake: make(chan struct{}, 1), stretchBytes: 2 * unit, edgeBytes: unit / 2}
 }
 
-func (r *reclaimer) start(s *Store) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	r.store, r.stop = s, func() {
-		cancel()
-		running.Wait()
-	}
-	running.Go(func() {
-		for ctx.Err() == nil {
-			select {
-			case <-r.wake:
-				r.round(ctx)
-			case <-ctx.Done():
-			}
+func (r *reclaimer) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-r.wake:
+			r.round(ctx)
+		case <-ctx.Done():
 		}
-	})
+	}
 }
 
 // note takes deletions that have been committed.

@@ -6,9 +6,11 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +28,7 @@ const minMemTableBytes = 2 << 20
 type Config struct {
 	FS         vfs.FS
 	Dir        string
-	CacheBytes int64
+	CacheBytes int64 // two thirds hold rows, a quarter the database's blocks, and the rest indexes the rows
 	Logger     *slog.Logger
 	// Fail is called when the store cannot be read or written. It must not return.
 	Fail func(error)
@@ -37,8 +39,13 @@ type Store struct {
 	cfg       Config
 	options   *pebble.Options
 	db        *pebble.DB
+	rows      *rowCache
+	repeats   *repeatFilter
 	reclaimer *reclaimer
 	written   atomic.Int64
+
+	stop       context.CancelFunc
+	background sync.WaitGroup
 }
 
 // IsCorrupt reports whether err means that stored data is damaged.
@@ -47,7 +54,8 @@ func IsCorrupt(err error) bool { return pebble.IsCorruptionError(err) }
 // Open opens or creates a store.
 func Open(cfg Config) (*Store, error) {
 	unit := unitBytes(cfg)
-	s := &Store{cfg: cfg, options: options(cfg, unit), reclaimer: newReclaimer(unit)}
+	s := &Store{cfg: cfg, options: options(cfg, unit), rows: newRowCache(cfg.CacheBytes * 2 / 3), repeats: newRepeatFilter()}
+	s.reclaimer = newReclaimer(s, unit)
 	s.options.EventListener.FlushEnd = func(pebble.FlushInfo) { s.reclaimer.nudge() }
 	var err error
 	if s.db, err = pebble.Open(cfg.Dir, s.options); err != nil {
@@ -56,7 +64,10 @@ func Open(cfg Config) (*Store, error) {
 	if err := s.clearImports(); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
-	s.reclaimer.start(s)
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	s.background.Go(func() { s.reclaimer.run(ctx) })
+	s.background.Go(func() { s.repeats.run(ctx, s) })
 	return s, nil
 }
 
@@ -77,8 +88,8 @@ func options(cfg Config, unit int64) *pebble.Options {
 		Logger:                      logger{cfg},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
-		CacheSize:                   cfg.CacheBytes,
-		MemTableSize:                uint64(min(max(cfg.CacheBytes/8, 2*minMemTableBytes), unit)),
+		CacheSize:                   cfg.CacheBytes / 4, // memtables count against it
+		MemTableSize:                uint64(min(max(cfg.CacheBytes/16, 2*minMemTableBytes), unit)),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       6,
 		L0StopWritesThreshold:       48,
@@ -114,9 +125,7 @@ func options(cfg Config, unit int64) *pebble.Options {
 func (s *Store) Written() int64 { return s.written.Load() }
 
 // DiskBytes estimates how much of the store's files one kind of record takes, deleted ones included.
-func (s *Store) DiskBytes(space byte) int64 {
-	return s.estimate(machine.Interval{Start: string(space), End: string(space + 1)})
-}
+func (s *Store) DiskBytes(space byte) int64 { return s.estimate(spaceOf(space)) }
 
 func (s *Store) estimate(in machine.Interval) int64 {
 	bytes, err := s.db.EstimateDiskUsage([]byte(in.Start), []byte(in.End))
@@ -129,7 +138,9 @@ func (s *Store) Flush() { s.check(s.db.Flush()) }
 
 // Close closes the store. What was not flushed is lost.
 func (s *Store) Close() error {
-	s.reclaimer.stop()
+	s.stop()
+	s.background.Wait()
+	s.rows.release()
 	return s.db.Close()
 }
 
