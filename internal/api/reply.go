@@ -45,11 +45,15 @@ var jsonType = []string{"application/json"}
 // fail answers with an error. Nothing may have been written yet.
 func (s *server) fail(c *call, err error) {
 	e := base.AsError(err)
+	s.metrics.errors.WithLabelValues(string(e.Code)).Inc()
+	c.replyError(e)
+}
+
+func (c *call) replyError(e *base.Error) {
 	status, ok := statuses[e.Code]
 	if !ok {
 		status = http.StatusInternalServerError
 	}
-	s.metrics.errors.WithLabelValues(string(e.Code)).Inc()
 	h := c.w.Header()
 	h.Set("Tidemark-Error", string(e.Code))
 	switch e.Code {

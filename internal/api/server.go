@@ -81,7 +81,7 @@ func NewServer(h http.Handler, log *slog.Logger) *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	conns := newConnections(connectionLimit())
-	return &http.Server{
+	server := &http.Server{
 		Handler:           h,
 		Protocols:         &protocols,
 		MaxHeaderBytes:    32 << 10,
@@ -93,6 +93,8 @@ func NewServer(h http.Handler, log *slog.Logger) *http.Server {
 		ConnContext:       conns.admit,
 		ConnState:         conns.forgetClosed,
 	}
+	serveReadConnections(server)
+	return server
 }
 
 // serverLog takes net/http's complaints.
