@@ -93,8 +93,10 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var watchdog *time.Timer
+	transport := c.transport
 	switch call.effect {
 	case pointRead:
+		transport = c.reads
 		watchdog = time.AfterFunc(n.patience(retry.stretch(readPatience)), func() { cancel(errSilent) })
 	case once:
 		watchdog = time.AfterFunc(silenceLimit, func() { cancel(errSilent) })
@@ -104,7 +106,7 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 	}
 	defer watchdog.Stop()
 
-	resp, err := c.roundTrip(c.request(ctx, n, call))
+	resp, err := c.roundTrip(transport, c.request(ctx, n, call))
 	if err != nil {
 		return nil, linkFailure(n, err)
 	}
@@ -163,8 +165,8 @@ func (c *Client) request(ctx context.Context, n *node, call *call) *http.Request
 	return req.WithContext(ctx)
 }
 
-func (c *Client) roundTrip(req *http.Request) (*http.Response, error) {
-	resp, err := c.transport.RoundTrip(req)
+func (c *Client) roundTrip(transport http.RoundTripper, req *http.Request) (*http.Response, error) {
+	resp, err := transport.RoundTrip(req)
 	if err == nil && !c.contacted.Load() {
 		c.contacted.Store(true)
 	}

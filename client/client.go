@@ -58,6 +58,7 @@ type Config struct {
 // Client talks to one cluster.
 type Client struct {
 	transport     http.RoundTripper
+	reads         http.RoundTripper // for point reads
 	closeIdle     func()
 	authorization []string
 	retryFor      time.Duration
@@ -79,6 +80,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	c := &Client{
 		transport: cfg.Transport,
+		reads:     cfg.Transport,
 		closeIdle: func() {},
 		retryFor:  cmp.Or(cfg.RetryFor, DefaultRetryFor),
 		onRetry:   cfg.OnRetry,
@@ -88,7 +90,8 @@ func New(cfg Config) (*Client, error) {
 	}
 	if c.transport == nil {
 		t := newTransport(cfg)
-		c.transport, c.closeIdle = t, t.CloseIdleConnections
+		reads := newReadTransport(t)
+		c.transport, c.reads, c.closeIdle = t, reads, reads.CloseIdleConnections
 	}
 	given := make([]*url.URL, len(cfg.URLs))
 	for i, raw := range cfg.URLs {

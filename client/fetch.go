@@ -122,7 +122,7 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 	}
 	start := time.Now()
 	f.asked.Store(true)
-	resp, err := f.client.roundTrip(req)
+	resp, err := f.client.roundTrip(f.client.transport, req)
 	toBegin := time.Since(start)
 	if err == nil {
 		defer resp.Body.Close()
