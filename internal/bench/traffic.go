@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -77,12 +78,13 @@ func (w *worker) runStream(ctx context.Context, s stream, rate float64, source *
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	defer close(queue)
-	for range int(min(rate+8, maxInFlight)) {
-		senders.Go(func() {
-			for req := range queue {
-				w.send(ctx, s, req)
-			}
-		})
+	// Senders start only as they are needed: a channel serves its receivers in turn, so spare ones would all be cold.
+	var started, unanswered atomic.Int64
+	sender := func() {
+		for req := range queue {
+			w.send(ctx, s, req)
+			unanswered.Add(-1)
+		}
 	}
 
 	var due time.Duration
@@ -108,6 +110,10 @@ func (w *worker) runStream(ctx context.Context, s stream, rate float64, source *
 		}
 		select {
 		case queue <- req:
+			if min(unanswered.Add(1), maxInFlight) > started.Load() {
+				started.Add(1)
+				senders.Go(sender)
+			}
 		default:
 			w.rec.failed(s, due, "not sent")
 		}

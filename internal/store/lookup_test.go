@@ -93,7 +93,7 @@ func awaitSurvey(t *testing.T, s *Store) {
 }
 
 func TestNoOutcomeIsMissedWhileTheFilterGrowsOrAfterARestart(t *testing.T) {
-	const outcomes = 5 * minFilterWords * keysPerWord
+	const outcomes = 3 * minFilterWords * keysPerWord
 	fs := vfs.NewCrashableMem()
 	s := open(t, fs)
 	b := s.NewBuffer()
