@@ -15,9 +15,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -38,13 +36,14 @@ func main() {
 	flag.DurationVar(&o.Duration, "duration", 5*time.Minute, "how long to go on; each kind of fault comes at least once")
 	flag.IntVar(&o.Rate, "rate", 500, "transactions a second at most, and as many point reads")
 	flag.StringVar(&o.Dir, "dir", "", "new `folder` for the record, data and logs (default a temporary one, kept if a promise broke)")
-	flag.StringVar(&o.local.Binary, "binary", "", "the tidemark `executable` (default built from this module)")
+	flag.StringVar(&o.local.Binary, "binary", "", "the tidemark `executable` (default built from this module, with clocks that can be stepped)")
 	flag.IntVar(&o.local.Nodes, "nodes", 5, "nodes to start")
 	flag.IntVar(&o.local.Port, "port", 0, "the first node's port (default any)")
 	flag.Func("faults", "inject only these, separated by commas: "+strings.Join(faults.Kinds(), ", "), func(list string) error {
 		o.local.Kinds = strings.FieldsFunc(list, func(r rune) bool { return r == ',' })
 		return nil
 	})
+	flag.BoolVar(&o.local.EveryRole, "every-role", false, "aim each kind at the oracle, the hot range's leader and a serving node in turn, not at one of them")
 	flag.StringVar(&o.urls, "url", "", "node `URLs` of a running cluster, separated by commas; no faults are injected")
 	flag.StringVar(&o.key, "key", "", "that cluster's admin key (default $TIDEMARK_KEY)")
 	flag.StringVar(&o.check, "check", "", "only check the record in this `file`")
@@ -88,20 +87,9 @@ func (o options) run() (verdict history.Verdict, err error) {
 		return faults.Observe(ctx, o.Config, strings.Split(o.urls, ","), cmp.Or(o.key, os.Getenv("TIDEMARK_KEY")))
 	}
 	if o.local.Binary == "" {
-		if o.local.Binary, err = build(ctx, o.Dir); err != nil {
+		if o.local.Binary, err = faults.Build(ctx, o.Dir); err != nil {
 			return verdict, err
 		}
 	}
 	return faults.Inject(ctx, o.Config, o.local)
-}
-
-func build(ctx context.Context, dir string) (string, error) {
-	path, err := filepath.Abs(filepath.Join(dir, "tidemark"))
-	if err != nil {
-		return "", err
-	}
-	if out, err := exec.CommandContext(ctx, "go", "build", "-o", path, "github.com/quarrytide/tidemark/cmd/tidemark").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building tidemark: %w\n%s", err, out)
-	}
-	return path, nil
 }

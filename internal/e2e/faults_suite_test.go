@@ -10,21 +10,23 @@ import (
 
 func TestPromisesHoldUnderAFewFaults(t *testing.T) {
 	t.Parallel()
-	runFaults(t, 1, "kill", "isolate", "empty-disk")
+	runFaults(t, binary(t), 1, "kill", "isolate", "empty-disk")
 }
 
 func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 	needLongTests(t)
-	runFaults(t, 2)
+	steppable, err := faults.Build(t.Context(), t.TempDir())
+	noError(t, err)
+	runFaults(t, steppable, 2)
 }
 
 // runFaults injects each kind of fault once.
-func runFaults(t *testing.T, seed uint64, kinds ...string) {
+func runFaults(t *testing.T, executable string, seed uint64, kinds ...string) {
 	if runtime.GOOS != "linux" {
 		t.Skip("partitions need Linux")
 	}
 	cfg := faults.Config{Dir: t.ArtifactDir(), Seed: seed, Rate: 200, Log: t.Output()}
-	verdict, err := faults.Inject(t.Context(), cfg, faults.Local{Binary: binary(t), Nodes: 5, Kinds: kinds})
+	verdict, err := faults.Inject(t.Context(), cfg, faults.Local{Binary: executable, Nodes: 5, Kinds: kinds})
 	noError(t, err)
 	faults.Report(t.Output(), verdict)
 	if len(verdict.Broken) > 0 {

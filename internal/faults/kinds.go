@@ -20,6 +20,8 @@ type kind struct {
 	name    string
 	strike  func(*nemesis, context.Context, *blow) error
 	removes bool // the node leaves for good
+	// thorough has it strike each role in every round. Other kinds draw one.
+	thorough bool
 }
 
 var kinds = []kind{
@@ -49,6 +51,8 @@ var kinds = []kind{
 	{name: fullDisk, strike: (*nemesis).fillDisk},
 	{name: "add-and-drain", strike: (*nemesis).addAndDrain, removes: true},
 	{name: "dead-for-good", strike: (*nemesis).deadForGood, removes: true},
+	{name: "clock-ahead", strike: wrongClock(1), thorough: true},
+	{name: "clock-behind", strike: wrongClock(-1), thorough: true},
 }
 
 // Kinds returns the names of the kinds of fault.

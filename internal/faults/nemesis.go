@@ -1,9 +1,7 @@
 package faults
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -26,10 +24,11 @@ const (
 
 // Local describes the cluster that [Inject] starts, and what befalls it.
 type Local struct {
-	Binary string
-	Nodes  int      // at least 4, so that a dead node's replicas have somewhere to go
-	Port   int      // 0 for any
-	Kinds  []string // of [Kinds]; if empty, all that this machine permits
+	Binary    string   // from [Build], if clocks are to be stepped
+	Nodes     int      // at least 4, so that a dead node's replicas have somewhere to go
+	Port      int      // 0 for any
+	Kinds     []string // of [Kinds]; if empty, all that this machine permits
+	EveryRole bool     // each kind strikes each role in every round
 }
 
 // nemesis injects faults.
@@ -49,6 +48,9 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 	if err != nil {
 		return history.Verdict{}, err
 	}
+	for i := range deck {
+		deck[i].thorough = deck[i].thorough || local.EveryRole
+	}
 	n := &nemesis{cfg: cfg, network: newNetwork(), crashes: make(chan error, 1)}
 	defer n.network.close()
 	dir := filepath.Join(cfg.Dir, "cluster")
@@ -64,7 +66,8 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 		}
 	}
 	n.cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: local.Binary, Dir: dir, Nodes: local.Nodes, Port: local.Port, Advertise: relayHost, OnNew: n.network.attach,
+		Binary: local.Binary, Dir: dir, Nodes: local.Nodes, Port: local.Port, Advertise: relayHost,
+		OnNew:     func(node *localcluster.Node) error { return errors.Join(giveClock(node), n.network.attach(node)) },
 		NodeFlags: []string{"--split-bytes", "131072", "--dead-after", deadAfter.String(), "--memory-bytes", strconv.Itoa(64 << 20)},
 		OnExit: func(node *localcluster.Node, exit error) {
 			if exit != nil { // a drained node ends by itself, without an error
@@ -101,8 +104,15 @@ func (n *nemesis) schedule(ctx context.Context, deck []kind) error {
 			if round > 0 && n.record.Now() > end {
 				return nil
 			}
-			if err := n.inject(ctx, deck[i], rand.New(rand.NewPCG(rng.Uint64(), 0))); err != nil {
-				return fmt.Errorf("%s: %w", deck[i].name, err)
+			dice := rand.New(rand.NewPCG(rng.Uint64(), 0))
+			targets := []role{roles[dice.IntN(len(roles))]}
+			if deck[i].thorough {
+				targets = roles
+			}
+			for _, target := range targets {
+				if err := n.inject(ctx, deck[i], target, dice); err != nil {
+					return fmt.Errorf("%s: %w", deck[i].name, err)
+				}
 			}
 		}
 	}
@@ -119,13 +129,13 @@ type blow struct {
 	dead bool
 }
 
-func (n *nemesis) inject(ctx context.Context, k kind, rng *rand.Rand) error {
+func (n *nemesis) inject(ctx context.Context, k kind, target role, rng *rand.Rand) error {
 	b := &blow{Rand: rng}
-	role, err := n.aim(ctx, b, k)
+	target, err := n.aim(ctx, b, k, target)
 	if err != nil {
 		return err
 	}
-	f := history.Fault{Kind: k.name, Target: fmt.Sprintf("node %d, %s", b.node.Number, role), Node: b.node.URL, EvictsPins: k.name == fullDisk}
+	f := history.Fault{Kind: k.name, Target: fmt.Sprintf("node %d, %s", b.node.Number, target), Node: b.node.URL, EvictsPins: k.name == fullDisk}
 	f.Start = n.record.Now()
 	defer func() {
 		f.End = n.record.Now()
@@ -145,58 +155,6 @@ func (n *nemesis) inject(ctx context.Context, k kind, rng *rand.Rand) error {
 	}
 	_, err = n.awaitWhole(ctx, b)
 	return err
-}
-
-// aim picks the node that matters most in one of three ways.
-func (n *nemesis) aim(ctx context.Context, b *blow, k kind) (role string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, healLimit)
-	defer cancel()
-	s, ok := n.status(ctx)
-	var table struct{ Ranges []tableRange }
-	if !ok || !n.insist(ctx, request{path: "/v1/tables/" + n.tables[0] + "/ranges", into: &table}).OK() {
-		return "", errors.New("the cluster does not say who leads")
-	}
-	var url string
-	switch choice := b.IntN(3); {
-	case k.name == fullDisk:
-		role, url = "the one with a small disk", n.smallDisk.URL
-	case choice == 0 && n.serving.Load() != nil:
-		role, url = "serving a download", *n.serving.Load()
-	case choice == 1:
-		role, url = "leading the hottest range", hotLeader(table.Ranges)
-	default:
-		role = "the oracle"
-		for _, node := range s.Nodes {
-			if node.Oracle {
-				url = node.URL
-			}
-		}
-	}
-	if b.node = n.member(url); b.node == nil || k.removes && b.node == n.smallDisk {
-		role, b.node = "any", n.members[1+b.IntN(len(n.members)-1)]
-	}
-	for _, node := range s.Nodes {
-		if n.member(node.URL) == b.node {
-			b.store = node.ID
-		}
-	}
-	return role, nil
-}
-
-type tableRange struct {
-	Start  []byte
-	Leader string
-}
-
-// hotLeader returns who leads the hot account. An int64 key is encoded big-endian with its sign flipped.
-func hotLeader(ranges []tableRange) (url string) {
-	hot := binary.BigEndian.AppendUint64(nil, uint64(account(0, hotSlot).ID)^1<<63)
-	for _, r := range ranges {
-		if bytes.Compare(r.Start, hot) <= 0 {
-			url = r.Leader
-		}
-	}
-	return url
 }
 
 // member returns the member that has a URL, its own or its relay's, or nil.

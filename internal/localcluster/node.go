@@ -25,6 +25,7 @@ type Node struct {
 	Dir     string
 	Log     string
 	Command []string
+	Env     []string // added to this process's own
 
 	onExit func(*Node, error)
 	direct *http.Client
@@ -80,6 +81,7 @@ func (n *Node) Start() error {
 	}
 	defer func() { _ = log.Close() }() // the child has its own descriptor
 	cmd := exec.Command(n.Command[0], n.Command[1:]...)
+	cmd.Env = append(os.Environ(), n.Env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = dieWithParent()
 

@@ -1,0 +1,105 @@
+package faults
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+)
+
+// offsetVariable names the file that says how many seconds a process's wall clock is ahead.
+const offsetVariable = "TIDEMARK_FAULTS_CLOCK"
+
+// readsClock is the line of package time by which every reading of the wall clock passes.
+const readsClock = "\tsec, nsec, mono := runtimeNow()\n"
+
+// offsetSource joins package time. It maps the file, so that a step reaches all goroutines at once.
+const offsetSource = `package time
+
+import (
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+)
+
+var wallOffset = func() *atomic.Int64 {
+	path, set := syscall.Getenv("` + offsetVariable + `")
+	if !set {
+		return new(atomic.Int64)
+	}
+	fd, err := syscall.Open(path, syscall.O_RDONLY, 0)
+	if err != nil {
+		panic(path + ": " + err.Error())
+	}
+	defer syscall.Close(fd)
+	page, err := syscall.Mmap(fd, 0, 8, syscall.PROT_READ, syscall.MAP_SHARED)
+	if err != nil {
+		panic(path + ": " + err.Error())
+	}
+	return (*atomic.Int64)(unsafe.Pointer(&page[0]))
+}()
+`
+
+// Build compiles a tidemark executable into dir, whose wall clock the suite can step.
+// The product has no hook for that: the change is an overlay on the standard library,
+// so it also holds for every dependency. The monotonic clock is left alone.
+func Build(ctx context.Context, dir string) (string, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	overlay, err := writeOverlay(ctx, filepath.Join(dir, "overlay"))
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(dir, "tidemark")
+	_, err = goTool(ctx, "build", "-overlay", overlay, "-o", path, "github.com/quarrytide/tidemark/cmd/tidemark")
+	return path, err
+}
+
+// writeOverlay returns the file to give to go build -overlay.
+func writeOverlay(ctx context.Context, dir string) (string, error) {
+	library, err := goTool(ctx, "list", "-f", "{{.Dir}}", "time")
+	if err != nil {
+		return "", err
+	}
+	source, err := os.ReadFile(filepath.Join(library, "time.go"))
+	if err != nil {
+		return "", err
+	}
+	if n := bytes.Count(source, []byte(readsClock)); n != 1 {
+		return "", fmt.Errorf("%s/time.go has the line %q %d times, not once", library, readsClock, n)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return "", err
+	}
+	replace := map[string]string{}
+	for name, content := range map[string][]byte{
+		"time.go":   bytes.Replace(source, []byte(readsClock), []byte(readsClock+"\tsec += wallOffset.Load()\n"), 1),
+		"offset.go": []byte(offsetSource),
+	} {
+		path := filepath.Join(dir, name+".txt")
+		replace[filepath.Join(library, name)] = path
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			return "", err
+		}
+	}
+	path := filepath.Join(dir, "overlay.json")
+	index, err := json.Marshal(map[string]any{"Replace": replace})
+	return path, errors.Join(err, os.WriteFile(path, index, 0o600))
+}
+
+func goTool(ctx context.Context, args ...string) (string, error) {
+	var complaints bytes.Buffer
+	cmd := exec.CommandContext(ctx, "go", args...)
+	cmd.Stderr = &complaints
+	out, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("go %s: %w\n%s", args[0], err, &complaints)
+	}
+	return string(bytes.TrimSpace(out)), nil
+}
