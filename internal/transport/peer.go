@@ -22,6 +22,7 @@ type peer struct {
 	addr     string
 	link     *link // where frames go; it may be waiting for its connection. Nil while the peer is down.
 	down     error // why link is nil
+	detour   detour
 	dialing  bool
 	redial   chan struct{} // cuts the backoff short
 	lastUsed atomic.Int64  // a reading of Transport.now; zero if never
@@ -112,7 +113,7 @@ func (t *Transport) adopt(addr string, c *conn, force bool) (*link, error) {
 		p.link = t.newLinkLocked(addr)
 	}
 	l, wasDown := p.link, p.down != nil
-	p.down = nil
+	p.down, p.detour = nil, detour{}
 	l.conn.Store(c)
 	t.mu.Unlock()
 

@@ -6,8 +6,9 @@
 //
 // Invariants:
 //   - Only holders of the cluster's secret are heard, and no check depends on the time of day.
-//   - A frame is written at most once. Frames to one address arrive in order, or not at all.
-//   - Every call ends exactly once. [ErrNotSent] means that the request never left this process;
+//   - A frame is written at most once. Frames to one address arrive in order, or not at all,
+//     except for calls that go round a cut link through a third node.
+//   - Every call ends exactly once. [ErrNotSent] means that the request never reached its addressee;
 //     after any other error it may have run, or may still.
 //   - Sending never blocks, and every queue is bounded.
 package transport
@@ -26,14 +27,14 @@ import (
 	"time"
 )
 
-// Method selects the handler of a message or a call.
+// Method selects the handler of a message or a call. Zero is the transport's own.
 type Method uint8
 
 // MaxBody is the size of the largest message, request or reply.
 const MaxBody = 64 << 20
 
 var (
-	// ErrNotSent means that a request certainly never left, so that it is safe to send it again.
+	// ErrNotSent means that a request certainly never arrived, so that it is safe to send it again.
 	ErrNotSent = errors.New("request not sent")
 	// ErrTimeout means that no reply came in time. It matches [context.DeadlineExceeded].
 	ErrTimeout = fmt.Errorf("no reply in time: %w", context.DeadlineExceeded)
@@ -120,6 +121,7 @@ func New(cfg Config) (*Transport, error) {
 		t.log = slog.New(slog.DiscardHandler)
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.Handle(relayMethod, t.relay)
 	t.startBulk()
 	t.workers.Go(t.monitor)
 	return t, nil
@@ -175,6 +177,16 @@ func (t *Transport) Call(ctx context.Context, addr string, m Method, body []byte
 }
 
 func (t *Transport) request(addr string, m Method, body []byte, timeout time.Duration, done func([]byte, error)) (*link, callID, error) {
+	l, id, err := t.requestDirect(addr, m, body, timeout, done)
+	if err != nil {
+		if via := t.detourTo(addr); via != "" {
+			return t.requestVia(via, relayed{addr, m, timeout, body}, done)
+		}
+	}
+	return l, id, err
+}
+
+func (t *Transport) requestDirect(addr string, m Method, body []byte, timeout time.Duration, done func([]byte, error)) (*link, callID, error) {
 	l, err := t.linkTo(addr)
 	if err != nil {
 		return nil, 0, notSent(addr, err)

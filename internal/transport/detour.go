@@ -1,0 +1,172 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+)
+
+// When only the link between two nodes is cut, each still leads ranges that the other needs, and no
+// election will change that. So calls go through a third node until the link is back. Messages do not:
+// Raft does without one follower.
+
+const (
+	// relayMethod has the addressee pass a call on. With an empty body it only answers.
+	relayMethod Method = 0
+
+	probeEvery = 50 * time.Millisecond
+	probeTime  = 250 * time.Millisecond
+)
+
+// detour is the way round to a peer that is down. It is guarded by Transport.mu.
+// It is used only after a probe has come back by it, so calls to a dead peer still fail at once.
+type detour struct {
+	via     string        // empty if none is known
+	probeAt time.Duration // no probe goes before then
+}
+
+// relayed is the body of a request to pass a call on.
+type relayed struct {
+	to      string
+	method  Method
+	timeout time.Duration
+	body    []byte
+}
+
+const relayedHeaderSize = 11
+
+func (r relayed) encode() []byte {
+	b := make([]byte, 0, relayedHeaderSize+len(r.to)+len(r.body))
+	b = append(binary.LittleEndian.AppendUint64(b, uint64(r.timeout)), byte(r.method))
+	b = binary.LittleEndian.AppendUint16(b, uint16(len(r.to)))
+	return append(append(b, r.to...), r.body...)
+}
+
+func decodeRelayed(b []byte) (r relayed, ok bool) {
+	if len(b) < relayedHeaderSize {
+		return r, false
+	}
+	end := relayedHeaderSize + int(binary.LittleEndian.Uint16(b[9:]))
+	if end > len(b) {
+		return r, false
+	}
+	return relayed{string(b[relayedHeaderSize:end]), Method(b[8]), time.Duration(binary.LittleEndian.Uint64(b)), b[end:]}, true
+}
+
+// The last byte of a relay's reply says what the rest is.
+const (
+	relayedReply  byte = iota
+	relayedError       // the text of the far node's error
+	relayedUnsent      // why the call was not passed on
+	relayedLost        // why no answer came
+)
+
+func packOutcome(body []byte, err error) []byte {
+	_, remote := errors.AsType[RemoteError](err)
+	switch {
+	case err == nil:
+		return append(body, relayedReply)
+	case remote:
+		return append([]byte(err.Error()), relayedError)
+	case errors.Is(err, ErrNotSent):
+		return append([]byte(err.Error()), relayedUnsent)
+	}
+	return append([]byte(err.Error()), relayedLost)
+}
+
+func unpackOutcome(via string, reply []byte, err error) ([]byte, error) {
+	if errors.Is(err, ErrNotSent) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+		return nil, err
+	}
+	if err != nil || len(reply) == 0 {
+		return nil, fmt.Errorf("the relay %s failed: %v", via, err) //nolint:errorlint // it must not pass for the far node's error
+	}
+	switch body := reply[:len(reply)-1]; reply[len(body)] {
+	case relayedReply:
+		return body, nil
+	case relayedError:
+		return nil, RemoteError(body)
+	case relayedUnsent:
+		return nil, fmt.Errorf("%w on by %s: %s", ErrNotSent, via, body)
+	default:
+		return nil, fmt.Errorf("the relay %s got no answer: %s", via, body)
+	}
+}
+
+// relay passes a call on, and takes no detour of its own.
+func (t *Transport) relay(body []byte, reply func([]byte, error)) {
+	r, ok := decodeRelayed(body)
+	switch {
+	case reply == nil:
+	case len(body) == 0:
+		reply(nil, nil)
+	case !ok:
+		reply(nil, errors.New("the call to pass on is cut short"))
+	default:
+		done := func(body []byte, err error) { reply(packOutcome(body, err), nil) }
+		if _, _, err := t.requestDirect(r.to, r.method, r.body, r.timeout, done); err != nil {
+			done(nil, err)
+		}
+	}
+}
+
+// requestVia sends a call through a relay, and gives that detour up if it has stopped working.
+func (t *Transport) requestVia(via string, r relayed, done func([]byte, error)) (*link, callID, error) {
+	l, id, err := t.requestDirect(via, relayMethod, r.encode(), r.timeout, func(reply []byte, err error) {
+		body, err := unpackOutcome(via, reply, err)
+		_, remote := errors.AsType[RemoteError](err)
+		if err != nil && !remote && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, context.Canceled) {
+			t.replaceDetour(r.to, via, "")
+		}
+		done(body, err)
+	})
+	if err != nil {
+		t.replaceDetour(r.to, via, "")
+	}
+	return l, id, err
+}
+
+// detourTo returns the relay for a peer that is down. If there is none, it tries out one of the connected peers.
+func (t *Transport) detourTo(addr string) (via string) {
+	t.mu.Lock()
+	p := t.peers[addr]
+	if p == nil || p.link != nil {
+		t.mu.Unlock()
+		return ""
+	}
+	var candidates []string
+	if via = p.detour.via; via == "" && t.now() >= p.detour.probeAt {
+		p.detour.probeAt = t.now() + probeEvery
+		for _, other := range t.peers {
+			if other.connected() && other.addr != t.addr {
+				candidates = append(candidates, other.addr)
+			}
+		}
+	}
+	t.mu.Unlock()
+
+	if len(candidates) > 0 {
+		candidate := candidates[rand.IntN(len(candidates))]
+		_, _, _ = t.requestVia(candidate, relayed{to: addr, method: relayMethod, timeout: probeTime}, func(_ []byte, err error) {
+			if err == nil && t.replaceDetour(addr, "", candidate) {
+				t.log.Warn("peer is reachable only through another", "addr", addr, "via", candidate)
+			}
+		})
+	}
+	return via
+}
+
+// replaceDetour does nothing unless the peer is still down, and its relay still the old one.
+func (t *Transport) replaceDetour(addr, old, via string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peers[addr]
+	if p == nil || p.link != nil || p.detour.via != old {
+		return false
+	}
+	p.detour.via = via
+	return true
+}
