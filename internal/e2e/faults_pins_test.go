@@ -175,3 +175,29 @@ func TestAnExportEndsInMidDownload(t *testing.T) {
 		})
 	}
 }
+
+// The first answers after an outage come before the new meta leader's first look at the leases.
+func TestALeaseThatRanOutDuringAnOutageIsNeverServed(t *testing.T) {
+	t.Parallel()
+	const lease, within = 3 * time.Second, 5 * time.Second
+	r := newRig(t, 3)
+	path := r.export(fmt.Sprint(`,"lease_s":`, lease.Seconds()))
+	killNodes(r.Nodes()...)
+	time.Sleep(lease + within)
+
+	first := make(chan answer, len(r.Nodes()))
+	for _, n := range r.Nodes() {
+		noError(t, n.Start())
+		go func() {
+			a, _ := r.try(time.Second, n, http.MethodHead, path, "")
+			for end := time.Now().Add(time.Minute); notYet(a) && time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+				a, _ = r.try(time.Second, n, http.MethodHead, path, "")
+			}
+			first <- a
+		}()
+	}
+	for range r.Nodes() {
+		(<-first).is(410)
+	}
+	r.via().get(path).expired("lease")
+}
