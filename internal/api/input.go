@@ -26,7 +26,6 @@ const smallBytes = 8 << 10
 var smallBuffers = sync.Pool{New: func() any { return new([smallBytes]byte) }}
 
 // withBody calls use with the request's body, which is valid only during that call.
-// Memory is charged as the bytes arrive, so a client cannot hold any by promising a long body.
 func (s *server) withBody(c *call, limit int, use func(body []byte) error) error {
 	if c.r.ContentLength > int64(limit) {
 		if c.r.Header.Get("Expect") == "" {
@@ -36,8 +35,12 @@ func (s *server) withBody(c *call, limit int, use func(body []byte) error) error
 	}
 	small := smallBuffers.Get().(*[smallBytes]byte)
 	defer smallBuffers.Put(small)
-	var charged int64
-	defer func() { s.bodyBytes.give(charged) }()
+	room := bodyRoom{server: s}
+	defer room.free()
+	whole := int64(limit) + 1 // one more, to see the end
+	if c.r.ContentLength >= 0 {
+		whole = c.r.ContentLength + 1
+	}
 
 	body := small[:0]
 	for {
@@ -51,15 +54,12 @@ func (s *server) withBody(c *call, limit int, use func(body []byte) error) error
 		case err != nil:
 			return base.Errorf(base.BadRequest, "the request's body did not arrive whole: %v", err)
 		case len(body) == cap(body):
-			size := min(4*len(body), limit+1)
-			if c.r.ContentLength >= 0 {
-				size = min(size, int(c.r.ContentLength)+1)
-			}
-			if !s.bodyBytes.take(int64(size) - charged) {
+			size := min(4*int64(len(body)), whole)
+			if !room.grow(c, size, whole) {
 				drain(c)
-				return base.Errorf(base.Busy, "this node has too many bytes of requests in progress")
+				return errTooManyBytes
 			}
-			charged, body = int64(size), append(make([]byte, 0, size), body...)
+			body = append(make([]byte, 0, size), body...)
 		}
 	}
 }

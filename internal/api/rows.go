@@ -24,7 +24,7 @@ func (s *server) readRow(c *call) error {
 		if err != nil {
 			return err
 		}
-		row, version, leader, err := s.Cluster.Read(c.ctx(), base.RowKey(t.ID, primaryKey))
+		row, version, leader, err := s.fetchRow(c, base.RowKey(t.ID, primaryKey))
 		if err != nil {
 			return err
 		}
@@ -33,6 +33,12 @@ func (s *server) readRow(c *call) error {
 		}
 		if row == nil {
 			return errNoRow
+		}
+		if size := int64(len(row)); size > smallBytes { // a client that is slow to take it holds it here
+			if !s.bodyBytes.take(size) {
+				return errTooManyBytes
+			}
+			defer s.bodyBytes.give(size)
 		}
 		small := smallBuffers.Get().(*[smallBytes]byte)
 		defer smallBuffers.Put(small)
@@ -46,6 +52,11 @@ var errNoRow = base.Errorf(base.RowNotFound, "there is no row with that key")
 
 func (s *server) commit(c *call) error {
 	return s.withBody(c, maxTxnBytes, func(body []byte) error {
+		leave, err := awaitTurn(c, s.writing, weigh(body))
+		if err != nil {
+			return err
+		}
+		defer leave()
 		return s.onCurrentTables(c, func() error {
 			ops, err := s.parseOps(c, body)
 			if err != nil {

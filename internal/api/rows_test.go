@@ -8,6 +8,9 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
@@ -167,6 +170,43 @@ func TestLoadIsBounded(t *testing.T) {
 		n.do("POST", "/v1/txn", padded).wantError(429, base.Busy, "too many").wantHeader("Retry-After", "1")
 		q.give(q.limit)
 		n.do("POST", "/v1/txn", padded).want(200)
+	}
+}
+
+func TestHeavyTransactionsWaitAndLightOnesDoNot(t *testing.T) {
+	t.Parallel()
+	heavy := transfer + strings.Repeat(" ", 2*shortBody)
+	for name, exhaust := range map[string]func(*server) (*semaphore.Weighted, int64){
+		"bytes of requests":  func(s *server) (*semaphore.Weighted, int64) { return s.longBodies, maxLongBodyBytes },
+		"large transactions": func(s *server) (*semaphore.Weighted, int64) { return s.writing, maxWeightInFlight },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startNode(t, smallTable)
+			room, all := exhaust(n.server)
+			n.do("POST", "/v1/txn", heavy).want(200)
+			eventually(t, "the room was given back", func() bool { return room.TryAcquire(all) })
+			n.do("POST", "/v1/txn", transfer).want(200)
+			n.do("POST", "/v1/txn", heavy).wantError(429, base.Busy, name).wantHeader("Retry-After", "1")
+			time.AfterFunc(maxTurnWait/20, func() { room.Release(all) })
+			n.do("POST", "/v1/txn", heavy).want(200)
+			eventually(t, "the quota was given back", func() bool { return n.server.bodyBytes.used.Load() == 0 })
+		})
+	}
+}
+
+func TestTheGuessAtARowsWidth(t *testing.T) {
+	var w widths
+	for i, step := range []struct{ read, want int64 }{{0, 1}, {200, 1}, {800_000, 800_000}, {200, 700_000}, {750_000, 750_000}} {
+		if w.note(1, step.read); w.guess(1) != step.want || w.guess(2) != schema.MaxRowBytes {
+			t.Fatalf("after read %d the guesses are %d and %d, want %d and %d", i, w.guess(1), w.guess(2), step.want, schema.MaxRowBytes)
+		}
+	}
+	for range 30 {
+		w.note(1, 200)
+	}
+	if w.guess(1) >= lightWeight {
+		t.Errorf("after 30 narrow rows the guess is %d", w.guess(1))
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export"
@@ -43,6 +44,9 @@ type server struct {
 
 	calls, downloads, bodyBytes quota
 	perExport                   quotas
+
+	longBodies, writing, reading *semaphore.Weighted
+	widths                       widths
 }
 
 // call is one request on its way through the server.
@@ -59,13 +63,16 @@ func (c *call) ctx() context.Context { return c.r.Context() }
 // New returns the handler of every path. Serve it with [NewServer].
 func New(cfg Config) http.Handler {
 	s := &server{
-		Config:    cfg,
-		signer:    newSigner(cfg.Secret),
-		metrics:   newMetrics(cfg.Metrics, cfg.Cluster),
-		mux:       http.NewServeMux(),
-		calls:     quota{limit: maxCalls},
-		downloads: quota{limit: maxDownloads},
-		bodyBytes: quota{limit: maxBodyBytesInFlight},
+		Config:     cfg,
+		signer:     newSigner(cfg.Secret),
+		metrics:    newMetrics(cfg.Metrics, cfg.Cluster),
+		mux:        http.NewServeMux(),
+		calls:      quota{limit: maxCalls},
+		downloads:  quota{limit: maxDownloads},
+		bodyBytes:  quota{limit: maxBodyBytesInFlight},
+		writing:    semaphore.NewWeighted(maxWeightInFlight),
+		reading:    semaphore.NewWeighted(maxWeightInFlight),
+		longBodies: semaphore.NewWeighted(maxLongBodyBytes),
 	}
 	for _, r := range s.routes() {
 		s.mux.Handle(r.pattern, s.handler(r))
@@ -84,7 +91,7 @@ func NewServer(h http.Handler, log *slog.Logger) *http.Server {
 	server := &http.Server{
 		Handler:           h,
 		Protocols:         &protocols,
-		MaxHeaderBytes:    32 << 10,
+		MaxHeaderBytes:    16 << 10, // twice a URL with the longest key, all escaped
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		WriteTimeout:      2 * time.Minute, // downloads lift it

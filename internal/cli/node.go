@@ -52,6 +52,7 @@ SIGTERM hands its work to other nodes and stops it.`,
 				return err
 			}
 			go node.RelaxCollector(min(cfg.MemoryBytes/2, maxGCHeadroom))
+			go node.LimitGarbage(cfg.MemoryBytes)
 			return node.Run(cmd.Context(), cfg)
 		},
 	}

@@ -35,3 +35,19 @@ func RelaxCollector(headroom int64) {
 		debug.SetGCPercent(int(max(100, 100*headroom/max(int64(live[0].Value.Uint64()), headroom/8))))
 	}
 }
+
+// LimitGarbage has the collector work harder once the process outgrows its rows and what the requests
+// that it admits can hold. By default a flood's garbage would double that. It never returns.
+func LimitGarbage(rowBytes int64) {
+	const requestBytes = 768 << 20
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	for ; ; time.Sleep(time.Second) {
+		metrics.Read(samples)
+		live, stacks := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+		// A limit close to what is alive would have the collector run without a break.
+		debug.SetMemoryLimit(max(3*rowBytes+requestBytes, live+live/3+stacks))
+	}
+}

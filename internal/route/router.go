@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
@@ -25,11 +27,13 @@ type Router struct {
 	Map  *Map
 	host *replica.Host
 	book *peer.Book
+
+	reading *semaphore.Weighted
 }
 
 // New returns a router.
 func New(ranges *Map, host *replica.Host, book *peer.Book) *Router {
-	return &Router{Map: ranges, host: host, book: book}
+	return &Router{Map: ranges, host: host, book: book, reading: semaphore.NewWeighted(readSlots)}
 }
 
 // call is one request on its way to a range.

@@ -20,6 +20,8 @@ const (
 	membersTime = 10 * time.Minute
 	// writeCost is what a command adds to a range's load, where a read adds one.
 	writeCost = 2
+	// readSlots bounds the rows, of up to 1 MiB each, that are in memory on their way to peers.
+	readSlots = 64
 )
 
 // Serve answers a peer's request. It does not block.
@@ -70,7 +72,7 @@ func (r *Router) serve(req *request, respond func(response)) {
 		rep.Requests.Add(writeCost)
 		rep.Propose(req.Body, req.Action == actStructural, done)
 	case actRead:
-		go func() { done(serveRead(rep, req.Key)) }()
+		go r.serveRead(rep, req.Key, done)
 	case actPieces:
 		go func() { done(r.servePieces(req)) }()
 	case actMembers:
@@ -80,14 +82,20 @@ func (r *Router) serve(req *request, respond func(response)) {
 	}
 }
 
+// confirmed reports whether a replica leads, and has applied all that was answered before the call.
+func confirmed(rep *replica.Replica) bool {
+	if rep.HoldsLease() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), confirmTime)
+	defer cancel()
+	return rep.Confirm(ctx) == nil
+}
+
 // read is a linearizable read from a leader.
 func read(rep *replica.Replica, key base.Key) (ranges.Version, error) {
-	if !rep.HoldsLease() {
-		ctx, cancel := context.WithTimeout(context.Background(), confirmTime)
-		defer cancel()
-		if rep.Confirm(ctx) != nil {
-			return ranges.Version{}, replica.ErrNotLeader
-		}
+	if !confirmed(rep) {
+		return ranges.Version{}, replica.ErrNotLeader
 	}
 	rep.Requests.Add(1)
 	version := ranges.Current(rep.Get, key)
@@ -97,9 +105,25 @@ func read(rep *replica.Replica, key base.Key) (ranges.Version, error) {
 	return version, nil
 }
 
-func serveRead(rep *replica.Replica, key base.Key) ([]byte, error) {
+func (r *Router) serveRead(rep *replica.Replica, key base.Key, done replica.Done) {
+	// A range that lacks a majority must not keep the slots from the others.
+	if !confirmed(rep) || !r.takeReadSlot() {
+		done(nil, replica.ErrNotLeader)
+		return
+	}
+	defer r.reading.Release(1)
 	v, err := read(rep, key)
-	return append(binary.BigEndian.AppendUint64(nil, uint64(v.TS)), v.Row...), err
+	done(append(binary.BigEndian.AppendUint64(nil, uint64(v.TS)), v.Row...), err)
+}
+
+// takeReadSlot gives up well before the caller does, so that no row is fetched for nobody.
+func (r *Router) takeReadSlot() bool {
+	if r.reading.TryAcquire(1) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), readTime/2)
+	defer cancel()
+	return r.reading.Acquire(ctx, 1) == nil
 }
 
 // ReadAt calls f with this node's replica of the range that holds key, as it stood at ts.
