@@ -55,8 +55,9 @@ func (v *voids) spare(key string, stamp uint64) bool {
 	return stamp >= v.forgotten && !covers(v.intervals[stamp-v.forgotten:], key)
 }
 
+// newRowCache leaves an eighth of its memory for fastcache's index. The rest is never less than 32 MiB.
 func newRowCache(bytes int64) *rowCache {
-	c := &rowCache{entries: fastcache.New(int(max(bytes, 1))), seed: maphash.MakeSeed()}
+	c := &rowCache{entries: fastcache.New(int(max(bytes-bytes/8, 1))), seed: maphash.MakeSeed()}
 	c.voids.Store(&voids{})
 	return c
 }

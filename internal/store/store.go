@@ -28,7 +28,7 @@ const minMemTableBytes = 2 << 20
 type Config struct {
 	FS         vfs.FS
 	Dir        string
-	CacheBytes int64 // two thirds hold rows, a quarter the database's blocks, and the rest indexes the rows
+	CacheBytes int64 // for memtables, blocks and rows together
 	Logger     *slog.Logger
 	// Fail is called when the store cannot be read or written. It must not return.
 	Fail func(error)
@@ -54,8 +54,8 @@ func IsCorrupt(err error) bool { return pebble.IsCorruptionError(err) }
 // Open opens or creates a store.
 func Open(cfg Config) (*Store, error) {
 	unit := unitBytes(cfg)
-	s := &Store{cfg: cfg, options: options(cfg, unit), rows: newRowCache(cfg.CacheBytes * 2 / 3), repeats: newRepeatFilter()}
-	s.reclaimer = newReclaimer(s, unit)
+	s := &Store{cfg: cfg, options: options(cfg, unit), repeats: newRepeatFilter()}
+	s.rows, s.reclaimer = newRowCache(cfg.CacheBytes-s.options.CacheSize), newReclaimer(s, unit)
 	s.options.EventListener.FlushEnd = func(pebble.FlushInfo) { s.reclaimer.nudge() }
 	var err error
 	if s.db, err = pebble.Open(cfg.Dir, s.options); err != nil {
@@ -83,13 +83,14 @@ func unitBytes(cfg Config) int64 {
 }
 
 func options(cfg Config, unit int64) *pebble.Options {
+	memTable := min(max(cfg.CacheBytes/8, 2*minMemTableBytes), unit)
 	o := &pebble.Options{
 		FS:                          patientFS{cfg.FS},
 		Logger:                      logger{cfg},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
-		CacheSize:                   cfg.CacheBytes / 4, // memtables count against it
-		MemTableSize:                uint64(min(max(cfg.CacheBytes/16, 2*minMemTableBytes), unit)),
+		CacheSize:                   cfg.CacheBytes/8 + 2*memTable, // memtables count against it
+		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       6,
 		L0StopWritesThreshold:       48,
