@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"syscall"
@@ -29,12 +30,13 @@ type downloadBody struct {
 	w         http.ResponseWriter
 	control   *http.ResponseController
 	socket    syscall.RawConn // nil if it cannot be reached
+	encrypted bool
 	writeHead func()
 	begun     bool
 }
 
 func newDownloadBody(c *call, writeHead func()) *downloadBody {
-	b := &downloadBody{w: c.w, control: http.NewResponseController(c.w), writeHead: writeHead}
+	b := &downloadBody{w: c.w, control: http.NewResponseController(c.w), encrypted: c.r.TLS != nil, writeHead: writeHead}
 	if conn := connectionOf(c.r); conn != nil {
 		b.socket = socketOf(conn.Conn)
 	}
@@ -74,6 +76,32 @@ func (b *downloadBody) Write(p []byte) (int, error) {
 	}
 	return n, b.control.Flush()
 }
+
+func (b *downloadBody) CanLend() bool {
+	_, counts := b.w.(io.ReaderFrom)
+	return counts && b.socket != nil && !b.encrypted
+}
+
+func (b *downloadBody) Lend(write func(socket syscall.RawConn, chunked bool) (int64, error)) error {
+	b.begin()
+	if err := b.control.Flush(); err != nil {
+		return err
+	}
+	n, err := write(b.socket, b.w.Header().Get("Content-Length") == "")
+	if err != nil {
+		_ = b.socket.Control(func(fd uintptr) { _ = syscall.Shutdown(int(fd), syscall.SHUT_RDWR) })
+		return err
+	}
+	_, err = b.w.(io.ReaderFrom).ReadFrom(sentElsewhere(n))
+	return err
+}
+
+// sentElsewhere counts towards a response's Content-Length without writing anything.
+// Without it net/http would take the response for short, and not use the connection again.
+type sentElsewhere int64
+
+func (sentElsewhere) Read([]byte) (int, error)           { return 0, io.EOF }
+func (n sentElsewhere) WriteTo(io.Writer) (int64, error) { return int64(n), nil }
 
 func (b *downloadBody) Delivered() uint64 {
 	if b.socket == nil {

@@ -34,7 +34,7 @@ type nodeFlags struct {
 
 func newNodeCommand() *cobra.Command {
 	var f nodeFlags
-	cfg := node.Config{SplitBytes: 256 << 20, Die: die}
+	cfg := node.Config{SplitBytes: 256 << 20, WorkerArgs: []string{workerCommand}, Die: die}
 	cmd := &cobra.Command{
 		Use:   "node",
 		Short: "Run one node",

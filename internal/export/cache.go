@@ -84,6 +84,14 @@ func (c *cache) nearest(piece pieceID, ts base.Timestamp) *entry {
 	return entries[i]
 }
 
+// exact returns the piece's rendering at ts, or nil.
+func (c *cache) exact(piece pieceID, ts base.Timestamp) *entry {
+	if e := c.nearest(piece, ts); e != nil && e.ts == ts {
+		return e
+	}
+	return nil
+}
+
 func search(entries []*entry, ts base.Timestamp) (int, bool) {
 	return slices.BinarySearchFunc(entries, ts, func(e *entry, ts base.Timestamp) int { return cmp.Compare(e.ts, ts) })
 }

@@ -3,6 +3,7 @@ package export
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,9 +27,6 @@ func newCacheFile(dir string, serial uint64) *cacheFile {
 	return &cacheFile{path: filepath.Join(dir, strconv.FormatUint(serial, 10))}
 }
 
-// paceFunc is [Service.paceLater].
-type paceFunc func(ctx context.Context, w work, bytes int) error
-
 // read appends some stretches of the file to dst.
 func (c *cacheFile) read(ctx context.Context, dst frames, layout []stretch, pace paceFunc) (frames, error) {
 	f, err := os.Open(c.path)
@@ -36,16 +34,12 @@ func (c *cacheFile) read(ctx context.Context, dst frames, layout []stretch, pace
 		return dst, err
 	}
 	defer f.Close()
-	var total int64
-	for _, s := range layout {
-		total += s.len()
-	}
-	dst = dst.withRoom(total)
+	dst = dst.withRoom(totalLen(layout))
 	read := sliced(ctx, f.ReadAt, fromCache, pace)
 	for _, s := range layout {
 		at := len(dst)
 		dst = dst[:at+int(s.len())]
-		if err := read(dst[at:], s.start); err != nil {
+		if err := read(dst[at:], s.Start); err != nil {
 			return dst, err
 		}
 	}
@@ -82,13 +76,13 @@ func (c *cacheFile) extend(ctx context.Context, end int64, content frames, parts
 		if p.reused {
 			start = old.locate(p.from)
 		} else {
-			if err := write(content[p.start:p.end], start); err != nil {
+			if err := write(content[p.Start:p.End], start); err != nil {
 				return nil, err
 			}
 			end += p.len()
 		}
-		if last := len(layout) - 1; last >= 0 && layout[last].end == start {
-			layout[last].end += p.len()
+		if last := len(layout) - 1; last >= 0 && layout[last].End == start {
+			layout[last].End += p.len()
 		} else {
 			layout = append(layout, stretch{start, start + p.len()})
 		}
@@ -102,5 +96,34 @@ func (e *entry) locate(offset int64) int64 {
 	for ; offset >= e.layout[i].len(); i++ {
 		offset -= e.layout[i].len()
 	}
-	return e.layout[i].start + offset
+	return e.layout[i].Start + offset
+}
+
+func (e *entry) len() int64 { return totalLen(e.layout) }
+
+func totalLen(layout []stretch) (total int64) {
+	for _, s := range layout {
+		total += s.len()
+	}
+	return total
+}
+
+// readWindow returns as many of a rendering's frames as fit in window, checked, from skip bytes in.
+// There is at least one.
+func readWindow(file io.ReaderAt, layout []stretch, skip int64, window []byte) (frames, error) {
+	var filled int64
+	for _, s := range layout {
+		if n := min(s.len()-skip, int64(len(window))-filled); n > 0 {
+			if _, err := file.ReadAt(window[filled:filled+n], s.Start+skip); err != nil {
+				return nil, err
+			}
+			filled += n
+		}
+		skip = max(skip-s.len(), 0)
+	}
+	sound, _, err := frames(window[:filled]).whole()
+	if err != nil || len(sound) == 0 {
+		return nil, errDamaged
+	}
+	return sound, nil
 }

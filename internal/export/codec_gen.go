@@ -7,6 +7,164 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Checkpoint) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Dir)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Dir, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dir")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Range.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Range")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Checkpoint) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Dir) + z.Range.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *job) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	if z.Render == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Render.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Render")
+			return
+		}
+	}
+	if z.Send == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Send.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Send")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *job) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Render = nil
+		} else {
+			if z.Render == nil {
+				z.Render = new(renderJob)
+			}
+			bts, err = z.Render.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Render")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Send = nil
+		} else {
+			if z.Send == nil {
+				z.Send = new(sendJob)
+			}
+			bts, err = z.Send.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Send")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *job) Msgsize() (s int) {
+	s = 1
+	if z.Render == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Render.Msgsize()
+	}
+	if z.Send == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Send.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *mark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -169,6 +327,171 @@ func (z *offer) Msgsize() (s int) {
 	for za0001 := range z.Blocks {
 		s += 1 + z.Blocks[za0001].Start.Msgsize() + msgp.Int64Size
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z progress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.Offset)
+	o = msgp.AppendInt64(o, z.At)
+	o = msgp.AppendInt64(o, z.Skip)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.At, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Skip, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Skip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z progress) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *renderJob) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Checkpoint.Dir)
+	o, err = z.Checkpoint.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Checkpoint", "Range")
+		return
+	}
+	o, err = z.Table.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Table")
+		return
+	}
+	o, err = z.Request.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Request")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *renderJob) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checkpoint")
+			return
+		}
+		for zb0002 > 0 {
+			z.Checkpoint.Dir, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checkpoint", "Dir")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Checkpoint.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checkpoint", "Range")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Table.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Table")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Request.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Request")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *renderJob) Msgsize() (s int) {
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Checkpoint.Dir) + z.Checkpoint.Range.Msgsize() + z.Table.Msgsize() + z.Request.Msgsize()
 	return
 }
 
@@ -394,8 +717,8 @@ func (z *request) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.End.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "End")
@@ -415,6 +738,8 @@ func (z *result) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Unchanged {
 		o = msgp.AppendBool(o, z.Unchanged[za0001])
 	}
+	o = msgp.AppendBool(o, z.NotHere)
+	o = msgp.AppendInt64(o, z.Surveyed)
 	return
 }
 
@@ -506,6 +831,22 @@ func (z *result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NotHere, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NotHere")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Surveyed, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Surveyed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -520,7 +861,368 @@ func (z *result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *result) Msgsize() (s int) {
-	s = 1 + z.End.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + msgp.Int64Size + msgp.StringPrefixSize + len(z.Failure) + msgp.ArrayHeaderSize + (len(z.Unchanged) * (msgp.BoolSize))
+	s = 1 + z.End.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + msgp.Int64Size + msgp.StringPrefixSize + len(z.Failure) + msgp.ArrayHeaderSize + (len(z.Unchanged) * (msgp.BoolSize)) + msgp.BoolSize + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *sendJob) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendString(o, z.Party)
+	o = msgp.AppendString(o, z.Path)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Layout)))
+	for za0001 := range z.Layout {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt64(o, z.Layout[za0001].Start)
+		o = msgp.AppendInt64(o, z.Layout[za0001].End)
+	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.From.Offset)
+	o = msgp.AppendInt64(o, z.From.At)
+	o = msgp.AppendInt64(o, z.From.Skip)
+	o = msgp.AppendInt64(o, z.End)
+	o = msgp.AppendInt64(o, z.Budget)
+	o = msgp.AppendBool(o, z.Compress)
+	o = msgp.AppendBool(o, z.Chunked)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *sendJob) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Party, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Party")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Path, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Path")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Layout")
+			return
+		}
+		if cap(z.Layout) >= int(zb0002) {
+			z.Layout = (z.Layout)[:zb0002]
+		} else {
+			z.Layout = make([]stretch, zb0002)
+		}
+		for za0001 := range z.Layout {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Layout", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Layout[za0001].Start, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Layout", za0001, "Start")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Layout[za0001].End, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Layout", za0001, "End")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		for zb0004 > 0 {
+			z.From.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From", "Offset")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.From.At, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From", "At")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.From.Skip, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From", "Skip")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.End, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Budget, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Budget")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Compress, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Compress")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Chunked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chunked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *sendJob) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Party) + msgp.StringPrefixSize + len(z.Path) + msgp.ArrayHeaderSize + (len(z.Layout) * (11 + msgp.Int64Size + msgp.Int64Size)) + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *sendResult) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.Reached.Offset)
+	o = msgp.AppendInt64(o, z.Reached.At)
+	o = msgp.AppendInt64(o, z.Reached.Skip)
+	o = msgp.AppendInt64(o, z.Wire)
+	o = msgp.AppendInt64(o, z.Unpacked)
+	o = msgp.AppendString(o, z.Failure)
+	o = msgp.AppendBool(o, z.Torn)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *sendResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reached")
+			return
+		}
+		for zb0002 > 0 {
+			z.Reached.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reached", "Offset")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Reached.At, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reached", "At")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Reached.Skip, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reached", "Skip")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Wire, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wire")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unpacked, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unpacked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Failure, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failure")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Torn, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Torn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *sendResult) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Failure) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z stretch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Start)
+	o = msgp.AppendInt64(o, z.End)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *stretch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Start, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.End, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z stretch) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

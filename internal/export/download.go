@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync/atomic"
+	"syscall"
 )
 
 // Client is the receiving end of a download. Delivered and Interrupt are called from another
@@ -18,6 +19,15 @@ type Client interface {
 	Interrupt()
 }
 
+// Lender is a [Client] to which the worker may be able to write.
+type Lender interface {
+	// CanLend reports whether the client's bytes go to a socket as they are, without encryption.
+	CanLend() bool
+	// Lend lets write put bytes on that socket, in HTTP chunks if chunked is set. It returns how many,
+	// without the chunks' framing. If it fails, the socket is shut down, for whoever may still have it.
+	Lend(write func(socket syscall.RawConn, chunked bool) (int64, error)) error
+}
+
 // Send writes the bytes from start up to end to a client, as zstd frames if compress is set.
 // Nothing is written until the first bytes are in hand, so an early error can still be
 // reported properly. After an error, what was written is a right prefix.
@@ -26,10 +36,14 @@ func (f *File) Send(ctx context.Context, client Client, start, end int64, compre
 	s.metrics.downloads.Inc()
 	defer s.metrics.downloads.Dec()
 
-	d := &download{client: client, reader: f.newReader(start, end), delivered: client.Delivered()}
+	d := &download{file: f, client: client, compress: compress, reader: f.newReader(start, end), delivered: client.Delivered()}
 	defer d.reader.close()
+	if lender, ok := client.(Lender); ok && lender.CanLend() {
+		d.lender, d.reader.delegating = lender, true
+	}
 	w := f.watch(ctx, d)
 	defer w.close()
+	d.watch = w
 
 	if start == end && compress {
 		_, err := client.Write(s.codec.encoder.EncodeAll(nil, nil))
@@ -39,20 +53,7 @@ func (f *File) Send(ctx context.Context, client Client, start, end int64, compre
 		defer s.unpacker.join()()
 	}
 	for start < end {
-		slice, err := d.reader.next(w.ctx, compress)
-		if err == nil && d.reader.unpacked > 0 {
-			err = s.pace(w.ctx, unpacking, d.reader.unpacked)
-		}
-		if err == nil {
-			err = s.pace(w.ctx, toClient, len(slice))
-		}
-		if err == nil {
-			_, _, err = s.active(f.export.ID)
-		}
-		if err == nil {
-			err = w.onClientTime(func() error { return d.write(w.ctx, slice) })
-		}
-		if err != nil {
+		if err := d.advance(w.ctx); err != nil {
 			return err
 		}
 		sent := d.reader.offset - start
@@ -66,23 +67,54 @@ func (f *File) Send(ctx context.Context, client Client, start, end int64, compre
 	return nil
 }
 
-// download is the state that [File.Send] shares with its watch.
+// download is one call of [File.Send]. Its watch uses the client, the reader and writing.
 type download struct {
+	file      *File
 	client    Client
+	lender    Lender // nil unless it can lend
+	compress  bool
 	reader    *reader
+	watch     *watch
 	writing   atomic.Bool
 	delivered uint64 // at the last poll
 }
 
-func (d *download) write(ctx context.Context, slice []byte) error {
+// advance sends the next slice, or has the worker send some.
+func (d *download) advance(ctx context.Context) error {
+	if cached, err := d.reader.cached(ctx); err != nil {
+		return err
+	} else if cached != nil {
+		return d.delegate(ctx, cached)
+	}
+	s := d.file.service
+	slice, err := d.reader.next(ctx, d.compress)
+	if err == nil && d.reader.unpacked > 0 {
+		err = s.pace(ctx, unpacking, d.reader.unpacked)
+	}
+	if err == nil {
+		err = s.pace(ctx, toClient, len(slice))
+	}
+	if err != nil {
+		return err
+	}
+	return d.write(ctx, func() error {
+		_, err := d.client.Write(slice)
+		return err
+	})
+}
+
+// write calls send, which may block on the client, if the export is still active.
+func (d *download) write(ctx context.Context, send func() error) error {
+	if _, _, err := d.file.service.active(d.file.export.ID); err != nil {
+		return err
+	}
 	// The flag goes up before the check, so either this sees the end or interrupt sees the write.
 	d.writing.Store(true)
 	defer d.writing.Store(false)
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	_, err := d.client.Write(slice)
-	return err
+	return d.watch.onClientTime(send)
 }
 
 func (d *download) poll() bool {

@@ -46,20 +46,23 @@ func (f frames) cut() (frame []byte, plainLen int64, rest frames) {
 
 // check verifies frames from a disk or a peer, which should hold plainLen bytes.
 func (f frames) check(plainLen int64) error {
-	for len(f) > 0 {
-		if len(f) < frameHeaderLen || frameHeaderLen+f.word(keyLenAt)+f.word(packedLenAt) > int64(len(f)) {
-			return errDamaged
-		}
-		_, n, rest := f.cut()
-		if f.word(crcAt) != int64(crc32.Checksum(f[plainLenAt:len(f)-len(rest)], castagnoli)) {
-			return errDamaged
-		}
-		f, plainLen = rest, plainLen-n
-	}
-	if plainLen != 0 {
+	if sound, n, err := f.whole(); err != nil || len(sound) < len(f) || n != plainLen {
 		return errDamaged
 	}
 	return nil
+}
+
+// whole verifies the frames that f holds in full. It returns them, and how many bytes they hold.
+func (f frames) whole() (sound frames, plainLen int64, err error) {
+	rest := f
+	for len(rest) >= frameHeaderLen && frameHeaderLen+rest.word(keyLenAt)+rest.word(packedLenAt) <= int64(len(rest)) {
+		_, n, next := rest.cut()
+		if rest.word(crcAt) != int64(crc32.Checksum(rest[plainLenAt:len(rest)-len(next)], castagnoli)) {
+			return nil, 0, errDamaged
+		}
+		rest, plainLen = next, plainLen+n
+	}
+	return f[:len(f)-len(rest)], plainLen, nil
 }
 
 // block is a block's description, and its place in some frames.
@@ -69,11 +72,6 @@ type block struct {
 	stretch
 }
 
-// stretch is the bytes from start up to end.
-type stretch struct{ start, end int64 }
-
-func (s stretch) len() int64 { return s.end - s.start }
-
 // blocks lists the blocks of frames that have passed [frames.check].
 func (f frames) blocks() (list []block) {
 	for at := int64(0); at < int64(len(f)); {
@@ -82,13 +80,13 @@ func (f frames) blocks() (list []block) {
 			list = append(list, block{
 				first:   base.Key(head[frameHeaderLen:][:head.word(keyLenAt)]),
 				tally:   tally{Rows: rows, Size: base.Size{Checksum: binary.BigEndian.Uint64(head[checksumAt:])}},
-				stretch: stretch{start: at},
+				stretch: stretch{Start: at},
 			})
 		}
 		_, plainLen, rest := head.cut()
 		at = int64(len(f) - len(rest))
 		last := &list[len(list)-1]
-		last.tally.Size.Bytes, last.end = last.tally.Size.Bytes+plainLen, at
+		last.tally.Size.Bytes, last.End = last.tally.Size.Bytes+plainLen, at
 	}
 	return list
 }

@@ -13,6 +13,7 @@ type metrics struct {
 	reused     prometheus.Counter
 	retries    prometheus.Counter
 	mismatches prometheus.Counter
+	workerJobs prometheus.Counter
 	downloads  prometheus.Gauge
 }
 
@@ -40,6 +41,7 @@ func newMetrics(r prometheus.Registerer, c *cache) *metrics {
 		reused:     counter("reused_bytes_total", "Bytes taken from another instant's rendering, before compression."),
 		retries:    counter("retries_total", "Times that a download had to wait and try again."),
 		mismatches: counter("mismatches_total", "Renderings that did not match their totals, and were not sent."),
+		workerJobs: counter("worker_jobs_total", "Renderings and sendings that the idle-priority process has done."),
 		downloads:  auto.NewGauge(prometheus.GaugeOpts{Name: "tidemark_export_downloads", Help: "Downloads in progress."}),
 	}
 }

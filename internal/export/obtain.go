@@ -15,25 +15,27 @@ import (
 )
 
 // load makes one attempt to put a piece into b: from its home, or failing that from the replicas.
-func (f *File) load(ctx context.Context, p piece, round int, b *buffer) error {
+// If leaveCached is set and the piece is in this node's cache, it may return its entry there instead.
+func (f *File) load(ctx context.Context, p piece, round int, b *buffer, leaveCached bool) (*entry, error) {
 	s := f.service
 	if p.isHeader() {
 		for slice := range slices.Chunk(f.header, sliceBytes) {
 			b.frames = s.codec.appendFrame(b.frames, slice, block{})
 		}
-		return nil
+		return nil, nil
 	}
 	req := request{TS: f.id.ts, Format: f.id.format, Span: p.Span, Want: p.tally(f.id.format), Round: round}
 	if home := s.home(req.piece()); home.ID != s.source.Self() {
 		got, err := s.peers.call(ctx, home, piecePath, req, b)
 		if err == nil && got.Tally == req.Want {
-			return nil
+			return nil, nil
 		}
 	}
-	if _, err := s.obtain(ctx, req, b); err != nil {
-		return f.explain(err, p.end)
+	e, err := s.obtain(ctx, req, b, leaveCached)
+	if err != nil {
+		return nil, f.explain(err, p.end)
 	}
-	return nil
+	return e, nil
 }
 
 func (p piece) tally(f base.Format) tally { return tally{p.Totals.Rows, p.Totals.In[f]} }
@@ -46,22 +48,27 @@ func (s *Service) servePiece(ctx context.Context, req request, b *buffer) (resul
 			return result{}, err
 		}
 	}
-	return s.obtain(ctx, req, b)
+	_, err := s.obtain(ctx, req, b, false)
+	return result{End: req.Span.End, Tally: req.Want}, err
 }
 
-// obtain puts a piece into b from this node's cache, which it fills if need be.
-func (s *Service) obtain(ctx context.Context, req request, b *buffer) (result, error) {
-	whole := result{End: req.Span.End, Tally: req.Want}
+// obtain is [File.load] from this node's cache, which it fills if need be.
+func (s *Service) obtain(ctx context.Context, req request, b *buffer, leaveCached bool) (*entry, error) {
 	for ctx.Err() == nil {
-		if e := s.cache.nearest(req.piece(), req.TS); e != nil && e.ts == req.TS && s.cache.share(ctx, e, b) {
+		if e := s.cache.exact(req.piece(), req.TS); e != nil && leaveCached {
 			s.metrics.cacheHits.Inc()
-			return whole, nil
+			return e, nil
+		} else if e != nil && s.cache.share(ctx, e, b) {
+			s.metrics.cacheHits.Inc()
+			return nil, nil
 		}
-		if filled, err := s.fill(ctx, req, b); filled || err != nil {
-			return whole, err
+		if filled, err := s.fill(ctx, req, b); filled && leaveCached {
+			return s.cache.exact(req.piece(), req.TS), nil
+		} else if filled || err != nil {
+			return nil, err
 		}
 	}
-	return result{}, context.Cause(ctx)
+	return nil, context.Cause(ctx)
 }
 
 // fill puts a piece into b and the cache, and checks it against its totals.

@@ -13,7 +13,12 @@ import (
 // Governor says when background work may go on.
 type Governor interface {
 	Wait(ctx context.Context, party governor.Party, cost time.Duration) error
+	// Share returns the cores' worth of cost that Wait lets through, or a negative number if there is no limit.
+	Share() float64
 }
+
+// paceFunc is told of each slice of work, and returns when there is room for the next.
+type paceFunc func(ctx context.Context, w work, bytes int) error
 
 // sliceBytes is the most that is rendered or sent to a peer between two calls of
 // [Service.pace]. It is also the most that a frame holds.
@@ -64,21 +69,44 @@ func (f *File) withParty(ctx context.Context) context.Context {
 	return context.WithValue(ctx, partyKey{}, party)
 }
 
+// idleDiscount is how much less the worker's computing weighs than the node's own.
+// It still takes memory bandwidth, disk reads, and a container's quota.
+const idleDiscount = 8
+
 // pace accounts for one slice of work, and waits until there is room for it.
-// All of an export's work passes through here, with no lock held.
 func (s *Service) pace(ctx context.Context, w work, bytes int) error {
+	s.count(w, int64(bytes))
+	return s.charge(ctx, w, int64(bytes))
+}
+
+// paceIdle is pace for what the worker has computed.
+func (s *Service) paceIdle(ctx context.Context, w work, bytes int64) error {
+	s.count(w, bytes)
+	return s.charge(ctx, w, bytes/idleDiscount)
+}
+
+func (s *Service) count(w work, bytes int64) {
 	s.metrics.paced[w].Add(float64(bytes))
 	if w == toClient {
-		s.pacer.wire.Add(int64(bytes))
+		s.pacer.wire.Add(bytes)
 	}
-	if err := context.Cause(ctx); err != nil || s.pacer.governor == nil {
+}
+
+// charge waits for the governor. All of an export's work passes through here, with no lock held.
+func (s *Service) charge(ctx context.Context, w work, bytes int64) error {
+	if err := context.Cause(ctx); err != nil || s.pacer.governor == nil || bytes == 0 {
 		return err
 	}
 	party := governor.Everyone
 	if w == toClient || w == inspecting || w == unpacking {
-		party, _ = ctx.Value(partyKey{}).(governor.Party)
+		party = partyOf(ctx)
 	}
 	return s.pacer.governor.Wait(ctx, party, time.Duration(nanosPerByte[w]*float64(bytes)))
+}
+
+func partyOf(ctx context.Context) governor.Party {
+	party, _ := ctx.Value(partyKey{}).(governor.Party)
+	return party
 }
 
 // WireRate returns the bytes a second that this node has lately sent to clients.

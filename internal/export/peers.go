@@ -3,7 +3,6 @@ package export
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -28,8 +27,6 @@ const (
 	firstPatience  = 900 * time.Millisecond // of silence; it grows with each round
 	callTimeout    = 12 * time.Second       // for a peer that keeps talking, but whose disk is stuck
 	suspectFor     = 3 * time.Second        // long enough for the cluster to notice a death
-
-	maxMessageBytes = 2 << 20 // an offer has a key for each block
 )
 
 var errSilent = errors.New("the peer went silent")
@@ -86,13 +83,17 @@ func (p *peers) exchange(ctx context.Context, url string, req request, b *buffer
 	if resp.StatusCode != http.StatusOK {
 		return res, fmt.Errorf("the peer answered %s", resp.Status)
 	}
-	body := &watchedReader{resp.Body, silence, patience}
-	if res, err = readResult(body); err != nil {
+	return readAnswer(&watchedReader{resp.Body, silence, patience}, req, b)
+}
+
+// readAnswer reads a result, and appends the frames that follow it to b.
+func readAnswer(body io.Reader, req request, b *buffer) (res result, err error) {
+	if err := readMessage(body, &res); err != nil {
 		return res, err
 	}
 	// Frames of bytes that do not compress are a little longer than those bytes.
 	if res.FrameSize < 0 || res.FrameSize > 2*req.Want.Size.Bytes+maxMessageBytes {
-		return res, fmt.Errorf("the peer offers %d bytes for a piece of %d", res.FrameSize, req.Want.Size.Bytes)
+		return res, fmt.Errorf("the answer has %d bytes for a piece of %d", res.FrameSize, req.Want.Size.Bytes)
 	}
 	kept := len(b.frames)
 	b.frames = b.frames.withRoom(res.FrameSize)[:kept+int(res.FrameSize)]
@@ -104,24 +105,6 @@ func (p *peers) exchange(ctx context.Context, url string, req request, b *buffer
 		return res, err
 	}
 	return res, b.frames[kept:].check(res.Tally.Size.Bytes)
-}
-
-func readResult(r io.Reader) (res result, err error) {
-	var length uint32
-	for length == 0 {
-		if err := binary.Read(r, binary.BigEndian, &length); err != nil {
-			return res, err
-		}
-	}
-	if length > maxMessageBytes {
-		return res, fmt.Errorf("the peer's answer claims to be %d bytes long", length)
-	}
-	encoded := make([]byte, length)
-	if _, err := io.ReadFull(r, encoded); err != nil {
-		return res, err
-	}
-	_, err = res.UnmarshalMsg(encoded)
-	return res, err
 }
 
 // watchedReader lets a timer fire only if a single read takes too long.
@@ -196,12 +179,7 @@ func keepAlive(w http.ResponseWriter) (stop func()) {
 }
 
 func (s *Service) answer(ctx context.Context, w io.Writer, res result, payload frames) error {
-	head, err := res.MarshalMsg(make([]byte, 4))
-	if err != nil {
-		return err
-	}
-	binary.BigEndian.PutUint32(head, uint32(len(head)-4))
-	if _, err := w.Write(head); err != nil {
+	if err := writeMessage(w, &res); err != nil {
 		return err
 	}
 	for slice := range slices.Chunk(payload, sliceBytes) {

@@ -12,26 +12,19 @@ const (
 	readAhead = 2
 	// turn is how long a reader may keep a piece while others are waiting for memory.
 	turn = time.Second
-	// sendBytes is the most that goes to a client in one write. Each write costs up to three system calls.
-	sendBytes = 128 << 10
 )
 
 // reader yields part of a file, a slice at a time. A slice is a copy, so the pieces
 // behind it can be taken away while a slow client is still being sent it.
 type reader struct {
-	file        *File
-	offset, end int64
-	scratch     *sliceBuffers
-	unpacked    int // bytes that were decompressed for the last slice
+	file *File
+	slicer
+	delegating bool // pieces in this node's cache may be left there, for the worker
 
 	mu      sync.Mutex // held by next, even while it waits
 	fetches []*fetch   // consecutive pieces, from the one that holds offset
 	slow    bool       // it has outstayed a turn, so it reads ahead only while nobody else lacks memory
 }
-
-type sliceBuffers struct{ plain, out []byte }
-
-var spareSlices = sync.Pool{New: func() any { return new(sliceBuffers) }}
 
 // fetch is a piece that is on its way, or has arrived.
 type fetch struct {
@@ -40,14 +33,15 @@ type fetch struct {
 	done   chan struct{} // closed once the fields below are set
 
 	err    error
-	buffer *buffer // nil after an error
-	unread frames  // the rest of buffer
-	at     int64   // the offset of unread's first byte
 	since  time.Time
+	cursor         // in buffer, or else in entry
+	buffer *buffer // nil after an error, or if the piece was left in the cache
+	entry  *entry  // if it was
+	skip   int64   // how much of entry's frames lies before the cursor
 }
 
 func (f *File) newReader(start, end int64) *reader {
-	return &reader{file: f, offset: start, end: end, scratch: spareSlices.Get().(*sliceBuffers)}
+	return &reader{file: f, slicer: newSlicer(&f.service.unpacker, start, end)}
 }
 
 // next returns the bytes at r.offset, which must be below r.end, and moves past them.
@@ -61,54 +55,46 @@ func (r *reader) next(ctx context.Context, compress bool) ([]byte, error) {
 	}
 	r.fetchAhead(ctx)
 
-	out := r.scratch.out[:0]
-	r.unpacked = 0
-	for len(current.unread) > 0 && r.offset < r.end {
-		frame, plainLen, rest := current.unread.cut()
-		if from := r.offset - current.at; from < plainLen {
-			size := int(plainLen)
-			if compress {
-				size = len(frame)
-			}
-			if len(out) > 0 && len(out)+size > sendBytes {
-				break
-			}
-			to := min(plainLen, r.end-current.at)
-			if out, err = r.extract(out, frame, plainLen, stretch{from, to}, compress); err != nil {
-				return nil, err
-			}
-			r.offset = current.at + to
-		}
-		current.unread, current.at = rest, current.at+plainLen
+	out, err := r.slicer.next(&current.cursor, compress)
+	if err == nil && len(current.unread) == 0 {
+		r.passPiece()
 	}
-	if len(current.unread) == 0 {
-		current.discard()
-		r.fetches = r.fetches[1:]
-	}
-	r.scratch.out = out
-	return out, nil
+	return out, err
 }
 
-// extract appends part of a frame to out. A whole frame is not compressed again.
-func (r *reader) extract(out, frame []byte, plainLen int64, part stretch, compress bool) (_ []byte, err error) {
-	codec, b := r.file.service.codec, r.scratch
-	switch whole := part.len() == plainLen; {
-	case whole && compress:
-		return append(out, frame...), nil
-	case whole:
-		out, worked, err := r.file.service.unpacker.appendPlain(out, frame, plainLen)
-		if worked {
-			r.unpacked += int(plainLen)
-		}
-		return out, err
-	}
-	if b.plain, err = codec.appendPlain(b.plain[:0], frame, plainLen); err != nil {
+func (r *reader) passPiece() {
+	r.fetches[0].discard()
+	r.fetches = r.fetches[1:]
+}
+
+// cached returns the piece at r.offset if it has been left in the cache, for the worker to send.
+// The caller must then call sentFromCache or takeOver, and not next.
+func (r *reader) cached(ctx context.Context) (*fetch, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	current, err := r.await(ctx)
+	if err != nil || current.entry == nil {
 		return nil, err
 	}
-	if compress {
-		return codec.encoder.EncodeAll(b.plain[part.start:part.end], out), nil
+	r.fetchAhead(ctx)
+	return current, nil
+}
+
+// sentFromCache moves past what the worker has sent of a piece.
+func (r *reader) sentFromCache(f *fetch, sent progress) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.offset, f.at, f.skip = sent.Offset, sent.At, sent.Skip; r.offset == f.end.Load() {
+		r.passPiece()
 	}
-	return append(out, b.plain[part.start:part.end]...), nil
+}
+
+// takeOver has the piece at r.offset fetched into memory after all.
+func (r *reader) takeOver(ctx context.Context) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.fetches[0].discard()
+	r.fetches[0] = r.start(ctx, r.offset, nil, false)
 }
 
 // await returns the piece that holds r.offset.
@@ -116,7 +102,7 @@ func (r *reader) await(ctx context.Context) (*fetch, error) {
 	for {
 		insisting := len(r.fetches) == 0
 		if insisting {
-			r.fetches = append(r.fetches, r.start(ctx, r.offset, nil))
+			r.fetches = append(r.fetches, r.start(ctx, r.offset, nil, r.delegates()))
 		}
 		current := r.fetches[0]
 		select {
@@ -140,14 +126,16 @@ func (r *reader) fetchAhead(ctx context.Context) {
 	}
 	if next := r.fetches[len(r.fetches)-1].end.Load(); next != 0 && next < r.end {
 		if b := r.file.service.ahead.tryGet(); b != nil {
-			r.fetches = append(r.fetches, r.start(ctx, next, b))
+			r.fetches = append(r.fetches, r.start(ctx, next, b, r.delegates()))
 		}
 	}
 }
 
+func (r *reader) delegates() bool { return r.delegating && r.file.service.delegates() }
+
 // start fetches the piece that holds offset. Given a buffer, it tries once. Otherwise it
 // insists, and holds no buffer between attempts, so that a dead range starves nobody.
-func (r *reader) start(ctx context.Context, offset int64, spare *buffer) *fetch {
+func (r *reader) start(ctx context.Context, offset int64, spare *buffer, leaveCached bool) *fetch {
 	ctx, cancel := context.WithCancel(ctx)
 	f, s := r.file, r.file.service
 	result := &fetch{cancel: cancel, done: make(chan struct{})}
@@ -155,13 +143,14 @@ func (r *reader) start(ctx context.Context, offset int64, spare *buffer) *fetch 
 		p, err := f.pieceAt(ctx, offset)
 		if err == nil {
 			result.end.Store(p.end)
-			err = f.load(ctx, p, round, b)
+			result.at = p.start
+			result.entry, err = f.load(ctx, p, round, b, leaveCached)
 		}
-		if err != nil {
+		if err != nil || result.entry != nil {
 			b.release()
 			return err
 		}
-		result.buffer, result.unread, result.at, result.since = b, b.frames, p.start, time.Now()
+		result.buffer, result.unread, result.since = b, b.frames, time.Now()
 		return nil
 	}
 	go func() {
@@ -192,7 +181,7 @@ func (r *reader) makeRoom() {
 		return
 	}
 	current := r.fetches[0]
-	if !current.arrived() || current.err != nil || time.Since(current.since) < turn {
+	if !current.arrived() || current.buffer == nil || time.Since(current.since) < turn {
 		return
 	}
 	if current.buffer.pool.crowded() {
@@ -208,7 +197,7 @@ func (r *reader) close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.discardFrom(0)
-	spareSlices.Put(r.scratch)
+	r.slicer.close()
 }
 
 func (r *reader) discardFrom(i int) {

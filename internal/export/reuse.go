@@ -40,7 +40,8 @@ func (r request) blockSpan(i int) base.Span {
 }
 
 // compare says which offered blocks are the same at the request's instant. It returns nil if it cannot tell.
-func (s *Service) compare(ctx context.Context, req request, rows Rows) (unchanged []bool, err error) {
+func (r *renderer) compare(ctx context.Context, rows Rows) (unchanged []bool, err error) {
+	req := r.req
 	marks := req.Offer.Blocks
 	if len(marks) == 0 || rows.Span() != req.Span {
 		return nil, nil
@@ -60,7 +61,7 @@ func (s *Service) compare(ctx context.Context, req request, rows Rows) (unchange
 		surplus -= m.Rows
 	}
 	scan := func(i int) error {
-		count, newest, err := s.survey(ctx, rows, req.blockSpan(i))
+		count, newest, err := r.survey(ctx, rows, req.blockSpan(i))
 		surplus -= count - marks[i].Rows
 		unchanged[i] = unchanged[i] && count == marks[i].Rows && newest <= req.Offer.TS
 		return err
@@ -81,7 +82,7 @@ func (s *Service) compare(ctx context.Context, req request, rows Rows) (unchange
 }
 
 // survey counts the rows of a block's span, and finds when the newest of them was written.
-func (s *Service) survey(ctx context.Context, rows Rows, span base.Span) (count int64, newest base.Timestamp, err error) {
+func (r *renderer) survey(ctx context.Context, rows Rows, span base.Span) (count int64, newest base.Timestamp, err error) {
 	var bytes int
 	err = rows.Scan(span, func(written base.Timestamp, row schema.Row) error {
 		count, newest, bytes = count+1, max(newest, written), bytes+len(row)
@@ -90,7 +91,7 @@ func (s *Service) survey(ctx context.Context, rows Rows, span base.Span) (count 
 	if err != nil {
 		return 0, 0, err
 	}
-	return count, newest, s.paceLater(ctx, surveying, bytes)
+	return count, newest, r.pace(ctx, surveying, bytes)
 }
 
 // part is a stretch of a new rendering. from is where it lay in the old one, if it is reused.
@@ -106,8 +107,8 @@ func splice(b *buffer, old []block, unchanged []bool, freshAt int64) (parts []pa
 	out := frames(nil).withRoom(freshAt)
 	take := func(next block, source frames, isOld bool) {
 		at := int64(len(out))
-		out = append(out, source[next.start:next.end]...)
-		parts = append(parts, part{stretch{at, int64(len(out))}, isOld, next.start})
+		out = append(out, source[next.Start:next.End]...)
+		parts = append(parts, part{stretch{at, int64(len(out))}, isOld, next.Start})
 	}
 	freshFrames := b.frames[freshAt:]
 	fresh := freshFrames.blocks()

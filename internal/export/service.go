@@ -6,6 +6,9 @@
 // and cached on one node, its home, for every export of that instant. Other instants
 // reuse the blocks of it in which no row has changed.
 //
+// While there is live traffic, a worker process at idle priority does the rendering and sending that
+// it can. The node decides what is to be done, and does it itself whenever the worker cannot.
+//
 // Invariants:
 //   - No byte of a piece is sent before the whole piece has matched its totals.
 //   - A piece that cannot be had is waited for, or fails the download. It is never skipped.
@@ -31,14 +34,16 @@ import (
 
 // Config is what a [Service] is built from.
 type Config struct {
-	Source     Source
-	Governor   Governor       // nil for no limit
-	Peers      *http.Client   // reaches the other nodes' Mux
-	Mux        *http.ServeMux // only peers may reach it
-	CacheDir   string         // emptied at the start
-	CacheBytes int64
-	Logger     *slog.Logger
-	Metrics    prometheus.Registerer
+	Source      Source
+	Governor    Governor       // nil for no limit
+	Worker      Worker         // nil to do all work in this process
+	Checkpoints Checkpoints    // for the worker
+	Peers       *http.Client   // reaches the other nodes' Mux
+	Mux         *http.ServeMux // only peers may reach it
+	CacheDir    string         // emptied at the start
+	CacheBytes  int64
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // How many pieces a node holds in memory, by purpose. A holder only ever waits for a
@@ -64,21 +69,23 @@ const (
 
 // Service is one node's part in serving exports.
 type Service struct {
-	source   Source
-	tabs     tabs
-	pacer    pacer
-	log      *slog.Logger
-	metrics  *metrics
-	codec    *codec
-	unpacker unpacker
-	cache    *cache
-	peers    *peers
+	source      Source
+	worker      Worker
+	checkpoints Checkpoints
+	tabs        tabs
+	pacer       pacer
+	log         *slog.Logger
+	metrics     *metrics
+	codec       *codec
+	unpacker    unpacker
+	cache       *cache
+	peers       *peers
 
 	layouts  layouts
 	activity activity
 	vanguard vanguard
 
-	scans                           *semaphore.Weighted
+	scans, workerScans              *semaphore.Weighted
 	reading, ahead, homing, renders *pool
 
 	// maxWait is how long a client is left without a byte before it is told to come back.
@@ -101,22 +108,25 @@ func New(cfg Config) (*Service, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Service{
-		source:   cfg.Source,
-		pacer:    pacer{governor: cfg.Governor},
-		log:      cfg.Logger,
-		metrics:  newMetrics(cfg.Metrics, cache),
-		codec:    codec,
-		unpacker: unpacker{codec: codec},
-		cache:    cache,
-		peers:    &peers{client: cfg.Peers},
-		scans:    semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
-		reading:  newPool(readingPieces),
-		ahead:    newPool(aheadPieces),
-		homing:   newPool(homePieces),
-		renders:  newPool(renderPieces),
-		maxWait:  24 * time.Second,
-		views:    make(chan *meta.View, 1),
-		stop:     stop,
+		source:      cfg.Source,
+		worker:      cfg.Worker,
+		checkpoints: cfg.Checkpoints,
+		workerScans: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		pacer:       pacer{governor: cfg.Governor},
+		log:         cfg.Logger,
+		metrics:     newMetrics(cfg.Metrics, cache),
+		codec:       codec,
+		unpacker:    unpacker{codec: codec},
+		cache:       cache,
+		peers:       &peers{client: cfg.Peers},
+		scans:       semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+		reading:     newPool(readingPieces),
+		ahead:       newPool(aheadPieces),
+		homing:      newPool(homePieces),
+		renders:     newPool(renderPieces),
+		maxWait:     24 * time.Second,
+		views:       make(chan *meta.View, 1),
+		stop:        stop,
 	}
 	cache.pace = s.paceLater
 	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(s.homing, s.servePiece))

@@ -66,6 +66,13 @@ func (g *Governor) Wait(ctx context.Context, party Party, cost time.Duration) er
 	return g.queue.wait(ctx, party, cost)
 }
 
+// Share returns the cores' worth of work that Wait lets through, or a negative number if there is no limit.
+func (g *Governor) Share() float64 {
+	g.queue.mu.Lock()
+	defer g.queue.mu.Unlock()
+	return g.queue.share
+}
+
 // Observe records one latency.
 func (g *Governor) Observe(signal Signal, latency time.Duration) {
 	if signal == Read || signal == Commit {

@@ -70,7 +70,7 @@ func (q *queue) wait(ctx context.Context, party Party, cost time.Duration) error
 
 	select {
 	case <-w.granted:
-		yield()
+		wait.YieldThread()
 		return nil
 	case <-ctx.Done():
 		q.mu.Lock()

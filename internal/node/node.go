@@ -28,6 +28,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/control"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/governor"
+	"github.com/quarrytide/tidemark/internal/idle"
 	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/raftlog"
 	"github.com/quarrytide/tidemark/internal/replica"
@@ -53,6 +54,8 @@ type Config struct {
 	CacheBytes  int64 // of rendered pieces on disk; zero for a share of the disk
 	MemoryBytes int64 // of rows in memory
 
+	// WorkerArgs make this program call [RunWorker].
+	WorkerArgs []string
 	// Die ends the process at once, or starts it again. It is for faults that nothing can unwind from.
 	Die func(restart bool)
 }
@@ -60,16 +63,18 @@ type Config struct {
 // Node is one process. It is the [api.Cluster] and the [export.Source].
 type Node struct {
 	Config
-	folder    *folder
-	transport *transport.Transport
-	book      *peer.Book
-	meta      *control.Client
-	ranges    route.Map
-	exports   *export.Service
-	metrics   *prometheus.Registry
-	clock     clock
-	briefing  briefing
-	governor  *governor.Governor
+	folder      *folder
+	transport   *transport.Transport
+	book        *peer.Book
+	meta        *control.Client
+	ranges      route.Map
+	exports     *export.Service
+	worker      *idle.Process
+	checkpoints *checkpoints
+	metrics     *prometheus.Registry
+	clock       clock
+	briefing    briefing
+	governor    *governor.Governor
 
 	log       atomic.Pointer[raftlog.Log]
 	member    atomic.Pointer[member] // once it has joined
@@ -100,6 +105,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer n.transport.Close()
+	defer n.worker.Close()
 	defer n.exports.Close()
 
 	public := n.transport.Listen(cfg.Listener)
@@ -162,8 +168,13 @@ func (n *Node) assemble() (err error) {
 		}
 		n.CacheBytes = int64(min(disk.TotalBytes/5, disk.AvailBytes/3))
 	}
+	n.worker = idle.New(n.Logger, n.WorkerArgs...)
+	if n.checkpoints, err = newCheckpoints(filepath.Join(n.Dir, "checkpoints"), n.link, n.Logger); err != nil {
+		return err
+	}
 	n.exports, err = export.New(export.Config{
-		Source: n, Governor: n.governor, Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
+		Source: n, Governor: n.governor, Worker: n.worker, Checkpoints: n,
+		Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
 		CacheDir: filepath.Join(n.Dir, "cache"), CacheBytes: n.CacheBytes, Logger: n.Logger, Metrics: n.metrics,
 	})
 	return err

@@ -1,0 +1,155 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+const (
+	// windowBytes of a rendering are read at a time. The longest frame fits.
+	windowBytes = sendBytes
+	// A send job stops early once it has taken jobPatience, so that the node can take over from a worker that is starved.
+	jobPatience = 250 * time.Millisecond
+	// partyLanes is so many that two of forty partners seldom share one.
+	partyLanes = 4096
+)
+
+// ScanFunc is [Source.Scan] on a checkpoint.
+type ScanFunc func(from Checkpoint, ts base.Timestamp, span base.Span, read func(Rows) error) error
+
+// JobServer is the worker's side of exports. It knows nothing of the cluster, and keeps nothing that matters.
+type JobServer struct {
+	scan     ScanFunc
+	yield    func()
+	unpacker unpacker
+	// A party's jobs take turns in its lane, so that more connections do not get it more of the CPU.
+	lanes [partyLanes]sync.Mutex
+}
+
+// NewJobServer returns a server that calls yield after each slice of work.
+func NewJobServer(scan ScanFunc, yield func()) (*JobServer, error) {
+	codec, err := newCodec()
+	return &JobServer{scan: scan, yield: yield, unpacker: unpacker{codec: codec}}, err
+}
+
+// Serve does one job. If it cannot answer, the node has stopped listening.
+func (w *JobServer) Serve(conn io.ReadWriter, socket io.Writer) {
+	var j job
+	switch err := readMessage(conn, &j); {
+	case err != nil:
+	case j.Render != nil:
+		var b buffer
+		defer func() { b.frames.recycle() }()
+		res, err := w.render(j.Render, &b)
+		if err != nil {
+			res, b.frames = result{Failure: err.Error(), NotHere: errors.Is(err, ErrNotHere)}, b.frames[:0]
+		}
+		if res.FrameSize = int64(len(b.frames)); writeMessage(conn, &res) == nil {
+			_, _ = conn.Write(b.frames)
+		}
+	case j.Send != nil:
+		res := sendResult{Reached: j.Send.From}
+		if err := w.send(j.Send, socket, &res); err != nil {
+			res.Failure = err.Error()
+		}
+		_ = writeMessage(conn, &res)
+	}
+}
+
+// Trim frees memory that is not in use.
+func (w *JobServer) Trim() { w.unpacker.trim() }
+
+func (w *JobServer) render(j *renderJob, b *buffer) (res result, err error) {
+	table, err := schema.Compile(j.Table)
+	if err != nil {
+		return result{}, err
+	}
+	var surveyed int64
+	pace := func(_ context.Context, kind work, bytes int) error {
+		if kind == surveying {
+			surveyed += int64(bytes)
+		}
+		w.yield()
+		return nil
+	}
+	r := renderer{codec: w.unpacker.codec, pace: pace, table: table, req: j.Request, out: b}
+	err = w.scan(j.Checkpoint, j.Request.TS, j.Request.Span, func(rows Rows) (err error) {
+		res, err = r.run(context.Background(), rows)
+		return err
+	})
+	res.Surveyed = surveyed
+	return res, err
+}
+
+var spareWindows = sync.Pool{New: func() any { return new([windowBytes]byte) }}
+
+// send keeps res true of what the socket has had, even if it fails.
+func (w *JobServer) send(j *sendJob, socket io.Writer, res *sendResult) error {
+	if socket == nil {
+		return errors.New("the client's socket did not arrive")
+	}
+	file, err := os.Open(j.Path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if !j.Compress {
+		defer w.unpacker.join()()
+	}
+	window := spareWindows.Get().(*[windowBytes]byte)
+	defer spareWindows.Put(window)
+	slicer := newSlicer(&w.unpacker, j.From.Offset, j.End)
+	defer slicer.close()
+
+	lane := &w.lanes[xxhash.Sum64String(j.Party)%partyLanes]
+	c, read := cursor{at: j.From.At}, j.From.Skip
+	next := func() (slice []byte, err error) {
+		lane.Lock()
+		defer lane.Unlock()
+		defer w.yield()
+		if len(c.unread) == 0 {
+			if c.unread, err = readWindow(file, j.Layout, read, window[:]); err != nil {
+				return nil, err
+			}
+			read += int64(len(c.unread))
+		}
+		return slicer.next(&c, j.Compress)
+	}
+	for began := time.Now(); slicer.offset < j.End && res.Wire+sendBytes <= j.Budget && time.Since(began) < jobPatience; {
+		slice, err := next()
+		if err != nil {
+			return err
+		}
+		if err := writeSlice(socket, slice, j.Chunked); err != nil {
+			res.Torn = true
+			return err
+		}
+		res.Reached = progress{Offset: slicer.offset, At: c.at, Skip: read - int64(len(c.unread))}
+		res.Wire, res.Unpacked = res.Wire+int64(len(slice)), res.Unpacked+int64(slicer.unpacked)
+	}
+	return nil
+}
+
+// writeSlice frames a chunk by hand, since net/http's writer would make three packets of it.
+func writeSlice(socket io.Writer, slice []byte, chunked bool) error {
+	if len(slice) == 0 {
+		return nil // an empty chunk would end the response
+	}
+	parts := net.Buffers{slice}
+	if chunked {
+		parts = net.Buffers{fmt.Appendf(nil, "%x\r\n", len(slice)), slice, []byte("\r\n")}
+	}
+	_, err := parts.WriteTo(socket)
+	return err
+}

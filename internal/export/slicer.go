@@ -1,0 +1,78 @@
+package export
+
+import "sync"
+
+// sendBytes is the most that goes to a client in one write. Each write costs up to three system calls.
+const sendBytes = 128 << 10
+
+// slicer turns frames into what a client is sent: the bytes from offset up to end, a slice at a time.
+type slicer struct {
+	unpacker    *unpacker
+	offset, end int64
+	scratch     *sliceBuffers
+	unpacked    int // bytes that were decompressed for the last slice
+}
+
+type sliceBuffers struct{ plain, out []byte }
+
+var spareSlices = sync.Pool{New: func() any { return new(sliceBuffers) }}
+
+// cursor is a place in a piece, between two frames.
+type cursor struct {
+	unread frames
+	at     int64 // the offset of unread's first byte
+}
+
+func newSlicer(u *unpacker, start, end int64) slicer {
+	return slicer{unpacker: u, offset: start, end: end, scratch: spareSlices.Get().(*sliceBuffers)}
+}
+
+func (s *slicer) close() { spareSlices.Put(s.scratch) }
+
+// next returns the bytes at s.offset, as far as c has them, and moves both past them.
+// If compress is set they come as zstd frames. They are valid until the next call.
+func (s *slicer) next(c *cursor, compress bool) (out []byte, err error) {
+	out, s.unpacked = s.scratch.out[:0], 0
+	for len(c.unread) > 0 && s.offset < s.end {
+		frame, plainLen, rest := c.unread.cut()
+		if from := s.offset - c.at; from < plainLen {
+			size := int(plainLen)
+			if compress {
+				size = len(frame)
+			}
+			if len(out) > 0 && len(out)+size > sendBytes {
+				break
+			}
+			to := min(plainLen, s.end-c.at)
+			if out, err = s.extract(out, frame, plainLen, stretch{from, to}, compress); err != nil {
+				return nil, err
+			}
+			s.offset = c.at + to
+		}
+		c.unread, c.at = rest, c.at+plainLen
+	}
+	s.scratch.out = out
+	return out, nil
+}
+
+// extract appends part of a frame to out. A whole frame is not compressed again.
+func (s *slicer) extract(out, frame []byte, plainLen int64, part stretch, compress bool) (_ []byte, err error) {
+	codec, b := s.unpacker.codec, s.scratch
+	switch whole := part.len() == plainLen; {
+	case whole && compress:
+		return append(out, frame...), nil
+	case whole:
+		out, worked, err := s.unpacker.appendPlain(out, frame, plainLen)
+		if worked {
+			s.unpacked += int(plainLen)
+		}
+		return out, err
+	}
+	if b.plain, err = codec.appendPlain(b.plain[:0], frame, plainLen); err != nil {
+		return nil, err
+	}
+	if compress {
+		return codec.encoder.EncodeAll(b.plain[part.Start:part.End], out), nil
+	}
+	return append(out, b.plain[part.Start:part.End]...), nil
+}

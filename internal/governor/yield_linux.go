@@ -1,6 +1,0 @@
-package governor
-
-import "golang.org/x/sys/unix"
-
-// yield lets the kernel run a thread that it has queued behind this one, although other cores were idle.
-func yield() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }

@@ -1,0 +1,36 @@
+//go:build !linux
+
+package idle
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"syscall"
+)
+
+// Process is never fit for work on this system.
+type Process struct{}
+
+// New returns a process that never starts.
+func New(*slog.Logger, ...string) *Process { return &Process{} }
+
+// Close does nothing.
+func (*Process) Close() {}
+
+// Spell returns a context that has ended.
+func (*Process) Spell() context.Context {
+	ctx, end := context.WithCancel(context.Background())
+	end()
+	return ctx
+}
+
+// Dial fails.
+func (*Process) Dial(syscall.RawConn) (io.ReadWriteCloser, error) { return nil, errors.ErrUnsupported }
+
+// Serve fails.
+func Serve(Handler) error { return errors.ErrUnsupported }
+
+// Yield does nothing.
+func Yield() {}

@@ -1,0 +1,221 @@
+package idle
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/wait"
+)
+
+const (
+	pingEvery = 100 * time.Millisecond
+	// starvedAfter is far more than a ping takes on a machine with any room to spare.
+	starvedAfter = 300 * time.Millisecond
+	// A starved child must answer so many pings in time, in a row, before it gets work again.
+	recoveryPings = 10
+	// killAfter bounds how long a job that cannot be taken back may be stuck.
+	killAfter = 10 * time.Second
+	// restartAfter keeps a child that cannot run from being started again and again.
+	restartAfter = 5 * time.Second
+)
+
+// Process is a child at idle priority. It starts when it is first wanted, and again if it dies.
+type Process struct {
+	args []string
+	log  *slog.Logger
+
+	wanted chan struct{}
+	jobs   atomic.Int32 // that are open
+	stop   context.CancelFunc
+	done   sync.WaitGroup
+
+	mu      sync.Mutex
+	control *net.UnixConn   // nil unless the child is running
+	spell   context.Context // ends when the child starves or dies
+	end     context.CancelFunc
+}
+
+// New returns a process that runs this program with the given arguments, which must lead to [Serve].
+func New(log *slog.Logger, args ...string) *Process {
+	p := &Process{args: args, log: log, wanted: make(chan struct{}, 1)}
+	p.spell, p.end = context.WithCancel(context.Background())
+	p.end()
+	var ctx context.Context
+	ctx, p.stop = context.WithCancel(context.Background())
+	p.done.Go(func() { p.supervise(ctx) })
+	return p
+}
+
+// Close kills the child.
+func (p *Process) Close() {
+	p.stop()
+	p.done.Wait()
+}
+
+// Spell returns a context that lasts while the child is fit for work. It may have ended already.
+func (p *Process) Spell() context.Context {
+	select {
+	case p.wanted <- struct{}{}:
+	default:
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.spell
+}
+
+// Dial starts a job, and returns the connection to its handler. The handler gets a copy of
+// socket, unless that is nil.
+func (p *Process) Dial(socket syscall.RawConn) (io.ReadWriteCloser, error) {
+	p.mu.Lock()
+	control := p.control
+	p.mu.Unlock()
+	if control == nil {
+		return nil, errors.New("the idle process is not running")
+	}
+	ours, theirs, err := socketPair(syscall.SOCK_STREAM)
+	if err != nil {
+		return nil, err
+	}
+	defer syscall.Close(theirs)
+	send := func(fds ...int) {
+		_, _, err = control.WriteMsgUnix([]byte{jobMessage}, syscall.UnixRights(fds...), nil)
+	}
+	if socket == nil {
+		send(theirs)
+	} else if closed := socket.Control(func(fd uintptr) { send(theirs, int(fd)) }); closed != nil {
+		err = closed
+	}
+	if err != nil {
+		return nil, errors.Join(err, syscall.Close(ours))
+	}
+	p.jobs.Add(1)
+	return &job{File: os.NewFile(uintptr(ours), "job"), open: &p.jobs}, nil
+}
+
+type job struct {
+	*os.File
+	open *atomic.Int32
+}
+
+func (j *job) Close() error {
+	err := j.File.Close()
+	if !errors.Is(err, os.ErrClosed) {
+		j.open.Add(-1)
+	}
+	return err
+}
+
+func socketPair(kind int) (ours, theirs int, err error) {
+	fds, err := syscall.Socketpair(syscall.AF_UNIX, kind|syscall.SOCK_CLOEXEC|syscall.SOCK_NONBLOCK, 0)
+	return fds[0], fds[1], os.NewSyscallError("socketpair", err)
+}
+
+func (p *Process) supervise(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.wanted:
+		}
+		if err := p.run(ctx); ctx.Err() == nil {
+			p.log.Warn("the idle process has ended, and the node does its work meanwhile", "error", err)
+		}
+		_ = wait.For(ctx, restartAfter)
+	}
+}
+
+// run starts the child, and returns when that has died.
+func (p *Process) run(ctx context.Context) error {
+	ours, theirs, err := socketPair(syscall.SOCK_SEQPACKET)
+	if err != nil {
+		return err
+	}
+	childEnd := os.NewFile(uintptr(theirs), "control")
+	control, err := unixConn(os.NewFile(uintptr(ours), "control"))
+	if err != nil {
+		return errors.Join(err, childEnd.Close())
+	}
+	defer control.Close()
+	defer context.AfterFunc(ctx, func() { _ = control.Close() })()
+
+	// The link names the program that is running, even if an upgrade has replaced its file.
+	child := exec.Command("/proc/self/exe", p.args...)
+	child.Args[0], child.Stderr, child.ExtraFiles = os.Args[0], os.Stderr, []*os.File{childEnd}
+	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := errors.Join(child.Start(), childEnd.Close()); err != nil {
+		return err
+	}
+	p.setControl(control)
+	err = p.watch(ctx, control)
+	p.setFit(false)
+	p.setControl(nil)
+	_ = child.Process.Kill() // it may be dead already
+	return errors.Join(err, child.Wait())
+}
+
+// watch pings the child while it has work, or might be given some.
+func (p *Process) watch(ctx context.Context, control *net.UnixConn) error {
+	for doubts := 0; ; {
+		timely, err := p.ping(control)
+		if err != nil {
+			return err
+		}
+		if doubts--; !timely {
+			doubts = recoveryPings
+		}
+		p.setFit(doubts <= 0)
+		if err := wait.For(ctx, pingEvery); err != nil {
+			return err
+		}
+		if p.jobs.Load() > 0 {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-p.wanted:
+		}
+	}
+}
+
+// ping ends the spell as soon as the answer is late.
+func (p *Process) ping(control *net.UnixConn) (timely bool, err error) {
+	late := time.AfterFunc(starvedAfter, func() {
+		p.log.Info("the idle process gets no CPU time, so the node does its work meanwhile")
+		p.setFit(false)
+	})
+	defer func() { timely = late.Stop() }()
+	if err := control.SetDeadline(time.Now().Add(killAfter)); err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, control.SetDeadline(time.Time{})) }()
+	message := []byte{pingMessage}
+	if _, err = control.Write(message); err == nil {
+		_, err = control.Read(message)
+	}
+	return false, err
+}
+
+func (p *Process) setControl(control *net.UnixConn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.control = control
+}
+
+func (p *Process) setFit(fit bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !fit {
+		p.end()
+	} else if p.spell.Err() != nil {
+		p.spell, p.end = context.WithCancel(context.Background())
+	}
+}

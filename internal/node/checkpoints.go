@@ -1,0 +1,144 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/export"
+)
+
+const (
+	// A checkpoint keeps the files that compactions replace, so it is short-lived.
+	checkpointLife = 15 * time.Second
+	checkpointIdle = 2 * time.Second
+	// flushGap spaces the flushes that new instants need, since each adds to the store's compactions.
+	flushGap = 2 * time.Second
+	// checkpointPatience is how long a piece waits for a checkpoint, as on a disk that is full.
+	checkpointPatience = flushGap + 2*time.Second
+)
+
+// checkpoints makes copies of the store for the worker, while there is something to render.
+// One serves every instant that was ready and flushed when it was made.
+type checkpoints struct {
+	dir  string
+	link func(dir string, flush bool) error
+	log  *slog.Logger
+
+	mu      sync.Mutex
+	serial  int
+	current *checkpoint // nil if there is none
+	next    *checkpoint // one whose flush has not begun; it will replace current
+	flushed time.Time   // when the last flush began
+}
+
+type checkpoint struct {
+	dir  string
+	made chan struct{} // closed once err is set
+	err  error
+
+	users int // with one for being current or next; guarded by the set's mu
+	used  time.Time
+}
+
+func newCheckpoints(dir string, link func(dir string, flush bool) error, log *slog.Logger) (*checkpoints, error) {
+	if err := os.RemoveAll(dir); err != nil {
+		return nil, fmt.Errorf("removing old checkpoints: %w", err)
+	}
+	return &checkpoints{dir: dir, link: link, log: log}, nil
+}
+
+// use calls read with a checkpoint's folder. If that fails with [export.ErrNotHere],
+// it calls it again with one that has all that the store had when use was called.
+func (cs *checkpoints) use(ctx context.Context, read func(dir string) error) error {
+	err := cs.read(ctx, cs.take(&cs.current, false), read)
+	if errors.Is(err, export.ErrNotHere) {
+		err = cs.read(ctx, cs.take(&cs.next, true), read)
+	}
+	return err
+}
+
+// take returns the checkpoint in a slot, which it starts to make if that is empty.
+func (cs *checkpoints) take(slot **checkpoint, flush bool) *checkpoint {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if *slot == nil {
+		cs.serial++
+		*slot = &checkpoint{dir: filepath.Join(cs.dir, strconv.Itoa(cs.serial)), made: make(chan struct{}), users: 1}
+		go cs.keep(*slot, flush)
+	}
+	(*slot).users++
+	return *slot
+}
+
+func (cs *checkpoints) read(ctx context.Context, c *checkpoint, read func(dir string) error) error {
+	defer cs.release(c)
+	select {
+	case <-c.made:
+	case <-time.After(checkpointPatience):
+		return errors.New("the checkpoint is taking too long")
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if c.err != nil {
+		return c.err
+	}
+	return read(c.dir)
+}
+
+// keep makes a checkpoint, and holds it until it is old, idle or replaced.
+func (cs *checkpoints) keep(c *checkpoint, flush bool) {
+	defer cs.release(c)
+	if flush {
+		cs.awaitFlushTurn()
+	}
+	if c.err = cs.link(c.dir, flush); c.err != nil {
+		cs.log.Warn("cannot make a checkpoint", "error", c.err)
+	}
+	close(c.made)
+	for born := time.Now(); ; {
+		time.Sleep(checkpointIdle / 8)
+		if cs.retire(c, born) {
+			return
+		}
+	}
+}
+
+// awaitFlushTurn makes next current. Those who want something newer from now on start another.
+func (cs *checkpoints) awaitFlushTurn() {
+	cs.mu.Lock()
+	due := cs.flushed.Add(flushGap)
+	cs.mu.Unlock()
+	time.Sleep(time.Until(due))
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.current, cs.next, cs.flushed = cs.next, nil, time.Now()
+}
+
+func (cs *checkpoints) retire(c *checkpoint, born time.Time) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.current == c && (time.Since(born) > checkpointLife || c.users == 1 && time.Since(c.used) > checkpointIdle) {
+		cs.current = nil
+	}
+	return cs.current != c
+}
+
+func (cs *checkpoints) release(c *checkpoint) {
+	cs.mu.Lock()
+	c.users, c.used = c.users-1, time.Now()
+	unused := c.users == 0
+	cs.mu.Unlock()
+	if !unused {
+		return
+	}
+	if err := os.RemoveAll(c.dir); err != nil {
+		cs.log.Warn("cannot remove a checkpoint", "error", err)
+	}
+}
