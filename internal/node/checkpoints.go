@@ -48,7 +48,7 @@ type checkpoint struct {
 }
 
 func newCheckpoints(dir string, link func(dir string, flush bool) error, log *slog.Logger) (*checkpoints, error) {
-	if err := os.RemoveAll(dir); err != nil {
+	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil {
 		return nil, fmt.Errorf("removing old checkpoints: %w", err)
 	}
 	return &checkpoints{dir: dir, link: link, log: log}, nil

@@ -44,6 +44,7 @@ type Options struct {
 	Nodes, Replicas    int
 	Rows, RowsPerPiece int
 	CacheBytes         int64
+	WorkerShare        float64 // if not zero, each node has a [Worker] with this share
 }
 
 // Cluster is some nodes that share a catalog.
@@ -65,6 +66,7 @@ type Cluster struct {
 type Node struct {
 	*export.Service
 	CacheDir string
+	Worker   *Worker // nil unless the options ask for one
 
 	Scanned atomic.Int64 // rows
 	Lagging atomic.Bool  // its replicas do not have the pin
@@ -101,10 +103,15 @@ func Start(t testing.TB, o Options) *Cluster {
 	}
 	c.view.Store(meta.NewView(catalog))
 	for i, n := range c.Nodes {
-		n.Service = must(export.New(export.Config{
+		cfg := export.Config{
 			Source: n, Peers: n.server.Client(), Mux: muxes[i],
 			CacheDir: n.CacheDir, CacheBytes: o.CacheBytes, Logger: slog.New(slog.DiscardHandler),
-		}))
+		}
+		if o.WorkerShare != 0 {
+			n.Worker = newWorker(n, o.WorkerShare)
+			cfg.Governor, cfg.Worker, cfg.Checkpoints = n.Worker, n.Worker, n.Worker
+		}
+		n.Service = must(export.New(cfg))
 		t.Cleanup(n.Close)
 	}
 	return c
