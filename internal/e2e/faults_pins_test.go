@@ -201,3 +201,30 @@ func TestALeaseThatRanOutDuringAnOutageIsNeverServed(t *testing.T) {
 	}
 	r.via().get(path).expired("lease")
 }
+
+func TestBothRowsArriveAcross100000DeletedKeys(t *testing.T) {
+	t.Parallel()
+	const gap, batch = 100_000, 10_000
+	c := newCaller(t, startCluster(t, 1))
+	c.post("/v1/tables", accountsTable("t")).is(201)
+	row := func(id int) string { return fmt.Sprintf(`{"id":%d,"balance":1,"memo":null}`, id) }
+	fillGap := func(op func(id int) string) {
+		for first := 1; first <= gap; first += batch {
+			ops := make([]string, batch)
+			for i := range ops {
+				ops[i] = op(first + i)
+			}
+			c.txn(ops...).is(200)
+		}
+	}
+	c.txn(putOp("t", row(0)), putOp("t", row(gap+1))).is(200)
+	fillGap(func(id int) string { return putOp("t", row(id)) })
+	fillGap(func(id int) string { return deleteOp("t", id) })
+	url := c.post("/v1/exports", `{"table":"t"}`).is(201).has("rows", "2").text("url")
+
+	// The smallest page stops between the two.
+	first := c.get(url + "?page_bytes=1").is(200)
+	first.holds(row(0) + "\n")
+	c.get(url + "?page_bytes=1&resume=" + first.header.Get("Tidemark-Resume-Token")).is(200).holds(row(gap+1) + "\n")
+	c.get(url).is(200).holds(row(0) + "\n" + row(gap+1) + "\n")
+}

@@ -4,10 +4,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/ledger"
 	"github.com/quarrytide/tidemark/internal/localcluster"
 )
 
@@ -144,4 +146,29 @@ func TestHistoryCannotFillTheDisk(t *testing.T) {
 			ended = ended || e.Reason == "budget"
 		}
 	}
+}
+
+func TestAFullDiskRefusesWritesAndRecovers(t *testing.T) {
+	t.Parallel()
+	c := churnOnSmallDisk(t, 1000, 256)
+	var err error
+	add := func() bool {
+		if _, err = c.client.Commit(c.Context(), client.Add(churnTable, c.key(0), ledger.BalanceColumn, 1)); err == nil {
+			c.added[0]++
+		}
+		return err == nil
+	}
+	c.leaveFree(smallReserve / 32)
+	c.until("a refusal", func() bool { return !add() })
+	if client.CodeOf(err) != client.Unavailable || !strings.Contains(err.Error(), "the disk is full") {
+		t.Fatalf("a write got %v", err)
+	}
+	_, err = c.client.Get(c.Context(), churnTable, c.key(0))
+	c.must(err)
+
+	ballast, err := filepath.Glob(filepath.Join(c.cluster.Dir(), "ballast*"))
+	c.must(err)
+	c.must(os.Remove(ballast[0]))
+	c.until("a write to succeed", add)
+	c.wantFile(c.export(client.ExportRequest{}))
 }
