@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/transport"
+	"github.com/quarrytide/tidemark/internal/txn"
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
@@ -32,7 +33,8 @@ type Client struct {
 	local      atomic.Pointer[Leader]
 	leader     atomic.Pointer[string] // the address that last answered
 	turn       atomic.Uint32
-	batchEvery atomic.Int64 // a duration
+	batchEvery atomic.Int64  // a duration
+	last       atomic.Uint64 // a timestamp
 
 	mu       sync.Mutex
 	next     *batch // gathers callers while a request for timestamps is under way
@@ -128,9 +130,12 @@ type batch struct {
 	err   error
 }
 
-// Timestamp returns a timestamp above all that were issued before the call.
+// LastTimestamp returns the last timestamp that this node was given, or zero.
+func (c *Client) LastTimestamp() base.Timestamp { return base.Timestamp(c.last.Load()) }
+
+// AskTimestamp asks for a timestamp above all that were issued before the call.
 // A caller only ever joins a request that has yet to be sent.
-func (c *Client) Timestamp(ctx context.Context) (base.Timestamp, error) {
+func (c *Client) AskTimestamp() txn.PendingTimestamp {
 	c.mu.Lock()
 	if c.next == nil {
 		c.next = &batch{done: make(chan struct{})}
@@ -143,11 +148,13 @@ func (c *Client) Timestamp(ctx context.Context) (base.Timestamp, error) {
 	}
 	c.mu.Unlock()
 
-	select {
-	case <-b.done:
-		return b.first + base.Timestamp(place), b.err
-	case <-ctx.Done():
-		return 0, fmt.Errorf("wait for a timestamp: %w", ctx.Err())
+	return func(ctx context.Context) (base.Timestamp, error) {
+		select {
+		case <-b.done:
+			return b.first + base.Timestamp(place), b.err
+		case <-ctx.Done():
+			return 0, fmt.Errorf("wait for a timestamp: %w", ctx.Err())
+		}
 	}
 }
 
@@ -164,7 +171,9 @@ func (c *Client) fetchTimestamps() {
 		ctx, cancel := context.WithTimeout(context.Background(), oracleTime)
 		resp, err := c.Call(ctx, &Request{Timestamps: b.size})
 		cancel()
-		b.first, b.err = resp.Result.TS, err
+		if b.first, b.err = resp.Result.TS, err; err == nil {
+			c.last.Store(uint64(b.first) + uint64(b.size) - 1)
+		}
 		close(b.done)
 		time.Sleep(time.Until(next))
 	}

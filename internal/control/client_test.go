@@ -46,7 +46,7 @@ func TestANodeKeepsToItsShareOfTheOracle(t *testing.T) {
 		calling.Go(func() {
 			for range each {
 				floor := base.Timestamp(issued.Load())
-				ts, err := c.Timestamp(t.Context())
+				ts, err := c.AskTimestamp()(t.Context())
 				if _, twice := seen.LoadOrStore(ts, nil); err != nil || twice || ts <= floor {
 					t.Errorf("got %d (twice: %v, error: %v) after %d was issued", ts, twice, err, floor)
 				}

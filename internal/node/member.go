@@ -178,12 +178,17 @@ func (m *member) Locate(key base.Key) base.Span { return m.router.Locate(key) }
 
 func (m *member) Sleep(ctx context.Context, d time.Duration) error { return wait.For(ctx, d) }
 
-func (m *member) Timestamp(ctx context.Context) (base.Timestamp, error) {
-	return m.node.meta.Timestamp(ctx)
-}
+func (m *member) AskTimestamp() txn.PendingTimestamp { return m.node.meta.AskTimestamp() }
+func (m *member) LastTimestamp() base.Timestamp      { return m.node.meta.LastTimestamp() }
 
 func (m *member) Send(ctx context.Context, patience time.Duration, commands ...ranges.Command) []txn.Reply {
 	return m.router.Send(ctx, m.Now(), patience, commands)
+}
+
+func (m *member) SendWithin(ctx context.Context, limit time.Duration, commands ...ranges.Command) []txn.Reply {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return m.Send(ctx, limit, commands...)
 }
 
 func (m *member) Post(commands ...ranges.Command) {

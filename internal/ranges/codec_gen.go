@@ -1807,8 +1807,8 @@ func (z *Pin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -1835,6 +1835,11 @@ func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Writes", za0001)
 			return
 		}
+	}
+	o, err = z.Above.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Above")
+		return
 	}
 	return
 }
@@ -1931,6 +1936,14 @@ func (z *Prepare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Above.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Above")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1949,14 +1962,15 @@ func (z *Prepare) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
+	s += z.Above.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -1996,6 +2010,11 @@ func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Barrier)
+	o, err = z.Above.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Above")
+		return
+	}
 	return
 }
 
@@ -2123,6 +2142,14 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Above.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Above")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2141,7 +2168,7 @@ func (z *Prepared) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += z.TS.Msgsize() + msgp.Uint64Size
+	s += z.TS.Msgsize() + msgp.Uint64Size + z.Above.Msgsize()
 	return
 }
 

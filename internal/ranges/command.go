@@ -52,6 +52,9 @@ type Prepare struct {
 	Age    Age
 	Home   base.Key // the range that holds this key decides the outcome
 	Writes []Write  // in key order
+	// Above promises that the attempt will commit, if at all, with a higher timestamp than this.
+	// Sharers at or below it need not wait for its outcome.
+	Above base.Timestamp
 }
 
 // Decide settles an attempt at its home, which is the command's Key.
@@ -74,8 +77,8 @@ type Bounds struct{ First, Last base.Key }
 type Commit struct {
 	Txn TxnID
 	TS  base.Timestamp
-	// Await holds the answer until every write here is applied. Ask for that only once all
-	// participants have been told: two attempts can each be waiting for the other's commit.
+	// Await holds the answer until every write here is applied. Two attempts can each be waiting
+	// for the other's commit, so wait long for that only once all participants have been told.
 	Await bool
 }
 

@@ -166,25 +166,41 @@ func (r *Range) letGo(key base.Key, l *lock, i int) {
 	}
 }
 
-// drain applies as many of a key's committed writes as are sure of their turn.
-//
-// A transaction takes its timestamp after its prepare. So one that was prepared after a
-// commit reached this log has the higher timestamp, and neither that commit nor any below it
-// need wait for it.
-func (r *Range) drain(key base.Key) {
-	for l := r.locks[key]; l != nil && len(l.holders) > 0; {
-		next := -1                                                     // the holder with the lowest timestamp
-		var undecided, barrier uint64 = math.MaxUint64, math.MaxUint64 // the earliest of each
-		for i, h := range l.holders {
-			if h.txn.TS == 0 {
-				undecided = min(undecided, h.txn.Serial)
-				continue
-			}
+// highest returns the highest timestamp of the commits that wait for their turn at a key.
+func (l *lock) highest() (ts base.Timestamp) {
+	if l != nil {
+		for _, h := range l.holders {
+			ts = max(ts, h.txn.TS)
+		}
+	}
+	return ts
+}
+
+// next returns the committed holder with the lowest timestamp, or -1 if there is none or an
+// undecided one could yet come before it. That one cannot if it has promised a higher timestamp,
+// or was prepared after some holder's commit reached this log, since its floor then covers that.
+func (l *lock) next() int {
+	next, barrier := -1, uint64(math.MaxUint64)
+	for i, h := range l.holders {
+		if h.txn.TS != 0 {
 			if barrier = min(barrier, h.txn.Barrier); next < 0 || h.txn.TS < l.holders[next].txn.TS {
 				next = i
 			}
 		}
-		if next < 0 || undecided <= barrier {
+	}
+	if next < 0 || slices.ContainsFunc(l.holders, func(h holder) bool {
+		return h.txn.TS == 0 && h.txn.Serial <= barrier && h.txn.Above < l.holders[next].txn.TS
+	}) {
+		return -1
+	}
+	return next
+}
+
+// drain applies as many of a key's committed writes as are sure of their turn.
+func (r *Range) drain(key base.Key) {
+	for l := r.locks[key]; l != nil; {
+		next := l.next()
+		if next < 0 {
 			return
 		}
 		h := l.holders[next]

@@ -22,6 +22,7 @@ type Prepared struct {
 
 	TS      base.Timestamp // zero until it is known to have committed
 	Barrier uint64         // the last prepare before that became known
+	Above   base.Timestamp // see [Prepare]
 
 	held int // writes that are not applied yet
 }
@@ -89,10 +90,12 @@ func (r *Range) prepare(c *Prepare) Result {
 		if _, failure := r.evaluate(&c.Writes[i], olds[i]); failure != nil {
 			return Result{Status: Failed, Failure: failure}
 		}
-		floor = max(floor, r.floor(olds[i]))
+		floor = max(floor, r.floor(olds[i]), r.locks[c.Writes[i].Key].highest())
 	}
 	r.state.Prepares++
-	txn := &Prepared{Txn: c.Txn, Age: c.Age, Home: c.Home, Since: r.state.Now, Serial: r.state.Prepares, Writes: c.Writes}
+	txn := &Prepared{
+		Txn: c.Txn, Age: c.Age, Home: c.Home, Since: r.state.Now, Serial: r.state.Prepares, Writes: c.Writes, Above: c.Above,
+	}
 	r.prepared[c.Txn] = txn
 	for i := range txn.Writes {
 		r.hold(txn, &txn.Writes[i], olds[i])

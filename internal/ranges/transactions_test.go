@@ -22,6 +22,23 @@ func TestSharersApplyInTimestampOrder(t *testing.T) {
 	r.wantRow(1, "1,1@20")
 }
 
+func TestASharerWaitsOnlyForThoseThatMayComeFirst(t *testing.T) {
+	above := func(ts base.Timestamp, c Command) Command {
+		c.Prepare.Above = ts
+		return c
+	}
+	r := newRig(t)
+	r.expect(OK, prepare(1, put(1, 1)))
+	r.expect(OK, above(19, prepare(2, put(1, 2))))
+	r.expect(OK, above(20, prepare(3, put(1, 3))))
+	equal(t, "waiting for one that could be at 20", r.expect(OK, commit(1, 20)).Waiting, true)
+	equal(t, "the floor covers a commit that waits", r.expect(OK, prepare(4, put(1, 4))).TS, 20)
+
+	r = openRig(t, r.db, r.AppendState(nil))
+	r.expect(OK, Command{Abort: new(attempt(2))})
+	r.wantRow(1, "1,1@20")
+}
+
 func TestAddsShareOnlyWhileEveryOrderFits(t *testing.T) {
 	r := newRig(t)
 	r.write(10, put(1, math.MaxInt64-10))

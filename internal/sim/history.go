@@ -72,11 +72,11 @@ func newHistory() *history {
 
 func (h *history) later(check func(model)) { h.checks = append(h.checks, check) }
 
-func (h *history) issued(ts base.Timestamp, to *task) {
+func (h *history) issued(ts base.Timestamp, to *call) {
 	if h.owners[ts] != nil {
 		failf("the oracle issued %s twice", ts)
 	}
-	h.owners[ts] = h.running[to]
+	h.owners[ts] = to
 }
 
 func (h *history) sawCommit(ts base.Timestamp, at moment) {

@@ -31,6 +31,8 @@ type node struct {
 	cutUntil time.Duration // it is partitioned off until then
 	ranges   meta.RangeMap
 	catalog  meta.Catalog
+
+	lastTimestamp base.Timestamp
 }
 
 func (w *world) newNode(id base.NodeID) *node {
@@ -143,13 +145,32 @@ func ask[T any](n *node, serve func() (T, bool)) (value T, ok bool) {
 	return value, ok
 }
 
-func (n *node) Timestamp(context.Context) (base.Timestamp, error) {
-	ts, ok := ask(n, n.issue)
-	if !ok {
-		return 0, context.DeadlineExceeded
+func (n *node) LastTimestamp() base.Timestamp { return n.lastTimestamp }
+
+// AskTimestamp asks in a task of its own, which races with whatever the caller does next.
+func (n *node) AskTimestamp() txn.PendingTimestamp {
+	owner, deadline := n.history.running[n.current], n.current.deadline
+	var ts base.Timestamp
+	arrived := func() {}
+	n.start(func() {
+		n.current.deadline = deadline
+		if got, ok := ask(n, n.issue); ok {
+			n.history.issued(got, owner)
+			ts, n.lastTimestamp = got, got
+			arrived()
+		}
+	})
+	return func(context.Context) (base.Timestamp, error) {
+		if ts == 0 && !n.await(func(done func()) { arrived = done }) {
+			return 0, context.DeadlineExceeded
+		}
+		return ts, nil
 	}
-	n.history.issued(ts, n.current)
-	return ts, nil
+}
+
+func (n *node) SendWithin(ctx context.Context, limit time.Duration, commands ...ranges.Command) (replies []txn.Reply) {
+	n.within(min(limit, n.current.deadline-n.now), func() { replies = n.Send(ctx, limit, commands...) })
+	return replies
 }
 
 func (n *node) Send(_ context.Context, patience time.Duration, commands ...ranges.Command) []txn.Reply {

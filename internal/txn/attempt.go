@@ -17,6 +17,8 @@ const (
 	// maxWait is how long an attempt waits for younger ones. Sharers that wait for their turn
 	// can close a cycle that wait-die does not see, and this breaks it.
 	maxWait = 300 * time.Millisecond
+	// turnPatience is how long a commit waits for its turn before every participant is known to have it.
+	turnPatience = 200 * time.Millisecond
 )
 
 // attempt is one try at committing a transaction in two phases.
@@ -25,8 +27,9 @@ type attempt struct {
 	id      ranges.TxnID
 	locked  []ranges.Bounds // where it is prepared
 	unsure  []ranges.Bounds // where it may be, since no answer came
-	floor   base.Timestamp
-	failure *base.Error // a condition that does not hold
+	above   base.Timestamp  // what it promises the ranges to exceed
+	floor   base.Timestamp  // what they require it to exceed
+	failure *base.Error     // a condition that does not hold
 }
 
 // prepare locks every key, or returns why it could not.
@@ -48,7 +51,9 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 	for pause := time.Millisecond; len(batches) > 0; pause = min(2*pause, maxBackoff) {
 		commands := make([]ranges.Command, len(batches))
 		for i, batch := range batches {
-			commands[i] = ranges.Command{Key: batch[0].Key, Prepare: &ranges.Prepare{Txn: a.id, Age: a.age, Home: a.home, Writes: batch}}
+			commands[i] = ranges.Command{Key: batch[0].Key, Prepare: &ranges.Prepare{
+				Txn: a.id, Age: a.age, Home: a.home, Writes: batch, Above: a.above,
+			}}
 		}
 		var again [][]ranges.Write
 		var obstacle error
@@ -82,6 +87,20 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 	return nil
 }
 
+// chooseTimestamp returns the timestamp that was asked for beside the prepares, or
+// a new one if some row was written, or some instant sealed, above it meanwhile.
+func (a *attempt) chooseTimestamp(ctx context.Context, early PendingTimestamp) (base.Timestamp, error) {
+	floor := max(a.floor, a.above)
+	ts, err := a.receive(ctx, early)
+	if err == nil && ts <= floor {
+		ts, err = a.timestamp(ctx)
+	}
+	if err == nil && ts <= floor {
+		return 0, errors.New("the oracle issued a timestamp below one in use")
+	}
+	return ts, err
+}
+
 // abort releases the locks of an attempt that will never commit. Any that it misses are orphans from
 // this moment: the transaction may go on to wait for an earlier copy that those very locks hold up.
 func (a *attempt) abort() {
@@ -112,13 +131,24 @@ func (a *attempt) aborts(where []ranges.Bounds) []ranges.Command {
 }
 
 // apply has a decided attempt applied wherever the decision itself did not do that.
+//
+// One round nearly always does, in which each range answers once the writes have had their turn.
+// Any range that does not is left to applyAt, which cannot be caught in a cycle of such waits.
 func (a *attempt) apply(ctx context.Context, decision ranges.Result) (base.Timestamp, error) {
-	untold := slices.DeleteFunc(slices.Clone(a.locked), func(b ranges.Bounds) bool {
-		return decision.Span.Contains(b.First) && decision.Span.Contains(b.Last)
-	})
-	var waiting []base.Span
-	if decision.Waiting {
-		waiting = append(waiting, decision.Span)
+	covers := func(r ranges.Result, b ranges.Bounds) bool {
+		return r.Span.Contains(b.First) && r.Span.Contains(b.Last)
 	}
-	return a.applyAt(ctx, untold, waiting, ranges.Commit{Txn: a.id, TS: decision.TS})
+	unapplied := slices.DeleteFunc(a.locked, func(b ranges.Bounds) bool { return !decision.Waiting && covers(decision, b) })
+	await := ranges.Commit{Txn: a.id, TS: decision.TS, Await: true}
+	commands := make([]ranges.Command, len(unapplied))
+	for i, b := range unapplied {
+		commands[i] = ranges.Command{Key: b.First, Commit: &await}
+	}
+	var missed []ranges.Bounds
+	for i, reply := range a.cluster.SendWithin(ctx, turnPatience, commands...) {
+		if reply.Err != nil || reply.Status != ranges.OK || !covers(reply.Result, unapplied[i]) {
+			missed = append(missed, unapplied[i])
+		}
+	}
+	return a.applyAt(ctx, missed, ranges.Commit{Txn: a.id, TS: decision.TS})
 }

@@ -108,16 +108,15 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 			return t.retry(err)
 		}
 	}
-	a := &attempt{transaction: t, id: t.begin()}
+	a := &attempt{transaction: t, id: t.begin(), above: t.cluster.LastTimestamp()}
 	defer t.end(a.id)
+	early := t.cluster.AskTimestamp()
 
 	decide := &ranges.Decide{Txn: a.id, Repeat: t.repeat}
 	err := a.prepare(ctx)
 	if err == nil {
 		t.leaveLine()
-		if decide.TS, err = t.timestamp(ctx); err == nil && decide.TS <= a.floor {
-			err = errors.New("the oracle issued a timestamp below one in use")
-		}
+		decide.TS, err = a.chooseTimestamp(ctx, early)
 	}
 	if err != nil && a.failure == nil {
 		a.withdraw(ctx)
@@ -166,12 +165,13 @@ func (t *transaction) earlierOutcome(ctx context.Context, record ranges.Result) 
 	for _, batch := range byRange(t.cluster, t.writes) {
 		everywhere = append(everywhere, boundsOf(batch))
 	}
-	return t.applyAt(ctx, everywhere, nil, ranges.Commit{Txn: record.Txn, TS: record.TS})
+	return t.applyAt(ctx, everywhere, ranges.Commit{Txn: record.Txn, TS: record.TS})
 }
 
 // applyAt tells the participants that do not know of a commit, and then waits
 // for those where it has to take its turn behind other sharers of a key.
-func (t *transaction) applyAt(ctx context.Context, untold []ranges.Bounds, waiting []base.Span, commit ranges.Commit) (base.Timestamp, error) {
+func (t *transaction) applyAt(ctx context.Context, untold []ranges.Bounds, commit ranges.Commit) (base.Timestamp, error) {
+	var waiting []base.Span
 	err := Broadcast(ctx, t.cluster, spansOf(untold), ranges.Command{Commit: &commit}, func(r ranges.Result) {
 		if r.Waiting {
 			waiting = append(waiting, r.Span)

@@ -1,7 +1,7 @@
 // Package txn commits transactions across ranges.
 //
 // A transaction on one range takes a timestamp and commits in one Raft round. Any other
-// prepares everywhere, takes its timestamp, is decided at the range of its first key, and
+// prepares everywhere while it takes its timestamp, is decided at the range of its first key, and
 // is applied everywhere before the client hears of it. So a read never waits for a lock.
 //
 // The coordinator holds nothing that matters: if it dies, ranges settle what it left.
@@ -29,18 +29,25 @@ type Reply struct {
 	Err error
 }
 
+// PendingTimestamp waits for a timestamp that has been asked for.
+type PendingTimestamp func(context.Context) (base.Timestamp, error)
+
 // Cluster is the world as a coordinator sees it.
 type Cluster interface {
 	Now() base.Time
 	Random() uint64
 	Sleep(ctx context.Context, d time.Duration) error
-	// Timestamp returns one that was issued after the call began.
-	Timestamp(ctx context.Context) (base.Timestamp, error)
+	// AskTimestamp asks for one that is issued after the call began. It does not wait.
+	AskTimestamp() PendingTimestamp
+	// LastTimestamp returns one that was issued before the call began, the later the better, or zero.
+	LastTimestamp() base.Timestamp
 	// Locate returns the span of the range that holds a key. It may be too wide.
 	Locate(key base.Key) base.Span
 	// Send delivers commands side by side, each at most once. It looks for each range's leader for
 	// as long as patience allows. After a [ranges.Moved], Locate knows better.
 	Send(ctx context.Context, patience time.Duration, commands ...ranges.Command) []Reply
+	// SendWithin is Send that waits no longer than limit, for leaders or for their answers.
+	SendWithin(ctx context.Context, limit time.Duration, commands ...ranges.Command) []Reply
 	// Post sends commands in the background. They may be lost.
 	Post(commands ...ranges.Command)
 }
@@ -102,7 +109,11 @@ func (c *Coordinator) end(id ranges.TxnID) {
 }
 
 func (c *Coordinator) timestamp(ctx context.Context) (base.Timestamp, error) {
-	ts, err := c.cluster.Timestamp(ctx)
+	return c.receive(ctx, c.cluster.AskTimestamp())
+}
+
+func (c *Coordinator) receive(ctx context.Context, pending PendingTimestamp) (base.Timestamp, error) {
+	ts, err := pending(ctx)
 	c.oracleLost.Store(err != nil)
 	return ts, err
 }

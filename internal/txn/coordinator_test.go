@@ -94,9 +94,16 @@ func (c *cluster) Locate(key base.Key) base.Span { return c.rangeOf(key).Descrip
 
 func (c *cluster) Post(commands ...ranges.Command) { c.Send(context.Background(), 0, commands...) }
 
-func (c *cluster) Timestamp(context.Context) (base.Timestamp, error) {
+func (c *cluster) LastTimestamp() base.Timestamp { return c.ts }
+
+func (c *cluster) AskTimestamp() PendingTimestamp {
 	c.ts++
-	return c.ts, nil
+	ts := c.ts
+	return func(context.Context) (base.Timestamp, error) { return ts, nil }
+}
+
+func (c *cluster) SendWithin(ctx context.Context, limit time.Duration, commands ...ranges.Command) []Reply {
+	return c.Send(ctx, limit, commands...)
 }
 
 func (c *cluster) Sleep(_ context.Context, d time.Duration) error {
@@ -255,6 +262,17 @@ func TestAnOldTimestampIsNotUsed(t *testing.T) {
 	c.ts = 2 // as if from a deposed oracle
 	equal(t, "timestamp", must(c.commit("", transfer...)), 7)
 	c.wantBalances("1,40 9,160")
+}
+
+func TestATimestampThatIsOvertakenIsReplaced(t *testing.T) {
+	c := newCluster(t)
+	c.network = func(command ranges.Command) Reply {
+		c.network = nil
+		equal(t, "the write that overtakes", must(c.commit("", put(away, 0))), 3)
+		return c.apply(command)
+	}
+	equal(t, "timestamp", must(c.commit("", transfer...)), 4)
+	c.wantBalances("1,70 9,30")
 }
 
 func TestOperationsOnOneRowApplyInOrder(t *testing.T) {
