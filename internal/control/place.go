@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"context"
+	"hash/crc32"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -45,6 +47,10 @@ func (l *Leader) situation() situation {
 		s.members, s.ranges = slices.Clone(m.Catalog.Nodes), append(s.ranges, m.Ranges...)
 		s.exports, s.replicas, s.pins = activeExports(m), m.Catalog.Replicas, len(m.Catalog.Pins)
 	})
+	// This is the planner's ring. A node with a new disk takes its old place,
+	// and machines with like names, which may fail together, are seldom neighbours.
+	place := func(n meta.Node) uint32 { return crc32.ChecksumIEEE([]byte(n.Addr)) }
+	slices.SortStableFunc(s.members, func(a, b meta.Node) int { return cmp.Compare(place(a), place(b)) })
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, n := range s.members {
@@ -139,23 +145,26 @@ func (l *Leader) carryOut(move placement.Move, report *rangeReport) {
 	l.Router.Map.Update(meta.Range{Descriptor: move.Range})
 	var after meta.Range
 	var err error
-	for _, step := range []route.Members{{Add: move.Add}, {Remove: move.Remove}, {Lead: move.Lead}} {
-		if step != (route.Members{}) && err == nil {
-			after, err = l.Router.ChangeMembers(l.ctx, move.Range, step)
+	var leader base.NodeID
+	for _, step := range move.Steps() {
+		after, err = l.Router.ChangeMembers(l.ctx, move.Range, route.Members{Add: step.Add, Remove: step.Remove, Lead: step.Lead})
+		if err != nil {
+			break
 		}
+		leader = cmp.Or(step.Lead, leader)
 	}
 	if after.Descriptor.ID == move.Range.ID && move.Range.ID != base.MetaRange {
 		_, _ = l.propose(l.ctx, &meta.Command{Ranges: []meta.Range{after}}) // else its leader will report it
 	}
-	l.Logger.Debug("moved a range", "range", move.Range.ID, "add", move.Add, "remove", move.Remove, "lead", move.Lead, "error", err)
+	l.Logger.Debug("moved a range", "range", move.Range.ID, "steps", move.Steps(), "error", err)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	report.moving, report.restAt = nil, time.Now().Add(placeEvery)
 	if err != nil {
 		report.restAt = time.Now().Add(restAfterFailure)
-	} else if move.Lead != 0 {
-		report.leader, report.handedAt = move.Lead, time.Now()
+	} else if leader != 0 {
+		report.leader, report.handedAt = leader, time.Now()
 	}
 }
 

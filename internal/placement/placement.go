@@ -29,15 +29,39 @@ type Range struct {
 	NewLeader  bool  // so Load is not yet to be trusted
 }
 
-// Move is one step for one range: add a replica, then remove one; or hand over leadership.
+// Move is a change for one range: add a replica, then remove one; hand over
+// leadership; or go to another set of nodes, of which the first will lead.
 type Move struct {
 	Range             base.Descriptor
 	Add, Remove, Lead base.NodeID
+	Set               []base.NodeID
+}
+
+// Step is a part of a move. Exactly one of the nodes is set.
+type Step struct{ Add, Remove, Lead base.NodeID }
+
+// Steps returns what to do, in order. The range is never short of a replica, nor has two too many.
+func (m Move) Steps() []Step {
+	steps := []Step{{Add: m.Add}, {Remove: m.Remove}, {Lead: m.Lead}}
+	leavers := slices.DeleteFunc(slices.Clone(m.Range.Replicas), func(r base.Replica) bool { return slices.Contains(m.Set, r.ID.Node()) })
+	for i, node := range m.Set {
+		_, present := m.Range.On(node)
+		if !present {
+			steps = append(steps, Step{Add: node})
+		}
+		if i == 0 { // so that the nodes being relieved send only the first copy
+			steps = append(steps, Step{Lead: node})
+		}
+		if !present && len(leavers) > 0 {
+			steps, leavers = append(steps, Step{Remove: leavers[0].ID.Node()}), leavers[1:]
+		}
+	}
+	return slices.DeleteFunc(steps, func(s Step) bool { return s == Step{} })
 }
 
 const (
-	// arrivalsPerNode bounds the replicas that are being copied to one node.
-	arrivalsPerNode = 2
+	// arrivalsPerNode bounds the replicas that are being copied to one node, or are about to be.
+	arrivalsPerNode = 3
 	// leaderMoves bounds the handovers of one plan, since each pauses its range's writes.
 	// A large cluster may make one for every two nodes.
 	leaderMoves = 16
@@ -46,29 +70,33 @@ const (
 )
 
 // Plan returns the moves to start now: repairs first, then those that even the nodes out.
+// The nodes' order makes the ring, so it should change little.
 func Plan(nodes []Node, ranges []Range) []Move {
 	p := newPlanner(nodes, ranges)
 	var moves []Move
-	steady := make([]Range, 0, len(ranges))
+	steady := make([]bool, len(ranges))
 	start := func(r Range, m Move) {
 		m.Range = r.Descriptor
-		p.count(r, m)
+		p.start(r, m)
 		moves = append(moves, m)
 	}
-	for _, r := range ranges {
+	for n, r := range ranges {
 		if r.Moving != nil || !p.nodes[r.Leader].Up {
 			continue
 		}
 		if m, ok := p.repair(r); ok {
 			start(r, m)
-		} else if p.isSteady(r) {
-			steady = append(steady, r)
+		} else {
+			steady[n] = p.isSteady(r)
 		}
 	}
 	handovers := 0
-	for r := range scattered(steady) {
-		if m, ok := p.spread(r); ok {
-			start(r, p.keepPeersFew(r, m))
+	for n, r := range scattered(ranges) {
+		if !steady[n] {
+			continue
+		}
+		if m, ok := p.spread(r, n); ok {
+			start(r, m)
 		} else if m, ok := p.shiftLeader(r); ok && !r.NewLeader && handovers < max(leaderMoves, len(nodes)/2) {
 			handovers++
 			start(r, m)
@@ -80,11 +108,11 @@ func Plan(nodes []Node, ranges []Range) []Move {
 // scattered yields ranges by their bit-reversed positions, so that any first few are evenly spaced.
 // Moves stop once the nodes are even. In key order, that would leave a table's whole tail
 // on the nodes where it was split, and every download would end up waiting for those.
-func scattered(ranges []Range) iter.Seq[Range] {
-	return func(yield func(Range) bool) {
+func scattered(ranges []Range) iter.Seq2[int, Range] {
+	return func(yield func(int, Range) bool) {
 		width := bits.Len(uint(len(ranges)))
 		for n := range uint(1) << width {
-			if i := int(bits.Reverse(n) >> (bits.UintSize - width)); i < len(ranges) && !yield(ranges[i]) {
+			if i := int(bits.Reverse(n) >> (bits.UintSize - width)); i < len(ranges) && !yield(i, ranges[i]) {
 				return
 			}
 		}
@@ -124,13 +152,13 @@ type share struct {
 
 // planner counts what each node will have once the moves under way are done.
 type planner struct {
-	ranges   []Range
 	nodes    map[base.NodeID]Node
 	replicas map[base.NodeID]int
 	shares   map[share]int
 	arrivals map[base.NodeID]int
 	led      map[base.NodeID]int64 // load
-	peers    peers                 // nil until needed
+	ring     ring
+	sets     sets
 
 	takers []base.NodeID // may be given replicas
 	// ranked has the emptiest few takers for each table, until a count changes.
@@ -140,10 +168,11 @@ type planner struct {
 
 func newPlanner(nodes []Node, ranges []Range) *planner {
 	p := &planner{
-		ranges: ranges, nodes: map[base.NodeID]Node{}, replicas: map[base.NodeID]int{},
+		ring: newRing(nodes), nodes: map[base.NodeID]Node{}, replicas: map[base.NodeID]int{},
 		shares: map[share]int{}, arrivals: map[base.NodeID]int{}, led: map[base.NodeID]int64{},
 		ranked: map[base.TableID][]base.NodeID{},
 	}
+	p.sets = sets{all: make([]int, len(p.ring.nodes)), byTable: map[base.TableID]*tableSets{}}
 	for _, n := range nodes {
 		if p.nodes[n.ID] = n; n.Up && !n.Leaving && !n.Full {
 			p.takers = append(p.takers, n.ID)
@@ -156,6 +185,13 @@ func newPlanner(nodes []Node, ranges []Range) *planner {
 		p.led[r.Leader] += r.weight()
 		if r.Moving != nil {
 			p.count(r, *r.Moving)
+		}
+		if r.isMeta() {
+			continue
+		}
+		p.sets.of(r).ranges++
+		if set, ok := p.ring.setOf(r); ok {
+			p.sets.adjust(r, set, +1)
 		}
 	}
 	return p
@@ -178,18 +214,36 @@ func (p *planner) adjust(r Range, node base.NodeID, by int) {
 	clear(p.ranked)
 }
 
+// count enters what is left of a move.
 func (p *planner) count(r Range, m Move) {
-	if _, present := r.Descriptor.On(m.Add); m.Add != 0 {
-		if p.arrivals[m.Add]++; !present {
-			p.adjust(r, m.Add, +1)
+	for _, s := range m.Steps() {
+		if member, present := r.Descriptor.On(s.Add); s.Add != 0 && (!present || member.Learner) {
+			if p.arrivals[s.Add]++; !present {
+				p.adjust(r, s.Add, +1)
+			}
+		}
+		if _, present := r.Descriptor.On(s.Remove); present {
+			p.adjust(r, s.Remove, -1)
+		}
+		if s.Lead != 0 {
+			p.led[r.Leader] -= r.weight()
+			p.led[s.Lead] += r.weight()
 		}
 	}
-	if _, present := r.Descriptor.On(m.Remove); present {
-		p.adjust(r, m.Remove, -1)
+}
+
+// start enters a move that this plan makes.
+func (p *planner) start(r Range, m Move) {
+	p.count(r, m)
+	if m.Set == nil {
+		return
 	}
-	if m.Lead != 0 {
-		p.led[r.Leader] -= r.weight()
-		p.led[m.Lead] += r.weight()
+	if from, ok := p.ring.setOf(r); ok {
+		p.sets.adjust(r, from, -1)
+	}
+	p.sets.adjust(r, p.ring.position[m.Set[0]], +1)
+	for _, table := range p.sets.byTable {
+		table.emptiest = nil
 	}
 }
 
@@ -278,18 +332,6 @@ func (p *planner) isSteady(r Range) bool {
 	return !r.isMeta() && !slices.ContainsFunc(r.Descriptor.Replicas, func(m base.Replica) bool {
 		return !p.nodes[m.ID.Node()].Up || !p.staying(m.ID.Node())
 	})
-}
-
-// spread moves a replica if that makes its table, or else the whole, more even.
-func (p *planner) spread(r Range) (Move, bool) {
-	to := p.emptiest(r)
-	if to == 0 {
-		return Move{}, false
-	}
-	compare := p.byFullness(r)
-	from := slices.MaxFunc(r.Descriptor.Replicas, func(a, b base.Replica) int { return compare(a.ID.Node(), b.ID.Node()) }).ID.Node()
-	gap := p.shares[r.on(from)] - p.shares[r.on(to)]
-	return Move{Add: to, Remove: from}, gap > 1 || gap == 1 && p.replicas[from]-p.replicas[to] > 1
 }
 
 // shiftLeader hands a range over if that clearly narrows the gap between two nodes' loads.

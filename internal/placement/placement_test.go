@@ -32,8 +32,16 @@ func newCluster(t *testing.T, nodes int, rangesPerTable ...int) *cluster {
 	return c
 }
 
-func (c *cluster) carryOut(m Move) {
-	r := &c.ranges[m.Range.ID-2]
+func (c *cluster) carryOut(m Move) (copies int) {
+	for _, s := range m.Steps() {
+		if c.step(&c.ranges[m.Range.ID-2], s); s.Add != 0 {
+			copies++
+		}
+	}
+	return copies
+}
+
+func (c *cluster) step(r *Range, m Step) {
 	replicas := slices.DeleteFunc(slices.Clone(r.Descriptor.Replicas), func(member base.Replica) bool {
 		return member.ID.Node() == m.Remove || member.ID.Node() == m.Add
 	})
@@ -62,9 +70,7 @@ func (c *cluster) settle() (copies int) {
 			return copies
 		}
 		for _, m := range moves {
-			if c.carryOut(m); m.Add != 0 {
-				copies++
-			}
+			copies += c.carryOut(m)
 		}
 	}
 	c.t.Fatal("the plans never end")
@@ -84,7 +90,7 @@ func replicasByNode(ranges []Range) map[base.NodeID]int {
 func (c *cluster) wantEven(ranges []Range, nodes int) {
 	c.t.Helper()
 	counts := slices.Sorted(maps.Values(replicasByNode(ranges)))
-	if len(counts) != nodes || counts[nodes-1]-counts[0] > 1 {
+	if len(counts) != nodes || counts[nodes-1]-counts[0] > 3 { // a node is in three sets
 		c.t.Errorf("replicas by node: %v", replicasByNode(ranges))
 	}
 }
@@ -173,7 +179,7 @@ func TestMovesUnderWayAreCounted(t *testing.T) {
 		c.ranges[m.Range.ID-2].Moving = &m
 	}
 	for _, m := range Plan(c.nodes, c.ranges) {
-		if m.Add != 0 || c.ranges[m.Range.ID-2].Moving != nil {
+		if m.Set != nil || c.ranges[m.Range.ID-2].Moving != nil {
 			t.Errorf("%+v was planned beside the moves under way", m)
 		}
 	}
@@ -215,9 +221,9 @@ func BenchmarkPlan(b *testing.B) {
 	for i := range c.ranges {
 		r := &c.ranges[i]
 		for j := range r.Descriptor.Replicas {
-			r.Descriptor.Replicas[j].ID = base.ReplicaID((i+j*85)%nodes + 1)
+			r.Descriptor.Replicas[j].ID = base.ReplicaID((i*97+j)%nodes + 1)
 		}
-		r.Leader = r.Descriptor.Replicas[0].ID.Node()
+		r.Leader = r.Descriptor.Replicas[1].ID.Node()
 	}
 	for b.Loop() {
 		if moves := Plan(c.nodes, c.ranges); len(moves) > 0 {
@@ -226,8 +232,8 @@ func BenchmarkPlan(b *testing.B) {
 	}
 }
 
-func TestANodeHasEnoughPeersAndFewMore(t *testing.T) {
-	const nodes = 256
+func TestANodeHasFourPeers(t *testing.T) {
+	const nodes = 64
 	c := newCluster(t, nodes, 8*nodes)
 	// In lockstep, moves would fall into a pattern that a real cluster never has.
 	random := rand.New(rand.NewPCG(1, 2))
@@ -239,17 +245,22 @@ func TestANodeHasEnoughPeersAndFewMore(t *testing.T) {
 		}
 	}
 	c.wantEven(c.ranges, nodes)
-	all := peers{}
-	for _, r := range c.ranges {
-		all.add(r, Move{})
+	c.wantFourPeers()
+
+	c.nodes[10].Leaving = true
+	if copies := c.settle(); copies > 3*3*8 {
+		t.Errorf("%d copies for a node of %d replicas", copies, 3*8)
 	}
-	var counts []int
-	for _, others := range all {
-		counts = append(counts, len(others))
-	}
-	slices.Sort(counts)
-	if median := counts[nodes/2]; median < enoughPeers || median > 2*enoughPeers {
-		t.Errorf("peers by node: %v", counts)
+	c.wantFourPeers()
+}
+
+func (c *cluster) wantFourPeers() {
+	c.t.Helper()
+	for node := range replicasByNode(c.ranges) {
+		held := slices.DeleteFunc(slices.Clone(c.ranges), func(r Range) bool { _, present := r.Descriptor.On(node); return !present })
+		if others := len(replicasByNode(held)) - 1; others != 4 {
+			c.t.Errorf("node %d has %d peers", node, others)
+		}
 	}
 }
 
@@ -258,7 +269,7 @@ func TestARangeWithANewLeaderKeepsItButMaySpread(t *testing.T) {
 	for i := range c.ranges {
 		c.ranges[i].NewLeader = true
 	}
-	if moves := Plan(c.nodes, c.ranges); len(moves) != arrivalsPerNode || moves[0].Add != 4 || moves[1].Add != 4 {
+	if moves := Plan(c.nodes, c.ranges); len(moves) != arrivalsPerNode || slices.ContainsFunc(moves, func(m Move) bool { return !slices.Contains(m.Set, 4) }) {
 		t.Errorf("moves: %+v", moves)
 	}
 }
