@@ -32,6 +32,7 @@ type member struct {
 	router      *route.Router
 	coordinator *txn.Coordinator
 	keeper      keeper
+	steps       stepTimes
 }
 
 const (
@@ -50,7 +51,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &member{node: n}
+	m := &member{node: n, steps: newStepTimes(n.metrics)}
 	m.keeper.init(m)
 	m.host, err = replica.Start(replica.Config{
 		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger,
@@ -178,10 +179,20 @@ func (m *member) Locate(key base.Key) base.Span { return m.router.Locate(key) }
 
 func (m *member) Sleep(ctx context.Context, d time.Duration) error { return wait.For(ctx, d) }
 
-func (m *member) AskTimestamp() txn.PendingTimestamp { return m.node.meta.AskTimestamp() }
-func (m *member) LastTimestamp() base.Timestamp      { return m.node.meta.LastTimestamp() }
+func (m *member) AskTimestamp() txn.PendingTimestamp {
+	pending := m.node.meta.AskTimestamp()
+	return func(ctx context.Context) (base.Timestamp, error) {
+		began := time.Now()
+		ts, err := pending(ctx)
+		m.steps.timestamp.Observe(time.Since(began).Seconds())
+		return ts, err
+	}
+}
+
+func (m *member) LastTimestamp() base.Timestamp { return m.node.meta.LastTimestamp() }
 
 func (m *member) Send(ctx context.Context, patience time.Duration, commands ...ranges.Command) []txn.Reply {
+	defer m.steps.observe(commands, time.Now())
 	return m.router.Send(ctx, m.Now(), patience, commands)
 }
 
