@@ -8,6 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -227,10 +228,7 @@ func (f *File) retry(ctx context.Context, attempt func(round int) error) error {
 			return err
 		}
 		f.service.metrics.retries.Inc()
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		_ = wait.For(ctx, pause) // the next attempt sees that ctx has ended
 	}
 	if last != nil {
 		f.service.log.Warn("a download stopped while waiting for a piece", "export", f.export.ID, "error", last)

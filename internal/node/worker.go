@@ -62,11 +62,10 @@ func (s *shelf) scan(from export.Checkpoint, ts base.Timestamp, span base.Span, 
 		if state == nil {
 			return export.ErrNotHere
 		}
-		r, err := ranges.Open(state, nil) // it is given no command, so it needs no store
+		instant, ready, err := ranges.SavedAt(state, ts)
 		if err != nil {
 			return err
 		}
-		instant, ready := r.At(ts)
 		if !ready || !instant.Span.Contains(span.Start) {
 			return export.ErrNotHere
 		}
