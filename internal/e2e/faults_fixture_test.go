@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -111,10 +110,7 @@ func (r *rig) insist(n *localcluster.Node, method, path, body string) (a answer)
 // export creates an export, and returns the path of its download.
 func (r *rig) export(settings string) string {
 	r.t.Helper()
-	e := r.insist(r.running()[0], http.MethodPost, "/v1/exports", `{"table":"t"`+settings+`}`).is(201)
-	link, err := url.Parse(e.text("url"))
-	noError(r.t, err)
-	return link.Path
+	return pathOf(r.insist(r.running()[0], http.MethodPost, "/v1/exports", `{"table":"t"`+settings+`}`).is(201))
 }
 
 func accountsAt(balance int) string {

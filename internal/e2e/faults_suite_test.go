@@ -13,6 +13,11 @@ func TestPromisesHoldUnderAFewFaults(t *testing.T) {
 	runFaults(t, binary(t), 1, "kill", "isolate", "empty-disk")
 }
 
+// It runs alone, since a worker gets only the time that others leave.
+func TestPromisesHoldWhenAWorkerDies(t *testing.T) {
+	runFaults(t, binary(t), 3, "kill-worker")
+}
+
 func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 	needLongTests(t)
 	steppable, err := faults.Build(t.Context(), t.TempDir())

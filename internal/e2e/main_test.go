@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/quarrytide/tidemark/internal/faults"
 	"github.com/quarrytide/tidemark/internal/localcluster"
 )
 
@@ -45,7 +46,7 @@ func binary(t testing.TB) string {
 }
 
 // startCluster starts a cluster on free ports, which lasts until the test ends.
-// A node that exits by itself fails the test, and a failed test shows the end of each node's log.
+// A node or a worker that exits by itself fails the test, and a failed test shows the end of each node's log.
 func startCluster(t testing.TB, nodes int, nodeFlags ...string) *localcluster.Cluster {
 	t.Helper()
 	c, err := localcluster.Start(t.Context(), localcluster.Config{
@@ -57,6 +58,11 @@ func startCluster(t testing.TB, nodes int, nodeFlags ...string) *localcluster.Cl
 	}
 	t.Cleanup(func() {
 		c.Kill()
+		for _, n := range c.Nodes() {
+			if err := faults.HiddenCrash(n); err != nil {
+				t.Error(err)
+			}
+		}
 		if t.Failed() {
 			for _, n := range c.Nodes() {
 				t.Logf("the log of node %d ends:\n%s", n.Number, n.LogTail(30))

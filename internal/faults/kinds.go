@@ -53,6 +53,9 @@ var kinds = []kind{
 	{name: "dead-for-good", strike: (*nemesis).deadForGood, removes: true},
 	{name: "clock-ahead", strike: wrongClock(1), thorough: true},
 	{name: "clock-behind", strike: wrongClock(-1), thorough: true},
+	{name: "kill-worker", strike: harmWorker(killWorker)},
+	{name: "pause-worker", strike: harmWorker(pauseWorker)},
+	{name: "starve-worker", strike: harmWorker(starveWorker)},
 }
 
 // Kinds returns the names of the kinds of fault.
@@ -87,9 +90,9 @@ func (n *nemesis) other(b *blow) *localcluster.Node {
 }
 
 func (n *nemesis) kill(ctx context.Context, b *blow) error {
-	b.node.Kill()
+	err := killWithWorker(ctx, b.node)
 	b.hold(ctx)
-	return b.node.Start()
+	return errors.Join(err, b.node.Start())
 }
 
 // killTwice kills a node again while it recovers, and a second node with it.

@@ -89,6 +89,11 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 		if err := n.schedule(ctx, deck); err != nil && ctx.Err() == nil {
 			n.record.Complain(history.Healing, "%v", err)
 		}
+		for _, node := range n.cluster.Nodes() {
+			if err := HiddenCrash(node); err != nil {
+				n.record.Complain(history.Healing, "%v", err)
+			}
+		}
 	})
 }
 
