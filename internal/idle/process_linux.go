@@ -33,10 +33,12 @@ type Process struct {
 	args []string
 	log  *slog.Logger
 
-	wanted chan struct{}
-	jobs   atomic.Int32 // that are open
-	stop   context.CancelFunc
-	done   sync.WaitGroup
+	wanted    chan struct{}
+	tried     chan struct{} // closed once the first child has been started, or could not be
+	markTried func()
+	jobs      atomic.Int32 // that are open
+	stop      context.CancelFunc
+	done      sync.WaitGroup
 
 	mu      sync.Mutex
 	control *net.UnixConn   // nil unless the child is running
@@ -46,7 +48,8 @@ type Process struct {
 
 // New returns a process that runs this program with the given arguments, which must lead to [Serve].
 func New(log *slog.Logger, args ...string) *Process {
-	p := &Process{args: args, log: log, wanted: make(chan struct{}, 1)}
+	p := &Process{args: args, log: log, wanted: make(chan struct{}, 1), tried: make(chan struct{})}
+	p.markTried = sync.OnceFunc(func() { close(p.tried) })
 	p.spell, p.end = context.WithCancel(context.Background())
 	p.end()
 	var ctx context.Context
@@ -67,6 +70,7 @@ func (p *Process) Spell() context.Context {
 	case p.wanted <- struct{}{}:
 	default:
 	}
+	<-p.tried
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.spell
@@ -120,6 +124,7 @@ func socketPair(kind int) (ours, theirs int, err error) {
 }
 
 func (p *Process) supervise(ctx context.Context) {
+	defer p.markTried()
 	for {
 		select {
 		case <-ctx.Done():
@@ -129,6 +134,7 @@ func (p *Process) supervise(ctx context.Context) {
 		if err := p.run(ctx); ctx.Err() == nil {
 			p.log.Warn("the idle process has ended, and the node does its work meanwhile", "error", err)
 		}
+		p.markTried()
 		_ = wait.For(ctx, restartAfter)
 	}
 }
@@ -155,6 +161,8 @@ func (p *Process) run(ctx context.Context) error {
 		return err
 	}
 	p.setControl(control)
+	p.setFit(true) // jobs can queue while it starts
+	p.markTried()
 	err = p.watch(ctx, control)
 	p.setFit(false)
 	p.setControl(nil)
