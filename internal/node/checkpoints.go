@@ -16,19 +16,23 @@ import (
 
 const (
 	// A checkpoint keeps the files that compactions replace, so it is short-lived.
-	checkpointLife = 15 * time.Second
-	checkpointIdle = 2 * time.Second
+	checkpointLife = 30 * time.Second
+	checkpointIdle = 3 * time.Second
 	// flushGap spaces the flushes that new instants need, since each adds to the store's compactions.
-	flushGap = 2 * time.Second
+	flushGap = time.Second
 	// checkpointPatience is how long a piece waits for a checkpoint, as on a disk that is full.
-	checkpointPatience = flushGap + 2*time.Second
+	checkpointPatience = flushGap + 3*time.Second
 )
 
+// linkFunc makes a checkpoint of what the store has flushed. If follow is set it flushes first,
+// and later writes reach the checkpoint too, until stop is called or for as long as they can.
+type linkFunc func(dir string, follow bool) (stop func(), err error)
+
 // checkpoints makes copies of the store for the worker, while there is something to render.
-// One serves every instant that was ready and flushed when it was made.
+// One serves every instant. It follows the store only if an instant was too new for one that did not.
 type checkpoints struct {
 	dir  string
-	link func(dir string, flush bool) error
+	link linkFunc
 	log  *slog.Logger
 
 	mu      sync.Mutex
@@ -47,7 +51,7 @@ type checkpoint struct {
 	used  time.Time
 }
 
-func newCheckpoints(dir string, link func(dir string, flush bool) error, log *slog.Logger) (*checkpoints, error) {
+func newCheckpoints(dir string, link linkFunc, log *slog.Logger) (*checkpoints, error) {
 	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil {
 		return nil, fmt.Errorf("removing old checkpoints: %w", err)
 	}
@@ -65,13 +69,13 @@ func (cs *checkpoints) use(ctx context.Context, read func(dir string) error) err
 }
 
 // take returns the checkpoint in a slot, which it starts to make if that is empty.
-func (cs *checkpoints) take(slot **checkpoint, flush bool) *checkpoint {
+func (cs *checkpoints) take(slot **checkpoint, follow bool) *checkpoint {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if *slot == nil {
 		cs.serial++
 		*slot = &checkpoint{dir: filepath.Join(cs.dir, strconv.Itoa(cs.serial)), made: make(chan struct{}), users: 1}
-		go cs.keep(*slot, flush)
+		go cs.keep(*slot, follow)
 	}
 	(*slot).users++
 	return *slot
@@ -93,13 +97,16 @@ func (cs *checkpoints) read(ctx context.Context, c *checkpoint, read func(dir st
 }
 
 // keep makes a checkpoint, and holds it until it is old, idle or replaced.
-func (cs *checkpoints) keep(c *checkpoint, flush bool) {
+func (cs *checkpoints) keep(c *checkpoint, follow bool) {
 	defer cs.release(c)
-	if flush {
+	if follow {
 		cs.awaitFlushTurn()
 	}
-	if c.err = cs.link(c.dir, flush); c.err != nil {
-		cs.log.Warn("cannot make a checkpoint", "error", c.err)
+	stop, err := cs.link(c.dir, follow)
+	if c.err = err; err != nil {
+		cs.log.Warn("cannot make a checkpoint", "error", err)
+	} else {
+		defer stop()
 	}
 	close(c.made)
 	for born := time.Now(); ; {
@@ -124,7 +131,7 @@ func (cs *checkpoints) awaitFlushTurn() {
 func (cs *checkpoints) retire(c *checkpoint, born time.Time) bool {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if cs.current == c && (time.Since(born) > checkpointLife || c.users == 1 && time.Since(c.used) > checkpointIdle) {
+	if cs.current == c && (c.err != nil || time.Since(born) > checkpointLife || c.users == 1 && time.Since(c.used) > checkpointIdle) {
 		cs.current = nil
 	}
 	return cs.current != c

@@ -25,13 +25,13 @@ type countingStore struct {
 func newCountingStore(t *testing.T) *countingStore {
 	s := &countingStore{t: t}
 	var err error
-	s.checkpoints, err = newCheckpoints(t.TempDir(), func(dir string, flush bool) error {
+	s.checkpoints, err = newCheckpoints(t.TempDir(), func(dir string, flush bool) (func(), error) {
 		if flush {
 			s.flushes.Add(1)
 			s.flushed.Store(s.written.Load())
 		}
 		time.Sleep(50 * time.Millisecond)
-		return os.MkdirAll(filepath.Join(dir, strconv.FormatInt(s.flushed.Load(), 10)), 0o700)
+		return func() {}, os.MkdirAll(filepath.Join(dir, strconv.FormatInt(s.flushed.Load(), 10)), 0o700)
 	}, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
@@ -96,7 +96,7 @@ func TestAnOldInstantNeedsNoFlushAndItsReaderKeepsTheFiles(t *testing.T) {
 func TestAStuckDiskIsNotWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, unstuck := newCountingStore(t), make(chan struct{})
-		s.link = func(string, bool) error { <-unstuck; return errors.New("no room") }
+		s.link = func(string, bool) (func(), error) { <-unstuck; return nil, errors.New("no room") }
 		if err := s.use(t.Context(), func(string) error { return nil }); err == nil {
 			t.Error("a checkpoint that was never made was read")
 		}

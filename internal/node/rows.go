@@ -114,11 +114,11 @@ func (n *Node) UseCheckpoint(ctx context.Context, ts base.Timestamp, key base.Ke
 	return n.checkpoints.use(ctx, func(dir string) error { return read(export.Checkpoint{Dir: dir, Range: id}) })
 }
 
-// link makes a checkpoint of the store.
-func (n *Node) link(dir string, flush bool) error {
+// link is a [linkFunc].
+func (n *Node) link(dir string, follow bool) (stop func(), err error) {
 	db := n.member.Load().host.Store
-	if flush {
-		db.Flush()
+	if follow {
+		return db.Follow(dir)
 	}
-	return db.Link(dir)
+	return func() {}, db.Link(dir)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -16,7 +17,7 @@ import (
 const (
 	workerHeadroom = 64 << 20
 	// An open checkpoint keeps its files on the disk, even after the node has removed them.
-	closeAfter = 500 * time.Millisecond
+	closeAfter = time.Second
 )
 
 // RunWorker is the process that renders and sends a node's exports at idle priority.
@@ -57,7 +58,7 @@ func (s *shelf) scan(from export.Checkpoint, ts base.Timestamp, span base.Span, 
 		return err
 	}
 	defer s.release(c)
-	return c.Read(func(view *store.View) error {
+	scan := func(view *store.View) error {
 		state := replica.SavedState(view, from.Range)
 		if state == nil {
 			return export.ErrNotHere
@@ -71,7 +72,14 @@ func (s *shelf) scan(from export.Checkpoint, ts base.Timestamp, span base.Span, 
 		}
 		span.End = min(span.End, instant.Span.End)
 		return read(instant.Read(view, span))
-	})
+	}
+	if err := c.Read(scan); !errors.Is(err, export.ErrNotHere) {
+		return err
+	}
+	if err := c.CatchUp(); err != nil {
+		return err
+	}
+	return c.Read(scan)
 }
 
 func (s *shelf) take(dir string) (*openCheckpoint, error) {

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/quarrytide/tidemark/internal/machine"
 )
 
@@ -145,7 +143,7 @@ func (b *Buffer) Commit() {
 			s.check(batch.Set([]byte(w.key), w.value, nil))
 		}
 	}
-	s.check(batch.Commit(pebble.NoSync))
+	s.commit(batch)
 	s.committed(b.cleared, writes)
 	s.written.Add(int64(b.bytes))
 	s.reclaimer.note(b.cleared)

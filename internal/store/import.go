@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -83,7 +82,7 @@ func (im *Import) Finish() error { return im.closeFile() }
 // Commit adds the finished records, atomically and durably. They become durable ahead of any
 // batch that is not yet flushed, so flush first if one of those must not be replayed over them.
 func (im *Import) Commit() {
-	im.store.check(im.store.db.Ingest(context.Background(), im.paths))
+	im.store.ingest(im.paths)
 	im.paths = nil
 	if im.firstRow != nil {
 		im.store.rows.void(machine.Interval{Start: string(im.firstRow), End: string(im.lastRow) + "\x00"})

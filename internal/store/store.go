@@ -42,6 +42,7 @@ type Store struct {
 	rows      *rowCache
 	repeats   *repeatFilter
 	reclaimer *reclaimer
+	tail      tail
 	written   atomic.Int64
 
 	stop       context.CancelFunc
