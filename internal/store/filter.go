@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"hash/maphash"
-	"runtime"
 	"sync"
 
 	"github.com/quarrytide/tidemark/internal/machine"
@@ -13,8 +12,6 @@ const (
 	// A key sets four bits of one word. With four keys to a word, one absent key in 200 passes.
 	keysPerWord    = 4
 	minFilterWords = 8 << 10
-	// surveySlice is how many keys a survey reads before it lets other work run.
-	surveySlice = 256
 )
 
 // repeatFilter knows which outcomes the database cannot have. Each transaction asks for its own on
@@ -99,13 +96,13 @@ func (f *repeatFilter) survey(ctx context.Context, s *Store) {
 	f.mu.Unlock()
 
 	var found []uint64
+	var turn turn
 	view := s.View()
 	defer view.Close()
 	all := spaceOf(machine.RepeatSpace[0])
 	view.Scan(all.Start, all.End, func(key, _ []byte) bool {
-		if found = append(found, maphash.Bytes(f.seed, key)); len(found)%surveySlice == 0 {
-			runtime.Gosched()
-		}
+		found = append(found, maphash.Bytes(f.seed, key))
+		turn.endIfDue()
 		return ctx.Err() == nil
 	})
 	if ctx.Err() != nil {

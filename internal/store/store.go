@@ -86,7 +86,7 @@ func unitBytes(cfg Config) int64 {
 func options(cfg Config, unit int64) *pebble.Options {
 	memTable := min(max(cfg.CacheBytes/8, 2*minMemTableBytes), unit)
 	o := &pebble.Options{
-		FS:                          patientFS{cfg.FS},
+		FS:                          yieldingFS{patientFS{cfg.FS}},
 		Logger:                      logger{cfg},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
