@@ -14,6 +14,9 @@ import (
 const (
 	// reclaimPause lets deletions gather, and lets the database drop the files that they cover whole.
 	reclaimPause = 500 * time.Millisecond
+	// Giving space back takes a flush, and every few flushes the store rewrites a whole level, however small
+	// they were. So while deletions keep coming and cover little, they gather for longer.
+	quietAfter, gatherLimit = 3 * time.Second, 20 * time.Second
 	// A stretch is compacted if that frees minGainBytes, and a byte for every rewriteRatio that it reads.
 	minGainBytes = 256 << 10
 	rewriteRatio = 4
@@ -74,15 +77,10 @@ func (r *reclaimer) nudge() {
 }
 
 func (r *reclaimer) round(ctx context.Context) {
-	if wait.For(ctx, reclaimPause) != nil {
+	if r.gather(ctx) != nil {
 		return
 	}
-	r.mu.Lock()
-	r.waiting, r.fresh = append(r.waiting, r.fresh...), nil
-	r.mu.Unlock()
-
 	stretches := r.stretches()
-	// Flushing for every deletion would make small files, and have all rows compacted far more often.
 	if !slices.ContainsFunc(stretches, r.worthwhile) {
 		return
 	}
@@ -95,6 +93,27 @@ func (r *reclaimer) round(ctx context.Context) {
 			r.waiting = append(r.waiting, s.deleted...)
 		} else if err := r.store.db.Compact(ctx, []byte(s.Start), []byte(s.End), false); err != nil && ctx.Err() == nil {
 			r.store.cfg.Logger.Warn("could not compact deleted records", "error", err)
+		}
+	}
+}
+
+// gather moves deletions to waiting until they stop coming, cover much, or have waited long.
+func (r *reclaimer) gather(ctx context.Context) error {
+	var covered int64
+	var last time.Time
+	for began := time.Now(); ; {
+		if err := wait.For(ctx, reclaimPause); err != nil {
+			return err
+		}
+		r.mu.Lock()
+		fresh := r.fresh
+		r.fresh = nil
+		r.mu.Unlock()
+		for _, in := range fresh {
+			r.waiting, covered, last = append(r.waiting, in), covered+r.store.estimate(in), time.Now()
+		}
+		if covered >= r.edgeBytes || time.Since(last) >= quietAfter || time.Since(began) >= gatherLimit {
+			return nil
 		}
 	}
 }
