@@ -25,7 +25,8 @@ func churnOnSmallDisk(t *testing.T, rows, width int) *churn {
 	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=256m,mode=700", "tmpfs", dir).CombinedOutput(); err != nil {
 		t.Skipf("cannot mount a small disk: %v: %s", err, out)
 	}
-	t.Cleanup(func() { noError(t, exec.Command("umount", dir).Run()) })
+	// The worker of a killed node may take a moment to go.
+	t.Cleanup(func() { noError(t, exec.Command("umount", "--lazy", dir).Run()) })
 	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary(t), Dir: dir, Nodes: 1})
 	noError(t, err)
 	t.Cleanup(func() {
@@ -69,6 +70,7 @@ func (c *churn) tryExport() bool {
 }
 
 func TestTheDiskGuardActsInOrder(t *testing.T) {
+	needLongTests(t)
 	c := churnOnSmallDisk(t, 20_000, 1667)
 	var all []instant
 	for _, writes := range []float64{0.05, 1, 1, 0.05} { // the first two share theirs, so the third frees most
@@ -127,6 +129,7 @@ func TestTheDiskGuardActsInOrder(t *testing.T) {
 // The instants here would need several disks, and the writes would fill the reserve in three seconds.
 // None of them may be refused.
 func TestHistoryCannotFillTheDisk(t *testing.T) {
+	needLongTests(t)
 	c := churnOnSmallDisk(t, 70_000, 1667)
 	c.export(client.ExportRequest{})
 	ended := false
