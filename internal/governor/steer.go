@@ -44,6 +44,11 @@ const (
 	// The share settles where about one period in five is over its margin.
 	gain, loss, steepLoss = 1.04, 0.86, 0.5
 	startGain             = 1.4
+	// Most harm passes, and has another cause, such as a compaction. So a share that is
+	// far below what lately did no harm comes back quickly. That memory halves in 7 s.
+	returnGain, returnBelow, forgetting = 1.15, 0.8, 0.99
+	// Work comes in bursts, so it needs a share above what it uses, but not this far above.
+	mostSlack = 4
 
 	// Shares, in cores.
 	restShare  = 0.01
@@ -65,14 +70,16 @@ type observation struct {
 // steering decides how much of the node background work may use. It has no clock:
 // it is given an observation for each period.
 type steering struct {
-	share    float64 // in cores
-	starting bool    // no harm has been seen yet, so the share grows fast
-	lastHarm float64
-	quiet    [signals][]time.Duration
-	base     [signals]time.Duration
-	resting  bool
-	idle     int // periods since there was any work
-	pinched  int // periods in a row near the least share
+	share     float64 // in cores
+	starting  bool    // no harm has been seen yet, so the share grows fast
+	returning bool    // to the harmless level, in large steps
+	lastHarm  float64
+	harmless  float64 // the most work that lately did no harm
+	quiet     [signals][]time.Duration
+	base      [signals]time.Duration
+	resting   bool
+	idle      int // periods since there was any work
+	pinched   int // periods in a row near the least share
 }
 
 // unlimited is the share when there is nothing to protect.
@@ -124,14 +131,23 @@ func (s *steering) learn(o observation) {
 
 func (s *steering) adjust(o observation) {
 	harm, before := s.harm(o), s.lastHarm
+	if s.harmless *= forgetting; harm <= 1 {
+		s.harmless = max(s.harmless, o.used)
+	} else if s.returning {
+		s.harmless = o.used // coming back did harm, so there really is less room
+	}
+	s.returning = max(harm, before) <= 1 && s.share < returnBelow*s.harmless
 	switch s.lastHarm = harm; {
 	case harm > steepHarm && before > steepHarm: // one stall alone may have any cause
 		s.share, s.starting = min(s.share, 2*o.used)*steepLoss, false
 	case harm > 1:
 		s.share, s.starting = min(s.share, 2*o.used)*loss, s.starting && before <= 1
-	case o.throttled && s.starting:
+	case !o.throttled || s.share > mostSlack*s.harmless:
+	case s.starting:
 		s.share *= startGain
-	case o.throttled:
+	case s.returning:
+		s.share *= returnGain
+	default:
 		s.share *= gain
 	}
 	s.share = max(s.share, leastShare)

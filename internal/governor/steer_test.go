@@ -82,6 +82,17 @@ func TestItBacksOffWithinASecondAndComesBack(t *testing.T) {
 	})
 }
 
+func TestItComesBackSoonAfterHarmThatItDidNotCause(t *testing.T) {
+	eachPlant(t, 2, func(p *plant) {
+		p.run(20 * time.Second)
+		p.base *= 5
+		p.run(time.Second)
+		p.base /= 5
+		p.run(2500 * time.Millisecond)
+		p.keepsTo(t, 5*time.Second)
+	})
+}
+
 // Reads are now slower with no background work at all, which the governor must not blame on it for long.
 func TestItFollowsADoubledLoad(t *testing.T) {
 	eachPlant(t, 2, func(p *plant) {
