@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math"
 	"os"
@@ -15,15 +14,16 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 // cache keeps renderings on disk, and drops the least recently used.
 // Its index lives only in memory, so nothing is ever synced.
 type cache struct {
-	dir  string
-	log  *slog.Logger
-	pace paceFunc
-	hot  *hotSet
+	prefix string
+	log    *slog.Logger
+	pace   paceFunc
+	hot    *hotSet
 
 	mu     sync.Mutex
 	pieces map[pieceID][]*entry // by instant
@@ -49,10 +49,8 @@ type fillers struct {
 	count int
 }
 
-func openCache(dir string, limit int64, log *slog.Logger) (*cache, error) {
-	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
-		return nil, fmt.Errorf("emptying the export cache: %w", err)
-	}
+// newCache returns a cache whose files' paths begin with prefix.
+func newCache(prefix string, limit int64, log *slog.Logger) (*cache, error) {
 	recent, err := simplelru.NewLRU[*entry, time.Time](math.MaxInt, nil)
 	if err != nil {
 		return nil, err
@@ -62,7 +60,7 @@ func openCache(dir string, limit int64, log *slog.Logger) (*cache, error) {
 		return nil, err
 	}
 	return &cache{
-		dir: dir, log: log, hot: hot, limit: limit,
+		prefix: prefix, log: log, hot: hot, limit: limit,
 		pieces: map[pieceID][]*entry{}, recent: recent, turns: map[pieceID]*fillers{},
 	}, nil
 }
@@ -174,7 +172,7 @@ func (c *cache) add(ctx context.Context, e entry, b *buffer, old *entry, parts [
 		e.file = old.file
 	} else {
 		c.serial++
-		e.file, fresh, parts = newCacheFile(c.dir, c.serial), whole, []part{{stretch: stretch{0, whole}}}
+		e.file, fresh, parts = newCacheFile(c.prefix, c.serial), whole, []part{{stretch: stretch{0, whole}}}
 	}
 	e.file.users++
 	end := e.file.bytes
@@ -257,6 +255,7 @@ func (c *cache) remove(files []*cacheFile) {
 		if err := os.Remove(file.path); err != nil && !errors.Is(err, os.ErrNotExist) {
 			c.log.Warn("cannot remove a piece from the export cache", "error", err)
 		}
+		wait.YieldThread() // an export's end frees gigabytes
 	}
 }
 

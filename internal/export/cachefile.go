@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 )
@@ -23,8 +22,8 @@ type cacheFile struct {
 	users int // entries, and a writer
 }
 
-func newCacheFile(dir string, serial uint64) *cacheFile {
-	return &cacheFile{path: filepath.Join(dir, strconv.FormatUint(serial, 10))}
+func newCacheFile(prefix string, serial uint64) *cacheFile {
+	return &cacheFile{path: prefix + strconv.FormatUint(serial, 10)}
 }
 
 // read appends some stretches of the file to dst.

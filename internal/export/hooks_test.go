@@ -22,9 +22,11 @@ func (s *Service) CanReadAhead() bool {
 
 // CoolCache makes the next reads come from the disk.
 func (s *Service) CoolCache() {
-	s.cache.hot.mu.Lock()
-	defer s.cache.hot.mu.Unlock()
-	s.cache.hot.recent.Purge()
+	for _, c := range []*cache{s.cache, s.borrowed} {
+		c.hot.mu.Lock()
+		c.hot.recent.Purge()
+		c.hot.mu.Unlock()
+	}
 }
 
 // PruneAfter does what a sweep would if so much time passed.

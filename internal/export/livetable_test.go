@@ -155,7 +155,7 @@ func (l *liveTable) requests(ts base.Timestamp, format base.Format) (list []requ
 func (l *liveTable) export(s *Service, ts base.Timestamp, format base.Format) (text []byte) {
 	for _, req := range l.requests(ts, format) {
 		b := s.reading.tryGet()
-		if _, err := s.obtain(l.t.Context(), req, b, false); err != nil {
+		if _, err := s.obtain(l.t.Context(), s.cache, s.fill, req, b, false); err != nil {
 			l.t.Errorf("at %d: %v", ts, err)
 			return nil
 		}

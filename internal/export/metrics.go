@@ -17,13 +17,13 @@ type metrics struct {
 	downloads  prometheus.Gauge
 }
 
-func newMetrics(r prometheus.Registerer, c *cache) *metrics {
+func newMetrics(r prometheus.Registerer, cacheBytes func() int64) *metrics {
 	auto := promauto.With(r)
 	counter := func(name, help string) prometheus.Counter {
 		return auto.NewCounter(prometheus.CounterOpts{Name: "tidemark_export_" + name, Help: help})
 	}
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_export_cache_bytes", Help: "Size of this node's cached pieces."},
-		func() float64 { return float64(c.size()) })
+		func() float64 { return float64(cacheBytes()) })
 	return &metrics{
 		paced: [workKinds]prometheus.Counter{
 			rendering:  counter("rendered_bytes_total", "Bytes scanned and rendered, before compression."),

@@ -26,12 +26,12 @@ func (f *File) load(ctx context.Context, p piece, round int, b *buffer, leaveCac
 	}
 	req := request{TS: f.id.ts, Format: f.id.format, Span: p.Span, Want: p.tally(f.id.format), Round: round}
 	if home := s.home(req.piece()); home.ID != s.source.Self() {
-		got, err := s.peers.call(ctx, home, piecePath, req, b)
-		if err == nil && got.Tally == req.Want {
-			return nil, nil
+		borrow := func(ctx context.Context, req request, b *buffer) (bool, error) { return s.borrow(ctx, home, req, b) }
+		if e, err := s.obtain(ctx, s.borrowed, borrow, req, b, leaveCached); err == nil {
+			return e, nil
 		}
 	}
-	e, err := s.obtain(ctx, req, b, leaveCached)
+	e, err := s.obtain(ctx, s.cache, s.fill, req, b, leaveCached)
 	if err != nil {
 		return nil, f.explain(err, p.end)
 	}
@@ -48,22 +48,25 @@ func (s *Service) servePiece(ctx context.Context, req request, b *buffer) (resul
 			return result{}, err
 		}
 	}
-	_, err := s.obtain(ctx, req, b, false)
+	_, err := s.obtain(ctx, s.cache, s.fill, req, b, false)
 	return result{End: req.Span.End, Tally: req.Want}, err
 }
 
-// obtain is [File.load] from this node's cache, which it fills if need be.
-func (s *Service) obtain(ctx context.Context, req request, b *buffer, leaveCached bool) (*entry, error) {
+// fillFunc puts a piece into b and a cache. It does nothing if someone else caches the piece first.
+type fillFunc func(ctx context.Context, req request, b *buffer) (filled bool, err error)
+
+// obtain is [File.load] from one of this node's caches, which it fills if need be.
+func (s *Service) obtain(ctx context.Context, c *cache, fill fillFunc, req request, b *buffer, leaveCached bool) (*entry, error) {
 	for ctx.Err() == nil {
-		if e := s.cache.exact(req.piece(), req.TS); e != nil && leaveCached {
+		if e := c.exact(req.piece(), req.TS); e != nil && leaveCached {
 			s.metrics.cacheHits.Inc()
 			return e, nil
-		} else if e != nil && s.cache.share(ctx, e, b) {
+		} else if e != nil && c.share(ctx, e, b) {
 			s.metrics.cacheHits.Inc()
 			return nil, nil
 		}
-		if filled, err := s.fill(ctx, req, b); filled && leaveCached {
-			return s.cache.exact(req.piece(), req.TS), nil
+		if filled, err := fill(ctx, req, b); filled && leaveCached {
+			return c.exact(req.piece(), req.TS), nil
 		} else if filled || err != nil {
 			return nil, err
 		}
@@ -71,8 +74,34 @@ func (s *Service) obtain(ctx context.Context, req request, b *buffer, leaveCache
 	return nil, context.Cause(ctx)
 }
 
-// fill puts a piece into b and the cache, and checks it against its totals.
-// It does nothing if someone else caches the piece first.
+// borrow is a [fillFunc] that asks the piece's home. Clients that read whole files through
+// this node then share one transfer, and the worker can send them the piece.
+func (s *Service) borrow(ctx context.Context, home meta.Node, req request, b *buffer) (filled bool, err error) {
+	done, err := s.borrowed.awaitTurn(ctx, req.piece())
+	if err != nil {
+		return false, err
+	}
+	defer done()
+	if s.borrowed.exact(req.piece(), req.TS) != nil {
+		return false, nil
+	}
+	if s.peers.suspected(home.ID) {
+		return false, errSilent // as the one before found; do not wait for it once each
+	}
+	got, err := s.peers.call(ctx, home, piecePath, req, b)
+	if err == nil && got.Tally != req.Want {
+		b.frames, err = b.frames[:0], errDamaged
+	}
+	if err != nil {
+		return false, err
+	}
+	s.borrowed.add(ctx, req.entry(), b, nil, nil)
+	return true, nil
+}
+
+func (r request) entry() entry { return entry{piece: r.piece(), ts: r.TS, plainLen: r.Want.Size.Bytes} }
+
+// fill is a [fillFunc] that asks the replicas, and checks the piece against its totals.
 func (s *Service) fill(ctx context.Context, req request, b *buffer) (filled bool, err error) {
 	done, err := s.cache.awaitTurn(ctx, req.piece())
 	if err != nil {
@@ -110,7 +139,7 @@ func (s *Service) fill(ctx context.Context, req request, b *buffer) (filled bool
 		return false, fmt.Errorf("the rows from nodes %v do not match their totals", renderers)
 	}
 	s.metrics.reused.Add(float64(reused.Size.Bytes))
-	s.cache.add(ctx, entry{piece: req.piece(), ts: req.TS, plainLen: req.Want.Size.Bytes}, b, old, parts)
+	s.cache.add(ctx, req.entry(), b, old, parts)
 	return true, nil
 }
 

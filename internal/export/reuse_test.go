@@ -94,7 +94,7 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 	}
 }
 
-func cacheFiles(s *Service) []string { return must(filepath.Glob(filepath.Join(s.cache.dir, "*"))) }
+func cacheFiles(s *Service) []string { return must(filepath.Glob(s.cache.prefix + "*")) }
 
 func cacheOnDisk(t *testing.T, s *Service) (total int64) {
 	t.Helper()
@@ -202,8 +202,8 @@ func TestSharedPieceOutlastsTheCache(t *testing.T) {
 	l := newLiveTable(t, narrowRows(1000), 1<<20, 1<<30)
 	s, p := l.holder, l.remember(l.pin(nil))
 	req, first, second := l.requests(p.ts, base.NDJSON)[0], s.reading.tryGet(), s.reading.tryGet()
-	must(s.obtain(t.Context(), req, first, false))
-	must(s.obtain(t.Context(), req, second, false))
+	must(s.obtain(t.Context(), s.cache, s.fill, req, first, false))
+	must(s.obtain(t.Context(), s.cache, s.fill, req, second, false))
 	if read := l.spent(fromCache); read > 0 {
 		t.Errorf("read %d bytes from the disk for a piece that was in memory", read)
 	}
@@ -228,7 +228,7 @@ func BenchmarkNextInstant(b *testing.B) {
 	render := func(ts base.Timestamp) (packed int) {
 		for _, req := range l.requests(ts, base.NDJSON) {
 			buf := l.holder.reading.tryGet()
-			must(l.holder.obtain(b.Context(), req, buf, false))
+			must(l.holder.obtain(b.Context(), l.holder.cache, l.holder.fill, req, buf, false))
 			packed += len(buf.frames)
 			buf.release()
 		}

@@ -67,6 +67,26 @@ func TestPartnersShareOneScan(t *testing.T) {
 	}
 }
 
+func TestPartnersOnOneNodeShareEachTransfer(t *testing.T) {
+	t.Parallel()
+	o := standard
+	o.Replicas = o.Nodes // so that nodes ask each other only for whole pieces
+	c := exporttest.Start(t, o)
+	var partners sync.WaitGroup
+	for i := range 6 {
+		e := c.Export(base.NDJSON, meta.KeyID(i))
+		partners.Go(func() { wantWholeFile(t, c, c.Nodes[0], e) })
+	}
+	partners.Wait()
+	var asked int64
+	for _, n := range c.Nodes {
+		asked += n.Asked.Load()
+	}
+	if pieces := int64(o.Rows / o.RowsPerPiece); asked == 0 || asked > pieces {
+		t.Errorf("the homes of %d pieces were asked %d times", pieces, asked)
+	}
+}
+
 func TestOneBadNodeIsRoutedAround(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*exporttest.Node){

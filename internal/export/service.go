@@ -19,8 +19,12 @@ package export
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"time"
@@ -67,6 +71,12 @@ const (
 	lingerFor = 3 * time.Second
 )
 
+// Borrowed pieces are few and short-lived, so that they never reach the disk.
+const (
+	maxBorrowedBytes = 256 << 20
+	borrowFor        = 10 * time.Second
+)
+
 // Service is one node's part in serving exports.
 type Service struct {
 	source      Source
@@ -78,7 +88,8 @@ type Service struct {
 	metrics     *metrics
 	codec       *codec
 	unpacker    unpacker
-	cache       *cache
+	cache       *cache // of the pieces whose home this is
+	borrowed    *cache // of other homes' pieces, while clients pass through them
 	peers       *peers
 
 	layouts  layouts
@@ -102,7 +113,15 @@ func New(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	cache, err := openCache(cfg.CacheDir, cfg.CacheBytes, cfg.Logger)
+	if err := errors.Join(os.RemoveAll(cfg.CacheDir), os.MkdirAll(cfg.CacheDir, 0o700)); err != nil {
+		return nil, fmt.Errorf("emptying the export cache: %w", err)
+	}
+	borrowedBytes := min(cfg.CacheBytes/8, maxBorrowedBytes)
+	cache, err := newCache(filepath.Join(cfg.CacheDir, "home-"), cfg.CacheBytes-borrowedBytes, cfg.Logger)
+	if err != nil {
+		return nil, err
+	}
+	borrowed, err := newCache(filepath.Join(cfg.CacheDir, "borrowed-"), borrowedBytes, cfg.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -114,10 +133,10 @@ func New(cfg Config) (*Service, error) {
 		workerScans: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		pacer:       pacer{governor: cfg.Governor},
 		log:         cfg.Logger,
-		metrics:     newMetrics(cfg.Metrics, cache),
 		codec:       codec,
 		unpacker:    unpacker{codec: codec},
 		cache:       cache,
+		borrowed:    borrowed,
 		peers:       &peers{client: cfg.Peers},
 		scans:       semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
 		reading:     newPool(readingPieces),
@@ -128,7 +147,8 @@ func New(cfg Config) (*Service, error) {
 		views:       make(chan *meta.View, 1),
 		stop:        stop,
 	}
-	cache.pace = s.paceLater
+	cache.pace, borrowed.pace = s.paceLater, s.paceLater
+	s.metrics = newMetrics(cfg.Metrics, s.CacheBytes)
 	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(s.homing, s.servePiece))
 	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(s.renders, s.render))
 	s.sweeper.Go(func() { s.sweep(ctx) })
@@ -147,16 +167,20 @@ func (s *Service) Prune(v *meta.View) {
 }
 
 // CacheBytes returns the size of the cached pieces on disk.
-func (s *Service) CacheBytes() int64 { return s.cache.size() }
+func (s *Service) CacheBytes() int64 { return s.cache.size() + s.borrowed.size() }
 
 // DropCache empties the cache.
-func (s *Service) DropCache() { s.cache.clear() }
+func (s *Service) DropCache() {
+	s.cache.clear()
+	s.borrowed.clear()
+}
 
 // Close stops background work and empties the cache.
 func (s *Service) Close() {
 	s.stop()
 	s.sweeper.Wait()
 	s.cache.close()
+	s.borrowed.close()
 }
 
 func (s *Service) sweep(ctx context.Context) {
@@ -189,10 +213,14 @@ func (s *Service) prune(v *meta.View, now time.Time) {
 		}
 	}
 	s.layouts.retain(instants)
-	s.cache.retain(func(e *entry, is standing) bool {
+	needed := func(e *entry) bool {
 		start := e.piece.span.Start
 		from, active := firstNeeded[fileID{instant{e.ts, start.Table()}, e.piece.format}]
+		return active && start >= from
+	}
+	s.cache.retain(func(e *entry, is standing) bool {
 		unused := now.Sub(is.used)
-		return active && start >= from || is.newest && (unused < lingerFor || unused < spareFor && exported[start.Table()])
+		return needed(e) || is.newest && (unused < lingerFor || unused < spareFor && exported[e.piece.span.Start.Table()])
 	})
+	s.borrowed.retain(func(e *entry, is standing) bool { return needed(e) && now.Sub(is.used) < borrowFor })
 }

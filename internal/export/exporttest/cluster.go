@@ -69,6 +69,7 @@ type Node struct {
 	Worker   *Worker // nil unless the options ask for one
 
 	Scanned atomic.Int64 // rows
+	Asked   atomic.Int64 // requests from peers
 	Lagging atomic.Bool  // its replicas do not have the pin
 	Corrupt atomic.Bool  // its replicas have the wrong rows
 	Paused  atomic.Bool  // it takes connections from peers, and says nothing

@@ -21,6 +21,7 @@ func (n *Node) Kill() {
 
 func (n *Node) pausable(h http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		n.Asked.Add(1)
 		if !n.Paused.Load() {
 			h.ServeHTTP(w, r)
 			return
