@@ -13,6 +13,7 @@ import (
 // Governor says when background work may go on.
 type Governor interface {
 	Wait(ctx context.Context, party governor.Party, cost time.Duration) error
+	WaitToSend(ctx context.Context, party governor.Party, cost time.Duration) error
 	// Share returns the cores' worth of cost that Wait lets through, or a negative number if there is no limit.
 	Share() float64
 }
@@ -101,7 +102,11 @@ func (s *Service) charge(ctx context.Context, w work, bytes int64) error {
 	if w == toClient || w == inspecting || w == unpacking {
 		party = partyOf(ctx)
 	}
-	return s.pacer.governor.Wait(ctx, party, time.Duration(nanosPerByte[w]*float64(bytes)))
+	cost := time.Duration(nanosPerByte[w] * float64(bytes))
+	if w == toClient || w == toPeer {
+		return s.pacer.governor.WaitToSend(ctx, party, cost)
+	}
+	return s.pacer.governor.Wait(ctx, party, cost)
 }
 
 func partyOf(ctx context.Context) governor.Party {

@@ -7,6 +7,7 @@ package governor
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -27,11 +28,12 @@ const (
 
 // Governor is safe for concurrent use.
 type Governor struct {
-	queue   queue
-	samples [signals]samples
-	stirred atomic.Bool // there has been live traffic in this period
-	live    atomic.Bool
-	report  atomic.Pointer[Report]
+	queue     queue
+	samples   [signals]samples
+	stirred   atomic.Bool // there has been live traffic in this period
+	live      atomic.Bool
+	wirePrice atomic.Uint64 // the bits of a float64
+	report    atomic.Pointer[Report]
 }
 
 // Report describes the last two seconds.
@@ -54,6 +56,7 @@ type samples struct {
 func Start(ctx context.Context, clock func() time.Duration) *Governor {
 	g := &Governor{}
 	g.queue.init()
+	g.wirePrice.Store(math.Float64bits(1))
 	g.report.Store(&Report{Share: unlimited})
 	go g.queue.run(ctx)
 	go g.steer(ctx, clock)
@@ -64,6 +67,11 @@ func Start(ctx context.Context, clock func() time.Duration) *Governor {
 // Wait returns when a party may do work that takes about so much of a core's time.
 func (g *Governor) Wait(ctx context.Context, party Party, cost time.Duration) error {
 	return g.queue.wait(ctx, party, cost)
+}
+
+// WaitToSend is Wait for work that puts bytes on the network. That may be all that is scarce.
+func (g *Governor) WaitToSend(ctx context.Context, party Party, cost time.Duration) error {
+	return g.queue.wait(ctx, party, time.Duration(float64(cost)*math.Float64frombits(g.wirePrice.Load())))
 }
 
 // Share returns the cores' worth of work that Wait lets through, or a negative number if there is no limit.
@@ -127,6 +135,7 @@ func (g *Governor) steer(ctx context.Context, clock func() time.Duration) {
 		}
 		share := steering.step(o)
 		g.queue.setShare(share, steering.margin())
+		g.wirePrice.Store(math.Float64bits(steering.wirePrice()))
 		g.live.Store(o.live)
 		if report, ready := reporter.add(taken, o.used); ready {
 			report.Share, report.Crowded = share, steering.crowded()

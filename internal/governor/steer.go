@@ -54,6 +54,9 @@ const (
 	restShare  = 0.01
 	leastShare = 0.1 // exports always make some progress
 	firstShare = 0.3
+	// The least share would fill a gigabit link. So a share may fall further if the
+	// network is what suffers, and below leastShare it applies to sending alone.
+	leastWire, firstWire = 0.001, 0.015
 	// crowdedPeriods in a row near the least share mean that there is no room for another export.
 	crowdedPeriods = 100
 )
@@ -102,11 +105,11 @@ func (s *steering) step(o observation) float64 {
 	case s.resting:
 		return restShare
 	case s.share == 0 || s.idle > 3*baselinePeriods:
-		s.share, s.starting = firstShare, true
-	case o.used > leastShare/2:
+		s.share, s.starting = s.first(), true
+	case o.used > leastShare/2 || o.used > 0 && s.queueing(o) > 1: // a slow link itself keeps used low
 		s.adjust(o)
 	}
-	if s.pinched++; !o.throttled || s.share > 1.5*leastShare {
+	if s.pinched++; !o.throttled || s.share > 1.5*leastShare || s.share < leastShare && s.share > 1.5*leastWire {
 		s.pinched = 0
 	}
 	every := int64(restEvery)
@@ -116,7 +119,15 @@ func (s *steering) step(o observation) float64 {
 	if s.resting = (o.serial+1)%every == 0; s.resting {
 		return restShare
 	}
-	return s.share
+	return max(s.share, leastShare)
+}
+
+// wirePrice returns how many times its usual cost sending has.
+func (s *steering) wirePrice() float64 {
+	if s.share == 0 {
+		return 1
+	}
+	return max(leastShare/s.share, 1)
 }
 
 // learn adds a period with next to no background work to the baseline.
@@ -129,8 +140,25 @@ func (s *steering) learn(o observation) {
 	}
 }
 
+// first returns the share to begin with. A link that is overfilled takes long to drain, so sending starts gently.
+func (s *steering) first() float64 {
+	if s.base[Peer] > 0 {
+		return firstWire
+	}
+	return firstShare
+}
+
 func (s *steering) adjust(o observation) {
-	harm, before := s.harm(o), s.lastHarm
+	harm, before, least := s.harm(o), s.lastHarm, min(s.share, leastShare)
+	if s.share < leastShare {
+		if o.latency[Peer] == 0 {
+			return // pings may be stuck in the queue
+		}
+		harm, o.used = s.queueing(o), o.used*s.share/leastShare
+	}
+	if s.queueing(o) > 1 {
+		least = max(least*steepLoss, leastWire)
+	}
 	if s.harmless *= forgetting; harm <= 1 {
 		s.harmless = max(s.harmless, o.used)
 	} else if s.returning {
@@ -150,7 +178,7 @@ func (s *steering) adjust(o observation) {
 	default:
 		s.share *= gain
 	}
-	s.share = max(s.share, leastShare)
+	s.share = max(s.share, least)
 }
 
 // margin returns how much longer than its baseline a read may take.
@@ -170,6 +198,14 @@ func (s *steering) harm(o observation) (worst float64) {
 		}
 	}
 	return worst
+}
+
+// queueing is harm for the network alone: the delay to peers that a wait for the CPU at either end does not explain.
+func (s *steering) queueing(o observation) float64 {
+	if s.base[Peer] == 0 {
+		return 0
+	}
+	return float64(o.latency[Peer]-s.base[Peer]-2*max(o.latency[Wake]-s.base[Wake], 0)) / float64(s.margin())
 }
 
 func (s *steering) crowded() bool { return s.pinched >= crowdedPeriods }

@@ -118,6 +118,28 @@ func TestWorkGoesOnWhenThereIsNoRoom(t *testing.T) {
 	})
 }
 
+// A link that carries a fifth of the least share delays pings, by a queue that outlasts the period.
+func TestItFindsASlowLink(t *testing.T) {
+	const link = leastShare / 5
+	eachPlant(t, 1, func(p *plant) {
+		var queued float64 // in periods of the link's time
+		var sent, delays []float64
+		for range time.Minute / period {
+			p.serial++
+			sent = append(sent, p.allowed/p.wirePrice())
+			queued = max(0, queued+sent[len(sent)-1]/link-1)
+			delays = append(delays, queued)
+			o := observation{serial: p.serial, live: true, used: p.allowed, throttled: true}
+			o.latency = [signals]time.Duration{p.base / 5, p.base / 2, p.base/4 + time.Duration(queued*float64(period)), 5 * p.base}
+			p.allowed = p.step(o)
+		}
+		const settled = 50 // periods
+		if rate, worst := mean(sent[settled:]), slices.Max(delays[settled:]); rate < link/2 || worst > 0.25 || p.crowded() {
+			t.Errorf("it used %.2f of the link, queued up to %.2f of a period, and crowded is %t", rate/link, worst, p.crowded())
+		}
+	})
+}
+
 func TestAShareThatIsNotUsedDoesNotGrow(t *testing.T) {
 	eachPlant(t, 1, func(p *plant) {
 		p.demand = 0.5

@@ -42,6 +42,9 @@ func newWorker(n *Node, share float64) *Worker {
 // Wait implements [export.Governor].
 func (*Worker) Wait(context.Context, governor.Party, time.Duration) error { return nil }
 
+// WaitToSend implements [export.Governor].
+func (*Worker) WaitToSend(context.Context, governor.Party, time.Duration) error { return nil }
+
 // Share implements [export.Governor].
 func (w *Worker) Share() float64 { return w.share }
 
