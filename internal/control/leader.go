@@ -161,6 +161,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 	}
 	switch {
 	case req.Timestamps > 0:
+		l.replica.Requests.Add(1) // so that the planner gives this node fewer ranges to lead
 		resp.Result.TS, err = l.issue(ctx, req.Timestamps)
 	case req.Heartbeat != nil:
 		resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat)
