@@ -39,12 +39,13 @@ type link struct {
 	liveness    liveness
 	redialTicks int // how much longer frames may wait for the connection; zero: as long as the dial takes
 
-	mu     sync.Mutex
-	cause  error // why it closed
-	queue  []byte
-	frames uint64 // in queue
-	calls  calls
-	pings  pings
+	mu          sync.Mutex
+	cause       error // why it closed
+	queue       []byte
+	frames      uint64 // in queue
+	hasMessages bool   // some of those are one-way
+	calls       calls
+	pings       pings
 }
 
 // send queues a frame, unless that would take the queue over limit.
@@ -69,6 +70,7 @@ func (l *link) sendLocked(h header, body []byte, limit int) error {
 	}
 	l.queue = appendFrame(l.queue, h, body)
 	l.frames++
+	l.hasMessages = l.hasMessages || h.kind == kindMessage
 	return nil
 }
 
@@ -84,13 +86,17 @@ func (l *link) run() {
 func (l *link) write(c *conn) error {
 	var batch []byte
 	var lastWrite time.Duration
+	var pressing bool // the last batch had messages, so the next probably will
 	for {
 		<-l.wake
 		if gap := time.Duration(l.t.writeGap.Load()); gap > 0 && !c.inMemory {
+			if pressing {
+				gap /= messageHaste
+			}
 			time.Sleep(lastWrite + gap - l.t.now())
 		}
 		var err error
-		if batch, err = l.takeBatch(batch[:0]); err != nil {
+		if batch, pressing, err = l.takeBatch(batch[:0]); err != nil {
 			return err
 		}
 		if len(batch) == 0 {
@@ -111,20 +117,20 @@ func (l *link) write(c *conn) error {
 }
 
 // takeBatch returns all that is queued, with a ping if one is due, and gives the queue a new buffer.
-func (l *link) takeBatch(empty []byte) ([]byte, error) {
+func (l *link) takeBatch(empty []byte) (batch []byte, hasMessages bool, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.cause != nil {
-		return nil, l.cause
+		return nil, false, l.cause
 	}
-	batch := l.queue
+	batch, hasMessages = l.queue, l.hasMessages
 	l.t.counters.framesSent.Add(l.frames)
-	l.queue, l.frames = empty, 0
+	l.queue, l.frames, l.hasMessages = empty, 0, false
 	l.calls.lastWritten = l.calls.lastID
 	if l.pings.due {
 		batch = l.pings.take(l.t.now()).appendFrame(batch)
 	}
-	return batch, nil
+	return batch, hasMessages, nil
 }
 
 func (l *link) read(c *conn) error {
