@@ -29,7 +29,7 @@ func FuzzFrame(f *testing.F) {
 		{8, goodnight, raftpb.Message{Type: raftpb.MsgHeartbeat, Commit: 4}},
 	}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		from, seq, messages, err := decodeFrame(frame)
+		from, seq, messages, err := decodeFrame(nil, frame)
 		if err != nil {
 			return
 		}
@@ -37,11 +37,11 @@ func FuzzFrame(f *testing.F) {
 			t.Fatalf("the header of %x became %d, %d", frame, from, seq)
 		}
 		written := frameOf(t, frame, messages)
-		_, _, again, err := decodeFrame(written)
+		_, _, again, err := decodeFrame(nil, written)
 		if err != nil || string(frameOf(t, frame, again)) != string(written) {
 			t.Fatalf("%v came back as %v, %v", messages, again, err)
 		}
-		if _, _, _, err := decodeFrame(frame[:len(frame)-1]); err == nil {
+		if _, _, _, err := decodeFrame(nil, frame[:len(frame)-1]); err == nil {
 			t.Fatalf("%x was accepted without its last byte", frame)
 		}
 	})

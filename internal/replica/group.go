@@ -80,7 +80,7 @@ func (g *group) receive(m *message) {
 		}
 	case raftpb.MsgTimeoutNow:
 		if !g.host.leaving.Load() {
-			g.invitation = &m.Message
+			g.invitation = new(m.Message)
 			g.wake()
 		}
 		return

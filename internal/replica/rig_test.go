@@ -241,7 +241,7 @@ func (p port) Alive(id base.NodeID) bool       { return p.host(id) != nil }
 func (p port) Pace(context.Context, int) error { return nil }
 
 func (p port) Send(to base.NodeID, frame []byte) bool {
-	_, _, messages, err := decodeFrame(frame)
+	_, _, messages, err := decodeFrame(nil, frame)
 	if err != nil {
 		panic(err)
 	}

@@ -74,6 +74,7 @@ func (s *stepper) tick() {
 	}
 }
 
+// deliver gives a message to its group. The caller reuses m afterwards.
 func (s *stepper) deliver(m *message) {
 	to := base.ReplicaID(m.To)
 	if to.Node() != s.host.Node {

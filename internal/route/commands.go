@@ -2,6 +2,7 @@ package route
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -24,12 +25,22 @@ func newCommandCall(c *ranges.Command) call {
 
 // Send delivers commands side by side, as [txn.Cluster] describes.
 func (r *Router) Send(ctx context.Context, now base.Time, patience time.Duration, commands []ranges.Command) []txn.Reply {
+	if len(commands) == 0 {
+		return nil
+	}
 	type answer struct {
 		index int
 		body  []byte
 		err   error
 	}
 	answers := make(chan answer, len(commands))
+	var count atomic.Int64
+	complete := make(chan struct{}) // so that the caller is woken once, and not for each answer
+	deliver := func(a answer) {
+		if answers <- a; count.Add(1) == int64(len(commands)) {
+			close(complete)
+		}
+	}
 	calls := make([]call, len(commands))
 	for i := range commands {
 		commands[i].Now = now
@@ -37,12 +48,12 @@ func (r *Router) Send(ctx context.Context, now base.Time, patience time.Duration
 		// The first try nearly always works, and needs no goroutine.
 		r.try(&calls[i], func(resp response) {
 			if body, final, err := calls[i].outcome(resp); final {
-				answers <- answer{i, body, err}
+				deliver(answer{i, body, err})
 				return
 			}
 			go func() {
 				body, err := r.do(ctx, &calls[i], patience)
-				answers <- answer{i, body, err}
+				deliver(answer{i, body, err})
 			}()
 		})
 	}
@@ -51,15 +62,15 @@ func (r *Router) Send(ctx context.Context, now base.Time, patience time.Duration
 	for i := range replies {
 		replies[i].Err = context.DeadlineExceeded // unless it is answered
 	}
-	for range commands {
-		select {
-		case <-ctx.Done():
-			return replies
-		case a := <-answers:
-			reply := &replies[a.index]
-			if reply.Err = a.err; a.err == nil {
-				_, reply.Err = reply.UnmarshalMsg(a.body)
-			}
+	select {
+	case <-complete:
+	case <-ctx.Done():
+	}
+	for range len(answers) {
+		a := <-answers
+		reply := &replies[a.index]
+		if reply.Err = a.err; a.err == nil {
+			_, reply.Err = reply.UnmarshalMsg(a.body)
 		}
 	}
 	return replies
