@@ -90,12 +90,15 @@ func Plan(nodes []Node, ranges []Range) []Move {
 			steady[n] = p.isSteady(r)
 		}
 	}
+	// Copies that only tidy must not compete with those that make a range safe again.
+	repairing := slices.ContainsFunc(moves, func(m Move) bool { return m.Add != 0 }) ||
+		slices.ContainsFunc(ranges, func(r Range) bool { return r.Moving != nil && r.Moving.Add != 0 })
 	handovers := 0
 	for n, r := range scattered(ranges) {
 		if !steady[n] {
 			continue
 		}
-		if m, ok := p.spread(r, n); ok {
+		if m, ok := p.spread(r, n); ok && !repairing {
 			start(r, m)
 		} else if m, ok := p.shiftLeader(r); ok && !r.NewLeader && handovers < max(leaderMoves, len(nodes)/2) {
 			handovers++

@@ -164,6 +164,20 @@ func TestALeavingNodeIsEmptiedAndAFullOneIsSpared(t *testing.T) {
 	}
 }
 
+func TestRepairsFinishBeforeRangesRegroup(t *testing.T) {
+	c := newCluster(t, 16, 320)
+	c.settle()
+	for c.nodes[7].Leaving = true; replicasByNode(c.ranges)[8] > 0; {
+		for _, m := range Plan(c.nodes, c.ranges) {
+			if c.carryOut(m); m.Set != nil {
+				t.Fatalf("%+v was planned beside the repairs", m)
+			}
+		}
+	}
+	c.settle()
+	c.wantFourPeers()
+}
+
 func TestANodeThatIsOnlyDownKeepsItsReplicas(t *testing.T) {
 	c := newCluster(t, 5, 20)
 	c.settle()
@@ -248,7 +262,8 @@ func TestANodeHasFourPeers(t *testing.T) {
 	c.wantFourPeers()
 
 	c.nodes[10].Leaving = true
-	if copies := c.settle(); copies > 3*3*8 {
+	copies := c.settle()
+	if copies > 3*3*8 {
 		t.Errorf("%d copies for a node of %d replicas", copies, 3*8)
 	}
 	c.wantFourPeers()
