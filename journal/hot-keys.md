@@ -8,8 +8,8 @@ about 10 ms on a real network, which allows 100.
 ## Decision
 
 Writes that succeed in any order share a key: adds with adds, and puts and deletes with each other. They are applied
-in timestamp order. A transaction takes its timestamp after its prepares, so a committed write waits only for sharers
-that were prepared before its commit reached the log. An add that could overflow in some order does not share.
+in timestamp order. A prepare is answered with a floor for its timestamp, and promises one itself. So a committed write
+waits only for sharers that were prepared before its commit reached the log, and could still come below it. An add that could overflow in some order does not share.
 
 Applying sharers in arrival order would have been simpler, but a pin between two of their timestamps would then see a
 sum that never existed.
@@ -23,8 +23,8 @@ A commit used to be answered only once it was applied. With a node killed under 
 transactions hang for 10 s. Two of them each waited, in one range, for the other's commit. Both commits had been lost
 with the node, and each coordinator would resend only after its other answers were in.
 
-We had reasoned about this cycle for the decision, and missed that any resend closes it again. Now a coordinator tells
-every participant first, and only then waits.
+We had reasoned about this cycle for the decision, and missed that any resend closes it again. So a coordinator waits
+only 200 ms in that way. After that it tells every participant first, and only then waits.
 
 **Settling an orphan could lose a write.** A range that gave up on an attempt aborted it at its home first. But if the
 home's own prepare was still on its way, that abort found nothing, the prepare landed afterwards, and the attempt committed

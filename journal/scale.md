@@ -23,6 +23,7 @@ change between pages. Only a node that is not serving waits for the last page, s
 **Twelve peers before peers are spared.** With no floor, the planner's test made closed trios: two peers each. Two nodes would
 then rebuild a dead one alone, and no load could leave its trio. With the floor, the same planner under moves in random
 order gives a median of 20 peers, against 44 with no preference. Real runs give about 28, since ranges split while they move.
+[Replica sets](replica-sets.md) have since replaced this.
 
 **Eight seeds a node.** One would need fewest moves, but 78 neighbours would share three nodes, and a scan would sit on
 them. Eight leaves runs of ten.
