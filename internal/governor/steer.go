@@ -48,7 +48,8 @@ const (
 	// far below what lately did no harm comes back quickly. That memory halves in 7 s.
 	returnGain, returnBelow, forgetting = 1.15, 0.8, 0.99
 	// Work comes in bursts, so it needs a share above what it uses, but not this far above.
-	mostSlack = 4
+	mostSlack   = 4
+	recentDecay = 0.7
 
 	// Shares, in cores.
 	restShare  = 0.01
@@ -77,6 +78,7 @@ type steering struct {
 	starting  bool    // no harm has been seen yet, so the share grows fast
 	returning bool    // to the harmless level, in large steps
 	lastHarm  float64
+	recent    float64 // the most work of the last few periods: partners who move together come in waves
 	harmless  float64 // the most work that lately did no harm
 	quiet     [signals][]time.Duration
 	base      [signals]time.Duration
@@ -156,9 +158,10 @@ func (s *steering) adjust(o observation) {
 		}
 		harm, o.used = s.queueing(o), o.used*s.share/leastShare
 	}
-	if s.queueing(o) > 1 {
+	if queueing := s.queueing(o); queueing > steepHarm || queueing > 1 && s.share <= leastShare {
 		least = max(least*steepLoss, leastWire)
 	}
+	s.recent = max(o.used, recentDecay*s.recent)
 	if s.harmless *= forgetting; harm <= 1 {
 		s.harmless = max(s.harmless, o.used)
 	} else if s.returning {
@@ -167,9 +170,9 @@ func (s *steering) adjust(o observation) {
 	s.returning = max(harm, before) <= 1 && s.share < returnBelow*s.harmless
 	switch s.lastHarm = harm; {
 	case harm > steepHarm && before > steepHarm: // one stall alone may have any cause
-		s.share, s.starting = min(s.share, 2*o.used)*steepLoss, false
+		s.share, s.starting = min(s.share, 2*s.recent)*steepLoss, false
 	case harm > 1:
-		s.share, s.starting = min(s.share, 2*o.used)*loss, s.starting && before <= 1
+		s.share, s.starting = min(s.share, 2*s.recent)*loss, s.starting && before <= 1
 	case !o.throttled || s.share > mostSlack*s.harmless:
 	case s.starting:
 		s.share *= startGain
