@@ -71,14 +71,16 @@ func (g *Governor) Wait(ctx context.Context, party Party, cost time.Duration) er
 
 // WaitToSend is Wait for work that puts bytes on the network. That may be all that is scarce.
 func (g *Governor) WaitToSend(ctx context.Context, party Party, cost time.Duration) error {
-	return g.queue.wait(ctx, party, time.Duration(float64(cost)*math.Float64frombits(g.wirePrice.Load())))
+	return g.queue.wait(ctx, party, time.Duration(float64(cost)*g.price()))
 }
 
-// Share returns the cores' worth of work that Wait lets through, or a negative number if there is no limit.
+func (g *Governor) price() float64 { return math.Float64frombits(g.wirePrice.Load()) }
+
+// Share returns the cores' worth of work that WaitToSend lets through, or a negative number if there is no limit.
 func (g *Governor) Share() float64 {
 	g.queue.mu.Lock()
 	defer g.queue.mu.Unlock()
-	return g.queue.share
+	return g.queue.share / g.price()
 }
 
 // Observe records one latency.
