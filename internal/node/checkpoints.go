@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/export"
@@ -20,8 +21,8 @@ const (
 	checkpointIdle = 3 * time.Second
 	// flushGap spaces the flushes that new instants need, since each adds to the store's compactions.
 	flushGap = time.Second
-	// checkpointPatience is how long a piece waits for a checkpoint, as on a disk that is full.
-	checkpointPatience = flushGap + 3*time.Second
+	// checkpointPatience is how long pieces wait for a checkpoint to be made. Their downloads pause meanwhile.
+	checkpointPatience = flushGap + time.Second/2
 )
 
 // linkFunc makes a checkpoint of what the store has flushed. If follow is set it flushes first,
@@ -34,6 +35,8 @@ type checkpoints struct {
 	dir  string
 	link linkFunc
 	log  *slog.Logger
+	// shunned is set while the disk is short. Behind a checkpoint's links, ending a pin would free nothing.
+	shunned atomic.Bool
 
 	mu      sync.Mutex
 	serial  int
@@ -44,6 +47,7 @@ type checkpoints struct {
 
 type checkpoint struct {
 	dir  string
+	born time.Time
 	made chan struct{} // closed once err is set
 	err  error
 
@@ -61,6 +65,9 @@ func newCheckpoints(dir string, link linkFunc, log *slog.Logger) (*checkpoints, 
 // use calls read with a checkpoint's folder. If that fails with [export.ErrNotHere],
 // it calls it again with one that has all that the store had when use was called.
 func (cs *checkpoints) use(ctx context.Context, read func(dir string) error) error {
+	if cs.shunned.Load() {
+		return errors.New("the disk has no room for a checkpoint")
+	}
 	err := cs.read(ctx, cs.take(&cs.current, false), read)
 	if errors.Is(err, export.ErrNotHere) {
 		err = cs.read(ctx, cs.take(&cs.next, true), read)
@@ -74,7 +81,7 @@ func (cs *checkpoints) take(slot **checkpoint, follow bool) *checkpoint {
 	defer cs.mu.Unlock()
 	if *slot == nil {
 		cs.serial++
-		*slot = &checkpoint{dir: filepath.Join(cs.dir, strconv.Itoa(cs.serial)), made: make(chan struct{}), users: 1}
+		*slot = &checkpoint{dir: filepath.Join(cs.dir, strconv.Itoa(cs.serial)), born: time.Now(), made: make(chan struct{}), users: 1}
 		go cs.keep(*slot, follow)
 	}
 	(*slot).users++
@@ -83,20 +90,28 @@ func (cs *checkpoints) take(slot **checkpoint, follow bool) *checkpoint {
 
 func (cs *checkpoints) read(ctx context.Context, c *checkpoint, read func(dir string) error) error {
 	defer cs.release(c)
-	select {
-	case <-c.made:
-	case <-time.After(checkpointPatience):
-		return errors.New("the checkpoint is taking too long")
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-	if c.err != nil {
-		return c.err
+	if err := c.await(ctx); err != nil {
+		return err
 	}
 	return read(c.dir)
 }
 
-// keep makes a checkpoint, and holds it until it is old, idle or replaced.
+func (c *checkpoint) await(ctx context.Context) error {
+	ctx, cancel := context.WithDeadlineCause(ctx, c.born.Add(checkpointPatience), errors.New("the checkpoint is taking too long"))
+	defer cancel()
+	select {
+	case <-c.made:
+	case <-ctx.Done():
+	}
+	select {
+	case <-c.made:
+		return c.err
+	default:
+		return context.Cause(ctx)
+	}
+}
+
+// keep makes a checkpoint, and holds it until it is old, idle, shunned or replaced.
 func (cs *checkpoints) keep(c *checkpoint, follow bool) {
 	defer cs.release(c)
 	if follow {
@@ -109,11 +124,8 @@ func (cs *checkpoints) keep(c *checkpoint, follow bool) {
 		defer stop()
 	}
 	close(c.made)
-	for born := time.Now(); ; {
+	for retired := false; !retired; retired = cs.retire(c) {
 		time.Sleep(checkpointIdle / 8)
-		if cs.retire(c, born) {
-			return
-		}
 	}
 }
 
@@ -128,10 +140,11 @@ func (cs *checkpoints) awaitFlushTurn() {
 	cs.current, cs.next, cs.flushed = cs.next, nil, time.Now()
 }
 
-func (cs *checkpoints) retire(c *checkpoint, born time.Time) bool {
+func (cs *checkpoints) retire(c *checkpoint) bool {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if cs.current == c && (c.err != nil || time.Since(born) > checkpointLife || c.users == 1 && time.Since(c.used) > checkpointIdle) {
+	idle := c.users == 1 && time.Since(c.used) > checkpointIdle
+	if cs.current == c && (c.err != nil || idle || time.Since(c.born) > checkpointLife || cs.shunned.Load()) {
 		cs.current = nil
 	}
 	return cs.current != c

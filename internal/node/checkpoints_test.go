@@ -97,10 +97,36 @@ func TestAStuckDiskIsNotWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, unstuck := newCountingStore(t), make(chan struct{})
 		s.link = func(string, bool) (func(), error) { <-unstuck; return nil, errors.New("no room") }
-		if err := s.use(t.Context(), func(string) error { return nil }); err == nil {
-			t.Error("a checkpoint that was never made was read")
+		began := time.Now()
+		for range 5 {
+			if err := s.use(t.Context(), func(string) error { return nil }); err == nil {
+				t.Error("a checkpoint that was never made was read")
+			}
+		}
+		if waited := time.Since(began); waited != checkpointPatience {
+			t.Errorf("five pieces waited for %v in all", waited)
 		}
 		close(unstuck)
+		s.wantNoneLeft()
+	})
+}
+
+func TestAShortDiskGetsItsFilesBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newCountingStore(t)
+		s.need(0, 0)
+		s.shunned.Store(true)
+		for range 10 {
+			if err := s.use(t.Context(), func(string) error { return nil }); err == nil {
+				t.Error("a checkpoint was read while the disk was short")
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		if left, err := os.ReadDir(s.dir); len(left) > 0 || err != nil {
+			t.Errorf("checkpoints left: %v, %v", left, err)
+		}
+		s.shunned.Store(false)
+		s.need(0, 0)
 		s.wantNoneLeft()
 	})
 }
