@@ -89,6 +89,7 @@ var errStarting = base.Errorf(base.Unavailable, "the node has not joined a clust
 const (
 	handOverTime = 3 * time.Second
 	drainTime    = 2 * time.Second
+	reapTime     = 250 * time.Millisecond
 )
 
 // Run runs a node until ctx ends, and then hands its work to others.
@@ -134,13 +135,18 @@ func Run(ctx context.Context, cfg Config) error {
 	// Downloads are cut off after this, and resume elsewhere.
 	within(drainTime, func(ctx context.Context) { _ = server.Shutdown(ctx) })
 	// The log has everything, so this only shortens the next start, and a full disk must not hold it up.
-	saved := make(chan struct{})
-	go func() { m.host.Checkpoint(); close(saved) }()
-	select {
-	case <-saved:
-	case <-time.After(drainTime):
-	}
+	withoutWaitingPast(drainTime, func() { m.host.Checkpoint() })
 	return nil
+}
+
+// withoutWaitingPast leaves f running if it takes longer than limit.
+func withoutWaitingPast(limit time.Duration, f func()) {
+	done := make(chan struct{})
+	go func() { f(); close(done) }()
+	select {
+	case <-done:
+	case <-time.After(limit):
+	}
 }
 
 func within(limit time.Duration, f func(context.Context)) {
@@ -244,5 +250,9 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 func (n *Node) fail(err error) {
 	n.failing.Lock()
 	n.Logger.Error("the node cannot go on", "error", err)
-	n.Die(n.curedByRebuilding(err) && n.folder.condemn() == nil)
+	restart := n.curedByRebuilding(err) && n.folder.condemn() == nil
+	if restart {
+		withoutWaitingPast(reapTime, n.worker.Close) // the next program would not know of the child, and leave a zombie
+	}
+	n.Die(restart)
 }
