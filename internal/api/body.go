@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export"
 )
 
 // firstByteTimeout bounds all the steps between finding an export and its first byte.
@@ -29,7 +30,8 @@ func untilFirstByte(request context.Context) (ctx context.Context, gotBytes func
 type downloadBody struct {
 	w         http.ResponseWriter
 	control   *http.ResponseController
-	socket    syscall.RawConn // nil if it cannot be reached
+	conn      *net.TCPConn    // nil if it cannot be reached
+	socket    syscall.RawConn // conn's
 	encrypted bool
 	writeHead func()
 	begun     bool
@@ -38,9 +40,10 @@ type downloadBody struct {
 func newDownloadBody(c *call, writeHead func()) *downloadBody {
 	b := &downloadBody{w: c.w, control: http.NewResponseController(c.w), encrypted: c.r.TLS != nil, writeHead: writeHead}
 	if conn := connectionOf(c.r); conn != nil {
-		b.socket = socketOf(conn.Conn)
+		b.conn = tcpOf(conn.Conn)
 	}
-	if b.socket != nil {
+	if b.conn != nil {
+		b.socket, _ = b.conn.SyscallConn() // which fails only for nil
 		limitUnsent(b.socket)
 	}
 	// The export's idle limit ends a stalled download. A server without deadlines has none to lift.
@@ -48,14 +51,13 @@ func newDownloadBody(c *call, writeHead func()) *downloadBody {
 	return b
 }
 
-// socketOf looks through wrappers such as TLS.
-func socketOf(conn net.Conn) syscall.RawConn {
+// tcpOf looks through wrappers such as TLS.
+func tcpOf(conn net.Conn) *net.TCPConn {
 	switch conn := conn.(type) {
 	case *net.TCPConn:
-		socket, _ := conn.SyscallConn()
-		return socket
+		return conn
 	case interface{ NetConn() net.Conn }:
-		return socketOf(conn.NetConn())
+		return tcpOf(conn.NetConn())
 	}
 	return nil
 }
@@ -82,14 +84,10 @@ func (b *downloadBody) CanLend() bool {
 	return counts && b.socket != nil && !b.encrypted
 }
 
-func (b *downloadBody) Lend(write func(socket syscall.RawConn, chunked bool) (int64, error)) error {
-	b.begin()
-	if err := b.control.Flush(); err != nil {
-		return err
-	}
-	n, err := write(b.socket, b.w.Header().Get("Content-Length") == "")
+func (b *downloadBody) Lend(write func(socket export.Socket, chunked bool) (int64, error)) error {
+	n, err := write(b.conn, b.w.Header().Get("Content-Length") == "")
 	if err != nil {
-		_ = b.socket.Control(func(fd uintptr) { _ = syscall.Shutdown(int(fd), syscall.SHUT_RDWR) })
+		_ = b.conn.CloseWrite()
 		return err
 	}
 	_, err = b.w.(io.ReaderFrom).ReadFrom(sentElsewhere(n))

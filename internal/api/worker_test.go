@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -142,5 +143,54 @@ func TestAnExportsEndTakesTheSocketFromTheWorker(t *testing.T) {
 	eventually(t, "the stalled download was ended", func() bool { return n.server.downloads.used.Load() == 0 })
 	if got, err := io.ReadAll(body); err == nil || !bytes.HasPrefix(file, got) {
 		t.Fatalf("got %d of %d bytes and %v; want a right prefix and an error", len(got), len(file), err)
+	}
+}
+
+func TestAStalledClientHoldsNothingInTheWorker(t *testing.T) {
+	t.Parallel()
+	o := largeTable
+	o.WorkerShare = 4
+	n := startNode(t, o)
+	e, file, worker := n.export("ndjson"), n.data.File(base.NDJSON), n.cluster.Worker
+	for _, encoding := range []string{"identity", "zstd"} {
+		n.do("GET", e.URL, "").want(200)      // so that no rendering is left to do
+		n.web.Client().CloseIdleConnections() // whose buffers have grown to hold the file
+		body := n.open(t.Context(), e.URL, encoding)
+		eventually(t, "the worker was left alone", func() bool {
+			jobs := worker.Jobs.Load()
+			time.Sleep(300 * time.Millisecond)
+			return worker.Open.Load() == 0 && worker.Jobs.Load() == jobs
+		})
+		if n.server.downloads.used.Load() == 0 {
+			t.Fatalf("the %s download never stalled", encoding)
+		}
+		if encoding == "zstd" {
+			decoder, err := zstd.NewReader(body)
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(decoder.Close)
+			body = decoder
+		}
+		if got, err := io.ReadAll(body); err != nil || !bytes.Equal(got, file) {
+			t.Errorf("after its stall, the %s download had %d of %d bytes and %v", encoding, len(got), len(file), err)
+		}
+	}
+}
+
+func TestWaitingForTheWorkerIsNotIdle(t *testing.T) {
+	t.Parallel()
+	n := startWithWorker(t, 4)
+	e, file := n.export("ndjson"), n.data.File(base.NDJSON)
+	n.do("GET", e.URL, "").want(200)
+	n.cluster.Worker.Frozen.Lock()
+	body := n.open(t.Context(), e.URL, "identity")
+	for range 4 { // acknowledging the headers could account for the first ones
+		n.cluster.TakeActivity()
+		eventually(t, "the export counted as in use", func() bool { return len(n.cluster.TakeActivity()) > 0 })
+	}
+	n.cluster.Worker.Frozen.Unlock()
+	if got, err := io.ReadAll(body); err != nil || !bytes.Equal(got, file) {
+		t.Errorf("got %d of %d bytes and %v", len(got), len(file), err)
 	}
 }

@@ -29,6 +29,10 @@ type stalledClient struct {
 	delivered                    atomic.Uint64
 }
 
+func newStalledClient() *stalledClient {
+	return &stalledClient{stalled: make(chan struct{}), resume: make(chan struct{}), interrupted: make(chan struct{})}
+}
+
 func (c *stalledClient) Write(p []byte) (int, error) {
 	c.once.Do(func() { close(c.stalled) })
 	select {
@@ -43,7 +47,7 @@ func (c *stalledClient) Interrupt()        { close(c.interrupted) }
 
 // stall starts a download, and returns once it is blocked on its client.
 func stall(t *testing.T, f *export.File) (*stalledClient, <-chan error) {
-	c := &stalledClient{stalled: make(chan struct{}), resume: make(chan struct{}), interrupted: make(chan struct{})}
+	c := newStalledClient()
 	result := make(chan error, 1)
 	go func() { result <- f.Send(t.Context(), c, 0, f.Size(), false) }()
 	<-c.stalled

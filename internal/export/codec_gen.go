@@ -1058,8 +1058,8 @@ func (z *sendJob) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *sendResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.Reached.Offset)
@@ -1069,6 +1069,7 @@ func (z *sendResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Unpacked)
 	o = msgp.AppendString(o, z.Failure)
 	o = msgp.AppendBool(o, z.Torn)
+	o = msgp.AppendBytes(o, z.Rest)
 	return
 }
 
@@ -1155,6 +1156,14 @@ func (z *sendResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Rest, bts, err = msgp.ReadBytesBytes(bts, z.Rest)
+		if err != nil {
+			err = msgp.WrapError(err, "Rest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1169,7 +1178,7 @@ func (z *sendResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *sendResult) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Failure) + msgp.BoolSize
+	s = 1 + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Failure) + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Rest)
 	return
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/idle"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
@@ -15,8 +16,8 @@ import (
 type Worker interface {
 	// Spell returns a context that lasts while the worker is fit for work. It may have ended already.
 	Spell() context.Context
-	// Dial starts a job. The worker gets a copy of socket, unless that is nil.
-	Dial(socket syscall.RawConn) (io.ReadWriteCloser, error)
+	// Dial starts a job. The worker is lent socket, unless that is nil.
+	Dial(socket syscall.Conn) (idle.Job, error)
 }
 
 // Checkpoints are copies of the node's store that another process can read.
@@ -31,6 +32,8 @@ const (
 	// so on a network that is the limit, it comes down to one slice.
 	jobTime     = time.Millisecond
 	maxJobBytes = 4 << 20
+	// maxSendJobs bounds the worker's memory and descriptors. The node itself sends to any further clients.
+	maxSendJobs = 128
 )
 
 var noSpell = func() context.Context {
@@ -51,12 +54,12 @@ func (s *Service) workerSpell() context.Context {
 func (s *Service) delegates() bool { return s.workerSpell().Err() == nil }
 
 // renderInWorker is [Service.render], if the worker can do it. Otherwise b is as it was.
-func (s *Service) renderInWorker(ctx context.Context, table *schema.Table, req request, b *buffer) (res result, done bool) {
+func (s *Service) renderInWorker(caller context.Context, table *schema.Table, req request, b *buffer) (res result, done bool) {
 	spell := s.workerSpell()
 	if spell.Err() != nil {
 		return result{}, false
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(caller)
 	defer cancel()
 	defer context.AfterFunc(spell, cancel)()
 
@@ -86,7 +89,9 @@ func (s *Service) renderInWorker(ctx context.Context, table *schema.Table, req r
 		return errors.Join(s.paceIdle(ctx, surveying, res.Surveyed), s.paceIdle(ctx, rendering, res.Tally.Size.Bytes))
 	})
 	if err != nil {
-		s.log.Debug("rendering a piece without the worker", "error", err)
+		if caller.Err() == nil {
+			s.fellBack("rendering", err)
+		}
 		b.frames = b.frames[:kept]
 		return result{}, false
 	}
@@ -107,10 +112,6 @@ func ask(ctx context.Context, conn io.ReadWriteCloser, j *job, read func() error
 // delegate has the worker send some of a cached piece. If it cannot, the reader takes the piece over.
 func (d *download) delegate(ctx context.Context, piece *fetch) error {
 	s, r := d.file.service, d.reader
-	if !s.delegates() {
-		r.takeOver(ctx)
-		return nil
-	}
 	j := &sendJob{
 		Party: string(partyOf(ctx)), Path: piece.entry.file.path, Layout: piece.entry.layout,
 		From: progress{Offset: r.offset, At: piece.at, Skip: piece.skip}, End: min(r.end, piece.end.Load()), Compress: d.compress,
@@ -123,31 +124,79 @@ func (d *download) delegate(ctx context.Context, piece *fetch) error {
 	if err := s.charge(ctx, toClient, min(j.Budget, left)); err != nil {
 		return err
 	}
-
-	res := sendResult{Reached: j.From}
-	err := d.write(ctx, func() error {
-		return d.lender.Lend(func(socket syscall.RawConn, chunked bool) (int64, error) {
-			j.Chunked = chunked
-			conn, err := s.worker.Dial(socket)
-			if err != nil {
-				res.Failure = err.Error()
-				return 0, nil //nolint:nilerr // nothing was sent, so the node can carry on
-			}
-			// If the answer is lost, nobody knows what the client has had.
-			if err = ask(ctx, conn, &job{Send: j}, func() error { return readMessage(conn, &res) }); err == nil && res.Torn {
-				err = errors.New(res.Failure)
-			}
-			return res.Wire, err
-		})
-	})
+	if !s.delegates() {
+		r.takeOver(ctx)
+		return nil
+	}
+	res, err := d.lend(ctx, j)
 	if err != nil {
 		return err
 	}
 	s.count(toClient, res.Wire)
-	s.metrics.workerJobs.Inc()
-	if r.sentFromCache(piece, res.Reached); res.Failure != "" {
-		s.log.Debug("the worker could not send a piece", "error", res.Failure)
+	if r.sentFromCache(piece, res.Reached); res.Failure == "" {
+		s.metrics.workerJobs.Inc()
+	} else {
+		s.fellBack("sending", errors.New(res.Failure))
 		r.takeOver(ctx)
 	}
 	return s.paceIdle(ctx, unpacking, res.Unpacked)
+}
+
+// lend runs a job on the client's socket. What the client has no room for, the node writes afterwards.
+// So a stalled client holds nothing in the worker, and a stalled worker is never taken for an idle client.
+func (d *download) lend(ctx context.Context, j *sendJob) (res sendResult, err error) {
+	s := d.file.service
+	if d.begun {
+		_, _, err = s.active(d.file.export.ID)
+	} else {
+		err = d.write(ctx, d.client, nil)
+	}
+	if err != nil {
+		return res, err
+	}
+	err = d.lender.Lend(func(socket Socket, chunked bool) (_ int64, err error) {
+		j.Chunked = chunked
+		if res, err = s.sendInWorker(ctx, j, socket); err == nil && res.Rest != nil {
+			err = d.write(ctx, socket, res.Rest)
+		} else if res.Reached.Offset > j.From.Offset {
+			d.watch.served()
+		}
+		return res.Wire, err
+	})
+	return res, err
+}
+
+// sendInWorker fails only if the download cannot go on, as when nobody knows what the client has had.
+func (s *Service) sendInWorker(ctx context.Context, j *sendJob, socket Socket) (res sendResult, err error) {
+	if !s.workerSends.TryAcquire(1) {
+		return sendResult{Reached: j.From, Failure: "the worker has too many clients"}, nil
+	}
+	defer s.workerSends.Release(1)
+	conn, err := s.worker.Dial(socket)
+	if err != nil {
+		return sendResult{Reached: j.From, Failure: err.Error()}, nil //nolint:nilerr // nothing was sent
+	}
+	if err = ask(ctx, conn, &job{Send: j}, func() error { return readMessage(conn, &res) }); err == nil {
+		if res.Torn {
+			err = errors.New(res.Failure)
+		}
+		return res, err
+	}
+	sent, recalled := conn.Recalled()
+	if !recalled || ctx.Err() != nil {
+		return res, err
+	}
+	if res = (sendResult{Reached: progress{Offset: j.From.Offset + sent}}); res.Reached.Offset < j.End {
+		res.Failure = "the worker is starved or dead"
+	}
+	if !j.Compress {
+		res.Wire = sent
+	}
+	return res, nil
+}
+
+// fellBack notes work that was meant for the worker. No client would notice if that were all of it.
+func (s *Service) fellBack(work string, cause error) {
+	s.metrics.fallbacks.Inc()
+	s.log.Debug(work+" a piece without the worker", "error", cause)
 }

@@ -25,7 +25,14 @@ type Lender interface {
 	CanLend() bool
 	// Lend lets write put bytes on that socket, in HTTP chunks if chunked is set. It returns how many,
 	// without the chunks' framing. If it fails, the socket is shut down, for whoever may still have it.
-	Lend(write func(socket syscall.RawConn, chunked bool) (int64, error)) error
+	// There must have been a Write, if only of nothing.
+	Lend(write func(socket Socket, chunked bool) (int64, error)) error
+}
+
+// Socket is a client's connection. [Client.Interrupt] applies to its Write too.
+type Socket interface {
+	io.Writer
+	syscall.Conn
 }
 
 // Send writes the bytes from start up to end to a client, as zstd frames if compress is set.
@@ -75,19 +82,18 @@ type download struct {
 	compress  bool
 	reader    *reader
 	watch     *watch
+	begun     bool // there has been a write
 	writing   atomic.Bool
 	delivered uint64 // at the last poll
 }
 
 // advance sends the next slice, or has the worker send some.
 func (d *download) advance(ctx context.Context) error {
-	if cached, err := d.reader.cached(ctx); err != nil {
-		return err
-	} else if cached != nil {
+	s := d.file.service
+	slice, cached, err := d.reader.next(ctx, d.compress)
+	if cached != nil {
 		return d.delegate(ctx, cached)
 	}
-	s := d.file.service
-	slice, err := d.reader.next(ctx, d.compress)
 	if err == nil && d.reader.unpacked > 0 {
 		err = s.pace(ctx, unpacking, d.reader.unpacked)
 	}
@@ -97,14 +103,11 @@ func (d *download) advance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return d.write(ctx, func() error {
-		_, err := d.client.Write(slice)
-		return err
-	})
+	return d.write(ctx, d.client, slice)
 }
 
-// write calls send, which may block on the client, if the export is still active.
-func (d *download) write(ctx context.Context, send func() error) error {
+// write writes to the client or its socket, if the export is still active. Nothing else waits for the client.
+func (d *download) write(ctx context.Context, to io.Writer, p []byte) error {
 	if _, _, err := d.file.service.active(d.file.export.ID); err != nil {
 		return err
 	}
@@ -114,7 +117,11 @@ func (d *download) write(ctx context.Context, send func() error) error {
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	return d.watch.onClientTime(send)
+	d.begun = true
+	return d.watch.onClientTime(func() error {
+		_, err := to.Write(p)
+		return err
+	})
 }
 
 func (d *download) poll() bool {

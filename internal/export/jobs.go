@@ -7,19 +7,22 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/idle"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
 const (
 	// windowBytes of a rendering are read at a time. The longest frame fits.
 	windowBytes = sendBytes
-	// A send job stops early once it has taken jobPatience, so that the node can take over from a worker that is starved.
+	// A send job stops early once it has taken jobPatience, so that the node can take over from a worker
+	// that is starved, and wait for a client that is slow.
 	jobPatience = 250 * time.Millisecond
 	// partyLanes is so many that two of forty partners seldom share one.
 	partyLanes = 4096
@@ -43,15 +46,21 @@ func NewJobServer(scan ScanFunc, yield func()) (*JobServer, error) {
 	return &JobServer{scan: scan, yield: yield, unpacker: unpacker{codec: codec}}, err
 }
 
-// Serve does one job. If it cannot answer, the node has stopped listening.
-func (w *JobServer) Serve(conn io.ReadWriter, socket io.Writer) {
+// Serve does one job, after which the caller must close conn. If it cannot answer, the node has stopped listening.
+func (w *JobServer) Serve(conn io.ReadWriter, loan *idle.Loan) {
 	var j job
 	switch err := readMessage(conn, &j); {
 	case err != nil:
 	case j.Render != nil:
 		var b buffer
 		defer func() { b.frames.recycle() }()
-		res, err := w.render(j.Render, &b)
+		ctx, hungUp := context.WithCancel(context.Background())
+		defer hungUp()
+		go func() {
+			_, _ = conn.Read(make([]byte, 1)) // nothing more comes
+			hungUp()
+		}()
+		res, err := w.render(ctx, j.Render, &b)
 		if err != nil {
 			res, b.frames = result{Failure: err.Error(), NotHere: errors.Is(err, ErrNotHere)}, b.frames[:0]
 		}
@@ -60,7 +69,7 @@ func (w *JobServer) Serve(conn io.ReadWriter, socket io.Writer) {
 		}
 	case j.Send != nil:
 		res := sendResult{Reached: j.Send.From}
-		if err := w.send(j.Send, socket, &res); err != nil {
+		if err := w.send(j.Send, loan, &res); err != nil {
 			res.Failure = err.Error()
 		}
 		_ = writeMessage(conn, &res)
@@ -70,22 +79,22 @@ func (w *JobServer) Serve(conn io.ReadWriter, socket io.Writer) {
 // Trim frees memory that is not in use.
 func (w *JobServer) Trim() { w.unpacker.trim() }
 
-func (w *JobServer) render(j *renderJob, b *buffer) (res result, err error) {
+func (w *JobServer) render(ctx context.Context, j *renderJob, b *buffer) (res result, err error) {
 	table, err := schema.Compile(j.Table)
 	if err != nil {
 		return result{}, err
 	}
 	var surveyed int64
-	pace := func(_ context.Context, kind work, bytes int) error {
+	pace := func(ctx context.Context, kind work, bytes int) error {
 		if kind == surveying {
 			surveyed += int64(bytes)
 		}
 		w.yield()
-		return nil
+		return ctx.Err()
 	}
 	r := renderer{codec: w.unpacker.codec, pace: pace, table: table, req: j.Request, out: b}
 	err = w.scan(j.Checkpoint, j.Request.TS, j.Request.Span, func(rows Rows) (err error) {
-		res, err = r.run(context.Background(), rows)
+		res, err = r.run(ctx, rows)
 		return err
 	})
 	res.Surveyed = surveyed
@@ -95,9 +104,13 @@ func (w *JobServer) render(j *renderJob, b *buffer) (res result, err error) {
 var spareWindows = sync.Pool{New: func() any { return new([windowBytes]byte) }}
 
 // send keeps res true of what the socket has had, even if it fails.
-func (w *JobServer) send(j *sendJob, socket io.Writer, res *sendResult) error {
-	if socket == nil {
+// The baton's mark is how far it has come past j.From, in whole slices.
+func (w *JobServer) send(j *sendJob, loan *idle.Loan, res *sendResult) error {
+	if loan == nil {
 		return errors.New("the client's socket did not arrive")
+	}
+	if err := loan.Socket.SetWriteDeadline(time.Now().Add(jobPatience)); err != nil {
+		return err
 	}
 	file, err := os.Open(j.Path)
 	if err != nil {
@@ -126,14 +139,19 @@ func (w *JobServer) send(j *sendJob, socket io.Writer, res *sendResult) error {
 		}
 		return slicer.next(&c, j.Compress)
 	}
-	for began := time.Now(); slicer.offset < j.End && res.Wire+sendBytes <= j.Budget && time.Since(began) < jobPatience; {
+	for slicer.offset < j.End && res.Wire+sendBytes <= j.Budget && res.Rest == nil {
 		slice, err := next()
 		if err != nil {
 			return err
 		}
-		if err := writeSlice(socket, slice, j.Chunked); err != nil {
+		if !loan.Take() {
+			return errors.New("the node has taken the socket back")
+		}
+		if res.Rest, err = writeSlice(loan.Socket, slice, j.Chunked); err != nil {
 			res.Torn = true
 			return err
+		} else if res.Rest == nil {
+			loan.Put(slicer.offset - j.From.Offset)
 		}
 		res.Reached = progress{Offset: slicer.offset, At: c.at, Skip: read - int64(len(c.unread))}
 		res.Wire, res.Unpacked = res.Wire+int64(len(slice)), res.Unpacked+int64(slicer.unpacked)
@@ -141,15 +159,18 @@ func (w *JobServer) send(j *sendJob, socket io.Writer, res *sendResult) error {
 	return nil
 }
 
-// writeSlice frames a chunk by hand, since net/http's writer would make three packets of it.
-func writeSlice(socket io.Writer, slice []byte, chunked bool) error {
+// writeSlice returns what is left if the socket's deadline passes.
+// It frames a chunk by hand, since net/http's writer would make three packets of it.
+func writeSlice(socket net.Conn, slice []byte, chunked bool) (rest []byte, err error) {
 	if len(slice) == 0 {
-		return nil // an empty chunk would end the response
+		return nil, nil // an empty chunk would end the response
 	}
 	parts := net.Buffers{slice}
 	if chunked {
 		parts = net.Buffers{fmt.Appendf(nil, "%x\r\n", len(slice)), slice, []byte("\r\n")}
 	}
-	_, err := parts.WriteTo(socket)
-	return err
+	if _, err = parts.WriteTo(socket); errors.Is(err, os.ErrDeadlineExceeded) {
+		return slices.Concat(parts...), nil
+	}
+	return nil, err
 }

@@ -105,5 +105,6 @@ type sendResult struct {
 	Wire     int64 // bytes, without the chunks' framing
 	Unpacked int64
 	Failure  string
-	Torn     bool // a write failed, so the socket may have had part of one
+	Torn     bool   // a write failed, so the socket may have had part of one
+	Rest     []byte // what the socket had no room for of the last slice, framing included; the other fields count it as sent
 }

@@ -14,6 +14,7 @@ type metrics struct {
 	retries    prometheus.Counter
 	mismatches prometheus.Counter
 	workerJobs prometheus.Counter
+	fallbacks  prometheus.Counter
 	downloads  prometheus.Gauge
 }
 
@@ -42,6 +43,7 @@ func newMetrics(r prometheus.Registerer, cacheBytes func() int64) *metrics {
 		retries:    counter("retries_total", "Times that a download had to wait and try again."),
 		mismatches: counter("mismatches_total", "Renderings that did not match their totals, and were not sent."),
 		workerJobs: counter("worker_jobs_total", "Renderings and sendings that the idle-priority process has done."),
+		fallbacks:  counter("worker_fallbacks_total", "Jobs for that process that the node had to do itself."),
 		downloads:  auto.NewGauge(prometheus.GaugeOpts{Name: "tidemark_export_downloads", Help: "Downloads in progress."}),
 	}
 }

@@ -46,38 +46,30 @@ func (f *File) newReader(start, end int64) *reader {
 
 // next returns the bytes at r.offset, which must be below r.end, and moves past them.
 // If compress is set they come as zstd frames. They are valid until the next call.
-func (r *reader) next(ctx context.Context, compress bool) ([]byte, error) {
+//
+// A delegating reader may return their piece instead, which it has left in the cache for the worker
+// to send. The caller must then call sentFromCache or takeOver.
+func (r *reader) next(ctx context.Context, compress bool) (slice []byte, cached *fetch, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	current, err := r.await(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	r.fetchAhead(ctx)
-
-	out, err := r.slicer.next(&current.cursor, compress)
+	if current.entry != nil {
+		return nil, current, nil
+	}
+	slice, err = r.slicer.next(&current.cursor, compress)
 	if err == nil && len(current.unread) == 0 {
 		r.passPiece()
 	}
-	return out, err
+	return slice, nil, err
 }
 
 func (r *reader) passPiece() {
 	r.fetches[0].discard()
 	r.fetches = r.fetches[1:]
-}
-
-// cached returns the piece at r.offset if it has been left in the cache, for the worker to send.
-// The caller must then call sentFromCache or takeOver, and not next.
-func (r *reader) cached(ctx context.Context) (*fetch, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	current, err := r.await(ctx)
-	if err != nil || current.entry == nil {
-		return nil, err
-	}
-	r.fetchAhead(ctx)
-	return current, nil
 }
 
 // sentFromCache moves past what the worker has sent of a piece.
@@ -146,11 +138,11 @@ func (r *reader) start(ctx context.Context, offset int64, spare *buffer, leaveCa
 			result.at = p.start
 			result.entry, err = f.load(ctx, p, round, b, leaveCached)
 		}
-		if err != nil || result.entry != nil {
+		if result.since = time.Now(); err != nil || result.entry != nil {
 			b.release()
 			return err
 		}
-		result.buffer, result.unread, result.since = b, b.frames, time.Now()
+		result.buffer, result.unread = b, b.frames
 		return nil
 	}
 	go func() {
@@ -181,10 +173,10 @@ func (r *reader) makeRoom() {
 		return
 	}
 	current := r.fetches[0]
-	if !current.arrived() || current.buffer == nil || time.Since(current.since) < turn {
+	if !current.arrived() || time.Since(current.since) < turn {
 		return
 	}
-	if current.buffer.pool.crowded() {
+	if current.buffer != nil && current.buffer.pool.crowded() {
 		r.slow = true
 		r.discardFrom(0)
 	} else if r.file.service.ahead.crowded() {

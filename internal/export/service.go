@@ -96,7 +96,7 @@ type Service struct {
 	activity activity
 	vanguard vanguard
 
-	scans, workerScans              *semaphore.Weighted
+	scans, workerScans, workerSends *semaphore.Weighted
 	reading, ahead, homing, renders *pool
 
 	// maxWait is how long a client is left without a byte before it is told to come back.
@@ -131,6 +131,7 @@ func New(cfg Config) (*Service, error) {
 		worker:      cfg.Worker,
 		checkpoints: cfg.Checkpoints,
 		workerScans: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		workerSends: semaphore.NewWeighted(maxSendJobs),
 		pacer:       pacer{governor: cfg.Governor},
 		log:         cfg.Logger,
 		codec:       codec,

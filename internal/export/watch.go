@@ -87,9 +87,12 @@ func (w *watch) waited() time.Duration {
 func (w *watch) onClientTime(send func() error) error {
 	w.waitingSince.Store(-1)
 	err := send()
-	w.waitingSince.Store(int64(time.Since(w.started)))
+	w.served()
 	return err
 }
+
+// served notes that the client has just been sent something.
+func (w *watch) served() { w.waitingSince.Store(int64(time.Since(w.started))) }
 
 func (w *watch) close() {
 	w.cancel(nil)

@@ -15,7 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
-// The messages on the control socket are one byte long. A job's carries its connection, and perhaps a socket.
+// The messages on the control socket are one byte long. A job's carries its connection, and perhaps a socket and its baton.
 const (
 	pingMessage = 'p'
 	jobMessage  = 'j'
@@ -35,7 +35,7 @@ func Serve(handle Handler) error {
 	if err := demote(); err != nil {
 		return fmt.Errorf("taking idle priority: %w", err)
 	}
-	message, rights := make([]byte, 1), make([]byte, unix.CmsgSpace(2*4))
+	message, rights := make([]byte, 1), make([]byte, unix.CmsgSpace(3*4))
 	for {
 		_, n, _, _, err := control.ReadMsgUnix(message, rights)
 		if errors.Is(err, io.EOF) {
@@ -69,10 +69,12 @@ func start(handle Handler, rights []byte) error {
 	go func() {
 		job := os.NewFile(uintptr(fds[0]), "job")
 		defer job.Close()
-		if len(fds) == 1 {
+		if len(fds) != 3 {
 			handle(job, nil)
 			return
 		}
+		baton := baton(fds[2])
+		defer baton.close()
 		file := os.NewFile(uintptr(fds[1]), "socket")
 		socket, err := net.FileConn(file) // unlike a file, it can write several buffers at once
 		if _ = file.Close(); err != nil {
@@ -80,7 +82,7 @@ func start(handle Handler, rights []byte) error {
 			return
 		}
 		defer socket.Close()
-		handle(job, socket)
+		handle(job, &Loan{socket, baton})
 	}()
 	return nil
 }

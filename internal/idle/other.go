@@ -5,7 +5,6 @@ package idle
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"syscall"
 )
@@ -27,7 +26,7 @@ func (*Process) Spell() context.Context {
 }
 
 // Dial fails.
-func (*Process) Dial(syscall.RawConn) (io.ReadWriteCloser, error) { return nil, errors.ErrUnsupported }
+func (*Process) Dial(syscall.Conn) (Job, error) { return nil, errors.ErrUnsupported }
 
 // Serve fails.
 func Serve(Handler) error { return errors.ErrUnsupported }

@@ -3,7 +3,6 @@ package idle
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -74,48 +73,6 @@ func (p *Process) Spell() context.Context {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.spell
-}
-
-// Dial starts a job, and returns the connection to its handler. The handler gets a copy of
-// socket, unless that is nil.
-func (p *Process) Dial(socket syscall.RawConn) (io.ReadWriteCloser, error) {
-	p.mu.Lock()
-	control := p.control
-	p.mu.Unlock()
-	if control == nil {
-		return nil, errors.New("the idle process is not running")
-	}
-	ours, theirs, err := socketPair(syscall.SOCK_STREAM)
-	if err != nil {
-		return nil, err
-	}
-	defer syscall.Close(theirs)
-	send := func(fds ...int) {
-		_, _, err = control.WriteMsgUnix([]byte{jobMessage}, syscall.UnixRights(fds...), nil)
-	}
-	if socket == nil {
-		send(theirs)
-	} else if closed := socket.Control(func(fd uintptr) { send(theirs, int(fd)) }); closed != nil {
-		err = closed
-	}
-	if err != nil {
-		return nil, errors.Join(err, syscall.Close(ours))
-	}
-	p.jobs.Add(1)
-	return &job{File: os.NewFile(uintptr(ours), "job"), open: &p.jobs}, nil
-}
-
-type job struct {
-	*os.File
-	open *atomic.Int32
-}
-
-func (j *job) Close() error {
-	err := j.File.Close()
-	if !errors.Is(err, os.ErrClosed) {
-		j.open.Add(-1)
-	}
-	return err
 }
 
 func socketPair(kind int) (ours, theirs int, err error) {

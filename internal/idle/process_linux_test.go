@@ -3,6 +3,7 @@ package idle
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -23,9 +24,10 @@ func TestMain(m *testing.M) {
 	if os.Args[len(os.Args)-1] != childArg {
 		os.Exit(m.Run())
 	}
-	err := Serve(func(job io.ReadWriter, socket io.Writer) {
-		if socket != nil {
-			fmt.Fprintln(socket, "from the child")
+	err := Serve(func(job io.ReadWriter, loan *Loan) {
+		if loan != nil && loan.Take() {
+			fmt.Fprintln(loan.Socket, "from the child")
+			loan.Put(7)
 		}
 		fmt.Fprint(job, os.Getpid())
 	})
@@ -48,10 +50,10 @@ func startProcess(t *testing.T) *Process {
 }
 
 // ask runs a job, and returns the child's process id. A busy machine starves the child, so it does not wait for a spell.
-func ask(p *Process, socket syscall.RawConn) int {
+func ask(p *Process) int {
 	for ; ; time.Sleep(10 * time.Millisecond) {
 		p.Spell()
-		if job, err := p.Dial(socket); err == nil {
+		if job, err := p.Dial(nil); err == nil {
 			answer, _ := io.ReadAll(job)
 			if pid, err := strconv.Atoi(string(answer)); job.Close() == nil && err == nil {
 				return pid
@@ -60,16 +62,57 @@ func ask(p *Process, socket syscall.RawConn) int {
 	}
 }
 
-func TestEveryThreadIsIdleAndCanWriteToALentSocket(t *testing.T) {
-	t.Parallel()
+func connect(t *testing.T) (client net.Conn, server *net.TCPConn) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	client := must(net.Dial("tcp", listener.Addr().String()))
-	defer client.Close()
-	server := must(listener.Accept())
-	defer server.Close()
+	client = must(net.Dial("tcp", listener.Addr().String()))
+	server = must(listener.Accept()).(*net.TCPConn)
+	t.Cleanup(func() { _, _ = client.Close(), server.Close() })
+	return client, server
+}
 
-	pid := ask(startProcess(t), must(server.(*net.TCPConn).SyscallConn()))
+func TestASocketIsTakenBackFromAChildThatDoesNotRun(t *testing.T) {
+	t.Parallel()
+	client, server := connect(t)
+	p := startProcess(t)
+	pid := ask(p)
+	stop(t, pid)
+	p.Spell()
+	job := must(p.Dial(server))
+	if answer, err := io.ReadAll(job); !errors.Is(err, os.ErrClosed) {
+		t.Fatalf("the job ended with %q and %v", answer, err)
+	}
+	if mark, ok := job.Recalled(); mark != 0 || !ok {
+		t.Errorf("recalled: %v, at %d", ok, mark)
+	}
+	if err := errors.Join(server.Close(), syscall.Kill(pid, syscall.SIGCONT)); err != nil {
+		t.Fatal(err)
+	}
+	if got := must(io.ReadAll(client)); len(got) > 0 {
+		t.Errorf("after the recall, the client got %q", got)
+	}
+}
+
+// stop returns once a child has stopped.
+func stop(t *testing.T, pid int) {
+	if err := errors.Join(syscall.Kill(pid, syscall.SIGSTOP), unix.Waitid(unix.P_PID, pid, nil, unix.WSTOPPED, nil)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEveryThreadIsIdleAndCanWriteToALentSocket(t *testing.T) {
+	t.Parallel()
+	client, server := connect(t)
+	p, pid := startProcess(t), 0
+	for written := false; !written; { // a busy machine may have the loan recalled first
+		ask(p)
+		job := must(p.Dial(server))
+		answer, _ := io.ReadAll(job)
+		_ = job.Close()
+		mark, recalled := job.Recalled()
+		pid, _ = strconv.Atoi(string(answer))
+		written = recalled && mark == 7 && pid != 0
+	}
 	if got := must(bufio.NewReader(client).ReadString('\n')); got != "from the child\n" {
 		t.Errorf("the client got %q", got)
 	}
@@ -90,10 +133,8 @@ func TestEveryThreadIsIdleAndCanWriteToALentSocket(t *testing.T) {
 func TestAChildThatDoesNotRunLosesItsSpellAndIsReplacedWhenItDies(t *testing.T) {
 	t.Parallel()
 	p := startProcess(t)
-	first := ask(p, nil)
-	if err := syscall.Kill(first, syscall.SIGSTOP); err != nil {
-		t.Fatal(err)
-	}
+	first := ask(p)
+	stop(t, first)
 	job := must(p.Dial(nil)) // which keeps the pings going
 	defer job.Close()
 	select {
@@ -104,7 +145,7 @@ func TestAChildThatDoesNotRunLosesItsSpellAndIsReplacedWhenItDies(t *testing.T) 
 	if err := syscall.Kill(first, syscall.SIGKILL); err != nil {
 		t.Fatal(err)
 	}
-	if second := ask(p, nil); second == first {
+	if second := ask(p); second == first {
 		t.Errorf("process %d answered after it was killed", first)
 	}
 }
@@ -112,7 +153,7 @@ func TestAChildThatDoesNotRunLosesItsSpellAndIsReplacedWhenItDies(t *testing.T) 
 func TestCloseEndsTheChild(t *testing.T) {
 	t.Parallel()
 	p := startProcess(t)
-	pid := ask(p, nil)
+	pid := ask(p)
 	p.Close()
 	if err := syscall.Kill(pid, 0); err != syscall.ESRCH || context.Cause(p.Spell()) == nil { //nolint:errorlint // Kill returns a bare errno
 		t.Errorf("after Close, signalling the child gave %v, and the spell %v", err, p.Spell().Err())

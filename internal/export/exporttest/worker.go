@@ -14,16 +14,20 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/governor"
-	"github.com/quarrytide/tidemark/internal/iofunc"
+	"github.com/quarrytide/tidemark/internal/idle"
 )
 
 // Worker is a node's [export.Worker], run in goroutines. It is also the governor, with a fixed share.
 type Worker struct {
 	Jobs atomic.Int64
-	// Flaky makes it unfit for work, or unable to take a job, now and then.
+	// Flaky makes it unfit for work, unable to take a job, or lose one between two writes, now and then.
 	Flaky atomic.Bool
 	// Dying makes it write half of a job's first slice to the client, and go without an answer.
 	Dying atomic.Bool
+	// Frozen keeps it from starting on its jobs while it is locked.
+	Frozen sync.RWMutex
+	// Open counts the jobs that it has not finished.
+	Open atomic.Int64
 
 	server *export.JobServer
 	share  float64
@@ -70,36 +74,80 @@ func (w *Worker) Spell() context.Context {
 }
 
 // Dial implements [export.Worker].
-func (w *Worker) Dial(socket syscall.RawConn) (io.ReadWriteCloser, error) {
+func (w *Worker) Dial(socket syscall.Conn) (idle.Job, error) {
 	if w.falters() {
 		return nil, errors.New("the worker is starting")
 	}
-	w.Jobs.Add(1)
 	ours, theirs := net.Pipe()
-	client := iofunc.Writer(func(p []byte) (int, error) {
-		if w.Dying.Load() {
-			return 0, errors.Join(writeAll(socket, p[:len(p)/2]), theirs.Close(), io.ErrClosedPipe)
+	j := &job{Conn: ours, worker: w}
+	var loan *idle.Loan
+	if socket != nil {
+		file := must(socket.(*net.TCPConn).File())
+		defer file.Close()
+		if loan = (&idle.Loan{Socket: must(net.FileConn(file)), Baton: j}); w.Dying.Load() {
+			loan.Socket = dying{loan.Socket, theirs}
 		}
-		return len(p), writeAll(socket, p)
-	})
+	}
+	w.Jobs.Add(1)
+	w.Open.Add(1)
 	go func() {
+		defer w.Open.Add(-1)
 		defer theirs.Close()
-		w.server.Serve(theirs, client)
+		if loan != nil {
+			defer loan.Socket.Close()
+		}
+		w.Frozen.RLock()
+		w.Frozen.RUnlock() //nolint:staticcheck // it only waits
+		w.server.Serve(theirs, loan)
 	}()
-	return ours, nil
+	return j, nil
 }
 
-func writeAll(socket syscall.RawConn, p []byte) (err error) {
-	closed := socket.Write(func(fd uintptr) (done bool) {
-		for len(p) > 0 && err == nil {
-			var n int
-			if n, err = syscall.Write(int(fd), p); errors.Is(err, syscall.EAGAIN) {
-				err = nil
-				return false
-			}
-			p = p[max(n, 0):]
-		}
-		return true
-	})
-	return errors.Join(closed, err)
+// job is both an [idle.Job] and its baton.
+type job struct {
+	net.Conn
+	worker *Worker
+
+	mu             sync.Mutex
+	mark           int64
+	held, recalled bool
+}
+
+func (j *job) Take() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.held = !j.recalled
+	return j.held
+}
+
+func (j *job) Put(mark int64) {
+	j.mu.Lock()
+	j.mark, j.held = mark, false
+	j.mu.Unlock()
+	if j.worker.falters() {
+		_ = j.Close()
+	}
+}
+
+func (j *job) Close() error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.recalled = !j.held
+	return j.Conn.Close()
+}
+
+func (j *job) Recalled() (mark int64, ok bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.mark, j.recalled
+}
+
+type dying struct {
+	net.Conn
+	job io.Closer
+}
+
+func (d dying) Write(p []byte) (int, error) {
+	n, err := d.Conn.Write(p[:len(p)/2])
+	return n, errors.Join(err, d.job.Close(), io.ErrClosedPipe)
 }
