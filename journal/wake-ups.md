@@ -52,7 +52,7 @@ That is 0.4% of them, so it sets p99.9 and not p99.
 
 With three replicas, what reads save is largely spent again on smaller and more frequent Raft batches.
 Five processes at 10,000 reads and 2,200 transactions a second still make about 100,000 wake-ups a second,
-and about 900 allocations for each transaction over all of its replicas.
+and about 950 allocations for each transaction over all of its replicas.
 
 Processes that share a machine do better with fewer threads. Five on 8 cores, three runs each:
 
