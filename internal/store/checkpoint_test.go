@@ -102,6 +102,27 @@ func TestACheckpointFollowsTheStore(t *testing.T) {
 	wantRecords(t, c, m)
 }
 
+func TestABatchIsTakenInOnlyWhenItIsWhole(t *testing.T) {
+	s, dir := openOnDisk(t)
+	stop, err := s.Follow(dir)
+	s.check(err)
+	m := model{}
+	scribble(s, m, rand.New(rand.NewPCG(5, 0)))
+	stop()
+	path := filepath.Join(dir, tailName)
+	whole, err := os.ReadFile(path)
+	s.check(err)
+	s.check(os.WriteFile(path, nil, 0o600))
+
+	c := openCheckpoint(t, dir)
+	for _, written := range []int{tailHeaderLen - 1, tailHeaderLen, len(whole) - 1} {
+		s.check(os.WriteFile(path, whole[:written], 0o600))
+		wantRecords(t, c, model{})
+	}
+	s.check(os.WriteFile(path, whole, 0o600))
+	wantRecords(t, c, m)
+}
+
 func TestALinkHasOnlyWhatWasFlushed(t *testing.T) {
 	s, dir := openOnDisk(t)
 	m, random := model{}, rand.New(rand.NewPCG(2, 0))
