@@ -40,11 +40,62 @@ load the nodes were still 65 to 70% busy, because smaller batches came more ofte
 
 The first two came from one run whose settings changed as it went, on machines whose speeds vary, so they are rough.
 
-## What would help
+## Where a write's 77 ms went
 
-A transaction on several ranges crosses the network 14 times one after another, and the round trip there was 2 to 3 ms.
-That alone is most of the 30 ms. The next steps are structural, and none has been tried:
+| Cause | Change |
+|---|---|
+| On a hot key, a commit that had to wait its turn was sent again, to await it: a fourth Raft round. | The first one waits (`4bd1c65`). |
+| It waited for every sharer prepared before its commit arrived, even those that began long after it. | A prepare promises a lowest timestamp (`4bd1c65`). |
+| The timestamp was fetched between prepare and decision. | It is fetched beside the prepares, and again only if a range's floor is above it (`4bd1c65`). |
+| The cap on packets held the gap between writes at its 3 ms limit, and a commit waited out most of it at each hop. On one machine, gaps of 1 and 2 ms gave medians of 12 and 20 ms. | [Replica sets](replica-sets.md) (`1e7cd39`), and a third of the gap on Raft's links (`cf95cbc`). |
 
-- Place replicas in fixed sets, so that a node's Raft traffic goes to four peers and not fifteen.
-- Answer after the decision, and let leaders show a committed write before its own round ends. That saves one round of three.
-- Move leaders off slow nodes. The planner counts requests, and the slowest node sets the tail.
+The steps were compared in a model: 16 processes on one machine, at a tenth of the write rate, with 12 ms added to each hop and sync, and
+the gaps, budget and patiences scaled to match. It has no queueing for CPU. Figures are scaled back, one run each.
+
+| Zipf 0.99 | Write p50 | p99 | Socket writes to peers, for each transaction |
+|---|--:|--:|--:|
+| Before | 62 ms | 79 ms | 9.2 |
+| The first three changes | 41 | 56 | 9.1 |
+| And replica sets | 39 | 55 | 8.4 |
+| And haste on Raft's links | 33 | 45 | 12.9 |
+| And twice the budget of packets (not kept) | 30 | 41 | |
+| Uniform keys, before and after | 43 and 29 | 53 and 35 | 9.1 and 13.0 |
+
+## On separate machines
+
+Twelve virtual machines of 4 cores, with three quarters of the reference load, so the same for each node: 28,125 row writes and 24,000 reads
+a second. The table had 12 million rows, a third of the reference for each node. Their speeds differ by up to a factor of two. One run each, of 12 to 15 s, at `eb7509c`,
+which also has a row cache and a cheaper read path: the gain over the first run is not all from this page.
+
+| | Read p50, p99 | Write p50, p99 | Machines busy |
+|---|--:|--:|--:|
+| Zipf 0.99 | 1.6, 6.3 ms | 36, 71 ms | 55%, from 42 to 72 |
+| Uniform | 1.6, 5.5 ms | 30, 62 ms | 55%, from 44 to 72 |
+| Zipf, 4 million rows, each process held to 2 cores (the tunnels were not) | 1.6, 5.6 ms | 35, 74 ms | |
+| Zipf, twice the load, for 14 s; all commit | p99 18 to 201 ms | p99 0.2 to 1.3 s | 67%, from 55 to 81 |
+
+A transaction cost 29 frames, 9.7 socket writes to peers and 0.85 syncs. With Zipf its medians were 11 ms to prepare, 0.3 for the timestamp,
+5 to decide and 15 to 17 to apply (11 with uniform keys). At twice the load, applying grew most, to 64 ms. We take that for sharers of the hot keys waiting
+on the slowest node; no machine was full, and no higher rate was tried.
+
+Settings changed for 6 s each in the uniform run. The default gave medians of 28 ms before and 26.5 after, so gaps of 2 ms mean little.
+
+| Setting | Write p50 | Machines busy | |
+|---|--:|--:|---|
+| Default | 28 ms | 55% | |
+| No haste on Raft's links | 33 | 51% | Haste buys 5 ms for 4 points of CPU. Kept. |
+| Half the gap on the other links | 25.5 | 59% | Not kept |
+| 1 ms between syncs | 25 | 55% | In doubt; on one machine it cost 7% more CPU. Not kept. |
+| All links write on one beat | 25 | 54% | In doubt. Not kept. |
+| Followers apply every 20 ms | 26 | 53% | In doubt. Not kept. |
+
+A node killed at that load raised p99 for two windows of 2 s. It came back empty 10 s later. During its rebuild, of about 12 s,
+read p99 was 7 to 9 ms against 5.7, a little over 1.5 times at worst.
+
+## Not built
+
+- **Two rounds instead of three.** The decision could go out together with the commits, which saves its 5 ms. But a home could then no longer abort an orphan
+  alone: it would have to fence every participant, and each would have to remember its commits until told to forget them. The p99 would still be about twice the target.
+- **Leaders that show a commit before its round ends** save as much. Reads would then depend on a leader's memory, and a new leader would have to hold back reads of locked keys.
+- **Leaders off slow nodes.** The planner counts requests, now the oracle's too, but not what they cost. The busiest machines were 70% busy where
+  others were 45%, and a commit waits for the slowest of its ranges. This is the next thing to try, with a measure of speed that exports do not disturb.
