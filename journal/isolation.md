@@ -4,7 +4,7 @@
 
 Read p99 must stay within 1.5 times its level without exports. Go has no priorities: a goroutine keeps its processor for up
 to 10 ms, and while all are busy the network is hardly polled. The [baseline](baseline.md) reached 20 times.
-**This is not solved yet.** It is close on 16 machines, and far off on one small node.
+We built both candidates, and kept a mixture: a worker process at idle priority for the CPU, and a governor for the rest.
 
 ## What the experiment said
 
@@ -21,7 +21,7 @@ to 10 ms, and while all are busy the network is hardly polled. The [baseline](ba
 
 Between real machines the network gave out first: 100 MB/s was free, and unpaced streams took a round trip to 1.8 s.
 
-## What we built, and why first
+## First candidate: parked slices
 
 Parked slices, under a governor. Once a piece is rendered once for forty partners, most of the work is sending, not scanning.
 A process that only scanned would miss that, and one that also sent would need its own port or the connections passed to it.
@@ -30,7 +30,7 @@ A governor is needed either way, for the network and the disk.
 It times a timer that wakes through the network poller, since Go's own scheduling figure starts too late. It also watches reads,
 commits and round trips to peers. Each is compared with periods in which background work rests.
 
-## What failed
+### What failed
 
 | Version | What happened | Change |
 |---|---|---|
@@ -49,9 +49,52 @@ so part of the better ratio may be the worse baseline.
 | `2488875` | 305 s | 1.75x | 2.96x | 3.2x |
 | `f985958` | 207 s | 1.14x | 1.75x | 3.2x |
 
-## What is left
+## Second candidate: a worker at idle priority
 
-On one node with a baseline of 0.6 ms, half a core of exports already doubles p99, whatever the pacing. In
-[the comparison with PostgreSQL](versus-postgresql.md) a fixed share of 2 cores was three times as fast as the governor, at no worse a ratio.
-So the harm there is hardly a matter of rate, and steering by rate cannot remove it. We take that as the case for the other candidate:
-an idle-priority process that sends as well as scans. It has not been built in the product.
+On one node with a baseline of 0.6 ms, half a core of parked slices already doubled p99, and a fixed share of 2 cores was three
+times as fast as the governor at no worse a ratio. So the harm was hardly a matter of rate, and no steering could remove it.
+
+| Shape | Why not |
+|---|---|
+| The worker has its own port, and serves downloads whole | A second port for every firewall and URL. Beside a CPU hog it gets nothing, and an unprivileged process cannot leave idle priority again. |
+| The node passes it whole connections | The next request on one may be a transaction. TLS hides what the first is. |
+| The node scans, and the worker compresses | *Experiment:* 1.6 to 3.1 times the baseline. |
+| **The worker does small jobs, which the node could do too** | Kept (`0b1f080`). A job renders one piece from a checkpoint, or sends part of a cached one to a socket that is lent to it. |
+
+Go's TLS cannot hand over a connection's state, so under TLS the node still does the sending. On real networks that is the smaller
+cost, since the link gives out long before a core does.
+
+One node on 4 cores, 5 million rows, 40 partners, 4,000 reads and 1,000 transfers a second. Single runs on a busy machine;
+[performance](../docs/performance.md) has repeated ones.
+
+| | Seconds | Read p99 against the baseline | Worst 5 s |
+|---|---|---|---|
+| Parked slices, governed | 80 | 4.8 | 17 |
+| Parked slices, no limit | 13 | 43 | 47 |
+| Worker, no limit (`0b1f080`) | 17 | 1.5 | 1.6 |
+| Worker, governed as before | 36 | 1.35 | 2.3 |
+| Worker, and a share that comes back quickly (`abaf789`) | 16 and 21 | 1.1 and 1.3 | 1.5 and 1.4 |
+
+### What failed
+
+| What happened | Cause | Change |
+|---|---|---|
+| Some nights were as bad as before, with every byte right | The worker crashed on a range with prepared adds, and the node covered for it. We first blamed the machine. | `c658a16`. Tests now fail on a worker's crash, and a metric counts fallbacks. |
+| With 40 instants, compactions took 0.6 of a core and p99 rose 4 to 5 times | We blamed the flush that each new checkpoint needed, and gave checkpoints a tail of recent batches (`89585eb`). Compactions did not change. | The tail stayed, because it cut the worst wait for a first byte from 2 s to 0.3. |
+| The same | Partners confirm progress all the time. Each release flushed the store, and every third flush rewrote a level of 250 MB. | Small deletions gather for up to 20 s (`b3910e0`): 1.4 times. |
+| The share spent most of a night climbing back | It fell for harm that it had not caused, and rose by 4% a period. | It remembers what lately did no harm, and returns there by 15% a period. |
+| Downloads paused for 3 s beside a CPU hog | A starved worker held their sockets. | The two pass a baton, an eventfd, so the node can take a socket back between slices (`eb7509c`). |
+
+## When the network is what is scarce
+
+Three nodes and all clients shared one link of 1 Gbit/s, with a plain queue of 200 ms. The least share, a tenth of a core, was
+100 MB/s from each node, so the governor could not back off far enough.
+
+| | Read p99 without exports | Over the night | Worst 5 s |
+|---|---|---|---|
+| A least share for all work | 0.4 ms | 9.7 s | Requests failed |
+| Sending may fall to 1 MB/s (`e3e1e57`) | 0.4 ms | 1.4 and 3.0 ms | 36 and 46 ms |
+
+Only sending falls that far, and only while round trips to peers rise by more than waiting for the CPU explains. Otherwise a
+noisy machine would bring exports to a stop. The worst window is the first, in which the share overshoots once. Even afterwards the
+promise does not hold on such a link: one slice takes a millisecond to leave. A single node has no peers, and cannot see its link fill.
