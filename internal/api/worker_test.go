@@ -49,7 +49,7 @@ func fetchParts(n *node, url string, file []byte, seed uint64) {
 
 func TestTheWorkerSendsTheSameBytes(t *testing.T) {
 	t.Parallel()
-	for _, share := range []float64{0.1, 4} { // a job for each slice, and for each piece
+	for _, share := range []float64{0.01, 4} { // a job for each slice, and for each piece
 		for _, flaky := range []bool{false, true} {
 			n := startWithWorker(t, share)
 			n.cluster.Worker.Flaky.Store(flaky)

@@ -868,8 +868,8 @@ func (z *result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *sendJob) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Party)
 	o = msgp.AppendString(o, z.Path)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Layout)))
@@ -886,6 +886,7 @@ func (z *sendJob) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.From.Skip)
 	o = msgp.AppendInt64(o, z.End)
 	o = msgp.AppendInt64(o, z.Budget)
+	o = msgp.AppendDuration(o, z.Spread)
 	o = msgp.AppendBool(o, z.Compress)
 	o = msgp.AppendBool(o, z.Chunked)
 	return
@@ -1021,6 +1022,14 @@ func (z *sendJob) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Spread, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spread")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Compress, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Compress")
@@ -1051,7 +1060,7 @@ func (z *sendJob) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *sendJob) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Party) + msgp.StringPrefixSize + len(z.Path) + msgp.ArrayHeaderSize + (len(z.Layout) * (11 + msgp.Int64Size + msgp.Int64Size)) + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Party) + msgp.StringPrefixSize + len(z.Path) + msgp.ArrayHeaderSize + (len(z.Layout) * (11 + msgp.Int64Size + msgp.Int64Size)) + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

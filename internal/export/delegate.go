@@ -28,9 +28,9 @@ type Checkpoints interface {
 }
 
 const (
-	// A send job is so much time's worth of the governor's share. Its bytes leave in one burst,
-	// so on a network that is the limit, it comes down to one slice.
-	jobTime     = time.Millisecond
+	// A send job is so much time's worth of the governor's share. The worker spreads it over
+	// that time, so the network sees no burst. Shorter jobs would cost the node as much as sending.
+	jobTime     = 10 * time.Millisecond
 	maxJobBytes = 4 << 20
 	// maxSendJobs bounds the worker's memory and descriptors. The node itself sends to any further clients.
 	maxSendJobs = 128
@@ -116,7 +116,9 @@ func (d *download) delegate(ctx context.Context, piece *fetch) error {
 		Party: string(partyOf(ctx)), Path: piece.entry.file.path, Layout: piece.entry.layout,
 		From: progress{Offset: r.offset, At: piece.at, Skip: piece.skip}, End: min(r.end, piece.end.Load()), Compress: d.compress,
 	}
-	j.Budget = min(max(int64(s.pacer.governor.Share()*float64(jobTime)/nanosPerByte[toClient]), sendBytes), maxJobBytes)
+	perJobTime := s.pacer.governor.Share() * float64(jobTime) / nanosPerByte[toClient]
+	j.Budget = min(max(int64(perJobTime), sendBytes), maxJobBytes)
+	j.Spread = time.Duration(float64(jobTime) * float64(j.Budget) / max(perJobTime, sendBytes))
 	left := j.End - r.offset
 	if d.compress {
 		left = min(left, piece.entry.len()-piece.skip)

@@ -24,6 +24,7 @@ const (
 	// A send job stops early once it has taken jobPatience, so that the node can take over from a worker
 	// that is starved, and wait for a client that is slow.
 	jobPatience = 250 * time.Millisecond
+	leastSleep  = 500 * time.Microsecond
 	// partyLanes is so many that two of forty partners seldom share one.
 	partyLanes = 4096
 )
@@ -139,7 +140,10 @@ func (w *JobServer) send(j *sendJob, loan *idle.Loan, res *sendResult) error {
 		}
 		return slicer.next(&c, j.Compress)
 	}
-	for slicer.offset < j.End && res.Wire+sendBytes <= j.Budget && res.Rest == nil {
+	for began := time.Now(); slicer.offset < j.End && res.Wire+sendBytes <= j.Budget && res.Rest == nil; {
+		if early := j.Spread*time.Duration(res.Wire)/time.Duration(j.Budget) - time.Since(began); early > leastSleep {
+			time.Sleep(early)
+		}
 		slice, err := next()
 		if err != nil {
 			return err

@@ -1,6 +1,8 @@
 package export
 
 import (
+	"time"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
@@ -87,8 +89,9 @@ type sendJob struct {
 	Path     string
 	Layout   []stretch
 	From     progress
-	End      int64 // the offset at which to stop, unless the piece ends first
-	Budget   int64 // bytes on the wire after which to stop
+	End      int64         // the offset at which to stop, unless the piece ends first
+	Budget   int64         // bytes on the wire after which to stop
+	Spread   time.Duration // over which to send that many
 	Compress bool
 	Chunked  bool // the response has HTTP's chunked encoding
 }
