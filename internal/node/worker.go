@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	workerHeadroom = 64 << 20
+	workerHeadroom = 192 << 20
 	// An open checkpoint keeps its files on the disk, even after the node has removed them.
 	closeAfter = time.Second
 )
