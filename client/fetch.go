@@ -47,6 +47,7 @@ var (
 type fetch struct {
 	*download
 	Piece
+	second   string // another node to ask: the home of the next piece
 	checksum uint64
 	done     chan error
 	timing   timing
@@ -65,6 +66,7 @@ func (f *fetch) assign(pieces []Piece, offset int64) (err error) {
 	if f.Piece = pieces[0]; f.Bytes <= 0 || f.Bytes > min(maxPieceBytes, f.export.Bytes-offset) {
 		return fmt.Errorf("export %s lists a piece of %d bytes at byte %d", f.export.ID, f.Bytes, offset)
 	}
+	f.second = pieces[min(1, len(pieces)-1)].Node
 	f.checksum, err = ParseChecksum(f.Checksum)
 	return err
 }
@@ -72,7 +74,8 @@ func (f *fetch) assign(pieces []Piece, offset int64) (err error) {
 // run fills f.data with the verified piece.
 func (f *fetch) run(ctx context.Context) error {
 	f.data = pieceBuffers.get(int(f.Bytes) + bufferSlack)
-	holder := f.client.nodes.learn(f.Node)
+	holder, arrived := f.pace.choose(f.client.nodes.learn(f.Node), f.client.nodes.learn(f.second))
+	defer arrived()
 	f.client.nodes.awaitFirstProbe(holder, stallCheck)
 
 	retry := f.client.newRetrier()

@@ -13,6 +13,10 @@ const (
 	slowFloor  = 1500 * time.Millisecond
 	// avoidFor is how long a slow node is passed over.
 	avoidFor = 5 * time.Second
+	// A piece goes to its second choice if that has so many fewer on their way, and pieces take
+	// longer than rendering does. Otherwise the extra hop would buy nothing.
+	secondChoiceLead  = 2
+	secondChoiceAfter = 300 * time.Millisecond
 )
 
 // pace is what one download has learned about how long its pieces take.
@@ -20,9 +24,30 @@ type pace struct {
 	mu    sync.Mutex
 	usual time.Duration // a moving average
 	slow  map[*node]time.Time
+	asked map[*node]int // for pieces that have not arrived
 }
 
-func newPace() *pace { return &pace{usual: time.Second, slow: make(map[*node]time.Time)} }
+func newPace() *pace {
+	return &pace{usual: time.Second, slow: map[*node]time.Time{}, asked: map[*node]int{}}
+}
+
+// choose picks the node to ask for a piece, and counts the piece there until arrived is called.
+//
+// Pieces are written in order, so with no choice the node with the least room would set every partner's pace.
+// All partners have the same second choice for a piece, so its home sends that node only one copy.
+func (p *pace) choose(home, second *node) (n *node, arrived func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if n = home; p.usual > secondChoiceAfter && p.asked[home] >= p.asked[second]+secondChoiceLead {
+		n = second
+	}
+	p.asked[n]++
+	return n, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.asked[n]--
+	}
+}
 
 func (p *pace) record(took time.Duration) {
 	p.mu.Lock()
