@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"syscall"
+	"time"
 )
 
 // Process is never fit for work on this system.
@@ -17,6 +18,9 @@ func New(*slog.Logger, ...string) *Process { return &Process{} }
 
 // Close does nothing.
 func (*Process) Close() {}
+
+// CPU returns zero.
+func (*Process) CPU() time.Duration { return 0 }
 
 // Spell returns a context that has ended.
 func (*Process) Spell() context.Context {

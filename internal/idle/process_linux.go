@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
@@ -41,6 +43,8 @@ type Process struct {
 
 	mu      sync.Mutex
 	control *net.UnixConn   // nil unless the child is running
+	pid     int             // likewise zero
+	spent   time.Duration   // of the CPU, by children that have died
 	spell   context.Context // ends when the child starves or dies
 	end     context.CancelFunc
 }
@@ -117,12 +121,12 @@ func (p *Process) run(ctx context.Context) error {
 	if err := errors.Join(child.Start(), childEnd.Close()); err != nil {
 		return err
 	}
-	p.setControl(control)
+	p.started(control, child.Process.Pid)
 	p.setFit(true) // jobs can queue while it starts
 	p.markTried()
 	err = p.watch(ctx, control)
 	p.setFit(false)
-	p.setControl(nil)
+	p.ended()
 	_ = child.Process.Kill() // it may be dead already
 	return errors.Join(err, child.Wait())
 }
@@ -169,10 +173,33 @@ func (p *Process) ping(control *net.UnixConn) (timely bool, err error) {
 	return false, err
 }
 
-func (p *Process) setControl(control *net.UnixConn) {
+func (p *Process) started(control *net.UnixConn, pid int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.control = control
+	p.control, p.pid = control, pid
+}
+
+// ended must be called before the child is reaped.
+func (p *Process) ended() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.control, p.pid, p.spent = nil, 0, p.cpu()
+}
+
+// CPU returns the processor time that all children have used.
+func (p *Process) CPU() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.cpu()
+}
+
+func (p *Process) cpu() time.Duration {
+	var used unix.Timespec
+	if p.pid != 0 {
+		const schedulerClock = 2 // with the process id, this is what clock_getcpuclockid returns
+		_ = unix.ClockGettime(int32(^p.pid<<3|schedulerClock), &used)
+	}
+	return p.spent + time.Duration(used.Nano())
 }
 
 func (p *Process) setFit(fit bool) {

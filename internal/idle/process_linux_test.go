@@ -154,7 +154,11 @@ func TestCloseEndsTheChild(t *testing.T) {
 	t.Parallel()
 	p := startProcess(t)
 	pid := ask(p)
+	alive := p.CPU()
 	p.Close()
+	if alive <= 0 || p.CPU() < alive {
+		t.Errorf("the child had used %v of the CPU while it lived, and %v in the end", alive, p.CPU())
+	}
 	if err := syscall.Kill(pid, 0); err != syscall.ESRCH || context.Cause(p.Spell()) == nil { //nolint:errorlint // Kill returns a bare errno
 		t.Errorf("after Close, signalling the child gave %v, and the spell %v", err, p.Spell().Err())
 	}
