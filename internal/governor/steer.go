@@ -55,9 +55,9 @@ const (
 	restShare  = 0.01
 	leastShare = 0.1 // exports always make some progress
 	firstShare = 0.3
-	// The least share would fill a gigabit link. So a share may fall further if the
-	// network is what suffers, and below leastShare it applies to sending alone.
-	leastWire, firstWire = 0.001, 0.015
+	// Sending costs the kernel too, and the least share would fill a gigabit link. So a share may fall
+	// further, and then applies to sending alone: to leastSend for any harm, and to leastWire if the network suffers.
+	leastSend, leastWire, firstWire = 0.025, 0.001, 0.015
 	// crowdedPeriods in a row near the least share mean that there is no room for another export.
 	crowdedPeriods = 100
 )
@@ -111,11 +111,11 @@ func (s *steering) step(o observation) float64 {
 	case o.used > leastShare/2 || o.used > 0 && s.queueing(o) > 1: // a slow link itself keeps used low
 		s.adjust(o)
 	}
-	if s.pinched++; !o.throttled || s.share > 1.5*leastShare || s.share < leastShare && s.share > 1.5*leastWire {
+	if s.pinched++; !o.throttled || s.share > 1.5*leastSend || s.share < leastSend && s.share > 1.5*leastWire {
 		s.pinched = 0
 	}
 	every := int64(restEvery)
-	for share := s.share; share < 1 && every%2 == 0; share *= 2 {
+	for share := s.share; share < 1 && every > restEvery/4; share *= 2 {
 		every /= 2
 	}
 	if s.resting = (o.serial+1)%every == 0; s.resting {
@@ -151,14 +151,17 @@ func (s *steering) first() float64 {
 }
 
 func (s *steering) adjust(o observation) {
-	harm, before, least := s.harm(o), s.lastHarm, min(s.share, leastShare)
+	harm, before, least := s.harm(o), s.lastHarm, min(s.share, leastSend)
 	if s.share < leastShare {
+		o.used *= s.share / leastShare
+	}
+	if s.share < leastSend {
 		if o.latency[Peer] == 0 {
 			return // pings may be stuck in the queue
 		}
-		harm, o.used = s.queueing(o), o.used*s.share/leastShare
+		harm = s.queueing(o)
 	}
-	if queueing := s.queueing(o); queueing > steepHarm || queueing > 1 && s.share <= leastShare {
+	if s.queueing(o) > 1 {
 		least = max(least*steepLoss, leastWire)
 	}
 	s.recent = max(o.used, recentDecay*s.recent)
