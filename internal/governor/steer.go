@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -41,9 +42,11 @@ const (
 	leastMargin  = 180 * time.Microsecond
 	steepHarm    = 6 // margins
 
-	// The share settles where about one period in five is over its margin.
-	gain, loss, steepLoss = 1.04, 0.86, 0.5
-	startGain             = 1.4
+	// The share settles where exports put one period in five over its margin. On a noisy node many
+	// are over it anyway. Those are counted while work rests, and made up for, up to mostAlarms.
+	harmed, mostAlarms = 0.2, 0.4
+	loss, steepLoss    = 0.86, 0.5
+	startGain          = 1.4
 	// Most harm passes, and has another cause, such as a compaction. So a share that is
 	// far below what lately did no harm comes back quickly. That memory halves in 7 s.
 	returnGain, returnBelow, forgetting = 1.15, 0.8, 0.99
@@ -77,11 +80,13 @@ type steering struct {
 	share     float64 // in cores
 	starting  bool    // no harm has been seen yet, so the share grows fast
 	returning bool    // to the harmless level, in large steps
+	queued    bool    // the network was, in the last period
 	lastHarm  float64
 	recent    float64 // the most work of the last few periods: partners who move together come in waves
 	harmless  float64 // the most work that lately did no harm
 	quiet     [signals][]time.Duration
 	base      [signals]time.Duration
+	alarms    []bool // whether each of the last quiet periods looked like harm
 	resting   bool
 	idle      int // periods since there was any work
 	pinched   int // periods in a row near the least share
@@ -134,6 +139,9 @@ func (s *steering) wirePrice() float64 {
 
 // learn adds a period with next to no background work to the baseline.
 func (s *steering) learn(o observation) {
+	if len(s.quiet[Wake]) >= learnPeriods {
+		s.alarms = append(s.alarms[max(0, len(s.alarms)+1-baselinePeriods):], s.harm(o) > 1)
+	}
 	for i, latency := range o.latency {
 		if latency > 0 {
 			s.quiet[i] = append(s.quiet[i][max(0, len(s.quiet[i])+1-baselinePeriods):], latency)
@@ -161,7 +169,8 @@ func (s *steering) adjust(o observation) {
 		}
 		harm = s.queueing(o)
 	}
-	if s.queueing(o) > 1 {
+	queued := s.queued
+	if s.queued = s.queueing(o) > 1; s.queued && (queued || s.share < leastSend) {
 		least = max(least*steepLoss, leastWire)
 	}
 	s.recent = max(o.used, recentDecay*s.recent)
@@ -182,9 +191,21 @@ func (s *steering) adjust(o observation) {
 	case s.returning:
 		s.share *= returnGain
 	default:
-		s.share *= gain
+		s.share *= s.gain()
 	}
 	s.share = max(s.share, least)
+}
+
+// gain returns the step up that balances the steps down, at the rate of harm that is wanted.
+func (s *steering) gain() float64 {
+	var noise float64
+	for _, alarm := range s.alarms {
+		if alarm {
+			noise += 1 / float64(max(len(s.alarms), baselinePeriods/4))
+		}
+	}
+	clean := (1 - min(noise, mostAlarms)) * (1 - harmed)
+	return math.Pow(loss, -(1-clean)/clean)
 }
 
 // margin returns how much longer than its baseline a read may take.

@@ -14,6 +14,7 @@ type plant struct {
 	base    time.Duration // of a read, with no background work
 	room    float64       // in cores
 	demand  float64       // likewise
+	hiccups float64       // the chance that a signal is three times as slow in a period, for no reason
 	allowed float64
 	serial  int64
 }
@@ -38,6 +39,9 @@ func (p *plant) run(d time.Duration) (used []float64) {
 		slowdown := 1 + 4*max(0, o.used/p.room-1)
 		for i, part := range [signals]float64{Wake: 0.2, Read: 0.5, Peer: 0.3, Commit: 5} {
 			o.latency[i] = time.Duration(float64(p.base) * part * slowdown * (0.9 + 0.2*p.random.Float64()))
+			if p.hiccups > 0 && p.random.Float64() < p.hiccups {
+				o.latency[i] *= 3
+			}
 		}
 		p.allowed, used = p.step(o), append(used, o.used)
 	}
@@ -90,6 +94,19 @@ func TestItComesBackSoonAfterHarmThatItDidNotCause(t *testing.T) {
 		p.base /= 5
 		p.run(2500 * time.Millisecond)
 		p.keepsTo(t, 5*time.Second)
+	})
+}
+
+// One period in four has a hiccup, which is more than exports are allowed to cause.
+func TestNoiseDoesNotStarveTheWork(t *testing.T) {
+	eachPlant(t, 1, func(p *plant) {
+		p.demand, p.hiccups = 0, 0.07
+		p.run(10 * time.Second)
+		p.demand = 64
+		p.run(10 * time.Second)
+		if used := mean(p.run(time.Minute)); used < 0.55*p.room || used > 1.1*p.room {
+			t.Errorf("with room for %.2f cores, work took %.2f", p.room, used)
+		}
 	})
 }
 
