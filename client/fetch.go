@@ -139,7 +139,7 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 	}
 	if err == nil {
 		f.timing = timing{toBegin, time.Since(start) - toBegin}
-		f.pace.record(time.Since(start))
+		f.pace.record(n, time.Since(start))
 		return nil
 	}
 	if errors.Is(err, errSlow) {

@@ -13,10 +13,9 @@ const (
 	slowFloor  = 1500 * time.Millisecond
 	// avoidFor is how long a slow node is passed over.
 	avoidFor = 5 * time.Second
-	// A piece goes to its second choice if that has so many fewer on their way, and pieces take
-	// longer than rendering does. Otherwise the extra hop would buy nothing.
-	secondChoiceLead  = 2
-	secondChoiceAfter = 300 * time.Millisecond
+	// A piece goes to its second choice if its home lags: the last piece from there took lagFactor
+	// times as long as the second choice's, and longer than rendering does.
+	lagFactor, lagFloor = 2, 300 * time.Millisecond
 )
 
 // pace is what one download has learned about how long its pieces take.
@@ -24,11 +23,12 @@ type pace struct {
 	mu    sync.Mutex
 	usual time.Duration // a moving average
 	slow  map[*node]time.Time
-	asked map[*node]int // for pieces that have not arrived
+	last  map[*node]time.Duration // that a piece took
+	asked map[*node]int           // for pieces that have not arrived
 }
 
 func newPace() *pace {
-	return &pace{usual: time.Second, slow: map[*node]time.Time{}, asked: map[*node]int{}}
+	return &pace{usual: time.Second, slow: map[*node]time.Time{}, last: map[*node]time.Duration{}, asked: map[*node]int{}}
 }
 
 // choose picks the node to ask for a piece, and counts the piece there until arrived is called.
@@ -38,7 +38,8 @@ func newPace() *pace {
 func (p *pace) choose(home, second *node) (n *node, arrived func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if n = home; p.usual > secondChoiceAfter && p.asked[home] >= p.asked[second]+secondChoiceLead {
+	// A lagging node still gets one piece at a time, which shows when it has caught up.
+	if n = home; p.asked[home] > 0 && p.last[home] > max(lagFactor*p.last[second], lagFloor) {
 		n = second
 	}
 	p.asked[n]++
@@ -49,10 +50,11 @@ func (p *pace) choose(home, second *node) (n *node, arrived func()) {
 	}
 }
 
-func (p *pace) record(took time.Duration) {
+func (p *pace) record(n *node, took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.usual += (took - p.usual) / 4
+	p.last[n] = took
 }
 
 // limit returns how long a fetch may take before it counts as slow.

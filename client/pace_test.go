@@ -6,7 +6,8 @@ import (
 )
 
 func TestPiecesMoveOffANodeWithAQueue(t *testing.T) {
-	p, busy, free := newPace(), &node{}, &node{}
+	var p *pace
+	busy, free := &node{}, &node{}
 	diverted := func() (count int) {
 		for range 10 {
 			if n, arrived := p.choose(busy, free); n == free {
@@ -16,13 +17,19 @@ func TestPiecesMoveOffANodeWithAQueue(t *testing.T) {
 		}
 		return count
 	}
-	if got := diverted(); got != 10-secondChoiceLead {
-		t.Errorf("%d of 10 pieces left a node that answers none", got)
-	}
-	for range 20 {
-		p.record(time.Millisecond)
-	}
-	if got := diverted(); got != 0 {
-		t.Errorf("%d pieces took a second hop although pieces come quickly", got)
+	for _, c := range []struct {
+		busy, free time.Duration
+		want       int
+	}{
+		{3 * time.Second, time.Second, 9}, // all but one
+		{1500 * time.Millisecond, time.Second, 0},
+		{100 * time.Millisecond, time.Millisecond, 0},
+	} {
+		p = newPace()
+		p.record(busy, c.busy)
+		p.record(free, c.free)
+		if got := diverted(); got != c.want {
+			t.Errorf("with pieces taking %v and %v, %d of 10 took a second hop, want %d", c.busy, c.free, got, c.want)
+		}
 	}
 }
