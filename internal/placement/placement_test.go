@@ -93,6 +93,15 @@ func (c *cluster) wantEven(ranges []Range, nodes int) {
 	if len(counts) != nodes || counts[nodes-1]-counts[0] > 3 { // a node is in three sets
 		c.t.Errorf("replicas by node: %v", replicasByNode(ranges))
 	}
+	// That alone would pass a node with four times another's share of a small table.
+	onSet := map[[3]base.NodeID]int{}
+	for _, r := range ranges {
+		onSet[[3]base.NodeID(slices.Sorted(maps.Keys(replicasByNode([]Range{r}))))]++
+	}
+	counts = slices.Sorted(maps.Values(onSet))
+	if nodes > 3 && (len(counts) != nodes || counts[nodes-1]-counts[0] > 1) {
+		c.t.Errorf("ranges by set of nodes: %v", onSet)
+	}
 }
 
 func TestEachTableEndsUpEven(t *testing.T) {
