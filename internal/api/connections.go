@@ -20,14 +20,17 @@ type connections struct {
 	limit int
 	clock func() time.Duration // monotonic and positive
 
-	mu   sync.Mutex
-	open map[net.Conn]*connection
+	mu            sync.Mutex
+	open          map[net.Conn]*connection
+	strangerBytes int // the sum of the connections' charges
 }
 
 type connection struct {
 	net.Conn
-	clock     func() time.Duration
 	idleSince atomic.Int64 // zero while it is working
+	known     atomic.Bool  // it has shown a key or a signature
+	charge    int          // for what it sent before that; guarded by all.mu
+	all       *connections
 }
 
 // connectionKey finds a request's connection in its context.
@@ -49,12 +52,15 @@ func connectionLimit() int {
 
 // admit is an [http.Server.ConnContext].
 func (cs *connections) admit(ctx context.Context, conn net.Conn) context.Context {
-	c := &connection{Conn: conn, clock: cs.clock}
+	c := &connection{Conn: conn, all: cs}
 	c.rest()
+	if socket, ok := underTLS(conn).(metered); ok {
+		socket.Meter(c.received)
+	}
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if cs.open[conn] = c; len(cs.open) > cs.limit {
-		cs.evict()
+		cs.evict(func(*connection) bool { return true })
 	}
 	return context.WithValue(ctx, connectionKey{}, c)
 }
@@ -64,31 +70,43 @@ func (cs *connections) forgetClosed(conn net.Conn, state http.ConnState) {
 	if state == http.StateClosed {
 		cs.mu.Lock()
 		defer cs.mu.Unlock()
+		cs.forget(conn)
+	}
+}
+
+// forget needs cs.mu.
+func (cs *connections) forget(conn net.Conn) {
+	if c := cs.open[conn]; c != nil {
+		c.setCharge(0)
 		delete(cs.open, conn)
 	}
 }
 
-// evict closes several connections, so that few arrivals pay for the search.
+// evict closes several of the chosen connections, so that few arrivals pay for the search.
 // The newest goes only if all others are working. The caller holds cs.mu.
-func (cs *connections) evict() {
+func (cs *connections) evict(chosen func(*connection) bool) {
 	type candidate struct {
 		conn  net.Conn
 		since int64
 	}
 	var idle []candidate
 	for conn, c := range cs.open {
-		if since := c.idleSince.Load(); since != 0 {
+		if since := c.idleSince.Load(); since != 0 && chosen(c) {
 			idle = append(idle, candidate{conn, since})
 		}
 	}
 	slices.SortFunc(idle, func(a, b candidate) int { return cmp.Compare(a.since, b.since) })
 	for _, c := range idle[:1+len(idle)/64] {
-		delete(cs.open, c.conn)
-		if secure, ok := c.conn.(*tls.Conn); ok {
-			c.conn = secure.NetConn() // TLS's own farewell could block
-		}
-		_ = c.conn.Close()
+		cs.forget(c.conn)
+		_ = underTLS(c.conn).Close() // TLS's own farewell could block
 	}
+}
+
+func underTLS(conn net.Conn) net.Conn {
+	if secure, ok := conn.(*tls.Conn); ok {
+		return secure.NetConn()
+	}
+	return conn
 }
 
 // connectionOf returns nil for a request that did not come through [NewServer].
@@ -98,4 +116,4 @@ func connectionOf(r *http.Request) *connection {
 }
 
 func (c *connection) work() { c.idleSince.Store(0) }
-func (c *connection) rest() { c.idleSince.Store(int64(c.clock())) }
+func (c *connection) rest() { c.idleSince.Store(int64(c.all.clock())) }

@@ -13,6 +13,7 @@ const (
 	maxTxnBytes     = 16 << 20
 	maxControlBytes = 1 << 20 // of any other body
 	maxPageBytes    = 4 << 20
+	maxHeaderBytes  = 16 << 10 // twice a URL with the longest key, all escaped
 )
 
 // maxConnections is well above the calls and downloads together, so that some are always idle.

@@ -91,7 +91,7 @@ func NewServer(h http.Handler, log *slog.Logger) *http.Server {
 	server := &http.Server{
 		Handler:           h,
 		Protocols:         &protocols,
-		MaxHeaderBytes:    16 << 10, // twice a URL with the longest key, all escaped
+		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		WriteTimeout:      2 * time.Minute, // downloads lift it
@@ -157,6 +157,10 @@ func (s *server) serve(c *call, route *route) error {
 	default:
 		return route.handle(c)
 	}
+	conn := connectionOf(c.r)
+	if conn != nil {
+		conn.recognise()
+	}
 	if route.download {
 		limit = &s.downloads
 	}
@@ -164,7 +168,7 @@ func (s *server) serve(c *call, route *route) error {
 		return base.Errorf(base.Busy, "this node has too many requests in progress")
 	}
 	defer limit.give(1)
-	if conn := connectionOf(c.r); conn != nil {
+	if conn != nil {
 		conn.work()
 		defer conn.rest()
 	}

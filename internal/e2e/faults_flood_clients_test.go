@@ -150,6 +150,8 @@ func (d *deluge) stall(ctx context.Context, parts ...string) {
 func (d *deluge) noteAnswer(conn net.Conn) {
 	if resp, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil { //nolint:bodyclose // that would read it
 		d.count(resp, nil)
+	} else {
+		d.hungUp.Add(1)
 	}
 }
 
@@ -164,6 +166,19 @@ func (d *deluge) readAndStall(ctx context.Context, client int) {
 
 func (d *deluge) stallInHeader(ctx context.Context, _ int) {
 	d.stall(ctx, d.head(http.MethodGet, "/v1/tables")+"Padding: ", wideMemo[:19<<10]) // about the most that the server reads
+}
+
+// shortLines take far more memory to parse than one line of their length.
+var shortLines = sync.OnceValue(func() string {
+	var lines strings.Builder
+	for i := 0; lines.Len() < 19<<10; i++ {
+		fmt.Fprintf(&lines, "%x:\r\n", i)
+	}
+	return lines.String()
+})
+
+func (d *deluge) stallInHeaderLines(ctx context.Context, _ int) {
+	d.stall(ctx, d.head(http.MethodGet, "/v1/tables"), shortLines())
 }
 
 func (d *deluge) stallInBody(ctx context.Context, _ int) {

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"runtime"
@@ -39,17 +40,31 @@ type flood struct {
 }
 
 func TestAFloodIsRefusedInBoundedMemoryAndLosesNothing(t *testing.T) {
-	for _, f := range []flood{
-		{name: "large transactions", clients: 128, act: (*deluge).writeLarge},
-		{name: "wide rows that nobody takes", clients: 2000, act: (*deluge).readAndStall},
-	} {
-		t.Run(f.name, func(t *testing.T) {
-			f.run(t, func(d *deluge) {
-				time.Sleep(2 * time.Second)
-				await(t, "a refusal", func() bool { return d.answered(http.StatusTooManyRequests) > 0 })
+	t.Run("large transactions", func(t *testing.T) {
+		flood{clients: 128, act: (*deluge).writeLarge}.run(t, func(d *deluge) {
+			time.Sleep(2 * time.Second)
+			await(t, "a commit and a refusal", func() bool { return d.answered(200) > 0 && d.answered(429) > 0 })
+		})
+	})
+	// These clients see only their first answers, and a fast node gives all of those before any client stalls.
+	t.Run("wide rows that nobody takes", func(t *testing.T) {
+		const clients = 2000
+		flood{clients: clients, act: (*deluge).readAndStall}.run(t, func(d *deluge) {
+			time.Sleep(2 * time.Second)
+			await(t, "an answer to each", func() bool { return d.answered(200)+d.answered(429)+d.answered(503) == clients })
+			await(t, "a latecomer's refusal", func() bool {
+				return d.send(0, http.MethodGet, "/v1/tables/wide/row?id=0", "", io.Discard) == 429
 			})
 		})
-	}
+	})
+}
+
+// Without a budget for strangers, these headers take a node to 1.6 GiB.
+func TestHeadersOfShortLinesAreHeldInBoundedMemory(t *testing.T) {
+	const clients = 6000
+	flood{clients: clients, act: (*deluge).stallInHeaderLines}.run(t, func(d *deluge) {
+		await(t, "the node to hang up on most", func() bool { return d.hungUp.Load() > clients*3/4 })
+	})
 }
 
 // TestEveryFlood logs the figures for the docs. It runs only if TIDEMARK_FLOOD says how long each lasts, as in 15s.
@@ -74,6 +89,7 @@ func TestEveryFlood(t *testing.T) {
 		{name: "wide reads", clients: 4000, act: (*deluge).readWide},
 		{name: "wide rows that nobody takes", clients: 4000, act: (*deluge).readAndStall},
 		{name: "endless headers", clients: 15000, act: (*deluge).stallInHeader},
+		{name: "endless headers of short lines", clients: 15000, act: (*deluge).stallInHeaderLines},
 		{name: "slow bodies", clients: 4000, act: (*deluge).stallInBody},
 	} {
 		t.Run(f.name, func(t *testing.T) { f.run(t, func(*deluge) { time.Sleep(length) }) })
@@ -86,6 +102,7 @@ type deluge struct {
 	targets []*localcluster.Node
 	http    *http.Transport
 	added   [accountRows]atomic.Int64 // by acknowledged transactions
+	hungUp  atomic.Int64              // on clients that stalled
 
 	mu      sync.Mutex
 	answers map[int]int // by status, or 0 for none

@@ -54,7 +54,7 @@ func (t *Transport) route(raw net.Conn, users *handoff) {
 	case err != nil:
 		raw.Close()
 	case len(first) == 0 || first[0] != magic[0]:
-		users.give(&sniffedConn{raw, first})
+		users.give(&sniffedConn{Conn: raw, unread: first})
 	default:
 		t.acceptPeer(raw, first)
 	}
@@ -143,16 +143,24 @@ func (h *handoff) Addr() net.Addr { return h.addr }
 type sniffedConn struct {
 	net.Conn
 	unread []byte
+	meter  func(bytes int)
 }
 
-func (c *sniffedConn) Read(p []byte) (int, error) {
+func (c *sniffedConn) Read(p []byte) (n int, err error) {
 	if len(c.unread) == 0 {
-		return c.Conn.Read(p)
+		n, err = c.Conn.Read(p)
+	} else {
+		n = copy(p, c.unread)
+		c.unread = c.unread[n:]
 	}
-	n := copy(p, c.unread)
-	c.unread = c.unread[n:]
-	return n, nil
+	if c.meter != nil {
+		c.meter(n)
+	}
+	return n, err
 }
+
+// Meter has count told of the bytes of each read. Call it before the first.
+func (c *sniffedConn) Meter(count func(bytes int)) { c.meter = count }
 
 // NetConn returns the connection underneath, for setting socket options.
 func (c *sniffedConn) NetConn() net.Conn { return c.Conn }
