@@ -60,7 +60,7 @@ const (
 	firstShare = 0.3
 	// Sending costs the kernel too, and the least share would fill a gigabit link. So a share may fall
 	// further, and then applies to sending alone: to leastSend for any harm, and to leastWire if the network suffers.
-	leastSend, leastWire, firstWire = 0.05, 0.001, 0.015
+	leastSend, leastWire = 0.05, 0.001
 	// crowdedPeriods in a row near the least share mean that there is no room for another export.
 	crowdedPeriods = 100
 )
@@ -153,7 +153,7 @@ func (s *steering) learn(o observation) {
 // first returns the share to begin with. A link that is overfilled takes long to drain, so sending starts gently.
 func (s *steering) first() float64 {
 	if s.base[Peer] > 0 {
-		return firstWire
+		return leastSend
 	}
 	return firstShare
 }
