@@ -98,3 +98,30 @@ Three nodes and all clients shared one link of 1 Gbit/s, with a plain queue of 2
 Only sending falls that far, and only while round trips to peers rise by more than waiting for the CPU explains. Otherwise a
 noisy machine would bring exports to a stop. The worst window is the first, in which the share overshoots once. Even afterwards the
 promise does not hold on such a link: one slice takes a millisecond to leave. A single node has no peers, and cannot see its link fill.
+
+## On 16 machines
+
+The reference load, 50 million rows, 40 partners at once. Each line is one run, and the hosts grew busier from one to the next,
+as the baselines show. Without exports, the worst 5 s were up to 1.6 times the baseline.
+
+| Sending's least share | Longest wait | Read p99 without exports | Over the night | Worst 5 s |
+|---|---|---|---|---|
+| 100 MB/s (`9893dcf`) | 181 s | 6.8 ms | 2.2x | 3.1x |
+| 25 MB/s, and a second choice of node (`94b32d8`) | Stopped, on course for 800 s | | | |
+| The same, making up for false alarms (`053786c`) | 351 s | 9.8 ms | 1.9x | 2.5x |
+| 50 MB/s, and a second choice only if the home lags (`c265e29`) | 199 s | 16.8 ms | 1.5x | 2.2x |
+
+- **The least share had been doing the steering.** Each of four signals is over its margin now and then with no exports at all. Together
+  that was more than the one period in five that the controller aimed for, so every share sank to the floor, wherever that was.
+  It now counts those alarms while work rests, and aims for one in five beyond them. A model with such noise gets 9% of its room without that.
+- **The slowest node sets everyone's pace,** because a copy is written in order. At 351 s the mean share was six times what was used.
+  `pull` now takes a piece from a second node if its home lags. Choosing by the count of pieces on their way also moved pieces off healthy nodes.
+- **Half the speed did not buy half the harm.** p99 was 1.4 to 1.9 times its baseline in the first seconds, when little was sent and every node rendered
+  ahead. Holding the instant for 25 s with no download cost nothing. We suspect that idle priority means little where the cores are
+  themselves shared with other guests, but have not shown it.
+- **Not tried:** charging the worker's rendering in full when the host steals time; homes in proportion to nodes' shares.
+
+## Forty instants under many writes
+
+On five local processes with 10,000 row writes a second, 40 instants in 60 s re-rendered about half of their blocks, and the last partner waited 128 s
+(`94b32d8`). That is the case in which [row patches](sharing-scans.md) should win by far, and they are not built.
