@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -52,7 +53,7 @@ func (n *Node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timesta
 // so as to leave no locks behind, but makes no other.
 func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, error) {
 	req.Wanted = func() bool { return client.Err() == nil }
-	if err := n.checkRoom(req); err != nil {
+	if err := cmp.Or(n.checkRoom(req), n.checkBacklogs(req)); err != nil {
 		return 0, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), commitTime)
@@ -61,6 +62,17 @@ func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, 
 	ts, err := n.member.Load().coordinator.Commit(ctx, req)
 	n.governor.Observe(governor.Commit, time.Since(began))
 	return ts, err
+}
+
+// checkBacklogs refuses a transaction that would only queue at a leader that cannot keep up.
+func (n *Node) checkBacklogs(req txn.Request) error {
+	swamped := n.member.Load().router.Swamped()
+	for i := 0; len(swamped) > 0 && i < len(req.Ops); i++ {
+		if r, _ := n.ranges.Find(req.Ops[i].Key); slices.Contains(swamped, r.Leader) {
+			return base.Errorf(base.Busy, "node %d has more writes than it can keep up with", r.Leader)
+		}
+	}
+	return nil
 }
 
 // checkRoom refuses a transaction that a range could not store on a majority of its disks.

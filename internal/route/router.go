@@ -28,7 +28,8 @@ type Router struct {
 	host *replica.Host
 	book *peer.Book
 
-	reading *semaphore.Weighted
+	reading  *semaphore.Weighted
+	backlogs backlogs
 }
 
 // New returns a router.
@@ -66,13 +67,16 @@ func (r *Router) pick(c *call) base.NodeID {
 
 // try asks one node, and calls done once with its response.
 func (r *Router) try(c *call, done func(response)) {
+	node := r.pick(c)
+	if c.Action == actCommand {
+		done = r.counting(node, done)
+	}
 	learn := func(resp response) {
 		if resp.Hint != nil {
 			r.Map.Update(*resp.Hint)
 		}
 		done(resp)
 	}
-	node := r.pick(c)
 	addr := r.book.Addr(node)
 	switch {
 	case node == r.host.Node:
