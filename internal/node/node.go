@@ -97,6 +97,7 @@ func Run(ctx context.Context, cfg Config) error {
 	n := &Node{Config: cfg, metrics: prometheus.NewRegistry(), foundings: make(chan founding), joined: make(chan struct{})}
 	ctx, n.quit = context.WithCancel(ctx)
 	defer n.quit()
+	reserveDescriptors()
 	var err error
 	if n.folder, err = openFolder(cfg.Dir); err != nil {
 		return err
