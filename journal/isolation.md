@@ -97,7 +97,8 @@ Three nodes and all clients shared one link of 1 Gbit/s, with a plain queue of 2
 
 Only sending falls that far, and only while round trips to peers rise by more than waiting for the CPU explains. Otherwise a
 noisy machine would bring exports to a stop. The worst window is the first, in which the share overshoots once. Even afterwards the
-promise does not hold on such a link: one slice takes a millisecond to leave. A single node has no peers, and cannot see its link fill.
+promise does not hold on such a link: one slice takes a millisecond to leave. Those runs began at 40 and 15 MB/s a node; it now begins at 50, since
+from 15 the 16 machines took most of a minute to reach their pace. A single node has no peers, and cannot see its link fill.
 
 ## On 16 machines
 

@@ -99,3 +99,13 @@ read p99 was 7 to 9 ms against 5.7, a little over 1.5 times at worst.
 - **Leaders that show a commit before its round ends** save as much. Reads would then depend on a leader's memory, and a new leader would have to hold back reads of locked keys.
 - **Leaders off slow nodes.** The planner counts requests, now the oracle's too, but not what they cost. The busiest machines were 70% busy where
   others were 45%, and a commit waits for the slowest of its ranges. This is the next thing to try, with a measure of speed that exports do not disturb.
+
+## Falling behind for good
+
+Sixteen machines were restarted, and given 37,500 uniform row writes a second on 50 million rows at once. With cold caches the median write
+took 6 s before any export began, and the cluster never caught up: 13% of the transactions committed in time, and hardly any were refused.
+Warm, 15 machines held the same load. Limits on what one node takes in had not seen it, because the queue stood at other nodes' leaders.
+
+A coordinator now counts its unanswered commands for each leader, and answers 429 for one that is both slow and far behind. A dead leader gives no
+slow answers, so a failover is still waited for. From cold at 60,000 a second, 5,100 transactions a second then committed in time, where about 1,100 had.
+The two runs differ in their rates and their numbers of clients, so that is no clean comparison.

@@ -75,8 +75,9 @@ So the rush takes 1.4 times as long as it did, and 1.6 times the CPU, and does l
 ## Where the gap is
 
 - **Short stalls spoil the rush.** In the three runs just above (`-series`), most half seconds had a read p99 under 1.1 ms. But the
-  first had 13, 51 and 10 ms, and later ones here and there reached 33, 17 and 6. We have not found the cause. Nights with curl,
-  which were never a server's first, had no bad window.
+  first had 13, 51 and 10 ms, and later ones here and there reached 33, 17 and 6. Nights with curl, which were never a server's
+  first, had no bad window. That pointed at the kernel doubling the table of open files, while `socketpair` kept its Go processor.
+  The node now grows the table as it starts (`732b254`), and [performance](../docs/performance.md) has the rush since then.
 - **Writes start from a worse place.** Their ratio looks better than PostgreSQL's only because their p99 without exports is 8 ms
   against its 1. During a rush it is about 10 ms against its 6. At `baseline` it was 4 ms without exports.
 - **The saving is all in sharing.** One export alone costs as much CPU as PostgreSQL's. Forty instants share less than one
