@@ -116,7 +116,7 @@ func (s *steering) step(o observation) float64 {
 	case o.used > leastShare/2 || o.used > 0 && s.queueing(o) > 1: // a slow link itself keeps used low
 		s.adjust(o)
 	}
-	if s.pinched++; !o.throttled || s.share > 1.5*leastSend || s.share < leastSend && s.share > 1.5*leastWire {
+	if s.pinched++; !o.throttled || s.starting || s.share > 1.5*leastSend || s.share < leastSend && s.share > 1.5*leastWire {
 		s.pinched = 0
 	}
 	every := int64(restEvery)

@@ -157,6 +157,19 @@ func TestItFindsASlowLink(t *testing.T) {
 	})
 }
 
+// Partners on thin links always have a slice waiting, but never use the share, so it stays where it began.
+func TestLightWorkThatDoesNoHarmIsNotCrowding(t *testing.T) {
+	eachPlant(t, 1, func(p *plant) {
+		for range 2 * crowdedPeriods {
+			p.serial++
+			o := observation{serial: p.serial, live: true, used: leastShare / 4, throttled: true, latency: p.steering.base}
+			if p.step(o); p.crowded() {
+				t.Fatal("a node with room to spare refuses exports")
+			}
+		}
+	})
+}
+
 func TestAShareThatIsNotUsedDoesNotGrow(t *testing.T) {
 	eachPlant(t, 1, func(p *plant) {
 		p.demand = 0.5
