@@ -97,10 +97,7 @@ func (p *pinner) add(w *wish) bool {
 		return false
 	}
 	p.waiting = append(p.waiting, w)
-	select {
-	case p.wake <- struct{}{}:
-	default:
-	}
+	wait.Signal(p.wake)
 	return true
 }
 

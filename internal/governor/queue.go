@@ -81,10 +81,7 @@ func (q *queue) wait(ctx context.Context, party Party, cost time.Duration) error
 }
 
 func (q *queue) wake() {
-	select {
-	case q.nudge <- struct{}{}:
-	default:
-	}
+	wait.Signal(q.nudge)
 }
 
 // refill reports whether there is credit for more work.

@@ -69,10 +69,7 @@ func (p *Process) Close() {
 
 // Spell returns a context that lasts while the child is fit for work. It may have ended already.
 func (p *Process) Spell() context.Context {
-	select {
-	case p.wanted <- struct{}{}:
-	default:
-	}
+	wait.Signal(p.wanted)
 	<-p.tried
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/control"
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -42,10 +43,7 @@ func (b *briefing) init() {
 }
 
 func (b *briefing) request() {
-	select {
-	case b.wanted <- struct{}{}:
-	default:
-	}
+	wait.Signal(b.wanted)
 }
 
 var errCutOff = base.Errorf(base.Unavailable, "the node has not heard from the meta group lately")

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/ranges"
 	"github.com/quarrytide/tidemark/internal/replica"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -63,10 +64,7 @@ func (k *keeper) init(m *member) { k.member, k.nudged = m, make(chan struct{}, 1
 
 // nudge asks for a round, and a survey, now.
 func (k *keeper) nudge() {
-	select {
-	case k.nudged <- struct{}{}:
-	default:
-	}
+	wait.Signal(k.nudged)
 }
 
 func (k *keeper) run() {

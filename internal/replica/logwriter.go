@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/raftlog"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -120,10 +121,7 @@ func (w *logWriter) runSome(jobs []logJob) int {
 		w.slowInRow.Store(0)
 	}
 	if w.host.logIsLong() {
-		select {
-		case w.grown <- struct{}{}:
-		default:
-		}
+		wait.Signal(w.grown)
 	}
 	clear(w.writes)
 	w.writes = w.writes[:0]

@@ -1,6 +1,10 @@
 package replica
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/quarrytide/tidemark/internal/wait"
+)
 
 // queue hands items to one consumer, which takes all that have gathered at once.
 // It never blocks a producer; what it holds is bounded by Raft's flow control.
@@ -19,10 +23,7 @@ func (q *queue[T]) push(items ...T) {
 	q.items = append(q.items, items...)
 	q.mu.Unlock()
 	if wake {
-		select {
-		case q.ready <- struct{}{}:
-		default:
-		}
+		wait.Signal(q.ready)
 	}
 }
 

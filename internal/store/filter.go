@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -71,10 +72,7 @@ func (f *repeatFilter) add(hashes []uint64) {
 	if f.surveying {
 		f.meanwhile = append(f.meanwhile, hashes...)
 	} else if f.room -= len(hashes); f.room < 0 {
-		select {
-		case f.full <- struct{}{}:
-		default:
-		}
+		wait.Signal(f.full)
 	}
 }
 

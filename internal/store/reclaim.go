@@ -70,10 +70,7 @@ func (r *reclaimer) note(deleted []machine.Interval) {
 }
 
 func (r *reclaimer) nudge() {
-	select {
-	case r.wake <- struct{}{}:
-	default:
-	}
+	wait.Signal(r.wake)
 }
 
 func (r *reclaimer) round(ctx context.Context) {

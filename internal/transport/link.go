@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -66,7 +68,7 @@ func (l *link) sendLocked(h header, body []byte, limit int) error {
 	}
 	if len(l.queue) == 0 {
 		l.used.Store(true)
-		signal(l.wake)
+		wait.Signal(l.wake)
 	}
 	l.queue = appendFrame(l.queue, h, body)
 	l.frames++
@@ -210,7 +212,7 @@ func (l *link) close(cause error) {
 	l.calls, l.queue = calls{}, nil
 	l.mu.Unlock()
 
-	signal(l.wake)
+	wait.Signal(l.wake)
 	if c := l.conn.Load(); c != nil {
 		c.socket.Close()
 	}

@@ -3,6 +3,8 @@ package transport
 import (
 	"errors"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -129,7 +131,7 @@ func (l *link) tick() {
 	if ask || l.pings.echo != 0 {
 		// On a link in use, the ping waits up to one tick for a write to ride on.
 		if l.pings.due || !used {
-			signal(l.wake)
+			wait.Signal(l.wake)
 		}
 		l.pings.due, l.pings.ask = true, ask
 	}

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -134,7 +136,7 @@ func (t *Transport) serve(addr string, c *conn) (*link, error) {
 		return nil, errClosed
 	}
 	if p := t.peers[addr]; p != nil {
-		signal(p.redial)
+		wait.Signal(p.redial)
 	}
 	l := t.newLinkLocked(addr)
 	l.conn.Store(c)
@@ -171,7 +173,7 @@ func (t *Transport) startDialingLocked(p *peer, delay time.Duration) {
 	switch {
 	case p.connected():
 	case p.dialing:
-		signal(p.redial)
+		wait.Signal(p.redial)
 	default:
 		p.dialing = true
 		t.workers.Go(func() { t.keepDialing(p, delay) })

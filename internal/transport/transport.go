@@ -236,11 +236,3 @@ func (t *Transport) sleep(d time.Duration, wake <-chan struct{}) bool {
 	}
 	return t.ctx.Err() == nil
 }
-
-// signal leaves a wake-up in a channel of capacity one.
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}

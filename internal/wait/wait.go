@@ -1,4 +1,4 @@
-// Package wait is sleeping: until a context ends, or more precisely than Go's timers can.
+// Package wait is sleeping and waking: until a context ends, or more precisely than Go's timers can.
 package wait
 
 import (
@@ -13,4 +13,12 @@ func For(ctx context.Context, d time.Duration) error {
 	case <-time.After(d):
 	}
 	return context.Cause(ctx)
+}
+
+// Signal wakes whoever waits on a channel with room for one, now or when they next look. It never blocks.
+func Signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }
