@@ -46,3 +46,13 @@ The cache held 69 MB for the 249 MB file.
 | Cached, beside 400 newly stalled connections, which with it added 91 MiB to the node | 2.4 s | 1.3 s |
 
 A resume at a random offset took at most 57 ms to its first byte (20 tries, most not cached).
+
+## Borrowing
+
+A client that reads the whole file through one node gets most pieces from other homes. Each such client used to cause a transfer
+of its own, and the worker could not send a piece that was only in the node's memory. So the node now keeps what it fetches in a second
+cache, of up to 256 MiB for 10 s (`d0c1fdd`). Putting those pieces in the main cache would have pushed out the node's own.
+
+Forty uncompressed streams from five local processes then took 44 s, with read p99 at 1.4 times its baseline in the worst 5 s.
+There is no run without borrowing to set beside that. We expected a piece to be borrowed once for each node, but when `pull` moved
+pieces freely between nodes, partners drifted apart, and the traffic between nodes came to about 8% of what they were sent.
