@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
@@ -92,20 +93,13 @@ func startFake(t *testing.T, b bugs) client.Config {
 
 var errNoAnswer = errors.New("no answer")
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func body[T any](r *http.Request) (v T) {
 	err := json.NewDecoder(r.Body).Decode(&v)
-	return must(v, err)
+	return must.Get(v, err)
 }
 
 func (f *fake) createTable(r *http.Request) (any, error) {
-	f.table = must(schema.Compile(body[client.Table](r)))
+	f.table = must.Get(schema.Compile(body[client.Table](r)))
 	return f.getTable(r)
 }
 
@@ -117,7 +111,7 @@ func (f *fake) getTable(*http.Request) (any, error) {
 }
 
 func (f *fake) get(r *http.Request) (any, error) {
-	row := f.rows[string(must(f.table.ParseKeyQuery(r.URL.Query())))]
+	row := f.rows[string(must.Get(f.table.ParseKeyQuery(r.URL.Query())))]
 	if row == nil {
 		return nil, base.Errorf(base.RowNotFound, "no row")
 	}
@@ -143,15 +137,15 @@ func (f *fake) commit(r *http.Request) (any, error) {
 		ops = nil
 	}
 	for _, op := range ops {
-		key := string(must(f.table.RoutingKey(append(op.Key, op.Row...))))
+		key := string(must.Get(f.table.RoutingKey(append(op.Key, op.Row...))))
 		switch old := f.rows[key]; op.Op {
 		case "put":
-			f.rows[key] = &fakeRow{must(f.table.ParseRow(nil, op.Row)), f.now, old}
+			f.rows[key] = &fakeRow{must.Get(f.table.ParseRow(nil, op.Row)), f.now, old}
 		case "delete":
 			delete(f.rows, key)
 		case "add":
 			column, delta, err := f.table.ParseDelta(op.Column, op.Delta)
-			n, _ := f.table.Number(old.row, must(column, err))
+			n, _ := f.table.Number(old.row, must.Get(column, err))
 			n, _ = f.table.Sum(column, n, delta)
 			f.rows[key], f.lastAdd = &fakeRow{f.table.WithNumber(old.row, column, n), f.now, old}, key
 		}
@@ -189,9 +183,9 @@ func (f *fake) export(r *http.Request) (any, error) {
 func checksum(lines []byte) string { return fmt.Sprintf("%016x", schema.Checksum(lines)) }
 
 func (f *fake) pieces(r *http.Request) (any, error) {
-	offset := must(strconv.ParseInt(r.FormValue("offset"), 10, 64))
+	offset := must.Get(strconv.ParseInt(r.FormValue("offset"), 10, 64))
 	var pieces []client.Piece
-	lines := slices.Collect(bytes.Lines(f.files[must(strconv.Atoi(r.PathValue("id")))][offset:]))
+	lines := slices.Collect(bytes.Lines(f.files[must.Get(strconv.Atoi(r.PathValue("id")))][offset:]))
 	for run := range slices.Chunk(lines, 100) {
 		piece := bytes.Join(run, nil)
 		pieces = append(pieces, client.Piece{Offset: offset, Bytes: int64(len(piece)), Checksum: checksum(piece), Node: f.url})
@@ -202,10 +196,10 @@ func (f *fake) pieces(r *http.Request) (any, error) {
 
 func (f *fake) download(w http.ResponseWriter, r *http.Request) {
 	f.mu.Lock()
-	file := f.files[must(strconv.Atoi(r.PathValue("id")))]
+	file := f.files[must.Get(strconv.Atoi(r.PathValue("id")))]
 	f.mu.Unlock()
 	if strings.Contains(r.URL.RawQuery, "length=") {
-		file = file[must(strconv.Atoi(r.FormValue("offset"))):][:must(strconv.Atoi(r.FormValue("length")))]
+		file = file[must.Get(strconv.Atoi(r.FormValue("offset"))):][:must.Get(strconv.Atoi(r.FormValue("length")))]
 	}
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(file))
 }

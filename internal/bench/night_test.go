@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/ledger"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 func shortNight() Config {
@@ -132,7 +133,7 @@ func TestWorkersShareANight(t *testing.T) {
 	t.Parallel()
 	cfg, cluster := shortNight(), startFake(t, bugs{})
 	cfg.Workers, cfg.Partners.Count = 4, 3
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	env := func(i int) Env { return Env{Cluster: cluster, Worker: i, Listener: l, Coordinator: l.Addr().String()} }
 
 	var wg sync.WaitGroup

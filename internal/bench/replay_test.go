@@ -10,10 +10,11 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/ledger"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 func testLedger(rows int64) *ledger.Ledger {
-	return must(ledger.New(ledger.Spec{Seed: 7, Rows: rows, Width: 256, Key: ledger.IntKey}))
+	return must.Get(ledger.New(ledger.Spec{Seed: 7, Rows: rows, Width: 256, Key: ledger.IntKey}))
 }
 
 // history returns transactions, the nth of which has timestamp n+1.
@@ -61,7 +62,7 @@ func TestReplayEqualsANaiveTable(t *testing.T) {
 		}
 		var d digester
 		for part := range slices.Chunk(file, 1+rng.IntN(700)) {
-			must(d.Write(part))
+			must.Get(d.Write(part))
 		}
 		want[at], wanted[at] = d.digest(), true
 	}
@@ -75,7 +76,7 @@ func TestDigestsTellFilesApart(t *testing.T) {
 	seen := map[Digest]string{}
 	for _, file := range []string{"", "\n", "a", "a\n", "a\nb", "a\nb\n", "b\na\n", "ab\n\n", "a\nb\nc\n", "c\nb\na\n", "b\nc\na\n"} {
 		var d digester
-		must(d.Write([]byte(file)))
+		must.Get(d.Write([]byte(file)))
 		if other, ok := seen[d.digest()]; ok {
 			t.Errorf("%q and %q have the same digest", file, other)
 		}

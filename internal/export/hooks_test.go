@@ -1,6 +1,10 @@
 package export
 
-import "time"
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/must"
+)
 
 // SetMaxWait shortens how long a client is kept waiting.
 func (s *Service) SetMaxWait(d time.Duration) { s.maxWait = d }
@@ -30,4 +34,4 @@ func (s *Service) CoolCache() {
 }
 
 // PruneAfter does what a sweep would if so much time passed.
-func (s *Service) PruneAfter(d time.Duration) { s.prune(must(s.source.View()), time.Now().Add(d)) }
+func (s *Service) PruneAfter(d time.Duration) { s.prune(must.Get(s.source.View()), time.Now().Add(d)) }

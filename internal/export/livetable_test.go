@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/ledger"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/ranges"
 	"github.com/quarrytide/tidemark/internal/schema"
 	"github.com/quarrytide/tidemark/internal/store"
@@ -49,23 +50,16 @@ type pinned struct {
 	rows map[int64]ledger.Row
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func newLiveTable(t testing.TB, spec ledger.Spec, segmentBytes, cacheBytes int64) *liveTable {
 	quiet := slog.New(slog.DiscardHandler)
-	l := &liveTable{t: t, ledger: must(ledger.New(spec)), rows: map[int64]ledger.Row{}}
+	l := &liveTable{t: t, ledger: must.Get(ledger.New(spec)), rows: map[int64]ledger.Row{}}
 	definition := l.ledger.Table("ledger")
-	l.schema = must(schema.Compile(definition))
-	l.db = must(store.Open(store.Config{FS: vfs.NewMem(), CacheBytes: 512 << 20, Logger: quiet, Fail: func(err error) { panic(err) }}))
+	l.schema = must.Get(schema.Compile(definition))
+	l.db = must.Get(store.Open(store.Config{FS: vfs.NewMem(), CacheBytes: 512 << 20, Logger: quiet, Fail: func(err error) { panic(err) }}))
 	t.Cleanup(func() { l.db.Close() })
 	l.buffer = l.db.NewBuffer()
 	descriptor := base.Descriptor{ID: 2, Span: base.TableSpan(liveTableID), Replicas: []base.Replica{{ID: base.NewReplicaID(1, 1)}}}
-	l.rng = must(ranges.Open(ranges.EmptyState(descriptor, definition, segmentBytes), l.buffer))
+	l.rng = must.Get(ranges.Open(ranges.EmptyState(descriptor, definition, segmentBytes), l.buffer))
 
 	mux := http.NewServeMux()
 	server := httptest.NewServer(mux)
@@ -75,7 +69,7 @@ func newLiveTable(t testing.TB, spec ledger.Spec, segmentBytes, cacheBytes int64
 		Nodes:  []meta.Node{{ID: 1, Addr: server.Listener.Addr().String()}},
 	})
 	start := func(id base.NodeID, mux *http.ServeMux) *Service {
-		s := must(New(Config{
+		s := must.Get(New(Config{
 			Source: liveNode{liveTable: l, id: id}, Peers: server.Client(), Mux: mux,
 			CacheDir: t.TempDir(), CacheBytes: cacheBytes, Logger: quiet,
 		}))
@@ -103,7 +97,7 @@ func (l *liveTable) apply(c ranges.Command) {
 }
 
 func (l *liveTable) key(id int64) base.Key {
-	return base.RowKey(liveTableID, must(l.schema.ParseKey(l.ledger.AppendKey(nil, id))))
+	return base.RowKey(liveTableID, must.Get(l.schema.ParseKey(l.ledger.AppendKey(nil, id))))
 }
 
 func (l *liveTable) write(id int64, row schema.Row) {
@@ -113,7 +107,7 @@ func (l *liveTable) write(id int64, row schema.Row) {
 
 func (l *liveTable) put(row ledger.Row) {
 	l.rows[row.ID] = row
-	l.write(row.ID, must(l.schema.ParseRow(nil, l.ledger.AppendJSON(nil, row))))
+	l.write(row.ID, must.Get(l.schema.ParseRow(nil, l.ledger.AppendJSON(nil, row))))
 }
 
 func (l *liveTable) delete(id int64) {
@@ -161,7 +155,7 @@ func (l *liveTable) export(s *Service, ts base.Timestamp, format base.Format) (t
 		}
 		for rest := b.frames; len(rest) > 0; {
 			frame, plainLen, next := rest.cut()
-			text, rest = must(s.codec.appendPlain(text, frame, plainLen)), next
+			text, rest = must.Get(s.codec.appendPlain(text, frame, plainLen)), next
 		}
 		b.release()
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/ledger"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 func narrowRows(rows int64) ledger.Spec {
@@ -94,12 +95,12 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 	}
 }
 
-func cacheFiles(s *Service) []string { return must(filepath.Glob(s.cache.prefix + "*")) }
+func cacheFiles(s *Service) []string { return must.Get(filepath.Glob(s.cache.prefix + "*")) }
 
 func cacheOnDisk(t *testing.T, s *Service) (total int64) {
 	t.Helper()
 	for _, name := range cacheFiles(s) {
-		total += must(os.Stat(name)).Size()
+		total += must.Get(os.Stat(name)).Size()
 	}
 	return total
 }
@@ -187,7 +188,7 @@ func TestDamagedRenderingIsNotBuiltOn(t *testing.T) {
 	l := newLiveTable(t, narrowRows(1000), 1<<20, 1<<30)
 	l.check(l.holder, l.remember(l.pin(nil)), base.NDJSON)
 	for _, name := range cacheFiles(l.holder) {
-		content := must(os.ReadFile(name))
+		content := must.Get(os.ReadFile(name))
 		content[len(content)/2] ^= 1
 		if err := os.WriteFile(name, content, 0o600); err != nil {
 			t.Fatal(err)
@@ -202,8 +203,8 @@ func TestSharedPieceOutlastsTheCache(t *testing.T) {
 	l := newLiveTable(t, narrowRows(1000), 1<<20, 1<<30)
 	s, p := l.holder, l.remember(l.pin(nil))
 	req, first, second := l.requests(p.ts, base.NDJSON)[0], s.reading.tryGet(), s.reading.tryGet()
-	must(s.obtain(t.Context(), s.cache, s.fill, req, first, false))
-	must(s.obtain(t.Context(), s.cache, s.fill, req, second, false))
+	must.Get(s.obtain(t.Context(), s.cache, s.fill, req, first, false))
+	must.Get(s.obtain(t.Context(), s.cache, s.fill, req, second, false))
 	if read := l.spent(fromCache); read > 0 {
 		t.Errorf("read %d bytes from the disk for a piece that was in memory", read)
 	}
@@ -228,7 +229,7 @@ func BenchmarkNextInstant(b *testing.B) {
 	render := func(ts base.Timestamp) (packed int) {
 		for _, req := range l.requests(ts, base.NDJSON) {
 			buf := l.holder.reading.tryGet()
-			must(l.holder.obtain(b.Context(), l.holder.cache, l.holder.fill, req, buf, false))
+			must.Get(l.holder.obtain(b.Context(), l.holder.cache, l.holder.fill, req, buf, false))
 			packed += len(buf.frames)
 			buf.release()
 		}

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 func TestUnpackerSharesFramesAndConfusesNone(t *testing.T) {
 	t.Parallel()
-	u := unpacker{codec: must(newCodec())}
+	u := unpacker{codec: must.Get(newCodec())}
 	unpack := func(i int) (worked bool) {
 		want := fmt.Appendf(nil, "row %8d\n", i)
 		got, worked, err := u.appendPlain([]byte("before"), u.codec.encoder.EncodeAll(want, nil), int64(len(want)))

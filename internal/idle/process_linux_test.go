@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/must"
 	"golang.org/x/sys/unix"
 )
 
@@ -36,13 +37,6 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func startProcess(t *testing.T) *Process {
 	p := New(slog.New(slog.DiscardHandler), childArg)
 	t.Cleanup(p.Close)
@@ -63,10 +57,10 @@ func ask(p *Process) int {
 }
 
 func connect(t *testing.T) (client net.Conn, server *net.TCPConn) {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	client = must(net.Dial("tcp", listener.Addr().String()))
-	server = must(listener.Accept()).(*net.TCPConn)
+	client = must.Get(net.Dial("tcp", listener.Addr().String()))
+	server = must.Get(listener.Accept()).(*net.TCPConn)
 	t.Cleanup(func() { _, _ = client.Close(), server.Close() })
 	return client, server
 }
@@ -78,7 +72,7 @@ func TestASocketIsTakenBackFromAChildThatDoesNotRun(t *testing.T) {
 	pid := ask(p)
 	stop(t, pid)
 	p.Spell()
-	job := must(p.Dial(server))
+	job := must.Get(p.Dial(server))
 	if answer, err := io.ReadAll(job); !errors.Is(err, os.ErrClosed) {
 		t.Fatalf("the job ended with %q and %v", answer, err)
 	}
@@ -88,7 +82,7 @@ func TestASocketIsTakenBackFromAChildThatDoesNotRun(t *testing.T) {
 	if err := errors.Join(server.Close(), syscall.Kill(pid, syscall.SIGCONT)); err != nil {
 		t.Fatal(err)
 	}
-	if got := must(io.ReadAll(client)); len(got) > 0 {
+	if got := must.Get(io.ReadAll(client)); len(got) > 0 {
 		t.Errorf("after the recall, the client got %q", got)
 	}
 }
@@ -106,18 +100,18 @@ func TestEveryThreadIsIdleAndCanWriteToALentSocket(t *testing.T) {
 	p, pid := startProcess(t), 0
 	for written := false; !written; { // a busy machine may have the loan recalled first
 		ask(p)
-		job := must(p.Dial(server))
+		job := must.Get(p.Dial(server))
 		answer, _ := io.ReadAll(job)
 		_ = job.Close()
 		mark, recalled := job.Recalled()
 		pid, _ = strconv.Atoi(string(answer))
 		written = recalled && mark == 7 && pid != 0
 	}
-	if got := must(bufio.NewReader(client).ReadString('\n')); got != "from the child\n" {
+	if got := must.Get(bufio.NewReader(client).ReadString('\n')); got != "from the child\n" {
 		t.Errorf("the client got %q", got)
 	}
-	for _, thread := range must(os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))) {
-		if attr := must(unix.SchedGetAttr(must(strconv.Atoi(thread.Name())), 0)); attr.Policy != unix.SCHED_IDLE {
+	for _, thread := range must.Get(os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))) {
+		if attr := must.Get(unix.SchedGetAttr(must.Get(strconv.Atoi(thread.Name())), 0)); attr.Policy != unix.SCHED_IDLE {
 			t.Errorf("thread %s has policy %d", thread.Name(), attr.Policy)
 		}
 	}
@@ -135,7 +129,7 @@ func TestAChildThatDoesNotRunLosesItsSpellAndIsReplacedWhenItDies(t *testing.T) 
 	p := startProcess(t)
 	first := ask(p)
 	stop(t, first)
-	job := must(p.Dial(nil)) // which keeps the pings going
+	job := must.Get(p.Dial(nil)) // which keeps the pings going
 	defer job.Close()
 	select {
 	case <-p.Spell().Done():

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
@@ -30,13 +31,6 @@ type fakeCluster struct {
 	commits [][]int  // the ranges that each touched
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 // newCluster takes columns such as "*id int64" (in the key) and "memo string?" (nullable).
 func newCluster(columns ...string) *fakeCluster {
 	def := schema.Definition{Name: "t"}
@@ -49,7 +43,7 @@ func newCluster(columns ...string) *fakeCluster {
 			def.PrimaryKey = append(def.PrimaryKey, c[:space])
 		}
 	}
-	return &fakeCluster{table: must(schema.Compile(def)), rows: map[string]schema.Row{}}
+	return &fakeCluster{table: must.Get(schema.Compile(def)), rows: map[string]schema.Row{}}
 }
 
 func (c *fakeCluster) Table(context.Context, string) (client.Table, error) {
@@ -83,7 +77,7 @@ func (c *fakeCluster) SplitTable(_ context.Context, _ string, keys []json.RawMes
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, key := range keys {
-		c.starts = append(c.starts, string(must(c.table.ParseKey(key))))
+		c.starts = append(c.starts, string(must.Get(c.table.ParseKey(key))))
 	}
 	slices.Sort(c.starts)
 	return nil
@@ -104,7 +98,7 @@ func (c *fakeCluster) Commit(_ context.Context, ops ...client.Op) (client.Timest
 	defer c.mu.Unlock()
 	touched := map[int]bool{}
 	for _, op := range ops {
-		row := must(c.table.ParseRow(nil, op.Row))
+		row := must.Get(c.table.ParseRow(nil, op.Row))
 		key := string(c.table.AppendKey(nil, row))
 		c.rows[key], touched[c.rangeOf(key)] = row, true
 	}
@@ -127,8 +121,8 @@ func pipe(_ *testing.T, text string) io.Reader { return bytes.NewBufferString(te
 
 func file(t *testing.T, text string) io.Reader {
 	path := filepath.Join(t.TempDir(), "input")
-	must(0, os.WriteFile(path, []byte(text), 0o600))
-	f := must(os.Open(path))
+	must.Do(os.WriteFile(path, []byte(text), 0o600))
+	f := must.Get(os.Open(path))
 	t.Cleanup(func() { f.Close() })
 	return f
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 const clean = `id,amount,booked_at,open,memo
@@ -33,8 +34,8 @@ func edit(pairs ...string) string { return strings.NewReplacer(pairs...).Replace
 func gzipped(text string) string {
 	var out bytes.Buffer
 	w := gzip.NewWriter(&out)
-	must(w.Write([]byte(text)))
-	must(0, w.Close())
+	must.Get(w.Write([]byte(text)))
+	must.Do(w.Close())
 	return out.String()
 }
 
@@ -47,9 +48,9 @@ func TestEveryFormGivesTheCleanTable(t *testing.T) {
 	}{
 		"clean":            {text: clean},
 		"byte-order mark":  {text: "\ufeff" + clean},
-		"UTF-16":           {text: must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean))},
+		"UTF-16":           {text: must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean))},
 		"gzip":             {text: gzipped(clean[:40]) + gzipped(clean[40:])},
-		"zstd":             {text: string(must(zstd.NewWriter(nil)).EncodeAll([]byte(clean), nil))},
+		"zstd":             {text: string(must.Get(zstd.NewWriter(nil)).EncodeAll([]byte(clean), nil))},
 		"CRLF":             {text: edit("\n", "\r\n")},
 		"CR":               {text: edit("\n", "\r")},
 		"no last line end": {text: strings.TrimSpace(clean)},
@@ -67,7 +68,7 @@ func TestEveryFormGivesTheCleanTable(t *testing.T) {
 		"no header":        {rows, Options{NoHeader: true}},
 		"null spelling":    {edit("false,", `false,\N`), Options{Null: `\N`}},
 		"extra column":     {edit("\n", ",x\n"), Options{SkipUnknown: true}},
-		"local time":       {edit(day1, "2027-01-31 10:30", day2, "2027-02-03 01:00"), Options{Zone: must(time.LoadLocation("Europe/Berlin"))}},
+		"local time":       {edit(day1, "2027-01-31 10:30", day2, "2027-02-03 01:00"), Options{Zone: must.Get(time.LoadLocation("Europe/Berlin"))}},
 		"German, reordered": {text: "sep=;\nmemo;open;booked_at;amount;id\n" +
 			`Müller, "café";yes;31.01.2027 09:30;1.234,50;1` + "\n;NO;03.02.2027;20-;2\n"},
 		"all quoted": {text: `"id","amount","booked_at","open","memo"` + "\n" +
@@ -90,7 +91,7 @@ func TestDoubtfulInputNamesLineColumnAndCause(t *testing.T) {
 	const day1, day2 = "2027-01-31T09:30:00.000000Z", "2027-02-03T00:00:00.000000Z"
 	const good = `{"id":1,"amount":"1","booked_at":"2027-01-01","open":true}`
 	header, rows, _ := strings.Cut(clean, "\n")
-	berlin := Options{Zone: must(time.LoadLocation("Europe/Berlin"))}
+	berlin := Options{Zone: must.Get(time.LoadLocation("Europe/Berlin"))}
 	for _, c := range []struct {
 		text string
 		opts Options
@@ -155,7 +156,7 @@ func TestEmptyQuotesAreNullOnlyWhereAllIsQuoted(t *testing.T) {
 		{quoted, Options{KeepEmpty: true}, "1,\"\"\n"},
 	} {
 		cluster := newCluster("*id int64", "memo string?")
-		must(Load(t.Context(), cluster, "t", file(t, c.text), c.opts))
+		must.Get(Load(t.Context(), cluster, "t", file(t, c.text), c.opts))
 		if got := cluster.export(base.CSV); got != "id,memo\n"+c.want {
 			t.Errorf("%q gives %q", c.text, got)
 		}
@@ -182,7 +183,7 @@ func TestAnExportLoadsBackUnchanged(t *testing.T) {
 					object[c.Name] = text()
 				}
 			}
-			must(from.Commit(t.Context(), client.Put("t", must(json.Marshal(object)))))
+			must.Get(from.Commit(t.Context(), client.Put("t", must.Get(json.Marshal(object)))))
 		}
 		for _, f := range []base.Format{base.NDJSON, base.CSV} {
 			for _, from := range []*fakeCluster{from, newCluster(columns...)} {

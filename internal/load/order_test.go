@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 var padding = `"` + strings.Repeat("x", 200) + "\n" + strings.Repeat("y", 200) + `"`
@@ -69,7 +70,7 @@ func TestTheLastRowWinsWhileRangesSplit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newNumbered()
 		shuffleCommits(c)
-		w := must(NewWriter(t.Context(), c, c.table))
+		w := must.Get(NewWriter(t.Context(), c, c.table))
 		var want string
 		for round := range 20 {
 			var rows []json.RawMessage
@@ -78,8 +79,8 @@ func TestTheLastRowWinsWhileRangesSplit(t *testing.T) {
 				rows = append(rows, fmt.Appendf(nil, `{"id":%d,"n":%d,"pad":"x"}`, id, round))
 				want += fmt.Sprintf("%d,%d,x\n", id, round)
 			}
-			must(0, w.Put(rows))
-			must(0, c.SplitTable(t.Context(), "t", []json.RawMessage{fmt.Appendf(nil, `{"id":%d}`, round*173%500)}))
+			must.Do(w.Put(rows))
+			must.Do(c.SplitTable(t.Context(), "t", []json.RawMessage{fmt.Appendf(nil, `{"id":%d}`, round*173%500)}))
 			time.Sleep(rangesMaxAge * 2 / 3)
 		}
 		if err := w.Close(); err != nil || c.export(base.CSV) != want || len(w.lanes) < 10 {
@@ -93,7 +94,7 @@ func TestASortedFileIsSpreadEvenly(t *testing.T) {
 	text, _ := numbered(rows, func(n int) int { return n })
 	c := newNumbered()
 	for range 2 {
-		must(Load(t.Context(), c, "t", file(t, text), Options{}))
+		must.Get(Load(t.Context(), c, "t", file(t, text), Options{}))
 	}
 	counts := make([]int, len(c.starts)+1)
 	for key := range c.rows {
@@ -169,7 +170,7 @@ func TestAFailedCommitIsCountedAndEndsTheLoad(t *testing.T) {
 	if commits != 3 || report.Rows == 0 {
 		t.Errorf("%d transactions were tried, and %d rows loaded", commits, report.Rows)
 	}
-	if must(Load(t.Context(), c, "t", file(t, text), Options{})); c.export(base.CSV) != want {
+	if must.Get(Load(t.Context(), c, "t", file(t, text), Options{})); c.export(base.CSV) != want {
 		t.Error("a second run gave the wrong table")
 	}
 }
@@ -177,7 +178,7 @@ func TestAFailedCommitIsCountedAndEndsTheLoad(t *testing.T) {
 func TestAFileThatChangesIsRefused(t *testing.T) {
 	f := file(t, clean).(*os.File)
 	_, err := Load(t.Context(), newLedger(), "t", f, Options{OnProgress: func(Progress) {
-		must(0, os.WriteFile(f.Name(), []byte(edit("1234", "4321")), 0o600))
+		must.Do(os.WriteFile(f.Name(), []byte(edit("1234", "4321")), 0o600))
 	}})
 	wantError(t, err, errChanged.Error(), "Nothing was loaded.")
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 // The golden files are never rewritten: they stand for the logs and stores of earlier releases.
@@ -16,10 +17,10 @@ import (
 // golden returns the lines of a file, each a name and a value in hexadecimal.
 func golden(file string) map[string][]byte {
 	all := map[string][]byte{}
-	for line := range bytes.Lines(must(os.ReadFile("testdata/" + file))) {
+	for line := range bytes.Lines(must.Get(os.ReadFile("testdata/" + file))) {
 		var name string
 		var value []byte
-		must(fmt.Sscanf(string(line), "%q %x", &name, &value))
+		must.Get(fmt.Sscanf(string(line), "%q %x", &name, &value))
 		all[name] = value
 	}
 	return all
@@ -57,8 +58,8 @@ func TestOldCommandsStillDecode(t *testing.T) {
 	encoded := golden("commands.txt")
 	for name, want := range goldenCommands() {
 		var got Command
-		must(got.UnmarshalMsg(encoded[name]))
-		equal(t, name, got, want)
+		must.Get(got.UnmarshalMsg(encoded[name]))
+		must.Equal(t, name, got, want)
 	}
 }
 
@@ -71,19 +72,19 @@ func TestAnOldMetaGroupCarriesOn(t *testing.T) {
 	}
 
 	const first, second = windowSize, 2 * windowSize
-	equal(t, "cluster", r.Catalog.Cluster, "c")
-	equal(t, "nodes", r.Catalog.Nodes, []Node{{ID: 1, Addr: "a:1", Token: "x"}})
-	equal(t, "keys", r.Catalog.Keys, []Key{{ID: 1, Name: "admin", Hash: [32]byte{9}, Role: Admin}})
-	equal(t, "tables", r.Catalog.Tables, []Table{{ID: 1, Definition: definition}})
-	equal(t, "the table's range", r.Ranges[0].Descriptor.Span, base.TableSpan(1))
-	equal(t, "sections", r.Sections(first, 1), sections())
+	must.Equal(t, "cluster", r.Catalog.Cluster, "c")
+	must.Equal(t, "nodes", r.Catalog.Nodes, []Node{{ID: 1, Addr: "a:1", Token: "x"}})
+	must.Equal(t, "keys", r.Catalog.Keys, []Key{{ID: 1, Name: "admin", Hash: [32]byte{9}, Role: Admin}})
+	must.Equal(t, "tables", r.Catalog.Tables, []Table{{ID: 1, Definition: definition}})
+	must.Equal(t, "the table's range", r.Ranges[0].Descriptor.Span, base.TableSpan(1))
+	must.Equal(t, "sections", r.Sections(first, 1), sections())
 	r.wantHeld(first, "..##")
 
 	half, _ := r.Export("half")
-	equal(t, "an export", []int64{half.Rows, half.Size.Bytes, half.Confirmed, int64(half.Deadline)}, []int64{30, 300, 150, int64(time.Hour)})
+	must.Equal(t, "an export", []int64{half.Rows, half.Size.Bytes, half.Confirmed, int64(half.Deadline)}, []int64{30, 300, 150, int64(time.Hour)})
 	ended, _ := r.Export("ended")
-	equal(t, "an ended export", ended.Ended, base.EndReleased)
+	must.Equal(t, "an ended export", ended.Ended, base.EndReleased)
 	r.expect(base.SnapshotExpired, Command{Claim: new(export("new", "gone"))})
-	equal(t, "a snapshot", r.expect("", Command{Claim: new(export("new", "live"))}).Export.TS, second)
-	equal(t, "the next pin", r.beginPin(), 3*windowSize)
+	must.Equal(t, "a snapshot", r.expect("", Command{Claim: new(export("new", "live"))}).Export.TS, second)
+	must.Equal(t, "the next pin", r.beginPin(), 3*windowSize)
 }

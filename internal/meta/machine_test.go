@@ -3,7 +3,6 @@ package meta
 import (
 	"fmt"
 	"log/slog"
-	"reflect"
 	"testing"
 	"time"
 
@@ -11,25 +10,12 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/schema"
 	"github.com/quarrytide/tidemark/internal/store"
 )
 
 var definition = schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{{Name: "id", Type: schema.Int64}}}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func equal[T any](t *testing.T, what string, got, want T) {
-	t.Helper()
-	if !reflect.DeepEqual(got, want) {
-		t.Fatalf("%s: got %+v, want %+v", what, got, want)
-	}
-}
 
 // rig is one replica of the meta group, on a real store.
 type rig struct {
@@ -40,12 +26,12 @@ type rig struct {
 }
 
 func openRig(t *testing.T, state []byte) *rig {
-	db := must(store.Open(store.Config{
+	db := must.Get(store.Open(store.Config{
 		FS: vfs.NewMem(), Dir: "store", CacheBytes: 1 << 20,
 		Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
 	}))
-	t.Cleanup(func() { must(0, db.Close()) })
-	return &rig{Machine: must(Open(state, db.NewBuffer())), t: t, term: 1}
+	t.Cleanup(func() { must.Do(db.Close()) })
+	return &rig{Machine: must.Get(Open(state, db.NewBuffer())), t: t, term: 1}
 }
 
 func newRig(t *testing.T) *rig {
@@ -65,7 +51,7 @@ func (r *rig) expect(code base.Code, c Command) *Result {
 	return result
 }
 
-func (r *rig) restart() { r.Machine = must(Open(r.AppendState(nil), r.store)) }
+func (r *rig) restart() { r.Machine = must.Get(Open(r.AppendState(nil), r.store)) }
 
 func (r *rig) beginPin() base.Timestamp {
 	return r.expect("", Command{BeginPin: []base.TableID{1}}).TS
@@ -107,7 +93,7 @@ func (r *rig) wantHeld(ts base.Timestamp, want string) {
 	for _, s := range sections() {
 		got += map[bool]string{false: "#", true: "."}[r.Catalog.Released(ts, s.Span)]
 	}
-	equal(r.t, "sections held", got, want)
+	must.Equal(r.t, "sections held", got, want)
 }
 
 // issue returns a timestamp, or zero if the oracle may not issue one.
@@ -119,33 +105,33 @@ func (r *rig) issue(o *Oracle, n int) base.Timestamp {
 func TestAnOracleIssuesOnlyFromItsOwnTermsWindow(t *testing.T) {
 	r := newRig(t)
 	paused := &Oracle{Term: 1}
-	equal(t, "the first timestamp", r.issue(paused, 5), 1)
-	equal(t, "the next", r.issue(paused, 1), 6)
+	must.Equal(t, "the first timestamp", r.issue(paused, 5), 1)
+	must.Equal(t, "the next", r.issue(paused, 1), 6)
 
 	r.term = 2
 	second := &Oracle{Term: 2}
-	equal(t, "a new leader before its own window", r.issue(second, 1), 0)
+	must.Equal(t, "a new leader before its own window", r.issue(second, 1), 0)
 	r.expect("", Command{RaiseCeiling: true})
-	equal(t, "a new leader", r.issue(second, 1), windowSize+1)
-	equal(t, "the old leader, waking", r.issue(paused, 1), 0)
+	must.Equal(t, "a new leader", r.issue(second, 1), windowSize+1)
+	must.Equal(t, "the old leader, waking", r.issue(paused, 1), 0)
 
 	r.restart()
 	r.term = 3
 	reelected := &Oracle{Term: 3}
-	equal(t, "the old leader, elected again", r.issue(reelected, 1), 0)
+	must.Equal(t, "the old leader, elected again", r.issue(reelected, 1), 0)
 	r.expect("", Command{RaiseCeiling: true})
-	equal(t, "the same, with its window", r.issue(reelected, 1), 2*windowSize+1)
+	must.Equal(t, "the same, with its window", r.issue(reelected, 1), 2*windowSize+1)
 }
 
 func TestTheOracleStepsOverAPin(t *testing.T) {
 	r, o := newRig(t), &Oracle{Term: 1}
 	ts := r.beginPin()
 	r.issue(o, windowSize-2)
-	equal(t, "a batch that would reach the pin", r.issue(o, 2), 0)
-	equal(t, "the last before the cut", r.issue(o, 1), ts-1)
-	equal(t, "one more", r.issue(o, 1), 0)
+	must.Equal(t, "a batch that would reach the pin", r.issue(o, 2), 0)
+	must.Equal(t, "the last before the cut", r.issue(o, 1), ts-1)
+	must.Equal(t, "one more", r.issue(o, 1), 0)
 	r.expect("", Command{Cut: ts})
-	equal(t, "the first after the cut", r.issue(o, 1), ts+1)
+	must.Equal(t, "the first after the cut", r.issue(o, 1), ts+1)
 }
 
 func TestAFailoverAbandonsAPinThatIsNotReady(t *testing.T) {
@@ -181,7 +167,7 @@ func TestProgressReleasesWhatEveryExportHasPassed(t *testing.T) {
 func TestAnExportOutlivesItsSnapshotButNotItsLease(t *testing.T) {
 	r := newRig(t)
 	ts := r.pin(snapshot("s"))
-	equal(t, "instant", r.expect("", Command{Claim: new(export("e", "s"))}).Export.TS, ts)
+	must.Equal(t, "instant", r.expect("", Command{Claim: new(export("e", "s"))}).Export.TS, ts)
 	r.expect("", Command{DeleteSnapshot: "s"})
 	r.expect(base.SnapshotExpired, Command{Claim: new(export("late", "s"))})
 	r.expect(base.InUse, Command{DeleteTable: "t"})
@@ -193,7 +179,7 @@ func TestAnExportOutlivesItsSnapshotButNotItsLease(t *testing.T) {
 	r.expect("", Command{})
 	r.wantHeld(ts, "....")
 	e, _ := r.Export("e")
-	equal(t, "reason", e.Ended, base.EndLease)
+	must.Equal(t, "reason", e.Ended, base.EndLease)
 	r.expect("", Command{DeleteTable: "t"})
 }
 
@@ -214,6 +200,6 @@ func TestWhyAnExportEndedIsKeptForEver(t *testing.T) {
 	r.restart()
 	r.expect("", end("first"))
 	e, _ := r.Export("first")
-	equal(t, "reason", e.Ended, base.EndBudget)
-	equal(t, "exports in the catalog", len(r.Catalog.Exports), recentlyEnded)
+	must.Equal(t, "reason", e.Ended, base.EndBudget)
+	must.Equal(t, "exports in the catalog", len(r.Catalog.Exports), recentlyEnded)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 func entry(id base.RangeID, start, end base.Key, generation uint32) Range {
@@ -18,11 +19,11 @@ func TestHalfASplitLeavesARemnant(t *testing.T) {
 	m.Update(entry(2, "a", "z", 1))
 	remnant := entry(2, "a", "m", 1)
 	remnant.Remnant = true
-	equal(t, "map", m, RangeMap{remnant, entry(3, "m", "z", 2)})
+	must.Equal(t, "map", m, RangeMap{remnant, entry(3, "m", "z", 2)})
 
 	for key, want := range map[base.Key]base.RangeID{"": 0, "a": 2, "l": 2, "m": 3, "z": 0} {
 		got, _ := m.Find(key)
-		equal(t, "the range of "+string(key), got.Descriptor.ID, want)
+		must.Equal(t, "the range of "+string(key), got.Descriptor.ID, want)
 	}
 }
 
@@ -58,7 +59,7 @@ func TestTheMapEndsUpRightWhateverOrderNewsComesIn(t *testing.T) {
 				}
 			}
 		}
-		equal(t, "map", m, truth)
+		must.Equal(t, "map", m, truth)
 	}
 }
 
@@ -100,6 +101,6 @@ func TestACopyCatchesUpPageByPageWhileTheMapChanges(t *testing.T) {
 				copied.Update(r)
 			}
 		}
-		equal(t, "copy", copied, truth)
+		must.Equal(t, "copy", copied, truth)
 	}
 }

@@ -1,28 +1,21 @@
 package node
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/must"
 )
-
-func must(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
 
 // memberFolder returns the folder of node 2 of two.
 func memberFolder(t *testing.T) *folder {
 	f, err := openFolder(t.TempDir())
-	must(t, err)
+	must.Do(err)
 	t.Cleanup(func() { f.lock.Close() })
-	must(t, f.load(), os.Mkdir(f.data("log"), 0o700), f.update(func(id *identity) {
+	must.Do(f.load(), os.Mkdir(f.data("log"), 0o700), f.update(func(id *identity) {
 		id.Node, id.Members = 2, []meta.Node{{ID: 1, Addr: "one:1"}, {ID: 2, Addr: "two:2"}}
 	}))
 	return f
@@ -36,7 +29,7 @@ func TestADamagedFolderIsNeverTakenForANewOne(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := memberFolder(t)
-			must(t, f.load(), damage(f))
+			must.Do(f.load(), damage(f))
 			if err := f.load(); !untrustworthy(err) {
 				t.Fatalf("loading it gave %v", err)
 			}
@@ -46,7 +39,7 @@ func TestADamagedFolderIsNeverTakenForANewOne(t *testing.T) {
 
 func TestAnotherFormatIsRefusedAndNotSetAside(t *testing.T) {
 	f := memberFolder(t)
-	must(t, f.update(func(id *identity) { id.Format++ }))
+	must.Do(f.update(func(id *identity) { id.Format++ }))
 	if err := f.load(); err == nil || untrustworthy(err) {
 		t.Fatalf("loading it gave %v", err)
 	}
@@ -54,13 +47,13 @@ func TestAnotherFormatIsRefusedAndNotSetAside(t *testing.T) {
 
 func TestACopyIsNoticed(t *testing.T) {
 	f := memberFolder(t)
-	if must(t, f.load()); f.isCopy() {
+	if must.Do(f.load()); f.isCopy() {
 		t.Fatal("the original passes for a copy")
 	}
 	// File times are coarse, so the first copies may be as old as the original.
 	for range 10_000 {
 		copied := &folder{dir: filepath.Join(t.TempDir(), "copy")}
-		if must(t, os.CopyFS(copied.dir, os.DirFS(f.dir)), copied.load()); copied.isCopy() {
+		if must.Do(os.CopyFS(copied.dir, os.DirFS(f.dir)), copied.load()); copied.isCopy() {
 			return
 		}
 	}
@@ -70,7 +63,7 @@ func TestACopyIsNoticed(t *testing.T) {
 func TestSetAsideDataStaysUntilTheClusterHasDoneWithIt(t *testing.T) {
 	f := memberFolder(t)
 	old := f.id()
-	must(t, f.condemn(), f.setAside(), f.load())
+	must.Do(f.condemn(), f.setAside(), f.load())
 	if id := f.id(); id.Node != 0 || id.Token == old.Token || !slices.Equal(id.Members, old.Members) || exists(f.data("log")) {
 		t.Fatalf("the new store is %+v", id)
 	}
@@ -78,7 +71,7 @@ func TestSetAsideDataStaysUntilTheClusterHasDoneWithIt(t *testing.T) {
 		members []meta.Node
 		kept    int
 	}{{old.Members, 1}, {old.Members[:1], 0}} {
-		must(t, f.sweep(meta.NewView(meta.Catalog{Nodes: c.members})))
+		must.Do(f.sweep(meta.NewView(meta.Catalog{Nodes: c.members})))
 		if logs, _ := filepath.Glob(filepath.Join(f.dir, "set-aside-*", "log")); len(logs) != c.kept {
 			t.Fatalf("with the members %v, what is left is %v", c.members, logs)
 		}

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 var update = flag.Bool("update", false, "rewrite the golden segment")
@@ -22,19 +23,19 @@ const goldenPath = "testdata/v1.segment"
 // writeGolden returns a segment that has every kind of change, and what it holds.
 func writeGolden() ([]byte, model) {
 	fs := vfs.NewMem()
-	l := must(Open(fs, "log"))
+	l := must.Get(Open(fs, "log"))
 	l.files.active.salt = salt([]byte("goldsalt"))
 	overwrite(fs, segmentPath(1), 0, l.files.active.encode()...)
 
 	state := raftpb.HardState{Term: 3, Vote: 7, Commit: 11}
 	l.Witness(2, 300)
-	check(l.Append([]Write{
+	must.Do(l.Append([]Write{
 		{Range: 1, Replica: 7, Reset: &Position{10, 2}, HardState: state, Entries: []raftpb.Entry{entry(11, 2, 4), entry(12, 2, 4)}},
 		{Range: 2, Replica: 8, Reset: &Position{}},
 	}, true))
-	check(l.Append([]Write{{Range: 1, Entries: []raftpb.Entry{entry(12, 3, 200)}}, {Range: 2, Drop: true}}, false))
-	check(l.raiseFloor(1, []trimmedGroup{{Group: l.Group(1)}}))
-	check(l.Close())
+	must.Do(l.Append([]Write{{Range: 1, Entries: []raftpb.Entry{entry(12, 3, 200)}}, {Range: 2, Drop: true}}, false))
+	must.Do(l.raiseFloor(1, []trimmedGroup{{Group: l.Group(1)}}))
+	must.Do(l.Close())
 	return readFile(fs, segmentPath(1)), model{
 		seq:    1,
 		marks:  [modelNodes]uint64{2: 300},
@@ -44,7 +45,7 @@ func writeGolden() ([]byte, model) {
 
 func openSegment(data []byte) (*Log, error) {
 	fs := vfs.NewMem()
-	check(fs.MkdirAll("log", 0o700))
+	must.Do(fs.MkdirAll("log", 0o700))
 	overwrite(fs, segmentPath(1), 0, data...)
 	return Open(fs, "log")
 }
@@ -52,19 +53,19 @@ func openSegment(data []byte) (*Log, error) {
 func TestGoldenSegment(t *testing.T) {
 	written, want := writeGolden()
 	if *update {
-		check(os.WriteFile(goldenPath, written, 0o644))
+		must.Do(os.WriteFile(goldenPath, written, 0o644))
 	}
-	golden := must(os.ReadFile(goldenPath))
+	golden := must.Get(os.ReadFile(goldenPath))
 	if !bytes.Equal(written, golden) {
 		t.Errorf("the format has changed, so it needs a new version:\n got %x\nwant %x", written, golden)
 	}
-	if got := content(t, must(openSegment(golden))); !reflect.DeepEqual(got, want) {
+	if got := content(t, must.Get(openSegment(golden))); !reflect.DeepEqual(got, want) {
 		t.Errorf("the golden segment holds %v, want %v", got, want)
 	}
 }
 
 func TestNewerVersionIsNotCorruption(t *testing.T) {
-	data := must(os.ReadFile(goldenPath))
+	data := must.Get(os.ReadFile(goldenPath))
 	data[8]++
 	le.PutUint32(data[36:], checksum(data[:36]))
 	if _, err := openSegment(data); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "version 2") {
@@ -100,7 +101,7 @@ func FuzzRecord(f *testing.F) {
 			return
 		}
 		once := encode(&r, payload)
-		check(r.decode(once, place{}))
+		must.Do(r.decode(once, place{}))
 		if twice := encode(&r, once); !bytes.Equal(once, twice) {
 			t.Fatalf("%x became %x", once, twice)
 		}

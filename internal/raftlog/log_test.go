@@ -19,18 +19,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 )
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
-func must[T any](v T, err error) T {
-	check(err)
-	return v
-}
 
 func entry(index, term uint64, size int) raftpb.Entry {
 	return raftpb.Entry{Index: index, Term: term, Data: bytes.Repeat([]byte{byte(index ^ term)}, size)}
@@ -39,42 +29,42 @@ func entry(index, term uint64, size int) raftpb.Entry {
 // fill appends entries of 100 bytes to range 1, each in a synced record of its own.
 func fill(l *Log, n int) {
 	for range n {
-		check(appendNext(l))
+		must.Do(appendNext(l))
 	}
 }
 
 func appendNext(l *Log) error {
-	next := must(l.Group(1).LastIndex()) + 1
+	next := must.Get(l.Group(1).LastIndex()) + 1
 	return l.Append([]Write{{Range: 1, Replica: 7, Entries: []raftpb.Entry{entry(next, 1, 100)}}}, true)
 }
 
-func openSmall(fs vfs.FS) *Log { return must(OpenSized(fs, "log", 1000)) }
+func openSmall(fs vfs.FS) *Log { return must.Get(OpenSized(fs, "log", 1000)) }
 
 func allDurable(base.RangeID) uint64 { return math.MaxUint64 }
 
 func segmentPath(id segmentID) string { return "log/" + id.fileName() }
 
 func readFile(fs vfs.FS, path string) []byte {
-	f := must(fs.Open(path))
+	f := must.Get(fs.Open(path))
 	defer f.Close()
-	return must(io.ReadAll(f))
+	return must.Get(io.ReadAll(f))
 }
 
 func overwrite(fs vfs.FS, path string, offset int, b ...byte) {
-	f := must(fs.OpenReadWrite(path, diskCategory))
-	must(f.WriteAt(b, int64(offset)))
-	check(f.Close())
+	f := must.Get(fs.OpenReadWrite(path, diskCategory))
+	must.Get(f.WriteAt(b, int64(offset)))
+	must.Do(f.Close())
 }
 
 func TestEntriesAgreeWithMemoryStorage(t *testing.T) {
 	l, want := openSmall(vfs.NewMem()), raft.NewMemoryStorage()
 	defer l.Close()
-	check(want.ApplySnapshot(raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{Index: 3, Term: 2}}))
-	check(l.Append([]Write{{Range: 1, Replica: 1, Reset: &Position{3, 2}}}, false))
+	must.Do(want.ApplySnapshot(raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{Index: 3, Term: 2}}))
+	must.Do(l.Append([]Write{{Range: 1, Replica: 1, Reset: &Position{3, 2}}}, false))
 	for first := uint64(2); first < 14; first += 3 { // the first batch starts below the reset
 		batch := []raftpb.Entry{entry(first, 3, 300), entry(first+1, 3, 10), entry(first+2, 3, 200)}
-		check(want.Append(batch))
-		check(l.Append([]Write{{Range: 1, Entries: batch}}, false))
+		must.Do(want.Append(batch))
+		must.Do(l.Append([]Write{{Range: 1, Entries: batch}}, false))
 	}
 	g := l.Group(1)
 	g.Applied(9)
@@ -113,7 +103,7 @@ func TestEveryDamagedByteIsNoticed(t *testing.T) {
 	l := openSmall(fs)
 	fill(l, 10)
 	want, lastSegment, lastEnd := content(t, l), l.files.active.id, int(l.files.active.end)
-	check(l.Close())
+	must.Do(l.Close())
 	for id := segmentID(1); id <= lastSegment; id++ {
 		for offset, b := range readFile(fs, segmentPath(id)) {
 			if id == lastSegment && offset == lastEnd {
@@ -141,18 +131,18 @@ func TestEveryMissingSegmentIsNoticed(t *testing.T) {
 	fs := vfs.NewMem()
 	l := openSmall(fs)
 	fill(l, 50)
-	check(l.Trim(4000, allDurable))
+	must.Do(l.Trim(4000, allDurable))
 	first, last := l.files.floor, l.files.active.id
-	check(l.Close())
+	must.Do(l.Close())
 	if first == 1 || last-first < 2 {
 		t.Fatalf("the log has segments %d to %d", first, last)
 	}
 	for id := first; id <= last; id++ {
-		check(fs.Rename(segmentPath(id), "hidden"))
+		must.Do(fs.Rename(segmentPath(id), "hidden"))
 		if _, err := Open(fs, "log"); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("without segment %d: %v", id, err)
 		}
-		check(fs.Rename("hidden", segmentPath(id)))
+		must.Do(fs.Rename("hidden", segmentPath(id)))
 	}
 }
 
@@ -160,7 +150,7 @@ func TestRecordBehindTornOneStaysDead(t *testing.T) {
 	fs := vfs.NewMem()
 	l := openSmall(fs)
 	vote := func(l *Log, term uint64) {
-		check(l.Append([]Write{{Range: 1, Replica: 1, HardState: raftpb.HardState{Term: term}}}, false))
+		must.Do(l.Append([]Write{{Range: 1, Replica: 1, HardState: raftpb.HardState{Term: term}}}, false))
 	}
 	vote(l, 1)
 	vote(l, 2)
@@ -173,7 +163,7 @@ func TestRecordBehindTornOneStaysDead(t *testing.T) {
 
 func TestOpenSyncsWhatAKilledProcessLeft(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	check(openSmall(fs).Append([]Write{{Range: 1, Replica: 1, Entries: []raftpb.Entry{entry(1, 1, 1)}}}, false))
+	must.Do(openSmall(fs).Append([]Write{{Range: 1, Replica: 1, Entries: []raftpb.Entry{entry(1, 1, 1)}}}, false))
 	seen := content(t, openSmall(fs))
 	after := content(t, openSmall(fs.CrashClone(vfs.CrashCloneCfg{})))
 	if len(seen.groups[1].entries) != 1 || seen.seq != 0 || !reflect.DeepEqual(after, seen) {
@@ -227,7 +217,7 @@ func TestTrimFreesAFullDisk(t *testing.T) {
 	if !errors.Is(err, syscall.ENOSPC) {
 		t.Fatal(err)
 	}
-	check(l.Trim(0, allDurable))
+	must.Do(l.Trim(0, allDurable))
 	if l.Size() > 1500 {
 		t.Errorf("%d bytes remain", l.Size())
 	}
@@ -252,18 +242,18 @@ func TestTrim(t *testing.T) {
 	l := openSmall(fs)
 	defer l.Close()
 	idle := entry(6, 2, 10)
-	check(l.Append([]Write{{Range: 2, Replica: 9, Reset: &Position{5, 2}, Entries: []raftpb.Entry{idle}}}, true))
+	must.Do(l.Append([]Write{{Range: 2, Replica: 9, Reset: &Position{5, 2}, Entries: []raftpb.Entry{idle}}}, true))
 	fill(l, 70)
 
 	size := l.Size()
-	check(l.Trim(3000, func(base.RangeID) uint64 { return 0 }))
+	must.Do(l.Trim(3000, func(base.RangeID) uint64 { return 0 }))
 	if l.Size() != size {
 		t.Errorf("with nothing durable, Trim changed the size from %d to %d", size, l.Size())
 	}
 
-	check(l.Trim(3000, func(id base.RangeID) uint64 { return map[base.RangeID]uint64{1: 70}[id] }))
+	must.Do(l.Trim(3000, func(id base.RangeID) uint64 { return map[base.RangeID]uint64{1: 70}[id] }))
 	l.files.janitor.Wait()
-	names := must(fs.List("log"))
+	names := must.Get(fs.List("log"))
 	if size := l.Size(); size < 2000 || size > 3200 || len(names) > 5 || !slices.Contains(names, spareName) {
 		t.Errorf("%d bytes remain, in %v", size, names)
 	}
@@ -282,7 +272,7 @@ func TestReadsRaceWithAppendAndTrim(t *testing.T) {
 	for range 2 {
 		readers.Go(func() {
 			for {
-				first, last := must(g.FirstIndex()), must(g.LastIndex())
+				first, last := must.Get(g.FirstIndex()), must.Get(g.LastIndex())
 				g.Applied(last)
 				l.Witness(1, last)
 				entries, err := g.Entries(first, last+1, math.MaxUint64)
@@ -302,9 +292,9 @@ func TestReadsRaceWithAppendAndTrim(t *testing.T) {
 	}
 	for i := uint64(0); i < 2000 || reads.Load() < 100; i++ {
 		fill(l, 1)
-		check(l.Trim(1000, func(base.RangeID) uint64 { return max(i, 8) - 8 }))
+		must.Do(l.Trim(1000, func(base.RangeID) uint64 { return max(i, 8) - 8 }))
 	}
-	check(l.Close())
+	must.Do(l.Close())
 	readers.Wait()
 }
 
@@ -312,7 +302,7 @@ func TestReadsRaceWithAppendAndTrim(t *testing.T) {
 func BenchmarkAppend(b *testing.B) {
 	for _, mode := range []string{"unsynced", "synced/new", "synced/recycled"} {
 		b.Run(mode, func(b *testing.B) {
-			l := must(Open(vfs.Default, b.TempDir()))
+			l := must.Get(Open(vfs.Default, b.TempDir()))
 			defer l.Close()
 			writes := make([]Write, 16)
 			for i := range writes {
@@ -323,8 +313,8 @@ func BenchmarkAppend(b *testing.B) {
 					l.Group(w.Range).Applied(w.Entries[0].Index)
 					w.Entries[0].Index++
 				}
-				check(l.Append(writes, sync))
-				check(l.Trim(0, allDurable))
+				must.Do(l.Append(writes, sync))
+				must.Do(l.Trim(0, allDurable))
 			}
 			for mode == "synced/recycled" && l.files.active.id < 3 {
 				step(false)
@@ -340,27 +330,27 @@ func BenchmarkAppend(b *testing.B) {
 
 func benchmarkLog(b *testing.B, entries uint64) (dir string) {
 	dir = b.TempDir()
-	l := must(Open(vfs.Default, dir))
+	l := must.Get(Open(vfs.Default, dir))
 	for i := range entries {
-		check(l.Append([]Write{{Range: base.RangeID(i % 4), Replica: 1, Entries: []raftpb.Entry{entry(i/4+1, 1, 300)}}}, false))
+		must.Do(l.Append([]Write{{Range: base.RangeID(i % 4), Replica: 1, Entries: []raftpb.Entry{entry(i/4+1, 1, 300)}}}, false))
 	}
 	b.SetBytes(l.Size())
-	check(l.Close())
+	must.Do(l.Close())
 	return dir
 }
 
 func BenchmarkOpen(b *testing.B) {
 	dir := benchmarkLog(b, 500_000)
 	for b.Loop() {
-		check(must(Open(vfs.Default, dir)).Close())
+		must.Do(must.Get(Open(vfs.Default, dir)).Close())
 	}
 }
 
 func BenchmarkEntriesFromDisk(b *testing.B) {
-	l := must(Open(vfs.Default, benchmarkLog(b, 4000)))
+	l := must.Get(Open(vfs.Default, benchmarkLog(b, 4000)))
 	defer l.Close()
 	b.SetBytes(1000 * 300)
 	for b.Loop() {
-		must(l.Group(1).Entries(1, 1001, math.MaxUint64))
+		must.Get(l.Group(1).Entries(1, 1001, math.MaxUint64))
 	}
 }

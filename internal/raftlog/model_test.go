@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 const modelGroups, modelNodes = 4, 3
@@ -84,10 +85,10 @@ func content(t testing.TB, l *Log) model {
 	}
 	for _, id := range l.Groups() {
 		g := l.Group(id)
-		first, last := must(g.FirstIndex()), must(g.LastIndex())
-		mg := modelGroup{g.Replica(), g.HardState(), Position{first - 1, must(g.Term(first - 1))}, nil}
-		for _, e := range must(g.Entries(first, last+1, math.MaxUint64)) {
-			if term := must(g.Term(e.Index)); term != e.Term {
+		first, last := must.Get(g.FirstIndex()), must.Get(g.LastIndex())
+		mg := modelGroup{g.Replica(), g.HardState(), Position{first - 1, must.Get(g.Term(first - 1))}, nil}
+		for _, e := range must.Get(g.Entries(first, last+1, math.MaxUint64)) {
+			if term := must.Get(g.Term(e.Index)); term != e.Term {
 				t.Fatalf("range %d: Term(%d) = %d, but the entry has %d", id, e.Index, term, e.Term)
 			}
 			mg.entries = append(mg.entries, e)
@@ -148,7 +149,7 @@ func (s *simulation) open() {
 			break
 		}
 		s.seen["crash in Open"]++
-		check(l.Close())
+		must.Do(l.Close())
 	}
 	s.log.cacheLimit = 8 << 10
 
@@ -206,7 +207,7 @@ func (s *simulation) attempt(name string, next model, synced bool, op func() err
 	case s.wreck.Load() != nil:
 		s.seen["crash in "+name]++
 		s.history = append(s.history, next)
-		check(s.log.Close())
+		must.Do(s.log.Close())
 		s.open()
 	case synced:
 		s.history = []model{s.now}
@@ -270,7 +271,7 @@ func (s *simulation) step() {
 		id := base.RangeID(1 + s.rng.IntN(modelGroups))
 		s.log.Group(id).Applied(s.rng.Uint64N(s.now.groups[id].last() + 2))
 	default:
-		check(s.log.Close())
+		must.Do(s.log.Close())
 		if s.wreck.Load() == nil {
 			s.history = []model{s.now}
 		}
@@ -295,7 +296,7 @@ func TestLogMatchesModelThroughCrashes(t *testing.T) {
 			if n := s.log.cachedBytes.Load(); n != 0 {
 				t.Errorf("%d bytes count as cached when all is applied", n)
 			}
-			check(s.log.Close())
+			must.Do(s.log.Close())
 			ran++
 		})
 	}

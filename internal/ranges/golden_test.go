@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 // The golden files are never rewritten: they stand for the logs and stores of earlier releases.
@@ -15,10 +16,10 @@ import (
 // golden returns the lines of a file, each a name and a value in hexadecimal.
 func golden(file string) map[string][]byte {
 	all := map[string][]byte{}
-	for line := range bytes.Lines(must(os.ReadFile("testdata/" + file))) {
+	for line := range bytes.Lines(must.Get(os.ReadFile("testdata/" + file))) {
 		var name string
 		var value []byte
-		must(fmt.Sscanf(string(line), "%q %x", &name, &value))
+		must.Get(fmt.Sscanf(string(line), "%q %x", &name, &value))
 		all[name] = value
 	}
 	return all
@@ -47,8 +48,8 @@ func TestOldCommandsStillDecode(t *testing.T) {
 	encoded := golden("commands.txt")
 	for name, want := range goldenCommands() {
 		var got Command
-		must(got.UnmarshalMsg(encoded[name]))
-		equal(t, name, got, want)
+		must.Get(got.UnmarshalMsg(encoded[name]))
+		must.Equal(t, name, got, want)
 	}
 }
 
@@ -63,20 +64,20 @@ func TestAnOldRangeCarriesOn(t *testing.T) {
 	restore.Commit()
 	r := openRig(t, db, state)
 
-	equal(t, "descriptor", r.Descriptor(), base.Descriptor{
+	must.Equal(t, "descriptor", r.Descriptor(), base.Descriptor{
 		ID: 2, Span: base.TableSpan(1), Generation: 1, Replicas: []base.Replica{{ID: 7}, {ID: 8, Learner: true}},
 	})
 	r.wantRow(1, "1,2@110")
 	r.wantInstant(100, "1,1", "2,1")
 	instant, _ := r.At(100)
-	equal(t, "pieces", instant.Pieces(r.buffer, instant.Span), []base.Extent{r.expect(OK, Command{Seal: 100}).Section})
-	equal(t, "pins", r.Report().Pins, []PinReport{{TS: 100, Held: lineBytes, Alone: lineBytes}, {TS: 200}})
+	must.Equal(t, "pieces", instant.Pieces(r.buffer, instant.Span), []base.Extent{r.expect(OK, Command{Seal: 100}).Section})
+	must.Equal(t, "pins", r.Report().Pins, []PinReport{{TS: 100, Held: lineBytes, Alone: lineBytes}, {TS: 200}})
 
 	decide := func(n uint64, repeat string) Command {
 		return Command{Key: key(1), Decide: &Decide{Txn: attempt(n), Repeat: repeat}}
 	}
-	equal(t, "a decision", r.expect(OK, decide(1, "")).TS, 110)
-	equal(t, "an outcome", r.expect(Repeated, decide(9, "r")).TS, 110)
+	must.Equal(t, "a decision", r.expect(OK, decide(1, "")).TS, 110)
+	must.Equal(t, "an outcome", r.expect(Repeated, decide(9, "r")).TS, 110)
 	r.expect(Stale, prepare(9, put(3, 1))) // under the veto
 	claimed := prepare(9, add(2, 1))
 	claimed.Prepare.Txn.Began = 1
@@ -84,6 +85,6 @@ func TestAnOldRangeCarriesOn(t *testing.T) {
 
 	seal := r.apply(Command{Seal: 200})
 	r.expect(OK, commit(3, 120))
-	equal(t, "rows at the pin that was armed", seal.Poll().(*Result).Section.Totals.Rows, 2)
+	must.Equal(t, "rows at the pin that was armed", seal.Poll().(*Result).Section.Totals.Rows, 2)
 	r.wantInstant(200, "1,2", "2,6")
 }

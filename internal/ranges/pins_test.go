@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 const lineBytes = int64(len(`{"id":1,"n":1}` + "\n"))
@@ -23,13 +24,13 @@ func TestAPinIsNotOneTickOff(t *testing.T) {
 	r.write(200, put(1, 2), put(2, 2), put(3, 2))
 	r.release(50)
 	r.wantInstant(100, "1,1", "2,1", "3,0")
-	equal(t, "versions kept", r.stored(machine.HistorySpace), 3)
+	must.Equal(t, "versions kept", r.stored(machine.HistorySpace), 3)
 
 	var want base.Totals
 	for _, w := range []Write{put(1, 1), put(2, 1), put(3, 0)} {
 		want.Add(table.Measure(w.Row))
 	}
-	equal(t, "totals", section.Totals, want)
+	must.Equal(t, "totals", section.Totals, want)
 }
 
 func TestASealWaitsForWhatWasPreparedBeforeIt(t *testing.T) {
@@ -38,14 +39,14 @@ func TestASealWaitsForWhatWasPreparedBeforeIt(t *testing.T) {
 	r.expect(OK, prepare(1, put(1, 1)))
 	r.expect(OK, prepare(2, put(2, 1)))
 	seal := r.apply(Command{Seal: 100})
-	equal(t, "the floor of a prepare after the seal", r.expect(OK, prepare(3, put(3, 1))).TS, 100)
+	must.Equal(t, "the floor of a prepare after the seal", r.expect(OK, prepare(3, put(3, 1))).TS, 100)
 	r.expect(Stale, onePhase(99, put(4, 1)))
 	r.expect(Refused, Command{Key: key(2), Split: &Split{Right: 3}})
 
 	r.expect(OK, commit(1, 101))
-	equal(t, "the seal's answer while one is undecided", seal.Poll(), nil)
+	must.Equal(t, "the seal's answer while one is undecided", seal.Poll(), nil)
 	r.expect(OK, commit(2, 98))
-	equal(t, "rows", seal.Poll().(*Result).Section.Totals.Rows, 1)
+	must.Equal(t, "rows", seal.Poll().(*Result).Section.Totals.Rows, 1)
 	r.wantInstant(100, "2,1")
 }
 
@@ -69,20 +70,20 @@ func TestHistoryHoldsOnlyWhatPinsSee(t *testing.T) {
 	r.write(210, put(2, 4))
 	r.pinAt(300)
 	r.write(310, del(1), del(2))
-	equal(t, "held", r.Report().Pins, []PinReport{
+	must.Equal(t, "held", r.Report().Pins, []PinReport{
 		{TS: 100, Held: 2 * lineBytes, Alone: lineBytes},
 		{TS: 200, Held: 2 * lineBytes, Alone: lineBytes},
 		{TS: 300, Held: 2 * lineBytes, Alone: lineBytes},
 	})
 
 	r.release(200)
-	equal(t, "versions kept", r.stored(machine.HistorySpace), 3)
+	must.Equal(t, "versions kept", r.stored(machine.HistorySpace), 3)
 	r.wantInstant(100, "1,1", "2,1")
 	r.release(100)
-	equal(t, "bytes kept", r.Report().HistoryBytes, 2*lineBytes)
+	must.Equal(t, "bytes kept", r.Report().HistoryBytes, 2*lineBytes)
 	r.wantInstant(300, "1,1", "2,4")
 	r.release(300)
-	equal(t, "records left", r.stored(machine.HistorySpace)+r.stored(machine.PieceSpace), 0)
+	must.Equal(t, "records left", r.stored(machine.HistorySpace)+r.stored(machine.PieceSpace), 0)
 }
 
 func TestCleanupStopsAtASplit(t *testing.T) {
@@ -95,7 +96,7 @@ func TestCleanupStopsAtASplit(t *testing.T) {
 	left.release(100) // decided on before the split, and applied after it
 	right.wantInstant(100, "5,1")
 	right.release(100)
-	equal(t, "versions kept", right.stored(machine.HistorySpace), 0)
+	must.Equal(t, "versions kept", right.stored(machine.HistorySpace), 0)
 	left.wantRow(1, "1,2@110")
 	right.wantRow(5, "5,2@110")
 }
@@ -127,7 +128,7 @@ func TestAScanCrosses100000DeletedKeys(t *testing.T) {
 	r.buffer.Commit()
 	r.db.Flush()
 	r.write(30, deletes...)
-	equal(t, "rows", r.pinAt(100).Totals.Rows, 2)
+	must.Equal(t, "rows", r.pinAt(100).Totals.Rows, 2)
 	r.wantInstant(100, "0,1", "100001,1")
 
 	// Now the gap is rows that are too new, and both ends are in history.

@@ -3,7 +3,6 @@ package ranges
 import (
 	"fmt"
 	"log/slog"
-	"reflect"
 	"strings"
 	"testing"
 
@@ -11,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/schema"
 	"github.com/quarrytide/tidemark/internal/store"
 )
@@ -19,29 +19,15 @@ var (
 	definition = schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{
 		{Name: "id", Type: schema.Int64}, {Name: "n", Type: schema.Int64},
 	}}
-	table = must(schema.Compile(definition))
+	table = must.Get(schema.Compile(definition))
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func equal[T any](t *testing.T, what string, got, want T) {
-	t.Helper()
-	if !reflect.DeepEqual(got, want) {
-		t.Fatalf("%s: got %+v, want %+v", what, got, want)
-	}
-}
-
 func key(id int) base.Key {
-	return base.RowKey(1, must(table.ParseKey(fmt.Appendf(nil, `{"id":%d}`, id))))
+	return base.RowKey(1, must.Get(table.ParseKey(fmt.Appendf(nil, `{"id":%d}`, id))))
 }
 
 func put(id int, n int64) Write {
-	return Write{Key: key(id), Replace: true, Row: must(table.ParseRow(nil, fmt.Appendf(nil, `{"id":%d,"n":%d}`, id, n)))}
+	return Write{Key: key(id), Replace: true, Row: must.Get(table.ParseRow(nil, fmt.Appendf(nil, `{"id":%d,"n":%d}`, id, n)))}
 }
 
 func del(id int) Write { return Write{Key: key(id), Replace: true} }
@@ -70,17 +56,17 @@ type rig struct {
 }
 
 func newStore(t *testing.T) *store.Store {
-	db := must(store.Open(store.Config{
+	db := must.Get(store.Open(store.Config{
 		FS: vfs.NewMem(), Dir: "store", CacheBytes: 8 << 20,
 		Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
 	}))
-	t.Cleanup(func() { must(0, db.Close()) })
+	t.Cleanup(func() { must.Do(db.Close()) })
 	return db
 }
 
 func openRig(t *testing.T, db *store.Store, state []byte) *rig {
 	buffer := db.NewBuffer()
-	return &rig{Range: must(Open(state, buffer)), t: t, db: db, buffer: buffer}
+	return &rig{Range: must.Get(Open(state, buffer)), t: t, db: db, buffer: buffer}
 }
 
 func newRig(t *testing.T) *rig {
@@ -105,7 +91,7 @@ func (r *rig) expect(status Status, c Command) *Result {
 	if !ok {
 		r.t.Fatal("the command was not answered")
 	}
-	equal(r.t, "status", result.Status, status)
+	must.Equal(r.t, "status", result.Status, status)
 	return result
 }
 
@@ -148,19 +134,19 @@ func (r *rig) wantRow(id int, want string) {
 	if v := Current(r.buffer.Get, key(id)); v.Row != nil {
 		got = fmt.Sprint(show(v.Row), "@", v.TS)
 	}
-	equal(r.t, "the current row", got, want)
+	must.Equal(r.t, "the current row", got, want)
 }
 
 func (r *rig) wantInstant(ts base.Timestamp, want ...string) {
 	r.t.Helper()
 	r.buffer.Commit()
 	instant, ok := r.At(ts)
-	equal(r.t, "the instant is ready", ok, true)
+	must.Equal(r.t, "the instant is ready", ok, true)
 	view := r.db.View()
 	defer view.Close()
 	var got []string
-	must(0, instant.Scan(view, instant.Span, func(row schema.Row) error { got = append(got, show(row)); return nil }))
-	equal(r.t, "the rows at "+ts.String(), got, want)
+	must.Do(instant.Scan(view, instant.Span, func(row schema.Row) error { got = append(got, show(row)); return nil }))
+	must.Equal(r.t, "the rows at "+ts.String(), got, want)
 }
 
 // stored counts the records of one kind, of all ranges.

@@ -7,13 +7,14 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 func TestSharersApplyInTimestampOrder(t *testing.T) {
 	r := newRig(t)
 	r.expect(OK, prepare(1, put(1, 1)))
 	r.expect(OK, prepare(2, put(1, 2)))
-	equal(t, "waiting for the undecided one", r.expect(OK, commit(1, 20)).Waiting, true)
+	must.Equal(t, "waiting for the undecided one", r.expect(OK, commit(1, 20)).Waiting, true)
 	r.expect(OK, prepare(3, put(1, 3))) // its timestamp must be higher, so it holds up neither
 	r.wantRow(1, "")
 
@@ -31,8 +32,8 @@ func TestASharerWaitsOnlyForThoseThatMayComeFirst(t *testing.T) {
 	r.expect(OK, prepare(1, put(1, 1)))
 	r.expect(OK, above(19, prepare(2, put(1, 2))))
 	r.expect(OK, above(20, prepare(3, put(1, 3))))
-	equal(t, "waiting for one that could be at 20", r.expect(OK, commit(1, 20)).Waiting, true)
-	equal(t, "the floor covers a commit that waits", r.expect(OK, prepare(4, put(1, 4))).TS, 20)
+	must.Equal(t, "waiting for one that could be at 20", r.expect(OK, commit(1, 20)).Waiting, true)
+	must.Equal(t, "the floor covers a commit that waits", r.expect(OK, prepare(4, put(1, 4))).TS, 20)
 
 	r = openRig(t, r.db, r.AppendState(nil))
 	r.expect(OK, Command{Abort: new(attempt(2))})
@@ -50,7 +51,7 @@ func TestAddsShareOnlyWhileEveryOrderFits(t *testing.T) {
 	r.expect(OK, Command{Abort: new(attempt(6))})
 	r.expect(OK, commit(5, 20))
 	r.expect(OK, commit(7, 21))
-	equal(t, "code", r.expect(Failed, prepare(8, add(1, 1))).Failure.Code, base.Overflow)
+	must.Equal(t, "code", r.expect(Failed, prepare(8, add(1, 1))).Failure.Code, base.Overflow)
 	r.wantRow(1, "1,9223372036854775807@21")
 }
 
@@ -111,8 +112,8 @@ func TestAnOutcomeIsKeptForTenMinutesAndThenDropped(t *testing.T) {
 
 	r := left.splitAt(5)
 	r.now = left.now.Add(10 * time.Minute)
-	equal(t, "the first timestamp", r.expect(Repeated, repeatable(20)).TS, 10)
+	must.Equal(t, "the first timestamp", r.expect(Repeated, repeatable(20)).TS, 10)
 	r.now = r.now.Add(epochLength)
 	r.expect(OK, Command{})
-	equal(t, "outcomes left", r.stored(machine.RepeatSpace), 0)
+	must.Equal(t, "outcomes left", r.stored(machine.RepeatSpace), 0)
 }

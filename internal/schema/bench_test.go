@@ -4,17 +4,18 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 var (
-	ledger = must(Compile(Definition{Name: "ledger", PrimaryKey: []string{"tenant", "id"}, Columns: []Column{
+	ledger = must.Get(Compile(Definition{Name: "ledger", PrimaryKey: []string{"tenant", "id"}, Columns: []Column{
 		{Name: "tenant", Type: String}, {Name: "id", Type: Int64}, {Name: "balance", Type: Int64},
 		{Name: "fee", Type: Decimal}, {Name: "updated", Type: Timestamp}, {Name: "open", Type: Bool},
 		{Name: "memo", Type: String, Nullable: true},
 	}}))
 	ledgerJSON = []byte(`{"tenant":"tenant-0042","id":31415926,"balance":-2718281,"fee":"12.50","updated":"2027-01-05T09:30:00.123456Z","open":true,` +
 		`"memo":"invoice 7f3a9c settled by wire from north depot against order 55102 of the fourth quarter less the agreed rebate of 2 pc"}`)
-	ledgerRow = must(ledger.ParseRow(nil, ledgerJSON))
+	ledgerRow = must.Get(ledger.ParseRow(nil, ledgerJSON))
 )
 
 func BenchmarkAppendLine(b *testing.B) {
@@ -44,7 +45,7 @@ func BenchmarkParseRow(b *testing.B) {
 	b.SetBytes(int64(len(ledgerJSON)))
 	var row Row
 	for b.Loop() {
-		row = must(ledger.ParseRow(row[:0], ledgerJSON))
+		row = must.Get(ledger.ParseRow(row[:0], ledgerJSON))
 	}
 	b.ReportMetric(float64(len(row)), "stored-bytes")
 }
@@ -52,6 +53,6 @@ func BenchmarkParseRow(b *testing.B) {
 func BenchmarkRoutingKey(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
-		must(ledger.RoutingKey(ledgerJSON))
+		must.Get(ledger.RoutingKey(ledgerJSON))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 // roundTrips checks that an accepted row comes back from both formats.
@@ -53,8 +54,8 @@ func FuzzParseCSV(f *testing.F) {
 
 func FuzzDecodeKey(f *testing.F) {
 	table := goldenTable()
-	for object := range bytes.Lines(must(os.ReadFile("testdata/input.ndjson"))) {
-		f.Add(must(table.RoutingKey(object)))
+	for object := range bytes.Lines(must.Get(os.ReadFile("testdata/input.ndjson"))) {
+		f.Add(must.Get(table.RoutingKey(object)))
 	}
 	f.Fuzz(func(t *testing.T, key []byte) {
 		object, err := table.AppendKeyJSON(nil, key)

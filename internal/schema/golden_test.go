@@ -8,12 +8,13 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 func goldenTable() *Table {
 	var def Definition
-	must(0, json.Unmarshal(must(os.ReadFile("testdata/table.json")), &def))
-	return must(Compile(def))
+	must.Do(json.Unmarshal(must.Get(os.ReadFile("testdata/table.json")), &def))
+	return must.Get(Compile(def))
 }
 
 // There is no flag to rewrite the golden files. A difference means that stored rows or
@@ -21,8 +22,8 @@ func goldenTable() *Table {
 func TestFormatsHaveNotChanged(t *testing.T) {
 	table := goldenTable()
 	got := map[string][]byte{"export.csv": table.Header(base.CSV), "export.ndjson": table.Header(base.NDJSON)}
-	for object := range bytes.Lines(must(os.ReadFile("testdata/input.ndjson"))) {
-		row := must(table.ParseRow(nil, object))
+	for object := range bytes.Lines(must.Get(os.ReadFile("testdata/input.ndjson"))) {
+		row := must.Get(table.ParseRow(nil, object))
 		got["stored.txt"] = fmt.Appendf(got["stored.txt"], "key %x\nrow %x\n", table.AppendKey(nil, row), row)
 		for _, f := range formats {
 			name := "export." + f.String()
@@ -30,7 +31,7 @@ func TestFormatsHaveNotChanged(t *testing.T) {
 		}
 	}
 	for name, got := range got {
-		if want := must(os.ReadFile("testdata/" + name)); !bytes.Equal(got, want) {
+		if want := must.Get(os.ReadFile("testdata/" + name)); !bytes.Equal(got, want) {
 			t.Errorf("%s:\n got %q\nwant %q", name, got, want)
 		}
 	}

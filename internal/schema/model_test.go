@@ -16,6 +16,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 // This file is a slow and obvious model of the formats. A model value is nil, an int64, a
@@ -80,13 +81,6 @@ func drawRow(t *rapid.T, def Definition) map[string]any {
 	return row
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 // modelText is a value without quotes or escapes.
 func modelText(c Column, v any) string {
 	switch v := v.(type) {
@@ -97,7 +91,7 @@ func modelText(c Column, v any) string {
 	case time.Time:
 		return v.Format("2006-01-02T15:04:05.000000Z")
 	default:
-		return string(must(json.Marshal(v)))
+		return string(must.Get(json.Marshal(v)))
 	}
 }
 
@@ -113,7 +107,7 @@ func modelInput(def Definition, row map[string]any) []byte {
 			object[c.Name] = v
 		}
 	}
-	return must(json.MarshalIndent(object, "", " "))
+	return must.Get(json.MarshalIndent(object, "", " "))
 }
 
 func modelQuote(f base.Format, s string) string {
@@ -178,7 +172,7 @@ func check(t *testing.T, property func(*rapid.T)) {
 	t.Helper()
 	for name, value := range map[string]string{"rapid.seed": "1", "rapid.checks": "2000", "rapid.nofailfile": "true"} {
 		if f := flag.Lookup(name); f.Value.String() == f.DefValue {
-			must(0, f.Value.Set(value))
+			must.Do(f.Value.Set(value))
 		}
 	}
 	rapid.Check(t, property)

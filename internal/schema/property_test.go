@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 var formats = []base.Format{base.NDJSON, base.CSV}
@@ -19,15 +20,15 @@ var formats = []base.Format{base.NDJSON, base.CSV}
 func TestRowsRenderAsTheModelDoes(t *testing.T) {
 	check(t, func(t *rapid.T) {
 		def := drawDefinition(t)
-		table, values := must(Compile(def)), drawRow(t, def)
-		row := must(table.ParseRow(nil, modelInput(def, values)))
+		table, values := must.Get(Compile(def)), drawRow(t, def)
+		row := must.Get(table.ParseRow(nil, modelInput(def, values)))
 		totals := base.Totals{Rows: 1}
 		for _, f := range formats {
 			want := []byte(modelLine(def, f, values))
 			if got := table.AppendLine([]byte("x"), f, row)[1:]; !bytes.Equal(got, want) {
 				t.Fatalf("%v: got %q, want %q", f, got, want)
 			}
-			if back := must(table.ParseLine(f, want)); !bytes.Equal(back, row) {
+			if back := must.Get(table.ParseLine(f, want)); !bytes.Equal(back, row) {
 				t.Fatalf("%v: %q reads back as %x, want %x", f, want, back, row)
 			}
 			if whole, cut := RowLen(f, slices.Concat(want, want)), RowLen(f, want[:len(want)-1]); whole != len(want) || cut != 0 {
@@ -44,20 +45,20 @@ func TestRowsRenderAsTheModelDoes(t *testing.T) {
 func TestKeysSortByValueAndAgreeInEveryForm(t *testing.T) {
 	check(t, func(t *rapid.T) {
 		def := drawDefinition(t)
-		table, a, b := must(Compile(def)), drawRow(t, def), drawRow(t, def)
+		table, a, b := must.Get(Compile(def)), drawRow(t, def), drawRow(t, def)
 		for _, name := range def.PrimaryKey[:rapid.IntRange(0, len(def.PrimaryKey)).Draw(t, "shared")] {
 			b[name] = a[name]
 		}
-		key := table.AppendKey(nil, must(table.ParseRow(nil, modelInput(def, a))))
-		if got, want := bytes.Compare(key, must(table.RoutingKey(modelInput(def, b)))), modelCompare(def, a, b); got != want {
+		key := table.AppendKey(nil, must.Get(table.ParseRow(nil, modelInput(def, a))))
+		if got, want := bytes.Compare(key, must.Get(table.RoutingKey(modelInput(def, b)))), modelCompare(def, a, b); got != want {
 			t.Fatalf("keys compare as %d, values as %d", got, want)
 		}
 		maps.DeleteFunc(a, func(name string, _ any) bool { return !slices.Contains(def.PrimaryKey, name) })
 		object := modelInput(def, a)
 		for form, got := range map[string][]byte{
-			"JSON":    must(table.ParseKey(object)),
-			"query":   must(table.ParseKeyQuery(must(url.ParseQuery(must(table.KeyQuery(object)).Encode())))),
-			"decoded": must(table.ParseKey(must(table.AppendKeyJSON(nil, key)))),
+			"JSON":    must.Get(table.ParseKey(object)),
+			"query":   must.Get(table.ParseKeyQuery(must.Get(url.ParseQuery(must.Get(table.KeyQuery(object)).Encode())))),
+			"decoded": must.Get(table.ParseKey(must.Get(table.AppendKeyJSON(nil, key)))),
 		} {
 			if !bytes.Equal(got, key) {
 				t.Fatalf("as %s the key is %x, want %x", form, got, key)
@@ -75,8 +76,8 @@ func TestAddingMatchesBigArithmetic(t *testing.T) {
 		a, b := drawValue(t, c), drawValue(t, c)
 		c.Nullable = rapid.Bool().Draw(t, "nullable")
 		def := Definition{Name: "t", PrimaryKey: []string{"k"}, Columns: []Column{{Name: "k", Type: String}, c, {Name: "z", Type: Bool}}}
-		table, values := must(Compile(def)), map[string]any{"k": "key", "n": a, "z": true}
-		row := must(table.ParseRow(nil, modelInput(def, values)))
+		table, values := must.Get(Compile(def)), map[string]any{"k": "key", "n": a, "z": true}
+		row := must.Get(table.ParseRow(nil, modelInput(def, values)))
 
 		delta, wantFits := modelText(c, b), false
 		if c.Type == Decimal {
@@ -97,7 +98,7 @@ func TestAddingMatchesBigArithmetic(t *testing.T) {
 		if fits != wantFits {
 			t.Fatalf("%v + %v fits: %v", a, b, fits)
 		}
-		if fits && !bytes.Equal(table.WithNumber(row, column, sum), must(table.ParseRow(nil, modelInput(def, values)))) {
+		if fits && !bytes.Equal(table.WithNumber(row, column, sum), must.Get(table.ParseRow(nil, modelInput(def, values)))) {
 			t.Fatalf("%v + %v gives %v", a, b, sum)
 		}
 	})
@@ -119,7 +120,7 @@ func TestSummerIgnoresWhereItIsCut(t *testing.T) {
 		var s Summer
 		var all []byte
 		for _, part := range rapid.SliceOf(awkwardText).Draw(t, "parts") {
-			must(s.Write([]byte(part)))
+			must.Get(s.Write([]byte(part)))
 			all = append(all, part...)
 		}
 		if want := modelChecksum(all); s.Sum64() != want || Checksum(all) != want {

@@ -7,10 +7,11 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 // everyType has an int64 key, and a nullable column of each type.
-var everyType = must(Compile(Definition{Name: "t", PrimaryKey: []string{"k"}, Columns: []Column{
+var everyType = must.Get(Compile(Definition{Name: "t", PrimaryKey: []string{"k"}, Columns: []Column{
 	{Name: "k", Type: Int64},
 	{Name: "i", Type: Int64, Nullable: true},
 	{Name: "d", Type: Decimal, Nullable: true},
@@ -81,7 +82,7 @@ func TestBadKeysAndDeltasAreRefused(t *testing.T) {
 	_, err := everyType.ParseKey([]byte(`{"k":1,"i":2}`))
 	wantError(t, "key with a value", err, base.BadRequest, "not part of the primary key")
 	for query, cause := range map[string]string{"": "missing", "k=1&k=1": "twice", "k=x": "not an integer", "k=1&i=1": "not part", "k=1&z=1": "unknown"} {
-		_, err := everyType.ParseKeyQuery(must(url.ParseQuery(query)))
+		_, err := everyType.ParseKeyQuery(must.Get(url.ParseQuery(query)))
 		wantError(t, query, err, base.BadRequest, cause)
 	}
 	for _, c := range [][3]string{
@@ -95,7 +96,7 @@ func TestBadKeysAndDeltasAreRefused(t *testing.T) {
 }
 
 func TestLimitsAreExact(t *testing.T) {
-	table := must(Compile(Definition{Name: "t", PrimaryKey: []string{"k"}, Columns: []Column{{Name: "k", Type: String}, {Name: "v", Type: String}}}))
+	table := must.Get(Compile(Definition{Name: "t", PrimaryKey: []string{"k"}, Columns: []Column{{Name: "k", Type: String}, {Name: "v", Type: String}}}))
 	const frame = len(`{"k":"","v":""}`)
 	nuls := strings.Repeat(`\u0000`, (MaxRowBytes-frame)/6)
 	for name, c := range map[string]struct{ format, fullest string }{

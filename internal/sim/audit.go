@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/ranges"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
@@ -75,7 +76,7 @@ func (w *world) auditInstants(r *replica) {
 			continue
 		}
 		var got string
-		must(0, instant.Scan(r.buffer.disk, instant.Span, func(row schema.Row) error { got += ndjson(row); return nil }))
+		must.Do(instant.Scan(r.buffer.disk, instant.Span, func(row schema.Row) error { got += ndjson(row); return nil }))
 		pieces := instant.Pieces(r.buffer.disk, instant.Span)
 		w.mark("an instant is read from a replica")
 		w.history.later(func(m model) {

@@ -7,6 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/ranges"
 )
 
@@ -22,7 +23,7 @@ func (n *node) keep() {
 		n.coordinator.Tidy()
 		if source := pick(n.world, n.metaGroup().replicas[:]...); !n.isCut() && n.chance(0.5) {
 			n.catalog = meta.Catalog{}
-			must(n.catalog.UnmarshalMsg(machine.Encode(nil, &source.machine.(*meta.Machine).Catalog)))
+			must.Get(n.catalog.UnmarshalMsg(machine.Encode(nil, &source.machine.(*meta.Machine).Catalog)))
 		}
 		for _, g := range n.rangeGroups() {
 			if g.leader != nil && g.host.id == n.id {

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/txn"
 )
 
@@ -78,7 +79,7 @@ func (l *metaLeader) propose(c meta.Command) (result meta.Result, err error) {
 	if !inTime || err != nil {
 		return result, errors.Join(errNoAnswer, err)
 	}
-	if must(result.UnmarshalMsg(body)); result.Err != nil {
+	if must.Get(result.UnmarshalMsg(body)); result.Err != nil {
 		return result, result.Err
 	}
 	return result, nil

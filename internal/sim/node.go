@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/ranges"
 	"github.com/quarrytide/tidemark/internal/txn"
 )
@@ -212,7 +213,7 @@ func (n *node) deliver(c ranges.Command, until time.Duration, done func(txn.Repl
 	n.persist(until, serve, func(body []byte, err error) {
 		reply := txn.Reply{Err: err}
 		if err == nil {
-			must(reply.UnmarshalMsg(body))
+			must.Get(reply.UnmarshalMsg(body))
 			if reply.Status == ranges.Moved {
 				n.learn(c.Key)
 			} else if c.Prepare == nil && c.OnePhase == nil && n.chance(n.weather.duplicates) {

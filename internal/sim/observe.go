@@ -6,6 +6,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/ranges"
 )
 
@@ -23,7 +24,7 @@ func (w *world) observe(g *group, encoded []byte, reply machine.Reply) {
 		return
 	}
 	var c ranges.Command
-	must(c.UnmarshalMsg(encoded))
+	must.Get(c.UnmarshalMsg(encoded))
 	name, detail := describe(&c)
 	result, _ := reply.(*ranges.Result)
 	status := "waits"
@@ -78,7 +79,7 @@ func describe(c *ranges.Command) (name string, detail any) {
 
 func (w *world) observeMeta(encoded []byte, result *meta.Result) {
 	var c meta.Command
-	must(c.UnmarshalMsg(encoded))
+	must.Get(c.UnmarshalMsg(encoded))
 	w.tracef("meta: %+v: %+v", c, *result)
 	switch {
 	case c.Cut != 0 && result.Err != nil:

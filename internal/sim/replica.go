@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/ranges"
 )
 
@@ -35,9 +36,9 @@ func (g *group) newReplica(d *disk) *replica {
 
 func (r *replica) open(state []byte) {
 	if r.id == base.MetaRange {
-		r.machine = must(meta.Open(state, r.buffer))
+		r.machine = must.Get(meta.Open(state, r.buffer))
 	} else {
-		r.machine = must(ranges.Open(state, r.buffer))
+		r.machine = must.Get(ranges.Open(state, r.buffer))
 	}
 }
 

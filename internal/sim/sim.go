@@ -208,10 +208,3 @@ func withStack(p any) violation {
 	}
 	return violation{fmt.Errorf("panic: %v\n%s", p, debug.Stack())}
 }
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}

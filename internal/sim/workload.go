@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/ranges"
 	"github.com/quarrytide/tidemark/internal/schema"
 	"github.com/quarrytide/tidemark/internal/txn"
@@ -28,7 +29,7 @@ func definition(id base.TableID) schema.Definition {
 }
 
 // layout is that of every table.
-var layout = must(schema.Compile(definition(0)))
+var layout = must.Get(schema.Compile(definition(0)))
 
 func ndjson(row schema.Row) string {
 	if row == nil {
@@ -40,7 +41,7 @@ func ndjson(row schema.Row) string {
 func makeKeys(perTable int) (keys []key) {
 	for table := base.TableID(1); table <= tableCount; table++ {
 		for id := range perTable {
-			keys = append(keys, key{table, id, base.RowKey(table, must(layout.ParseKey(fmt.Appendf(nil, `{"id":%d}`, id))))})
+			keys = append(keys, key{table, id, base.RowKey(table, must.Get(layout.ParseKey(fmt.Appendf(nil, `{"id":%d}`, id))))})
 		}
 	}
 	return keys
@@ -164,7 +165,7 @@ func (r *request) encode() txn.Request {
 			Column: 1 + o.number, Delta: schema.Number{Hi: o.delta >> 63, Lo: uint64(o.delta)},
 		}
 		if o.row != nil {
-			e.Row = must(layout.ParseRow(nil, []byte(o.row.line(base.NDJSON))))
+			e.Row = must.Get(layout.ParseRow(nil, []byte(o.row.line(base.NDJSON))))
 		}
 		encoded.Ops = append(encoded.Ops, e)
 	}

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 func TestRestartedPeer(t *testing.T) {
@@ -25,7 +27,7 @@ func TestRestartedPeer(t *testing.T) {
 		t.Errorf("a call to a dead peer: %v", err)
 	}
 
-	b = startAt(t, must(net.Listen("tcp", b.addr)), b.addr, testSecret)
+	b = startAt(t, must.Get(net.Listen("tcp", b.addr)), b.addr, testSecret)
 	eventually(t, "the peer is reachable", func() bool { return a.Reachable(b.addr) })
 	a.mustEcho(t, b.addr, "again")
 	if b.hung.Load() != 0 {

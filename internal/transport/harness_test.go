@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 const (
@@ -21,14 +23,7 @@ const (
 
 var testSecret = []byte("a secret for the tests")
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-func listen() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }
+func listen() net.Listener { return must.Get(net.Listen("tcp", "127.0.0.1:0")) }
 
 type node struct {
 	*Transport
@@ -38,7 +33,7 @@ type node struct {
 
 // startAt starts a node that listens on l and advertises addr.
 func startAt(t testing.TB, l net.Listener, addr string, secret []byte) *node {
-	n := &node{Transport: must(New(Config{Addr: addr, Secret: secret}))}
+	n := &node{Transport: must.Get(New(Config{Addr: addr, Secret: secret}))}
 	t.Cleanup(func() { n.Close() })
 	n.Handle(methodEcho, func(body []byte, reply func([]byte, error)) { reply(body, nil) })
 	n.Handle(methodFail, func(body []byte, reply func([]byte, error)) { reply(nil, errors.New(string(body))) })

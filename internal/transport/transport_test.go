@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 func TestCallsBothWaysShareAConnection(t *testing.T) {
@@ -158,7 +160,7 @@ func TestOnlyHoldersOfTheSecretAreHeard(t *testing.T) {
 	// The acceptor must refuse on its own, even if the dialler checks nothing.
 	a.BulkMux().HandleFunc("/", func(http.ResponseWriter, *http.Request) { t.Error("a stranger reached a bulk handler") })
 	for _, certs := range [][]tls.Certificate{stranger.tls.Certificates, nil} {
-		careless := must(New(Config{Secret: testSecret}))
+		careless := must.Get(New(Config{Secret: testSecret}))
 		careless.tls = &tls.Config{Certificates: certs, InsecureSkipVerify: true}
 		if _, err := careless.Call(t.Context(), a.addr, methodEcho, nil); !errors.Is(err, ErrNotSent) {
 			t.Errorf("a careless stranger's call: %v", err)
@@ -190,7 +192,7 @@ func TestOnePortServesUsersAndPeers(t *testing.T) {
 		users := &httptest.Server{Listener: b.public, Config: &http.Server{Handler: say("public")}}
 		startServer(users)
 
-		quiet := must(net.Dial("tcp", b.addr)) // must hold nobody up
+		quiet := must.Get(net.Dial("tcp", b.addr)) // must hold nobody up
 		if body, err := get(users.Client(), users.URL); body != "public" {
 			t.Errorf("a user got %q, %v", body, err)
 		}
@@ -217,7 +219,7 @@ func BenchmarkCall(b *testing.B) {
 			for range callers {
 				wg.Go(func() {
 					for calls.Add(1) <= int64(b.N) {
-						must(from.Call(context.Background(), to.addr, methodEcho, body))
+						must.Get(from.Call(context.Background(), to.addr, methodEcho, body))
 					}
 				})
 			}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -15,38 +14,25 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/ranges"
 	"github.com/quarrytide/tidemark/internal/schema"
 	"github.com/quarrytide/tidemark/internal/store"
 )
 
 var (
-	table = must(schema.Compile(schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{
+	table = must.Get(schema.Compile(schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{
 		{Name: "id", Type: schema.Int64}, {Name: "n", Type: schema.Int64},
 	}}))
 	errLost = errors.New("no answer")
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func equal[T any](t *testing.T, what string, got, want T) {
-	t.Helper()
-	if !reflect.DeepEqual(got, want) {
-		t.Fatalf("%s: got %+v, want %+v", what, got, want)
-	}
-}
-
 func key(id int) base.Key {
-	return base.RowKey(1, must(table.ParseKey(fmt.Appendf(nil, `{"id":%d}`, id))))
+	return base.RowKey(1, must.Get(table.ParseKey(fmt.Appendf(nil, `{"id":%d}`, id))))
 }
 
 func put(id int, n int64) Op {
-	return Op{Kind: Put, Table: table, Key: key(id), Row: must(table.ParseRow(nil, fmt.Appendf(nil, `{"id":%d,"n":%d}`, id, n)))}
+	return Op{Kind: Put, Table: table, Key: key(id), Row: must.Get(table.ParseRow(nil, fmt.Appendf(nil, `{"id":%d,"n":%d}`, id, n)))}
 }
 
 func add(id int, delta int64) Op {
@@ -72,18 +58,18 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	db := must(store.Open(store.Config{
+	db := must.Get(store.Open(store.Config{
 		FS: vfs.NewMem(), Dir: "store", CacheBytes: 1 << 20,
 		Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
 	}))
-	t.Cleanup(func() { must(0, db.Close()) })
+	t.Cleanup(func() { must.Do(db.Close()) })
 	c := &cluster{t: t, buffer: db.NewBuffer()}
 	c.Coordinator = NewCoordinator(1, c)
 	whole := base.TableSpan(1)
 	for i, span := range []base.Span{{Start: whole.Start, End: key(away)}, {Start: key(away), End: whole.End}} {
-		c.ranges[i] = must(ranges.Open(ranges.EmptyState(base.Descriptor{Span: span}, table.Definition(), 1<<20), c.buffer))
+		c.ranges[i] = must.Get(ranges.Open(ranges.EmptyState(base.Descriptor{Span: span}, table.Definition(), 1<<20), c.buffer))
 	}
-	must(c.commit("", put(home, 100), put(away, 100)))
+	must.Get(c.commit("", put(home, 100), put(away, 100)))
 	c.Tidy()
 	return c
 }
@@ -154,14 +140,14 @@ func (c *cluster) wantBalances(want string) {
 	for _, id := range []int{home, away} {
 		got = table.AppendLine(got, base.CSV, ranges.Current(c.buffer.Get, key(id)).Row)
 	}
-	equal(c.t, "balances", strings.Fields(string(got)), strings.Fields(want))
+	must.Equal(c.t, "balances", strings.Fields(string(got)), strings.Fields(want))
 }
 
 func (c *cluster) wantNothingInFlight() {
 	c.t.Helper()
 	c.settle(home)
 	for _, r := range c.ranges {
-		equal(c.t, "something is in flight", r.Report().InFlight, false)
+		must.Equal(c.t, "something is in flight", r.Report().InFlight, false)
 	}
 }
 
@@ -174,7 +160,7 @@ func TestADecisionOutlivesAStalledParticipant(t *testing.T) {
 		return c.apply(command)
 	}
 	_, err := c.commit("", transfer...)
-	equal(t, "code", base.CodeOf(err), base.OutcomeUnknown)
+	must.Equal(t, "code", base.CodeOf(err), base.OutcomeUnknown)
 	for range 3 {
 		c.now = c.now.Add(time.Hour)
 		c.settle(home)
@@ -201,7 +187,7 @@ func TestAnAttemptThatIsSettledBeforeItsHomeHasItCannotCommit(t *testing.T) {
 		}
 		return c.apply(command)
 	}
-	must(c.commit("", transfer...))
+	must.Get(c.commit("", transfer...))
 	c.wantBalances("1,70 9,130")
 	c.wantNothingInFlight()
 }
@@ -209,7 +195,7 @@ func TestAnAttemptThatIsSettledBeforeItsHomeHasItCannotCommit(t *testing.T) {
 func TestAVetoFromTheFutureDoesNotStopACoordinator(t *testing.T) {
 	c := newCluster(t)
 	c.apply(ranges.Command{Key: key(home), Decide: &ranges.Decide{Txn: ranges.TxnID{Began: c.now.Add(time.Hour)}}})
-	must(c.commit("", transfer...))
+	must.Get(c.commit("", transfer...))
 	c.wantBalances("1,70 9,130")
 }
 
@@ -230,7 +216,7 @@ func TestAForgottenDecisionIsNotTakenForAnAbort(t *testing.T) {
 	c := newCluster(t)
 	c.loseDecision()
 	_, err := c.commit("", transfer...)
-	equal(t, "code", base.CodeOf(err), base.OutcomeUnknown)
+	must.Equal(t, "code", base.CodeOf(err), base.OutcomeUnknown)
 	c.wantBalances("1,70 9,130")
 }
 
@@ -239,8 +225,8 @@ func TestARepeatGetsTheFirstTimestamp(t *testing.T) {
 	c.loseDecision()
 	guarded := []Op{add(home, -30), add(away, 30)}
 	guarded[1].IfVersion = new(c.ts)
-	equal(t, "the first answer", must(c.commit("r", guarded...)), 2)
-	equal(t, "the answer once the condition no longer holds", must(c.commit("r", guarded...)), 2)
+	must.Equal(t, "the first answer", must.Get(c.commit("r", guarded...)), 2)
+	must.Equal(t, "the answer once the condition no longer holds", must.Get(c.commit("r", guarded...)), 2)
 	c.wantBalances("1,70 9,130")
 	c.wantNothingInFlight()
 }
@@ -249,18 +235,18 @@ func TestAFailedRepeatStaysFailed(t *testing.T) {
 	c := newCluster(t)
 	ops := []Op{add(home, 1), add(away, math.MaxInt64)}
 	_, first := c.commit("r", ops...)
-	must(c.commit("", put(away, 0)))
+	must.Get(c.commit("", put(away, 0)))
 	_, again := c.commit("r", ops...)
-	equal(t, "codes", []base.Code{base.CodeOf(first), base.CodeOf(again)}, []base.Code{base.Overflow, base.Overflow})
+	must.Equal(t, "codes", []base.Code{base.CodeOf(first), base.CodeOf(again)}, []base.Code{base.Overflow, base.Overflow})
 	c.wantBalances("1,100 9,0")
 }
 
 func TestAnOldTimestampIsNotUsed(t *testing.T) {
 	c := newCluster(t)
 	c.ts = 5
-	must(c.commit("", transfer...))
+	must.Get(c.commit("", transfer...))
 	c.ts = 2 // as if from a deposed oracle
-	equal(t, "timestamp", must(c.commit("", transfer...)), 7)
+	must.Equal(t, "timestamp", must.Get(c.commit("", transfer...)), 7)
 	c.wantBalances("1,40 9,160")
 }
 
@@ -268,29 +254,29 @@ func TestATimestampThatIsOvertakenIsReplaced(t *testing.T) {
 	c := newCluster(t)
 	c.network = func(command ranges.Command) Reply {
 		c.network = nil
-		equal(t, "the write that overtakes", must(c.commit("", put(away, 0))), 3)
+		must.Equal(t, "the write that overtakes", must.Get(c.commit("", put(away, 0))), 3)
 		return c.apply(command)
 	}
-	equal(t, "timestamp", must(c.commit("", transfer...)), 4)
+	must.Equal(t, "timestamp", must.Get(c.commit("", transfer...)), 4)
 	c.wantBalances("1,70 9,30")
 }
 
 func TestOperationsOnOneRowApplyInOrder(t *testing.T) {
 	c := newCluster(t)
-	must(c.commit("", add(away, 1), put(home, 5), put(away, 7), add(home, 2)))
+	must.Get(c.commit("", add(away, 1), put(home, 5), put(away, 7), add(home, 2)))
 	c.wantBalances("1,7 9,7")
 
 	_, err := c.commit("", add(home, math.MaxInt64), put(home, 0))
-	equal(t, "an overflow that is then overwritten", base.CodeOf(err), base.Overflow)
+	must.Equal(t, "an overflow that is then overwritten", base.CodeOf(err), base.Overflow)
 	_, err = c.commit("", Op{Kind: Delete, Key: key(home)}, add(home, 1))
-	equal(t, "an add after a delete", base.CodeOf(err), base.ConditionFailed)
+	must.Equal(t, "an add after a delete", base.CodeOf(err), base.ConditionFailed)
 	c.wantBalances("1,7 9,7")
 }
 
 func TestAPinFailsIfARangeIsDown(t *testing.T) {
 	c := newCluster(t)
 	tables := []base.TableID{1}
-	must(0, Arm(t.Context(), c, 100, tables))
+	must.Do(Arm(t.Context(), c, 100, tables))
 	c.network = func(command ranges.Command) Reply {
 		if command.Key == key(away) {
 			return Reply{Err: ErrNotApplied}
@@ -298,8 +284,8 @@ func TestAPinFailsIfARangeIsDown(t *testing.T) {
 		return c.apply(command)
 	}
 	_, err := Seal(t.Context(), c, 100, tables)
-	equal(t, "the seal failed for want of a leader", errors.Is(err, ErrNotApplied), true)
+	must.Equal(t, "the seal failed for want of a leader", errors.Is(err, ErrNotApplied), true)
 
 	c.network = nil
-	equal(t, "sections", len(must(Seal(t.Context(), c, 100, tables))[0]), 2)
+	must.Equal(t, "sections", len(must.Get(Seal(t.Context(), c, 100, tables))[0]), 2)
 }

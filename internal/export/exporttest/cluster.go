@@ -19,6 +19,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
@@ -85,7 +86,7 @@ type Node struct {
 // Start runs a cluster until the test ends.
 func Start(t testing.TB, o Options) *Cluster {
 	t.Helper()
-	c := &Cluster{Table: must(schema.Compile(Ledger))}
+	c := &Cluster{Table: must.Get(schema.Compile(Ledger))}
 	c.fill(o)
 	catalog := meta.Catalog{
 		Tables: []meta.Table{{ID: TableID, Definition: c.Table.Definition()}},
@@ -112,17 +113,10 @@ func Start(t testing.TB, o Options) *Cluster {
 			n.Worker = newWorker(n, o.WorkerShare)
 			cfg.Governor, cfg.Worker, cfg.Checkpoints = n.Worker, n.Worker, n.Worker
 		}
-		n.Service = must(export.New(cfg))
+		n.Service = must.Get(export.New(cfg))
 		t.Cleanup(n.Close)
 	}
 	return c
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 func (c *Cluster) fill(o Options) {
@@ -134,11 +128,11 @@ func (c *Cluster) fill(o Options) {
 		if i == 5 {
 			memo = `"` + strings.Repeat("longer than a frame ", 5000) + `"`
 		}
-		row := must(c.Table.ParseRow(nil, fmt.Appendf(nil, `{"id":%d,"balance":%d,"memo":%s}`, i, random.Int64(), memo)))
+		row := must.Get(c.Table.ParseRow(nil, fmt.Appendf(nil, `{"id":%d,"balance":%d,"memo":%s}`, i, random.Int64(), memo)))
 		c.Rows = append(c.Rows, row)
 		c.keys = append(c.keys, base.RowKey(TableID, c.Table.AppendKey(nil, row)))
 	}
-	c.keys = append(c.keys, base.RowKey(TableID, must(c.Table.ParseKey(fmt.Appendf(nil, `{"id":%d}`, o.Rows)))))
+	c.keys = append(c.keys, base.RowKey(TableID, must.Get(c.Table.ParseKey(fmt.Appendf(nil, `{"id":%d}`, o.Rows)))))
 	c.Pieces = c.tile(o.RowsPerPiece)
 	c.Sections = c.tile(PiecesPerSection * o.RowsPerPiece)
 	for i, e := range c.tile(int(piecesPerRange * float64(o.RowsPerPiece))) {

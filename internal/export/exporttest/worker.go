@@ -15,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/idle"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 // Worker is a node's [export.Worker], run in goroutines. It is also the governor, with a fixed share.
@@ -40,7 +41,7 @@ func newWorker(n *Node, share float64) *Worker {
 	scan := func(_ export.Checkpoint, ts base.Timestamp, span base.Span, read func(export.Rows) error) error {
 		return n.Scan(ts, span, read)
 	}
-	return &Worker{share: share, server: must(export.NewJobServer(scan, func() {})), random: rand.New(rand.NewPCG(3, 4))}
+	return &Worker{share: share, server: must.Get(export.NewJobServer(scan, func() {})), random: rand.New(rand.NewPCG(3, 4))}
 }
 
 // Wait implements [export.Governor].
@@ -82,9 +83,9 @@ func (w *Worker) Dial(socket syscall.Conn) (idle.Job, error) {
 	j := &job{Conn: ours, worker: w}
 	var loan *idle.Loan
 	if socket != nil {
-		file := must(socket.(*net.TCPConn).File())
+		file := must.Get(socket.(*net.TCPConn).File())
 		defer file.Close()
-		if loan = (&idle.Loan{Socket: must(net.FileConn(file)), Baton: j}); w.Dying.Load() {
+		if loan = (&idle.Loan{Socket: must.Get(net.FileConn(file)), Baton: j}); w.Dying.Load() {
 			loan.Socket = dying{loan.Socket, theirs}
 		}
 	}
