@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -24,6 +25,9 @@ import (
 const smallBytes = 8 << 10
 
 var smallBuffers = sync.Pool{New: func() any { return new([smallBytes]byte) }}
+
+// byteOrderMark is what some editors put before the JSON in a file.
+var byteOrderMark = []byte("\ufeff")
 
 // withBody calls use with the request's body, which is valid only during that call.
 func (s *server) withBody(c *call, limit int, use func(body []byte) error) error {
@@ -50,7 +54,7 @@ func (s *server) withBody(c *call, limit int, use func(body []byte) error) error
 			drain(c)
 			return bodyTooLarge(limit)
 		case err == io.EOF:
-			return use(body)
+			return use(bytes.TrimPrefix(body, byteOrderMark))
 		case err != nil:
 			return base.Errorf(base.BadRequest, "the request's body did not arrive whole: %v", err)
 		case len(body) == cap(body):

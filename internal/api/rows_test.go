@@ -64,6 +64,13 @@ func TestCommit(t *testing.T) {
 	}
 }
 
+func TestABodyMayStartWithAByteOrderMark(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.do("POST", "/v1/txn", "\ufeff"+transfer+"\r\n").want(200).wantBody([]byte(`{"ts":"42"}` + "\n"))
+	n.do("POST", "/v1/exports", "\ufeff"+`{"table":"ledger"}`).want(201)
+}
+
 func TestRepeatsDependOnKeyHeaderAndBody(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)

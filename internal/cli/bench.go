@@ -31,13 +31,13 @@ type benchCommand struct {
 	coordinator string
 
 	dev                localcluster.Config
-	nodeFlags          *pflag.FlagSet
+	nodes              *nodeSettings
 	killNode           int
 	killAfter, killFor time.Duration
 }
 
 func newBenchCommand() *cobra.Command {
-	b := &benchCommand{night: bench.DefaultConfig(), nodeFlags: forwardedFlags()}
+	b := &benchCommand{night: bench.DefaultConfig(), nodes: newNodeSettings(sharedMemory)}
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Measure a night of exports under live load, and check every answer",
@@ -66,7 +66,7 @@ It exits with 1 if the night fails a gate. docs/benchmark.md has the method.`,
 	flags.IntVar(&b.killNode, "kill-node", 0, "with --dev: kill node `N` (from 1) in the night, and restart it")
 	flags.DurationVar(&b.killAfter, "kill-after", 3*time.Second, "how far into the night")
 	flags.DurationVar(&b.killFor, "kill-for", 5*time.Second, "how long it stays down")
-	flags.AddFlagSet(b.nodeFlags)
+	flags.AddFlagSet(b.nodes.flags)
 	return cmd
 }
 
@@ -130,12 +130,12 @@ func (b *benchCommand) validate() (worker int, err error) {
 		return 0, errors.New("--coordinator needs --worker")
 	case b.dev.Nodes < 0 || b.dev.Nodes > 0 && (b.coordinator != "" || b.client.url != ""):
 		return 0, errors.New("--dev takes a number of nodes, and goes with neither --url nor --coordinator")
-	case b.dev.Nodes == 0 && (b.dev.Dir != "" || b.dev.Port != 0 || b.dev.TLS || len(changedArgs(b.nodeFlags)) > 0):
+	case b.dev.Nodes == 0 && (b.dev.Dir != "" || b.dev.Port != 0 || b.dev.TLS || len(changedArgs(b.nodes.flags)) > 0):
 		return 0, errors.New("--dir, --port, --tls and the nodes' flags need --dev")
 	case b.killNode < 0 || b.killNode > b.dev.Nodes:
 		return 0, errors.New("--kill-node must name one of the nodes of --dev")
 	}
-	return worker, b.night.Validate()
+	return worker, errors.Join(b.nodes.check(), b.night.Validate())
 }
 
 func (b *benchCommand) run(cmd *cobra.Command, _ []string) (err error) {
@@ -194,7 +194,7 @@ func (b *benchCommand) run(cmd *cobra.Command, _ []string) (err error) {
 // startCluster starts the cluster of --dev, and points env at it.
 func (b *benchCommand) startCluster(ctx context.Context, env *bench.Env, fail func(error)) (stop func(), err error) {
 	cfg := b.dev
-	cfg.NodeFlags = changedArgs(b.nodeFlags)
+	cfg.NodeFlags = changedArgs(b.nodes.flags)
 	cfg.OnExit = func(n *localcluster.Node, _ error) { fail(n.ExitError()) }
 	c, err := localcluster.Start(ctx, cfg)
 	if err != nil {

@@ -2,45 +2,16 @@ package cli
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/quarrytide/tidemark/internal/localcluster"
 )
 
-// forwardedFlags are the flags that dev hands on to its nodes, which own their defaults and checks.
-func forwardedFlags() *pflag.FlagSet {
-	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
-	flags.Var(new(exactSize), "split-bytes", "split a range above this many bytes of rows (default 256 MiB)")
-	flags.Int("max-exports", 0, "most active exports in the cluster (default 256)")
-	flags.Var(new(exactSize), "cache-bytes", "each node's disk for rendered exports (default up to a fifth of the disk)")
-	flags.Var(new(exactSize), "memory-bytes", "each node's memory for recently used rows (default: they share an eighth of the machine's)")
-	flags.Duration("dead-after", 0, "rebuild a node's replicas once it has been silent this long (default 1m)")
-	flags.String("log-level", "", "`level` of the nodes' logs: debug, info, warn or error")
-	return flags
-}
-
-// exactSize is a [byteSize] that prints without rounding, so that it can be handed on.
-type exactSize struct{ byteSize }
-
-func (s *exactSize) String() string { return strconv.FormatInt(int64(s.byteSize), 10) }
-
-// changedArgs returns the flags that were set, as arguments.
-func changedArgs(flags *pflag.FlagSet) (args []string) {
-	flags.VisitAll(func(f *pflag.Flag) {
-		if f.Changed {
-			args = append(args, "--"+f.Name+"="+f.Value.String())
-		}
-	})
-	return args
-}
-
 func newDevCommand() *cobra.Command {
 	cfg := localcluster.Config{DefaultPort: 7400}
-	forwarded := forwardedFlags()
+	settings := newNodeSettings(sharedMemory)
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a cluster of node processes on this machine",
@@ -59,8 +30,11 @@ One that was removed from the cluster stays out until you empty its folder.`,
 			if cfg.Dir == "" {
 				return usageErrorf("--dir must name a folder")
 			}
+			if err := settings.check(); err != nil {
+				return err
+			}
 			stderr := cmd.ErrOrStderr()
-			cfg.NodeFlags = changedArgs(forwarded)
+			cfg.NodeFlags = changedArgs(settings.flags)
 			cfg.OnExit = func(n *localcluster.Node, err error) {
 				if cmd.Context().Err() == nil { // Ctrl-C reaches the nodes too
 					fmt.Fprintf(stderr, "Node %d ended (%s). Its log is %s\n", n.Number, exitReason(err), n.Log)
@@ -84,7 +58,7 @@ One that was removed from the cluster stays out until you empty its folder.`,
 	flags.StringVar(&cfg.Dir, "dir", "tidemark-dev", "`folder` for the cluster's data and logs")
 	flags.IntVar(&cfg.Port, "port", 0, "the first node's port; each later one's is 10 higher (default 7400, or as before)")
 	flags.BoolVar(&cfg.TLS, "tls", false, "serve HTTPS, with a certificate from a new authority in DIR/ca.pem")
-	flags.AddFlagSet(forwarded)
+	flags.AddFlagSet(settings.flags)
 	return cmd
 }
 

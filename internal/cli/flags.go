@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -41,12 +42,8 @@ func (b *byteSize) Set(text string) error {
 	return nil
 }
 
-func (b *byteSize) String() string {
-	if *b == 0 {
-		return ""
-	}
-	return size(int64(*b))
-}
+// String does not round, so that a flag can be handed on.
+func (b *byteSize) String() string { return strconv.FormatInt(int64(*b), 10) }
 
 func (*byteSize) Type() string { return "size" }
 

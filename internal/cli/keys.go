@@ -60,6 +60,9 @@ func newKeysCreateCommand(flags *clientFlags) *cobra.Command {
 			if key.Name = args[0]; key.Role == "" {
 				return usageErrorf("give the key a --role: admin, monitor, writer or partner")
 			}
+			if cmd.Flags().Changed("tables") && len(key.Tables) == 0 {
+				return usageErrorf("--tables is empty") // an unset variable must not mean every table
+			}
 			created, err := c.CreateKey(cmd.Context(), key)
 			if client.CodeOf(err) == client.OutcomeUnknown {
 				return fmt.Errorf("%w; if 'tidemark keys' lists %s, delete it and create it again", err, key.Name)

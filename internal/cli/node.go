@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +19,6 @@ import (
 
 const (
 	minSecretBytes = 16
-	minSplitBytes  = 64 << 10
 	maxGCHeadroom  = 512 << 20
 )
 
@@ -29,12 +27,12 @@ type nodeFlags struct {
 	listen, advertise, secretFile string
 	certFile, keyFile             string
 	plaintext                     bool
-	level                         slog.Level
+	settings                      *nodeSettings
 }
 
 func newNodeCommand() *cobra.Command {
-	var f nodeFlags
-	cfg := node.Config{SplitBytes: 256 << 20, WorkerArgs: []string{workerCommand}, Die: die}
+	f := nodeFlags{settings: newNodeSettings(ownMemory)}
+	cfg := node.Config{WorkerArgs: []string{workerCommand}, Die: die}
 	cmd := &cobra.Command{
 		Use:   "node",
 		Short: "Run one node",
@@ -47,7 +45,7 @@ SIGTERM hands its work to other nodes and stops it.`,
     --tls-cert /etc/tidemark/cert.pem --tls-key /etc/tidemark/key.pem`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cfg.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: f.level}))
+			cfg.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: f.settings.level}))
 			if err := f.complete(&cfg); err != nil {
 				return err
 			}
@@ -65,26 +63,20 @@ SIGTERM hands its work to other nodes and stops it.`,
 	flags.StringVar(&f.certFile, "tls-cert", "", "PEM `file` with the certificate for clients")
 	flags.StringVar(&f.keyFile, "tls-key", "", "PEM `file` with that certificate's key")
 	flags.BoolVar(&f.plaintext, "plaintext", false, "serve clients without TLS, even beyond loopback")
-	flags.Var((*byteSize)(&cfg.SplitBytes), "split-bytes", "split a range above this many bytes of rows")
-	flags.IntVar(&cfg.MaxExports, "max-exports", 256, "most active exports in the cluster")
-	flags.DurationVar(&cfg.DeadAfter, "dead-after", time.Minute, "rebuild a node's replicas once it has been silent this long")
-	flags.Var((*byteSize)(&cfg.CacheBytes), "cache-bytes", "disk for rendered exports (default up to a fifth of the disk)")
-	flags.Var((*byteSize)(&cfg.MemoryBytes), "memory-bytes", "memory for recently used rows (default an eighth of the machine's)")
-	flags.TextVar(&f.level, "log-level", slog.LevelInfo, "`level` of the log: debug, info, warn or error")
+	flags.AddFlagSet(f.settings.flags)
 	return cmd
 }
 
 func (f *nodeFlags) complete(cfg *node.Config) error {
-	switch {
-	case cfg.Dir == "" || f.secretFile == "":
+	if cfg.Dir == "" || f.secretFile == "" {
 		return usageErrorf("--dir and --secret-file are required")
-	case cfg.SplitBytes < minSplitBytes:
-		return usageErrorf("--split-bytes must be at least %d", minSplitBytes)
-	case cfg.MaxExports < 1 || cfg.DeadAfter < 2*time.Second:
-		return usageErrorf("--max-exports must be at least 1, and --dead-after at least 2s")
-	case cfg.MemoryBytes == 0:
-		cfg.MemoryBytes = node.DefaultMemoryBytes()
 	}
+	s := f.settings
+	if err := s.check(); err != nil {
+		return err
+	}
+	cfg.SplitBytes, cfg.MaxExports, cfg.DeadAfter = int64(s.splitBytes), s.maxExports, s.deadAfter
+	cfg.CacheBytes, cfg.MemoryBytes = int64(s.cacheBytes), cmp.Or(int64(s.memoryBytes), node.DefaultMemoryBytes())
 	secret, err := os.ReadFile(f.secretFile)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -22,6 +23,9 @@ const (
 	pullRetryFor    = time.Hour
 	maxPullParallel = 64
 )
+
+// foreignEndings promise a kind of file that pull does not write.
+var foreignEndings = []string{".gz", ".bz2", ".xz", ".zip", ".tsv", ".xls", ".xlsx"}
 
 type pullCommand struct {
 	*clientFlags
@@ -70,6 +74,9 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 	}
 	bar := newProgressBar(cmd.ErrOrStderr())
 	defer bar.close()
+	if ending := strings.ToLower(filepath.Ext(p.output)); slices.Contains(foreignEndings, ending) {
+		bar.println(fmt.Sprintf("Note: %s will not be a %s file. Pull writes .ndjson and .csv, either with .zst, and .parquet.", p.output, ending))
+	}
 	job.Notify, job.Progress = bar.println, bar.set
 	p.onRetry = bar.waiting
 	if job.Client, err = p.connect(); err != nil {
@@ -159,10 +166,8 @@ func (p *pullCommand) pull(ctx context.Context, job pull.Job, stdout io.Writer) 
 // stream pulls into w. If that is a redirect to a file, it syncs it: some disks report errors no sooner.
 func stream(ctx context.Context, job pull.Job, w io.Writer) (pull.Result, error) {
 	result, err := job.ToWriter(ctx, w)
-	if f, ok := w.(*os.File); ok && err == nil {
-		if info, statErr := f.Stat(); statErr == nil && info.Mode().IsRegular() {
-			err = f.Sync()
-		}
+	if file := regularFile(w); file != nil && err == nil {
+		err = file.Sync()
 	}
 	return result, err
 }

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"encoding/pem"
 	"errors"
+	"io"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -41,28 +43,32 @@ func runLine(t *testing.T, wantCode int, line string) (stdout, stderr string) {
 func TestWrongUsageExitsWith2AndDoesNothing(t *testing.T) {
 	cluster, _ := useFakeCluster(t)
 	for line, want := range map[string]string{
-		"pul":                                    `unknown command "pul"`,
-		"tables drop ledger":                     `unknown command "drop"`,
-		"pull -o x":                              "missing TABLE",
-		"pull ledger":                            "-o FILE",
-		"pull ledger extra -o x":                 `"extra"`,
-		"pull ledger -o x --fast":                "--fast",
-		"pull ledger -o .":                       "folder",
-		"pull ledger -o x --format xml":          `"xml"`,
-		"pull ledger -o x.parquet.zst":           "compressed already",
-		"pull ledger -o x --lease -1h":           "--lease",
-		"pull ledger -o x --limit-rate fast":     "positive size",
-		"pull ledger -o x --parallel -1":         "--parallel",
-		"pull ledger -o x --snapshot=":           "--snapshot is empty",
-		"pull ledger -o x --url db1:7400":        "not a node URL",
-		"load ledger":                            "missing FILE",
-		"verify x":                               "--checksum",
-		"verify x --checksum 12":                 "16 hexadecimal",
-		"verify x --checksum 12 --export e":      "none of the others",
-		"nodes remove first":                     "ID",
-		"keys create acme":                       "--role",
-		"snapshots create nightly":               "--tables",
-		"exports create ledger --format parquet": `"parquet"`,
+		"pul":                                     `unknown command "pul"`,
+		"tables drop ledger":                      `unknown command "drop"`,
+		"pull -o x":                               "missing TABLE",
+		"pull ledger":                             "-o FILE",
+		"pull ledger extra -o x":                  `"extra"`,
+		"pull ledger -o x --fast":                 "--fast",
+		"pull ledger -o .":                        "folder",
+		"pull ledger -o x --format xml":           `"xml"`,
+		"pull ledger -o x.parquet.zst":            "compressed already",
+		"pull ledger -o x --lease -1h":            "--lease",
+		"pull ledger -o x --limit-rate fast":      "positive size",
+		"pull ledger -o x --parallel -1":          "--parallel",
+		"pull ledger -o x --snapshot=":            "--snapshot is empty",
+		"pull ledger -o x --url db1:7400":         "not a node URL",
+		"load ledger":                             "missing FILE",
+		"verify x":                                "--checksum",
+		"verify x --checksum 12":                  "16 hexadecimal",
+		"verify x --checksum 12 --export e":       "none of the others",
+		"nodes remove first":                      "ID",
+		"keys create app --role writer --tables=": "--tables is empty",
+		"dev --split-bytes 10":                    "--split-bytes must be",
+		"dev --log-level loud":                    "--log-level",
+		"bench --dev 3 --max-exports 0":           "--max-exports must be",
+		"keys create acme":                        "--role",
+		"snapshots create nightly":                "--tables",
+		"exports create ledger --format parquet":  `"parquet"`,
 	} {
 		if stdout, stderr := runLine(t, exitUsage, line); stdout != "" || !strings.Contains(stderr, want) {
 			t.Errorf("tidemark %s printed %q and %q, want a message with %q", line, stdout, stderr, want)
@@ -107,6 +113,13 @@ func TestPullChoosesItsOutputByName(t *testing.T) {
 	}
 	if stdout, stderr := runLine(t, exitOK, "pull ledger -o - --json"); stdout != string(want) || !strings.Contains(stderr, `"rows"`) {
 		t.Errorf("-o - printed %d bytes, and %q", len(stdout), stderr)
+	}
+}
+
+func TestPullSaysThatANameMisleads(t *testing.T) {
+	useFakeCluster(t)
+	if _, stderr := runLine(t, exitOK, "pull ledger -o ledger.csv.gz"); !strings.Contains(stderr, "will not be a .gz file") {
+		t.Errorf("it said %q", stderr)
 	}
 }
 
@@ -157,6 +170,30 @@ func TestVerify(t *testing.T) {
 		}
 	}
 	runLine(t, exitFailure, "verify plain --bytes 5"+check)
+}
+
+// silence is an input that never ends. It interrupts the command that waits for it.
+type silence struct {
+	interrupt func()
+	until     <-chan struct{}
+}
+
+func (s silence) Read([]byte) (int, error) {
+	s.interrupt()
+	<-s.until
+	return 0, io.EOF
+}
+
+func TestWaitingForInputCanBeInterrupted(t *testing.T) {
+	useFakeCluster(t)
+	for _, line := range []string{"load ledger -", "tables create -", "verify - --checksum 0000000000000000"} {
+		ctx, cancel := context.WithCancel(t.Context())
+		var stderr strings.Builder
+		code := Run(ctx, strings.Fields(line), silence{cancel, t.Context().Done()}, io.Discard, &stderr)
+		if code != exitFailure || !strings.Contains(stderr.String(), "interrupted") {
+			t.Errorf("tidemark %s: exit code %d after %q", line, code, &stderr)
+		}
+	}
 }
 
 func TestProgressLine(t *testing.T) {

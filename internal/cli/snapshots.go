@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -47,6 +49,11 @@ func newSnapshotsCommand() *cobra.Command {
 			s, err := c.CreateSnapshot(cmd.Context(), client.SnapshotRequest{Name: args[0], Tables: tables, LeaseSeconds: seconds})
 			if err != nil {
 				return err
+			}
+			for _, table := range tables {
+				if !slices.Contains(s.Tables, table) {
+					return fmt.Errorf("snapshot %s exists already, without the table %s", s.Name, table)
+				}
 			}
 			return printDone(cmd, flags, s, "snapshot %s holds timestamp %s until %s", s.Name, s.SnapshotTS, s.ExpiresAt.Format(time.RFC3339))
 		}),

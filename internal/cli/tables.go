@@ -2,7 +2,9 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/load"
 )
 
 func newTablesCommand() *cobra.Command {
@@ -80,9 +83,14 @@ func readDefinition(cmd *cobra.Command, path string) (table client.Table, err er
 		return table, err
 	}
 	defer done()
+	if in, err = load.Text(in); err != nil {
+		return table, err
+	}
 	dec := json.NewDecoder(in)
 	dec.DisallowUnknownFields()
-	if err := dec.Decode(&table); err != nil {
+	if err := dec.Decode(&table); errors.Is(err, io.EOF) {
+		return table, fmt.Errorf("%s is empty", path)
+	} else if err != nil {
 		return table, fmt.Errorf("%s is not a table's definition: %w", path, err)
 	}
 	if dec.More() {

@@ -215,7 +215,7 @@ func TestOperatorCommands(t *testing.T) {
 	t.Parallel()
 	f := &pullFixture{cluster: startCluster(t, 1)}
 	definition := filepath.Join(t.TempDir(), "fees.json")
-	noError(t, os.WriteFile(definition, []byte(`{"name": "fees", "primary_key": ["id"],
+	noError(t, os.WriteFile(definition, []byte("\ufeff"+`{"name": "fees", "primary_key": ["id"],
 		"columns": [{"name": "id", "type": "int64"}, {"name": "fee", "type": "decimal", "nullable": true}]}`), 0o666))
 	says := func(code int, want string, args ...string) string {
 		t.Helper()
@@ -233,6 +233,7 @@ func TestOperatorCommands(t *testing.T) {
 	says(0, "fees id 2", "tables")
 	says(0, "fee decimal 2 places, nullable", "tables", "show", "fees")
 	says(0, "snapshot nightly holds", "snapshots", "create", "nightly", "--tables", "fees")
+	says(1, "without the table other", "snapshots", "create", "nightly", "--tables", "fees,other")
 	says(0, "nightly fees", "snapshots", "list")
 
 	partner := says(0, "", "keys", "create", "acme", "--role", "partner", "--tables", "fees")

@@ -133,8 +133,8 @@ func unquote(quoted []byte) []byte {
 	return text
 }
 
-// filler reports whether a record holds no value: it is spaces, delimiters and empty quotes, or
-// PostgreSQL's end mark. Some tables can have such a row, so ask only once it has failed as one.
+// filler reports whether a record holds no value: it is spaces, delimiters and empty quotes, the header
+// again, or PostgreSQL's end mark. Some tables can have such a row, so ask only once it has failed as one.
 func (l *layout) filler(record []byte) bool {
 	if l.csv == nil {
 		return blank(record)
@@ -142,7 +142,7 @@ func (l *layout) filler(record []byte) bool {
 	fields, err := l.csv.Split(nil, record)
 	for _, f := range fields {
 		if !blank(f.Text) {
-			return string(record) == `\.`
+			return string(record) == `\.` || l.repeatsHeader(record)
 		}
 	}
 	return err == nil

@@ -39,6 +39,25 @@ func gzipped(text string) string {
 	return out.String()
 }
 
+func inUTF16(text string, order unicode.Endianness) string {
+	return must.Get(unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(text))
+}
+
+func TestUTF16IsReadExactlyOrRefused(t *testing.T) {
+	text := "id,memo\n1," + strings.Repeat("😀\ufffdé", 5000) + "\n" // pairs of surrogates straddle the buffers
+	for _, order := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		saved, c := inUTF16(text, order), newCluster("*id int64", "memo string")
+		pair := len(inUTF16("id,memo\n1,", order))
+		for _, damaged := range []string{saved[:len(saved)-1], saved[:pair+2], saved[:pair] + saved[pair+2:], saved[:pair+2] + saved[pair+4:]} {
+			_, err := Load(t.Context(), c, "t", file(t, damaged), Options{})
+			wantError(t, err, "UTF-16 text is damaged", "Nothing was loaded.")
+		}
+		if must.Get(Load(t.Context(), c, "t", file(t, saved), Options{})); c.export(base.CSV) != text {
+			t.Errorf("got %.100q", c.export(base.CSV))
+		}
+	}
+}
+
 func TestEveryFormGivesTheCleanTable(t *testing.T) {
 	const day1, day2 = "2027-01-31T09:30:00.000000Z", "2027-02-03T00:00:00.000000Z"
 	header, rows, _ := strings.Cut(clean, "\n")
@@ -48,7 +67,8 @@ func TestEveryFormGivesTheCleanTable(t *testing.T) {
 	}{
 		"clean":            {text: clean},
 		"byte-order mark":  {text: "\ufeff" + clean},
-		"UTF-16":           {text: must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean))},
+		"UTF-16":           {text: inUTF16(clean, unicode.LittleEndian)},
+		"joined files":     {text: edit("\n2,", "\n"+header+"\n\ufeff"+header+"\r\n2,")},
 		"gzip":             {text: gzipped(clean[:40]) + gzipped(clean[40:])},
 		"zstd":             {text: string(must.Get(zstd.NewWriter(nil)).EncodeAll([]byte(clean), nil))},
 		"CRLF":             {text: edit("\n", "\r\n")},
@@ -125,7 +145,8 @@ func TestDoubtfulInputNamesLineColumnAndCause(t *testing.T) {
 		{text: rows, want: "--no-header"},
 		{text: rows + header + "\n", want: "line 1: this looks like a row"},
 		{text: gzipped(clean)[:60], want: "cut short"},
-		{text: "PK\x03\x04\x00\x00", want: "not UTF-8 text"},
+		{text: "PK\x03\x04\x00\x00", want: "Excel workbook"},
+		{text: "i\x00d\x00", want: "not text in UTF-8"},
 		{text: "[" + good + "]", want: "one JSON array"},
 		{text: good + "\n" + good + ",\n", want: "line 2: more follows"},
 		{text: good + "\n" + good[:20], want: "line 2: the JSON object does not end"},
@@ -196,6 +217,14 @@ func TestAnExportLoadsBackUnchanged(t *testing.T) {
 	}
 }
 
+func TestARowMayEqualTheHeader(t *testing.T) {
+	const words = "word\nverb\nword\n"
+	c := new(fakeCluster)
+	if must.Get(Load(t.Context(), c, "t", file(t, words), Options{CreateKey: []string{"word"}})); c.export(base.CSV) != words {
+		t.Errorf("got %q", c.export(base.CSV))
+	}
+}
+
 func TestCreateProposesTypesThatLoseNothing(t *testing.T) {
 	for text, want := range map[string]string{
 		"Accounts\nID,zip,phone,price,rate,ok,day,big,none,code\n" +
@@ -203,7 +232,8 @@ func TestCreateProposesTypesThatLoseNothing(t *testing.T) {
 			",,,,,,,,,\n" +
 			"2,99999,+4930124,-10.125,2,FALSE,,1,,1\n": "ID int64, zip string, phone string, price decimal(3), rate float64, " +
 			"ok bool, day timestamp?, big decimal(0), none string?, code string",
-		"id;price\n1.0;1,5\n1;1.000,25\n": "id string, price decimal(2)",
+		"id,ok\n1,true\n\ufeffid,ok\n2,false\n": "id int64, ok bool",
+		"id;price\n1.0;1,5\n1;1.000,25\n":       "id string, price decimal(2)",
 		`{"id":"1","fee":"1.50","v":"1.10","f":0.5,"at":"2027-01-05T09:30:00.000000Z"}` + "\n" +
 			`{"id":"2","fee":"2.00","v":"1.1","f":2,"at":null,"late":true}`: "id string, fee decimal(2), v string, f float64, at timestamp?, late bool?",
 	} {

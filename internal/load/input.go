@@ -1,18 +1,10 @@
 package load
 
 import (
-	"bufio"
 	"bytes"
-	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-
-	"github.com/klauspost/compress/gzip"
-	"github.com/klauspost/compress/zstd"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 // headBytes is how much text is studied to learn how a file is written. It holds the longest header.
@@ -36,13 +28,13 @@ type position struct {
 	line   int64
 }
 
-func open(ctx context.Context, r io.Reader, skipLines int) (*input, error) {
+func open(r io.Reader, skipLines int) (*input, error) {
 	in := &input{file: regularFile(r), newline: '\n', top: position{line: 1}}
 	var err error
 	if in.file != nil {
 		in.rest, err = in.reread()
 	} else {
-		in.rest, err = decode(interruptible(ctx, r))
+		in.rest, err = Text(r)
 	}
 	if err == nil {
 		in.head, err = io.ReadAll(io.LimitReader(in.rest, headBytes))
@@ -98,7 +90,7 @@ func (in *input) textFrom(offset int64) (io.Reader, error) {
 }
 
 func (in *input) reread() (io.Reader, error) {
-	return decode(io.NewSectionReader(in.file, 0, in.file.Size()))
+	return Text(io.NewSectionReader(in.file, 0, in.file.Size()))
 }
 
 // regularFile returns what is left of r if it is a regular file, as a redirected stdin may be.
@@ -116,43 +108,4 @@ func regularFile(r io.Reader) *io.SectionReader {
 		return nil
 	}
 	return io.NewSectionReader(f, at, info.Size()-at)
-}
-
-// interruptible returns a reader of r that fails once ctx ends, even while r blocks.
-func interruptible(ctx context.Context, r io.Reader) io.Reader {
-	out, in := io.Pipe()
-	context.AfterFunc(ctx, func() { in.CloseWithError(context.Cause(ctx)) })
-	go func() {
-		_, err := io.Copy(in, r)
-		in.CloseWithError(err)
-	}()
-	return out
-}
-
-// decode undoes compression and a byte-order mark.
-func decode(r io.Reader) (io.Reader, error) {
-	const bufferBytes = 256 << 10
-	buffered := bufio.NewReaderSize(r, bufferBytes)
-	magic, err := buffered.Peek(4)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	var frame zstd.Header
-	switch {
-	case bytes.HasPrefix(magic, []byte{0x1f, 0x8b}):
-		r, err = gzip.NewReader(buffered)
-	case len(magic) == 4 && !errors.Is(frame.Decode(magic), zstd.ErrMagicMismatch):
-		// Without concurrency the decoder has no goroutines, and so needs no Close.
-		r, err = zstd.NewReader(buffered, zstd.WithDecoderConcurrency(1))
-	default:
-		r, err = buffered, nil
-	}
-	return transform.NewReader(r, unicode.BOMOverride(transform.Nop)), err
-}
-
-func readError(err error) error {
-	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return errors.New("the compressed input is cut short")
-	}
-	return fmt.Errorf("reading the input: %w", err)
 }

@@ -24,7 +24,6 @@ var (
 	simpleName = regexp.MustCompile(`^[\pL\pN_ ]+$`)
 
 	errJSONArray = errors.New("the input is one JSON array, not one object a line: convert it with jq -c '.[]'")
-	errNotText   = errors.New("the input is not UTF-8 text, plain or compressed with gzip or zstd")
 )
 
 // layout says where the records of a text are, and how they divide into fields.
@@ -35,6 +34,13 @@ type layout struct {
 	csv      *schema.Dialect // nil for NDJSON
 	header   [][]byte        // a name for each CSV field
 	headerAt position
+	// headerLine is the header as it was written, or nil if it was assumed.
+	headerLine []byte
+}
+
+// repeatsHeader reports whether a record is the header again, as it is where files were joined.
+func (l *layout) repeatsHeader(record []byte) bool {
+	return l.headerLine != nil && bytes.Equal(bytes.TrimPrefix(record, []byte(byteOrderMark)), l.headerLine)
 }
 
 func (l *layout) recordLen(text []byte) int {
@@ -70,7 +76,8 @@ func findLayout(in *input, known *names, opts Options) (*layout, error) {
 		for _, delimiter := range delimiters {
 			dialect, header := splitHeader(line, schema.Dialect{Delimiter: delimiter, Newline: in.newline}, known)
 			if score := known.count(header); score > best {
-				best, l.csv, l.header, l.headerAt, l.start = score, &dialect, header, at, next
+				best, l.csv, l.start = score, &dialect, next
+				l.header, l.headerAt, l.headerLine = header, at, line
 			}
 		}
 		at = next
@@ -80,7 +87,7 @@ func findLayout(in *input, known *names, opts Options) (*layout, error) {
 	}
 	first := trimLineEnd(in.line(in.top))
 	if !utf8.Valid(first) || bytes.IndexByte(first, 0) >= 0 {
-		return nil, errNotText
+		return nil, notText(first)
 	}
 	advice := "for CSV without a header pass --no-header, and for other text above the rows --skip-lines"
 	if len(opts.CreateKey) > 0 {
@@ -115,7 +122,7 @@ func (l *layout) quotesAll(in *input) bool {
 	all := l.start != l.headerAt && slices.ContainsFunc(l.header, simpleName.Match)
 	end := l.start.offset + int64(len(in.headChunk(l).text))
 	_ = l.eachRecord(chunk{l.headerAt, in.head[l.headerAt.offset:end]}, func(record []byte) error {
-		if all && !l.filler(record) {
+		if all && (l.repeatsHeader(record) || !l.filler(record)) {
 			fields, _ := l.csv.Split(nil, record) // a bad record is reported when its turn comes
 			all = !slices.ContainsFunc(fields, func(f schema.Field) bool { return !f.Quoted })
 		}

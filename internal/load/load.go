@@ -1,6 +1,6 @@
 // Package load puts the rows of a file into a table.
 //
-// The text is cut into chunks of whole records, chunks are converted in parallel, and a [Writer]
+// The text is cut into chunks of whole records, chunks are converted in parallel, and a [writer]
 // gathers the rows into one-range transactions. The invariants:
 //
 //   - The table ends as if the rows had been put one by one: a key's last row wins. So loading
@@ -136,7 +136,7 @@ func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 	if err != nil && !j.report.Proposed {
 		return err
 	}
-	if j.input, err = open(ctx, r, j.opts.SkipLines); err != nil {
+	if j.input, err = open(r, j.opts.SkipLines); err != nil {
 		return err
 	}
 	if j.report.Proposed {
@@ -163,7 +163,7 @@ func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 		}
 		j.report.Created = true
 	}
-	if err := Spread(ctx, j.cluster, j.reading.table, found.sample.keys, found.sample.bytes); err != nil {
+	if err := spread(ctx, j.cluster, j.reading.table, found.sample.keys, found.sample.bytes); err != nil {
 		return fmt.Errorf("splitting the table: %w", err)
 	}
 	switch {
@@ -207,7 +207,7 @@ func (j *job) check(ctx context.Context, found *survey) error {
 }
 
 func (j *job) write(ctx context.Context, blocks iter.Seq2[block, error]) error {
-	w, err := NewWriter(ctx, j.cluster, j.reading.table)
+	w, err := newWriter(ctx, j.cluster, j.reading.def.Name)
 	if err != nil {
 		return err
 	}
@@ -215,23 +215,23 @@ func (j *job) write(ctx context.Context, blocks iter.Seq2[block, error]) error {
 	var stopped error
 	for b, err := range blocks {
 		// With an error come the good rows before it.
-		if stopped = cmp.Or(w.add(b.rows), err); stopped != nil {
+		if stopped = cmp.Or(w.put(b.rows), err); stopped != nil {
 			break
 		}
 	}
-	err = w.Close()
-	j.report.Tally = w.Tally()
+	err = w.close()
+	j.report.Tally = w.tally()
 	return cmp.Or(err, stopped)
 }
 
 // watch reports the writer's progress until it is stopped.
-func (j *job) watch(w *Writer) (stop func()) {
+func (j *job) watch(w *writer) (stop func()) {
 	done := make(chan struct{})
 	go func() {
 		for tick := time.Tick(progressGap); ; {
 			select {
 			case <-tick:
-				j.opts.OnProgress(Progress{Rows: w.Tally().Rows, Total: j.report.Checked})
+				j.opts.OnProgress(Progress{Rows: w.tally().Rows, Total: j.report.Checked})
 			case done <- struct{}{}:
 				return
 			}

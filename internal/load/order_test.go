@@ -1,11 +1,9 @@
 package load
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -70,20 +68,21 @@ func TestTheLastRowWinsWhileRangesSplit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newNumbered()
 		shuffleCommits(c)
-		w := must.Get(NewWriter(t.Context(), c, c.table))
+		w := must.Get(newWriter(t.Context(), c, "t"))
 		var want string
 		for round := range 20 {
-			var rows []json.RawMessage
+			var rows []row
 			want = "id,n,pad\n"
 			for id := range 500 {
-				rows = append(rows, fmt.Appendf(nil, `{"id":%d,"n":%d,"pad":"x"}`, id, round))
+				object := fmt.Appendf(nil, `{"id":%d,"n":%d,"pad":"x"}`, id, round)
+				rows = append(rows, row{must.Get(c.table.RoutingKey(object)), object})
 				want += fmt.Sprintf("%d,%d,x\n", id, round)
 			}
-			must.Do(w.Put(rows))
+			must.Do(w.put(rows))
 			must.Do(c.SplitTable(t.Context(), "t", []json.RawMessage{fmt.Appendf(nil, `{"id":%d}`, round*173%500)}))
 			time.Sleep(rangesMaxAge * 2 / 3)
 		}
-		if err := w.Close(); err != nil || c.export(base.CSV) != want || len(w.lanes) < 10 {
+		if err := w.close(); err != nil || c.export(base.CSV) != want || len(w.lanes) < 10 {
 			t.Errorf("wrong table, or only %d ranges noticed (%v)", len(w.lanes), err)
 		}
 	})
@@ -181,16 +180,4 @@ func TestAFileThatChangesIsRefused(t *testing.T) {
 		must.Do(os.WriteFile(f.Name(), []byte(edit("1234", "4321")), 0o600))
 	}})
 	wantError(t, err, errChanged.Error(), "Nothing was loaded.")
-}
-
-func TestASilentPipeCanBeInterrupted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, w := io.Pipe()
-		defer w.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		if _, err := Load(ctx, newLedger(), "t", r, Options{}); !errors.Is(err, context.DeadlineExceeded) {
-			t.Errorf("got %v", err)
-		}
-	})
 }

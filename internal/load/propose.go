@@ -90,7 +90,7 @@ func study(c chunk, l *layout, h habits, nullText string) (*profiles, error) {
 	s := splitter{layout: l, null: nullText}
 	return part, l.eachRecord(c, func(record []byte) error {
 		fields, err := s.split(record)
-		suspect := err != nil || !slices.ContainsFunc(fields, func(f field) bool { return !blank(f.text) })
+		suspect := err != nil || l.repeatsHeader(record) || !slices.ContainsFunc(fields, func(f field) bool { return !blank(f.text) })
 		if suspect && l.filler(record) {
 			return nil
 		}

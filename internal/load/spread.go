@@ -43,10 +43,10 @@ func (s *sample) add(r row) {
 	}
 }
 
-// Spread splits a table ahead of a load of about size bytes of NDJSON, so that every node takes
+// spread splits a table ahead of a load of about size bytes of NDJSON, so that every node takes
 // its share from the first row. keys is an even sample of the load's encoded keys; it gets sorted.
 // Doing it again changes nothing.
-func Spread(ctx context.Context, cluster Cluster, table *schema.Table, keys [][]byte, size int64) error {
+func spread(ctx context.Context, cluster Cluster, table *schema.Table, keys [][]byte, size int64) error {
 	if size < 2*minRangeBytes {
 		return nil
 	}

@@ -3,18 +3,15 @@ package load
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"sort"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/schema"
 )
 
 const (
@@ -35,19 +32,17 @@ type Tally struct {
 	Uncertain int64 `json:"uncertain_rows,omitempty"` // in transactions whose outcome is unknown
 }
 
-// Writer puts rows into a table, in many transactions at once. Each holds rows of one range,
+// writer puts rows into a table, in many transactions at once. Each holds rows of one range,
 // so it needs no agreement between ranges. A transaction waits for every earlier one whose keys
 // could meet its own, which is all that "the last row wins" rests on: the list of ranges may
 // be stale or change at any time.
 //
-// It is safe for concurrent use. After a failure it starts no more transactions.
-type Writer struct {
+// Only tally may be called concurrently. After a failure it starts no more transactions.
+type writer struct {
 	ctx     context.Context
 	cluster Cluster
-	table   *schema.Table
-	name    string
+	table   string
 
-	mu        sync.Mutex // held while waiting for room, so that batches queue in order
 	lanes     []lane
 	listed    time.Time
 	openBytes int
@@ -87,10 +82,10 @@ func (r *receipt) finished() bool {
 	}
 }
 
-// NewWriter returns a writer that works until ctx ends. The caller must close it.
-func NewWriter(ctx context.Context, cluster Cluster, table *schema.Table) (*Writer, error) {
-	w := &Writer{
-		ctx: ctx, cluster: cluster, table: table, name: table.Definition().Name,
+// newWriter returns a writer that works until ctx ends. The caller must close it.
+func newWriter(ctx context.Context, cluster Cluster, table string) (*writer, error) {
+	w := &writer{
+		ctx: ctx, cluster: cluster, table: table,
 		leaders: map[string]*semaphore.Weighted{},
 		room:    semaphore.NewWeighted(maxQueuedBytes),
 	}
@@ -100,23 +95,8 @@ func NewWriter(ctx context.Context, cluster Cluster, table *schema.Table) (*Writ
 	return w, nil
 }
 
-// Put queues copies of rows, which are JSON objects. It blocks while too much is queued.
-// Its error may be that of an earlier transaction.
-func (w *Writer) Put(objects []json.RawMessage) error {
-	rows := make([]row, len(objects))
-	for i, object := range objects {
-		key, err := w.table.RoutingKey(object)
-		if err != nil {
-			return err
-		}
-		rows[i] = row{key, object}
-	}
-	return w.add(rows)
-}
-
-func (w *Writer) add(rows []row) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+// put queues copies of rows. It blocks while too much is queued. Its error may be that of an earlier transaction.
+func (w *writer) put(rows []row) error {
 	if time.Since(w.listed) > rangesMaxAge {
 		_ = w.listRanges() // the old list still works; if the cluster does not, a commit says so
 	}
@@ -138,8 +118,8 @@ func (w *Writer) add(rows []row) error {
 }
 
 // listRanges gives each of the table's ranges a lane.
-func (w *Writer) listRanges() error {
-	ranges, err := w.cluster.Ranges(w.ctx, w.name)
+func (w *writer) listRanges() error {
+	ranges, err := w.cluster.Ranges(w.ctx, w.table)
 	w.listed = time.Now()
 	if err != nil {
 		return fmt.Errorf("listing the table's ranges: %w", err)
@@ -160,14 +140,14 @@ func (w *Writer) listRanges() error {
 	return nil
 }
 
-func (w *Writer) queueAll() {
+func (w *writer) queueAll() {
 	for i := range w.lanes {
 		w.queue(&w.lanes[i])
 	}
 }
 
 // queue sends a lane's batch on its way, once there is room.
-func (w *Writer) queue(l *lane) {
+func (w *writer) queue(l *lane) {
 	b, leader := l.batch, l.leader
 	l.batch = batch{}
 	w.openBytes -= b.json.Len()
@@ -195,7 +175,7 @@ func (w *Writer) queue(l *lane) {
 	}()
 }
 
-func (w *Writer) commit(b batch, leader *semaphore.Weighted) error {
+func (w *writer) commit(b batch, leader *semaphore.Weighted) error {
 	if err := leader.Acquire(w.ctx, 1); err != nil {
 		return err
 	}
@@ -205,7 +185,7 @@ func (w *Writer) commit(b batch, leader *semaphore.Weighted) error {
 	}
 	ops, start := make([]client.Op, len(b.ends)), 0
 	for i, end := range b.ends {
-		ops[i], start = client.Put(w.name, b.json.Bytes()[start:end]), end
+		ops[i], start = client.Put(w.table, b.json.Bytes()[start:end]), end
 	}
 	_, err := w.cluster.Commit(w.ctx, ops...)
 	if err == nil {
@@ -216,19 +196,17 @@ func (w *Writer) commit(b batch, leader *semaphore.Weighted) error {
 	return err
 }
 
-func (w *Writer) fail(err error) { w.failure.CompareAndSwap(nil, &err) }
+func (w *writer) fail(err error) { w.failure.CompareAndSwap(nil, &err) }
 
-func (w *Writer) err() error {
+func (w *writer) err() error {
 	if err := w.failure.Load(); err != nil {
 		return *err
 	}
 	return nil
 }
 
-// Close sends what is left and waits for every transaction. If it returns nil, all rows are committed.
-func (w *Writer) Close() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+// close sends what is left and waits for every transaction. If it returns nil, all rows are committed.
+func (w *writer) close() error {
 	w.queueAll()
 	for _, r := range w.queued {
 		<-r.done
@@ -236,5 +214,5 @@ func (w *Writer) Close() error {
 	return w.err()
 }
 
-// Tally counts the rows sent so far.
-func (w *Writer) Tally() Tally { return Tally{w.rows.Load(), w.uncertain.Load()} }
+// tally counts the rows sent so far.
+func (w *writer) tally() Tally { return Tally{w.rows.Load(), w.uncertain.Load()} }

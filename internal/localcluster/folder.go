@@ -61,7 +61,10 @@ func (c *Cluster) openDir() error {
 	}
 	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		_ = f.Close()
-		return fmt.Errorf("another process is running the cluster in %s: %w", c.cfg.Dir, err)
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return fmt.Errorf("another process is running the cluster in %s", c.cfg.Dir)
+		}
+		return fmt.Errorf("locking %s: %w", f.Name(), err)
 	}
 	c.lock = f
 	return nil

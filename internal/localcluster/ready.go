@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -71,10 +72,8 @@ func poll(ctx context.Context, watched []*Node, try func(context.Context) (retry
 				return err
 			}
 		}
-		select {
-		case <-ctx.Done():
-			return errors.Join(ctx.Err(), err)
-		case <-time.After(pollInterval):
+		if ended := wait.For(ctx, pollInterval); ended != nil {
+			return errors.Join(ended, err)
 		}
 	}
 }

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/spf13/pflag"
+)
+
+const minSplitBytes = 64 << 10
+
+// What --memory-bytes is by default, in a node's help and in that of a local cluster.
+const (
+	ownMemory    = "an eighth of the machine's"
+	sharedMemory = "the nodes share " + ownMemory
+)
+
+// nodeSettings are the flags that tune a node. The commands that start nodes check them, and hand them on.
+type nodeSettings struct {
+	flags                               *pflag.FlagSet
+	splitBytes, cacheBytes, memoryBytes byteSize
+	maxExports                          int
+	deadAfter                           time.Duration
+	level                               slog.Level
+}
+
+func newNodeSettings(defaultMemory string) *nodeSettings {
+	s := &nodeSettings{flags: pflag.NewFlagSet("node", pflag.ContinueOnError), splitBytes: 256 << 20}
+	s.flags.Var(&s.splitBytes, "split-bytes", "split a range above this many bytes of rows")
+	s.flags.Lookup("split-bytes").DefValue = "256MiB"
+	s.flags.IntVar(&s.maxExports, "max-exports", 256, "most active exports in the cluster")
+	s.flags.DurationVar(&s.deadAfter, "dead-after", time.Minute, "rebuild a node's replicas once it has been silent this long")
+	s.flags.Var(&s.cacheBytes, "cache-bytes", "a node's disk for rendered exports (default: up to a fifth of the disk)")
+	s.flags.Var(&s.memoryBytes, "memory-bytes", "a node's memory for recently used rows (default: "+defaultMemory+")")
+	s.flags.TextVar(&s.level, "log-level", slog.LevelInfo, "`level` of a node's log: debug, info, warn or error")
+	return s
+}
+
+func (s *nodeSettings) check() error {
+	switch {
+	case s.splitBytes < minSplitBytes:
+		return usageErrorf("--split-bytes must be at least %d", minSplitBytes)
+	case s.maxExports < 1:
+		return usageErrorf("--max-exports must be at least 1")
+	case s.deadAfter < 2*time.Second:
+		return usageErrorf("--dead-after must be at least 2s")
+	}
+	return nil
+}
+
+// changedArgs returns the flags that were set, as arguments.
+func changedArgs(flags *pflag.FlagSet) (args []string) {
+	flags.VisitAll(func(f *pflag.Flag) {
+		if f.Changed {
+			args = append(args, "--"+f.Name+"="+f.Value.String())
+		}
+	})
+	return args
+}

@@ -1,0 +1,119 @@
+package load
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/text/transform"
+)
+
+const byteOrderMark = "\ufeff"
+
+var errBadUTF16 = errors.New("the UTF-16 text is damaged or cut short")
+
+// Text returns a file's content as UTF-8. It undoes compression, and then whatever a byte-order mark announces.
+func Text(r io.Reader) (io.Reader, error) {
+	r, err := decompress(r)
+	if err != nil {
+		return nil, err
+	}
+	text, start, err := peek(r)
+	mark := 2
+	switch {
+	case bytes.HasPrefix(start, []byte{0xff, 0xfe}):
+		r = transform.NewReader(text, strictUTF16{order: binary.LittleEndian})
+	case bytes.HasPrefix(start, []byte{0xfe, 0xff}):
+		r = transform.NewReader(text, strictUTF16{order: binary.BigEndian})
+	case bytes.HasPrefix(start, []byte(byteOrderMark)):
+		r, mark = text, len(byteOrderMark)
+	default:
+		return text, err
+	}
+	_, _ = text.Discard(mark) // it has been peeked at
+	return r, err
+}
+
+func decompress(r io.Reader) (io.Reader, error) {
+	buffered, magic, err := peek(r)
+	var frame zstd.Header
+	switch {
+	case err != nil:
+		return nil, err
+	case bytes.HasPrefix(magic, []byte{0x1f, 0x8b}):
+		return gzip.NewReader(buffered)
+	case len(magic) == 4 && !errors.Is(frame.Decode(magic), zstd.ErrMagicMismatch):
+		// Without concurrency the decoder has no goroutines, and so needs no Close.
+		return zstd.NewReader(buffered, zstd.WithDecoderConcurrency(1))
+	}
+	return buffered, nil
+}
+
+// peek returns all of r, and its first four bytes if it has that many.
+func peek(r io.Reader) (all *bufio.Reader, start []byte, err error) {
+	all = bufio.NewReaderSize(r, 256<<10)
+	if start, err = all.Peek(4); errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return all, start, err
+}
+
+// strictUTF16 decodes UTF-16. The library's decoder would turn damage into U+FFFD, and that would be loaded.
+type strictUTF16 struct {
+	transform.NopResetter
+	order binary.ByteOrder
+}
+
+func (d strictUTF16) Transform(dst, src []byte, atEOF bool) (written, read int, _ error) {
+	for len(src)-read >= 2 {
+		r, size := rune(d.order.Uint16(src[read:])), 2
+		if utf16.IsSurrogate(r) {
+			if size = 4; len(src)-read < size {
+				break
+			}
+			if r = utf16.DecodeRune(r, rune(d.order.Uint16(src[read+2:]))); r == utf8.RuneError {
+				return written, read, errBadUTF16
+			}
+		}
+		if len(dst)-written < utf8.UTFMax {
+			return written, read, transform.ErrShortDst
+		}
+		written, read = written+utf8.EncodeRune(dst[written:], r), read+size
+	}
+	switch {
+	case read == len(src):
+		return written, read, nil
+	case atEOF:
+		return written, read, errBadUTF16
+	}
+	return written, read, transform.ErrShortSrc
+}
+
+// otherFormats are files that people take for something that can be loaded, by their first bytes.
+var otherFormats = map[string]string{
+	"PK\x03\x04":       "an Excel workbook or a zip archive: save it as CSV, or unpack it",
+	"\xd0\xcf\x11\xe0": "an Excel workbook: save it as CSV",
+	"PAR1":             "Parquet: convert it to NDJSON or CSV",
+}
+
+// notText explains input that starts with something other than a line of text.
+func notText(start []byte) error {
+	if format, ok := otherFormats[string(start[:min(len(start), 4)])]; ok {
+		return errors.New("the input is " + format)
+	}
+	return errors.New("the input is not text in UTF-8, or in UTF-16 with a byte-order mark, plain or compressed with gzip or zstd")
+}
+
+func readError(err error) error {
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("the compressed input is cut short")
+	}
+	return fmt.Errorf("reading the input: %w", err)
+}
