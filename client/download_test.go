@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	fake "github.com/quarrytide/tidemark/internal/fakecluster"
+	"github.com/quarrytide/tidemark/internal/patch"
 )
 
 type downloadTest struct {
@@ -70,7 +72,7 @@ func TestDownloadTakesPiecesCompressedFromEveryHolder(t *testing.T) {
 	d := newDownload(t, 120, 5000)
 	var served [3]atomic.Int32
 	d.onDownloads(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-		if served[node].Add(1); r.Header.Get("Accept-Encoding") != "zstd" || r.Header.Get("Authorization") != "" {
+		if served[node].Add(1); r.Header.Get("Accept-Encoding") != "zstd" || r.Header.Get(patch.AcceptHeader) != "0" {
 			t.Errorf("a piece was asked for with %v", r.Header)
 		}
 		serve(w, r)
@@ -191,6 +193,47 @@ func TestDownloadNeverPassesOnABadPiece(t *testing.T) {
 			})
 			if err := d.run(client.DownloadOptions{}); err == nil || !strings.Contains(err.Error(), "do not match") {
 				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestDownloadDoesWithoutBadPatches(t *testing.T) {
+	t.Parallel()
+	const right = "\x01\x00\x01\x01{" // it replaces the first byte with itself
+	for name, tc := range map[string]struct {
+		patch, shape string
+		good         bool
+	}{
+		"right":            {patch: right, good: true},
+		"the wrong bytes":  {patch: "\x01\x00\x01\x01x"},
+		"the wrong length": {patch: "\x01\x00\x01\x00"},
+		"past the end":     {patch: "\x01\xff\xff\x03\x00\x00"},
+		"no shape":         {patch: right, shape: "yes"},
+		"a huge shape":     {patch: right, shape: "1-999999999999-00000000"},
+		"a short shape":    {patch: right, shape: "1-2-00000000"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDownload(t, 3, 5000)
+			var unpatched atomic.Int32
+			d.onDownloads(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+				if r.Header.Get(patch.AcceptHeader) == "" {
+					if unpatched.Add(1); r.Header.Get("Authorization") != "" {
+						t.Error("the key went with a request that did not need it")
+					}
+					serve(w, r)
+					return
+				}
+				r.Header.Del("Accept-Encoding")
+				piece := httptest.NewRecorder()
+				serve(piece, r)
+				shape := patch.Shape{Base: int64(piece.Body.Len()), Total: int64(piece.Body.Len() + len(tc.patch))}
+				w.Header().Set(patch.ShapeHeader, cmp.Or(tc.shape, shape.String()))
+				_, _ = w.Write(append(piece.Body.Bytes(), tc.patch...))
+			})
+			if d.mustRun(client.DownloadOptions{}); (unpatched.Load() == 0) != tc.good {
+				t.Errorf("it asked for %d pieces without patches", unpatched.Load())
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/quarrytide/tidemark/internal/patch"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
@@ -23,6 +25,8 @@ const (
 	watchEvery = 50 * time.Millisecond
 	// maxBadCopies is how often a piece may arrive whole but wrong before the download fails.
 	maxBadCopies = 3
+	// maxStackFactor is how many times as long as its piece a stack of patches may be.
+	maxStackFactor = 2
 	// bufferSlack lets the zstd decoder use its fast path, which writes a little past the end.
 	bufferSlack = 64
 )
@@ -52,7 +56,10 @@ type fetch struct {
 	done     chan error
 	timing   timing
 
-	data *[]byte // the bytes so far; from pieceBuffers
+	data  *[]byte     // the bytes so far; from pieceBuffers
+	shape patch.Shape // if it is not zero, those are of a stack of patches, not of the piece
+	// unpatched is set once a stack has been of no use. The piece is then asked for as it is.
+	unpatched bool
 	// plain is set once the link has dropped within one zstd block, of which nothing can be kept.
 	plain   bool
 	detours int // how often a node was left for being slow
@@ -81,18 +88,21 @@ func (f *fetch) run(ctx context.Context) error {
 	retry := f.client.newRetrier()
 	retry.failed = f.pace.slowNodes()
 	for badCopies := 0; ; {
+		if f.shape.Patched() && !f.takesPatches() {
+			f.restart()
+		}
 		n, had := retry.pick(holder), len(*f.data)
 		fail := f.attempt(ctx, n, &retry)
 		switch got := int64(len(*f.data)); {
-		case got == f.Bytes && schema.Checksum(*f.data) == f.checksum:
+		case got == f.length() && f.finish():
 			return nil
-		case got >= f.Bytes || fail == nil:
+		case got >= f.length() || fail == nil:
 			err := fmt.Errorf("%s: the %d bytes at %d of export %s do not match their length and checksum",
 				n.url, f.Bytes, f.Offset, f.export.ID)
 			if badCopies++; badCopies == maxBadCopies {
 				return err
 			}
-			*f.data = (*f.data)[:0]
+			f.restart()
 			fail = &failure{err: err, transient: true}
 		case got > int64(had):
 			retry = f.client.newRetrier()
@@ -106,6 +116,37 @@ func (f *fetch) run(ctx context.Context) error {
 	}
 }
 
+// length returns how long f.data is to be.
+func (f *fetch) length() int64 { return cmp.Or(f.shape.Total, f.Bytes) }
+
+// takesPatches reports whether the next request may be answered with a stack.
+func (f *fetch) takesPatches() bool {
+	return !f.unpatched && !f.plain && (f.shape.Patched() || len(*f.data) == 0)
+}
+
+// restart forgets what has arrived.
+func (f *fetch) restart() {
+	*f.data, f.shape, f.unpatched = (*f.data)[:0], patch.Shape{}, f.unpatched || f.shape.Patched()
+}
+
+// finish applies any patches, and reports whether f.data is then the piece.
+func (f *fetch) finish() (ok bool) {
+	piece := f.data
+	if f.shape.Patched() {
+		piece = pieceBuffers.get(int(f.Bytes))
+		defer func() { pieceBuffers.put(piece) }()
+		var err error
+		if *piece, err = patch.Resolve(*piece, *f.data, f.shape.Base); err != nil {
+			return false
+		}
+	}
+	if int64(len(*piece)) != f.Bytes || schema.Checksum(*piece) != f.checksum {
+		return false
+	}
+	f.data, piece = piece, f.data
+	return true
+}
+
 // attempt asks n for the rest of the piece, and appends to f.data whatever arrives.
 // It returns nil if the answer ended cleanly.
 func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
@@ -114,15 +155,7 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 	body := &watchedBody{ctx: ctx, download: f.download}
 	go f.watch(ctx, cancel, n, body, n.patience(retry.stretch(stallCheck)), f.pace.limit()<<min(f.detours, 6))
 
-	had := int64(len(*f.data))
-	req := f.client.request(ctx, n, &call{
-		method: http.MethodGet, path: f.path,
-		query: fmt.Sprintf("offset=%d&length=%d", f.Offset+had, f.Bytes-had),
-	})
-	delete(req.Header, "Authorization") // the URL is signed
-	if !f.plain {
-		req.Header["Accept-Encoding"] = acceptZstd
-	}
+	req := f.request(ctx, n)
 	start := time.Now()
 	f.asked.Store(true)
 	resp, err := f.client.roundTrip(f.client.transport, req)
@@ -134,8 +167,9 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 			fail.disowned = fail.code == Forbidden
 			return fail
 		}
-		body.Reader = resp.Body
-		err = f.receive(body, resp.Header.Get("Content-Encoding") == "zstd")
+		if body.Reader, err = resp.Body, f.expect(resp.Header.Get(patch.ShapeHeader)); err == nil {
+			err = f.receive(body, resp.Header.Get("Content-Encoding") == "zstd")
+		}
 	}
 	if err == nil {
 		f.timing = timing{toBegin, time.Since(start) - toBegin}
@@ -149,6 +183,45 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 	return linkFailure(n, err)
 }
 
+func (f *fetch) request(ctx context.Context, n *node) *http.Request {
+	skip := int64(len(*f.data))
+	has := patch.Progress{Bytes: skip, Of: f.shape}
+	if f.takesPatches() {
+		skip = 0
+	}
+	req := f.client.request(ctx, n, &call{
+		method: http.MethodGet, path: f.path,
+		query: fmt.Sprintf("offset=%d&length=%d", f.Offset+skip, f.Bytes-skip),
+	})
+	if f.takesPatches() {
+		req.Header.Set(patch.AcceptHeader, has.String())
+	} else {
+		delete(req.Header, "Authorization") // the URL is signed, and only patches need more
+	}
+	if !f.plain {
+		req.Header["Accept-Encoding"] = acceptZstd
+	}
+	return req
+}
+
+// expect makes ready for an answer, given the shape that it announces, if any.
+// An answer goes on from f.data only if it has the same shape.
+func (f *fetch) expect(announced string) (err error) {
+	var shape patch.Shape
+	if announced != "" {
+		shape, err = patch.ParseShape(announced)
+		if err != nil || !f.takesPatches() || shape.Total > maxStackFactor*f.Bytes {
+			f.unpatched = true
+			return fmt.Errorf("a piece of %d bytes came with the unexpected shape %.100q", f.Bytes, announced)
+		}
+	}
+	if shape != f.shape {
+		f.restart()
+		*f.data, f.shape = slices.Grow(*f.data, int(shape.Total)+bufferSlack), shape
+	}
+	return nil
+}
+
 // receive appends a body to f.data, as much of it as can be used even if it is cut short.
 func (f *fetch) receive(body io.Reader, compressed bool) (err error) {
 	if !compressed {
@@ -156,7 +229,7 @@ func (f *fetch) receive(body io.Reader, compressed bool) (err error) {
 		return err
 	}
 	// Decoding in one go, straight into place, spares the copy that a streaming decoder makes.
-	missing := int(f.Bytes) - len(*f.data)
+	missing := int(f.length()) - len(*f.data)
 	wire := wireBuffers.get(missing + missing/8 + 1024)
 	defer wireBuffers.put(wire)
 	*wire, err = fill(*wire, body)

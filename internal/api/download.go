@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"mime"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/patch"
 )
 
 var contentTypes = [...]string{base.NDJSON: "application/x-ndjson", base.CSV: "text/csv; charset=utf-8"}
@@ -86,14 +88,27 @@ func (s *server) send(c *call, e *meta.Export, file *export.File, part selection
 			next = [2]string{"Tidemark-Resume-Token", s.signer.token(e, end)}
 		}
 	}
+	patches, err := acceptedPatches(c, e)
+	if err != nil {
+		return err
+	}
+	var shape patch.Shape
 	body := newDownloadBody(c, func() {
 		gotBytes()
+		if shape.Patched() {
+			c.w.Header().Set(patch.ShapeHeader, shape.String())
+		}
 		if next[0] != "" {
 			c.w.Header().Set(next[0], next[1])
 		}
 		writeHead(c.w, e, part, compress)
 	})
-	err := file.Send(ctx, body, part.start, part.end, compress)
+	if patches != nil && compress && next[0] == "" {
+		patches.Announce = func(sent patch.Shape) { shape = sent }
+		err = file.SendPatched(ctx, body, part.start, part.end, *patches)
+	} else {
+		err = file.Send(ctx, body, part.start, part.end, compress)
+	}
 	switch {
 	case err == nil:
 		body.begin()
@@ -104,6 +119,24 @@ func (s *server) send(c *call, e *meta.Export, file *export.File, part selection
 		panic(http.ErrAbortHandler)
 	}
 	return err
+}
+
+// acceptedPatches returns nil unless the client asks for patches, and shows a key that could have made the export.
+// Patches show rows of other instants, and the URL by itself opens only one.
+func acceptedPatches(c *call, e *meta.Export) (*export.Patches, error) {
+	given := c.r.Header.Get(patch.AcceptHeader)
+	if given == "" {
+		return nil, nil
+	}
+	has, err := patch.ParseProgress(given)
+	if err != nil {
+		return nil, base.Errorf(base.BadRequest, "%s: %v", patch.AcceptHeader, err)
+	}
+	key := c.view.Key(sha256.Sum256([]byte(bearer(c.r))))
+	if key == nil || !maySee(key, e) || !mayUse(key, e.TableName) {
+		return nil, nil
+	}
+	return &export.Patches{Key: key.ID, Has: has}, nil
 }
 
 func etag(e *meta.Export) string { return `"` + string(e.ID) + `"` }

@@ -26,7 +26,7 @@ type vanguard struct {
 
 // renderAhead has this node fill its cache with its own pieces from the sections after an offset:
 // about as many sections as there are other nodes to render them.
-func (f *File) renderAhead(ctx context.Context, offset int64) {
+func (f *File) renderAhead(ctx context.Context, offset int64, client entitlement) {
 	s := f.service
 	reach := min(len(s.source.LiveNodes())-1, maxSectionsAhead)
 	if reach < 3 || offset < int64(len(f.header)) {
@@ -47,7 +47,7 @@ func (f *File) renderAhead(ctx context.Context, offset int64) {
 		v.reached[f.id] = i
 		v.running++
 		go func() {
-			f.fillOwnPieces(header+ends[i-1], header+ends[i])
+			f.fillOwnPieces(header+ends[i-1], header+ends[i], client)
 			v.mu.Lock()
 			defer v.mu.Unlock()
 			v.running--
@@ -56,7 +56,7 @@ func (f *File) renderAhead(ctx context.Context, offset int64) {
 }
 
 // fillOwnPieces stops at the first failure: whoever needs the piece will meet it, and try again.
-func (f *File) fillOwnPieces(start, end int64) {
+func (f *File) fillOwnPieces(start, end int64, client entitlement) {
 	s := f.service
 	ctx, cancel := context.WithTimeout(context.Background(), aheadTimeout)
 	defer cancel()
@@ -65,7 +65,7 @@ func (f *File) fillOwnPieces(start, end int64) {
 		if err != nil {
 			return
 		}
-		req := request{TS: f.id.ts, Format: f.id.format, Span: p.Span, Want: p.tally(f.id.format)}
+		req := f.request(p, client)
 		if start = p.end; s.home(req.piece()).ID != s.source.Self() {
 			continue
 		}
@@ -73,7 +73,7 @@ func (f *File) fillOwnPieces(start, end int64) {
 		if b == nil {
 			return
 		}
-		_, err = s.fill(ctx, req, b)
+		_, err = s.cache.fillInTurn(ctx, s.fill, req, b)
 		if b.release(); err != nil {
 			return
 		}

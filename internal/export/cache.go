@@ -34,15 +34,6 @@ type cache struct {
 	serial uint64
 }
 
-// entry is a piece's rendering at one instant. It never changes.
-type entry struct {
-	piece    pieceID
-	ts       base.Timestamp
-	plainLen int64
-	file     *cacheFile
-	layout   []stretch // of the file: joined, they are the frames
-}
-
 // fillers are those who want to render one piece.
 type fillers struct {
 	turn  chan struct{}
@@ -65,29 +56,50 @@ func newCache(prefix string, limit int64, log *slog.Logger) (*cache, error) {
 	}, nil
 }
 
-// nearest returns the piece's rendering at ts, or else the last one before, or else the first one after.
-// It returns nil if there is none.
-func (c *cache) nearest(piece pieceID, ts base.Timestamp) *entry {
+// exact returns the rendering that a request asks for, or nil.
+func (c *cache) exact(req request) *entry {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	entries := c.pieces[piece]
-	if len(entries) == 0 {
-		return nil
-	}
-	i, found := search(entries, ts)
-	if !found {
-		i = max(i-1, 0)
-	}
-	c.recent.Add(entries[i], time.Now())
-	return entries[i]
+	return c.nearest(req, func(e *entry) bool { return e.ts == req.TS && e.holds.suit(req.Entitled) })
 }
 
-// exact returns the piece's rendering at ts, or nil.
-func (c *cache) exact(piece pieceID, ts base.Timestamp) *entry {
-	if e := c.nearest(piece, ts); e != nil && e.ts == ts {
-		return e
+// offer returns the best rendering to build a request's on, and an offer of it, or nil.
+// The offer's index is from spareIndexes.
+func (c *cache) offer(ctx context.Context, req request) (*entry, offer) {
+	var room int64
+	c.mu.Lock()
+	old := c.nearest(req, func(e *entry) bool { return req.Entitled.covers(min(e.holds.Oldest, req.TS)) })
+	patched := old != nil
+	if patched {
+		room = old.room(req.Want.Size.Bytes)
+	} else {
+		old = c.nearest(req, func(e *entry) bool { return !e.holds.Shape.Patched() })
 	}
-	return nil
+	useless := old == nil || old.spent() || patched && room <= 0
+	c.mu.Unlock()
+	if useless {
+		return nil, offer{}
+	}
+	index, err := old.file.read(ctx, spareIndexes.grow(nil, old.index.Total), old.indexLayout, c.pace)
+	if err != nil {
+		c.dropUnreadable(ctx, old, err)
+		return nil, offer{}
+	}
+	return old, offer{TS: old.ts, Room: room, Index: old.index, index: index}
+}
+
+// nearest returns, of the piece's renderings that fit, the last at or before the request's instant,
+// or else the first after it, or nil. The caller holds mu.
+func (c *cache) nearest(req request, fits func(*entry) bool) (best *entry) {
+	for _, e := range c.pieces[req.piece()] {
+		if (best == nil || e.ts <= req.TS) && fits(e) {
+			best = e
+		}
+	}
+	if best != nil {
+		c.recent.Add(best, time.Now())
+	}
+	return best
 }
 
 func search(entries []*entry, ts base.Timestamp) (int, bool) {
@@ -140,60 +152,78 @@ func (c *cache) share(ctx context.Context, e *entry, b *buffer) bool {
 // read puts a rendering into b, and reports whether it was there and sound. If not, it is forgotten.
 func (c *cache) read(ctx context.Context, e *entry, b *buffer) bool {
 	var err error
-	if b.frames, err = e.file.read(ctx, b.frames[:0], e.layout, c.pace); err == nil {
-		err = b.frames.check(e.plainLen)
+	if b.frames, err = e.file.read(ctx, spareFrames.grow(b.frames[:0], e.layout.Len()), e.layout, c.pace); err == nil {
+		err = b.frames.check(e.holds.Shape.Total)
 	}
-	if err == nil {
-		return true
+	if err != nil {
+		b.frames = b.frames[:0]
+		c.dropUnreadable(ctx, e, err)
 	}
-	if b.frames = b.frames[:0]; ctx.Err() != nil {
-		return false
+	return err == nil
+}
+
+// dropUnreadable forgets all that is in e's file, unless the reader merely gave up.
+func (c *cache) dropUnreadable(ctx context.Context, e *entry, err error) {
+	if ctx.Err() != nil {
+		return
 	}
 	if !errors.Is(err, os.ErrNotExist) {
 		c.log.Warn("dropping an unreadable piece from the export cache", "file", e.file.path, "error", err)
 	}
 	c.retain(func(other *entry, _ standing) bool { return other.file != e.file })
-	return false
 }
 
-// add keeps the rendering in b if there is room. The caller has the piece's turn, and will not write to b.
-// If the rendering is mostly parts of old, only the others are written.
-func (c *cache) add(ctx context.Context, e entry, b *buffer, old *entry, parts []part) {
-	var fresh int64
-	for _, p := range parts {
-		if !p.reused {
-			fresh += p.len()
-		}
-	}
-	whole := int64(len(b.frames))
-
+// add keeps the answer to a request, which is in b, and reports whether it could. old is what the answer edits.
+// If that is nil, the caller will not write to b. The caller has the piece's turn.
+func (c *cache) add(ctx context.Context, req request, res result, b *buffer, old *entry) bool {
 	c.mu.Lock()
-	if old != nil && c.recent.Contains(old) && 2*fresh < whole && old.file.bytes+fresh <= maxFileGrowth*whole {
-		e.file = old.file
-	} else {
+	var file *cacheFile
+	switch {
+	case old == nil:
 		c.serial++
-		e.file, fresh, parts = newCacheFile(c.prefix, c.serial), whole, []part{{stretch: stretch{0, whole}}}
+		file = newCacheFile(c.prefix, c.serial)
+	case old.file.users > 0:
+		file = old.file
+	default:
+		c.mu.Unlock()
+		return false
 	}
-	e.file.users++
-	end := e.file.bytes
-	unused, err := c.reserve(e.file, fresh)
+	file.users++
+	end := file.bytes
+	unused, err := c.reserve(file, int64(len(b.frames)+len(b.index)))
 	c.mu.Unlock()
 	c.remove(unused)
 
+	var e *entry
 	if err == nil {
-		e.layout, err = e.file.extend(ctx, end, b.frames, parts, old, c.pace)
+		e, err = newEntry(req, res, b, old, end)
+	}
+	if err == nil {
+		e.file, err = file, file.write(ctx, end, b, c.pace)
 	}
 	c.mu.Lock()
-	if i, found := search(c.pieces[e.piece], e.ts); err == nil && c.limit > 0 && !found {
-		c.pieces[e.piece], unused = slices.Insert(c.pieces[e.piece], i, &e), nil
-		c.recent.Add(&e, time.Now())
-		c.hot.keep(&e, b)
-	} else {
+	added := err == nil && c.limit > 0
+	if !added {
 		c.log.Debug("not caching a piece", "error", err)
-		unused = c.letGo(nil, e.file)
+		unused = c.letGo(nil, file)
+	} else if unused = c.insert(e); old == nil {
+		c.hot.keep(e, b)
 	}
 	c.mu.Unlock()
 	c.remove(unused)
+	return added
+}
+
+// insert replaces any other rendering of e's instant, which suited fewer clients or e would not have been made.
+// The caller holds mu, and removes the unused files.
+func (c *cache) insert(e *entry) (unused []*cacheFile) {
+	i, found := search(c.pieces[e.piece], e.ts)
+	if found {
+		unused = c.forget(nil, c.pieces[e.piece][i])
+	}
+	c.pieces[e.piece] = slices.Insert(c.pieces[e.piece], i, e)
+	c.recent.Add(e, time.Now())
+	return unused
 }
 
 var errNoRoom = errors.New("the cache has no room")
@@ -213,8 +243,21 @@ func (c *cache) reserve(file *cacheFile, bytes int64) (unused []*cacheFile, err 
 
 // standing is what there is to know about an entry, in deciding whether to keep it.
 type standing struct {
-	newest bool // of its piece
-	used   time.Time
+	until base.Timestamp // from here on another is better to build on; forever if there is none
+	used  time.Time
+}
+
+const forever = base.Timestamp(math.MaxUint64)
+
+// standingOf is called with mu held.
+func (c *cache) standingOf(e *entry) standing {
+	used, _ := c.recent.Peek(e)
+	for _, other := range c.pieces[e.piece] {
+		if other.ts > e.ts && (e.holds.Shape.Patched() || !other.holds.Shape.Patched()) {
+			return standing{other.ts, used}
+		}
+	}
+	return standing{forever, used}
 }
 
 // retain drops every rendering for which keep is false.
@@ -222,8 +265,7 @@ func (c *cache) retain(keep func(*entry, standing) bool) {
 	var unused []*cacheFile
 	c.mu.Lock()
 	for _, e := range c.recent.Keys() {
-		used, _ := c.recent.Peek(e)
-		if siblings := c.pieces[e.piece]; !keep(e, standing{e == siblings[len(siblings)-1], used}) {
+		if !keep(e, c.standingOf(e)) {
 			unused = c.forget(unused, e)
 		}
 	}

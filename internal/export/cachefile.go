@@ -7,13 +7,12 @@ import (
 	"os"
 	"slices"
 	"strconv"
+
+	"github.com/quarrytide/tidemark/internal/patch"
 )
 
-// maxFileGrowth is how many times as long as a rendering its file may be.
-const maxFileGrowth = 3
-
-// cacheFile holds the frames of one piece at some instants. It is only ever appended to,
-// so that an instant which changes a few blocks costs the disk only those.
+// cacheFile holds the frames and indexes of one piece at some instants. It is only ever appended to,
+// so that an instant costs the disk only what has changed.
 type cacheFile struct {
 	path string
 
@@ -27,17 +26,16 @@ func newCacheFile(prefix string, serial uint64) *cacheFile {
 }
 
 // read appends some stretches of the file to dst.
-func (c *cacheFile) read(ctx context.Context, dst frames, layout []stretch, pace paceFunc) (frames, error) {
+func (c *cacheFile) read(ctx context.Context, dst []byte, layout patch.Layout, pace paceFunc) ([]byte, error) {
 	f, err := os.Open(c.path)
 	if err != nil {
 		return dst, err
 	}
 	defer f.Close()
-	dst = dst.withRoom(totalLen(layout))
 	read := sliced(ctx, f.ReadAt, fromCache, pace)
 	for _, s := range layout {
 		at := len(dst)
-		dst = dst[:at+int(s.len())]
+		dst = slices.Grow(dst, int(s.Len()))[:at+int(s.Len())]
 		if err := read(dst[at:], s.Start); err != nil {
 			return dst, err
 		}
@@ -61,64 +59,28 @@ func sliced(ctx context.Context, transfer func([]byte, int64) (int, error), w wo
 	}
 }
 
-// extend writes, from the file's end on, the parts of content that old has not put there already.
-// It returns the layout of content.
-func (c *cacheFile) extend(ctx context.Context, end int64, content frames, parts []part, old *entry, pace paceFunc) (layout []stretch, err error) {
+// write puts b's frames at an offset, and its index after them.
+func (c *cacheFile) write(ctx context.Context, at int64, b *buffer, pace paceFunc) error {
 	f, err := os.OpenFile(c.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer func() { err = errors.Join(err, f.Close()) }()
 	write := sliced(ctx, f.WriteAt, toCache, pace)
-	for _, p := range parts {
-		start := end
-		if p.reused {
-			start = old.locate(p.from)
-		} else {
-			if err := write(content[p.Start:p.End], start); err != nil {
-				return nil, err
-			}
-			end += p.len()
-		}
-		if last := len(layout) - 1; last >= 0 && layout[last].End == start {
-			layout[last].End += p.len()
-		} else {
-			layout = append(layout, stretch{start, start + p.len()})
-		}
-	}
-	return layout, nil
-}
-
-// locate returns where in the file the block at an offset of the rendering lies. No block is divided.
-func (e *entry) locate(offset int64) int64 {
-	i := 0
-	for ; offset >= e.layout[i].len(); i++ {
-		offset -= e.layout[i].len()
-	}
-	return e.layout[i].Start + offset
-}
-
-func (e *entry) len() int64 { return totalLen(e.layout) }
-
-func totalLen(layout []stretch) (total int64) {
-	for _, s := range layout {
-		total += s.len()
-	}
-	return total
+	return errors.Join(write(b.frames, at), write(b.index, at+int64(len(b.frames))), f.Close())
 }
 
 // readWindow returns as many of a rendering's frames as fit in window, checked, from skip bytes in.
 // There is at least one.
-func readWindow(file io.ReaderAt, layout []stretch, skip int64, window []byte) (frames, error) {
+func readWindow(file io.ReaderAt, layout patch.Layout, skip int64, window []byte) (frames, error) {
 	var filled int64
 	for _, s := range layout {
-		if n := min(s.len()-skip, int64(len(window))-filled); n > 0 {
+		if n := min(s.Len()-skip, int64(len(window))-filled); n > 0 {
 			if _, err := file.ReadAt(window[filled:filled+n], s.Start+skip); err != nil {
 				return nil, err
 			}
 			filled += n
 		}
-		skip = max(skip-s.len(), 0)
+		skip = max(skip-s.Len(), 0)
 	}
 	sound, _, err := frames(window[:filled]).whole()
 	if err != nil || len(sound) == 0 {

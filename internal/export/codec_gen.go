@@ -3,6 +3,7 @@
 package export
 
 import (
+	"github.com/quarrytide/tidemark/internal/patch"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -60,6 +61,95 @@ func (z *Checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Checkpoint) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Dir) + z.Range.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *contents) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Shape.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shape")
+		return
+	}
+	o, err = z.Oldest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Oldest")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *contents) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Shape.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shape")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Oldest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Oldest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *contents) Msgsize() (s int) {
+	s = 1 + z.Shape.Msgsize() + z.Oldest.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z entitlement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *entitlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = entitlement(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z entitlement) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 
@@ -165,82 +255,20 @@ func (z *job) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *mark) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Start.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Start")
-		return
-	}
-	o = msgp.AppendInt64(o, z.Rows)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Start.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Start")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Rows, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Rows")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *mark) Msgsize() (s int) {
-	s = 1 + z.Start.Msgsize() + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
-	for za0001 := range z.Blocks {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Blocks[za0001].Start.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Blocks", za0001, "Start")
-			return
-		}
-		o = msgp.AppendInt64(o, z.Blocks[za0001].Rows)
+	o = msgp.AppendInt64(o, z.Room)
+	o, err = z.Index.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Index")
+		return
 	}
 	return
 }
@@ -262,49 +290,18 @@ func (z *offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.Room, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Blocks")
+			err = msgp.WrapError(err, "Room")
 			return
 		}
-		if cap(z.Blocks) >= int(zb0002) {
-			z.Blocks = (z.Blocks)[:zb0002]
-		} else {
-			z.Blocks = make([]mark, zb0002)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		for za0001 := range z.Blocks {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Blocks", za0001)
-				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Blocks[za0001].Start.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Blocks", za0001, "Start")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Blocks[za0001].Rows, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Blocks", za0001, "Rows")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
+		bts, err = z.Index.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -323,10 +320,7 @@ func (z *offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *offer) Msgsize() (s int) {
-	s = 1 + z.TS.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Blocks {
-		s += 1 + z.Blocks[za0001].Start.Msgsize() + msgp.Int64Size
-	}
+	s = 1 + z.TS.Msgsize() + msgp.Int64Size + z.Index.Msgsize()
 	return
 }
 
@@ -498,8 +492,8 @@ func (z *renderJob) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -524,23 +518,24 @@ func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt(o, z.Round)
-	// array header, size 2
-	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Entitled))
+	o, err = z.From.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Offer.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Offer", "TS")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Offer.Blocks)))
-	for za0001 := range z.Offer.Blocks {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Offer.Blocks[za0001].Start.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Offer", "Blocks", za0001, "Start")
-			return
-		}
-		o = msgp.AppendInt64(o, z.Offer.Blocks[za0001].Rows)
+	o = msgp.AppendInt64(o, z.Offer.Room)
+	o, err = z.Offer.Index.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Offer", "Index")
+		return
 	}
 	return
 }
@@ -620,69 +615,58 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entitled")
+				return
+			}
+			z.Entitled = entitlement(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.From.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Offer")
 			return
 		}
-		for zb0003 > 0 {
+		for zb0004 > 0 {
 			bts, err = z.Offer.TS.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Offer", "TS")
 				return
 			}
-			if zb0003--; zb0003 == 0 {
+			if zb0004--; zb0004 == 0 {
 				break
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			z.Offer.Room, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Offer", "Blocks")
+				err = msgp.WrapError(err, "Offer", "Room")
 				return
 			}
-			if cap(z.Offer.Blocks) >= int(zb0004) {
-				z.Offer.Blocks = (z.Offer.Blocks)[:zb0004]
-			} else {
-				z.Offer.Blocks = make([]mark, zb0004)
-			}
-			for za0001 := range z.Offer.Blocks {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Offer", "Blocks", za0001)
-					return
-				}
-				for zb0005 > 0 {
-					bts, err = z.Offer.Blocks[za0001].Start.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Offer", "Blocks", za0001, "Start")
-						return
-					}
-					if zb0005--; zb0005 == 0 {
-						break
-					}
-					z.Offer.Blocks[za0001].Rows, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Offer", "Blocks", za0001, "Rows")
-						return
-					}
-					if zb0005--; zb0005 == 0 {
-						break
-					}
-					for ; zb0005 > 0; zb0005-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-			}
-			if zb0003--; zb0003 == 0 {
+			if zb0004--; zb0004 == 0 {
 				break
 			}
-			for ; zb0003 > 0; zb0003-- {
+			bts, err = z.Offer.Index.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offer", "Index")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -707,18 +691,16 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *request) Msgsize() (s int) {
-	s = 1 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + 1 + z.Offer.TS.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Offer.Blocks {
-		s += 1 + z.Offer.Blocks[za0001].Start.Msgsize() + msgp.Int64Size
-	}
+	s = 1 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + 1 + z.Offer.TS.Msgsize() + msgp.Int64Size + z.Offer.Index.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 10
+	o = append(o, 0x9a)
+	o = msgp.AppendString(o, z.Failure)
 	o, err = z.End.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "End")
@@ -732,11 +714,28 @@ func (z *result) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tally", "Size")
 		return
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Holds.Shape.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Holds", "Shape")
+		return
+	}
+	o, err = z.Holds.Oldest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Holds", "Oldest")
+		return
+	}
 	o = msgp.AppendInt64(o, z.FrameSize)
-	o = msgp.AppendString(o, z.Failure)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Unchanged)))
-	for za0001 := range z.Unchanged {
-		o = msgp.AppendBool(o, z.Unchanged[za0001])
+	o = msgp.AppendInt64(o, z.IndexSize)
+	o = msgp.AppendBool(o, z.Edited)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Edits)))
+	for za0001 := range z.Edits {
+		o, err = z.Edits[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Edits", za0001)
+			return
+		}
 	}
 	o = msgp.AppendBool(o, z.NotHere)
 	o = msgp.AppendInt64(o, z.Surveyed)
@@ -752,6 +751,14 @@ func (z *result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
+		z.Failure, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failure")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		bts, err = z.End.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "End")
@@ -794,6 +801,40 @@ func (z *result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holds")
+			return
+		}
+		for zb0003 > 0 {
+			bts, err = z.Holds.Shape.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holds", "Shape")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			bts, err = z.Holds.Oldest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holds", "Oldest")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.FrameSize, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "FrameSize")
@@ -802,29 +843,37 @@ func (z *result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Failure, bts, err = msgp.ReadStringBytes(bts)
+		z.IndexSize, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Failure")
+			err = msgp.WrapError(err, "IndexSize")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.Edited, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Unchanged")
+			err = msgp.WrapError(err, "Edited")
 			return
 		}
-		if cap(z.Unchanged) >= int(zb0003) {
-			z.Unchanged = (z.Unchanged)[:zb0003]
-		} else {
-			z.Unchanged = make([]bool, zb0003)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		for za0001 := range z.Unchanged {
-			z.Unchanged[za0001], bts, err = msgp.ReadBoolBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Edits")
+			return
+		}
+		if cap(z.Edits) >= int(zb0004) {
+			z.Edits = (z.Edits)[:zb0004]
+		} else {
+			z.Edits = make([]patch.Edit, zb0004)
+		}
+		for za0001 := range z.Edits {
+			bts, err = z.Edits[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Unchanged", za0001)
+				err = msgp.WrapError(err, "Edits", za0001)
 				return
 			}
 		}
@@ -861,7 +910,11 @@ func (z *result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *result) Msgsize() (s int) {
-	s = 1 + z.End.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + msgp.Int64Size + msgp.StringPrefixSize + len(z.Failure) + msgp.ArrayHeaderSize + (len(z.Unchanged) * (msgp.BoolSize)) + msgp.BoolSize + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Failure) + z.End.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + 1 + z.Holds.Shape.Msgsize() + z.Holds.Oldest.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Edits {
+		s += z.Edits[za0001].Msgsize()
+	}
+	s += msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -872,12 +925,10 @@ func (z *sendJob) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Party)
 	o = msgp.AppendString(o, z.Path)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Layout)))
-	for za0001 := range z.Layout {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendInt64(o, z.Layout[za0001].Start)
-		o = msgp.AppendInt64(o, z.Layout[za0001].End)
+	o, err = z.Layout.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Layout")
+		return
 	}
 	// array header, size 3
 	o = append(o, 0x93)
@@ -917,66 +968,27 @@ func (z *sendJob) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Layout.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Layout")
 			return
 		}
-		if cap(z.Layout) >= int(zb0002) {
-			z.Layout = (z.Layout)[:zb0002]
-		} else {
-			z.Layout = make([]stretch, zb0002)
-		}
-		for za0001 := range z.Layout {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Layout", za0001)
-				return
-			}
-			for zb0003 > 0 {
-				z.Layout[za0001].Start, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Layout", za0001, "Start")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Layout[za0001].End, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Layout", za0001, "End")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "From")
 			return
 		}
-		for zb0004 > 0 {
+		for zb0002 > 0 {
 			z.From.Offset, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "From", "Offset")
 				return
 			}
-			if zb0004--; zb0004 == 0 {
+			if zb0002--; zb0002 == 0 {
 				break
 			}
 			z.From.At, bts, err = msgp.ReadInt64Bytes(bts)
@@ -984,7 +996,7 @@ func (z *sendJob) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "From", "At")
 				return
 			}
-			if zb0004--; zb0004 == 0 {
+			if zb0002--; zb0002 == 0 {
 				break
 			}
 			z.From.Skip, bts, err = msgp.ReadInt64Bytes(bts)
@@ -992,10 +1004,10 @@ func (z *sendJob) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "From", "Skip")
 				return
 			}
-			if zb0004--; zb0004 == 0 {
+			if zb0002--; zb0002 == 0 {
 				break
 			}
-			for ; zb0004 > 0; zb0004-- {
+			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -1060,7 +1072,7 @@ func (z *sendJob) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *sendJob) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Party) + msgp.StringPrefixSize + len(z.Path) + msgp.ArrayHeaderSize + (len(z.Layout) * (11 + msgp.Int64Size + msgp.Int64Size)) + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Party) + msgp.StringPrefixSize + len(z.Path) + z.Layout.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1188,59 +1200,6 @@ func (z *sendResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *sendResult) Msgsize() (s int) {
 	s = 1 + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Failure) + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Rest)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z stretch) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.Start)
-	o = msgp.AppendInt64(o, z.End)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *stretch) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Start, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Start")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.End, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "End")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z stretch) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -36,35 +36,25 @@ const (
 	maxSendJobs = 128
 )
 
-var noSpell = func() context.Context {
-	ctx, end := context.WithCancel(context.Background())
-	end()
-	return ctx
-}()
-
 // workerSpell returns a context that lasts while work should go to the worker.
 // With no live traffic to protect, the node is quicker by itself.
 func (s *Service) workerSpell() context.Context {
 	if s.worker == nil || s.pacer.governor.Share() < 0 {
-		return noSpell
+		return idle.NoSpell()
 	}
 	return s.worker.Spell()
 }
 
 func (s *Service) delegates() bool { return s.workerSpell().Err() == nil }
 
-// renderInWorker is [Service.render], if the worker can do it. Otherwise b is as it was.
-func (s *Service) renderInWorker(caller context.Context, table *schema.Table, req request, b *buffer) (res result, done bool) {
-	spell := s.workerSpell()
-	if spell.Err() != nil {
-		return result{}, false
-	}
-	ctx, cancel := context.WithCancel(caller)
+// renderInWorker is [Service.render], for as long as a spell lasts. After an error b is as it was.
+func (s *Service) renderInWorker(ctx, spell context.Context, table *schema.Table, req request, b *buffer) (res result, err error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(spell, cancel)()
 
-	kept := len(b.frames)
-	err := s.checkpoints.UseCheckpoint(ctx, req.TS, req.Span.Start, func(from Checkpoint) (err error) {
+	rewind := b.mark()
+	err = s.checkpoints.UseCheckpoint(ctx, req.TS, req.From, func(from Checkpoint) (err error) {
 		if err := s.workerScans.Acquire(ctx, 1); err != nil {
 			return err
 		}
@@ -74,6 +64,9 @@ func (s *Service) renderInWorker(caller context.Context, table *schema.Table, re
 			return err
 		}
 		err = ask(ctx, conn, &job{Render: &renderJob{from, table.Definition(), req}}, func() (err error) {
+			if err := writeIndex(conn, req); err != nil {
+				return err
+			}
 			res, err = readAnswer(conn, req, b)
 			return err
 		})
@@ -86,27 +79,24 @@ func (s *Service) renderInWorker(caller context.Context, table *schema.Table, re
 			s.log.Warn("the worker could not render a piece", "error", res.Failure)
 			return errors.New(res.Failure)
 		}
-		return errors.Join(s.paceIdle(ctx, surveying, res.Surveyed), s.paceIdle(ctx, rendering, res.Tally.Size.Bytes))
+		return errors.Join(s.paceIdle(ctx, surveying, res.Surveyed), s.paceIdle(ctx, rendering, res.Holds.Shape.Total))
 	})
 	if err != nil {
-		if caller.Err() == nil {
-			s.fellBack("rendering", err)
-		}
-		b.frames = b.frames[:kept]
-		return result{}, false
+		rewind()
+		return result{}, err
 	}
 	s.metrics.workerJobs.Inc()
-	return res, true
+	return res, nil
 }
 
-// ask sends a job, lets read take the answer, and closes conn.
-func ask(ctx context.Context, conn io.ReadWriteCloser, j *job, read func() error) error {
+// ask sends a job, lets finish do the rest of the exchange, and closes conn.
+func ask(ctx context.Context, conn io.ReadWriteCloser, j *job, finish func() error) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	if err := writeMessage(conn, j); err != nil {
 		return err
 	}
-	return read()
+	return finish()
 }
 
 // delegate has the worker send some of a cached piece. If it cannot, the reader takes the piece over.
@@ -121,7 +111,7 @@ func (d *download) delegate(ctx context.Context, piece *fetch) error {
 	j.Spread = time.Duration(float64(jobTime) * float64(j.Budget) / max(perJobTime, sendBytes))
 	left := j.End - r.offset
 	if d.compress {
-		left = min(left, piece.entry.len()-piece.skip)
+		left = min(left, piece.entry.layout.Len()-piece.skip)
 	}
 	if err := s.charge(ctx, toClient, min(j.Budget, left)); err != nil {
 		return err

@@ -5,6 +5,9 @@ import (
 	"io"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/patch"
 )
 
 // Client is the receiving end of a download. Delivered and Interrupt are called from another
@@ -39,37 +42,64 @@ type Socket interface {
 // Nothing is written until the first bytes are in hand, so an early error can still be
 // reported properly. After an error, what was written is a right prefix.
 func (f *File) Send(ctx context.Context, client Client, start, end int64, compress bool) error {
+	return f.send(ctx, client, start, end, compress, nil)
+}
+
+// Patches is a client's consent to be sent a piece as another instant's text and patches on it.
+type Patches struct {
+	Key meta.KeyID // the client has shown it, and it may export the table
+	Has patch.Progress
+	// Announce is called before the first write, if a stack is what follows.
+	Announce func(patch.Shape)
+}
+
+// SendPatched is [File.Send] with compression, except that it may send a stack if the bytes are one whole piece.
+// It leaves out what the client has of that same stack.
+func (f *File) SendPatched(ctx context.Context, client Client, start, end int64, patches Patches) error {
+	return f.send(ctx, client, start, end, true, &patches)
+}
+
+func (f *File) send(ctx context.Context, client Client, start, end int64, compress bool, patches *Patches) error {
 	s := f.service
 	s.metrics.downloads.Inc()
 	defer s.metrics.downloads.Dec()
 
-	d := &download{file: f, client: client, compress: compress, reader: f.newReader(start, end), delivered: client.Delivered()}
-	defer d.reader.close()
+	r := f.newReader(start, end)
+	defer r.close()
+	d := &download{file: f, client: client, compress: compress, reader: r, delivered: client.Delivered()}
 	if lender, ok := client.(Lender); ok && lender.CanLend() {
-		d.lender, d.reader.delegating = lender, true
+		d.lender, r.delegating = lender, true
 	}
 	w := f.watch(ctx, d)
 	defer w.close()
 	d.watch = w
 
-	if start == end && compress {
+	switch {
+	case !compress:
+		defer s.unpacker.join()()
+	case start == end:
 		_, err := client.Write(s.codec.encoder.EncodeAll(nil, nil))
 		return err
+	case patches != nil:
+		if err := r.takePatches(w.ctx, s.entitled.of(patches.Key), patches.Has); err != nil {
+			return err
+		}
+		if r.shape.Patched() {
+			s.metrics.patched.Inc()
+			patches.Announce(r.shape)
+		}
 	}
-	if !compress {
-		defer s.unpacker.join()()
-	}
-	for start < end {
+	for r.offset < r.end {
+		from := r.offset
 		if err := d.advance(w.ctx); err != nil {
 			return err
 		}
-		sent := d.reader.offset - start
+		sent := min(r.offset, end) - min(from, end) // a stack counts as its piece
 		s.activity.note(f.export.ID, sent)
 		s.metrics.sent.Add(float64(sent))
-		start += sent
 	}
 	if compress && end < f.Size() { // a client that takes the file piece by piece, or page by page
-		f.renderAhead(w.ctx, end)
+		f.renderAhead(w.ctx, end, r.entitled)
 	}
 	return nil
 }

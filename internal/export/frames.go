@@ -8,26 +8,22 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
-
-	"github.com/quarrytide/tidemark/internal/base"
 )
 
 // frames is rendered rows as they are kept in memory, cached and sent between nodes:
 // a run of independent zstd frames, each after a big-endian header:
 //
-//	CRC-32C of the rest (4) | uncompressed length (4) | compressed length (4) |
-//	rows (4) | checksum (8) | key length (4) | key | zstd frame
+//	CRC-32C of the rest (4) | uncompressed length (4) | compressed length (4) | zstd frame
 //
 // Runs can be joined by appending, and a zstd frame can go to a client as it is.
 //
-// A block is some whole rows, and is what instants share. It is one frame, or several if its rows
-// are long. Its first frame has its rows, their checksum and the first row's key; the others have zeros.
+// A block is some whole rows. It is one frame, or several if its rows are long.
 type frames []byte
 
 const (
-	crcAt, plainLenAt, packedLenAt, rowsAt, checksumAt, keyLenAt = 0, 4, 8, 12, 16, 24
+	crcAt, plainLenAt, packedLenAt = 0, 4, 8
 
-	frameHeaderLen = 28
+	frameHeaderLen = 12
 )
 
 var (
@@ -39,9 +35,8 @@ func (f frames) word(at int) int64 { return int64(binary.BigEndian.Uint32(f[at:]
 
 // cut splits off the first frame of frames that have passed [frames.check].
 func (f frames) cut() (frame []byte, plainLen int64, rest frames) {
-	start := frameHeaderLen + f.word(keyLenAt)
-	end := start + f.word(packedLenAt)
-	return f[start:end], f.word(plainLenAt), f[end:]
+	end := frameHeaderLen + f.word(packedLenAt)
+	return f[frameHeaderLen:end], f.word(plainLenAt), f[end:]
 }
 
 // check verifies frames from a disk or a peer, which should hold plainLen bytes.
@@ -55,7 +50,7 @@ func (f frames) check(plainLen int64) error {
 // whole verifies the frames that f holds in full. It returns them, and how many bytes they hold.
 func (f frames) whole() (sound frames, plainLen int64, err error) {
 	rest := f
-	for len(rest) >= frameHeaderLen && frameHeaderLen+rest.word(keyLenAt)+rest.word(packedLenAt) <= int64(len(rest)) {
+	for len(rest) >= frameHeaderLen && frameHeaderLen+rest.word(packedLenAt) <= int64(len(rest)) {
 		_, n, next := rest.cut()
 		if rest.word(crcAt) != int64(crc32.Checksum(rest[plainLenAt:len(rest)-len(next)], castagnoli)) {
 			return nil, 0, errDamaged
@@ -63,32 +58,6 @@ func (f frames) whole() (sound frames, plainLen int64, err error) {
 		rest, plainLen = next, plainLen+n
 	}
 	return f[:len(f)-len(rest)], plainLen, nil
-}
-
-// block is a block's description, and its place in some frames.
-type block struct {
-	first base.Key
-	tally tally
-	stretch
-}
-
-// blocks lists the blocks of frames that have passed [frames.check].
-func (f frames) blocks() (list []block) {
-	for at := int64(0); at < int64(len(f)); {
-		head := f[at:]
-		if rows := head.word(rowsAt); rows > 0 || list == nil {
-			list = append(list, block{
-				first:   base.Key(head[frameHeaderLen:][:head.word(keyLenAt)]),
-				tally:   tally{Rows: rows, Size: base.Size{Checksum: binary.BigEndian.Uint64(head[checksumAt:])}},
-				stretch: stretch{Start: at},
-			})
-		}
-		_, plainLen, rest := head.cut()
-		at = int64(len(f) - len(rest))
-		last := &list[len(list)-1]
-		last.tally.Size.Bytes, last.End = last.tally.Size.Bytes+plainLen, at
-	}
-	return list
 }
 
 // codec compresses and decompresses single frames. It is safe for concurrent use.
@@ -110,17 +79,13 @@ func newCodec() (*codec, error) {
 	return &codec{encoder, decoder}, nil
 }
 
-// appendFrame adds plain, which is a slice at most, to f. begins is the block that the frame begins, if any.
-func (c *codec) appendFrame(f frames, plain []byte, begins block) frames {
+// appendFrame adds plain, which is a slice at most, to f.
+func (c *codec) appendFrame(f frames, plain []byte) frames {
 	start := len(f)
-	f = append(append(f, make([]byte, frameHeaderLen)...), begins.first...)
-	f = c.encoder.EncodeAll(plain, f)
+	f = c.encoder.EncodeAll(plain, append(f, make([]byte, frameHeaderLen)...))
 	added := f[start:]
 	binary.BigEndian.PutUint32(added[plainLenAt:], uint32(len(plain)))
-	binary.BigEndian.PutUint32(added[packedLenAt:], uint32(len(added)-frameHeaderLen-len(begins.first)))
-	binary.BigEndian.PutUint32(added[rowsAt:], uint32(begins.tally.Rows))
-	binary.BigEndian.PutUint64(added[checksumAt:], begins.tally.Size.Checksum)
-	binary.BigEndian.PutUint32(added[keyLenAt:], uint32(len(begins.first)))
+	binary.BigEndian.PutUint32(added[packedLenAt:], uint32(len(added)-frameHeaderLen))
 	binary.BigEndian.PutUint32(added[crcAt:], crc32.Checksum(added[plainLenAt:], castagnoli))
 	return f
 }

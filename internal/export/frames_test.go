@@ -2,8 +2,13 @@ package export
 
 import (
 	"bytes"
+	"hash/crc32"
 	"slices"
 	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/must"
+	"github.com/quarrytide/tidemark/internal/patch"
 )
 
 // FuzzFrames checks that frames give their text back, that a changed or missing byte
@@ -14,10 +19,9 @@ func FuzzFrames(f *testing.F) {
 		f.Fatal(err)
 	}
 	f.Add([]byte(`{"id":1}`+"\n"+`{"id":2}`+"\n"), uint(5), byte(1))
-	f.Add([]byte(c.appendFrame(nil, nil, block{})), uint(9), byte(0x80))
+	f.Add([]byte(c.appendFrame(nil, nil)), uint(9), byte(0x80))
 	f.Fuzz(func(t *testing.T, text []byte, at uint, flip byte) {
 		if raw := frames(text); raw.check(0) == nil {
-			raw.blocks()
 			for len(raw) > 0 {
 				_, _, raw = raw.cut()
 			}
@@ -25,7 +29,7 @@ func FuzzFrames(f *testing.F) {
 
 		var whole frames
 		for slice := range slices.Chunk(text, 1+int(at%sliceBytes)) {
-			whole = c.appendFrame(whole, slice, block{first: "key"})
+			whole = c.appendFrame(whole, slice)
 		}
 		size := int64(len(text))
 		if whole.check(size) != nil || whole.check(size+1) == nil {
@@ -51,4 +55,36 @@ func FuzzFrames(f *testing.F) {
 			t.Fatalf("a change to byte %d went unnoticed", at)
 		}
 	})
+}
+
+// FuzzIndex checks that an entry comes back as it went in, and that any bytes can be decoded safely.
+func FuzzIndex(f *testing.F) {
+	f.Add([]byte("key"), uint32(250), uint64(1)<<40+7, uint16(11_000))
+	f.Add([]byte{0x80, 3, 1, 2}, uint32(0), uint64(0), uint16(0))
+	f.Fuzz(func(t *testing.T, key []byte, textLen uint32, checksum uint64, blockLen uint16) {
+		decode := func(index []byte) ([]indexRow, error) {
+			size := int64(len(index))
+			return new(decodedIndex).decode(index, patch.Shape{Base: size, Total: size, Sum: crc32.Checksum(index, castagnoli)})
+		}
+		_, _ = decode(key)
+		size := base.Size{Bytes: int64(textLen), Checksum: checksum}
+		index := markBlockEnd(appendEntry(nil, key, size), int(blockLen))
+		must.Equal(t, "the rows", must.Get(decode(index)), []indexRow{{append([]byte{}, key...), size, int64(blockLen), int64(len(index))}})
+		if _, err := decode(index[:len(index)-1]); err == nil {
+			t.Error("an entry that was cut short passed")
+		}
+	})
+}
+
+func TestSharedPieceOutlastsItsPlaceInMemory(t *testing.T) {
+	hot, buffers, e := must.Get(newHotSet()), newPool(2), new(entry)
+	first, second := buffers.tryGet(), buffers.tryGet()
+	first.frames = frames("a piece")
+	if hot.keep(e, first); !hot.lend(e, second) {
+		t.Fatal("the piece was not kept")
+	}
+	first.release()
+	hot.drop(e)
+	_ = append(spareFrames.grow(nil, 0), "another"...) // this takes whatever memory has been given up
+	must.Equal(t, "the piece", string(second.frames), "a piece")
 }

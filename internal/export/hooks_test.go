@@ -1,8 +1,10 @@
 package export
 
 import (
+	"context"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/must"
 )
 
@@ -35,3 +37,27 @@ func (s *Service) CoolCache() {
 
 // PruneAfter does what a sweep would if so much time passed.
 func (s *Service) PruneAfter(d time.Duration) { s.prune(must.Get(s.source.View()), time.Now().Add(d)) }
+
+// StopSweeping leaves pruning to [Service.PruneAfter].
+func (s *Service) StopSweeping() {
+	s.stop()
+	s.sweeper.Wait()
+}
+
+// SettleTabs makes the metrics show all the work so far.
+func (s *Service) SettleTabs() {
+	for w := range s.tabs {
+		s.count(work(w), s.tabs[w].Swap(0))
+	}
+}
+
+// BlockBytes is about how much text a block has.
+const BlockBytes = blockBytes
+
+// Prepare puts the piece at an offset into the cache, as a download with some key would.
+func (f *File) Prepare(ctx context.Context, offset int64, key meta.KeyID) error {
+	b := f.service.reading.tryGet()
+	defer b.release()
+	_, err := f.load(ctx, must.Get(f.pieceAt(ctx, offset)), f.service.entitled.of(key), 0, b, true)
+	return err
+}

@@ -53,21 +53,7 @@ func (w *JobServer) Serve(conn io.ReadWriter, loan *idle.Loan) {
 	switch err := readMessage(conn, &j); {
 	case err != nil:
 	case j.Render != nil:
-		var b buffer
-		defer func() { b.frames.recycle() }()
-		ctx, hungUp := context.WithCancel(context.Background())
-		defer hungUp()
-		go func() {
-			_, _ = conn.Read(make([]byte, 1)) // nothing more comes
-			hungUp()
-		}()
-		res, err := w.render(ctx, j.Render, &b)
-		if err != nil {
-			res, b.frames = result{Failure: err.Error(), NotHere: errors.Is(err, ErrNotHere)}, b.frames[:0]
-		}
-		if res.FrameSize = int64(len(b.frames)); writeMessage(conn, &res) == nil {
-			_, _ = conn.Write(b.frames)
-		}
+		w.serveRender(conn, j.Render)
 	case j.Send != nil:
 		res := sendResult{Reached: j.Send.From}
 		if err := w.send(j.Send, loan, &res); err != nil {
@@ -79,6 +65,29 @@ func (w *JobServer) Serve(conn io.ReadWriter, loan *idle.Loan) {
 
 // Trim frees memory that is not in use.
 func (w *JobServer) Trim() { w.unpacker.trim() }
+
+func (w *JobServer) serveRender(conn io.ReadWriter, j *renderJob) {
+	if readIndex(conn, &j.Request) != nil {
+		return
+	}
+	defer spareIndexes.put(j.Request.Offer.index)
+	var b buffer
+	defer b.recycle()
+	ctx, hungUp := context.WithCancel(context.Background())
+	defer hungUp()
+	go func() {
+		_, _ = conn.Read(make([]byte, 1)) // nothing more comes
+		hungUp()
+	}()
+	res, err := w.render(ctx, j, &b)
+	if err != nil {
+		res = result{Failure: err.Error(), NotHere: errors.Is(err, ErrNotHere)}
+	}
+	_ = writeAnswer(conn, res, &b, func(payload []byte) error {
+		_, err := conn.Write(payload)
+		return err
+	})
+}
 
 func (w *JobServer) render(ctx context.Context, j *renderJob, b *buffer) (res result, err error) {
 	table, err := schema.Compile(j.Table)
@@ -94,7 +103,7 @@ func (w *JobServer) render(ctx context.Context, j *renderJob, b *buffer) (res re
 		return ctx.Err()
 	}
 	r := renderer{codec: w.unpacker.codec, pace: pace, table: table, req: j.Request, out: b}
-	err = w.scan(j.Checkpoint, j.Request.TS, j.Request.Span, func(rows Rows) (err error) {
+	err = w.scan(j.Checkpoint, j.Request.TS, j.Request.rest(), func(rows Rows) (err error) {
 		res, err = r.run(ctx, rows)
 		return err
 	})

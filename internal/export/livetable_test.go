@@ -1,19 +1,29 @@
-package export
+package export_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
-	dto "github.com/prometheus/client_model/go"
 
+	"github.com/quarrytide/tidemark/internal/api"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/ledger"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
@@ -25,20 +35,33 @@ import (
 
 const liveTableID base.TableID = 3
 
-// liveTable is a real range on a real store, beside a naive model of it. Node 1 has the range.
-// Node 2 has none, so it must ask for what it caches.
+// notes fill a column that the ledger lacks, by a row's revision: as NDJSON, and as CSV.
+var notes = [][2]string{{`null`, ``}, {`"two\nlines"`, "\"two\nlines\""}, {`"\"\n\n,"`, "\"\"\"\n\n,\""}}
+
+type liveOptions struct {
+	ledger.Spec
+	segmentBytes, cacheBytes int64
+	workers                  bool
+}
+
+func narrowRows(rows int64) liveOptions {
+	return liveOptions{Spec: ledger.Spec{Seed: 1, Rows: rows, Width: 256, Key: ledger.IntKey}, segmentBytes: 1 << 20, cacheBytes: 1 << 30}
+}
+
+// liveTable is a real range on a real store, beside a naive model of it, behind two nodes with the real
+// HTTP interface. Both are homes of pieces, but only the first has the range.
 type liveTable struct {
 	t      testing.TB
 	ledger *ledger.Ledger
 	schema *schema.Table
 	db     *store.Store
 	buffer *store.Buffer
-	rng    *ranges.Range
-	view   *meta.View
+	nodes  [2]*liveNode
+	view   atomic.Pointer[meta.View]
 
-	holder, asker *Service
-	rangeEnd      base.Key // if set, scans stop here as though the range had split
-	noHistory     bool     // the other instant counts as released
+	mu       sync.RWMutex // a request that its client has given up may still be reading
+	rng      *ranges.Range
+	rangeEnd base.Key // if set, scans stop here as though the range had split
 
 	now  base.Timestamp
 	rows map[int64]ledger.Row
@@ -50,37 +73,44 @@ type pinned struct {
 	rows map[int64]ledger.Row
 }
 
-func newLiveTable(t testing.TB, spec ledger.Spec, segmentBytes, cacheBytes int64) *liveTable {
+func newLiveTable(t testing.TB, o liveOptions) *liveTable {
 	quiet := slog.New(slog.DiscardHandler)
-	l := &liveTable{t: t, ledger: must.Get(ledger.New(spec)), rows: map[int64]ledger.Row{}}
+	l := &liveTable{t: t, ledger: must.Get(ledger.New(o.Spec)), rows: map[int64]ledger.Row{}}
 	definition := l.ledger.Table("ledger")
+	definition.Columns = append(slices.Clone(definition.Columns), schema.Column{Name: "note", Type: schema.String, Nullable: true})
 	l.schema = must.Get(schema.Compile(definition))
 	l.db = must.Get(store.Open(store.Config{FS: vfs.NewMem(), CacheBytes: 512 << 20, Logger: quiet, Fail: func(err error) { panic(err) }}))
-	t.Cleanup(func() { l.db.Close() })
+	t.Cleanup(func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.db.Close()
+		l.rng = nil
+	})
 	l.buffer = l.db.NewBuffer()
 	descriptor := base.Descriptor{ID: 2, Span: base.TableSpan(liveTableID), Replicas: []base.Replica{{ID: base.NewReplicaID(1, 1)}}}
-	l.rng = must.Get(ranges.Open(ranges.EmptyState(descriptor, definition, segmentBytes), l.buffer))
+	l.rng = must.Get(ranges.Open(ranges.EmptyState(descriptor, definition, o.segmentBytes), l.buffer))
 
-	mux := http.NewServeMux()
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
-	l.view = meta.NewView(meta.Catalog{
-		Tables: []meta.Table{{ID: liveTableID, Definition: definition}},
-		Nodes:  []meta.Node{{ID: 1, Addr: server.Listener.Addr().String()}},
-	})
-	start := func(id base.NodeID, mux *http.ServeMux) *Service {
-		s := must.Get(New(Config{
-			Source: liveNode{liveTable: l, id: id}, Peers: server.Client(), Mux: mux,
-			CacheDir: t.TempDir(), CacheBytes: cacheBytes, Logger: quiet,
-		}))
-		s.stop() // the view has no exports, so a sweep would empty the cache
-		t.Cleanup(s.Close)
-		return s
+	catalog := meta.Catalog{Tables: []meta.Table{{ID: liveTableID, Definition: definition}}}
+	for i := range l.nodes {
+		n := &liveNode{table: l, id: base.NodeID(i + 1), descriptor: descriptor, cacheDir: t.TempDir(), metrics: prometheus.NewRegistry()}
+		mux := http.NewServeMux()
+		peers, web := httptest.NewServer(mux), httptest.NewUnstartedServer(nil)
+		cfg := export.Config{Source: n, Peers: peers.Client(), Mux: mux, CacheDir: n.cacheDir, CacheBytes: o.cacheBytes, Logger: quiet, Metrics: n.metrics}
+		if o.workers {
+			worker := exporttest.NewWorker(n, 1)
+			cfg.Governor, cfg.Worker, cfg.Checkpoints = worker, worker, worker
+		}
+		n.service = must.Get(export.New(cfg))
+		n.service.StopSweeping()
+		web.Config = api.NewServer(api.New(api.Config{Cluster: n, Exports: n.service, Secret: []byte("secret"), Logger: quiet, Metrics: n.metrics}), quiet)
+		web.Start()
+		t.Cleanup(func() { web.Close(); peers.Close(); n.service.Close() })
+		l.nodes[i], catalog.Nodes = n, append(catalog.Nodes, meta.Node{ID: n.id, Addr: peers.Listener.Addr().String(), URL: web.URL})
 	}
-	l.holder, l.asker = start(1, mux), start(2, http.NewServeMux())
+	l.view.Store(meta.NewView(catalog))
 
-	for n := range spec.Rows {
-		if l.put(l.ledger.Row(l.ledger.ID(n), 0)); n%1000 == 0 {
+	for n := range o.Rows {
+		if l.put(l.ledger.Row(l.ledger.ID(n), uint32(n))); n%1000 == 0 {
 			l.buffer.Commit()
 		}
 	}
@@ -89,7 +119,43 @@ func newLiveTable(t testing.TB, spec ledger.Spec, segmentBytes, cacheBytes int64
 	return l
 }
 
+// change shows the nodes a changed copy of the catalog.
+func (l *liveTable) change(change func(*meta.Catalog)) {
+	next := l.view.Load().Catalog
+	next.Version, next.Ceiling = next.Version+1, l.now+1
+	next.Keys, next.Pins, next.Exports = slices.Clone(next.Keys), slices.Clone(next.Pins), slices.Clone(next.Exports)
+	change(&next)
+	l.view.Store(meta.NewView(next))
+	for _, n := range l.nodes {
+		n.service.Prune(l.view.Load())
+	}
+}
+
+// newKey adds a key, whose secret is its name.
+func (l *liveTable) newKey(role meta.Role, tables ...string) (key meta.Key) {
+	l.change(func(c *meta.Catalog) {
+		name := fmt.Sprint("key", c.Version)
+		key = meta.Key{ID: meta.KeyID(c.Version), Name: name, Hash: sha256.Sum256([]byte(name)), Role: role, Tables: tables}
+		c.Keys = append(c.Keys, key)
+	})
+	return key
+}
+
+func (l *liveTable) newExport(owner meta.KeyID, ts base.Timestamp, format base.Format) (e meta.Export) {
+	l.change(func(c *meta.Catalog) {
+		totals, header := c.Pinned(ts, liveTableID).Totals, l.schema.Header(format)
+		e = meta.Export{
+			ID: meta.ExportID(fmt.Sprint("e", c.Version)), Owner: owner, Table: liveTableID, TableName: "ledger", Format: format, TS: ts, Rows: totals.Rows,
+			Size: base.Size{Bytes: int64(len(header)) + totals.In[format].Bytes, Checksum: schema.Checksum(header) + totals.In[format].Checksum},
+		}
+		c.Exports = append(c.Exports, e)
+	})
+	return e
+}
+
 func (l *liveTable) apply(c ranges.Command) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	c.Key = base.TableSpan(liveTableID).Start
 	if result := l.rng.Apply(1, machine.Encode(nil, &c)).Reply.(*ranges.Result); result.Status != ranges.OK {
 		l.t.Fatalf("the range answered %+v to %+v", result, c)
@@ -107,7 +173,7 @@ func (l *liveTable) write(id int64, row schema.Row) {
 
 func (l *liveTable) put(row ledger.Row) {
 	l.rows[row.ID] = row
-	l.write(row.ID, must.Get(l.schema.ParseRow(nil, l.ledger.AppendJSON(nil, row))))
+	l.write(row.ID, must.Get(l.schema.ParseRow(nil, l.appendLine(nil, base.NDJSON, row))))
 }
 
 func (l *liveTable) delete(id int64) {
@@ -116,7 +182,7 @@ func (l *liveTable) delete(id int64) {
 }
 
 // pin takes an instant. last, if not nil, makes the write that has the instant's own timestamp.
-func (l *liveTable) pin(last func()) base.Timestamp {
+func (l *liveTable) pin(last func()) pinned {
 	ts := l.now + 1
 	if l.apply(ranges.Command{Arm: ts}); last != nil {
 		last()
@@ -124,94 +190,133 @@ func (l *liveTable) pin(last func()) base.Timestamp {
 	l.now = ts
 	l.apply(ranges.Command{Seal: ts})
 	l.buffer.Commit()
-	return ts
+	table := meta.PinnedTable{Table: liveTableID, From: base.TableSpan(liveTableID).Start}
+	for _, piece := range l.pieces(ts) {
+		table.Totals.Add(piece.Totals)
+	}
+	l.change(func(c *meta.Catalog) {
+		c.Pins = append(c.Pins, meta.Pin{TS: ts, Ready: true, Tables: []meta.PinnedTable{table}})
+	})
+	return pinned{ts, maps.Clone(l.rows)}
 }
 
 func (l *liveTable) unpin(ts base.Timestamp) {
+	l.change(func(c *meta.Catalog) {
+		c.Pins = slices.DeleteFunc(c.Pins, func(p meta.Pin) bool { return p.TS == ts })
+		c.Exports = slices.DeleteFunc(c.Exports, func(e meta.Export) bool { return e.TS == ts })
+	})
 	l.apply(ranges.Command{Unpin: []base.Timestamp{ts}})
 	l.buffer.Commit()
 }
 
-// requests returns one for each piece that has rows.
-func (l *liveTable) requests(ts base.Timestamp, format base.Format) (list []request) {
-	in, _ := l.rng.At(ts)
+func (l *liveTable) splitAt(key base.Key) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.rangeEnd = key
+}
+
+func (l *liveTable) read(ts base.Timestamp, read func(ranges.Instant, machine.Scanner) error) error {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if l.rng == nil {
+		return export.ErrNotHere
+	}
+	in, ok := l.rng.At(ts)
+	if !ok {
+		return export.ErrNotHere
+	}
 	view := l.db.View()
 	defer view.Close()
-	for _, e := range in.Pieces(view, in.Span) {
-		if e.Totals.Rows > 0 {
-			list = append(list, request{TS: ts, Format: format, Span: e.Span, Want: piece{Extent: e}.tally(format)})
-		}
-	}
-	return list
+	return read(in, view)
 }
 
-// export obtains every piece at its first attempt, so that no retry can hide a mistake.
-func (l *liveTable) export(s *Service, ts base.Timestamp, format base.Format) (text []byte) {
-	for _, req := range l.requests(ts, format) {
-		b := s.reading.tryGet()
-		if _, err := s.obtain(l.t.Context(), s.cache, s.fill, req, b, false); err != nil {
-			l.t.Errorf("at %d: %v", ts, err)
-			return nil
-		}
-		for rest := b.frames; len(rest) > 0; {
-			frame, plainLen, next := rest.cut()
-			text, rest = must.Get(s.codec.appendPlain(text, frame, plainLen)), next
-		}
-		b.release()
-	}
-	return text
+func (l *liveTable) pieces(ts base.Timestamp) (pieces []base.Extent) {
+	must.Do(l.read(ts, func(in ranges.Instant, view machine.Scanner) error {
+		pieces = in.Pieces(view, in.Span)
+		return nil
+	}))
+	return pieces
 }
 
-// want renders the model with the ledger's own code.
-func (l *liveTable) want(p pinned, format base.Format) (text []byte) {
+// appendLine renders a row with the ledger's own code.
+func (l *liveTable) appendLine(text []byte, format base.Format, row ledger.Row) []byte {
+	text, note := l.ledger.AppendLine(text, format, row), notes[row.Revision%uint32(len(notes))][format]
+	if format == base.CSV {
+		return append(text, ","+note+"\n"...)
+	}
+	return append(bytes.TrimSuffix(text, []byte("}")), `,"note":`+note+"}\n"...)
+}
+
+// want renders the model.
+func (l *liveTable) want(p pinned, format base.Format) []byte {
+	text := slices.Clone(l.schema.Header(format))
 	for _, id := range slices.Sorted(maps.Keys(p.rows)) {
-		text = append(l.ledger.AppendLine(text, format, p.rows[id]), '\n')
+		text = l.appendLine(text, format, p.rows[id])
 	}
 	return text
 }
 
-// spent returns the bytes of some work since the last call.
-func (l *liveTable) spent(w work) int {
-	var m dto.Metric
-	if err := l.holder.metrics.paced[w].Write(&m); err != nil {
-		l.t.Fatal(err)
+// counted returns the sum of one of the nodes' export metrics.
+func (l *liveTable) counted(name string) (sum int) {
+	for _, n := range l.nodes {
+		n.service.SettleTabs()
+		for _, family := range must.Get(n.metrics.Gather()) {
+			if strings.TrimPrefix(family.GetName(), "tidemark_export_") == name+"_total" {
+				sum += int(family.GetMetric()[0].GetCounter().GetValue())
+			}
+		}
 	}
-	l.holder.metrics.paced[w] = prometheus.NewCounter(prometheus.CounterOpts{Name: "spent"})
-	return int(m.GetCounter().GetValue()) + int(l.holder.tabs[w].Swap(0))
+	return sum
 }
 
+// liveNode has what a download needs of an [api.Cluster].
 type liveNode struct {
-	Source // pieces are asked for directly, so the layout is not needed
-	*liveTable
-	id base.NodeID
+	api.Cluster
+	table      *liveTable
+	id         base.NodeID
+	descriptor base.Descriptor
+	service    *export.Service
+	cacheDir   string
+	metrics    *prometheus.Registry
 }
 
-func (n liveNode) Self() base.NodeID         { return n.id }
-func (n liveNode) View() (*meta.View, error) { return n.view, nil }
-func (n liveNode) LiveNodes() []meta.Node    { return n.view.Nodes }
-
-func (n liveNode) Refresh(context.Context) (*meta.View, error) { return n.view, nil }
-
-func (n liveNode) Locate(base.Key) (meta.Range, bool) {
-	return meta.Range{Descriptor: n.rng.Descriptor()}, true
+func (n *liveNode) cacheFiles() []string {
+	return must.Get(filepath.Glob(filepath.Join(n.cacheDir, "*")))
 }
 
-func (n liveNode) Scan(ts base.Timestamp, span base.Span, read func(Rows) error) error {
-	in, ok := n.rng.At(ts)
-	if !ok || n.id != 1 {
-		return ErrNotHere
+func (n *liveNode) cacheOnDisk() (total int64) {
+	for _, name := range n.cacheFiles() {
+		total += must.Get(os.Stat(name)).Size()
 	}
-	if span.Start < n.rangeEnd {
-		span.End = min(span.End, n.rangeEnd)
-	}
-	view := n.db.View()
-	defer view.Close()
-	if n.noHistory {
-		return read(forgetful{in.Read(view, span)})
-	}
-	return read(in.Read(view, span))
+	return total
 }
 
-type forgetful struct{ Rows }
+func (n *liveNode) Self() base.NodeID                           { return n.id }
+func (n *liveNode) View() (*meta.View, error)                   { return n.table.view.Load(), nil }
+func (n *liveNode) Refresh(context.Context) (*meta.View, error) { return n.View() }
+func (n *liveNode) LiveNodes() []meta.Node                      { return n.table.view.Load().Nodes }
+func (n *liveNode) Locate(base.Key) (meta.Range, bool) {
+	return meta.Range{Descriptor: n.descriptor}, true
+}
 
-func (forgetful) Replaced(base.Timestamp) ([]base.Key, bool) { return nil, false }
+func (n *liveNode) Usage(context.Context) (meta.Usage, error) { return meta.Usage{}, nil }
+
+func (n *liveNode) Sections(_ context.Context, ts base.Timestamp, table base.TableID) ([]base.Extent, error) {
+	return []base.Extent{{Span: base.TableSpan(table), Totals: n.table.view.Load().Pinned(ts, table).Totals}}, nil
+}
+
+func (n *liveNode) Pieces(_ context.Context, ts base.Timestamp, _ base.Span) ([]base.Extent, error) {
+	return n.table.pieces(ts), nil
+}
+
+func (n *liveNode) Scan(ts base.Timestamp, span base.Span, read func(export.Rows) error) error {
+	if n.id != 1 {
+		return export.ErrNotHere
+	}
+	return n.table.read(ts, func(in ranges.Instant, view machine.Scanner) error {
+		if end := n.table.rangeEnd; span.Start < end {
+			span.End = min(span.End, end)
+		}
+		return read(in.Read(view, span))
+	})
+}

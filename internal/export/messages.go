@@ -4,20 +4,26 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/patch"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple request result tally offer mark stretch job renderJob Checkpoint sendJob progress sendResult
+//msgp:shim entitlement as:uint64 using:uint64/entitlement
+//msgp:vartuple request offer result contents tally job renderJob Checkpoint sendJob progress sendResult
 
-// request asks a peer for the rows of a span.
+// request asks a peer for a piece, or for the rest of one. The offer's index follows it.
 type request struct {
-	TS     base.Timestamp
-	Format base.Format
-	Span   base.Span
-	Want   tally // of the whole piece, of which Span may be the rest
-	Round  int   // how many attempts at the piece have failed
-	Offer  offer // only with a whole piece
+	TS       base.Timestamp
+	Format   base.Format
+	Span     base.Span
+	Want     tally
+	Round    int         // how many attempts at the piece have failed
+	Entitled entitlement // the client's
+
+	// Only a home sets these, for a replica.
+	From  base.Key // where to begin
+	Offer offer
 }
 
 func (r request) piece() pieceID { return pieceID{r.Format, r.Span} }
@@ -25,28 +31,41 @@ func (r request) piece() pieceID { return pieceID{r.Format, r.Span} }
 // offer describes a rendering of the same piece at another instant, which the asker has.
 // The zero value offers nothing.
 type offer struct {
-	TS     base.Timestamp
-	Blocks []mark
+	TS    base.Timestamp
+	Room  int64 // if positive, it asks for a patch of at most so many bytes, rather than for blocks
+	Index patch.Shape
+	index []byte `msg:"-"`
 }
 
-// mark describes a block. It stands for the keys from Start up to the next block's.
-type mark struct {
-	Start base.Key
-	Rows  int64
-}
-
-// result describes the frames that answer a request.
+// result answers a request. Some frames follow it, and then their index.
 type result struct {
-	End       base.Key // they hold the rows up to here
-	Tally     tally
-	FrameSize int64  // their length
-	Failure   string // if not empty, there are no frames
-	Unchanged []bool // for each block of the offer, whether it was left out; empty if the offer was of no use
+	Failure string   // if not empty, nothing follows
+	End     base.Key // the answer has the rows up to here
+	Tally   tally    // of those rows, including any that it leaves to the offer
+	Holds   contents // of the frames
+
+	FrameSize, IndexSize int64
+
+	Edited bool         // the frames and the index build on the offer
+	Edits  []patch.Edit // where the frames go among the offer's, unless they are a patch
 
 	// Only the worker sets these.
 	NotHere  bool  // the failure is that the checkpoint lacks the instant
 	Surveyed int64 // bytes
 }
+
+// contents says what some frames hold: plain text, or a stack of patches on another instant's.
+type contents struct {
+	Shape  patch.Shape
+	Oldest base.Timestamp // the earliest instant that they have rows of
+}
+
+func plainContents(ts base.Timestamp, bytes int64) contents {
+	return contents{patch.Shape{Base: bytes, Total: bytes}, ts}
+}
+
+// suit reports whether the frames may be sent for the instant that they stand for.
+func (c contents) suit(client entitlement) bool { return !c.Shape.Patched() || client.covers(c.Oldest) }
 
 // tally is the totals of some rows in one format.
 type tally struct {
@@ -59,11 +78,6 @@ func (t *tally) add(o tally) {
 	t.Size.Bytes += o.Size.Bytes
 	t.Size.Checksum += o.Size.Checksum
 }
-
-// stretch is the bytes from Start up to End.
-type stretch struct{ Start, End int64 }
-
-func (s stretch) len() int64 { return s.End - s.Start }
 
 // job is what a node asks of its worker: one of two things.
 type job struct {
@@ -87,7 +101,7 @@ type Checkpoint struct {
 type sendJob struct {
 	Party    string
 	Path     string
-	Layout   []stretch
+	Layout   patch.Layout
 	From     progress
 	End      int64         // the offset at which to stop, unless the piece ends first
 	Budget   int64         // bytes on the wire after which to stop

@@ -10,6 +10,7 @@ type metrics struct {
 	sent       prometheus.Counter
 	cacheHits  prometheus.Counter
 	assembled  prometheus.Counter
+	patched    prometheus.Counter
 	reused     prometheus.Counter
 	retries    prometheus.Counter
 	mismatches prometheus.Counter
@@ -39,6 +40,7 @@ func newMetrics(r prometheus.Registerer, cacheBytes func() int64) *metrics {
 		sent:       counter("sent_bytes_total", "Bytes sent to clients, before compression."),
 		cacheHits:  counter("cache_hits_total", "Pieces read from the cache."),
 		assembled:  counter("cache_misses_total", "Pieces that had to be rendered."),
+		patched:    counter("patched_pieces_total", "Pieces sent as another instant's rendering and patches."),
 		reused:     counter("reused_bytes_total", "Bytes taken from another instant's rendering, before compression."),
 		retries:    counter("retries_total", "Times that a download had to wait and try again."),
 		mismatches: counter("mismatches_total", "Renderings that did not match their totals, and were not sent."),

@@ -14,31 +14,43 @@ import (
 	"github.com/quarrytide/tidemark/internal/meta"
 )
 
+// obtained is a piece that is in a buffer, or else has been left in the cache.
+type obtained struct {
+	holds contents
+	entry *entry // if it has
+}
+
 // load makes one attempt to put a piece into b: from its home, or failing that from the replicas.
-// If leaveCached is set and the piece is in this node's cache, it may return its entry there instead.
-func (f *File) load(ctx context.Context, p piece, round int, b *buffer, leaveCached bool) (*entry, error) {
+// If leaveCached is set and the piece is in this node's cache, it may leave it there instead.
+func (f *File) load(ctx context.Context, p piece, client entitlement, round int, b *buffer, leaveCached bool) (obtained, error) {
 	s := f.service
 	if p.isHeader() {
 		for slice := range slices.Chunk(f.header, sliceBytes) {
-			b.frames = s.codec.appendFrame(b.frames, slice, block{})
+			b.frames = s.codec.appendFrame(b.frames, slice)
 		}
-		return nil, nil
+		return obtained{holds: plainContents(f.id.ts, p.end)}, nil
 	}
-	req := request{TS: f.id.ts, Format: f.id.format, Span: p.Span, Want: p.tally(f.id.format), Round: round}
+	req := f.request(p, client)
+	req.Round = round
 	if home := s.home(req.piece()); home.ID != s.source.Self() {
-		borrow := func(ctx context.Context, req request, b *buffer) (bool, error) { return s.borrow(ctx, home, req, b) }
-		if e, err := s.obtain(ctx, s.borrowed, borrow, req, b, leaveCached); err == nil {
-			return e, nil
+		borrow := func(ctx context.Context, req request, b *buffer) (*contents, error) {
+			return s.borrow(ctx, home, req, b)
+		}
+		if got, err := s.obtain(ctx, s.borrowed, borrow, req, b, leaveCached); err == nil {
+			return got, nil
 		}
 	}
-	e, err := s.obtain(ctx, s.cache, s.fill, req, b, leaveCached)
+	got, err := s.obtain(ctx, s.cache, s.fill, req, b, leaveCached)
 	if err != nil {
-		return nil, f.explain(err, p.end)
+		return got, f.explain(err, p.end)
 	}
-	return e, nil
+	return got, nil
 }
 
-func (p piece) tally(f base.Format) tally { return tally{p.Totals.Rows, p.Totals.In[f]} }
+func (f *File) request(p piece, client entitlement) request {
+	want := tally{p.Totals.Rows, p.Totals.In[f.id.format]}
+	return request{TS: f.id.ts, Format: f.id.format, Span: p.Span, Want: want, Entitled: client, From: p.Span.Start}
+}
 
 // servePiece answers a peer that takes this node for a piece's home.
 func (s *Service) servePiece(ctx context.Context, req request, b *buffer) (result, error) {
@@ -48,130 +60,134 @@ func (s *Service) servePiece(ctx context.Context, req request, b *buffer) (resul
 			return result{}, err
 		}
 	}
-	_, err := s.obtain(ctx, s.cache, s.fill, req, b, false)
-	return result{End: req.Span.End, Tally: req.Want}, err
+	got, err := s.obtain(ctx, s.cache, s.fill, req, b, false)
+	return result{End: req.Span.End, Tally: req.Want, Holds: got.holds}, err
 }
 
-// fillFunc puts a piece into b and a cache. It does nothing if someone else caches the piece first.
-type fillFunc func(ctx context.Context, req request, b *buffer) (filled bool, err error)
+// fillFunc puts a piece into a cache, if there is room. It says what b holds, if it has put the piece there too.
+type fillFunc func(ctx context.Context, req request, b *buffer) (*contents, error)
 
 // obtain is [File.load] from one of this node's caches, which it fills if need be.
-func (s *Service) obtain(ctx context.Context, c *cache, fill fillFunc, req request, b *buffer, leaveCached bool) (*entry, error) {
+func (s *Service) obtain(ctx context.Context, c *cache, fill fillFunc, req request, b *buffer, leaveCached bool) (obtained, error) {
+	e := c.exact(req)
+	if e != nil {
+		s.metrics.cacheHits.Inc()
+	}
 	for ctx.Err() == nil {
-		if e := c.exact(req.piece(), req.TS); e != nil && leaveCached {
-			s.metrics.cacheHits.Inc()
-			return e, nil
+		if e != nil && leaveCached {
+			return obtained{e.holds, e}, nil
 		} else if e != nil && c.share(ctx, e, b) {
-			s.metrics.cacheHits.Inc()
-			return nil, nil
+			return obtained{holds: e.holds}, nil
 		}
-		if filled, err := fill(ctx, req, b); filled && leaveCached {
-			return c.exact(req.piece(), req.TS), nil
-		} else if filled || err != nil {
-			return nil, err
+		inBuffer, err := c.fillInTurn(ctx, fill, req, b)
+		if err != nil {
+			return obtained{}, err
+		}
+		if e = c.exact(req); inBuffer != nil && (e == nil || !leaveCached) {
+			return obtained{holds: *inBuffer}, nil
 		}
 	}
-	return nil, context.Cause(ctx)
+	return obtained{}, context.Cause(ctx)
+}
+
+// fillInTurn calls fill, unless someone else caches the piece first.
+func (c *cache) fillInTurn(ctx context.Context, fill fillFunc, req request, b *buffer) (*contents, error) {
+	done, err := c.awaitTurn(ctx, req.piece())
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	if c.exact(req) != nil {
+		return nil, nil
+	}
+	b.frames = b.frames[:0]
+	return fill(ctx, req, b)
 }
 
 // borrow is a [fillFunc] that asks the piece's home. Clients that read whole files through
 // this node then share one transfer, and the worker can send them the piece.
-func (s *Service) borrow(ctx context.Context, home meta.Node, req request, b *buffer) (filled bool, err error) {
-	done, err := s.borrowed.awaitTurn(ctx, req.piece())
-	if err != nil {
-		return false, err
-	}
-	defer done()
-	if s.borrowed.exact(req.piece(), req.TS) != nil {
-		return false, nil
-	}
+func (s *Service) borrow(ctx context.Context, home meta.Node, req request, b *buffer) (*contents, error) {
 	if s.peers.suspected(home.ID) {
-		return false, errSilent // as the one before found; do not wait for it once each
+		return nil, errSilent // as the one before found; do not wait for it once each
 	}
 	got, err := s.peers.call(ctx, home, piecePath, req, b)
-	if err == nil && got.Tally != req.Want {
-		b.frames, err = b.frames[:0], errDamaged
+	if err == nil && (got.Tally != req.Want || !got.Holds.suit(req.Entitled)) {
+		err = errDamaged
 	}
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	s.borrowed.add(ctx, req.entry(), b, nil, nil)
-	return true, nil
+	s.borrowed.add(ctx, req, got, b, nil)
+	return &got.Holds, nil
 }
 
-func (r request) entry() entry { return entry{piece: r.piece(), ts: r.TS, plainLen: r.Want.Size.Bytes} }
-
-// fill is a [fillFunc] that asks the replicas, and checks the piece against its totals.
-func (s *Service) fill(ctx context.Context, req request, b *buffer) (filled bool, err error) {
-	done, err := s.cache.awaitTurn(ctx, req.piece())
-	if err != nil {
-		return false, err
-	}
-	defer done()
-	old := s.cache.nearest(req.piece(), req.TS)
-	if old != nil && old.ts == req.TS {
-		return false, nil
-	}
+// fill is a [fillFunc] that asks the replicas, for no more than edits if it can.
+func (s *Service) fill(ctx context.Context, req request, b *buffer) (*contents, error) {
 	s.metrics.assembled.Inc()
-	b.frames = b.frames[:0]
-	var blocks []block
+	var old *entry
 	// A retry starts from nothing, in case the old rendering is what was wrong.
-	if old != nil && req.Round == 0 && s.cache.read(ctx, old, b) {
-		blocks = b.frames.blocks()
-		req.Offer = offerOf(old.ts, req.Span, blocks)
+	if req.Round == 0 {
+		old, req.Offer = s.cache.offer(ctx, req)
 	}
-	freshAt := int64(len(b.frames))
-	got, renderers, err := s.assemble(ctx, req, b)
+	defer spareIndexes.put(req.Offer.index)
+	defer func() {
+		spareIndexes.put(b.index)
+		b.index = nil
+	}()
+	rewind := b.mark()
+	got, err := s.assemble(ctx, req, b)
+	if err == nil && got.Edited {
+		added := s.cache.add(ctx, req, got, b, old)
+		if rewind(); added {
+			s.metrics.reused.Add(float64(max(0, req.Want.Size.Bytes-got.Holds.Shape.Total)))
+			return nil, nil
+		}
+		req.Offer = offer{} // edits are of no use outside the cache
+		got, err = s.assemble(ctx, req, b)
+	}
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	var parts []part
-	var reused tally
-	if blocks == nil {
-		old = nil
-	} else {
-		parts, reused = splice(b, blocks, got.Unchanged, freshAt)
-	}
-	if got.Tally.add(reused); got.Tally != req.Want {
-		s.metrics.mismatches.Inc()
-		s.log.Error("a rendered piece does not match its totals", "ts", req.TS, "start", fmt.Sprintf("%x", req.Span.Start),
-			"nodes", renderers, "got", got.Tally, "reused", reused, "want", req.Want)
-		return false, fmt.Errorf("the rows from nodes %v do not match their totals", renderers)
-	}
-	s.metrics.reused.Add(float64(reused.Size.Bytes))
-	s.cache.add(ctx, req.entry(), b, old, parts)
-	return true, nil
+	s.cache.add(ctx, req, got, b, nil)
+	return &got.Holds, nil
 }
 
-// assemble appends to b what the ranges that hold a piece now make of it.
-func (s *Service) assemble(ctx context.Context, req request, b *buffer) (whole result, renderers []base.NodeID, err error) {
-	for req.Span.Start < req.Span.End {
+// assemble appends to b what the ranges that hold a piece now make of it, and checks that against its totals.
+func (s *Service) assemble(ctx context.Context, req request, b *buffer) (whole result, err error) {
+	var renderers []base.NodeID
+	for req.From < req.Span.End {
 		part, node, err := s.renderAnywhere(ctx, req, b)
 		if err != nil {
-			return result{}, nil, err
+			return result{}, err
 		}
-		whole.Tally.add(part.Tally)
-		whole.Unchanged = part.Unchanged
-		renderers = append(renderers, node)
-		req.Span.Start, req.Offer = part.End, offer{}
+		part.Tally.add(whole.Tally)
+		part.Holds = plainContents(req.TS, whole.Holds.Shape.Total+part.Holds.Shape.Total)
+		whole, renderers = part, append(renderers, node)
+		req.From, req.Offer = part.End, offer{}
 	}
-	return whole, renderers, nil
+	if whole.Tally != req.Want || !whole.Edited && whole.Holds.Shape.Total != req.Want.Size.Bytes {
+		s.metrics.mismatches.Inc()
+		s.log.Error("a rendered piece does not match its totals", "ts", req.TS, "start", fmt.Sprintf("%x", req.Span.Start),
+			"nodes", renderers, "got", whole.Tally, "edited", whole.Edited, "want", req.Want)
+		return result{}, fmt.Errorf("the rows from nodes %v do not match their totals", renderers)
+	}
+	return whole, nil
 }
 
 // renderAnywhere appends the first part of a span to b, from the first replica that can render it.
 func (s *Service) renderAnywhere(ctx context.Context, req request, b *buffer) (result, base.NodeID, error) {
 	var failures error
-	kept := len(b.frames)
+	rewind := b.mark()
 	for _, node := range s.renderers(req) {
 		var part result
 		var err error
 		if node.ID == s.source.Self() {
 			part, err = s.render(ctx, req, b)
-		} else {
+		} else if err = s.pace(ctx, toPeer, len(req.Offer.index)); err == nil {
 			part, err = s.peers.call(ctx, node, renderPath, req, b)
 		}
-		if err == nil && (part.End <= req.Span.Start || part.End > req.Span.End) {
-			err = fmt.Errorf("the scan of keys %x to %x ended at %x", req.Span.Start, req.Span.End, part.End)
+		if err == nil && (part.End <= req.From || part.End > req.Span.End) {
+			err = fmt.Errorf("the scan of keys %x to %x ended at %x", req.From, req.Span.End, part.End)
 		}
 		if err == nil {
 			return part, node.ID, nil
@@ -179,7 +195,7 @@ func (s *Service) renderAnywhere(ctx context.Context, req request, b *buffer) (r
 		if ctx.Err() != nil {
 			return result{}, 0, context.Cause(ctx)
 		}
-		b.frames = b.frames[:kept]
+		rewind()
 		failures = errors.Join(failures, fmt.Errorf("node %d: %w", node.ID, err))
 	}
 	return result{}, 0, failures
@@ -193,7 +209,7 @@ func (s *Service) renderers(req request) []meta.Node {
 	local := false
 	if v, err := s.source.View(); err == nil {
 		live := s.source.LiveNodes()
-		located, _ := s.source.Locate(req.Span.Start)
+		located, _ := s.source.Locate(req.From)
 		for _, replica := range located.Descriptor.Replicas {
 			switch node := v.Node(replica.ID.Node()); {
 			case node == nil:
@@ -213,7 +229,7 @@ func (s *Service) renderers(req request) []meta.Node {
 	}
 	// Each round shuffles the replicas anew, and separately for each range under a piece.
 	// Totals cannot say which range's rows were wrong, so every combination must get its turn.
-	hash := req.piece().hash() + uint64(req.Round)
+	hash := pieceID{req.Format, req.rest()}.hash() + uint64(req.Round)
 	rank := func(n meta.Node) uint64 {
 		if n.ID == self.ID && req.Round == 0 {
 			return 0

@@ -15,13 +15,13 @@ import (
 	"github.com/quarrytide/tidemark/internal/meta"
 )
 
-// Nodes ask each other for frames with a POST whose body is a [request]. The answer is a run
+// Nodes ask each other for frames with a POST whose body is a [request], after its length. The answer is a run
 // of big-endian 32-bit words. Zero means "still working"; any other is the length of a [result],
 // which follows, and then come the frames. So a busy peer can be told from a dead one within
 // a second, and is not given up on, which would only add to the load.
 const (
-	piecePath  = "/export/v1/piece"  // a whole, checked piece from its home
-	renderPath = "/export/v1/render" // the first part of a span from a replica
+	piecePath  = "/export/v2/piece"  // a whole, checked piece from its home
+	renderPath = "/export/v2/render" // the first part of a span from a replica
 
 	keepAliveEvery = 150 * time.Millisecond
 	firstPatience  = 900 * time.Millisecond // of silence; it grows with each round
@@ -44,11 +44,11 @@ func (p *peers) suspected(node base.NodeID) bool {
 
 // call appends a peer's frames to b. After an error b is as it was.
 func (p *peers) call(ctx context.Context, node meta.Node, path string, req request, b *buffer) (result, error) {
-	kept := len(b.frames)
+	rewind := b.mark()
 	res, err := p.exchange(ctx, "http://"+node.Addr+path, req, b)
 	switch {
 	case err != nil:
-		b.frames = b.frames[:kept]
+		rewind()
 		if ctx.Err() == nil {
 			p.suspects.Store(node.ID, time.Now())
 		}
@@ -67,11 +67,16 @@ func (p *peers) exchange(ctx context.Context, url string, req request, b *buffer
 	silence := time.AfterFunc(patience, func() { cancel(errSilent) })
 	defer silence.Stop()
 
-	encoded, err := req.MarshalMsg(nil)
-	if err != nil {
+	body := bytes.NewBuffer(spareIndexes.grow(nil, 0))
+	if err := errors.Join(writeMessage(body, &req), writeIndex(body, req)); err != nil {
 		return res, err
 	}
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(encoded))
+	defer func() {
+		if err == nil { // otherwise the transport may still be reading it
+			spareIndexes.put(body.Bytes())
+		}
+	}()
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body.Bytes()))
 	if err != nil {
 		return res, err
 	}
@@ -84,27 +89,6 @@ func (p *peers) exchange(ctx context.Context, url string, req request, b *buffer
 		return res, fmt.Errorf("the peer answered %s", resp.Status)
 	}
 	return readAnswer(&watchedReader{resp.Body, silence, patience}, req, b)
-}
-
-// readAnswer reads a result, and appends the frames that follow it to b.
-func readAnswer(body io.Reader, req request, b *buffer) (res result, err error) {
-	if err := readMessage(body, &res); err != nil {
-		return res, err
-	}
-	// Frames of bytes that do not compress are a little longer than those bytes.
-	if res.FrameSize < 0 || res.FrameSize > 2*req.Want.Size.Bytes+maxMessageBytes {
-		return res, fmt.Errorf("the answer has %d bytes for a piece of %d", res.FrameSize, req.Want.Size.Bytes)
-	}
-	kept := len(b.frames)
-	b.frames = b.frames.withRoom(res.FrameSize)[:kept+int(res.FrameSize)]
-	if _, err := io.ReadFull(body, b.frames[kept:]); err != nil {
-		return res, err
-	}
-	// Reading to the end lets the connection be used again.
-	if _, err := io.Copy(io.Discard, body); err != nil {
-		return res, err
-	}
-	return res, b.frames[kept:].check(res.Tally.Size.Bytes)
 }
 
 // watchedReader lets a timer fire only if a single read takes too long.
@@ -122,20 +106,16 @@ func (w *watchedReader) Read(p []byte) (int, error) {
 // peerHandler answers requests with what produce puts in a buffer from the given pool.
 func (s *Service) peerHandler(buffers *pool, produce func(context.Context, request, *buffer) (result, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		var req request
-		encoded, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxMessageBytes))
-		if err == nil {
-			_, err = req.UnmarshalMsg(encoded)
-		}
-		if err != nil || req.Format > base.CSV || req.Round < 0 || len(req.Span.Start) < len(base.RowKey(0, nil)) {
-			http.Error(w, "malformed request", http.StatusBadRequest)
+		req, err := readRequest(r.Body)
+		defer spareIndexes.put(req.Offer.index)
+		if err != nil {
+			http.Error(w, "malformed request: "+err.Error(), http.StatusBadRequest)
 			return
 		}
 		// The deadline frees the buffer if the peer stops reading. Without one, its connection ending does.
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(callTimeout))
 
 		var res result
-		var payload frames
 		stop := keepAlive(w)
 		b, err := buffers.get(r.Context())
 		if err == nil {
@@ -145,13 +125,25 @@ func (s *Service) peerHandler(buffers *pool, produce func(context.Context, reque
 		stop()
 		if err != nil {
 			res = result{Failure: err.Error()}
-		} else {
-			payload, res.FrameSize = b.frames, int64(len(b.frames))
 		}
-		if s.answer(r.Context(), w, res, payload) != nil {
+		if writeAnswer(w, res, b, func(payload []byte) error { return s.sendToPeer(r.Context(), w, payload) }) != nil {
 			panic(http.ErrAbortHandler)
 		}
 	}
+}
+
+func readRequest(body io.Reader) (req request, err error) {
+	if err := readMessage(body, &req); err != nil {
+		return req, err
+	}
+	if req.Format > base.CSV || req.Round < 0 || len(req.Span.Start) < tableKeyLen || !req.Span.Contains(req.From) {
+		return req, errors.New("it names no piece")
+	}
+	if err := readIndex(body, &req); err != nil {
+		return req, err
+	}
+	_, err = io.Copy(io.Discard, body) // or the server would not notice the caller hang up
+	return req, err
 }
 
 // keepAlive writes "still working" to w until stop is called.
@@ -178,10 +170,7 @@ func keepAlive(w http.ResponseWriter) (stop func()) {
 	}
 }
 
-func (s *Service) answer(ctx context.Context, w io.Writer, res result, payload frames) error {
-	if err := writeMessage(w, &res); err != nil {
-		return err
-	}
+func (s *Service) sendToPeer(ctx context.Context, w io.Writer, payload []byte) error {
 	for slice := range slices.Chunk(payload, sliceBytes) {
 		if err := s.pace(ctx, toPeer, len(slice)); err != nil {
 			return err

@@ -23,6 +23,7 @@ type pool struct {
 // buffer holds one piece. It has one owner, who must release it.
 type buffer struct {
 	frames frames
+	index  []byte        // of the frames, until they are cached
 	shared *sharedFrames // if not nil, it owns frames
 	pool   *pool
 }
@@ -61,29 +62,43 @@ func (p *pool) crowded() bool {
 
 func (b *buffer) release() {
 	b.pool.slots.Release(1)
-	if b.shared != nil {
+	b.recycle()
+}
+
+func (b *buffer) recycle() {
+	if spareIndexes.put(b.index); b.shared != nil {
 		b.shared.letGo()
 	} else {
 		b.frames.recycle()
 	}
 }
 
-// spareFrames holds *frames. Memory for pieces is reused, since each collection shows in live latency.
-var spareFrames sync.Pool
+// mark returns a function that undoes whatever is appended to b from now on.
+func (b *buffer) mark() (rewind func()) {
+	frames, index := len(b.frames), len(b.index)
+	return func() { b.frames, b.index = b.frames[:frames], b.index[:index] }
+}
 
-// withRoom returns f with room for so many more bytes.
-func (f frames) withRoom(bytes int64) frames {
-	if f == nil {
-		if spare, ok := spareFrames.Get().(*frames); ok {
-			f = (*spare)[:0]
+// spares is memory for reuse, since each collection shows in live latency.
+type spares struct{ pool sync.Pool }
+
+var spareFrames, spareIndexes spares
+
+// grow returns b with room for so many more bytes.
+func (s *spares) grow(b []byte, bytes int64) []byte {
+	if b == nil {
+		if spare, ok := s.pool.Get().(*[]byte); ok {
+			b = (*spare)[:0]
 		}
 	}
-	return slices.Grow(f, int(bytes))
+	return slices.Grow(b, int(bytes))
+}
+
+func (s *spares) put(b []byte) {
+	if cap(b) > 0 && cap(b) <= maxSpareBytes {
+		s.pool.Put(&b)
+	}
 }
 
 // recycle gives up f's memory.
-func (f frames) recycle() {
-	if cap(f) > 0 && cap(f) <= maxSpareBytes {
-		spareFrames.Put(&f)
-	}
-}
+func (f frames) recycle() { spareFrames.put(f) }

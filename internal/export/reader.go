@@ -5,6 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/patch"
 )
 
 const (
@@ -21,6 +24,11 @@ type reader struct {
 	slicer
 	delegating bool // pieces in this node's cache may be left there, for the worker
 
+	// A reader that takes patches reads one piece. Its offsets then count through that piece's stack.
+	entitled entitlement
+	only     *piece
+	shape    patch.Shape
+
 	mu      sync.Mutex // held by next, even while it waits
 	fetches []*fetch   // consecutive pieces, from the one that holds offset
 	slow    bool       // it has outstayed a turn, so it reads ahead only while nobody else lacks memory
@@ -36,13 +44,35 @@ type fetch struct {
 	since  time.Time
 	cursor         // in buffer, or else in entry
 	buffer *buffer // nil after an error, or if the piece was left in the cache
-	entry  *entry  // if it was
-	skip   int64   // how much of entry's frames lies before the cursor
+	obtained
+	skip int64 // how much of entry's frames lies before the cursor
 }
 
 func (f *File) newReader(start, end int64) *reader {
 	return &reader{file: f, slicer: newSlicer(&f.service.unpacker, start, end)}
 }
+
+// takePatches lets the reader yield a stack in place of its bytes, if those are one whole piece. It goes on
+// from what the client has, if that is of the same stack. It must come before any other call.
+func (r *reader) takePatches(ctx context.Context, client entitlement, has patch.Progress) error {
+	p, err := r.file.awaitPiece(ctx, r.offset)
+	if err != nil || p.start != r.offset || p.end != r.end {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.entitled, r.only = client, &p
+	current, err := r.await(ctx)
+	if err != nil {
+		return err
+	}
+	if r.shape, r.end = current.holds.Shape, current.end.Load(); r.shape == has.Of {
+		r.offset += has.Bytes
+	}
+	return nil
+}
+
+var errStackLost = base.Errorf(base.Unavailable, "the piece left the cache while it was being sent: ask again")
 
 // next returns the bytes at r.offset, which must be below r.end, and moves past them.
 // If compress is set they come as zstd frames. They are valid until the next call.
@@ -55,6 +85,9 @@ func (r *reader) next(ctx context.Context, compress bool) (slice []byte, cached 
 	current, err := r.await(ctx)
 	if err != nil {
 		return nil, nil, err
+	}
+	if r.only != nil && current.holds.Shape != r.shape {
+		return nil, nil, errStackLost
 	}
 	r.fetchAhead(ctx)
 	if current.entry != nil {
@@ -131,12 +164,18 @@ func (r *reader) start(ctx context.Context, offset int64, spare *buffer, leaveCa
 	ctx, cancel := context.WithCancel(ctx)
 	f, s := r.file, r.file.service
 	result := &fetch{cancel: cancel, done: make(chan struct{})}
+	if r.only != nil {
+		offset = r.only.start
+	}
 	attempt := func(round int, b *buffer) error {
 		p, err := f.pieceAt(ctx, offset)
 		if err == nil {
 			result.end.Store(p.end)
+			result.obtained, err = f.load(ctx, p, r.entitled, round, b, leaveCached)
+		}
+		if err == nil {
 			result.at = p.start
-			result.entry, err = f.load(ctx, p, round, b, leaveCached)
+			result.end.Store(p.start + result.holds.Shape.Total)
 		}
 		if result.since = time.Now(); err != nil || result.entry != nil {
 			b.release()

@@ -13,11 +13,14 @@ import (
 // blockBytes is how much text makes a block. Smaller ones compress worse, but a changed row spoils less.
 const blockBytes = 32 << 10
 
+// tableKeyLen is how much of a key names its table.
+var tableKeyLen = len(base.RowKey(0, nil))
+
 // errSurplus stops a scan that could otherwise fill any amount of memory.
 var errSurplus = errors.New("the replica holds more bytes than its totals say")
 
-// render scans this node's replica, and appends to b the rows from the start of a span up to its end
-// or the range's. It leaves out the offered blocks that are unchanged.
+// render scans this node's replica, and appends to b the rows from req.From up to the piece's end
+// or the range's. If it can, it answers with edits to the offer instead.
 // It never waits for a client or a peer while it holds a scan slot.
 func (s *Service) render(ctx context.Context, req request, b *buffer) (res result, err error) {
 	table, err := s.tableOf(ctx, req)
@@ -25,8 +28,9 @@ func (s *Service) render(ctx context.Context, req request, b *buffer) (res resul
 		return result{}, err
 	}
 	// A retry reads the store itself, in case the worker is what was wrong.
-	if req.Round == 0 {
-		if res, done := s.renderInWorker(ctx, table, req, b); done {
+	var workerErr error
+	if spell := s.workerSpell(); req.Round == 0 && spell.Err() == nil {
+		if res, workerErr = s.renderInWorker(ctx, spell, table, req, b); workerErr == nil {
 			return res, nil
 		}
 	}
@@ -35,7 +39,10 @@ func (s *Service) render(ctx context.Context, req request, b *buffer) (res resul
 	}
 	defer s.scans.Release(1)
 	r := renderer{codec: s.codec, pace: s.paceRendering, table: table, req: req, out: b}
-	err = s.source.Scan(req.TS, req.Span, func(rows Rows) (err error) {
+	err = s.source.Scan(req.TS, req.rest(), func(rows Rows) (err error) {
+		if workerErr != nil {
+			s.fellBack("rendering", workerErr)
+		}
 		res, err = r.run(ctx, rows)
 		return err
 	})
@@ -52,7 +59,10 @@ func (s *Service) paceRendering(ctx context.Context, w work, bytes int) error {
 	return s.pace(ctx, w, bytes)
 }
 
-// renderer turns rows into blocks, for one request.
+// rest returns the keys that a replica is asked for.
+func (r request) rest() base.Span { return base.Span{Start: r.From, End: r.Span.End} }
+
+// renderer turns rows into frames and their index, for one request.
 type renderer struct {
 	codec *codec
 	pace  paceFunc
@@ -60,62 +70,80 @@ type renderer struct {
 	req   request
 	out   *buffer
 
-	done tally  // of the blocks in out
-	open block  // the one being filled
-	text []byte // its rows
+	rows   Rows
+	prefix base.Key // that the index leaves out of keys
+	key    []byte   // the last row's
+
+	done       tally  // of the rows so far
+	text       []byte // those that have not been compressed
+	compressed int64  // bytes
 }
 
 func (r *renderer) run(ctx context.Context, rows Rows) (res result, err error) {
 	scratch := spareSlices.Get().(*sliceBuffers)
 	defer spareSlices.Put(scratch)
-	r.out.frames, r.text = r.out.frames.withRoom(0), scratch.plain[:0]
+	r.rows, r.prefix, r.text = rows, commonPrefix(r.req.Span), scratch.plain[:0]
+	r.key = []byte(base.RowKey(r.req.Span.Start.Table(), nil))
+	r.out.frames, r.out.index = spareFrames.grow(r.out.frames, 0), spareIndexes.grow(r.out.index, 0)
 
-	res.End = rows.Span().End
-	if res.Unchanged, err = r.compare(ctx, rows); err == nil && res.Unchanged == nil {
-		err = r.render(ctx, rows, rows.Span(), blockBytes)
-	}
-	for i, unchanged := range res.Unchanged {
-		// A block may grow before it is cut again, or every insert would leave a splinter.
-		if !unchanged && err == nil {
-			err = r.render(ctx, rows, r.req.blockSpan(i), 2*blockBytes)
-		}
+	rewind := r.out.mark()
+	if res, err = r.edit(ctx); errors.Is(err, errAfresh) {
+		rewind()
+		res, r.done, r.text = result{}, tally{}, r.text[:0]
+		err = r.render(ctx, rows.Span(), blockBytes)
 	}
 	if cap(r.text) <= 2*sendBytes {
 		scratch.plain = r.text
 	}
-	res.Tally = r.done
+	res.End, res.Tally, res.Holds = rows.Span().End, r.done, plainContents(r.req.TS, r.compressed)
 	return res, err
 }
 
 // render adds the rows of a span. A block ends with the row that takes it to cutAt bytes.
-func (r *renderer) render(ctx context.Context, rows Rows, span base.Span, cutAt int) error {
-	err := rows.Scan(span, func(_ base.Timestamp, row schema.Row) error {
-		if r.open.tally.Rows++; r.open.tally.Rows == 1 {
-			r.open.first = base.RowKey(span.Start.Table(), r.table.AppendKey(nil, row))
-		}
-		if r.text = r.table.AppendLine(r.text, r.req.Format, row); len(r.text) < cutAt {
+func (r *renderer) render(ctx context.Context, span base.Span, cutAt int) error {
+	err := r.rows.Scan(span, func(_ base.Timestamp, row schema.Row) error {
+		if r.addRow(row); len(r.text) < cutAt {
 			return nil
 		}
 		return r.endBlock(ctx)
 	})
-	if err != nil {
+	if err != nil || len(r.text) == 0 {
 		return err
 	}
 	return r.endBlock(ctx)
 }
 
+func (r *renderer) addRow(row schema.Row) {
+	start := len(r.text)
+	r.text = r.table.AppendLine(r.text, r.req.Format, row)
+	size := base.Size{Bytes: int64(len(r.text) - start), Checksum: schema.Checksum(r.text[start:])}
+	r.out.index = appendEntry(r.out.index, r.keyOf(row), size)
+	r.done.add(tally{1, size})
+}
+
+// keyOf returns a row's key as the index has it. It is valid until the next call.
+func (r *renderer) keyOf(row schema.Row) []byte {
+	r.key = r.table.AppendKey(r.key[:tableKeyLen], row)
+	return r.key[len(r.prefix):]
+}
+
 func (r *renderer) endBlock(ctx context.Context) error {
-	r.open.tally.Size = base.Size{Bytes: int64(len(r.text)), Checksum: schema.Checksum(r.text)}
-	if r.done.add(r.open.tally); r.done.Size.Bytes > r.req.Want.Size.Bytes {
+	if r.done.Size.Bytes > r.req.Want.Size.Bytes {
 		return errSurplus
 	}
-	for slice := range slices.Chunk(r.text, sliceBytes) {
-		r.out.frames, r.open = r.codec.appendFrame(r.out.frames, slice, r.open), block{}
+	start := len(r.out.frames)
+	err := r.compress(ctx, r.text)
+	r.out.index, r.text = markBlockEnd(r.out.index, len(r.out.frames)-start), r.text[:0]
+	return err
+}
+
+func (r *renderer) compress(ctx context.Context, plain []byte) error {
+	for slice := range slices.Chunk(plain, sliceBytes) {
+		r.out.frames, r.compressed = r.codec.appendFrame(r.out.frames, slice), r.compressed+int64(len(slice))
 		if err := r.pace(ctx, rendering, len(slice)); err != nil {
 			return err
 		}
 	}
-	r.text = r.text[:0]
 	return nil
 }
 

@@ -4,13 +4,14 @@
 // The pieces' totals come from the write path and give every offset, length and
 // checksum without a scan. A piece's bytes are rendered beside a replica, compressed,
 // and cached on one node, its home, for every export of that instant. Other instants
-// reuse the blocks of it in which no row has changed.
+// are made by editing it: see edit.go.
 //
 // While there is live traffic, a worker process at idle priority does the rendering and sending that
 // it can. The node decides what is to be done, and does it itself whenever the worker cannot.
 //
 // Invariants:
 //   - No byte of a piece is sent before the whole piece has matched its totals.
+//   - Rows of another instant go only to a key that could have exported that instant.
 //   - A piece that cannot be had is waited for, or fails the download. It is never skipped.
 //   - Bytes flow only while the node's view is fresh and shows the export active.
 //   - A client that stalls holds no scan slot, and gives up its pieces when others need the room.
@@ -93,6 +94,7 @@ type Service struct {
 	peers       *peers
 
 	layouts  layouts
+	entitled entitlements
 	activity activity
 	vanguard vanguard
 
@@ -160,7 +162,9 @@ func New(cfg Config) (*Service, error) {
 func (s *Service) TakeActivity() []meta.Activity { return s.activity.take() }
 
 // Prune drops what no active export in v can read, or is likely to build on. It returns before that is done.
+// It should see every view, since it also notes when keys appear.
 func (s *Service) Prune(v *meta.View) {
+	s.entitled.learn(v)
 	select {
 	case s.views <- v:
 	default: // the next sweep will see v, or a newer view
@@ -214,14 +218,20 @@ func (s *Service) prune(v *meta.View, now time.Time) {
 		}
 	}
 	s.layouts.retain(instants)
-	needed := func(e *entry) bool {
+	// needed reports whether an export has yet to read e's piece, at an instant from e's up to another.
+	needed := func(e *entry, until base.Timestamp) bool {
 		start := e.piece.span.Start
-		from, active := firstNeeded[fileID{instant{e.ts, start.Table()}, e.piece.format}]
-		return active && start >= from
+		for file, from := range firstNeeded {
+			if file.table == start.Table() && file.format == e.piece.format && e.ts <= file.ts && file.ts < until && start >= from {
+				return true
+			}
+		}
+		return false
 	}
 	s.cache.retain(func(e *entry, is standing) bool {
 		unused := now.Sub(is.used)
-		return needed(e) || is.newest && (unused < lingerFor || unused < spareFor && exported[e.piece.span.Start.Table()])
+		spare := unused < lingerFor || unused < spareFor && exported[e.piece.span.Start.Table()]
+		return is.until == forever && spare || needed(e, is.until)
 	})
-	s.borrowed.retain(func(e *entry, is standing) bool { return needed(e) && now.Sub(is.used) < borrowFor })
+	s.borrowed.retain(func(e *entry, is standing) bool { return now.Sub(is.used) < borrowFor && needed(e, e.ts+1) })
 }

@@ -1,6 +1,10 @@
 package export
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/quarrytide/tidemark/internal/patch"
+)
 
 // sendBytes is the most that goes to a client in one write. Each write costs up to three system calls.
 const sendBytes = 128 << 10
@@ -44,7 +48,7 @@ func (s *slicer) next(c *cursor, compress bool) (out []byte, err error) {
 				break
 			}
 			to := min(plainLen, s.end-c.at)
-			if out, err = s.extract(out, frame, plainLen, stretch{from, to}, compress); err != nil {
+			if out, err = s.extract(out, frame, plainLen, patch.Stretch{Start: from, End: to}, compress); err != nil {
 				return nil, err
 			}
 			s.offset = c.at + to
@@ -56,9 +60,9 @@ func (s *slicer) next(c *cursor, compress bool) (out []byte, err error) {
 }
 
 // extract appends part of a frame to out. A whole frame is not compressed again.
-func (s *slicer) extract(out, frame []byte, plainLen int64, part stretch, compress bool) (_ []byte, err error) {
+func (s *slicer) extract(out, frame []byte, plainLen int64, part patch.Stretch, compress bool) (_ []byte, err error) {
 	codec, b := s.unpacker.codec, s.scratch
-	switch whole := part.len() == plainLen; {
+	switch whole := part.Len() == plainLen; {
 	case whole && compress:
 		return append(out, frame...), nil
 	case whole:

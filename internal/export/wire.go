@@ -8,7 +8,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 )
 
-const maxMessageBytes = 2 << 20 // an offer has a key for each block
+const maxMessageBytes = 2 << 20
 
 // writeMessage writes a message after its length, a big-endian 32-bit word.
 func writeMessage(w io.Writer, message msgp.Marshaler) error {
@@ -38,4 +38,66 @@ func readMessage(r io.Reader, message msgp.Unmarshaler) error {
 	}
 	_, err := message.UnmarshalMsg(encoded)
 	return err
+}
+
+// writeIndex writes what follows a request.
+func writeIndex(w io.Writer, req request) (err error) {
+	if len(req.Offer.index) > 0 {
+		_, err = w.Write(req.Offer.index)
+	}
+	return err
+}
+
+// readIndex reads what follows a request, into memory from spareIndexes.
+func readIndex(r io.Reader, req *request) (err error) {
+	req.Offer.index, err = readPayload(r, &spareIndexes, nil, req.Offer.Index.Total, maxIndexBytes)
+	return err
+}
+
+// writeAnswer writes a result. Unless that is a failure, it then has write send what b holds.
+func writeAnswer(w io.Writer, res result, b *buffer, write func(payload []byte) error) error {
+	if res.Failure != "" {
+		return writeMessage(w, &res)
+	}
+	res.FrameSize, res.IndexSize = int64(len(b.frames)), int64(len(b.index))
+	err := writeMessage(w, &res)
+	for _, payload := range [][]byte{b.frames, b.index} {
+		if err == nil && len(payload) > 0 {
+			err = write(payload)
+		}
+	}
+	return err
+}
+
+// readAnswer reads a result, and appends what follows it to b.
+func readAnswer(body io.Reader, req request, b *buffer) (res result, err error) {
+	if err := readMessage(body, &res); err != nil {
+		return res, err
+	}
+	kept := len(b.frames)
+	// Frames of bytes that do not compress are a little longer than those bytes, and so is a stack.
+	if b.frames, err = readPayload(body, &spareFrames, b.frames, res.FrameSize, 2*req.Want.Size.Bytes+maxMessageBytes); err != nil {
+		return res, err
+	}
+	if b.index, err = readPayload(body, &spareIndexes, b.index, res.IndexSize, maxIndexBytes); err != nil {
+		return res, err
+	}
+	// Reading to the end lets the connection be used again.
+	if _, err := io.Copy(io.Discard, body); err != nil {
+		return res, err
+	}
+	return res, b.frames[kept:].check(res.Holds.Shape.Total)
+}
+
+// readPayload appends size bytes to dst.
+func readPayload(r io.Reader, memory *spares, dst []byte, size, limit int64) ([]byte, error) {
+	if size < 0 || size > limit {
+		return dst, fmt.Errorf("a message is followed by %d bytes, where %d is the most", size, limit)
+	}
+	if size == 0 {
+		return dst, nil
+	}
+	dst = memory.grow(dst, size)
+	n, err := io.ReadFull(r, dst[len(dst):][:size])
+	return dst[:len(dst)+n], err
 }

@@ -11,9 +11,19 @@
 package idle
 
 import (
+	"context"
 	"io"
 	"net"
 )
+
+// NoSpell returns a context that has ended, which is the spell of a child that is not fit for work.
+func NoSpell() context.Context { return ended }
+
+var ended = func() context.Context {
+	ctx, end := context.WithCancel(context.Background())
+	end()
+	return ctx
+}()
 
 // Handler does one job in the child. loan is nil unless the parent lent a socket.
 // Both are closed when it returns.

@@ -23,11 +23,7 @@ func (*Process) Close() {}
 func (*Process) CPU() time.Duration { return 0 }
 
 // Spell returns a context that has ended.
-func (*Process) Spell() context.Context {
-	ctx, end := context.WithCancel(context.Background())
-	end()
-	return ctx
-}
+func (*Process) Spell() context.Context { return NoSpell() }
 
 // Dial fails.
 func (*Process) Dial(syscall.Conn) (Job, error) { return nil, errors.ErrUnsupported }

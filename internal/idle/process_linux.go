@@ -53,8 +53,7 @@ type Process struct {
 func New(log *slog.Logger, args ...string) *Process {
 	p := &Process{args: args, log: log, wanted: make(chan struct{}, 1), tried: make(chan struct{})}
 	p.markTried = sync.OnceFunc(func() { close(p.tried) })
-	p.spell, p.end = context.WithCancel(context.Background())
-	p.end()
+	p.spell, p.end = NoSpell(), func() {}
 	var ctx context.Context
 	ctx, p.stop = context.WithCancel(context.Background())
 	p.done.Go(func() { p.supervise(ctx) })

@@ -111,16 +111,8 @@ func (n *Node) Scan(ts base.Timestamp, span base.Span, read func(export.Rows) er
 // UseCheckpoint implements [export.Checkpoints].
 func (n *Node) UseCheckpoint(ctx context.Context, ts base.Timestamp, key base.Key, read func(export.Checkpoint) error) error {
 	var id base.RangeID
-	ready := false
-	if m := n.member.Load(); m != nil {
-		if rep := m.host.Holding(key); rep != nil {
-			rep.Inspect(func(m machine.Machine) {
-				_, ready = m.(*ranges.Range).At(ts)
-				id = m.Descriptor().ID
-			})
-		}
-	}
-	if !ready {
+	m := n.member.Load()
+	if m == nil || !m.router.ReadAt(ts, key, func(instant ranges.Instant, _ machine.Scanner) { id = instant.Range }) {
 		return export.ErrNotHere
 	}
 	return n.checkpoints.use(ctx, func(dir string) error { return read(export.Checkpoint{Dir: dir, Range: id}) })

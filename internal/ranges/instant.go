@@ -15,6 +15,7 @@ import (
 // fixed view of the store, opened before the range applies another command. After that,
 // reading needs nothing of the range, and can run beside it.
 type Instant struct {
+	Range   base.RangeID
 	Span    base.Span
 	ts      base.Timestamp
 	buckets []Bucket         // all of the range's
@@ -26,7 +27,7 @@ func (r *Range) At(ts base.Timestamp) (Instant, bool) {
 	if p := r.pin(ts); p == nil || !p.Ready {
 		return Instant{}, false
 	}
-	in := Instant{Span: r.span(), ts: ts, buckets: slices.Clone(r.state.Buckets)}
+	in := Instant{Range: r.state.Descriptor.ID, Span: r.span(), ts: ts, buckets: slices.Clone(r.state.Buckets)}
 	for _, p := range r.state.Pins {
 		if p.Ready {
 			in.ready = append(in.ready, p.TS)

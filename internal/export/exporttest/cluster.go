@@ -110,7 +110,7 @@ func Start(t testing.TB, o Options) *Cluster {
 			CacheDir: n.CacheDir, CacheBytes: o.CacheBytes, Logger: slog.New(slog.DiscardHandler),
 		}
 		if o.WorkerShare != 0 {
-			n.Worker = newWorker(n, o.WorkerShare)
+			n.Worker = NewWorker(n, o.WorkerShare)
 			cfg.Governor, cfg.Worker, cfg.Checkpoints = n.Worker, n.Worker, n.Worker
 		}
 		n.Service = must.Get(export.New(cfg))

@@ -37,7 +37,8 @@ type Worker struct {
 	random *rand.Rand
 }
 
-func newWorker(n *Node, share float64) *Worker {
+// NewWorker returns a worker that reads a node's rows without a checkpoint.
+func NewWorker(n export.Source, share float64) *Worker {
 	scan := func(_ export.Checkpoint, ts base.Timestamp, span base.Span, read func(export.Rows) error) error {
 		return n.Scan(ts, span, read)
 	}
@@ -69,9 +70,7 @@ func (w *Worker) Spell() context.Context {
 	if !w.falters() {
 		return context.Background()
 	}
-	ctx, end := context.WithCancel(context.Background())
-	end()
-	return ctx
+	return idle.NoSpell()
 }
 
 // Dial implements [export.Worker].

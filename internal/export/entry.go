@@ -1,0 +1,73 @@
+package export
+
+import (
+	"hash/crc32"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/patch"
+)
+
+const (
+	// A stack may be longer than its piece by this part of it. More would cost each client
+	// more on the wire than rendering afresh costs once.
+	stackSurplus = 4
+	// maxFileGrowth is how many times as long as a rendering its file may grow.
+	maxFileGrowth = 3
+)
+
+// entry is a piece's rendering at one instant, as it lies in a file. It never changes once it is cached.
+type entry struct {
+	piece pieceID
+	ts    base.Timestamp
+	holds contents
+	depth int // how many patches its index has
+
+	file        *cacheFile
+	layout      patch.Layout // of the frames
+	indexLayout patch.Layout
+	index       patch.Shape
+}
+
+// newEntry describes the answer to a request, if that is written to a file at an offset. old is what it edits, if anything.
+func newEntry(req request, res result, b *buffer, old *entry, at int64) (e *entry, err error) {
+	frames := patch.Stretch{Start: at, End: at + int64(len(b.frames))}
+	index := patch.Stretch{Start: frames.End, End: frames.End + int64(len(b.index))}
+	if old == nil {
+		return &entry{
+			piece: req.piece(), ts: req.TS, holds: res.Holds, layout: patch.Layout{frames}, indexLayout: patch.Layout{index},
+			index: patch.Shape{Base: index.Len(), Total: index.Len(), Sum: crc32.Checksum(b.index, castagnoli)},
+		}, nil
+	}
+	e = &entry{
+		piece: req.piece(), ts: req.TS, holds: plainContents(req.TS, req.Want.Size.Bytes), depth: old.depth,
+		indexLayout: slices.Clone(old.indexLayout).Append(index),
+		index:       patch.Shape{Base: old.index.Base, Total: old.index.Total + index.Len(), Sum: crc32.Update(old.index.Sum, castagnoli, b.index)},
+	}
+	if index.Len() > 0 {
+		e.depth++
+	}
+	if req.Offer.Room > 0 {
+		stack := patch.Shape{Base: old.holds.Shape.Base, Total: old.holds.Shape.Total + res.Holds.Shape.Total, Sum: e.index.Sum}
+		if e.layout = slices.Clone(old.layout).Append(frames); stack.Patched() {
+			e.holds = contents{stack, min(old.holds.Oldest, req.TS)}
+		}
+		return e, nil
+	}
+	edits := slices.Clone(res.Edits)
+	for i, edit := range edits {
+		edits[i].Add = patch.Stretch{Start: at + edit.Add.Start, End: at + edit.Add.End}
+	}
+	e.layout, err = patch.Apply(nil, old.layout, edits)
+	return e, err
+}
+
+// room returns how long a patch on e may be, for a piece of some size.
+func (e *entry) room(pieceBytes int64) int64 {
+	return pieceBytes + pieceBytes/stackSurplus - e.holds.Shape.Total
+}
+
+// spent reports whether e has been built on so much that it is better to start afresh. The caller holds the cache's mu.
+func (e *entry) spent() bool {
+	return e.depth == patch.MaxPatches || e.index.Total > maxIndexBytes || e.file.bytes > maxFileGrowth*(e.layout.Len()+e.index.Base)
+}

@@ -1,0 +1,143 @@
+package export_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing/iotest"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/must"
+	"github.com/quarrytide/tidemark/internal/patch"
+)
+
+var decoder = must.Get(zstd.NewReader(nil))
+
+// partner is the real client, behind a link that watches what passes, and can drop.
+type partner struct {
+	table  *liveTable
+	key    meta.Key
+	client *client.Client
+
+	declines bool       // the link takes the request for patches off
+	drops    *rand.Rand // if set, it cuts a third of the answers short
+	wrongWay bool       // it takes every request to the first node
+
+	mu      sync.Mutex
+	shown   map[uint64]bool // hashes of the texts that could be read in stacks
+	resumed int             // stacks that went on where they had been cut
+	retries int
+}
+
+func (l *liveTable) newPartner() *partner {
+	p := &partner{table: l, key: l.newKey(meta.Partner, "ledger"), shown: map[uint64]bool{}}
+	onRetry := func(error, time.Duration) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.retries++
+	}
+	p.client = must.Get(client.New(client.Config{
+		URLs: []string{l.view.Load().Nodes[0].URL}, Key: p.key.Name, Transport: p, RetryFor: 20 * time.Second, OnRetry: onRetry,
+	}))
+	l.t.Cleanup(p.client.Close)
+	return p
+}
+
+func (p *partner) export(at pinned, format base.Format) client.Export {
+	return must.Get(p.client.Export(p.table.t.Context(), string(p.table.newExport(p.key.ID, at.ts, format).ID)))
+}
+
+// check downloads an instant, and compares it with the model.
+func (p *partner) check(at pinned, format base.Format) {
+	p.table.t.Helper()
+	p.download(p.export(at, format), p.table.want(at, format))
+}
+
+func (p *partner) download(e client.Export, want []byte) {
+	t := p.table.t
+	t.Helper()
+	var got bytes.Buffer
+	if err := p.client.Download(t.Context(), e, &got, client.DownloadOptions{Parallel: 1}); err != nil || !bytes.Equal(got.Bytes(), want) {
+		t.Errorf("the %s at %d has %d bytes, which are not the model's %d; the error is %v", e.Format, e.SnapshotTS, got.Len(), len(want), err)
+	}
+}
+
+func (p *partner) RoundTrip(req *http.Request) (*http.Response, error) {
+	if !strings.HasPrefix(req.URL.Path, "/download/") {
+		return http.DefaultTransport.RoundTrip(req)
+	}
+	if p.declines {
+		req.Header.Del(patch.AcceptHeader)
+	}
+	if p.wrongWay {
+		req.URL.Host = strings.TrimPrefix(p.table.view.Load().Nodes[0].URL, "http://")
+	}
+	resp, err := http.DefaultTransport.RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if announced := resp.Header.Get(patch.ShapeHeader); announced != "" && err == nil {
+		if shape := must.Get(patch.ParseShape(announced)); must.Get(patch.ParseProgress(req.Header.Get(patch.AcceptHeader))).Of == shape {
+			p.resumed++
+		} else {
+			p.unstack(must.Get(decoder.DecodeAll(body, nil)), shape.Base)
+		}
+	}
+	if p.drops != nil && p.drops.IntN(3) == 0 {
+		body, err = body[:p.drops.IntN(len(body)+1)], io.ErrUnexpectedEOF
+	}
+	if err == nil {
+		err = io.EOF
+	}
+	resp.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body), iotest.ErrReader(err)))
+	return resp, nil
+}
+
+// unstack applies patches as the documentation says, and notes each text that comes before the last.
+func (p *partner) unstack(stack []byte, baseLen int64) {
+	text, patches := stack[:baseLen], bytes.NewBuffer(stack[baseLen:])
+	number := func() int { return int(must.Get(binary.ReadUvarint(patches))) }
+	for patches.Len() > 0 {
+		p.shown[xxhash.Sum64(text)] = true
+		var next []byte
+		for range number() {
+			keep, drop, add := number(), number(), number()
+			next, text = append(append(next, text[:keep]...), patches.Next(add)...), text[keep+drop:]
+		}
+		text = append(next, text...)
+	}
+}
+
+// takeShown returns the hashes of the other instants' pieces that the partner has been shown since the last call.
+func (p *partner) takeShown() []uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	defer clear(p.shown)
+	return slices.Collect(maps.Keys(p.shown))
+}
+
+// hashPieces returns the hashes of an instant's pieces, given its file.
+func (l *liveTable) hashPieces(ts base.Timestamp, format base.Format, file []byte) (hashes []uint64) {
+	rest := bytes.NewBuffer(file[len(l.schema.Header(format)):])
+	for _, piece := range l.pieces(ts) {
+		hashes = append(hashes, xxhash.Sum64(rest.Next(int(piece.Totals.In[format].Bytes))))
+	}
+	return hashes
+}
