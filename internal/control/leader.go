@@ -100,6 +100,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 	loops.Go(l.pinLoop)
 	loops.Go(func() { every(ctx, placeEvery, l.place) })
 	loops.Go(func() { every(ctx, superviseEvery, l.supervise) })
+	loops.Go(func() { every(ctx, purgeEvery, (&purger{l, map[base.TableID]map[base.Span]bool{}}).round) })
 	for l.leads() && wait.For(ctx, searchPause) == nil { //nolint:revive // it only waits
 	}
 	c.local.Store(nil)

@@ -20,6 +20,7 @@ type Catalog struct {
 
 	Nodes     []Node
 	Tables    []Table
+	Closing   []Table // deleted, but other tables may yet need decisions from their ranges
 	Keys      []Key
 	Pins      []Pin      // oldest first
 	Snapshots []Snapshot // the live ones

@@ -75,9 +75,9 @@ func (z Activity) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 13
 	// string "Version"
-	o = append(o, 0x8c, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8d, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, z.Version)
 	// string "Ceiling"
 	o = append(o, 0xa7, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
@@ -132,43 +132,63 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Closing"
+	o = append(o, 0xa7, 0x43, 0x6c, 0x6f, 0x73, 0x69, 0x6e, 0x67)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Closing)))
+	for za0003 := range z.Closing {
+		// map header, size 2
+		// string "ID"
+		o = append(o, 0x82, 0xa2, 0x49, 0x44)
+		o, err = z.Closing[za0003].ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Closing", za0003, "ID")
+			return
+		}
+		// string "Definition"
+		o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.Closing[za0003].Definition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Closing", za0003, "Definition")
+			return
+		}
+	}
 	// string "Keys"
 	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0003 := range z.Keys {
-		o, err = z.Keys[za0003].MarshalMsg(o)
+	for za0004 := range z.Keys {
+		o, err = z.Keys[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0003)
+			err = msgp.WrapError(err, "Keys", za0004)
 			return
 		}
 	}
 	// string "Pins"
 	o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
-	for za0004 := range z.Pins {
-		o, err = z.Pins[za0004].MarshalMsg(o)
+	for za0005 := range z.Pins {
+		o, err = z.Pins[za0005].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Pins", za0004)
+			err = msgp.WrapError(err, "Pins", za0005)
 			return
 		}
 	}
 	// string "Snapshots"
 	o = append(o, 0xa9, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Snapshots)))
-	for za0005 := range z.Snapshots {
-		o, err = z.Snapshots[za0005].MarshalMsg(o)
+	for za0006 := range z.Snapshots {
+		o, err = z.Snapshots[za0006].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Snapshots", za0005)
+			err = msgp.WrapError(err, "Snapshots", za0006)
 			return
 		}
 	}
 	// string "Exports"
 	o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
-	for za0006 := range z.Exports {
-		o, err = z.Exports[za0006].MarshalMsg(o)
+	for za0007 := range z.Exports {
+		o, err = z.Exports[za0007].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Exports", za0006)
+			err = msgp.WrapError(err, "Exports", za0007)
 			return
 		}
 	}
@@ -296,79 +316,127 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Keys":
+		case "Closing":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Closing")
+				return
+			}
+			if cap(z.Closing) >= int(zb0005) {
+				z.Closing = (z.Closing)[:zb0005]
+			} else {
+				z.Closing = make([]Table, zb0005)
+			}
+			for za0003 := range z.Closing {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Closing", za0003)
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Closing", za0003)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "ID":
+						bts, err = z.Closing[za0003].ID.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Closing", za0003, "ID")
+							return
+						}
+					case "Definition":
+						bts, err = z.Closing[za0003].Definition.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Closing", za0003, "Definition")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Closing", za0003)
+							return
+						}
+					}
+				}
+			}
+		case "Keys":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Keys")
 				return
 			}
-			if cap(z.Keys) >= int(zb0005) {
-				z.Keys = (z.Keys)[:zb0005]
+			if cap(z.Keys) >= int(zb0007) {
+				z.Keys = (z.Keys)[:zb0007]
 			} else {
-				z.Keys = make([]Key, zb0005)
+				z.Keys = make([]Key, zb0007)
 			}
-			for za0003 := range z.Keys {
-				bts, err = z.Keys[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Keys {
+				bts, err = z.Keys[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Keys", za0003)
+					err = msgp.WrapError(err, "Keys", za0004)
 					return
 				}
 			}
 		case "Pins":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pins")
 				return
 			}
-			if cap(z.Pins) >= int(zb0006) {
-				z.Pins = (z.Pins)[:zb0006]
+			if cap(z.Pins) >= int(zb0008) {
+				z.Pins = (z.Pins)[:zb0008]
 			} else {
-				z.Pins = make([]Pin, zb0006)
+				z.Pins = make([]Pin, zb0008)
 			}
-			for za0004 := range z.Pins {
-				bts, err = z.Pins[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.Pins {
+				bts, err = z.Pins[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pins", za0004)
+					err = msgp.WrapError(err, "Pins", za0005)
 					return
 				}
 			}
 		case "Snapshots":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Snapshots")
 				return
 			}
-			if cap(z.Snapshots) >= int(zb0007) {
-				z.Snapshots = (z.Snapshots)[:zb0007]
+			if cap(z.Snapshots) >= int(zb0009) {
+				z.Snapshots = (z.Snapshots)[:zb0009]
 			} else {
-				z.Snapshots = make([]Snapshot, zb0007)
+				z.Snapshots = make([]Snapshot, zb0009)
 			}
-			for za0005 := range z.Snapshots {
-				bts, err = z.Snapshots[za0005].UnmarshalMsg(bts)
+			for za0006 := range z.Snapshots {
+				bts, err = z.Snapshots[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Snapshots", za0005)
+					err = msgp.WrapError(err, "Snapshots", za0006)
 					return
 				}
 			}
 		case "Exports":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Exports")
 				return
 			}
-			if cap(z.Exports) >= int(zb0008) {
-				z.Exports = (z.Exports)[:zb0008]
+			if cap(z.Exports) >= int(zb0010) {
+				z.Exports = (z.Exports)[:zb0010]
 			} else {
-				z.Exports = make([]Export, zb0008)
+				z.Exports = make([]Export, zb0010)
 			}
-			for za0006 := range z.Exports {
-				bts, err = z.Exports[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.Exports {
+				bts, err = z.Exports[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Exports", za0006)
+					err = msgp.WrapError(err, "Exports", za0007)
 					return
 				}
 			}
@@ -394,21 +462,25 @@ func (z *Catalog) Msgsize() (s int) {
 	for za0002 := range z.Tables {
 		s += 1 + 3 + z.Tables[za0002].ID.Msgsize() + 11 + z.Tables[za0002].Definition.Msgsize()
 	}
-	s += 5 + msgp.ArrayHeaderSize
-	for za0003 := range z.Keys {
-		s += z.Keys[za0003].Msgsize()
+	s += 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Closing {
+		s += 1 + 3 + z.Closing[za0003].ID.Msgsize() + 11 + z.Closing[za0003].Definition.Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0004 := range z.Pins {
-		s += z.Pins[za0004].Msgsize()
+	for za0004 := range z.Keys {
+		s += z.Keys[za0004].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0005 := range z.Pins {
+		s += z.Pins[za0005].Msgsize()
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0005 := range z.Snapshots {
-		s += z.Snapshots[za0005].Msgsize()
+	for za0006 := range z.Snapshots {
+		s += z.Snapshots[za0006].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0006 := range z.Exports {
-		s += z.Exports[za0006].Msgsize()
+	for za0007 := range z.Exports {
+		s += z.Exports[za0007].Msgsize()
 	}
 	return
 }
@@ -546,8 +618,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.RaiseCeiling == false {
 		zb0001Len--
@@ -585,21 +657,25 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.CreateKey == nil {
+	if z.CloseFirst == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.DeleteKey == "" {
-		zb0001Len--
-		zb0001Mask |= 0x2000
-	}
-	if z.Join == nil {
+	if z.CreateKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.DeleteKey == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
+	if z.Join == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -728,6 +804,18 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.DeleteTable)
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "CloseFirst"
+			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74)
+			o = msgp.AppendBool(o, z.CloseFirst)
+		}
+		// string "PurgeTable"
+		o = append(o, 0xaa, 0x50, 0x75, 0x72, 0x67, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
+		o, err = z.PurgeTable.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PurgeTable")
+			return
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "CreateKey"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.CreateKey == nil {
@@ -740,12 +828,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "DeleteKey"
 			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -772,7 +860,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -1012,6 +1100,18 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DeleteTable")
 				return
 			}
+		case "CloseFirst":
+			z.CloseFirst, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CloseFirst")
+				return
+			}
+		case "PurgeTable":
+			bts, err = z.PurgeTable.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PurgeTable")
+				return
+			}
 		case "CreateKey":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1131,7 +1231,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.CreateTable.Msgsize()
 	}
-	s += 12 + msgp.StringPrefixSize + len(z.DeleteTable) + 10
+	s += 12 + msgp.StringPrefixSize + len(z.DeleteTable) + 11 + msgp.BoolSize + 11 + z.PurgeTable.Msgsize() + 10
 	if z.CreateKey == nil {
 		s += msgp.NilSize
 	} else {

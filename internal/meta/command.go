@@ -28,6 +28,8 @@ type Command struct {
 
 	CreateTable *CreateTable `msg:",omitempty"`
 	DeleteTable string       `msg:",omitempty"`
+	CloseFirst  bool         `msg:",omitempty"` // goes with DeleteTable, which otherwise purges at once, as older logs expect
+	PurgeTable  base.TableID `msg:",omitempty"` // its ranges are closed and finished, so they can go
 	CreateKey   *Key         `msg:",omitempty"`
 	DeleteKey   string       `msg:",omitempty"`
 

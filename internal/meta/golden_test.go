@@ -1,30 +1,13 @@
 package meta
 
 import (
-	"bytes"
-	"fmt"
-	"os"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine/machinetest"
 	"github.com/quarrytide/tidemark/internal/must"
 )
-
-// The golden files are never rewritten: they stand for the logs and stores of earlier releases.
-// A format may gain fields, and then gains a file.
-
-// golden returns the lines of a file, each a name and a value in hexadecimal.
-func golden(file string) map[string][]byte {
-	all := map[string][]byte{}
-	for line := range bytes.Lines(must.Get(os.ReadFile("testdata/" + file))) {
-		var name string
-		var value []byte
-		must.Get(fmt.Sscanf(string(line), "%q %x", &name, &value))
-		all[name] = value
-	}
-	return all
-}
 
 func goldenCommands() map[string]Command {
 	wall := time.Unix(1_700_000_000, 0)
@@ -45,6 +28,8 @@ func goldenCommands() map[string]Command {
 		"delete snapshot": {DeleteSnapshot: "s"},
 		"create table":    {CreateTable: &CreateTable{Definition: definition, Range: 2, Nodes: []base.NodeID{1}}},
 		"delete table":    {DeleteTable: "t"},
+		"close table":     {DeleteTable: "t", CloseFirst: true},
+		"purge table":     {PurgeTable: 1},
 		"create key":      {CreateKey: &Key{Name: "k", Hash: [32]byte{9}, Role: Partner, Tables: []string{"t"}, MaxExports: 3}},
 		"delete key":      {DeleteKey: "k"},
 		"join":            {Join: &Node{Addr: "b:1", URL: "http://b:1", Token: "y"}},
@@ -55,7 +40,7 @@ func goldenCommands() map[string]Command {
 }
 
 func TestOldCommandsStillDecode(t *testing.T) {
-	encoded := golden("commands.txt")
+	encoded := machinetest.Golden("commands.txt", "commands-closing.txt")
 	for name, want := range goldenCommands() {
 		var got Command
 		must.Get(got.UnmarshalMsg(encoded[name]))
@@ -64,7 +49,7 @@ func TestOldCommandsStillDecode(t *testing.T) {
 }
 
 func TestAnOldMetaGroupCarriesOn(t *testing.T) {
-	records := golden("group.txt")
+	records := machinetest.Golden("group.txt")
 	r := openRig(t, records["state"])
 	delete(records, "state")
 	for key, value := range records {

@@ -124,7 +124,9 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 	case c.CreateTable != nil:
 		return m.createTable(c.CreateTable)
 	case c.DeleteTable != "":
-		return m.deleteTable(c.DeleteTable)
+		return m.deleteTable(c.DeleteTable, c.CloseFirst)
+	case c.PurgeTable != 0:
+		m.purgeTable(c.PurgeTable)
 	case c.CreateKey != nil:
 		return m.createKey(*c.CreateKey)
 	case c.DeleteKey != "":
@@ -147,7 +149,7 @@ func (m *Machine) changed() { m.Catalog.Version++ }
 func (m *Machine) updateRanges(news ...Range) {
 	m.MapVersion++
 	for _, r := range news {
-		if !m.Catalog.Deleted(r.Descriptor.Span.Start.Table()) {
+		if !m.Catalog.Purged(r.Descriptor.Span.Start.Table()) {
 			r.Version = m.MapVersion
 			m.Ranges.Update(r)
 		}

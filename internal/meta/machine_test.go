@@ -2,17 +2,14 @@ package meta
 
 import (
 	"fmt"
-	"log/slog"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/machine/machinetest"
 	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/schema"
-	"github.com/quarrytide/tidemark/internal/store"
 )
 
 var definition = schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{{Name: "id", Type: schema.Int64}}}
@@ -26,12 +23,7 @@ type rig struct {
 }
 
 func openRig(t *testing.T, state []byte) *rig {
-	db := must.Get(store.Open(store.Config{
-		FS: vfs.NewMem(), Dir: "store", CacheBytes: 1 << 20,
-		Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
-	}))
-	t.Cleanup(func() { must.Do(db.Close()) })
-	return &rig{Machine: must.Get(Open(state, db.NewBuffer())), t: t, term: 1}
+	return &rig{Machine: must.Get(Open(state, machinetest.NewStore(t).NewBuffer())), t: t, term: 1}
 }
 
 func newRig(t *testing.T) *rig {
@@ -202,4 +194,18 @@ func TestWhyAnExportEndedIsKeptForEver(t *testing.T) {
 	e, _ := r.Export("first")
 	must.Equal(t, "reason", e.Ended, base.EndBudget)
 	must.Equal(t, "exports in the catalog", len(r.Catalog.Exports), recentlyEnded)
+}
+
+func TestADeletedTableKeepsItsRangesUntilItIsPurged(t *testing.T) {
+	r := newRig(t)
+	r.expect("", Command{DeleteTable: "t", CloseFirst: true})
+	r.expect(base.TableNotFound, Command{BeginPin: []base.TableID{1}})
+	r.expect("", Command{CreateTable: &CreateTable{Definition: definition, Range: 3, Nodes: []base.NodeID{1}}})
+	r.restart()
+	must.Equal(t, "purged at once", r.Catalog.Purged(1), false)
+	must.Equal(t, "ranges of the old table and the new", len(r.Ranges), 2)
+
+	r.expect("", Command{PurgeTable: 1})
+	must.Equal(t, "purged, of the two", []bool{r.Catalog.Purged(1), r.Catalog.Purged(2)}, []bool{true, false})
+	must.Equal(t, "ranges left", len(r.Ranges), 1)
 }

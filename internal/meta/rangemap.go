@@ -112,7 +112,7 @@ func (m *RangeMap) Update(r Range) {
 	*m = slices.Replace(*m, first, end, entries...)
 }
 
-// Prune removes the ranges of tables that have been deleted.
+// Prune removes the ranges of tables that have been purged.
 func (m *RangeMap) Prune(c *Catalog) {
-	*m = slices.DeleteFunc(*m, func(r Range) bool { return c.Deleted(r.Descriptor.Span.Start.Table()) })
+	*m = slices.DeleteFunc(*m, func(r Range) bool { return c.Purged(r.Descriptor.Span.Start.Table()) })
 }

@@ -53,7 +53,7 @@ func (m *Machine) createTable(c *CreateTable) Result {
 	return Result{Created: true}
 }
 
-func (m *Machine) deleteTable(name string) Result {
+func (m *Machine) deleteTable(name string, closeFirst bool) Result {
 	ids, refusal := m.tableIDs(name)
 	if refusal != nil {
 		return *refusal
@@ -61,8 +61,19 @@ func (m *Machine) deleteTable(name string) Result {
 	if slices.ContainsFunc(m.Catalog.Pins, func(p Pin) bool { return m.Catalog.Pinned(p.TS, ids[0]) != nil }) {
 		return failure(base.InUse, "table %q has live exports or snapshots", name)
 	}
-	m.Catalog.Tables = slices.DeleteFunc(m.Catalog.Tables, func(t Table) bool { return t.ID == ids[0] })
-	m.Ranges.Prune(&m.Catalog)
+	m.Catalog.Closing = append(m.Catalog.Closing, *m.table(name))
+	m.Catalog.Tables = slices.DeleteFunc(m.Catalog.Tables, hasID(ids[0]))
+	if !closeFirst {
+		m.purgeTable(ids[0])
+	}
 	m.changed()
 	return Result{}
 }
+
+func (m *Machine) purgeTable(id base.TableID) {
+	m.Catalog.Closing = slices.DeleteFunc(m.Catalog.Closing, hasID(id))
+	m.Ranges.Prune(&m.Catalog)
+	m.changed()
+}
+
+func hasID(id base.TableID) func(Table) bool { return func(t Table) bool { return t.ID == id } }

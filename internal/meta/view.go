@@ -80,7 +80,12 @@ func (c *Catalog) Pinned(ts base.Timestamp, table base.TableID) *PinnedTable {
 
 // Deleted reports whether a table is known to be gone, and not just newer than the catalog.
 func (c *Catalog) Deleted(table base.TableID) bool {
-	return table <= c.LastTable && !slices.ContainsFunc(c.Tables, func(t Table) bool { return t.ID == table })
+	return table <= c.LastTable && !slices.ContainsFunc(c.Tables, hasID(table))
+}
+
+// Purged reports whether a table is deleted, and there is no more use for its ranges.
+func (c *Catalog) Purged(table base.TableID) bool {
+	return c.Deleted(table) && !slices.ContainsFunc(c.Closing, hasID(table))
 }
 
 // Released reports whether a range has no more use for the pin at ts.

@@ -104,7 +104,7 @@ func (n *Node) CreateTable(ctx context.Context, def schema.Definition) (bool, er
 
 // DeleteTable implements [api.Cluster].
 func (n *Node) DeleteTable(ctx context.Context, name string) error {
-	return n.command(ctx, meta.Command{DeleteTable: name})
+	return n.command(ctx, meta.Command{DeleteTable: name, CloseFirst: true})
 }
 
 // CreateKey implements [api.Cluster].

@@ -157,13 +157,13 @@ func (n *Node) absorb(m *member, b *control.Briefing) {
 		return
 	}
 	view := meta.NewView(*b.Catalog)
-	n.ranges.Prune(b.Catalog)
 	old := n.briefing.view.Swap(view)
 	n.exports.Prune(view)
 	if old != nil {
 		n.logEndings(old, view)
 	}
-	if old == nil || old.LastTable != view.LastTable || len(old.Tables) != len(view.Tables) {
+	if old == nil || old.LastTable != view.LastTable || len(old.Tables) != len(view.Tables) || len(old.Closing) != len(view.Closing) {
+		n.ranges.Prune(b.Catalog)
 		n.briefing.request() // the leader waits to hear that every node knows
 		m.keeper.nudge()
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/ranges"
 	"github.com/quarrytide/tidemark/internal/replica"
+	"github.com/quarrytide/tidemark/internal/route"
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
@@ -130,7 +131,7 @@ func (k *keeper) round(view *meta.View, urgent bool) {
 		}
 	}
 	k.wards = wards
-	k.settle(orphans)
+	k.settle(view, orphans)
 
 	if urgent || uptime()-k.surveyedAt >= surveyEvery {
 		k.surveyedAt = uptime()
@@ -142,20 +143,26 @@ func (k *keeper) round(view *meta.View, urgent bool) {
 	}
 }
 
-// bootstrapTables creates this node's replicas of new tables.
+// bootstrapTables creates this node's replicas of new tables, even of one that has to be closed already.
 func (k *keeper) bootstrapTables(view *meta.View) {
-	for _, t := range view.Tables {
-		first, ok := k.node.ranges.Find(base.TableSpan(t.ID).Start)
-		d := first.Descriptor
-		if _, mine := d.On(k.host.Node); ok && mine && d.Generation == base.FirstGeneration && k.host.Replica(d.ID) == nil {
+	for _, t := range slices.Concat(view.Tables, view.Closing) {
+		d, ok := firstRange(&k.node.ranges, t.ID)
+		if _, mine := d.On(k.host.Node); ok && mine && k.host.Replica(d.ID) == nil {
 			k.chore(d.ID, func(context.Context) { k.host.Bootstrap(d, ranges.EmptyState(d, t.Definition, view.SegmentBytes)) })
 		}
 	}
 }
 
+// firstRange returns the range that a table was created with, if the map still has it as it was then.
+// A remnant has the same generation, but a replica that began with fewer keys would apply the log differently.
+func firstRange(known *route.Map, table base.TableID) (base.Descriptor, bool) {
+	r, ok := known.Find(base.TableSpan(table).Start)
+	return r.Descriptor, ok && !r.Remnant && r.Descriptor.Generation == base.FirstGeneration
+}
+
 // unwanted reports whether a replica's table is gone, or its range has moved on without it.
 func (k *keeper) unwanted(view *meta.View, r *replica.Replica, d base.Descriptor) bool {
-	if d.ID != base.MetaRange && view.Deleted(d.Span.Start.Table()) {
+	if d.ID != base.MetaRange && view.Purged(d.Span.Start.Table()) {
 		return true
 	}
 	known, ok := k.node.ranges.Find(d.Span.Start)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/ranges"
 	"github.com/quarrytide/tidemark/internal/replica"
@@ -30,7 +31,7 @@ func (k *keeper) orphansOf(r *replica.Replica, w *ward) (orphans []ranges.Orphan
 }
 
 // settle finishes the attempts that their coordinators have abandoned, or cannot speak for.
-func (k *keeper) settle(suspects []ranges.Orphan) {
+func (k *keeper) settle(view *meta.View, suspects []ranges.Orphan) {
 	byCoordinator := map[base.NodeID][]ranges.Orphan{}
 	for _, o := range suspects {
 		byCoordinator[o.Txn.Coordinator] = append(byCoordinator[o.Txn.Coordinator], o)
@@ -45,7 +46,7 @@ func (k *keeper) settle(suspects []ranges.Orphan) {
 			for _, o := range suspects {
 				if !running[o.Txn] {
 					// If this fails, the next round finds the orphan again.
-					k.chore(settling{o.Txn, o.Here[0]}, func(ctx context.Context) { _ = k.coordinator.Settle(ctx, o) })
+					k.chore(settling{o.Txn, o.Here[0]}, func(ctx context.Context) { _ = k.coordinator.Settle(ctx, o, view) })
 				}
 			}
 		})

@@ -387,8 +387,8 @@ func (z *Clash) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -497,6 +497,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Close)
 	return
 }
 
@@ -783,6 +784,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Close, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Close")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -836,6 +845,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Split.Right.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -2556,9 +2566,9 @@ func (z *Split) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 18
+	// map header, size 19
 	// string "Descriptor"
-	o = append(o, 0xde, 0x0, 0x12, 0xaa, 0x44, 0x65, 0x73, 0x63, 0x72, 0x69, 0x70, 0x74, 0x6f, 0x72)
+	o = append(o, 0xde, 0x0, 0x13, 0xaa, 0x44, 0x65, 0x73, 0x63, 0x72, 0x69, 0x70, 0x74, 0x6f, 0x72)
 	o, err = z.Descriptor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Descriptor")
@@ -2662,6 +2672,9 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0005 := range z.Epochs {
 		o = msgp.AppendUint32(o, uint32(z.Epochs[za0005]))
 	}
+	// string "Closed"
+	o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Closed)
 	// string "Pins"
 	o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
@@ -2904,6 +2917,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Epochs[za0005] = Epoch(zb0008)
 				}
 			}
+		case "Closed":
+			z.Closed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Closed")
+				return
+			}
 		case "Pins":
 			var zb0009 uint32
 			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2994,7 +3013,7 @@ func (z *State) Msgsize() (s int) {
 	for za0004 := range z.Claims {
 		s += z.Claims[za0004].Msgsize()
 	}
-	s += 5 + z.Veto.Msgsize() + 7 + msgp.ArrayHeaderSize + (len(z.Epochs) * (msgp.Uint32Size)) + 5 + msgp.ArrayHeaderSize
+	s += 5 + z.Veto.Msgsize() + 7 + msgp.ArrayHeaderSize + (len(z.Epochs) * (msgp.Uint32Size)) + 7 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
 	for za0006 := range z.Pins {
 		s += z.Pins[za0006].Msgsize()
 	}

@@ -24,6 +24,8 @@ type Command struct {
 	Seal  base.Timestamp   // answered once the instant is complete here
 	Unpin []base.Timestamp // these instants are over
 	Split *Split           // Key becomes the start of a range
+
+	Close bool // the table has been deleted: take no more transactions
 }
 
 // TxnID names one attempt at a transaction.
@@ -110,7 +112,7 @@ const (
 	Wait            // a younger transaction is in the way: keep other locks and try again
 	Die             // an older one is in the way: give up all locks and try again
 	Stale           // the timestamp is too low, or the attempt is under a veto: take a new one
-	Failed          // a condition does not hold; see Failure
+	Failed          // a condition does not hold, or the table is deleted; see Failure
 	Aborted         // the attempt is not prepared here, and will never commit from now on
 	Repeated        // the transaction was committed earlier, by the attempt in Txn
 	Refused         // the pin or split cannot be made now
@@ -121,9 +123,11 @@ type Result struct {
 	Status Status
 	Span   base.Span // of the range that answered
 	// TS is the commit timestamp or, after Prepare, a floor that the commit must exceed.
-	TS      base.Timestamp
-	Txn     TxnID
-	Waiting bool // after Decide or Commit: some of the writes here are not applied yet
+	TS  base.Timestamp
+	Txn TxnID
+	// Waiting says, after Decide or Commit, that some of the writes here are not applied yet.
+	// After Close, it says that some participant may yet need to ask for a decision.
+	Waiting bool
 	Failure *base.Error
 	Section base.Extent // after Seal
 	Veto    base.Time   // after a stale Prepare: the next attempt must not begin before this

@@ -1,29 +1,12 @@
 package ranges
 
 import (
-	"bytes"
-	"fmt"
-	"os"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine/machinetest"
 	"github.com/quarrytide/tidemark/internal/must"
 )
-
-// The golden files are never rewritten: they stand for the logs and stores of earlier releases.
-// A format may gain fields, and then gains a file.
-
-// golden returns the lines of a file, each a name and a value in hexadecimal.
-func golden(file string) map[string][]byte {
-	all := map[string][]byte{}
-	for line := range bytes.Lines(must.Get(os.ReadFile("testdata/" + file))) {
-		var name string
-		var value []byte
-		must.Get(fmt.Sscanf(string(line), "%q %x", &name, &value))
-		all[name] = value
-	}
-	return all
-}
 
 func goldenCommands() map[string]Command {
 	id := TxnID{Coordinator: 3, Serial: 4, Began: 5}
@@ -41,11 +24,12 @@ func goldenCommands() map[string]Command {
 		"seal":   {Seal: 100},
 		"unpin":  {Unpin: []base.Timestamp{100, 200}},
 		"split":  {Key: key(2), Split: &Split{Right: 12}},
+		"close":  {Close: true},
 	}
 }
 
 func TestOldCommandsStillDecode(t *testing.T) {
-	encoded := golden("commands.txt")
+	encoded := machinetest.Golden("commands.txt", "commands-closing.txt")
 	for name, want := range goldenCommands() {
 		var got Command
 		must.Get(got.UnmarshalMsg(encoded[name]))
@@ -54,8 +38,8 @@ func TestOldCommandsStillDecode(t *testing.T) {
 }
 
 func TestAnOldRangeCarriesOn(t *testing.T) {
-	records := golden("range.txt")
-	state, db := records["state"], newStore(t)
+	records := machinetest.Golden("range.txt")
+	state, db := records["state"], machinetest.NewStore(t)
 	delete(records, "state")
 	restore := db.NewBuffer()
 	for key, value := range records {

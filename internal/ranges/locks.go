@@ -166,6 +166,14 @@ func (r *Range) letGo(key base.Key, l *lock, i int) {
 	}
 }
 
+// place returns the index of a transaction among the holders, or -1.
+func (l *lock) place(txn *Prepared) int {
+	if l == nil {
+		return -1
+	}
+	return slices.IndexFunc(l.holders, func(h holder) bool { return h.txn == txn })
+}
+
 // highest returns the highest timestamp of the commits that wait for their turn at a key.
 func (l *lock) highest() (ts base.Timestamp) {
 	if l != nil {

@@ -5,6 +5,7 @@
 //   - The writes to one row are applied in timestamp order.
 //   - The segments tile the span, and their totals are those of the current rows.
 //   - An attempt that was found aborted at its home never commits.
+//   - A closed range makes no new decision.
 //   - A replaced version is kept in history if, and only if, a pin here can see it.
 //   - Once a pin is ready, no write at or below its timestamp is ever applied.
 //   - A range does not split between a pin's arming and its being ready.
@@ -21,33 +22,6 @@ import (
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
 //msgp:ignore Range Version Instant Report PinReport Orphan
 
-// State is the part of a range that is small enough to keep in memory and save whole.
-type State struct {
-	Descriptor   base.Descriptor
-	Table        schema.Definition
-	SegmentBytes int64     // a segment with more NDJSON than this is cut in two
-	Now          base.Time // the latest that any command has carried
-
-	Segments      []Segment
-	HighestWrite  base.Timestamp
-	HighestDelete base.Timestamp // stands in for the version of every absent row
-
-	Prepares  uint64 // how many there have been
-	Prepared  []*Prepared
-	Decisions []Decision
-	Claims    []Claim
-	// Veto bars the attempts that began before it from preparing at their home. It stands in
-	// for a record of each one that was aborted here before its prepare arrived.
-	Veto   base.Time
-	Epochs []Epoch // that hold outcomes for repeats, oldest first
-
-	Pins      []Pin // oldest first
-	Buckets   []Bucket
-	Splits    uint32 // names the range's [Shelf], with its id
-	LastArmed base.Timestamp
-	LastSeal  base.Timestamp
-}
-
 // Range is the state machine. It is not safe for concurrent use.
 type Range struct {
 	// state is current, except that its Prepared, Decisions and Claims live in the maps below.
@@ -62,14 +36,6 @@ type Range struct {
 
 	nextSweep base.Time // of claims; only saves work, so it need not agree between replicas
 	save      bool      // the command being applied needs the state saved
-}
-
-// EmptyState returns the encoded state of a new table's only range.
-func EmptyState(d base.Descriptor, table schema.Definition, segmentBytes int64) []byte {
-	return machine.Encode(nil, &State{
-		Descriptor: d, Table: table, SegmentBytes: segmentBytes,
-		Segments: []Segment{{Start: d.Span.Start}},
-	})
 }
 
 // Open restores a range from what [Range.AppendState] wrote.
@@ -160,6 +126,8 @@ func (r *Range) dispatch(c *Command) machine.Outcome {
 		out := r.answer(result)
 		out.Child = child
 		return out
+	case c.Close:
+		return r.answer(r.close())
 	}
 	return r.answer(Result{})
 }

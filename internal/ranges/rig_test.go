@@ -2,14 +2,12 @@ package ranges
 
 import (
 	"fmt"
-	"log/slog"
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/machine/machinetest"
 	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/schema"
 	"github.com/quarrytide/tidemark/internal/store"
@@ -55,22 +53,13 @@ type rig struct {
 	now    base.Time
 }
 
-func newStore(t *testing.T) *store.Store {
-	db := must.Get(store.Open(store.Config{
-		FS: vfs.NewMem(), Dir: "store", CacheBytes: 8 << 20,
-		Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
-	}))
-	t.Cleanup(func() { must.Do(db.Close()) })
-	return db
-}
-
 func openRig(t *testing.T, db *store.Store, state []byte) *rig {
 	buffer := db.NewBuffer()
 	return &rig{Range: must.Get(Open(state, buffer)), t: t, db: db, buffer: buffer}
 }
 
 func newRig(t *testing.T) *rig {
-	return openRig(t, newStore(t), EmptyState(base.Descriptor{ID: 2, Span: base.TableSpan(1)}, definition, 1<<20))
+	return openRig(t, machinetest.NewStore(t), EmptyState(base.Descriptor{ID: 2, Span: base.TableSpan(1)}, definition, 1<<20))
 }
 
 func (r *rig) apply(c Command) machine.Outcome {

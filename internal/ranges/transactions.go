@@ -1,10 +1,6 @@
 package ranges
 
 import (
-	"cmp"
-	"maps"
-	"slices"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
@@ -47,6 +43,9 @@ func (r *Range) onePhase(home base.Key, c *OnePhase) Result {
 	if earlier, ok := r.recall(home, c.Repeat); ok {
 		return earlier
 	}
+	if r.state.Closed {
+		return r.deleted()
+	}
 	for i := range c.Writes {
 		if status, _ := r.clash(&c.Writes[i], c.Age); status != OK || r.locks[c.Writes[i].Key] != nil {
 			return Result{Status: Wait}
@@ -74,6 +73,9 @@ func (r *Range) onePhase(home base.Key, c *OnePhase) Result {
 func (r *Range) prepare(c *Prepare) Result {
 	if !r.holdsAll(c.Writes) {
 		return Result{Status: Moved}
+	}
+	if r.state.Closed {
+		return r.deleted()
 	}
 	if c.Txn.Began < r.state.Veto && r.span().Contains(c.Home) {
 		return Result{Status: Stale, Veto: r.state.Veto}
@@ -173,55 +175,17 @@ func (r *Range) abort(id TxnID) {
 	r.readyPins()
 }
 
-// place returns the index of a transaction among the holders, or -1.
-func (l *lock) place(txn *Prepared) int {
-	if l == nil {
-		return -1
-	}
-	return slices.IndexFunc(l.holders, func(h holder) bool { return h.txn == txn })
-}
-
-// gather returns the whole state, with only those prepared writes that are not yet applied.
-// Replicas that have applied the same commands gather the same state.
-func (r *Range) gather() State {
-	s := r.state
-	for _, txn := range r.prepared {
-		s.Prepared = append(s.Prepared, txn.only(func(w Write) bool { return r.locks[w.Key].place(txn) >= 0 }))
-	}
-	slices.SortFunc(s.Prepared, func(a, b *Prepared) int { return cmp.Compare(a.Serial, b.Serial) })
-	s.Decisions = slices.SortedFunc(maps.Values(r.decisions), func(a, b Decision) int { return cmp.Compare(a.TS, b.TS) })
-	s.Claims = slices.SortedFunc(maps.Values(r.claims), func(a, b Claim) int { return cmp.Compare(a.Key, b.Key) })
-	s.Claims = slices.DeleteFunc(s.Claims, func(c Claim) bool { return c.Until <= s.Now })
-	return s
-}
-
-// only returns a copy of p with some of its writes, holding no locks.
-func (p *Prepared) only(keep func(Write) bool) *Prepared {
-	part := *p
-	part.Writes, part.held = filter(p.Writes, keep), 0
-	return &part
-}
-
-// index makes s the range's state. It is the inverse of gather.
-func (r *Range) index(s State) {
-	r.prepared, r.locks = map[TxnID]*Prepared{}, map[base.Key]*lock{}
-	r.decisions, r.claims = map[TxnID]Decision{}, map[base.Key]Claim{}
-	for _, txn := range s.Prepared {
-		r.prepared[txn.Txn] = txn
-		for i := range txn.Writes {
-			r.hold(txn, &txn.Writes[i], r.current(txn.Writes[i].Key))
+// close aborts the attempts that this range could still decide. The rest have their homes elsewhere.
+func (r *Range) close() Result {
+	r.state.Closed = true
+	for _, txn := range r.gather().Prepared {
+		if r.span().Contains(txn.Home) {
+			r.abort(txn.Txn)
 		}
 	}
-	for _, d := range s.Decisions {
-		r.decisions[d.Txn] = d
-	}
-	for _, c := range s.Claims {
-		r.claims[c.Key] = c
-	}
-	s.Prepared, s.Decisions, s.Claims = nil, nil, nil
-	r.state = s
+	return Result{Waiting: len(r.decisions) > 0}
 }
 
-func filter[T any](items []T, keep func(T) bool) []T {
-	return slices.DeleteFunc(slices.Clone(items), func(item T) bool { return !keep(item) })
+func (r *Range) deleted() Result {
+	return Result{Status: Failed, Failure: base.Errorf(base.TableNotFound, "table %q has been deleted", r.state.Table.Name)}
 }

@@ -63,7 +63,7 @@ func (n *node) settle(r *ranges.Range) {
 		}
 		n.start(func() {
 			// If this fails, the next round finds the orphan again.
-			n.within(time.Second, func() { _ = n.coordinator.Settle(context.Background(), orphan) })
+			n.within(time.Second, func() { _ = n.coordinator.Settle(context.Background(), orphan, &n.catalog) })
 		})
 	}
 }

@@ -4,16 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/machine/machinetest"
 	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/ranges"
 	"github.com/quarrytide/tidemark/internal/schema"
@@ -53,17 +51,13 @@ type cluster struct {
 	now      base.Time
 	deadline base.Time
 	ts       base.Timestamp
+	purged   base.TableID
 	// network, if set, decides what becomes of a command.
 	network func(c ranges.Command) Reply
 }
 
 func newCluster(t *testing.T) *cluster {
-	db := must.Get(store.Open(store.Config{
-		FS: vfs.NewMem(), Dir: "store", CacheBytes: 1 << 20,
-		Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
-	}))
-	t.Cleanup(func() { must.Do(db.Close()) })
-	c := &cluster{t: t, buffer: db.NewBuffer()}
+	c := &cluster{t: t, buffer: machinetest.NewStore(t).NewBuffer()}
 	c.Coordinator = NewCoordinator(1, c)
 	whole := base.TableSpan(1)
 	for i, span := range []base.Span{{Start: whole.Start, End: key(away)}, {Start: key(away), End: whole.End}} {
@@ -77,6 +71,9 @@ func newCluster(t *testing.T) *cluster {
 func (c *cluster) Now() base.Time                { return c.now }
 func (c *cluster) Random() uint64                { return 0 }
 func (c *cluster) Locate(key base.Key) base.Span { return c.rangeOf(key).Descriptor().Span }
+
+func (c *cluster) Deleted(id base.TableID) bool { return id == c.purged }
+func (c *cluster) Purged(id base.TableID) bool  { return id == c.purged }
 
 func (c *cluster) Post(commands ...ranges.Command) { c.Send(context.Background(), 0, commands...) }
 
@@ -129,7 +126,7 @@ func (c *cluster) commit(repeat string, ops ...Op) (base.Timestamp, error) {
 // settle does a keeper's round for the range of an account, taking every attempt for an orphan.
 func (c *cluster) settle(account int) {
 	for _, o := range c.rangeOf(key(account)).Orphans(math.MaxInt64, math.MaxInt64) {
-		_ = c.Settle(context.Background(), o) // the tests look at what it left
+		_ = c.Settle(context.Background(), o, c) // the tests look at what it left
 	}
 	c.Tidy()
 }
@@ -288,4 +285,68 @@ func TestAPinFailsIfARangeIsDown(t *testing.T) {
 
 	c.network = nil
 	must.Equal(t, "sections", len(must.Get(Seal(t.Context(), c, 100, tables))[0]), 2)
+}
+
+// closeHome reports whether the range of the first account can be removed.
+func (c *cluster) closeHome() (finished bool) {
+	must.Do(Close(c.t.Context(), c, []base.Span{c.Locate(key(home))}, func(base.Span) { finished = true }))
+	return finished
+}
+
+func TestAClosedRangeStaysUntilItsDecisionsAreKnown(t *testing.T) {
+	c := newCluster(t)
+	c.network = func(command ranges.Command) Reply {
+		if command.Commit != nil && command.Key == key(away) {
+			return Reply{Err: errLost}
+		}
+		return c.apply(command)
+	}
+	_, err := c.commit("", transfer...)
+	must.Equal(t, "code", base.CodeOf(err), base.OutcomeUnknown)
+	must.Equal(t, "finished while a participant is in doubt", c.closeHome(), false)
+
+	c.network = nil
+	c.settle(home)
+	must.Equal(t, "finished once it knows", c.closeHome(), true)
+	c.wantBalances("1,70 9,130")
+}
+
+func TestAClosedRangeCommitsNothing(t *testing.T) {
+	c := newCluster(t)
+	c.network = func(command ranges.Command) Reply {
+		if command.Decide != nil {
+			c.network = nil
+			must.Equal(t, "finished with an attempt prepared", c.closeHome(), true)
+		}
+		return c.apply(command)
+	}
+	_, prepared := c.commit("", transfer...)
+	_, onePhase := c.commit("", add(home, 1))
+	must.Equal(t, "codes", []base.Code{base.CodeOf(prepared), base.CodeOf(onePhase)}, []base.Code{base.TableNotFound, base.TableNotFound})
+	c.wantBalances("1,100 9,100")
+	c.wantNothingInFlight()
+}
+
+func TestAPurgedTableLeavesNothingInFlightInOthers(t *testing.T) {
+	c := newCluster(t)
+	c.purged = 2
+	gone := base.RowKey(c.purged, []byte("k"))
+	c.network = func(command ranges.Command) Reply {
+		if command.Key == gone {
+			return Reply{Err: ErrNotApplied}
+		}
+		return c.apply(command)
+	}
+	prepare := func(id ranges.TxnID, homeKey base.Key, op Op) {
+		writes, _ := fold([]Op{op})
+		c.apply(ranges.Command{Key: op.Key, Prepare: &ranges.Prepare{Txn: id, Home: homeKey, Writes: writes}})
+	}
+	decidedThere, decidedHere := ranges.TxnID{Serial: 98}, ranges.TxnID{Serial: 99}
+	prepare(decidedThere, gone, add(away, 1))
+	prepare(decidedHere, key(home), add(home, 1))
+	c.apply(ranges.Command{Key: key(home), Decide: &ranges.Decide{Txn: decidedHere, TS: 50, Participants: []ranges.Bounds{{First: gone, Last: gone}}}})
+
+	c.settle(away)
+	c.wantNothingInFlight()
+	c.wantBalances("1,101 9,100")
 }

@@ -1,0 +1,81 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/txn"
+)
+
+const (
+	purgeEvery = 200 * time.Millisecond
+	closeTime  = 2 * time.Second
+)
+
+// purger removes the ranges of deleted tables. A range that has decided a commit must outlast
+// every participant's doubt, or a transaction would be torn, or its locks kept for ever, in other tables.
+type purger struct {
+	*Leader
+	finished map[base.TableID]map[base.Span]bool // closed, with no decisions left
+}
+
+func (p *purger) round() {
+	closing := map[base.TableID]meta.RangeMap{}
+	p.inspect(func(m *meta.Machine) {
+		for _, t := range m.Catalog.Closing {
+			closing[t.ID] = slices.Clone(m.Ranges.Overlapping(base.TableSpan(t.ID)))
+		}
+	})
+	for table, ranges := range closing {
+		if p.finished[table] == nil {
+			p.finished[table] = map[base.Span]bool{}
+		}
+		if p.close(ranges, p.finished[table]) {
+			_, _ = p.propose(p.ctx, &meta.Command{PurgeTable: table}) // else the next round, or leader, does
+			delete(p.finished, table)
+			p.poke()
+		}
+	}
+}
+
+// close reports whether all of a table's ranges are finished, and otherwise asks those that are not.
+func (p *purger) close(ranges meta.RangeMap, finished map[base.Span]bool) bool {
+	var open []base.Span
+	hopeful := p.mayAnswer()
+	for _, r := range ranges {
+		if d := r.Descriptor; !finished[d.Span] && hasMajority(d, hopeful) {
+			open = append(open, d.Span)
+		}
+	}
+	ctx, cancel := context.WithTimeout(p.ctx, closeTime)
+	defer cancel()
+	_ = txn.Close(ctx, p.Cluster, open, func(s base.Span) { finished[s] = true }) // the next round asks the rest
+	return !slices.ContainsFunc(open, func(s base.Span) bool { return !finished[s] })
+}
+
+// mayAnswer returns the members that are up, or may return. Silence alone, however long, rules out none.
+func (l *Leader) mayAnswer() map[base.NodeID]bool {
+	members, nodes := l.members(), map[base.NodeID]bool{}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range members {
+		nodes[n.ID] = n.Staying() || l.up(n)
+	}
+	return nodes
+}
+
+func hasMajority(d base.Descriptor, among map[base.NodeID]bool) bool {
+	voters, present := 0, 0
+	for _, r := range d.Replicas {
+		if r.Learner {
+			continue
+		}
+		if voters++; among[r.ID.Node()] {
+			present++
+		}
+	}
+	return present > voters/2
+}

@@ -1,0 +1,42 @@
+// Package machinetest has what the tests of state machines share.
+package machinetest
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"os"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/must"
+	"github.com/quarrytide/tidemark/internal/store"
+)
+
+// NewStore returns a real store in memory, which lasts until the test ends.
+func NewStore(t testing.TB) *store.Store {
+	db := must.Get(store.Open(store.Config{
+		FS: vfs.NewMem(), Dir: "store", CacheBytes: 8 << 20,
+		Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
+	}))
+	t.Cleanup(func() { must.Do(db.Close()) })
+	return db
+}
+
+// Golden returns the lines of some files in testdata, each a quoted name and a value in hexadecimal.
+//
+// Golden files are never rewritten: they stand for the logs and stores of earlier releases.
+// A format may gain fields, and then gains a file.
+func Golden(files ...string) map[string][]byte {
+	all := map[string][]byte{}
+	for _, file := range files {
+		for line := range bytes.Lines(must.Get(os.ReadFile("testdata/" + file))) {
+			var name string
+			var value []byte
+			must.Get(fmt.Sscanf(string(line), "%q %x", &name, &value))
+			all[name] = value
+		}
+	}
+	return all
+}
