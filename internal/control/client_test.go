@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/transport"
 )
@@ -55,7 +57,14 @@ func TestANodeKeepsToItsShareOfTheOracle(t *testing.T) {
 	}
 	calling.Wait()
 	// A slow machine only raises the allowance.
-	if allowed := 1 + int64(time.Since(began).Seconds()*batchesPerSecond/nodes); batches.Load() > allowed {
+	if allowed := 1 + int64(time.Since(began).Seconds()*mostBatches/nodes); batches.Load() > allowed {
 		t.Errorf("%d batches, where the node's share was %d", batches.Load(), allowed)
+	}
+}
+
+func TestTheGapBetweenBatchesGrowsWithTheCluster(t *testing.T) {
+	const us = time.Microsecond
+	for nodes, want := range map[int]time.Duration{3: 0, 16: 0, 32: 4000 * us, 64: 8000 * us, 128: 8000 * us, 256: 12800 * us} {
+		must.Equal(t, fmt.Sprint("the gap with ", nodes, " nodes"), batchGap(nodes), want)
 	}
 }

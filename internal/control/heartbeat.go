@@ -70,32 +70,24 @@ func (l *Leader) members() (nodes []meta.Node) {
 	return nodes
 }
 
+// heartbeat takes a node's report, and tells it what it has yet to hear.
 func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	b := &Briefing{Ranges: []meta.Range{route.Describe(l.replica)}}
-	var members []meta.Node
+	var catalog *meta.Catalog
 	var news []meta.Range
-	var cluster string
 	var logged base.Time
 	l.inspect(func(m *meta.Machine) {
-		logged = m.Now
-		cluster, members = m.Catalog.Cluster, slices.Clone(m.Catalog.Nodes)
-		if hb.Catalog != m.Catalog.Version {
-			b.Catalog = new(meta.Catalog)
-			_, _ = b.Catalog.UnmarshalMsg(machine.Encode(nil, &m.Catalog)) // a deep copy
-		}
+		catalog, logged, news = l.copyOf(&m.Catalog), m.Now, hb.Survey.newsTo(m.Ranges)
 		changed, reached := m.Ranges.Since(hb.Map, m.MapVersion, MapPage)
 		b.Ranges, b.Map = append(b.Ranges, changed...), reached
-		for i := 0; hb.Survey != nil && i < len(hb.Survey.Led); i++ {
-			if r := hb.Survey.Led[i].Range; r.Descriptor.ID != base.MetaRange && m.Ranges.IsNews(r) {
-				news = append(news, r)
-			}
-		}
 	})
-	if cluster != hb.Cluster {
+	switch {
+	case catalog == nil || catalog.Cluster != hb.Cluster:
 		return nil, base.Errorf(base.Forbidden, "the node's data belongs to another cluster")
-	}
-	if !slices.ContainsFunc(members, func(n meta.Node) bool { return n.ID == hb.Node && !n.Lost }) {
+	case !slices.ContainsFunc(catalog.Nodes, func(n meta.Node) bool { return n.ID == hb.Node && !n.Lost }):
 		return &Briefing{Stranger: true}, nil
+	case hb.Catalog != catalog.Version:
+		b.Catalog = catalog
 	}
 	l.Host.Log.Witness(hb.Node, hb.Seq)
 
@@ -103,18 +95,9 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	defer l.mu.Unlock()
 	l.record(hb)
 	l.news = append(l.news, news...)
-	l.clock.hear(hb.Node, hb.Clock, time.Since(l.began), len(members))
-	// Leases may have run out since the last term. The time lets a node serve,
-	// so it gets none until the catalog that goes with it has caught up.
-	now := l.clock.at(time.Since(l.began))
-	if l.firstTime == 0 && now != 0 {
-		l.firstTime = now
-		go func() { _, _ = l.propose(l.ctx, &meta.Command{}) }() // or else the next round of supervise does it
-	}
-	if logged >= l.firstTime {
-		b.Clock = now
-	}
-	for _, n := range members {
+	l.clock.hear(hb.Node, hb.Clock, time.Since(l.began), len(catalog.Nodes))
+	b.Clock = l.timeToServe(logged)
+	for _, n := range catalog.Nodes {
 		if !l.up(n) {
 			b.Down = append(b.Down, n.ID)
 		} else if r := l.nodes[n.ID]; r != nil && PressureOf(r.load) == NoWrites {
@@ -125,6 +108,41 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 		}
 	}
 	return b, nil
+}
+
+// copyOf returns a copy of the catalog that nobody may change. It makes one for each version, not for each node.
+func (l *Leader) copyOf(c *meta.Catalog) *meta.Catalog {
+	if l.catalog == nil || l.catalog.Version != c.Version {
+		l.catalog = new(meta.Catalog)
+		_, _ = l.catalog.UnmarshalMsg(machine.Encode(nil, c)) // it has just been encoded
+	}
+	return l.catalog
+}
+
+// newsTo returns what a survey, which may be nil, says that the map does not know.
+func (s *Survey) newsTo(known meta.RangeMap) (news []meta.Range) {
+	for i := 0; s != nil && i < len(s.Led); i++ {
+		if r := s.Led[i].Range; r.Descriptor.ID != base.MetaRange && known.IsNews(r) {
+			news = append(news, r)
+		}
+	}
+	return news
+}
+
+// timeToServe returns the time for a briefing, given the last one in the log. The caller holds l.mu.
+//
+// Leases may have run out since the last term. The time lets a node serve,
+// so it gets none until the catalog that goes with it has caught up.
+func (l *Leader) timeToServe(logged base.Time) base.Time {
+	now := l.clock.at(time.Since(l.began))
+	if l.firstTime == 0 && now != 0 {
+		l.firstTime = now
+		go func() { _, _ = l.propose(l.ctx, &meta.Command{}) }() // or else the next round of supervise does it
+	}
+	if logged < l.firstTime {
+		return 0
+	}
+	return now
 }
 
 // record files a heartbeat. The caller holds l.mu.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -40,6 +41,8 @@ type Leader struct {
 	replica *replica.Replica
 	machine *meta.Machine // only for Window; see inspect
 	began   time.Time
+	stopped atomic.Bool   // the replica was, so what was read from it may be missing
+	catalog *meta.Catalog // the last copy, which briefings share; only within inspect
 
 	oracleMu sync.Mutex
 	oracle   meta.Oracle
@@ -101,7 +104,8 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 	loops.Go(func() { every(ctx, placeEvery, l.place) })
 	loops.Go(func() { every(ctx, superviseEvery, l.supervise) })
 	loops.Go(func() { every(ctx, purgeEvery, (&purger{l, map[base.TableID]map[base.Span]bool{}}).round) })
-	for l.leads() && wait.For(ctx, searchPause) == nil { //nolint:revive // it only waits
+	for l.leads() && ctx.Err() == nil {
+		_ = wait.For(ctx, searchPause)
 	}
 	c.local.Store(nil)
 	cancel()
@@ -121,8 +125,16 @@ func (l *Leader) confirm(ctx context.Context) error {
 }
 
 // inspect calls f between commands. What f keeps of the state, it must copy.
+// If the replica has been stopped it does not, and [Leader.answer] gives no answer from then on.
 func (l *Leader) inspect(f func(*meta.Machine)) {
-	l.replica.Inspect(func(m machine.Machine) { f(m.(*meta.Machine)) })
+	called := false
+	l.replica.Inspect(func(m machine.Machine) {
+		f(m.(*meta.Machine))
+		called = true
+	})
+	if !called {
+		l.stopped.Store(true)
+	}
 }
 
 // propose applies a command. A refusal is in the result; an error means that the term is over.
@@ -149,20 +161,24 @@ func (l *Leader) propose(ctx context.Context, c *meta.Command) (meta.Result, err
 }
 
 func (l *Leader) serve(ctx context.Context, req *Request) Response {
+	if l.confirm(ctx) != nil {
+		return Response{Elsewhere: true}
+	}
+	return l.answer(ctx, req)
+}
+
+// answer serves a request once the term has been confirmed. It may have ended since.
+func (l *Leader) answer(ctx context.Context, req *Request) Response {
 	resp, err := l.dispatch(ctx, req)
-	if err != nil {
+	if err != nil || l.stopped.Load() {
 		return Response{Elsewhere: true}
 	}
 	return resp
 }
 
 func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err error) {
-	if err := l.confirm(ctx); err != nil {
-		return resp, err
-	}
 	switch {
 	case req.Timestamps > 0:
-		l.replica.Requests.Add(1) // so that the planner gives this node fewer ranges to lead
 		resp.Result.TS, err = l.issue(ctx, req.Timestamps)
 	case req.Heartbeat != nil:
 		resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat)
@@ -175,12 +191,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 	case req.CreateTable != nil:
 		resp.Result, err = l.createTable(ctx, *req.CreateTable)
 	case req.Export != "":
-		resp.Result.Err = base.Errorf(base.ExportNotFound, "there is no export %q", req.Export)
-		l.inspect(func(m *meta.Machine) {
-			if e, ok := m.Export(req.Export); ok {
-				resp.Result = meta.Result{Export: &e}
-			}
-		})
+		resp.Result = l.export(req.Export)
 	case req.Sections != nil:
 		l.inspect(func(m *meta.Machine) { resp.Sections = m.Sections(req.Sections.TS, req.Sections.Table) })
 	case req.Usage:
@@ -191,17 +202,14 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 	return resp, err
 }
 
-func (l *Leader) issue(ctx context.Context, n int) (base.Timestamp, error) {
-	l.oracleMu.Lock()
-	defer l.oracleMu.Unlock()
-	for {
-		if first, ok := l.oracle.Issue(l.machine.Window(), n); ok {
-			return first, nil
+func (l *Leader) export(id meta.ExportID) meta.Result {
+	result := meta.Result{Err: base.Errorf(base.ExportNotFound, "there is no export %q", id)}
+	l.inspect(func(m *meta.Machine) {
+		if e, ok := m.Export(id); ok {
+			result = meta.Result{Export: &e}
 		}
-		if _, err := l.propose(ctx, &meta.Command{RaiseCeiling: true}); err != nil || !l.leads() {
-			return 0, errDeposed
-		}
-	}
+	})
+	return result
 }
 
 // command applies a user's change, and tells the nodes.

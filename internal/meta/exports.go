@@ -162,23 +162,34 @@ func (m *Machine) endExports(reason base.EndReason, match func(Export) bool) {
 	if !slices.ContainsFunc(m.Catalog.Exports, ending) {
 		return
 	}
-	surplus := -recentlyEnded
-	for i := range m.Catalog.Exports {
-		e := &m.Catalog.Exports[i]
-		if ending(*e) {
-			e.Ended = reason
-			m.store.Set(endedExportSpace+string(e.ID), machine.Encode(nil, e))
+	// They go to the end of the list, so that the ended ones stand in the order in which they ended.
+	var rest, ended []Export
+	for _, e := range m.Catalog.Exports {
+		if !ending(e) {
+			rest = append(rest, e)
+			continue
 		}
+		e.Ended = reason
+		m.store.Set(endedExportSpace+string(e.ID), machine.Encode(nil, &e))
+		ended = append(ended, e)
+	}
+	m.Catalog.Exports = withoutLongEnded(append(rest, ended...))
+	m.trimPins()
+}
+
+// withoutLongEnded removes all but the last few of the exports that have ended.
+func withoutLongEnded(exports []Export) []Export {
+	surplus := -recentlyEnded
+	for _, e := range exports {
 		if e.Ended != "" {
 			surplus++
 		}
 	}
-	m.Catalog.Exports = slices.DeleteFunc(m.Catalog.Exports, func(e Export) bool {
-		if e.Ended == "" || surplus <= 0 {
+	return slices.DeleteFunc(exports, func(e Export) bool {
+		if e.Ended == "" {
 			return false
 		}
 		surplus--
-		return true
+		return surplus >= 0
 	})
-	m.trimPins()
 }

@@ -209,3 +209,16 @@ func TestADeletedTableKeepsItsRangesUntilItIsPurged(t *testing.T) {
 	must.Equal(t, "purged, of the two", []bool{r.Catalog.Purged(1), r.Catalog.Purged(2)}, []bool{true, false})
 	must.Equal(t, "ranges left", len(r.Ranges), 1)
 }
+
+func TestAnExportThatHasJustEndedIsListedHoweverOld(t *testing.T) {
+	r := newRig(t)
+	r.pin(export("slow", ""))
+	for i := range recentlyEnded {
+		id := ExportID(fmt.Sprint(i))
+		r.pin(export(id, ""))
+		r.expect("", end(id))
+	}
+	r.expect("", end("slow"))
+	view := NewView(r.Catalog)
+	must.Equal(t, "listed, of the last to end and the first", []bool{view.Export("slow") != nil, view.Export("0") != nil}, []bool{true, false})
+}

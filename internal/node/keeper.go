@@ -103,7 +103,7 @@ func (k *keeper) chore(name any, f func(context.Context)) {
 }
 
 func (k *keeper) round(view *meta.View, urgent bool) {
-	k.coordinator.Tidy()
+	k.coordinator.Tidy(forgetWithin)
 	k.bootstrapTables(view)
 	k.chore("remember", func(context.Context) {
 		if err := k.node.remember(view); err != nil {

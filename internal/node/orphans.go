@@ -17,7 +17,9 @@ const (
 	// These only say when to ask the coordinator. A slow transaction is left alone while that answers.
 	preparedTooLong = 250 * time.Millisecond
 	decidedTooLong  = 5 * time.Second
-	askTime         = 700 * time.Millisecond
+	// forgetWithin is how long a coordinator keeps a finished decision. It is well under decidedTooLong.
+	forgetWithin = 2500 * time.Millisecond
+	askTime      = 700 * time.Millisecond
 )
 
 func (k *keeper) orphansOf(r *replica.Replica, w *ward) (orphans []ranges.Orphan) {

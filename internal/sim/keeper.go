@@ -20,7 +20,7 @@ const (
 // keep does for the ranges that a node leads what a real node's keeper does, only sooner.
 func (n *node) keep() {
 	for n.sleep(keepEvery/2 + n.upTo(keepEvery)) {
-		n.coordinator.Tidy()
+		n.coordinator.Tidy(0)
 		if source := pick(n.world, n.metaGroup().replicas[:]...); !n.isCut() && n.chance(0.5) {
 			n.catalog = meta.Catalog{}
 			must.Get(n.catalog.UnmarshalMsg(machine.Encode(nil, &source.machine.(*meta.Machine).Catalog)))

@@ -101,6 +101,28 @@ func (a *attempt) chooseTimestamp(ctx context.Context, early PendingTimestamp) (
 	return ts, err
 }
 
+// decide asks the home for an outcome, and acts on the one that stands.
+func (a *attempt) decide(ctx context.Context, decide *ranges.Decide) (base.Timestamp, error) {
+	decide.Participants = a.locked
+	reply, doubt := a.insist(ctx, ranges.Command{Key: a.home, Decide: decide})
+	a.end(a.id) // a participant that we cannot reach may now ask the home itself
+	if reply.Err == nil && reply.Status == ranges.OK {
+		return a.apply(ctx, reply.Result)
+	}
+	// After a lost answer, even "aborted" may mean committed, settled by others and forgotten.
+	a.doubt = a.doubt || doubt && decide.TS != 0
+	if reply.Err == nil && reply.Txn != a.id || !doubt {
+		a.abort()
+	}
+	switch {
+	case reply.Err != nil:
+		return a.retry(reply.Err)
+	case reply.Status == ranges.Aborted:
+		return a.retry(errGivenUp)
+	}
+	return a.earlierOutcome(ctx, reply.Result)
+}
+
 // abort releases the locks of an attempt that will never commit. Any that it misses are orphans from
 // this moment: the transaction may go on to wait for an earlier copy that those very locks hold up.
 func (a *attempt) abort() {

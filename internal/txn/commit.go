@@ -131,25 +131,7 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 		// is recorded, so that a copy that is still on its way cannot commit after this answer.
 		decide.Failure = a.failure
 	}
-	decide.Participants = a.locked
-
-	reply, doubt := t.insist(ctx, ranges.Command{Key: t.home, Decide: decide})
-	t.end(a.id) // a participant that we cannot reach may now ask the home itself
-	if reply.Err == nil && reply.Status == ranges.OK {
-		return a.apply(ctx, reply.Result)
-	}
-	// After a lost answer, even "aborted" may mean committed, settled by others and forgotten.
-	t.doubt = t.doubt || doubt && decide.TS != 0
-	if reply.Err == nil && reply.Txn != a.id || !doubt {
-		a.abort()
-	}
-	switch {
-	case reply.Err != nil:
-		return t.retry(reply.Err)
-	case reply.Status == ranges.Aborted:
-		return t.retry(errGivenUp)
-	}
-	return t.earlierOutcome(ctx, reply.Result)
+	return a.decide(ctx, decide)
 }
 
 // earlierOutcome answers with what is on record. A commit may not have been applied

@@ -11,7 +11,6 @@ package txn
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,12 +64,7 @@ type Coordinator struct {
 	serial   uint64
 	veto     base.Time // the highest that any range has answered with
 	running  map[ranges.TxnID]struct{}
-	finished []finished // decisions that can be forgotten
-}
-
-type finished struct {
-	txn  ranges.TxnID
-	home base.Key
+	finished []finished // for Tidy
 }
 
 // NewCoordinator returns a coordinator whose attempts differ from those of the node's earlier lives.
@@ -117,71 +111,6 @@ func (c *Coordinator) receive(ctx context.Context, pending PendingTimestamp) (ba
 	ts, err := pending(ctx)
 	c.oracleLost.Store(err != nil)
 	return ts, err
-}
-
-// finish notes that every participant knows of an attempt's commit.
-func (c *Coordinator) finish(id ranges.TxnID, home base.Key) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.finished = append(c.finished, finished{id, home})
-}
-
-// Tidy has finished decisions forgotten, with one command for each range. Call it now and then.
-func (c *Coordinator) Tidy() {
-	c.mu.Lock()
-	all := c.finished
-	c.finished = nil
-	c.mu.Unlock()
-
-	var commands []ranges.Command
-	index := map[base.Key]int{}
-	for _, f := range all {
-		start := c.cluster.Locate(f.home).Start
-		if _, ok := index[start]; !ok {
-			index[start] = len(commands)
-			commands = append(commands, ranges.Command{Key: f.home})
-		}
-		forget := &commands[index[start]].Forget
-		*forget = append(*forget, f.txn)
-	}
-	c.cluster.Post(commands...)
-}
-
-// Tables is what a node knows of the tables that have gone. It may lag.
-type Tables interface {
-	// Deleted reports whether nobody can read a table any more, so that its ranges need not be told outcomes.
-	Deleted(base.TableID) bool
-	// Purged reports whether its ranges have gone too. They went through [Close] first,
-	// so an attempt that had its home there, and is still in doubt elsewhere, did not commit.
-	Purged(base.TableID) bool
-}
-
-// Settle finishes an attempt whose coordinator has gone. It is safe even if it has not.
-func (c *Coordinator) Settle(ctx context.Context, o ranges.Orphan, tables Tables) error {
-	ts := o.Decided
-	if ts == 0 && !tables.Purged(o.Home.Table()) {
-		// Aborting at home first is what stops a slow coordinator from committing after all.
-		home, _ := c.insist(ctx, ranges.Command{Key: o.Home, Decide: &ranges.Decide{Txn: o.Txn}})
-		if home.Err != nil {
-			return home.Err
-		}
-		ts = home.TS
-	}
-	outcome := ranges.Command{Abort: &o.Txn}
-	if ts != 0 {
-		outcome = ranges.Command{Commit: &ranges.Commit{Txn: o.Txn, TS: ts}}
-	}
-	where := spansOf(o.Here)
-	if o.Decided != 0 {
-		where = slices.DeleteFunc(where, func(s base.Span) bool { return tables.Deleted(s.Start.Table()) })
-	}
-	if err := Broadcast(ctx, c.cluster, where, outcome, nil); err != nil {
-		return err
-	}
-	if o.Decided != 0 {
-		c.finish(o.Txn, o.Home)
-	}
-	return nil
 }
 
 // insist sends a decision until it is answered or ctx ends.

@@ -64,7 +64,7 @@ func newCluster(t *testing.T) *cluster {
 		c.ranges[i] = must.Get(ranges.Open(ranges.EmptyState(base.Descriptor{Span: span}, table.Definition(), 1<<20), c.buffer))
 	}
 	must.Get(c.commit("", put(home, 100), put(away, 100)))
-	c.Tidy()
+	c.Tidy(0)
 	return c
 }
 
@@ -128,7 +128,7 @@ func (c *cluster) settle(account int) {
 	for _, o := range c.rangeOf(key(account)).Orphans(math.MaxInt64, math.MaxInt64) {
 		_ = c.Settle(context.Background(), o, c) // the tests look at what it left
 	}
-	c.Tidy()
+	c.Tidy(0)
 }
 
 func (c *cluster) wantBalances(want string) {
@@ -349,4 +349,24 @@ func TestAPurgedTableLeavesNothingInFlightInOthers(t *testing.T) {
 	c.settle(away)
 	c.wantNothingInFlight()
 	c.wantBalances("1,101 9,100")
+}
+
+func TestDecisionsAreForgottenInBatches(t *testing.T) {
+	c := newCluster(t)
+	var batches []int
+	c.network = func(command ranges.Command) Reply {
+		if command.Forget != nil {
+			batches = append(batches, len(command.Forget))
+		}
+		return c.apply(command)
+	}
+	for range forgetBatch + 3 {
+		must.Get(c.commit("", transfer...))
+		c.Tidy(time.Second)
+	}
+	must.Equal(t, "batches while the clock stands still", batches, []int{forgetBatch})
+	c.now = c.now.Add(time.Second)
+	c.Tidy(time.Second)
+	must.Equal(t, "batches once the rest have waited", batches, []int{forgetBatch, 3})
+	must.Equal(t, "something is in flight", c.ranges[0].Report().InFlight, false)
 }
