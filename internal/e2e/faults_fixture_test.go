@@ -36,7 +36,12 @@ type rig struct {
 
 func newRig(t *testing.T, nodes int, nodeFlags ...string) *rig {
 	t.Helper()
-	r := &rig{Cluster: startCluster(t, nodes, nodeFlags...), t: t}
+	return rigOn(t, startCluster(t, nodes, nodeFlags...))
+}
+
+func rigOn(t *testing.T, cluster *localcluster.Cluster) *rig {
+	t.Helper()
+	r := &rig{Cluster: cluster, t: t}
 	r.file = createAccounts(r.via(), "t")
 	r.awaitWhole()
 	return r

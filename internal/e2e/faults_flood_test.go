@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/quarrytide/tidemark/internal/faults"
 	"github.com/quarrytide/tidemark/internal/localcluster"
 )
 
@@ -35,8 +36,9 @@ type flood struct {
 	name    string
 	clients int
 	act     func(d *deluge, ctx context.Context, client int)
-	paused  int  // nodes that are frozen meanwhile
-	spread  bool // over all nodes, and not only the first
+	paused  int           // nodes that are frozen meanwhile
+	spread  bool          // over all nodes, and not only the first
+	delay   time.Duration // of the links between nodes meanwhile
 }
 
 func TestAFloodIsRefusedInBoundedMemoryAndLosesNothing(t *testing.T) {
@@ -56,6 +58,22 @@ func TestAFloodIsRefusedInBoundedMemoryAndLosesNothing(t *testing.T) {
 				return d.send(0, http.MethodGet, "/v1/tables/wide/row?id=0", "", io.Discard) == 429
 			})
 		})
+	})
+}
+
+// These clients are too few, and their transactions too small, for any limit but that on a leader's backlog.
+func TestTransactionsForASwampedLeaderAreRefusedAndWriteNothing(t *testing.T) {
+	// Clients that began together would be answered together, and leave no backlog.
+	inTurn := func(d *deluge, ctx context.Context, client int) {
+		time.Sleep(time.Duration(client) * 4 * time.Millisecond)
+		d.writeSmall(ctx, client)
+	}
+	flood{clients: 500, act: inTurn, delay: 120 * time.Millisecond}.run(t, func(d *deluge) {
+		await(t, "a commit, and a refusal that names the leader", func() bool {
+			a, _ := d.try(200*time.Millisecond, d.targets[0], http.MethodPost, "/v1/txn", txnBody(addOp("t", 0, 0), addOp("t", accountRows/2, 0)))
+			return a.status == 429 && strings.Contains(a.body, "more writes than it can keep up with") && d.answered(200) > 0
+		})
+		await(t, "the flood to be refused too", func() bool { return d.answered(429) > 0 })
 	})
 }
 
@@ -119,7 +137,14 @@ func (f flood) run(t *testing.T, during func(*deluge)) {
 	if runtime.GOOS != "linux" {
 		t.Skip("peak memory is read from /proc")
 	}
-	d := newDeluge(t)
+	cfg, slow := localcluster.Config{Nodes: 3, NodeFlags: []string{"--memory-bytes", fmt.Sprint(floodRowMemory)}}, func(time.Duration) {}
+	if f.delay > 0 {
+		var stop func()
+		slow, stop = faults.SlowLinks(&cfg)
+		t.Cleanup(stop)
+	}
+	d := newDeluge(t, cfg)
+	slow(f.delay)
 	if !f.spread {
 		d.targets = d.targets[:1]
 	}
@@ -138,6 +163,7 @@ func (f flood) run(t *testing.T, during func(*deluge)) {
 	during(d)
 	stop()
 	ended, served := time.Now(), d.answered(200)
+	slow(0)
 	for _, n := range paused {
 		noError(t, n.Resume())
 	}
@@ -155,8 +181,8 @@ func (f flood) run(t *testing.T, during func(*deluge)) {
 	d.serves(d.export(""), want.String())
 }
 
-func newDeluge(t *testing.T) *deluge {
-	r := newRig(t, 3, "--memory-bytes", fmt.Sprint(floodRowMemory))
+func newDeluge(t *testing.T, cfg localcluster.Config) *deluge {
+	r := rigOn(t, startWatched(t, cfg))
 	d := &deluge{rig: r, targets: r.Nodes(), answers: map[int]int{}, http: &http.Transport{MaxIdleConnsPerHost: 1 << 16, ExpectContinueTimeout: time.Minute}}
 	t.Cleanup(d.http.CloseIdleConnections)
 	r.via().post("/v1/tables", accountsTable("wide")).is(201)

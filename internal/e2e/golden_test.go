@@ -94,15 +94,8 @@ func awaitGoldenPorts(t *testing.T) {
 }
 
 func startGolden(t *testing.T, dir string) *rig {
-	c, err := localcluster.Start(t.Context(), localcluster.Config{
-		Binary: binary(t), Dir: dir, Nodes: goldenNodes, Port: goldenPort, NodeFlags: []string{"--split-bytes", "65536"},
-		OnExit: func(n *localcluster.Node, err error) {
-			t.Errorf("node %d exited (%v):\n%s", n.Number, err, n.LogTail(30))
-		},
-	})
-	noError(t, err)
-	t.Cleanup(c.Kill)
-	return &rig{Cluster: c, t: t}
+	cfg := localcluster.Config{Dir: dir, Nodes: goldenNodes, Port: goldenPort, NodeFlags: []string{"--split-bytes", "65536"}}
+	return &rig{Cluster: startWatched(t, cfg), t: t}
 }
 
 func collectDebts(t *testing.T, archive string) {

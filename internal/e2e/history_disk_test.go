@@ -27,16 +27,11 @@ func churnOnSmallDisk(t *testing.T, rows, width int) *churn {
 	}
 	// The worker of a killed node may take a moment to go.
 	t.Cleanup(func() { noError(t, exec.Command("umount", "--lazy", dir).Run()) })
-	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary(t), Dir: dir, Nodes: 1})
-	noError(t, err)
-	t.Cleanup(func() {
-		if cluster.Kill(); t.Failed() {
-			t.Log(cluster.Nodes()[0].LogTail(30))
-		}
-	})
+	cluster := startWatched(t, localcluster.Config{Dir: dir, Nodes: 1})
 	c := newChurn(t, cluster, rows, width, 4, 0)
 
 	// From here on a refused write fails the test: it is not tried again.
+	var err error
 	c.client, err = client.New(client.Config{URLs: cluster.URLs(), Key: cluster.AdminKey(), RetryFor: time.Nanosecond})
 	noError(t, err)
 	t.Cleanup(c.client.Close)

@@ -46,13 +46,20 @@ func binary(t testing.TB) string {
 }
 
 // startCluster starts a cluster on free ports, which lasts until the test ends.
-// A node or a worker that exits by itself fails the test, and a failed test shows the end of each node's log.
 func startCluster(t testing.TB, nodes int, nodeFlags ...string) *localcluster.Cluster {
 	t.Helper()
-	c, err := localcluster.Start(t.Context(), localcluster.Config{
-		Binary: binary(t), Dir: t.TempDir(), Nodes: nodes, NodeFlags: nodeFlags,
-		OnExit: func(n *localcluster.Node, err error) { t.Errorf("node %d exited by itself: %v", n.Number, err) },
-	})
+	return startWatched(t, localcluster.Config{Nodes: nodes, NodeFlags: nodeFlags})
+}
+
+// startWatched starts a cluster in which a node or a worker that exits by itself fails the test.
+// A failed test shows the end of each node's log.
+func startWatched(t testing.TB, cfg localcluster.Config) *localcluster.Cluster {
+	t.Helper()
+	if cfg.Binary = binary(t); cfg.Dir == "" {
+		cfg.Dir = t.TempDir()
+	}
+	cfg.OnExit = func(n *localcluster.Node, err error) { t.Errorf("node %d exited by itself: %v", n.Number, err) }
+	c, err := localcluster.Start(t.Context(), cfg)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -26,6 +27,7 @@ type network struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
+	delay   atomic.Int64 // a [time.Duration] that each read takes to pass
 
 	mu    sync.Mutex
 	nodes []*localcluster.Node
@@ -36,6 +38,14 @@ func newNetwork() *network {
 	n := &network{}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	return n
+}
+
+// SlowLinks has the nodes of a cluster that is yet to start talk through relays, until stop is called.
+// After slow(d), a connection carries one buffer in each d, so its bytes come late and queue up.
+func SlowLinks(cfg *localcluster.Config) (slow func(time.Duration), stop func()) {
+	n := newNetwork()
+	cfg.Advertise, cfg.OnNew = relayHost, n.attach
+	return func(d time.Duration) { n.delay.Store(int64(d)) }, n.close
 }
 
 func (n *network) close() {
@@ -105,6 +115,7 @@ func (n *network) pump(ctx context.Context, dst, src net.Conn, held func(cut) bo
 	buf := make([]byte, 32<<10)
 	for {
 		got, readErr := src.Read(buf)
+		time.Sleep(time.Duration(n.delay.Load()))
 		for _, c := n.state(); c != nil && held(c); _, c = n.state() {
 			if !sleep(ctx, 10*time.Millisecond) {
 				return
