@@ -144,6 +144,7 @@ type Node struct {
 	Oracle               bool    `json:"oracle"`
 	DiskBytes            int64   `json:"disk_bytes"`
 	DiskFreeBytes        int64   `json:"disk_free_bytes"`
+	DiskPressure         int     `json:"disk_pressure"` // from 0, roomy, to 5, refusing writes
 	CPUSeconds           float64 `json:"cpu_s"`
 	ReadP99Millis        float64 `json:"read_p99_ms"`
 	BaselineP99Millis    float64 `json:"baseline_p99_ms"`

@@ -553,7 +553,7 @@ components:
         name: {type: string}
         role: {type: string, enum: [admin, monitor, writer, partner]}
         tables: {type: array, items: {type: string}}
-        max_exports: {type: integer, minimum: 0, description: Active at once; no limit of its own if left out.}
+        max_exports: {type: integer, minimum: 0, description: Active at once; 64 for a partner if left out.}
         key: {type: string, readOnly: true}
     Status:
       type: object
@@ -580,6 +580,7 @@ components:
               oracle: {type: boolean}
               disk_bytes: {$ref: "#/components/schemas/Count"}
               disk_free_bytes: {$ref: "#/components/schemas/Count"}
+              disk_pressure: {type: integer, minimum: 0, maximum: 5, description: The level in operations.md; 0 is roomy.}
               cpu_s: {type: number}
               read_p99_ms: {type: number}
               baseline_p99_ms: {type: number}

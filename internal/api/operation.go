@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/control"
 )
 
 func (s *server) health(c *call) error {
@@ -30,9 +31,9 @@ func (s *server) status(c *call) error {
 		status.Nodes = append(status.Nodes, client.Node{
 			ID: uint32(n.ID), URL: n.URL, State: string(n.State),
 			Replicas: n.Replicas, Leaders: n.Leaders, Oracle: n.Oracle,
-			DiskBytes: n.Load.DiskBytes, DiskFreeBytes: n.Load.DiskFree, CPUSeconds: n.Load.CPU.Seconds(),
+			DiskBytes: n.Load.DiskBytes, DiskFreeBytes: n.Load.DiskFree, DiskPressure: int(control.PressureOf(n.Load)),
 			ReadP99Millis: millis(n.Load.ReadP99), BaselineP99Millis: millis(n.Load.BaselineP99),
-			ExportBytesPerSecond: n.Load.ExportRate,
+			CPUSeconds: n.Load.CPU.Seconds(), ExportBytesPerSecond: n.Load.ExportRate,
 		})
 	}
 	return c.reply(http.StatusOK, status)

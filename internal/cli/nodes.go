@@ -40,6 +40,9 @@ func printNodes(cmd *cobra.Command, flags *clientFlags, nodes []client.Node) err
 		if n.Oracle {
 			state += ", oracle"
 		}
+		if n.DiskPressure > 0 {
+			state += ", disk low"
+		}
 		return []string{
 			fmt.Sprint(n.ID), n.URL, state, strconv.Itoa(n.Replicas), strconv.Itoa(n.Leaders),
 			size(n.DiskBytes), size(n.DiskFreeBytes), fmt.Sprintf("%.1f ms", n.ReadP99Millis), size(n.ExportBytesPerSecond) + "/s",

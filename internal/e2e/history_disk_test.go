@@ -161,6 +161,12 @@ func TestAFullDiskRefusesWritesAndRecovers(t *testing.T) {
 	if client.CodeOf(err) != client.Unavailable || !strings.Contains(err.Error(), "the disk is full") {
 		t.Fatalf("a write got %v", err)
 	}
+	if nodes := tidemark(t, c.cluster, "nodes"); !strings.Contains(nodes, "disk low") {
+		t.Errorf("an operator sees\n%s", nodes)
+	}
+	if level := c.status().Nodes[0].DiskPressure; level != 5 {
+		t.Errorf("the pressure is %d", level)
+	}
 	_, err = c.client.Get(c.Context(), churnTable, c.key(0))
 	c.must(err)
 

@@ -3,7 +3,8 @@
 
 /**
  * @typedef {{id: number, url: string, state: string, replicas: number, leaders: number, oracle: boolean,
- *   disk_free_bytes: number, read_p99_ms: number, baseline_p99_ms: number, export_bytes_per_s: number}} ClusterNode
+ *   disk_free_bytes: number, disk_pressure: number, read_p99_ms: number, baseline_p99_ms: number,
+ *   export_bytes_per_s: number}} ClusterNode
  * @typedef {{nodes: ClusterNode[], ranges: number, under_replicated: number, snapshots: number,
  *   history_bytes: number, cache_bytes: number}} Status
  * @typedef {{id: string, owner: string, table: string, format: string, state: string, reason?: string,
@@ -114,7 +115,8 @@ function showStatus(status) {
     ["Old versions", bytes(status.history_bytes)],
     ["Export cache", bytes(status.cache_bytes)],
   ];
-  byId("health").replaceChildren(down > 0 || status.under_replicated > 0 ? badge("warn", "degraded") : badge("good", "healthy"));
+  const degraded = down > 0 || status.under_replicated > 0 || up.some((n) => n.disk_pressure > 0);
+  byId("health").replaceChildren(degraded ? badge("warn", "degraded") : badge("good", "healthy"));
   byId("totals").replaceChildren(...totals.map(([name, value, bad]) =>
     element("div", "", element("dt", "", name), element("dd", bad ? "bad" : "", value))));
   byId("nodes").replaceChildren(...status.nodes.map(nodeRow));
@@ -134,8 +136,9 @@ function nodeRow(n) {
     perSecond(n.export_bytes_per_s), bytes(n.disk_free_bytes),
   ];
   const state = badge(n.state === "up" ? "good" : n.state === "down" ? "bad" : "warn", n.state);
+  const disk = n.disk_pressure > 0 ? badge("bad", "disk low") : "";
   return element("tr", "",
-    cell(`${n.id}`), cell(n.url), cell(state, " ", n.oracle ? badge("faint", "oracle") : ""),
+    cell(`${n.id}`), cell(n.url), cell(state, " ", n.oracle ? badge("faint", "oracle") : "", " ", disk),
     numberCell(`${n.replicas}`), numberCell(`${n.leaders}`), ...figures.map((text) => numberCell(n.state === "down" ? "–" : text)));
 }
 
