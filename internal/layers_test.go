@@ -1,4 +1,4 @@
-// Package internal holds only the test of the layers that docs/architecture.md describes.
+// Package internal holds only tests of the whole tree: the layers that docs/architecture.md describes, and the docs' links.
 package internal
 
 import (

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/quarrytide/tidemark/internal/load"
@@ -41,7 +42,7 @@ func printLoadReport(cmd *cobra.Command, report load.Report, failure error, dryR
 	case failure != nil:
 		return failure
 	case !dryRun:
-		fmt.Fprintf(stderr, "Loaded %d rows into %s in %s.\n", report.Rows, report.Table.Name, took.Round(time.Millisecond))
+		fmt.Fprintf(stderr, "Loaded %s into %s in %s.\n", english.Plural(int(report.Rows), "row", ""), report.Table.Name, took.Round(time.Millisecond))
 	default:
 		fmt.Fprintf(stderr, "All %d rows are good. Nothing was changed.\n", report.Checked)
 		if report.Proposed {

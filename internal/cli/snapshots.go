@@ -47,7 +47,9 @@ func newSnapshotsCommand() *cobra.Command {
 				return err
 			}
 			s, err := c.CreateSnapshot(cmd.Context(), client.SnapshotRequest{Name: args[0], Tables: tables, LeaseSeconds: seconds})
-			if err != nil {
+			if client.CodeOf(err) == client.SnapshotExpired {
+				return fmt.Errorf("the name %s has been used, so choose another: %w", args[0], err)
+			} else if err != nil {
 				return err
 			}
 			for _, table := range tables {

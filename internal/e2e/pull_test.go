@@ -233,6 +233,7 @@ func TestOperatorCommands(t *testing.T) {
 	says(0, "fees id 2", "tables")
 	says(0, "fee decimal 2 places, nullable", "tables", "show", "fees")
 	says(0, "snapshot nightly holds", "snapshots", "create", "nightly", "--tables", "fees")
+	newCaller(t, f.cluster).post("/v1/tables", accountsTable("other")).is(201)
 	says(1, "without the table other", "snapshots", "create", "nightly", "--tables", "fees,other")
 	says(0, "nightly fees", "snapshots", "list")
 
@@ -257,8 +258,10 @@ func TestOperatorCommands(t *testing.T) {
 	}
 
 	says(0, "deleted", "snapshots", "delete", "nightly")
+	says(3, "choose another", "snapshots", "create", "nightly", "--tables", "fees")
 	says(3, "snapshot expired", "pull", "fees", "-o", "-", "--snapshot", "nightly")
 	says(0, "deleted", "keys", "delete", "acme")
 	says(0, "deleted", "tables", "delete", "fees")
+	says(0, "deleted", "tables", "delete", "other")
 	says(0, `"tables": []`, "tables", "--json")
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -20,6 +21,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/localcluster"
@@ -99,7 +101,7 @@ func TestPartnersRecipesResume(t *testing.T) {
 			proxy := newFlakyProxy(t, f.cluster)
 			cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
 			cmd.Dir = t.TempDir()
-			cmd.Env = append(os.Environ(), "TIDEMARK_URL="+f.cluster.URLs()[0], "TIDEMARK_KEY="+key.Key,
+			cmd.Env = append(os.Environ(), "TIDEMARK_URL="+strings.Join(f.cluster.URLs(), ","), "TIDEMARK_KEY="+key.Key,
 				"http_proxy="+proxy.URL, "no_proxy=", "NO_PROXY=")
 			if out, err := cmd.CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, out)
@@ -113,6 +115,32 @@ func TestPartnersRecipesResume(t *testing.T) {
 			id := strings.TrimSuffix(strings.TrimPrefix(filepath.Base(files[0]), "ledger-"), ".ndjson")
 			await(t, "the export's release", func() bool { return f.exportState(t, id) == "released" })
 		})
+	}
+}
+
+func TestPartnersRecipesStopWhereRetryingCannotHelp(t *testing.T) {
+	t.Parallel()
+	untrusted := httptest.NewUnstartedServer(http.NotFoundHandler())
+	untrusted.Config.ErrorLog = log.New(io.Discard, "", 0)
+	untrusted.StartTLS()
+	defer untrusted.Close()
+	plain := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "a row") }))
+	defer plain.Close()
+	curl := []string{needTool(t, "sh"), "-c", recipe(t, "Download with curl")}
+	python := []string{needTool(t, "python3"), "-c", recipe(t, "With Python's standard library")}
+	needTool(t, "curl")
+	for _, c := range []struct {
+		args      []string
+		url, want string
+	}{{curl, plain.URL, "(23)"}, {curl, untrusted.URL, "(60)"}, {python, untrusted.URL, "CERTIFICATE_VERIFY_FAILED"}} {
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		cmd := exec.CommandContext(ctx, c.args[0], c.args[1:]...)
+		cmd.Dir = t.TempDir()
+		cmd.Env = append(os.Environ(), "url="+c.url, "file=no/such/folder", "TIDEMARK_URL="+c.url, "TIDEMARK_KEY=any", "no_proxy=*")
+		out, err := cmd.CombinedOutput()
+		if cancel(); cmd.ProcessState.ExitCode() != 1 || !strings.Contains(string(out), c.want) {
+			t.Errorf("%s: got %v, want exit code 1 and %s:\n%s", c.args[0], err, c.want, out)
+		}
 	}
 }
 
