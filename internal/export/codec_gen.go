@@ -3,6 +3,7 @@
 package export
 
 import (
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/patch"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -257,8 +258,8 @@ func (z *job) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -270,6 +271,15 @@ func (z *offer) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Index")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Written)))
+	for za0001 := range z.Written {
+		o, err = z.Written[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Written", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Known)
 	return
 }
 
@@ -306,6 +316,35 @@ func (z *offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Written")
+			return
+		}
+		if cap(z.Written) >= int(zb0002) {
+			z.Written = (z.Written)[:zb0002]
+		} else {
+			z.Written = make([]base.Key, zb0002)
+		}
+		for za0001 := range z.Written {
+			bts, err = z.Written[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Written", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Known, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Known")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -320,7 +359,11 @@ func (z *offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *offer) Msgsize() (s int) {
-	s = 1 + z.TS.Msgsize() + msgp.Int64Size + z.Index.Msgsize()
+	s = 1 + z.TS.Msgsize() + msgp.Int64Size + z.Index.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Written {
+		s += z.Written[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -524,17 +567,9 @@ func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "From")
 		return
 	}
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Offer.TS.MarshalMsg(o)
+	o, err = z.Offer.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Offer", "TS")
-		return
-	}
-	o = msgp.AppendInt64(o, z.Offer.Room)
-	o, err = z.Offer.Index.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Offer", "Index")
+		err = msgp.WrapError(err, "Offer")
 		return
 	}
 	return
@@ -635,44 +670,10 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Offer.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Offer")
 			return
-		}
-		for zb0004 > 0 {
-			bts, err = z.Offer.TS.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Offer", "TS")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			z.Offer.Room, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Offer", "Room")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			bts, err = z.Offer.Index.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Offer", "Index")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			for ; zb0004 > 0; zb0004-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -691,7 +692,7 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *request) Msgsize() (s int) {
-	s = 1 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + 1 + z.Offer.TS.Msgsize() + msgp.Int64Size + z.Offer.Index.Msgsize()
+	s = 1 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + z.Offer.Msgsize()
 	return
 }
 

@@ -116,6 +116,8 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 				case 1, 2, 3:
 					n.service.CoolCache()
 				case 4:
+					l.restart()
+				case 5:
 					if damaging {
 						l.damageCaches(random)
 					}
@@ -174,55 +176,45 @@ func (l *liveTable) cost(work func()) map[string]int {
 }
 
 func TestOneChangeCostsOneRowOrOneBlock(t *testing.T) {
-	update := func(l *liveTable) { l.put(l.ledger.Row(1000, 1)) }
-	insert := func(l *liveTable) { l.put(l.ledger.Row(1023, 1)) }
-	remove := func(l *liveTable) { l.delete(1000) }
-	for name, tc := range map[string]struct {
-		change             func(*liveTable)
-		released, backward bool
-		mayScan            bool
-	}{
-		"update":           {change: update},
-		"delete":           {change: remove},
-		"insert":           {change: insert, mayScan: true},
-		"update, released": {change: update, released: true, mayScan: true},
-		"delete, released": {change: remove, released: true, mayScan: true},
-		"insert, released": {change: insert, released: true, mayScan: true},
-		"update, backward": {change: update, backward: true},
-		"delete, backward": {change: remove, backward: true},
-		"insert, backward": {change: insert, backward: true, mayScan: true},
+	for name, change := range map[string]func(*liveTable){
+		"update": func(l *liveTable) { l.put(l.ledger.Row(1000, 1)) },
+		"insert": func(l *liveTable) { l.put(l.ledger.Row(1023, 1)) },
+		"delete": func(l *liveTable) { l.delete(1000) },
 	} {
-		for grain, most := range map[string]int{"row": 400, "block": export.BlockBytes + 1000} {
-			t.Run(name+", "+grain, func(t *testing.T) {
-				t.Parallel()
-				l := newLiveTable(t, narrowRows(1500))
-				p, first := l.newPartner(), l.pin(nil)
-				tc.change(l)
-				second := l.pin(nil)
-				if p.declines = grain == "block"; tc.backward {
-					first, second = second, first
-				}
-				if p.check(first, base.NDJSON); tc.released {
-					l.unpin(first.ts)
-				}
-				cost := l.cost(func() { p.check(second, base.NDJSON) })
-				if cost["rendered_bytes"] > most || cost["cache_written_bytes"] > most || cost["surveyed_bytes"] > 0 && !tc.mayScan {
-					t.Errorf("it cost %v", cost)
-				}
-			})
+		for _, way := range []string{"forward", "backward", "restarted"} {
+			for grain, most := range map[string]int{"row": 400, "block": export.BlockBytes + 1000} {
+				t.Run(name+", "+way+", "+grain, func(t *testing.T) {
+					t.Parallel()
+					l := newLiveTable(t, narrowRows(1500))
+					p, first := l.newPartner(), l.pin(nil)
+					change(l)
+					second := l.pin(nil)
+					if p.declines = grain == "block"; way == "backward" {
+						first, second = second, first
+					}
+					p.check(first, base.NDJSON)
+					if l.unpin(first.ts); way == "restarted" {
+						l.restart()
+					}
+					cost := l.cost(func() { p.check(second, base.NDJSON) })
+					if cost["rendered_bytes"] > most || cost["cache_written_bytes"] > most || (cost["surveyed_bytes"] > 0) != (way == "restarted") {
+						t.Errorf("it cost %v", cost)
+					}
+				})
+			}
 		}
 	}
 }
 
 // A row's version cannot show that it has been replaced since.
-func TestLaterInstantIsNoBaseOnceReleased(t *testing.T) {
+func TestLaterInstantIsNoBaseForASurvey(t *testing.T) {
 	t.Parallel()
 	l := newLiveTable(t, narrowRows(1000))
 	p, early := l.newPartner(), l.pin(nil)
 	l.put(l.ledger.Row(500, 1))
 	late := l.pin(nil)
 	p.check(late, base.NDJSON)
-	l.unpin(late.ts)
+	l.restart()
 	p.check(early, base.NDJSON)
 	must.Equal(t, "mismatches", l.counted("mismatches"), 0)
 }
@@ -379,7 +371,7 @@ func BenchmarkNextInstant(b *testing.B) {
 	}
 	for _, writes := range []int{rows / 5000, rows / 1000, rows / 200} {
 		for _, skew := range []string{"uniform", "zipf"} {
-			for _, way := range []string{"afresh", "blocks-survey", "blocks-history", "rows-survey", "rows-history"} {
+			for _, way := range []string{"afresh", "blocks-survey", "blocks-log", "rows-survey", "rows-log"} {
 				b.Run(fmt.Sprintf("%d writes/%s/%s", writes, skew, way), func(b *testing.B) {
 					grain, source, _ := strings.Cut(way, "-")
 					key := map[string]meta.KeyID{"rows": p.key.ID}[grain]
@@ -394,8 +386,8 @@ func BenchmarkNextInstant(b *testing.B) {
 						}
 						at := l.pin(nil)
 						e := p.export(at, base.NDJSON)
-						if source != "history" {
-							l.unpin(last.ts)
+						if l.unpin(last.ts); source != "log" {
+							l.restart()
 						}
 						if way == "afresh" {
 							l.dropCaches()
@@ -404,7 +396,6 @@ func BenchmarkNextInstant(b *testing.B) {
 						b.StartTimer()
 						prepare(e, key)
 						b.StopTimer()
-						l.unpin(last.ts)
 						last = at
 						b.StartTimer()
 					}

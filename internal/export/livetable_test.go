@@ -209,6 +209,13 @@ func (l *liveTable) unpin(ts base.Timestamp) {
 	l.buffer.Commit()
 }
 
+// restart makes the range forget which keys were written.
+func (l *liveTable) restart() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.rng = must.Get(ranges.Open(l.rng.AppendState(nil), l.buffer))
+}
+
 func (l *liveTable) splitAt(key base.Key) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -35,6 +35,10 @@ type offer struct {
 	Room  int64 // if positive, it asks for a patch of at most so many bytes, rather than for blocks
 	Index patch.Shape
 	index []byte `msg:"-"`
+
+	// The replica's node adds these, since its worker cannot know them.
+	Written []base.Key // between the two instants
+	Known   bool
 }
 
 // result answers a request. Some frames follow it, and then their index.

@@ -27,6 +27,17 @@ func (s *Service) render(ctx context.Context, req request, b *buffer) (res resul
 	if err != nil {
 		return result{}, err
 	}
+	if offer := &req.Offer; offer.TS != 0 {
+		err := s.source.Scan(req.TS, req.Span, func(rows Rows) error {
+			if rows.Span() == req.Span { // a checkpoint may be from before a split, and hold more than the replica
+				offer.Written, offer.Known = rows.Written(offer.TS)
+			}
+			return nil
+		})
+		if err != nil {
+			return result{}, err
+		}
+	}
 	// A retry reads the store itself, in case the worker is what was wrong.
 	var workerErr error
 	if spell := s.workerSpell(); req.Round == 0 && spell.Err() == nil {

@@ -45,7 +45,7 @@ type Rows interface {
 	// Scan yields the rows of a part of the span in key order, each with the time at which it was
 	// written. A row is valid only during the call. Scan stops at yield's first error.
 	Scan(part base.Span, yield func(written base.Timestamp, row schema.Row) error) error
-	// Replaced returns, in any order, the keys of the rows that the earlier of this instant and another
-	// has, and that were overwritten or deleted by the later. That is known only while both are pinned here.
-	Replaced(other base.Timestamp) (keys []base.Key, known bool)
+	// Written returns, in order, the keys that were written between this instant and another.
+	// Only a running replica can know that, and only of recent instants.
+	Written(other base.Timestamp) (keys []base.Key, known bool)
 }

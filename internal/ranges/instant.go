@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/written"
 )
 
 // Instant reads a range as it stood at a pin. The scanner that its methods are given must be a
@@ -19,7 +20,8 @@ type Instant struct {
 	Span    base.Span
 	ts      base.Timestamp
 	buckets []Bucket         // all of the range's
-	ready   []base.Timestamp // the pins that are complete here
+	unready []base.Timestamp // the pins that writes may still join
+	written written.Log
 }
 
 // At returns the range at ts, if that pin is ready here.
@@ -27,10 +29,10 @@ func (r *Range) At(ts base.Timestamp) (Instant, bool) {
 	if p := r.pin(ts); p == nil || !p.Ready {
 		return Instant{}, false
 	}
-	in := Instant{Range: r.state.Descriptor.ID, Span: r.span(), ts: ts, buckets: slices.Clone(r.state.Buckets)}
+	in := Instant{Range: r.state.Descriptor.ID, Span: r.span(), ts: ts, buckets: slices.Clone(r.state.Buckets), written: r.written.Clone()}
 	for _, p := range r.state.Pins {
-		if p.Ready {
-			in.ready = append(in.ready, p.TS)
+		if !p.Ready {
+			in.unready = append(in.unready, p.TS)
 		}
 	}
 	return in, true
@@ -109,19 +111,12 @@ func (r *Reading) Scan(part base.Span, yield func(base.Timestamp, schema.Row) er
 	return err
 }
 
-// Replaced returns the keys of the versions that the earlier of this instant and another sees, and the
-// later does not. They are in no order. History knows them only if the other instant is ready here too.
-func (r *Reading) Replaced(other base.Timestamp) (keys []base.Key, known bool) {
-	if !slices.Contains(r.in.ready, other) {
+// Written returns, in order, the keys of the span that were written between this instant and another, if they are known.
+func (r *Reading) Written(other base.Timestamp) (keys []base.Key, known bool) {
+	if slices.Contains(r.in.unready, other) {
 		return nil, false
 	}
-	earlier, later := min(r.in.ts, other), max(r.in.ts, other)
-	for _, b := range r.in.buckets {
-		if b.seenAt(earlier) && !b.seenAt(later) {
-			r.scanBucket(b, func(key, _ []byte) { keys = append(keys, base.Key(key)) })
-		}
-	}
-	return keys, true
+	return r.in.written.Between(r.in.ts, other, r.span)
 }
 
 type oldRow struct {

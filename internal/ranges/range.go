@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/written"
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
@@ -34,8 +35,9 @@ type Range struct {
 	claims    map[base.Key]Claim
 	locks     map[base.Key]*lock
 
-	nextSweep base.Time // of claims; only saves work, so it need not agree between replicas
-	save      bool      // the command being applied needs the state saved
+	nextSweep base.Time   // of claims; only saves work, so it need not agree between replicas
+	written   written.Log // likewise
+	save      bool        // the command being applied needs the state saved
 }
 
 // Open restores a range from what [Range.AppendState] wrote.

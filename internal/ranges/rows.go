@@ -98,6 +98,7 @@ func (r *Range) replace(key base.Key, old Version, ts base.Timestamp, row schema
 		panic(fmt.Sprintf("range %d: write at %s under version %s", r.state.Descriptor.ID, ts, old.TS))
 	}
 	r.state.HighestWrite = max(r.state.HighestWrite, ts)
+	r.written.Add(key, old.TS, ts)
 
 	var change base.Totals
 	var now Version

@@ -83,7 +83,7 @@ type rows struct {
 
 func (r rows) Span() base.Span { return r.span }
 
-func (r rows) Replaced(base.Timestamp) ([]base.Key, bool) { return nil, true }
+func (r rows) Written(base.Timestamp) ([]base.Key, bool) { return nil, true }
 
 func (r rows) Scan(part base.Span, yield func(base.Timestamp, schema.Row) error) error {
 	n, c := r.node, r.node.cluster

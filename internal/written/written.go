@@ -1,0 +1,89 @@
+// Package written remembers which keys of a range were written between its last few instants.
+//
+// History cannot say that: it has nothing of inserts, and goes with the earlier pin. A log lives only in memory, and is
+// no part of the replicated state. One that has been lost, or has grown too long, says so, and then exports scan instead.
+package written
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+const (
+	// A log may take so many bytes for each row of its range, but only this part of the rows' own size.
+	// That is the keys of 5 to 10 rows in 100, which is about where scanning becomes the cheaper way.
+	bytesPerRow, partOfRows = 2, 256
+	leastBytes              = 4 << 10
+	// maxGaps bounds the log of a range that is pinned, but seldom written.
+	maxGaps = 256
+)
+
+// Log has the keys that were written after each of some instants. Its zero value knows of none.
+type Log struct {
+	gaps []gap // oldest first, and none is missing in between
+	room int   // in bytes
+	used int
+}
+
+// gap has the writes that are later than an instant, but not than the next.
+type gap struct {
+	after base.Timestamp
+	keys  []byte // each after its length; only ever appended to
+}
+
+// Begin adds an instant, which must be later than every write and instant so far. size is the range's.
+func (l *Log) Begin(ts base.Timestamp, size base.Totals) {
+	l.room = int(max(leastBytes, min(bytesPerRow*size.Rows, size.In[base.NDJSON].Bytes/partOfRows)))
+	l.gaps = append(l.gaps, gap{after: ts})
+	l.trim()
+}
+
+// Add notes a write at ts. replaced is the version that it replaces, or zero.
+func (l *Log) Add(key base.Key, replaced, ts base.Timestamp) {
+	i := len(l.gaps) - 1
+	for i >= 0 && l.gaps[i].after >= ts {
+		i--
+	}
+	if i < 0 || replaced > l.gaps[i].after { // the gap has the key already, so a hot one costs no more than any
+		return
+	}
+	g := &l.gaps[i]
+	l.used -= len(g.keys)
+	g.keys = append(binary.AppendUvarint(g.keys, uint64(len(key))), key...)
+	l.used += len(g.keys)
+	l.trim()
+}
+
+// trim may drop even the last gap. So once instants stop coming, writes empty the log, and then cost nothing.
+func (l *Log) trim() {
+	for l.used > l.room || len(l.gaps) > maxGaps {
+		l.used -= len(l.gaps[0].keys)
+		l.gaps = slices.Delete(l.gaps, 0, 1)
+	}
+}
+
+// Clone returns a copy that may be read while l goes on changing. It shares the keys, and must not be added to.
+func (l *Log) Clone() Log { return Log{gaps: slices.Clone(l.gaps)} }
+
+// Between returns, in order, the keys of a span that were written after the earlier of two instants and not after the later,
+// as far as those writes have been added. It does not know them unless it still has both instants.
+func (l *Log) Between(a, b base.Timestamp, span base.Span) (keys []base.Key, known bool) {
+	find := func(ts base.Timestamp) int { return slices.IndexFunc(l.gaps, func(g gap) bool { return g.after == ts }) }
+	first, end := find(min(a, b)), find(max(a, b))
+	if first < 0 || end < 0 {
+		return nil, false
+	}
+	for _, g := range l.gaps[first:end] {
+		for rest := g.keys; len(rest) > 0; {
+			size, width := binary.Uvarint(rest)
+			key := rest[width:][:size]
+			if rest = rest[width+len(key):]; string(key) >= string(span.Start) && string(key) < string(span.End) {
+				keys = append(keys, base.Key(key))
+			}
+		}
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys), true
+}
