@@ -138,6 +138,17 @@ func TestKeyIsNotSentInPlainTextToLearnedNodes(t *testing.T) {
 	}
 }
 
+func TestPlainHTTPToATLSNodeIsExplained(t *testing.T) {
+	t.Parallel()
+	cluster := fake.New(t, 1)
+	front := httptest.NewTLSServer(cluster.Nodes[0].Config.Handler)
+	defer front.Close()
+	c := cluster.Client(t, client.Config{URLs: []string{"http://" + front.Listener.Addr().String()}})
+	if _, err := c.Exports(t.Context()); err == nil || !strings.Contains(err.Error(), "use https://") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAPausedNodeIsLeft(t *testing.T) {
 	t.Parallel()
 	for name, call := range map[string]func(*client.Client) error{

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -93,12 +94,14 @@ func refusal(n *node, resp *http.Response) *failure {
 		f.retryAfter = time.Duration(seconds) * time.Second
 	}
 	var body struct{ Error *Error }
-	err := json.NewDecoder(io.LimitReader(resp.Body, maxErrorBytes)).Decode(&body)
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes)) // the status says enough without it
 	switch {
-	case err == nil && body.Error != nil && body.Error.Code != "":
+	case json.Unmarshal(text, &body) == nil && body.Error != nil && body.Error.Code != "":
 		f.err, f.code = body.Error, body.Error.Code
 	case f.code != "":
 		f.err = base.Errorf(f.code, "%s answered %s (%s)", n.url, resp.Status, f.code)
+	case bytes.Contains(text, []byte("HTTP request to an HTTPS server")):
+		f.err = fmt.Errorf("%s takes only TLS: use https://", n.url)
 	default:
 		f.err = fmt.Errorf("%s answered %s, and not as a Tidemark node does", n.url, resp.Status)
 	}

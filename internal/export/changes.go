@@ -31,7 +31,7 @@ const lookUpCost = 16
 func (r *renderer) changes(ctx context.Context, old []indexRow) ([]change, error) {
 	switch offer := r.req.Offer; {
 	case offer.Known && len(offer.Written) <= 1+len(old)/lookUpCost:
-		return r.lookUp(offer.Written, old)
+		return r.lookUp(ctx, offer.Written, old)
 	case offer.TS < r.req.TS:
 		return r.survey(ctx, old)
 	}
@@ -39,13 +39,13 @@ func (r *renderer) changes(ctx context.Context, old []indexRow) ([]change, error
 }
 
 // lookUp returns the changes, given their keys.
-func (r *renderer) lookUp(keys []base.Key, old []indexRow) (changes []change, err error) {
+func (r *renderer) lookUp(ctx context.Context, keys []base.Key, old []indexRow) (changes []change, err error) {
 	for _, key := range keys {
 		c := change{key: []byte(key[len(r.prefix):])}
 		c.at, c.drops = slices.BinarySearchFunc(old, c.key, func(row indexRow, key []byte) int { return bytes.Compare(row.key, key) })
 		err := r.rows.Scan(base.Span{Start: key, End: key + "\x00"}, func(_ base.Timestamp, row schema.Row) error {
 			c.row = slices.Clone(row)
-			return nil
+			return r.scanned(ctx, lookUpCost*len(row))
 		})
 		if err != nil {
 			return nil, err
@@ -57,7 +57,7 @@ func (r *renderer) lookUp(keys []base.Key, old []indexRow) (changes []change, er
 
 // survey finds the changes since an earlier instant by reading every row's key and version.
 func (r *renderer) survey(ctx context.Context, old []indexRow) (changes []change, err error) {
-	next, unpaced := 0, 0 // the first of old that the scan has not passed
+	next := 0 // the first of old that the scan has not passed
 	dropNext := func() {
 		changes, next = append(changes, change{key: old[next].key, at: next, drops: true}), next+1
 	}
@@ -76,11 +76,7 @@ func (r *renderer) survey(ctx context.Context, old []indexRow) (changes []change
 		if len(changes) > len(old)/2 {
 			return errAfresh
 		}
-		if unpaced += len(row); unpaced < blockBytes {
-			return nil
-		}
-		defer func() { unpaced = 0 }()
-		return r.pace(ctx, surveying, unpaced)
+		return r.scanned(ctx, len(row))
 	})
 	if err != nil {
 		return nil, err
@@ -88,5 +84,14 @@ func (r *renderer) survey(ctx context.Context, old []indexRow) (changes []change
 	for next < len(old) {
 		dropNext()
 	}
-	return changes, r.pace(ctx, surveying, unpaced)
+	return changes, nil
+}
+
+// scanned paces the search for changes, a block's worth at a time.
+func (r *renderer) scanned(ctx context.Context, bytes int) error {
+	if r.unpaced += bytes; r.unpaced < blockBytes {
+		return nil
+	}
+	bytes, r.unpaced = r.unpaced, 0
+	return r.pace(ctx, surveying, bytes)
 }

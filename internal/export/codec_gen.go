@@ -258,11 +258,19 @@ func (z *job) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Tally.Rows)
+	o, err = z.Tally.Size.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tally", "Size")
 		return
 	}
 	o = msgp.AppendInt64(o, z.Room)
@@ -300,6 +308,40 @@ func (z *offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tally")
+			return
+		}
+		for zb0002 > 0 {
+			z.Tally.Rows, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tally", "Rows")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Tally.Size.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tally", "Size")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Room, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Room")
@@ -316,16 +358,16 @@ func (z *offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Written")
 			return
 		}
-		if cap(z.Written) >= int(zb0002) {
-			z.Written = (z.Written)[:zb0002]
+		if cap(z.Written) >= int(zb0003) {
+			z.Written = (z.Written)[:zb0003]
 		} else {
-			z.Written = make([]base.Key, zb0002)
+			z.Written = make([]base.Key, zb0003)
 		}
 		for za0001 := range z.Written {
 			bts, err = z.Written[za0001].UnmarshalMsg(bts)
@@ -359,7 +401,7 @@ func (z *offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *offer) Msgsize() (s int) {
-	s = 1 + z.TS.Msgsize() + msgp.Int64Size + z.Index.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.TS.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + msgp.Int64Size + z.Index.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Written {
 		s += z.Written[za0001].Msgsize()
 	}

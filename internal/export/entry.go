@@ -20,6 +20,7 @@ const (
 type entry struct {
 	piece pieceID
 	ts    base.Timestamp
+	tally tally
 	holds contents
 	depth int // how many patches its index has
 
@@ -35,12 +36,12 @@ func newEntry(req request, res result, b *buffer, old *entry, at int64) (e *entr
 	index := patch.Stretch{Start: frames.End, End: frames.End + int64(len(b.index))}
 	if old == nil {
 		return &entry{
-			piece: req.piece(), ts: req.TS, holds: res.Holds, layout: patch.Layout{frames}, indexLayout: patch.Layout{index},
+			piece: req.piece(), ts: req.TS, tally: req.Want, holds: res.Holds, layout: patch.Layout{frames}, indexLayout: patch.Layout{index},
 			index: patch.Shape{Base: index.Len(), Total: index.Len(), Sum: crc32.Checksum(b.index, castagnoli)},
 		}, nil
 	}
 	e = &entry{
-		piece: req.piece(), ts: req.TS, holds: plainContents(req.TS, req.Want.Size.Bytes), depth: old.depth,
+		piece: req.piece(), ts: req.TS, tally: req.Want, holds: plainContents(req.TS, req.Want.Size.Bytes), depth: old.depth,
 		indexLayout: slices.Clone(old.indexLayout).Append(index),
 		index:       patch.Shape{Base: old.index.Base, Total: old.index.Total + index.Len(), Sum: crc32.Update(old.index.Sum, castagnoli, b.index)},
 	}

@@ -88,3 +88,17 @@ func TestSharedPieceOutlastsItsPlaceInMemory(t *testing.T) {
 	_ = append(spareFrames.grow(nil, 0), "another"...) // this takes whatever memory has been given up
 	must.Equal(t, "the piece", string(second.frames), "a piece")
 }
+
+func BenchmarkDecodeIndex(b *testing.B) {
+	const rows = 10_000
+	var index []byte
+	for i := range uint64(rows) {
+		index = appendEntry(index, []byte{byte(i >> 8), byte(i)}, base.Size{Bytes: 256, Checksum: i * 400_000})
+	}
+	shape := patch.Shape{Base: int64(len(index)), Total: int64(len(index)), Sum: crc32.Checksum(index, castagnoli)}
+	var memory decodedIndex
+	for b.Loop() {
+		must.Get(memory.decode(index, shape))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/rows, "ns/row")
+}

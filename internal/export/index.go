@@ -62,41 +62,35 @@ func (d *decodedIndex) decode(stack []byte, shape patch.Shape) (_ []indexRow, er
 		return nil, err
 	}
 	d.rows = d.rows[:0]
-	for rest := d.entries; len(rest) > 0; {
-		row, ok := decodeEntry(rest)
-		if !ok {
+	for b := d.entries; len(b) > 0; {
+		keyLen, keyAt := varint(b, 0)
+		if keyLen > uint64(len(b)) {
 			return nil, errBadIndex
 		}
-		d.rows, rest = append(d.rows, row), rest[row.entryLen:]
+		textLen, lowAt := varint(b, keyAt+int(keyLen))
+		high, at := varint(b, lowAt+4)
+		blockLen, end := varint(b, at)
+		if end > len(b) {
+			return nil, errBadIndex
+		}
+		d.rows = append(d.rows, indexRow{})
+		row := &d.rows[len(d.rows)-1]
+		row.key, row.blockLen, row.entryLen = b[keyAt:][:keyLen], int64(blockLen), int64(end)
+		row.size = base.Size{Bytes: int64(textLen), Checksum: high<<32 | uint64(binary.LittleEndian.Uint32(b[lowAt:]))}
+		b = b[end:]
 	}
 	return d.rows, nil
 }
 
-func decodeEntry(b []byte) (row indexRow, ok bool) {
-	keyLen, rest := cutVarint(b)
-	if keyLen >= uint64(len(rest)) {
-		return row, false
+// varint returns the number at an offset, and where it ends. That is past the end of b if the number is cut short.
+// Unlike the standard library's, it is inlined.
+func varint(b []byte, at int) (n uint64, end int) {
+	for shift := uint(0); at < len(b); at, shift = at+1, shift+7 {
+		if n |= uint64(b[at]&0x7f) << (shift & 63); b[at] < 0x80 {
+			break
+		}
 	}
-	row.key = rest[:keyLen]
-	textLen, rest := cutVarint(rest[keyLen:])
-	if len(rest) < 4 {
-		return row, false
-	}
-	low := binary.LittleEndian.Uint32(rest)
-	high, rest := cutVarint(rest[4:])
-	blockLen, rest := cutVarint(rest)
-	row.size = base.Size{Bytes: int64(textLen), Checksum: high<<32 | uint64(low)}
-	row.blockLen, row.entryLen = int64(blockLen), int64(len(b)-len(rest))
-	return row, rest != nil
-}
-
-// cutVarint returns a nil rest if b does not begin with a varint.
-func cutVarint(b []byte) (n uint64, rest []byte) {
-	n, width := binary.Uvarint(b)
-	if width <= 0 {
-		return 0, nil
-	}
-	return n, b[width:]
+	return n, at + 1
 }
 
 // commonPrefix returns what all the keys of a span begin with.

@@ -32,6 +32,7 @@ func (r request) piece() pieceID { return pieceID{r.Format, r.Span} }
 // The zero value offers nothing.
 type offer struct {
 	TS    base.Timestamp
+	Tally tally
 	Room  int64 // if positive, it asks for a patch of at most so many bytes, rather than for blocks
 	Index patch.Shape
 	index []byte `msg:"-"`

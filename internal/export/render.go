@@ -37,6 +37,9 @@ func (s *Service) render(ctx context.Context, req request, b *buffer) (res resul
 		if err != nil {
 			return result{}, err
 		}
+		if offer.Known && len(offer.Written) == 0 {
+			return result{End: req.Span.End, Tally: offer.Tally, Edited: true}, nil
+		}
 	}
 	// A retry reads the store itself, in case the worker is what was wrong.
 	var workerErr error
@@ -81,9 +84,10 @@ type renderer struct {
 	req   request
 	out   *buffer
 
-	rows   Rows
-	prefix base.Key // that the index leaves out of keys
-	key    []byte   // the last row's
+	rows    Rows
+	prefix  base.Key // that the index leaves out of keys
+	key     []byte   // the last row's
+	unpaced int      // bytes that have been searched for changes
 
 	done       tally  // of the rows so far
 	text       []byte // those that have not been compressed
