@@ -239,6 +239,35 @@ func TestDownloadDoesWithoutBadPatches(t *testing.T) {
 	}
 }
 
+func TestDownloadResumesOnlyTheSameStack(t *testing.T) {
+	t.Parallel()
+	for name, second := range map[string]string{"the same": "\x00", "another": "\x00\x00", "none": ""} { // patches without edits
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDownload(t, 1, 5000)
+			var requests atomic.Int32
+			d.onDownloads(func(_ int, w http.ResponseWriter, r *http.Request, _ http.HandlerFunc) {
+				patches := second
+				if requests.Add(1) == 1 {
+					patches, w = "\x00", fake.CutAfter(w, 1000)
+				}
+				stack := append(bytes.Clone(d.want), patches...)
+				shape := patch.Shape{Base: d.export.Bytes, Total: int64(len(stack))}
+				if shape.Patched() {
+					w.Header().Set(patch.ShapeHeader, shape.String())
+				}
+				if has, _ := patch.ParseProgress(r.Header.Get(patch.AcceptHeader)); has.Of == shape {
+					stack = stack[has.Bytes:]
+				}
+				_, _ = w.Write(stack)
+			})
+			if d.mustRun(client.DownloadOptions{}); requests.Load() != 2 {
+				t.Errorf("it took %d requests", requests.Load())
+			}
+		})
+	}
+}
+
 func TestDownloadReportsExpiry(t *testing.T) {
 	t.Parallel()
 	d := newDownload(t, 30, 1000)

@@ -282,7 +282,7 @@ paths:
     get:
       operationId: download
       summary: Get an export's bytes. HEAD gives the headers without a scan.
-      security: []
+      security: [{}, {key: []}]
       parameters:
         - {$ref: "#/components/parameters/Offset"}
         - {name: resume, in: query, description: A token in place of offset., schema: {type: string}}
@@ -291,6 +291,10 @@ paths:
         - {name: Range, in: header, schema: {type: string}}
         - {name: If-Range, in: header, schema: {type: string}}
         - {name: If-Match, in: header, schema: {type: string}}
+        - name: Tidemark-Accept-Patches
+          in: header
+          description: With zstd and the owner's key, lets one whole piece come as a stack of patches. It is 0, or N/BASE-TOTAL-TAG to resume one.
+          schema: {type: string, pattern: "^(0|[0-9]+/[0-9]+-[0-9]+-[0-9a-f]{8})$"}
       responses:
         "200": {$ref: "#/components/responses/Bytes"}
         "206": {$ref: "#/components/responses/Bytes"}
@@ -443,6 +447,7 @@ components:
         Accept-Ranges: {required: true, schema: {type: string, enum: [bytes]}}
         Content-Disposition: {required: true, schema: {type: string}}
         Tidemark-Checksum: {required: true, description: Of the whole file., schema: {$ref: "#/components/schemas/Checksum"}}
+        Tidemark-Patched: {description: "BASE-TOTAL-TAG. The body is a stack of patches, as http.md describes.", schema: {type: string}}
         Tidemark-Resume-Token: {description: On a page that is not the last., schema: {type: string}}
         Tidemark-Complete: {description: On the last page., schema: {type: boolean}}
       content:

@@ -219,6 +219,60 @@ func TestLaterInstantIsNoBaseForASurvey(t *testing.T) {
 	must.Equal(t, "mismatches", l.counted("mismatches"), 0)
 }
 
+func TestNoKeyIsShownAnInstantBeforeItsTimeOnTheWayToAnother(t *testing.T) {
+	t.Parallel()
+	l := newLiveTable(t, narrowRows(500))
+	next := func() pinned {
+		l.put(l.ledger.Row(100, uint32(l.now)))
+		return l.pin(nil)
+	}
+	senior, first := l.newPartner(), next()
+	junior, second, third := l.newPartner(), next(), next()
+	for _, at := range []pinned{third, first, second} { // each is patched onto the one before
+		senior.check(at, base.CSV)
+	}
+	junior.check(second, base.CSV)
+	must.Equal(t, "the other instants that it was shown", junior.takeShown(), l.hashPieces(third.ts, base.CSV, l.want(third, base.CSV)))
+}
+
+// A replica that lags may not have all the writes of an instant that another has already rendered.
+func TestWritesUpToAnInstantAreUnknownUntilItIsReady(t *testing.T) {
+	t.Parallel()
+	l := newLiveTable(t, narrowRows(100))
+	early := l.pin(nil)
+	check := func(wantKnown bool) {
+		must.Do(l.nodes[0].Scan(early.ts, base.TableSpan(liveTableID), func(rows export.Rows) error {
+			_, known := rows.Written(early.ts + 1)
+			must.Equal(t, "known", known, wantKnown)
+			return nil
+		}))
+	}
+	l.pin(func() { check(false) })
+	check(true)
+}
+
+func TestStackThatIsLostOnTheWayIsBrokenOff(t *testing.T) {
+	t.Parallel()
+	o := narrowRows(3000)
+	o.workers = true
+	l := newLiveTable(t, o)
+	p := l.newPartner()
+	p.check(l.pin(nil), base.NDJSON)
+	l.put(l.ledger.Row(100, 1))
+	at := l.pin(nil)
+	p.check(at, base.NDJSON)
+	for _, n := range l.nodes {
+		for _, name := range n.cacheFiles() {
+			content := must.Get(os.ReadFile(name))
+			content[len(content)*3/4] ^= 1
+			must.Do(os.WriteFile(name, content, 0o600))
+		}
+		n.service.CoolCache()
+	}
+	p.check(at, base.NDJSON) // its link checks every stack that ends cleanly
+	must.Equal(t, "the worker's failures", l.counted("worker_fallbacks"), 1)
+}
+
 func TestRenderingIsKeptForAPartnerThatIsBehind(t *testing.T) {
 	t.Parallel()
 	l := newLiveTable(t, narrowRows(1000))

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing/iotest"
@@ -97,7 +98,11 @@ func (p *partner) RoundTrip(req *http.Request) (*http.Response, error) {
 		if shape := must.Get(patch.ParseShape(announced)); must.Get(patch.ParseProgress(req.Header.Get(patch.AcceptHeader))).Of == shape {
 			p.resumed++
 		} else {
-			p.unstack(must.Get(decoder.DecodeAll(body, nil)), shape.Base)
+			stack, pieceLen := must.Get(decoder.DecodeAll(body, nil)), must.Get(strconv.Atoi(req.URL.Query().Get("length")))
+			if int64(len(stack)) != shape.Total || len(stack) > pieceLen+pieceLen/4 {
+				p.table.t.Errorf("a piece of %d bytes came as a stack of %d, with the shape %v", pieceLen, len(stack), shape)
+			}
+			p.unstack(stack, shape.Base)
 		}
 	}
 	if p.drops != nil && p.drops.IntN(3) == 0 {
