@@ -271,6 +271,7 @@ func TestStackThatIsLostOnTheWayIsBrokenOff(t *testing.T) {
 	}
 	p.check(at, base.NDJSON) // its link checks every stack that ends cleanly
 	must.Equal(t, "the worker's failures", l.counted("worker_fallbacks"), 1)
+	must.Equal(t, "the times that the node found the piece cached", l.counted("cache_hits"), 3) // the worker's, its own, and the retry's
 }
 
 func TestRenderingIsKeptForAPartnerThatIsBehind(t *testing.T) {

@@ -70,7 +70,9 @@ func (l *Log) Clone() Log { return Log{gaps: slices.Clone(l.gaps)} }
 // Between returns, in order, the keys of a span that were written after the earlier of two instants and not after the later,
 // as far as those writes have been added. It does not know them unless it still has both instants.
 func (l *Log) Between(a, b base.Timestamp, span base.Span) (keys []base.Key, known bool) {
-	find := func(ts base.Timestamp) int { return slices.IndexFunc(l.gaps, func(g gap) bool { return g.after == ts }) }
+	find := func(ts base.Timestamp) int {
+		return slices.IndexFunc(l.gaps, func(g gap) bool { return g.after == ts })
+	}
 	first, end := find(min(a, b)), find(max(a, b))
 	if first < 0 || end < 0 {
 		return nil, false
