@@ -36,7 +36,11 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// string "Map"
 	o = append(o, 0xa3, 0x4d, 0x61, 0x70)
-	o = msgp.AppendUint64(o, z.Map)
+	o, err = z.Map.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Map")
+		return
+	}
 	// string "Ranges"
 	o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -131,7 +135,7 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Map":
-			z.Map, bts, err = msgp.ReadUint64Bytes(bts)
+			bts, err = z.Map.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Map")
 				return
@@ -258,7 +262,7 @@ func (z *Briefing) Msgsize() (s int) {
 	} else {
 		s += z.Catalog.Msgsize()
 	}
-	s += 4 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
+	s += 4 + z.Map.Msgsize() + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Ranges {
 		s += z.Ranges[za0001].Msgsize()
 	}
@@ -315,10 +319,18 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		// string "Catalog"
 		o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x61, 0x6c, 0x6f, 0x67)
-		o = msgp.AppendUint64(o, z.Catalog)
+		o, err = z.Catalog.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Catalog")
+			return
+		}
 		// string "Map"
 		o = append(o, 0xa3, 0x4d, 0x61, 0x70)
-		o = msgp.AppendUint64(o, z.Map)
+		o, err = z.Map.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Map")
+			return
+		}
 		// string "Load"
 		o = append(o, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
 		o, err = z.Load.MarshalMsg(o)
@@ -396,13 +408,13 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Catalog":
-			z.Catalog, bts, err = msgp.ReadUint64Bytes(bts)
+			bts, err = z.Catalog.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Catalog")
 				return
 			}
 		case "Map":
-			z.Map, bts, err = msgp.ReadUint64Bytes(bts)
+			bts, err = z.Map.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Map")
 				return
@@ -463,7 +475,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 4 + msgp.Uint64Size + 6 + z.Clock.Msgsize() + 8 + msgp.Uint64Size + 4 + msgp.Uint64Size + 5 + z.Load.Msgsize() + 7
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 4 + msgp.Uint64Size + 6 + z.Clock.Msgsize() + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 5 + z.Load.Msgsize() + 7
 	if z.Survey == nil {
 		s += msgp.NilSize
 	} else {

@@ -28,7 +28,7 @@ const (
 // nodeReport is the latest word from a node. The zero value is one that was down when the term began.
 type nodeReport struct {
 	heard   time.Time
-	catalog uint64
+	catalog meta.CatalogVersion
 	load    meta.Load
 	survey  Survey
 }
@@ -176,7 +176,7 @@ func (l *Leader) poke() {
 
 // awaitNodes returns once every node has the present catalog, or has stopped serving for want of it.
 func (l *Leader) awaitNodes(ctx context.Context) error {
-	var version uint64
+	var version meta.CatalogVersion
 	l.inspect(func(m *meta.Machine) { version = m.Catalog.Version })
 	members, deadline := l.members(), time.Now().Add(ViewTime)
 	behind := func(n meta.Node) bool {

@@ -1,7 +1,7 @@
 // Package control is what the meta group's leader does, and how other nodes ask it to.
 //
-// The leader issues timestamps, pins instants, ends exports and moves replicas. All that it
-// keeps in memory can be lost: it comes from heartbeats, and the next leader gathers it again.
+// The leader issues timestamps, pins instants, ends exports, purges tables and moves replicas.
+// All that it keeps in memory can be lost: it comes from heartbeats, and the next leader gathers it again.
 package control
 
 import (

@@ -102,7 +102,7 @@ func (p *pinner) add(w *wish) bool {
 }
 
 // due returns the tables of the oldest request, and how much longer to wait for others like it.
-func (p *pinner) due() (tables []base.TableID, wait time.Duration) {
+func (p *pinner) due() (tables []base.TableID, left time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.waiting) == 0 {
@@ -128,15 +128,15 @@ func (p *pinner) take(tables []base.TableID) (taken []*wish) {
 
 func (l *Leader) pinLoop() {
 	for l.ctx.Err() == nil {
-		tables, wait := l.pinner.due()
-		if wait <= 0 {
+		tables, left := l.pinner.due()
+		if left <= 0 {
 			l.pinFor(tables)
 			continue
 		}
 		select {
 		case <-l.ctx.Done():
 		case <-l.pinner.wake:
-		case <-time.After(wait):
+		case <-time.After(left):
 		}
 	}
 }
@@ -154,13 +154,8 @@ func (l *Leader) pinFor(tables []base.TableID) {
 		results, err = l.complete(ctx, ts, tables, wishes)
 	}
 	if err != nil {
-		for { // abandon the pin; if the term ends first, the requests go to the next leader
-			if _, lost := l.propose(l.ctx, &meta.Command{RaiseCeiling: true}); lost == nil {
-				break
-			}
-			if wait.For(l.ctx, searchPause) != nil {
-				return
-			}
+		if !l.abandonPin() {
+			return // the requests go to the next leader
 		}
 		l.Logger.Warn("could not pin an instant", "error", err)
 		refusal := base.AsError(err)
@@ -171,6 +166,18 @@ func (l *Leader) pinFor(tables []base.TableID) {
 	}
 	for i, w := range wishes {
 		w.answer <- results[i]
+	}
+}
+
+// abandonPin reports false if the term ends first.
+func (l *Leader) abandonPin() bool {
+	for {
+		if _, err := l.propose(l.ctx, &meta.Command{RaiseCeiling: true}); err == nil {
+			return true
+		}
+		if wait.For(l.ctx, searchPause) != nil {
+			return false
+		}
 	}
 }
 

@@ -49,7 +49,8 @@ type Heartbeat struct {
 	Clock   base.Time // its own reckoning, which carries the cluster's time over a failover
 
 	// The versions that it has.
-	Catalog, Map uint64
+	Catalog meta.CatalogVersion
+	Map     meta.MapVersion
 
 	Load     meta.Load
 	Survey   *Survey `msg:",omitempty"` // now and then
@@ -85,10 +86,10 @@ type Briefing struct {
 	// Clock is zero until a new leader has worked out the time.
 	Clock   base.Time
 	Catalog *meta.Catalog // nil if the node has the latest
-	Map     uint64
+	Map     meta.MapVersion
 	Ranges  []meta.Range // the meta group, and the entries that are news to the node
 	Down    []base.NodeID
-	Full    []base.NodeID
+	Full    []base.NodeID // too short of disk to take writes
 	Marks   []Mark
 }
 

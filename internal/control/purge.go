@@ -41,13 +41,14 @@ func (p *purger) round() {
 	}
 }
 
-// close reports whether all of a table's ranges are finished, and otherwise asks those that are not.
+// close asks those of a table's ranges that are not finished, and reports whether all now are.
 func (p *purger) close(ranges meta.RangeMap, finished map[base.Span]bool) bool {
 	var open []base.Span
 	hopeful := p.mayAnswer()
 	for _, r := range ranges {
-		if d := r.Descriptor; !finished[d.Span] && hasMajority(d, hopeful) {
-			open = append(open, d.Span)
+		// A range whose majority is gone for good has lost its decisions along with its rows.
+		if voters, left := countVoters(r.Descriptor, hopeful); left > voters/2 && !finished[r.Descriptor.Span] {
+			open = append(open, r.Descriptor.Span)
 		}
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, closeTime)
@@ -65,17 +66,4 @@ func (l *Leader) mayAnswer() map[base.NodeID]bool {
 		nodes[n.ID] = n.Staying() || l.up(n)
 	}
 	return nodes
-}
-
-func hasMajority(d base.Descriptor, among map[base.NodeID]bool) bool {
-	voters, present := 0, 0
-	for _, r := range d.Replicas {
-		if r.Learner {
-			continue
-		}
-		if voters++; among[r.ID.Node()] {
-			present++
-		}
-	}
-	return present > voters/2
 }

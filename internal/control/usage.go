@@ -18,15 +18,10 @@ func (l *Leader) usage() *meta.Usage {
 		up[n.ID] = l.up(n)
 	}
 	for _, r := range s.ranges {
-		working := 0
 		for _, member := range r.Descriptor.Replicas {
-			if replicas[member.ID.Node()]++; up[member.ID.Node()] && !member.Learner {
-				working++
-			}
+			replicas[member.ID.Node()]++
 		}
-		leaders[r.Leader]++
-		report := l.ranges[r.Descriptor.ID]
-		if r.Remnant || report == nil || time.Since(report.heard) > 2*downAfter || min(working, report.caughtUp) < s.want(r) {
+		if leaders[r.Leader]++; l.soundReplicas(r, up) < s.want(r) {
 			u.UnderReplicated++
 		}
 	}
@@ -34,17 +29,10 @@ func (l *Leader) usage() *meta.Usage {
 		if n.Lost {
 			continue // its address belongs to its successor
 		}
-		node := meta.NodeUsage{ID: n.ID, URL: n.URL, State: meta.Down, Replicas: replicas[n.ID], Leaders: leaders[n.ID], Oracle: n.ID == l.Host.Node}
-		if r := l.nodes[n.ID]; r != nil && up[n.ID] {
-			node.Load = r.load
-			u.HistoryBytes += r.load.HistoryBytes
-			u.CacheBytes += r.load.CacheBytes
-		}
-		if up[n.ID] && n.Draining {
-			node.State = meta.Draining
-		} else if up[n.ID] {
-			node.State = meta.Up
-		}
+		node := l.describe(n)
+		node.Replicas, node.Leaders = replicas[n.ID], leaders[n.ID]
+		u.HistoryBytes += node.Load.HistoryBytes
+		u.CacheBytes += node.Load.CacheBytes
 		u.Nodes = append(u.Nodes, node)
 	}
 	held := l.heldBytes()
@@ -53,4 +41,42 @@ func (l *Leader) usage() *meta.Usage {
 		u.Exports = append(u.Exports, meta.ExportUsage{ID: e.ID, HeldBytes: held[e.ID], SentBytes: r.sent, Rate: r.rate})
 	}
 	return u
+}
+
+// soundReplicas counts a range's voters that are known to be up and caught up. The caller holds l.mu.
+func (l *Leader) soundReplicas(r meta.Range, up map[base.NodeID]bool) int {
+	report := l.ranges[r.Descriptor.ID]
+	if r.Remnant || report == nil || time.Since(report.heard) > 2*downAfter {
+		return 0
+	}
+	_, working := countVoters(r.Descriptor, up)
+	return min(working, report.caughtUp)
+}
+
+// countVoters returns how many voters a range has, and how many of those are on some nodes.
+func countVoters(d base.Descriptor, nodes map[base.NodeID]bool) (all, among int) {
+	for _, r := range d.Replicas {
+		if r.Learner {
+			continue
+		}
+		if all++; nodes[r.ID.Node()] {
+			among++
+		}
+	}
+	return all, among
+}
+
+// describe returns a member's state and load. The caller holds l.mu.
+func (l *Leader) describe(n meta.Node) meta.NodeUsage {
+	node := meta.NodeUsage{ID: n.ID, URL: n.URL, State: meta.Down, Oracle: n.ID == l.Host.Node}
+	if !l.up(n) {
+		return node
+	}
+	if node.State = meta.Up; n.Draining {
+		node.State = meta.Draining
+	}
+	if r := l.nodes[n.ID]; r != nil {
+		node.Load = r.load
+	}
+	return node
 }

@@ -19,7 +19,7 @@ func (e entitlement) covers(ts base.Timestamp) bool { return e != 0 && ts >= bas
 // may export the table at all, which never changes. A node that starts late or misses a view only errs on the safe side.
 type entitlements struct {
 	mu      sync.Mutex
-	version uint64
+	version meta.CatalogVersion
 	keys    map[meta.KeyID]entitlement
 }
 

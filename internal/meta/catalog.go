@@ -7,10 +7,13 @@ import (
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
+// CatalogVersion rises with every change to the catalog.
+type CatalogVersion uint64
+
 // Catalog is what every node keeps a copy of: all of the meta group's state except
 // the range map and the pins' sections. A node's copy is never changed, only replaced.
 type Catalog struct {
-	Version  uint64         // rises with every change
+	Version  CatalogVersion
 	Ceiling  base.Timestamp // no timestamp this high has been issued
 	Replicas int            // how many replicas each range should have
 
@@ -24,7 +27,7 @@ type Catalog struct {
 	Keys      []Key
 	Pins      []Pin      // oldest first
 	Snapshots []Snapshot // the live ones
-	Exports   []Export   // the active ones, and the last few that ended
+	Exports   []Export   // the active ones, and the last few to end
 }
 
 // Node is a member of the cluster.
@@ -129,66 +132,5 @@ type ExportSpec struct {
 	Lease    time.Duration
 	Idle     time.Duration
 	Budget   int64
-	Repeat   string // optional: a request with the same owner and Repeat gets the same export
-}
-
-// Usage is what the meta leader has gathered from the nodes' last reports.
-type Usage struct {
-	Now             base.Time
-	Nodes           []NodeUsage
-	Exports         []ExportUsage // the active ones
-	Ranges          int
-	UnderReplicated int
-	Pins            int
-	HistoryBytes    int64
-	CacheBytes      int64
-}
-
-// NodeState says whether a node is working.
-type NodeState string
-
-// The states of a node.
-const (
-	Up       NodeState = "up"
-	Down     NodeState = "down"
-	Draining NodeState = "draining"
-)
-
-// NodeUsage describes one node.
-type NodeUsage struct {
-	ID       base.NodeID
-	URL      string
-	State    NodeState
-	Replicas int
-	Leaders  int
-	Oracle   bool // it leads the meta group
-	Load     Load
-}
-
-// Load is what a node says of itself in each heartbeat.
-type Load struct {
-	HistoryBytes int64
-	CacheBytes   int64
-	DiskBytes    int64
-	DiskFree     int64
-	DiskFilling  int64         // bytes a second that go into the store, before compression
-	CPU          time.Duration // used since the process started
-	ReadP99      time.Duration // of point reads, over the last few seconds
-	BaselineP99  time.Duration // the same, when no export was running
-	ExportRate   int64         // wire bytes a second
-	Crowded      bool          // live traffic leaves no room for exports
-}
-
-// ExportUsage describes one active export.
-type ExportUsage struct {
-	ID        ExportID
-	HeldBytes int64
-	SentBytes int64 // uncompressed, repeats included, since this meta leader was elected
-	Rate      int64 // of SentBytes, a second
-}
-
-// Activity says that a client asked for or took bytes of an export, or is waiting for the server.
-type Activity struct {
-	Export    ExportID
-	SentBytes int64 // since the last report
+	Repeat   string // optional: the same request with the same Repeat gets the same ID
 }

@@ -78,7 +78,7 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 13
 	// string "Version"
 	o = append(o, 0x8d, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Ceiling"
 	o = append(o, 0xa7, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
 	o, err = z.Ceiling.MarshalMsg(o)
@@ -214,10 +214,14 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "Version":
-			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Version")
-				return
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Version")
+					return
+				}
+				z.Version = CatalogVersion(zb0002)
 			}
 		case "Ceiling":
 			bts, err = z.Ceiling.UnmarshalMsg(bts)
@@ -250,16 +254,16 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Nodes":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nodes")
 				return
 			}
-			if cap(z.Nodes) >= int(zb0002) {
-				z.Nodes = (z.Nodes)[:zb0002]
+			if cap(z.Nodes) >= int(zb0003) {
+				z.Nodes = (z.Nodes)[:zb0003]
 			} else {
-				z.Nodes = make([]Node, zb0002)
+				z.Nodes = make([]Node, zb0003)
 			}
 			for za0001 := range z.Nodes {
 				bts, err = z.Nodes[za0001].UnmarshalMsg(bts)
@@ -269,26 +273,26 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Tables":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tables")
 				return
 			}
-			if cap(z.Tables) >= int(zb0003) {
-				z.Tables = (z.Tables)[:zb0003]
+			if cap(z.Tables) >= int(zb0004) {
+				z.Tables = (z.Tables)[:zb0004]
 			} else {
-				z.Tables = make([]Table, zb0003)
+				z.Tables = make([]Table, zb0004)
 			}
 			for za0002 := range z.Tables {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Tables", za0002)
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Tables", za0002)
@@ -317,26 +321,26 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Closing":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Closing")
 				return
 			}
-			if cap(z.Closing) >= int(zb0005) {
-				z.Closing = (z.Closing)[:zb0005]
+			if cap(z.Closing) >= int(zb0006) {
+				z.Closing = (z.Closing)[:zb0006]
 			} else {
-				z.Closing = make([]Table, zb0005)
+				z.Closing = make([]Table, zb0006)
 			}
 			for za0003 := range z.Closing {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Closing", za0003)
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Closing", za0003)
@@ -365,16 +369,16 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Keys":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Keys")
 				return
 			}
-			if cap(z.Keys) >= int(zb0007) {
-				z.Keys = (z.Keys)[:zb0007]
+			if cap(z.Keys) >= int(zb0008) {
+				z.Keys = (z.Keys)[:zb0008]
 			} else {
-				z.Keys = make([]Key, zb0007)
+				z.Keys = make([]Key, zb0008)
 			}
 			for za0004 := range z.Keys {
 				bts, err = z.Keys[za0004].UnmarshalMsg(bts)
@@ -384,16 +388,16 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Pins":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pins")
 				return
 			}
-			if cap(z.Pins) >= int(zb0008) {
-				z.Pins = (z.Pins)[:zb0008]
+			if cap(z.Pins) >= int(zb0009) {
+				z.Pins = (z.Pins)[:zb0009]
 			} else {
-				z.Pins = make([]Pin, zb0008)
+				z.Pins = make([]Pin, zb0009)
 			}
 			for za0005 := range z.Pins {
 				bts, err = z.Pins[za0005].UnmarshalMsg(bts)
@@ -403,16 +407,16 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Snapshots":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Snapshots")
 				return
 			}
-			if cap(z.Snapshots) >= int(zb0009) {
-				z.Snapshots = (z.Snapshots)[:zb0009]
+			if cap(z.Snapshots) >= int(zb0010) {
+				z.Snapshots = (z.Snapshots)[:zb0010]
 			} else {
-				z.Snapshots = make([]Snapshot, zb0009)
+				z.Snapshots = make([]Snapshot, zb0010)
 			}
 			for za0006 := range z.Snapshots {
 				bts, err = z.Snapshots[za0006].UnmarshalMsg(bts)
@@ -422,16 +426,16 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Exports":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Exports")
 				return
 			}
-			if cap(z.Exports) >= int(zb0010) {
-				z.Exports = (z.Exports)[:zb0010]
+			if cap(z.Exports) >= int(zb0011) {
+				z.Exports = (z.Exports)[:zb0011]
 			} else {
-				z.Exports = make([]Export, zb0010)
+				z.Exports = make([]Export, zb0011)
 			}
 			for za0007 := range z.Exports {
 				bts, err = z.Exports[za0007].UnmarshalMsg(bts)
@@ -482,6 +486,34 @@ func (z *Catalog) Msgsize() (s int) {
 	for za0007 := range z.Exports {
 		s += z.Exports[za0007].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CatalogVersion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CatalogVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = CatalogVersion(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CatalogVersion) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 
@@ -2404,6 +2436,34 @@ func (z *Load) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z MapVersion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MapVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = MapVersion(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z MapVersion) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 6
@@ -2897,7 +2957,7 @@ func (z *Range) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Term)
-	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendBool(o, z.Remnant)
 	return
 }
@@ -2935,10 +2995,14 @@ func (z *Range) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = MapVersion(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -3589,7 +3653,7 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// string "MapVersion"
 	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.MapVersion)
+	o = msgp.AppendUint64(o, uint64(z.MapVersion))
 	// string "LastNode"
 	o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.LastNode.MarshalMsg(o)
@@ -3659,10 +3723,14 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "MapVersion":
-			z.MapVersion, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "MapVersion")
-				return
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MapVersion")
+					return
+				}
+				z.MapVersion = MapVersion(zb0003)
 			}
 		case "LastNode":
 			bts, err = z.LastNode.UnmarshalMsg(bts)
@@ -3672,13 +3740,13 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "LastKey":
 			{
-				var zb0003 uint64
-				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LastKey")
 					return
 				}
-				z.LastKey = KeyID(zb0003)
+				z.LastKey = KeyID(zb0004)
 			}
 		default:
 			bts, err = msgp.Skip(bts)

@@ -31,7 +31,7 @@ type State struct {
 	Now        base.Time
 	Catalog    Catalog
 	Ranges     RangeMap
-	MapVersion uint64
+	MapVersion MapVersion
 	LastNode   base.NodeID
 	LastKey    KeyID
 }

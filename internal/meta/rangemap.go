@@ -9,12 +9,15 @@ import (
 
 //msgp:vartuple Range
 
+// MapVersion rises with every change to the range map.
+type MapVersion uint64
+
 // Range is an entry of the range map.
 type Range struct {
 	Descriptor base.Descriptor
 	Leader     base.NodeID // zero if unknown
 	Term       uint64      // in which Leader was elected
-	Version    uint64      // of the map, when this entry last changed
+	Version    MapVersion  // of the map, when this entry last changed
 	// Remnant marks what is left of an entry after part of it was replaced. The range has
 	// split, and this half has not been heard of yet; its replicas are still a good guess.
 	Remnant bool
@@ -53,11 +56,11 @@ func (m RangeMap) Overlapping(span base.Span) RangeMap {
 
 // Since returns the entries that changed after one version of the map and up to another, in key order.
 // If more than page changed, it stops short, at the first version that makes a full page.
-func (m RangeMap) Since(after, upTo uint64, page int) (news []Range, reached uint64) {
+func (m RangeMap) Since(after, upTo MapVersion, page int) (news []Range, reached MapVersion) {
 	if after >= upTo {
 		return nil, upTo
 	}
-	var versions []uint64
+	var versions []MapVersion
 	for i := range m {
 		if m[i].Version > after {
 			versions = append(versions, m[i].Version)

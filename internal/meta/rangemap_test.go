@@ -67,7 +67,7 @@ func TestACopyCatchesUpPageByPageWhileTheMapChanges(t *testing.T) {
 	const page, mostPerVersion = 4, 3
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		truth, version := RangeMap{entry(2, "a", "z", 1)}, uint64(1)
+		truth, version := RangeMap{entry(2, "a", "z", 1)}, MapVersion(1)
 		truth[0].Version = version
 		split := func() { // the halves come in one version, or the left one in the next
 			version++
@@ -78,7 +78,7 @@ func TestACopyCatchesUpPageByPageWhileTheMapChanges(t *testing.T) {
 			right := left
 			right.Descriptor.ID, right.Descriptor.Span.Start, left.Descriptor.Span.End = base.RangeID(version+1), at, at
 			if truth.Update(right); left.Descriptor.Span.Start != at {
-				version += random.Uint64N(2)
+				version += MapVersion(random.Uint64N(2))
 				left.Version = version
 				truth.Update(left)
 			}
@@ -88,7 +88,7 @@ func TestACopyCatchesUpPageByPageWhileTheMapChanges(t *testing.T) {
 		}
 
 		var copied RangeMap
-		for seen, more := uint64(0), true; more; {
+		for seen, more := MapVersion(0), true; more; {
 			if random.IntN(3) == 0 {
 				split()
 			}

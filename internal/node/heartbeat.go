@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,7 +12,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/control"
 	"github.com/quarrytide/tidemark/internal/meta"
-	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -22,60 +19,7 @@ const (
 	// heartbeatsPerSecond is about what the meta leader gets from a cluster large enough to slow down.
 	heartbeatsPerSecond = 400
 	heartbeatTime       = time.Second
-	refreshTime         = 3 * time.Second
 )
-
-// briefing is what the meta leader last told this node.
-type briefing struct {
-	view    atomic.Pointer[meta.View]
-	goodTo  atomic.Int64                  // the uptime until which the view may be acted on
-	full    atomic.Pointer[[]base.NodeID] // nodes with no disk left
-	wanted  chan struct{}                 // has a token if a heartbeat should go now
-	mapSeen uint64                        // the version of the range map; the heartbeat loop's own
-
-	mu   sync.Mutex
-	next chan struct{} // closed when a heartbeat that has yet to be sent is answered
-}
-
-func (b *briefing) init() {
-	b.wanted, b.next = make(chan struct{}, 1), make(chan struct{})
-	b.full.Store(new([]base.NodeID))
-}
-
-func (b *briefing) request() {
-	wait.Signal(b.wanted)
-}
-
-var errCutOff = base.Errorf(base.Unavailable, "the node has not heard from the meta group lately")
-
-// View implements [api.Cluster].
-func (n *Node) View() (*meta.View, error) {
-	if int64(uptime()) < n.briefing.goodTo.Load() {
-		return n.briefing.view.Load(), nil
-	}
-	if n.member.Load() == nil {
-		return nil, errStarting
-	}
-	return nil, errCutOff
-}
-
-// Refresh implements [api.Cluster].
-func (n *Node) Refresh(ctx context.Context) (*meta.View, error) {
-	if n.member.Load() == nil {
-		return nil, errStarting
-	}
-	n.briefing.mu.Lock()
-	answered := n.briefing.next
-	n.briefing.mu.Unlock()
-	n.briefing.request()
-	select {
-	case <-answered:
-		return n.View()
-	case <-ctx.Done():
-	case <-time.After(refreshTime):
-	}
-	return nil, errCutOff
-}
 
 func (n *Node) heartbeatLoop(m *member) {
 	b := &n.briefing
@@ -96,7 +40,7 @@ func (n *Node) heartbeatLoop(m *member) {
 		}
 		close(answered)
 
-		// Unknown keys and names each ask for a heartbeat, so keep those apart.
+		// Any request with an unknown key or table asks for a heartbeat, so a flood of them must not set the pace.
 		time.Sleep(2 * time.Millisecond)
 		select {
 		case <-b.wanted:
@@ -109,7 +53,7 @@ func (n *Node) heartbeatLoop(m *member) {
 func (n *Node) heartbeat(m *member, activity []meta.Activity) (heard, current bool) {
 	id, sent := n.folder.id(), uptime()
 	hb := &control.Heartbeat{
-		Cluster: id.Cluster, Node: id.Node, Seq: m.host.Log.Seq(), Clock: n.clock.now(), Map: n.briefing.mapSeen,
+		Cluster: id.Cluster, Node: id.Node, Seq: m.host.Log.Seq(), Clock: n.clock.now(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
 		Load: n.load(m), Survey: m.keeper.survey.Swap(nil), Activity: activity,
 	}
 	old := n.briefing.view.Load()
@@ -152,7 +96,7 @@ func (n *Node) absorb(m *member, b *control.Briefing) {
 		m.host.Log.Witness(mark.Node, mark.Seq)
 	}
 	n.ranges.Update(b.Ranges...)
-	n.briefing.mapSeen = b.Map
+	n.briefing.mapSeen.Store(uint64(b.Map))
 	if b.Catalog == nil {
 		return
 	}
@@ -162,11 +106,16 @@ func (n *Node) absorb(m *member, b *control.Briefing) {
 	if old != nil {
 		n.logEndings(old, view)
 	}
-	if old == nil || old.LastTable != view.LastTable || len(old.Tables) != len(view.Tables) || len(old.Closing) != len(view.Closing) {
+	if old == nil || !sameTables(old, view) {
 		n.ranges.Prune(b.Catalog)
 		n.briefing.request() // the leader waits to hear that every node knows
 		m.keeper.nudge()
 	}
+}
+
+// sameTables relies on a table going only one way: created, closing, purged.
+func sameTables(a, b *meta.View) bool {
+	return a.LastTable == b.LastTable && len(a.Tables) == len(b.Tables) && len(a.Closing) == len(b.Closing)
 }
 
 // leave handles the news that this store is no longer a member. It does not return.

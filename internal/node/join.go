@@ -81,7 +81,7 @@ func (n *Node) found(f founding) error {
 }
 
 // bootstrapMeta creates the meta group, if this store founded the cluster and has yet to.
-func (n *Node) bootstrapMeta(s *member) error {
+func (n *Node) bootstrapMeta(m *member) error {
 	genesis := n.folder.id().Genesis
 	if genesis == nil {
 		return nil
@@ -90,7 +90,7 @@ func (n *Node) bootstrapMeta(s *member) error {
 	if _, err := state.UnmarshalMsg(genesis); err != nil {
 		return err
 	}
-	s.host.Bootstrap(state.Descriptor, genesis)
+	m.host.Bootstrap(state.Descriptor, genesis)
 	return n.folder.update(func(id *identity) { id.Genesis = nil })
 }
 

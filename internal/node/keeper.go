@@ -20,17 +20,11 @@ import (
 const (
 	keepEvery   = 200 * time.Millisecond
 	surveyEvery = 500 * time.Millisecond
-	choreTime   = 5 * time.Second
+	// thoroughEvery is how often a round looks at replicas to which nothing seems to have happened.
+	thoroughEvery = time.Second
+	choreTime     = 5 * time.Second
 	// hurriesPerSecond bounds the early heartbeats of all nodes together, for when all have news at once.
 	hurriesPerSecond = 500
-
-	// A small table splits early, at splitStep for each range that it has. That spreads it over
-	// the nodes, and lets an export's progress release it in small steps.
-	splitStep     = 1 << 20
-	minSplitBytes = 4 << 20
-	// A range with more requests a second than hotLoad splits, while its table has few ranges.
-	hotLoad          = 4000
-	hotRangesPerNode = 8
 	// A range with more than liveLoad has live traffic, and not just chores.
 	liveLoad = 20
 )
@@ -43,6 +37,8 @@ type keeper struct {
 	busy   sync.Map // the chores under way
 
 	wards      map[*replica.Replica]*ward
+	compared   versions // what all replicas were last compared with
+	comparedAt time.Duration
 	surveyedAt time.Duration
 	hurriedAt  time.Duration
 
@@ -51,22 +47,16 @@ type keeper struct {
 	filling      meter // of the store
 }
 
-// ward is what the keeper last saw of a replica.
-type ward struct {
-	progress uint64
-	report   ranges.Report
-
-	requests int64
-	loadAt   time.Duration
-	load     int64
+// versions names one state of a node's copies of the catalog and the range map.
+type versions struct {
+	catalog meta.CatalogVersion
+	ranges  meta.MapVersion
 }
 
 func (k *keeper) init(m *member) { k.member, k.nudged = m, make(chan struct{}, 1) }
 
 // nudge asks for a round, and a survey, now.
-func (k *keeper) nudge() {
-	wait.Signal(k.nudged)
-}
+func (k *keeper) nudge() { wait.Signal(k.nudged) }
 
 func (k *keeper) run() {
 	for {
@@ -111,26 +101,18 @@ func (k *keeper) round(view *meta.View, urgent bool) {
 		}
 	})
 
-	wards := make(map[*replica.Replica]*ward, len(k.wards))
+	now := versions{view.Version, meta.MapVersion(k.node.briefing.mapSeen.Load())}
+	thorough := urgent || now != k.compared || uptime()-k.comparedAt >= thoroughEvery
+	if thorough {
+		k.compared, k.comparedAt = now, uptime()
+		k.enrol(view)
+	}
 	var orphans []ranges.Orphan
-	for _, r := range k.host.Replicas() {
-		d := r.Descriptor()
-		if d.Generation == 0 {
-			continue // just removed
-		}
-		if k.unwanted(view, r, d) {
-			k.chore(r, func(context.Context) { k.host.Remove(r) })
-			continue
-		}
-		if wards[r] = k.look(r); wards[r].load > liveLoad {
-			k.node.governor.Stir()
-		}
-		if d.ID != base.MetaRange && r.Leads() {
-			k.tend(view, r, d, wards[r])
-			orphans = append(orphans, k.orphansOf(r, wards[r])...)
+	for r, w := range k.wards {
+		if thorough || !w.quiet(r) {
+			orphans = append(orphans, k.visit(view, r, w)...)
 		}
 	}
-	k.wards = wards
 	k.settle(view, orphans)
 
 	if urgent || uptime()-k.surveyedAt >= surveyEvery {
@@ -141,6 +123,36 @@ func (k *keeper) round(view *meta.View, urgent bool) {
 		k.hurriedAt = uptime()
 		k.node.briefing.request()
 	}
+}
+
+// enrol makes the wards those of this node's replicas that should stay, and has the others removed.
+func (k *keeper) enrol(view *meta.View) {
+	wards := make(map[*replica.Replica]*ward, len(k.wards))
+	for _, r := range k.host.Replicas() {
+		switch d := r.Descriptor(); {
+		case d.Generation == 0: // just removed
+		case k.unwanted(view, r, d):
+			k.chore(r, func(context.Context) { k.host.Remove(r) })
+		case k.wards[r] != nil:
+			wards[r] = k.wards[r]
+		default:
+			wards[r] = newWard(r)
+		}
+	}
+	k.wards = wards
+}
+
+// visit does one replica's chores, and returns the attempts in it that may be orphans.
+func (k *keeper) visit(view *meta.View, r *replica.Replica, w *ward) []ranges.Orphan {
+	if w.update(r); w.load > liveLoad {
+		k.node.governor.Stir()
+	}
+	d := r.Descriptor()
+	if d.ID == base.MetaRange || d.Generation == 0 || !r.Leads() {
+		return nil
+	}
+	k.tend(view, r, d, w)
+	return k.orphansOf(r, w)
 }
 
 // bootstrapTables creates this node's replicas of new tables, even of one that has to be closed already.
@@ -170,28 +182,6 @@ func (k *keeper) unwanted(view *meta.View, r *replica.Replica, d base.Descriptor
 		!slices.ContainsFunc(known.Descriptor.Replicas, func(m base.Replica) bool { return m.ID == r.ID() })
 }
 
-// look brings the keeper's picture of a replica up to date.
-func (k *keeper) look(r *replica.Replica) *ward {
-	w := k.wards[r]
-	if progress := r.Progress(); w == nil || w.progress != progress {
-		if w == nil {
-			w = &ward{loadAt: uptime()}
-		}
-		w.progress = progress
-		r.Inspect(func(m machine.Machine) {
-			if rng, ok := m.(*ranges.Range); ok {
-				w.report = rng.Report()
-			}
-		})
-	}
-	if since := uptime() - w.loadAt; since >= 2*time.Second {
-		requests := r.Requests.Load()
-		w.load = int64(float64(requests-w.requests) / since.Seconds())
-		w.requests, w.loadAt = requests, uptime()
-	}
-	return w
-}
-
 // tend has a range that this node leads drop the pins that have ended, or split.
 func (k *keeper) tend(view *meta.View, r *replica.Replica, d base.Descriptor, w *ward) {
 	command := ranges.Command{Key: d.Span.Start}
@@ -201,7 +191,7 @@ func (k *keeper) tend(view *meta.View, r *replica.Replica, d base.Descriptor, w 
 		}
 	}
 	if command.Unpin == nil {
-		if !d.Span.Contains(w.report.Middle) || !k.shouldSplit(view, d, w) {
+		if !d.Span.Contains(w.report.Middle) || !k.splitPolicy(view, d).splits(w.report.Bytes, w.load) {
 			return
 		}
 		command = ranges.Command{Key: w.report.Middle, Split: &ranges.Split{Right: control.NewRangeID()}}
@@ -215,14 +205,4 @@ func (k *keeper) tend(view *meta.View, r *replica.Replica, d base.Descriptor, w 
 		<-done
 		k.nudge()
 	})
-}
-
-func (k *keeper) shouldSplit(view *meta.View, d base.Descriptor, w *ward) bool {
-	count := k.node.ranges.Count(d.Span.Start.Table())
-	limit := int64(minSplitBytes)
-	if count >= 2*len(view.Nodes) {
-		limit = max(limit, int64(count)*splitStep)
-	}
-	hot := w.load > hotLoad && count < hotRangesPerNode*len(view.Nodes)
-	return hot || w.report.Bytes > min(limit, k.node.SplitBytes)
 }

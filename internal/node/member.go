@@ -2,18 +2,12 @@ package node
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/control"
-	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/peer"
@@ -22,10 +16,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/route"
 	"github.com/quarrytide/tidemark/internal/store"
 	"github.com/quarrytide/tidemark/internal/txn"
-	"github.com/quarrytide/tidemark/internal/wait"
 )
 
-// member is the parts of a node that need an id. It is the [txn.Cluster].
+// member is the parts of a node that need an id.
 type member struct {
 	node        *Node
 	host        *replica.Host
@@ -34,13 +27,6 @@ type member struct {
 	keeper      keeper
 	steps       stepTimes
 }
-
-const (
-	snapshotPath = "/snapshot"
-	postTime     = 5 * time.Second
-	// repairCost is about what either end spends on a byte of a snapshot.
-	repairCost = 3 * time.Nanosecond
-)
 
 // startMember starts the replicas and the loops. They run for as long as the process.
 func (n *Node) startMember(db *store.Store) (*member, error) {
@@ -136,74 +122,4 @@ func (n *Node) metaCandidates() []string {
 		}
 	}
 	return addrs
-}
-
-// network adapts a node to [replica.Network].
-type network struct{ *Node }
-
-func (n network) Send(to base.NodeID, frame []byte) bool {
-	addr := n.book.Addr(to)
-	return addr != "" && n.transport.Send(addr, peer.Raft, frame)
-}
-
-func (n network) Alive(id base.NodeID) bool { return n.book.Alive(id) }
-
-func (n network) Pace(ctx context.Context, bytes int) error {
-	return n.governor.Wait(ctx, governor.Everyone, time.Duration(bytes)*repairCost)
-}
-
-func (n network) Post(ctx context.Context, to base.NodeID, body io.Reader) error {
-	addr := n.book.Addr(to)
-	if addr == "" {
-		return errors.New("the node has no address")
-	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+addr+snapshotPath, body)
-	if err != nil {
-		return err
-	}
-	resp, err := n.transport.BulkClient().Do(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		why, _ := io.ReadAll(io.LimitReader(resp.Body, 1024))
-		return fmt.Errorf("refused: %s", why)
-	}
-	return nil
-}
-
-func (m *member) Now() base.Time                { return m.node.clock.now() }
-func (m *member) Random() uint64                { return rand.Uint64() }
-func (m *member) Locate(key base.Key) base.Span { return m.router.Locate(key) }
-
-func (m *member) Sleep(ctx context.Context, d time.Duration) error { return wait.For(ctx, d) }
-
-func (m *member) AskTimestamp() txn.PendingTimestamp {
-	pending := m.node.meta.AskTimestamp()
-	return func(ctx context.Context) (base.Timestamp, error) {
-		began := time.Now()
-		ts, err := pending(ctx)
-		m.steps.timestamp.Observe(time.Since(began).Seconds())
-		return ts, err
-	}
-}
-
-func (m *member) LastTimestamp() base.Timestamp { return m.node.meta.LastTimestamp() }
-
-func (m *member) Send(ctx context.Context, patience time.Duration, commands ...ranges.Command) []txn.Reply {
-	defer m.steps.observe(commands, time.Now())
-	return m.router.Send(ctx, m.Now(), patience, commands)
-}
-
-func (m *member) SendWithin(ctx context.Context, limit time.Duration, commands ...ranges.Command) []txn.Reply {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	return m.Send(ctx, limit, commands...)
-}
-
-func (m *member) Post(commands ...ranges.Command) {
-	if len(commands) > 0 {
-		go within(postTime, func(ctx context.Context) { m.Send(ctx, postTime/2, commands...) })
-	}
 }

@@ -143,7 +143,7 @@ func (p *planner) destination(r Range, n int) (int, bool) {
 	return emptiest, true
 }
 
-// spread moves the nth range to a better set, once that has time to take it.
+// spread moves the nth range to a better set, once that set's nodes have room for another arrival.
 func (p *planner) spread(r Range, n int) (Move, bool) {
 	if r.Want >= len(p.ring.nodes) {
 		return Move{}, false

@@ -8,7 +8,7 @@ import (
 //msgp:vartuple Command OnePhase Prepare Decide Commit Split Write Add TxnID Bounds Result Clash
 
 // Command is one entry of a range's log. It goes to the range that holds Key,
-// and exactly one of the fields after Now is set.
+// and at most one of the fields after Now is set.
 type Command struct {
 	Key base.Key
 	Now base.Time // by the sender's copy of the cluster clock
@@ -24,8 +24,7 @@ type Command struct {
 	Seal  base.Timestamp   // answered once the instant is complete here
 	Unpin []base.Timestamp // these instants are over
 	Split *Split           // Key becomes the start of a range
-
-	Close bool // the table has been deleted: take no more transactions
+	Close bool             // the table has been deleted: take no more transactions
 }
 
 // TxnID names one attempt at a transaction.

@@ -10,7 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/must"
+	"github.com/quarrytide/tidemark/internal/raftlog"
+	"github.com/quarrytide/tidemark/internal/replica"
 	"github.com/quarrytide/tidemark/internal/store"
 )
 
@@ -39,4 +43,21 @@ func Golden(files ...string) map[string][]byte {
 		}
 	}
 	return all
+}
+
+// nobody is the network of a lone node, which never uses it.
+type nobody struct{ replica.Network }
+
+// LoneHost runs node 1 by itself, in memory, until the test ends.
+func LoneHost(t testing.TB, open func(base.RangeID, []byte, machine.Store) (machine.Machine, error)) *replica.Host {
+	log := must.Get(raftlog.OpenSized(vfs.NewMem(), "log", 1<<20))
+	host := must.Get(replica.Start(replica.Config{
+		Node: 1, Log: log, Store: NewStore(t), Network: nobody{}, Logger: slog.New(slog.DiscardHandler), LogBytes: 1 << 20,
+		Open: open, Changed: func() {}, Fail: func(err error) { panic(err) },
+	}))
+	t.Cleanup(func() {
+		host.Close()
+		must.Do(log.Close())
+	})
+	return host
 }

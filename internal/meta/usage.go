@@ -1,0 +1,68 @@
+package meta
+
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// Usage is what the meta leader has gathered from the nodes' last reports.
+type Usage struct {
+	Now             base.Time
+	Nodes           []NodeUsage
+	Exports         []ExportUsage // the active ones
+	Ranges          int
+	UnderReplicated int
+	Pins            int
+	HistoryBytes    int64
+	CacheBytes      int64
+}
+
+// NodeState says whether a node is working.
+type NodeState string
+
+// The states of a node.
+const (
+	Up       NodeState = "up"
+	Down     NodeState = "down"
+	Draining NodeState = "draining"
+)
+
+// NodeUsage describes one node.
+type NodeUsage struct {
+	ID       base.NodeID
+	URL      string
+	State    NodeState
+	Replicas int
+	Leaders  int
+	Oracle   bool // it leads the meta group
+	Load     Load
+}
+
+// Load is what a node says of itself in each heartbeat.
+type Load struct {
+	HistoryBytes int64
+	CacheBytes   int64
+	DiskBytes    int64
+	DiskFree     int64
+	DiskFilling  int64         // bytes a second that go into the store, before compression
+	CPU          time.Duration // used since the process started
+	ReadP99      time.Duration // of point reads, over the last few seconds
+	BaselineP99  time.Duration // the same, when no export was running
+	ExportRate   int64         // wire bytes a second
+	Crowded      bool          // live traffic leaves no room for exports
+}
+
+// ExportUsage describes one active export.
+type ExportUsage struct {
+	ID        ExportID
+	HeldBytes int64
+	SentBytes int64 // uncompressed, repeats included, since this meta leader was elected
+	Rate      int64 // of SentBytes, a second
+}
+
+// Activity says that a client asked for or took bytes of an export, or is waiting for the server.
+type Activity struct {
+	Export    ExportID
+	SentBytes int64 // since the last report
+}

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/governor"
+	"github.com/quarrytide/tidemark/internal/peer"
+)
+
+const (
+	snapshotPath = "/snapshot"
+	// repairCost is about what either end spends on a byte of a snapshot.
+	repairCost = 3 * time.Nanosecond
+)
+
+// network adapts a node to [replica.Network].
+type network struct{ *Node }
+
+func (n network) Send(to base.NodeID, frame []byte) bool {
+	addr := n.book.Addr(to)
+	return addr != "" && n.transport.Send(addr, peer.Raft, frame)
+}
+
+func (n network) Alive(id base.NodeID) bool { return n.book.Alive(id) }
+
+func (n network) Pace(ctx context.Context, bytes int) error {
+	return n.governor.Wait(ctx, governor.Everyone, time.Duration(bytes)*repairCost)
+}
+
+func (n network) Post(ctx context.Context, to base.NodeID, body io.Reader) error {
+	addr := n.book.Addr(to)
+	if addr == "" {
+		return errors.New("the node has no address")
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+addr+snapshotPath, body)
+	if err != nil {
+		return err
+	}
+	resp, err := n.transport.BulkClient().Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		why, _ := io.ReadAll(io.LimitReader(resp.Body, 1024))
+		return fmt.Errorf("refused: %s", why)
+	}
+	return nil
+}

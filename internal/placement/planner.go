@@ -1,0 +1,112 @@
+package placement
+
+import "github.com/quarrytide/tidemark/internal/base"
+
+// share names the part of one table that is on one node.
+type share struct {
+	table base.TableID
+	node  base.NodeID
+}
+
+// planner counts what each node will have once the moves under way are done.
+type planner struct {
+	nodes    map[base.NodeID]Node
+	replicas map[base.NodeID]int
+	shares   map[share]int
+	arrivals map[base.NodeID]int
+	led      map[base.NodeID]int64 // load
+	ring     ring
+	sets     sets
+
+	takers []base.NodeID // may be given replicas
+	// ranked has the emptiest few takers for each table, until a count changes.
+	// Without it, a plan would look at every node for every range.
+	ranked map[base.TableID][]base.NodeID
+}
+
+func newPlanner(nodes []Node, ranges []Range) *planner {
+	p := &planner{
+		ring: newRing(nodes), nodes: map[base.NodeID]Node{}, replicas: map[base.NodeID]int{},
+		shares: map[share]int{}, arrivals: map[base.NodeID]int{}, led: map[base.NodeID]int64{},
+		ranked: map[base.TableID][]base.NodeID{},
+	}
+	p.sets = sets{all: make([]int, len(p.ring.nodes)), byTable: map[base.TableID]*tableSets{}}
+	for _, n := range nodes {
+		if p.nodes[n.ID] = n; n.Up && !n.Leaving && !n.Full {
+			p.takers = append(p.takers, n.ID)
+		}
+	}
+	for _, r := range ranges {
+		for _, member := range r.Descriptor.Replicas {
+			p.adjust(r, member.ID.Node(), +1)
+		}
+		p.led[r.Leader] += r.weight()
+		if r.Moving != nil {
+			p.count(r, *r.Moving)
+		}
+		if r.isMeta() {
+			continue
+		}
+		p.sets.of(r).ranges++
+		if set, ok := p.ring.setOf(r); ok {
+			p.sets.adjust(r, set, +1)
+		}
+	}
+	return p
+}
+
+func (r Range) isMeta() bool { return r.Descriptor.ID == base.MetaRange }
+
+func (r Range) weight() int64 { return baseLoad + r.Load }
+
+func (r Range) on(node base.NodeID) share {
+	if r.isMeta() {
+		return share{node: node}
+	}
+	return share{r.Descriptor.Span.Start.Table(), node}
+}
+
+func (p *planner) adjust(r Range, node base.NodeID, by int) {
+	p.replicas[node] += by
+	p.shares[r.on(node)] += by
+	clear(p.ranked)
+}
+
+// count enters what is left of a move.
+func (p *planner) count(r Range, m Move) {
+	for _, s := range m.Steps() {
+		if member, present := r.Descriptor.On(s.Add); s.Add != 0 && (!present || member.Learner) {
+			if p.arrivals[s.Add]++; !present {
+				p.adjust(r, s.Add, +1)
+			}
+		}
+		if _, present := r.Descriptor.On(s.Remove); present {
+			p.adjust(r, s.Remove, -1)
+		}
+		if s.Lead != 0 {
+			p.led[r.Leader] -= r.weight()
+			p.led[s.Lead] += r.weight()
+		}
+	}
+}
+
+// start enters a move that this plan makes.
+func (p *planner) start(r Range, m Move) {
+	p.count(r, m)
+	if m.Set == nil {
+		return
+	}
+	if from, ok := p.ring.setOf(r); ok {
+		p.sets.adjust(r, from, -1)
+	}
+	p.sets.adjust(r, p.ring.position[m.Set[0]], +1)
+	for _, table := range p.sets.byTable {
+		table.emptiest = nil
+	}
+}
+
+// staying reports whether a node is a member that is not on its way out.
+func (p *planner) staying(id base.NodeID) bool {
+	n, known := p.nodes[id]
+	return known && !n.Leaving
+}

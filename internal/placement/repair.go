@@ -1,0 +1,82 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// repair returns the step that brings a range nearer to its proper members.
+func (p *planner) repair(r Range) (Move, bool) {
+	var sound []base.NodeID
+	var leaving, learner base.NodeID
+	for _, member := range r.Descriptor.Replicas {
+		switch node := member.ID.Node(); {
+		case member.Learner:
+			learner = node
+		case p.staying(node):
+			sound = append(sound, node)
+		default:
+			leaving = node
+		}
+	}
+	short := len(sound) < r.Want
+	switch {
+	case learner != 0 && short && p.nodes[learner].Up && p.staying(learner):
+		return Move{Add: learner, Remove: leaving}, true
+	case learner != 0:
+		return Move{Remove: learner}, true
+	case short:
+		target := p.emptiest(r)
+		return Move{Add: target, Remove: leaving}, target != 0
+	case leaving != 0:
+		return Move{Remove: leaving}, true
+	case len(sound) > r.Want:
+		if i := slices.IndexFunc(sound, func(id base.NodeID) bool { return !p.nodes[id].Up }); i >= 0 {
+			return Move{Remove: sound[i]}, true
+		}
+		return Move{Remove: slices.MaxFunc(sound, p.byFullness(r))}, true
+	}
+	return Move{}, false
+}
+
+// byFullness orders nodes by how much they hold of r's table, and then of everything.
+func (p *planner) byFullness(r Range) func(a, b base.NodeID) int {
+	return func(a, b base.NodeID) int {
+		return cmp.Or(cmp.Compare(p.shares[r.on(a)], p.shares[r.on(b)]), cmp.Compare(p.replicas[a], p.replicas[b]))
+	}
+}
+
+// emptiest returns the best node for another replica of r, or zero if there is none for now.
+func (p *planner) emptiest(r Range) base.NodeID {
+	for _, id := range p.rank(r) {
+		if _, present := r.Descriptor.On(id); present {
+			continue
+		}
+		if p.arrivals[id] < arrivalsPerNode {
+			return id
+		}
+		break
+	}
+	return 0
+}
+
+// rank returns the emptiest takers for r's table, in order: more than r has replicas, if there are that many.
+func (p *planner) rank(r Range) []base.NodeID {
+	table, count := r.on(0).table, len(r.Descriptor.Replicas)+1
+	if len(p.ranked[table]) >= min(count, len(p.takers)) {
+		return p.ranked[table]
+	}
+	var few []base.NodeID
+	compare := p.byFullness(r)
+	for _, id := range p.takers {
+		at := len(few)
+		for at > 0 && compare(id, few[at-1]) < 0 {
+			at--
+		}
+		few = slices.Insert(few, at, id)[:min(len(few)+1, count)]
+	}
+	p.ranked[table] = few
+	return few
+}
