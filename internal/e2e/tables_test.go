@@ -4,13 +4,31 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/localcluster"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
+
+func counters(name string) client.Table {
+	return client.Table{Name: name, PrimaryKey: []string{"id"}, Columns: []schema.Column{
+		{Name: "id", Type: schema.Int64}, {Name: "n", Type: schema.Int64},
+	}}
+}
+
+func awaitRanges(t *testing.T, c *client.Client, count int) {
+	t.Helper()
+	await(t, fmt.Sprint(count, " ranges"), func() bool {
+		status, err := c.Status(t.Context())
+		return err == nil && status.Ranges == count
+	})
+}
 
 // Transactions are decided in the table that is deleted, and add one to a row of each of two others.
 func TestDeletingATableLeavesItsTransactionsWholeInOthers(t *testing.T) {
@@ -22,9 +40,7 @@ func TestDeletingATableLeavesItsTransactionsWholeInOthers(t *testing.T) {
 	row := func(id int) json.RawMessage { return fmt.Appendf(nil, `{"id":%d,"n":0}`, id) }
 	key := func(id int) json.RawMessage { return fmt.Appendf(nil, `{"id":%d}`, id) }
 	for _, name := range []string{"doomed", "left", "right"} {
-		noError(t, c.CreateTable(t.Context(), client.Table{Name: name, PrimaryKey: []string{"id"}, Columns: []schema.Column{
-			{Name: "id", Type: schema.Int64}, {Name: "n", Type: schema.Int64},
-		}}))
+		noError(t, c.CreateTable(t.Context(), counters(name)))
 	}
 	for id := range writers {
 		_, err := c.Commit(t.Context(), client.Put("left", row(id)), client.Put("right", row(id)))
@@ -49,10 +65,7 @@ func TestDeletingATableLeavesItsTransactionsWholeInOthers(t *testing.T) {
 	stop()
 	writing.Wait()
 
-	await(t, "the table's range to go", func() bool {
-		status, err := c.Status(t.Context())
-		return err == nil && status.Ranges == 2
-	})
+	awaitRanges(t, c, 2)
 	// An instant is complete only when no lock from before it is left.
 	_, err = c.CreateSnapshot(t.Context(), client.SnapshotRequest{Name: "after", Tables: []string{"left", "right"}})
 	noError(t, err)
@@ -65,4 +78,36 @@ func TestDeletingATableLeavesItsTransactionsWholeInOthers(t *testing.T) {
 	if checksums[0] != checksums[1] {
 		t.Error("a transaction was applied to only one of the tables that remain")
 	}
+}
+
+func TestADeletedTableOutlastsAnOutageButNotTheLossOfItsDisks(t *testing.T) {
+	cluster := startCluster(t, 5)
+	c, err := client.New(client.Config{URLs: cluster.URLs(), Key: cluster.AdminKey()})
+	noError(t, err)
+	defer c.Close()
+	noError(t, c.CreateTable(t.Context(), counters("t")))
+	var holders []string
+	await(t, "the range to settle on its nodes", func() bool {
+		time.Sleep(time.Second)
+		ranges, err := c.Ranges(t.Context(), "t")
+		noError(t, err)
+		before := holders
+		holders = ranges[0].Replicas
+		return len(holders) == 3 && slices.Equal(holders, before)
+	})
+	victims := slices.DeleteFunc(slices.Clone(cluster.Nodes()), func(n *localcluster.Node) bool { return !slices.Contains(holders[:2], n.URL) })
+	for _, n := range victims {
+		n.Kill()
+	}
+	noError(t, c.DeleteTable(t.Context(), "t"))
+	status, err := c.Status(t.Context())
+	if noError(t, err); status.Ranges != 1 {
+		t.Errorf("%d ranges, while the deleted table's may yet come back with a decision", status.Ranges)
+	}
+
+	for _, n := range victims {
+		noError(t, os.RemoveAll(n.Dir))
+		noError(t, n.Start())
+	}
+	awaitRanges(t, c, 0)
 }

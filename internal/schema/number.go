@@ -17,10 +17,7 @@ const (
 	wordBase   = 1e19
 )
 
-var (
-	errNotDecimal   = errors.New("is not a decimal such as -12.50")
-	errDecimalRange = fmt.Errorf("has more than %d digits", MaxDigits)
-)
+var errNotDecimal = errors.New("is not a decimal such as -12.50")
 
 func numberOf(v int64) Number { return Number{Hi: v >> 63, Lo: uint64(v)} }
 
@@ -75,7 +72,7 @@ func parseDecimal(text []byte, scale int) (Number, error) {
 		return Number{}, fmt.Errorf("has more than %d decimal places", scale)
 	}
 	if whole = bytes.TrimLeft(whole, "0"); len(whole)+scale > MaxDigits {
-		return Number{}, errDecimalRange
+		return Number{}, fmt.Errorf("has more than %d digits before the point, in a column of %d digits with %d places", MaxDigits-scale, MaxDigits, scale)
 	}
 	var n Number
 	for _, d := range whole {

@@ -58,7 +58,7 @@ var badRows = map[string]string{
 	`{"k":1,"s":"\ud800 lonely"}`: "surrogate",
 	`{"k":1,"s":"\udc00"}`:        "surrogate",
 
-	`{"k":1,"d":"1000000000000000000000000000000000000"}`: "more than 38 digits",
+	`{"k":1,"d":"1000000000000000000000000000000000000"}`: "more than 36 digits before the point",
 	`{"k":1,"t":"2027-01-05"}`:                            "not an RFC 3339",
 	`{"k":1,"t":"2027-01-05T10:00:00"}`:                   "not an RFC 3339",
 	`{"k":1,"t":"2027-02-29T10:00:00Z"}`:                  "not an RFC 3339",
