@@ -20,13 +20,16 @@ const (
 	// checkpoint that frees it.
 	reserve = 2 << 20
 
+	// fillBytes is how far ahead of small records a file is filled with zeros.
+	fillBytes = 256 << 10
+
 	diskCategory = vfs.WriteCategoryUnspecified
 )
 
 // files is the chain of segment files. Only the appender changes it.
 //
-// A new segment reuses the file of a trimmed one when it can. Overwriting changes neither a file's
-// size nor its extents, so that fdatasync has no journal commit to wait for.
+// Records mostly overwrite: either zeros, or what a trimmed segment left in a file that is reused.
+// That changes neither the file's size nor its extents, so that fdatasync has only the data to write.
 type files struct {
 	fs          vfs.FS
 	dir         string
@@ -82,7 +85,9 @@ func (f *files) write(record []byte) (place, error) {
 		return place{}, fmt.Errorf("write raft log segment %d: %w", s.id, err)
 	}
 	at := place{s.id, uint32(s.end + recordHeaderSize)}
-	s.end += int64(len(record))
+	if s.end += int64(len(record)); s.end > s.filled && len(record) < fillBytes/8 {
+		s.fillAhead(f.segmentSize)
+	}
 	f.size.Add(int64(len(record)))
 	return at, nil
 }

@@ -36,7 +36,7 @@ func writeGolden() ([]byte, model) {
 	must.Do(l.Append([]Write{{Range: 1, Entries: []raftpb.Entry{entry(12, 3, 200)}}, {Range: 2, Drop: true}}, false))
 	must.Do(l.raiseFloor(1, []trimmedGroup{{Group: l.Group(1)}}))
 	must.Do(l.Close())
-	return readFile(fs, segmentPath(1)), model{
+	return readFile(fs, segmentPath(1))[:l.files.active.end], model{
 		seq:    1,
 		marks:  [modelNodes]uint64{2: 300},
 		groups: map[base.RangeID]modelGroup{1: {7, state, Position{10, 2}, []raftpb.Entry{entry(11, 2, 4), entry(12, 3, 200)}}},

@@ -225,9 +225,12 @@ func (g *Group) append(entries []indexed, fresh []raftpb.Entry) {
 // restate applies a checkpoint.
 func (g *Group) restate(c *change) {
 	g.uncacheThrough(c.compacted.Index)
-	if c.compacted.Index != g.compacted.Index || c.last != g.last() {
+	switch kept := c.last - c.compacted.Index; {
+	case c.last == g.last() && c.compacted.Index >= g.compacted.Index && 2*kept >= uint64(cap(g.index)):
+		g.index = g.index[g.slot(c.compacted.Index+1):] // copying would hold up appends, and free little
+	default:
 		// A new array, so that the memory of compacted entries is freed.
-		index := make([]location, c.last-c.compacted.Index)
+		index := make([]location, kept)
 		if from := max(c.compacted.Index, g.compacted.Index); from < min(c.last, g.last()) {
 			copy(index[from-c.compacted.Index:], g.index[from-g.compacted.Index:])
 		}

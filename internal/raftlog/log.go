@@ -55,7 +55,7 @@ type Write struct {
 	Entries []raftpb.Entry
 }
 
-// Log is a node's Raft log. Append, Trim and Close take turns; all else is safe for concurrent use.
+// Log is a node's Raft log. Append, Trim, Shed and Close take turns; all else is safe for concurrent use.
 type Log struct {
 	files *files
 	marks marks

@@ -248,11 +248,14 @@ func (s *simulation) trim() {
 		s.durable[id] = []uint64{0, last + 5, last, s.rng.Uint64N(last + 1)}[s.rng.IntN(4)]
 	}
 	keep, log, floor := s.rng.Int64N(48<<10), s.log, s.log.files.floor
-	s.attempt("Trim", s.now, false, func() error {
-		return log.Trim(keep, func(id base.RangeID) uint64 { return s.durable[id] })
-	})
+	durable := func(id base.RangeID) uint64 { return s.durable[id] }
+	name, cut := "Trim", func() error { return log.Trim(keep, durable) }
+	if keep > 40<<10 {
+		name, cut = "Shed", func() error { return log.Shed(durable) }
+	}
+	s.attempt(name, s.now, false, cut)
 	if log == s.log && log.files.floor > floor {
-		s.seen["trimmed"]++
+		s.seen["cut by "+name]++
 		s.history = []model{s.now}
 	}
 	s.durable = nil
@@ -301,7 +304,7 @@ func TestLogMatchesModelThroughCrashes(t *testing.T) {
 		})
 	}
 	t.Log(seen)
-	for _, event := range []string{"crash in Open", "crash in Append", "crash in Trim", "full disk in Append", "full disk in Trim", "writes lost", "trimmed"} {
+	for _, event := range []string{"crash in Open", "crash in Append", "crash in Trim", "full disk in Append", "full disk in Trim", "writes lost", "cut by Trim", "cut by Shed"} {
 		if ran == seeds && seen[event] == 0 {
 			t.Errorf("no run had the event %q", event)
 		}

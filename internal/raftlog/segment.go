@@ -122,10 +122,23 @@ func (s salt) headersFrom(data []byte, from int64) iter.Seq2[int64, int64] {
 // segment is an open segment file.
 type segment struct {
 	segmentHeader
-	end int64 // of the last record; the appender's own
+	end    int64 // of the last record; the appender's own
+	filled int64 // the file has been written up to here, at least; likewise
 
 	mu   sync.RWMutex // keeps the file from being closed, and recycled, under a reader
 	file vfs.File     // nil once closed
+}
+
+var zeros [fillBytes]byte
+
+// fillAhead writes zeros after the last record, unless the file goes on there already. A failure only costs speed.
+func (s *segment) fillAhead(limit int64) {
+	if info, err := s.file.Stat(); err == nil && info.Size() > s.end {
+		s.filled = info.Size()
+	} else if s.end < limit {
+		s.filled = min(s.end+fillBytes, limit)
+		_, _ = s.file.WriteAt(zeros[:s.filled-s.end], s.end)
+	}
 }
 
 func (s *segment) readAt(p []byte, offset int64) error {

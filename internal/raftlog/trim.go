@@ -15,20 +15,44 @@ import (
 // Trim leaves segments alone if it would have to rewrite more than half of what it deletes: the
 // store is then behind, and copying would only stall the appender, again and again.
 func (l *Log) Trim(keepBytes int64, durable func(base.RangeID) uint64) error {
-	f := l.files
-	if f.err != nil {
-		return f.err
+	if l.files.err != nil {
+		return l.files.err
 	}
-	var candidates []usage // of the segments from the floor on
+	candidates, groups := l.survey(keepBytes, durable)
+	for _, step := range planTrim(candidates, l.files.segmentSize) {
+		if err := l.raiseFloor(l.files.floor+segmentID(step), groups); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Shed is a Trim that appends hardly notice. It takes only the oldest segment, whose file
+// the next one will reuse, and only if next to nothing has to be rewritten.
+func (l *Log) Shed(durable func(base.RangeID) uint64) error {
+	if l.files.err != nil {
+		return l.files.err
+	}
+	oldest, groups := l.survey(l.Size()-1, durable)
+	if len(oldest) == 0 || oldest[0].needed > oldest[0].total/shedRatio {
+		return nil
+	}
+	return l.raiseFloor(l.files.floor+1, groups)
+}
+
+// shedRatio is how many bytes Shed must free for each that it rewrites.
+const shedRatio = 64
+
+// survey returns the segments, from the floor on, that must go for the log to come down to keepBytes.
+func (l *Log) survey(keepBytes int64, durable func(base.RangeID) uint64) (candidates []usage, groups []trimmedGroup) {
+	f := l.files
 	for id, size := f.floor, l.Size(); id < f.active.id && size > keepBytes; id++ {
 		candidates = append(candidates, usage{total: f.segments[id].end})
 		size -= f.segments[id].end
 	}
 	if len(candidates) == 0 {
-		return nil
+		return nil, nil
 	}
-
-	var groups []trimmedGroup
 	for _, id := range l.Groups() {
 		g := trimmedGroup{Group: l.Group(id)}
 		g.durable = min(max(durable(id), g.compacted.Index), g.last())
@@ -39,12 +63,7 @@ func (l *Log) Trim(keepBytes int64, durable func(base.RangeID) uint64) error {
 			}
 		}
 	}
-	for _, step := range planTrim(candidates, f.segmentSize) {
-		if err := l.raiseFloor(f.floor+segmentID(step), groups); err != nil {
-			return err
-		}
-	}
-	return nil
+	return candidates, groups
 }
 
 type trimmedGroup struct {
