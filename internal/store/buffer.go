@@ -14,7 +14,8 @@ import (
 //
 // Get may be called from any goroutine; the other methods belong to one at a time.
 type Buffer struct {
-	store *Store
+	store  *Store
+	cursor cursor
 
 	mu      sync.RWMutex // held by the owner only to change the next two fields
 	writes  map[string]write
@@ -29,20 +30,43 @@ type write struct {
 }
 
 // NewBuffer returns an empty buffer.
-func (s *Store) NewBuffer() *Buffer { return &Buffer{store: s, writes: map[string]write{}} }
+func (s *Store) NewBuffer() *Buffer {
+	return &Buffer{store: s, cursor: cursor{store: s}, writes: map[string]write{}}
+}
 
 // Get implements [machine.Store].
 func (b *Buffer) Get(key string) []byte {
+	if value, known := b.Cached(key); known {
+		return value
+	}
+	if key[:1] == machine.RowSpace {
+		return b.store.rows.fill(key, b.Load)
+	}
+	return b.Load(key)
+}
+
+// Load reads a record that Cached did not know from the database. Unlike Get it does
+// not cache it, so it suits a row that is about to be replaced.
+func (b *Buffer) Load(key string) []byte {
+	if key[:1] == machine.RowSpace {
+		return b.cursor.load(key)
+	}
+	return b.store.load(key)
+}
+
+// Cached returns what Get would, if that is known without asking the database.
+func (b *Buffer) Cached(key string) (value []byte, known bool) {
+	b.store.pacer.noteRequest()
 	b.mu.RLock()
 	w, buffered := b.writes[key]
 	cleared := covers(b.cleared[w.after:], key)
 	b.mu.RUnlock()
 	if cleared {
-		return nil
+		return nil, true
 	} else if buffered {
-		return w.value
+		return w.value, true
 	}
-	return b.store.get(key)
+	return b.store.cached(key)
 }
 
 func covers(intervals []machine.Interval, key string) bool {

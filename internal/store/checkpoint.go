@@ -35,7 +35,7 @@ type readFailure struct{ error }
 // OpenCheckpoint opens a checkpoint for reading.
 func OpenCheckpoint(dir string, log *slog.Logger) (*Checkpoint, error) {
 	cfg := Config{FS: vfs.Default, Dir: dir, CacheBytes: checkpointCacheBytes, Logger: log, Fail: func(err error) { panic(readFailure{err}) }}
-	o := options(cfg, minMemTableBytes)
+	o := options(cfg, minMemTableBytes, nil)
 	o.ReadOnly = true
 	o.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {} // the read fails too
 	db, err := pebble.Open(filepath.Join(dir, linksName), o)

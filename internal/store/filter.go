@@ -94,7 +94,7 @@ func (f *repeatFilter) survey(ctx context.Context, s *Store) {
 	f.mu.Unlock()
 
 	var found []uint64
-	var turn turn
+	var turn turn // no rests: until it ends, the filter is missing or full
 	view := s.View()
 	defer view.Close()
 	all := spaceOf(machine.RepeatSpace[0])

@@ -85,7 +85,7 @@ func (im *Import) Commit() {
 	im.store.ingest(im.paths)
 	im.paths = nil
 	if im.firstRow != nil {
-		im.store.rows.void(machine.Interval{Start: string(im.firstRow), End: string(im.lastRow) + "\x00"})
+		im.store.voidRows(machine.Interval{Start: string(im.firstRow), End: string(im.lastRow) + "\x00"})
 	}
 	im.store.repeats.add(im.outcomes)
 }

@@ -9,15 +9,16 @@ import (
 	"github.com/quarrytide/tidemark/internal/machine"
 )
 
-// get returns a committed record, or nil. The two kinds that live traffic asks for seldom reach the database.
-func (s *Store) get(key string) []byte {
-	switch {
-	case key[:1] == machine.RowSpace:
-		return s.rows.get(key, s.load)
-	case key[:1] == machine.RepeatSpace && !s.repeats.mayHave(key):
-		return nil
+// cached returns a committed record, if memory can tell. It mostly can for the two kinds that live traffic asks for.
+func (s *Store) cached(key string) (value []byte, known bool) {
+	switch key[:1] {
+	case machine.RowSpace:
+		value = s.rows.get(key)
+		return value, value != nil
+	case machine.RepeatSpace:
+		return nil, !s.repeats.mayHave(key)
 	}
-	return s.load(key)
+	return nil, false
 }
 
 func (s *Store) load(key string) []byte {
@@ -30,24 +31,31 @@ func (s *Store) load(key string) []byte {
 	return bytes.Clone(value)
 }
 
-// committed tells the row cache and the filter of a batch that the database has taken.
+// committed tells the shortcuts to rows and outcomes of a batch that the database has taken.
 func (s *Store) committed(cleared []machine.Interval, writes []keyedWrite) {
-	rows := spaceOf(machine.RowSpace[0])
+	rows, next := spaceOf(machine.RowSpace[0]), s.nextSeqNum()
 	for _, in := range cleared {
 		if in.Start < rows.End && rows.Start < in.End {
-			s.rows.void(in)
+			s.voidRows(in)
 		}
 	}
 	var outcomes []uint64
 	for _, w := range writes {
 		switch w.key[:1] {
 		case machine.RowSpace:
+			raise(s.fresh.slot(w.key), next)
 			s.rows.set(w.key, w.value)
 		case machine.RepeatSpace:
 			outcomes = append(outcomes, s.repeats.hash(w.key))
 		}
 	}
 	s.repeats.add(outcomes)
+}
+
+// voidRows notes that any row of an interval may have changed in the database.
+func (s *Store) voidRows(in machine.Interval) {
+	raise(&s.fresh.all, s.nextSeqNum())
+	s.rows.void(in)
 }
 
 // spaceOf returns the interval of all records of one kind.

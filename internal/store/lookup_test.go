@@ -27,11 +27,11 @@ func TestASlowReadDoesNotCacheWhatWasReplacedMeanwhile(t *testing.T) {
 		},
 	} {
 		c := newRowCache(1)
-		c.get("c1", func(string) []byte {
+		c.fill("c1", func(string) []byte {
 			change(c)
 			return []byte("old")
 		})
-		if got := c.get("c1", func(string) []byte { return []byte("new") }); string(got) != "new" {
+		if got := c.get("c1"); string(got) == "old" {
 			t.Errorf("%s: got %q", name, got)
 		}
 	}
@@ -41,7 +41,7 @@ func TestACachedRowOutlivesTheVoidingOfOthers(t *testing.T) {
 	c := newRowCache(1)
 	c.set("c1", []byte("cached"))
 	c.void(machine.Interval{Start: "c2", End: "c3"})
-	if got := c.get("c1", func(string) []byte { return nil }); string(got) != "cached" {
+	if got := c.get("c1"); string(got) != "cached" {
 		t.Errorf("got %q", got)
 	}
 }

@@ -15,8 +15,10 @@ const (
 	// reclaimPause lets deletions gather, and lets the database drop the files that they cover whole.
 	reclaimPause = 500 * time.Millisecond
 	// Giving space back takes a flush, and every few flushes the store rewrites a whole level, however small
-	// they were. So while deletions keep coming and cover little, they gather for longer.
-	quietAfter, gatherLimit = 3 * time.Second, 20 * time.Second
+	// they were. So deletions that cover little gather for longer: under traffic, even if they stop coming.
+	quietAfter, gatherLimit = 3 * time.Second, 30 * time.Second
+	// hurryAfter is how long a round's compactions may take rests.
+	hurryAfter = 10 * time.Second
 	// A stretch is compacted if that frees minGainBytes, and a byte for every rewriteRatio that it reads.
 	minGainBytes = 256 << 10
 	rewriteRatio = 4
@@ -85,6 +87,9 @@ func (r *reclaimer) round(ctx context.Context) {
 		return
 	}
 	r.waiting = nil
+	ended := make(chan struct{})
+	defer close(ended)
+	defer time.AfterFunc(hurryAfter, func() { r.store.pacer.hurrying(func() { <-ended }) }).Stop()
 	for _, s := range stretches {
 		if !r.worthwhile(s) {
 			r.waiting = append(r.waiting, s.deleted...)
@@ -109,7 +114,8 @@ func (r *reclaimer) gather(ctx context.Context) error {
 		for _, in := range fresh {
 			r.waiting, covered, last = append(r.waiting, in), covered+r.store.estimate(in), time.Now()
 		}
-		if covered >= r.edgeBytes || time.Since(last) >= quietAfter || time.Since(began) >= gatherLimit {
+		quiet := time.Since(last) >= quietAfter && (last.IsZero() || r.store.pacer.restNow() == 0)
+		if covered >= r.edgeBytes || quiet || time.Since(began) >= gatherLimit {
 			return nil
 		}
 	}

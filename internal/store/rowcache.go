@@ -66,11 +66,16 @@ func (c *rowCache) stripeOf(key string) *stripe {
 	return &c.stripes[maphash.String(c.seed, key)%cacheStripe]
 }
 
-// get returns a row, which load reads from the database if need be. It is nil if there is none.
-func (c *rowCache) get(key string, load func(key string) []byte) []byte {
+// get returns a row, or nil if it is not cached.
+func (c *rowCache) get(key string) []byte {
 	if entry := c.entries.Get(nil, []byte(key)); entry != nil && c.voids.Load().spare(key, binary.LittleEndian.Uint64(entry)) {
 		return entry[stampLen:]
 	}
+	return nil
+}
+
+// fill returns what load reads from the database, and keeps it unless the row has changed meanwhile.
+func (c *rowCache) fill(key string, load func(key string) []byte) []byte {
 	s := c.stripeOf(key)
 	changes, stamp := s.changes.Load(), c.voids.Load().stamp()
 	value := load(key)

@@ -40,11 +40,14 @@ type Store struct {
 	options   *pebble.Options
 	db        *pebble.DB
 	rows      *rowCache
+	fresh     *freshness
 	repeats   *repeatFilter
 	reclaimer *reclaimer
+	pacer     pacer
 	tail      tail
 	written   atomic.Int64
 
+	running    context.Context
 	stop       context.CancelFunc
 	background sync.WaitGroup
 }
@@ -55,9 +58,14 @@ func IsCorrupt(err error) bool { return pebble.IsCorruptionError(err) }
 // Open opens or creates a store.
 func Open(cfg Config) (*Store, error) {
 	unit := unitBytes(cfg)
-	s := &Store{cfg: cfg, options: options(cfg, unit), repeats: newRepeatFilter()}
+	s := &Store{cfg: cfg, repeats: newRepeatFilter()}
+	s.options = options(cfg, unit, &s.pacer)
 	s.rows, s.reclaimer = newRowCache(cfg.CacheBytes-s.options.CacheSize), newReclaimer(s, unit)
-	s.options.EventListener.FlushEnd = func(pebble.FlushInfo) { s.reclaimer.nudge() }
+	s.fresh = newFreshness(s.options.MemTableSize)
+	s.options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
+		s.fresh.noteFlush(info)
+		s.reclaimer.nudge()
+	}
 	var err error
 	if s.db, err = pebble.Open(cfg.Dir, s.options); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
@@ -65,10 +73,10 @@ func Open(cfg Config) (*Store, error) {
 	if err := s.clearImports(); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	s.stop = stop
-	s.background.Go(func() { s.reclaimer.run(ctx) })
-	s.background.Go(func() { s.repeats.run(ctx, s) })
+	s.running, s.stop = context.WithCancel(context.Background())
+	s.background.Go(func() { s.reclaimer.run(s.running) })
+	s.background.Go(func() { s.repeats.run(s.running, s) })
+	s.background.Go(func() { s.pacer.run(s.running, s, unit) })
 	return s, nil
 }
 
@@ -83,10 +91,10 @@ func unitBytes(cfg Config) int64 {
 	return int64(min(max(disk.TotalBytes/128, minMemTableBytes), most))
 }
 
-func options(cfg Config, unit int64) *pebble.Options {
+func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 	memTable := min(max(cfg.CacheBytes/8, 2*minMemTableBytes), unit)
 	o := &pebble.Options{
-		FS:                          yieldingFS{patientFS{cfg.FS}},
+		FS:                          yieldingFS{patientFS{cfg.FS}, pacer},
 		Logger:                      logger{cfg},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
@@ -97,7 +105,7 @@ func options(cfg Config, unit int64) *pebble.Options {
 		L0StopWritesThreshold:       48,
 		LBaseMaxBytes:               4 * unit,
 		MaxOpenFiles:                8192,
-		FlushDelayDeleteRange:       30 * time.Second, // the reclaimer flushes sooner, if much is to be gained
+		FlushDelayDeleteRange:       10 * time.Minute, // the reclaimer flushes sooner, if anything is to be gained
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { cfg.Fail(info.Details) },
@@ -136,7 +144,7 @@ func (s *Store) estimate(in machine.Interval) int64 {
 }
 
 // Flush makes everything that has been committed durable.
-func (s *Store) Flush() { s.check(s.db.Flush()) }
+func (s *Store) Flush() { s.pacer.hurrying(func() { s.check(s.db.Flush()) }) }
 
 // Close closes the store. What was not flushed is lost.
 func (s *Store) Close() error {

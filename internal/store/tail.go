@@ -122,5 +122,5 @@ func (s *Store) ingest(paths []string) {
 	s.tail.gate.RLock()
 	defer s.tail.gate.RUnlock()
 	s.tail.begin(nil)
-	s.check(s.db.Ingest(context.Background(), paths))
+	s.pacer.hurrying(func() { s.check(s.db.Ingest(context.Background(), paths)) }) // it may need a flush
 }

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/wait"
+)
+
+const (
+	paceEvery = 250 * time.Millisecond
+	// A rest follows each turn. The long one leaves a flush or a compaction about a fifth of a core.
+	longRest, shortRest = 4 * turnLength, turnLength
+	// Up to these many sublevels in L0, the rests are long, and short.
+	calmSublevels, busySublevels = 4, 6
+	// leastFillTime is how long a memtable must last for a flush with rests to keep up.
+	leastFillTime = 10 * time.Second
+	// roomyUnits of free disk keep the node well clear of its disk guard.
+	roomyUnits = 64
+)
+
+// pacer slows flushes and compactions while there are requests to make way for, and nothing is pressing.
+// At full speed each takes a whole core for seconds, and on a busy node the requests queue for the rest.
+type pacer struct {
+	asked   atomic.Bool  // for a record, since the last look
+	waiters atomic.Int32 // for a flush or a compaction to end
+	rest    atomic.Int64 // a time.Duration
+}
+
+// pressure is what decides the pace.
+type pressure struct {
+	asked     bool
+	filling   bool // the memtables, and fast
+	diskShort bool
+	sublevels int
+}
+
+func (p pressure) rest() time.Duration {
+	switch {
+	case !p.asked || p.filling || p.diskShort || p.sublevels > busySublevels:
+		return 0
+	case p.sublevels > calmSublevels:
+		return shortRest
+	}
+	return longRest
+}
+
+func (p *pacer) noteRequest() {
+	if !p.asked.Load() {
+		p.asked.Store(true)
+	}
+}
+
+// hurrying calls f, which waits for background work, and has that work go at full speed meanwhile.
+func (p *pacer) hurrying(f func()) {
+	p.waiters.Add(1)
+	defer p.waiters.Add(-1)
+	f()
+}
+
+// restNow returns how long to rest after a turn.
+func (p *pacer) restNow() time.Duration {
+	if p == nil || p.waiters.Load() > 0 {
+		return 0
+	}
+	return time.Duration(p.rest.Load())
+}
+
+func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
+	defer p.rest.Store(0)
+	// Replicas save in bursts, so the rate of writing is judged over the last second.
+	var written [time.Second / paceEvery]int64
+	for i := 0; wait.For(ctx, paceEvery) == nil; i = (i + 1) % len(written) {
+		now, total := pressure{asked: p.asked.Swap(false)}, s.Written()
+		if now.asked {
+			m := s.db.Metrics()
+			disk, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
+			now.filling = m.MemTable.Count > 2 || total-written[i] > int64(s.options.MemTableSize)/int64(leastFillTime/time.Second)
+			now.diskShort = err != nil || int64(disk.AvailBytes) < roomyUnits*unit
+			now.sublevels = int(m.Levels[0].Sublevels)
+		}
+		written[i] = total
+		p.rest.Store(int64(now.rest()))
+	}
+}
