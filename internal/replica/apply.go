@@ -2,12 +2,48 @@ package replica
 
 import (
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/raftlog"
 )
+
+// Nobody waits for a busy follower to apply, so it gathers committed entries, and wakes a worker less often.
+const (
+	holdTime  = 20 * time.Millisecond
+	holdBytes = 16 << 10
+)
+
+// held is what a group has yet to give to a worker.
+type held struct {
+	committed []raftpb.Message
+	bytes     int
+	since     time.Duration
+	streaming bool // the last message that came had entries, so another is likely to follow
+}
+
+func (g *group) hold(m *raftpb.Message) {
+	h := &g.held
+	if len(h.committed) == 0 {
+		h.since = g.stepper.now
+	}
+	h.committed = append(h.committed, *m)
+	for i := range m.Entries {
+		h.bytes += len(m.Entries[i].Data)
+	}
+}
+
+func (g *group) scheduleHeld() {
+	h := &g.held
+	if len(h.committed) == 0 || h.streaming && !g.leading && h.bytes < holdBytes && g.stepper.now-h.since < holdTime {
+		return
+	}
+	g.schedule(h.committed...)
+	clear(h.committed)
+	h.committed, h.bytes = h.committed[:0], 0
+}
 
 // schedule queues committed entries, and makes sure that a worker will look at the replica.
 func (r *Replica) schedule(committed ...raftpb.Message) {
@@ -48,6 +84,7 @@ func (r *Replica) apply(committed []raftpb.Message) {
 	if r.stopped {
 		return
 	}
+	r.store.sharing = r.Leads() && len(r.Descriptor().Replicas) > 1
 	var changes []raftpb.ConfChange
 	var changed []func()
 	for i := range committed {
@@ -68,7 +105,7 @@ func (r *Replica) apply(committed []raftpb.Message) {
 	r.pollWaiters()
 	r.log.Applied(r.applied.Index)
 
-	index := r.applied.Index
+	index, made := r.applied.Index, r.store.takeMade()
 	r.progress.Store(index)
 	r.host.steps.push(func() {
 		if g := r.group; g != nil {
@@ -79,6 +116,7 @@ func (r *Replica) apply(committed []raftpb.Message) {
 				g.step(committed[i].Responses[0])
 			}
 			g.appliedIndex = index
+			g.share(made)
 		}
 		for _, announce := range changed {
 			announce()
@@ -97,7 +135,9 @@ func (r *Replica) reach(p raftlog.Position) {
 }
 
 func (r *Replica) applyCommand(e *raftpb.Entry) {
+	r.store.index = e.Index
 	out := r.machine.Apply(e.Term, e.Data[proposalIDLen:])
+	r.store.index = 0
 	switch {
 	case out.Child != nil:
 		r.split(out.Child)

@@ -29,6 +29,7 @@ const (
 	wakeUp                // asks a sleeping leader for a heartbeat
 	noReplica             // the addressee of the last message is not on this node
 	lagging               // the answer to a heartbeat, from a follower that would be slow to lead
+	hints                 // records that the leader has read, in place of entries
 )
 
 type message struct {
@@ -41,18 +42,25 @@ type message struct {
 type outbox struct {
 	host   *Host
 	frames map[base.NodeID][]byte
-	filled []base.NodeID
+	due    []base.NodeID // whose frames the next flush sends
 }
 
 func newOutbox(h *Host) outbox { return outbox{host: h, frames: map[base.NodeID][]byte{}} }
 
 func (o *outbox) add(id base.RangeID, k kind, m *raftpb.Message) {
+	if to := base.ReplicaID(m.To).Node(); !slices.Contains(o.due, to) {
+		o.due = append(o.due, to)
+	}
+	o.addQuietly(id, k, m)
+}
+
+// addQuietly adds a message that is not worth a packet of its own.
+func (o *outbox) addQuietly(id base.RangeID, k kind, m *raftpb.Message) {
 	to := base.ReplicaID(m.To).Node()
 	frame := o.frames[to]
 	if len(frame) == 0 {
 		frame = binary.BigEndian.AppendUint32(frame, uint32(o.host.Node))
 		frame = binary.BigEndian.AppendUint64(frame, o.host.Log.Seq())
-		o.filled = append(o.filled, to)
 	}
 	size := m.Size()
 	frame = append(binary.BigEndian.AppendUint64(frame, uint64(id)), byte(k))
@@ -67,13 +75,13 @@ func (o *outbox) add(id base.RangeID, k kind, m *raftpb.Message) {
 
 // flush sends the frames. Raft copes with any that are lost.
 func (o *outbox) flush() {
-	for _, to := range o.filled {
+	for _, to := range o.due {
 		if frame := o.frames[to]; len(frame) > 0 {
 			o.host.Network.Send(to, frame)
 			o.frames[to] = frame[:0]
 		}
 	}
-	o.filled = o.filled[:0]
+	o.due = o.due[:0]
 }
 
 var errShortFrame = errors.New("the frame is cut short")

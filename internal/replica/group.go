@@ -30,6 +30,7 @@ type group struct {
 	// Raft would drop it if a change of members were among those entries.
 	invitation *raftpb.Message
 
+	held    held
 	lease   lease
 	promise promise
 	sleep   sleep
@@ -59,14 +60,18 @@ func (g *group) step(m raftpb.Message) {
 }
 
 func (g *group) receive(m *message) {
-	if m.kind == noReplica {
+	switch m.kind {
+	case noReplica:
 		g.missing(base.ReplicaID(m.From))
 		return
-	}
-	if m.kind == wakeUp {
+	case wakeUp:
 		g.wake()
 		return
+	case hints:
+		g.store.receive(m.Entries)
+		return
 	}
+	g.held.streaming = m.Type == raftpb.MsgApp && len(m.Entries) > 0
 	switch m.Type {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if m.Term >= g.raft.BasicStatus().Term {
@@ -162,6 +167,7 @@ func (g *group) process() {
 		}
 		g.lease.acknowledged(rd.ReadStates)
 	}
+	g.scheduleHeld()
 	g.structural, g.probing = false, false
 	g.grantLease()
 }
@@ -175,11 +181,12 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 			g.stepper.appends = append(g.stepper.appends, job)
 		}
 	case raftpb.MsgStorageApply:
-		g.schedule(*m)
+		g.hold(m)
 	case raftpb.MsgSnap:
 		g.sendSnapshot(base.ReplicaID(m.To))
 	case raftpb.MsgApp:
 		if len(m.Entries) > 0 || g.probing || g.appliedIndex < g.lease.structural {
+			g.withholdCommit(m)
 			g.stepper.out.add(g.rangeID, plain, m)
 		}
 	case raftpb.MsgHeartbeatResp:

@@ -120,7 +120,7 @@ func Start(cfg Config) (*Host, error) {
 		h.Close()
 		return nil, err
 	}
-	h.running.Go(h.checkpointLoop)
+	h.running.Go(h.upkeep)
 	return h, nil
 }
 

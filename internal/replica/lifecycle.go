@@ -55,8 +55,9 @@ func (h *Host) open(id base.RangeID, rec record) *Replica {
 		host: h, rangeID: id, id: rec.id, buffer: h.Store.NewBuffer(),
 		pending: map[uint64]proposal{}, applied: rec.applied, saved: rec.applied.Index,
 	}
+	r.store.Buffer = r.buffer
 	var err error
-	if r.machine, err = h.Open(id, rec.state, r.buffer); err != nil {
+	if r.machine, err = h.Open(id, rec.state, &r.store); err != nil {
 		h.Fail(err)
 	}
 	r.leadership.Store(&Leadership{})

@@ -25,6 +25,7 @@ type Replica struct {
 	id      base.ReplicaID
 	log     *raftlog.Group
 	buffer  *store.Buffer
+	store   hintedStore // the same, as the machine sees it
 
 	descriptor atomic.Pointer[base.Descriptor]
 	leadership atomic.Pointer[Leadership]

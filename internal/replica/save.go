@@ -2,10 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -65,48 +61,20 @@ func (r *Replica) saveIfOlder(age time.Duration) uint64 {
 	return r.saved
 }
 
-func (h *Host) checkpointLoop() {
-	ticker := time.NewTicker(saveEvery / 10)
-	defer ticker.Stop()
-	for grown := h.writer.grown; ; {
-		select {
-		case <-h.ctx.Done():
-			return
-		case <-grown:
-		case <-ticker.C:
-			for _, r := range h.Replicas() {
-				r.saveIfOlder(saveEvery)
-			}
-		}
-		if grown = h.writer.grown; h.logIsLong() && !h.trimLog() {
-			grown = nil // it cannot be cut yet, so do not flush again for every append
-		}
+// saveAll saves what has waited for longer than age, and returns how far each replica is saved.
+func (h *Host) saveAll(age time.Duration) indexes {
+	saved := indexes{}
+	for _, r := range h.Replicas() {
+		saved[r.rangeID] = r.saveIfOlder(age)
 	}
+	return saved
 }
 
-func (h *Host) logIsLong() bool { return h.Log.Size() > 2*h.LogBytes }
+// Checkpoint makes all that is applied durable.
+func (h *Host) Checkpoint() { h.checkpoint() }
 
-// Checkpoint makes all that is applied durable, and returns how far that is for each replica.
-func (h *Host) Checkpoint() map[base.RangeID]uint64 {
-	durable := map[base.RangeID]uint64{}
-	for _, r := range h.Replicas() {
-		durable[r.rangeID] = r.saveIfOlder(0)
-	}
+func (h *Host) checkpoint() (durable indexes) {
+	durable = h.saveAll(0)
 	h.Store.Flush()
 	return durable
-}
-
-// trimLog reports whether it made the log shorter.
-func (h *Host) trimLog() bool {
-	durable := h.Checkpoint()
-	var shorter atomic.Bool
-	_ = h.writer.exclusively(func() { // fails only when the host stops
-		before := h.Log.Size()
-		err := h.Log.Trim(h.LogBytes, func(id base.RangeID) uint64 { return durable[id] })
-		if err != nil && !errors.Is(err, syscall.ENOSPC) {
-			h.Fail(fmt.Errorf("trim the log: %w", err))
-		}
-		shorter.Store(h.Log.Size() < before)
-	})
-	return shorter.Load()
 }
