@@ -42,7 +42,8 @@ func (f *freshness) noteFlush(info pebble.FlushInfo) {
 }
 
 func raise(n *atomic.Uint64, to uint64) {
-	for old := n.Load(); old < to && !n.CompareAndSwap(old, to); old = n.Load() {
+	for old := n.Load(); old < to && !n.CompareAndSwap(old, to); {
+		old = n.Load()
 	}
 }
 
