@@ -162,7 +162,7 @@ func (f *fakeCluster) RemoveNode(_ context.Context, id base.NodeID) error {
 
 func (f *fakeCluster) Usage(context.Context) (meta.Usage, error) {
 	usage := meta.Usage{Ranges: 9, HistoryBytes: 1234}
-	for _, n := range f.LiveNodes() {
+	for _, n := range slices.Backward(f.LiveNodes()) { // nodes join in any order
 		usage.Nodes = append(usage.Nodes, meta.NodeUsage{ID: n.ID, URL: n.URL, State: meta.Up, Load: meta.Load{ReadP99: 1500 * time.Microsecond}})
 	}
 	if v, err := f.Node.View(); err == nil {

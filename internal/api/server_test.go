@@ -234,7 +234,7 @@ func TestAdministration(t *testing.T) {
 	if n.do("DELETE", "/v1/nodes/3", "").want(204); n.cluster.takeLast() != base.NodeID(3) {
 		t.Error("node 3 was not removed")
 	}
-	if got := decoded[client.Status](n.do("GET", "/v1/status", "").want(200)); got.Ranges != 9 || len(got.Nodes) != 3 || got.Nodes[0].ReadP99Millis != 1.5 {
+	if got := decoded[client.Status](n.do("GET", "/v1/status", "").want(200)); got.Ranges != 9 || len(got.Nodes) != 3 || got.Nodes[0].ID != 1 || got.Nodes[0].ReadP99Millis != 1.5 {
 		t.Errorf("got %+v", got)
 	}
 	metrics := string(n.do("GET", "/metrics", "").want(200).body)
