@@ -14,6 +14,7 @@ import (
 )
 
 func TestDevBringsAClusterBackAndLeavesOthersProcessesAlone(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	if out, err := command(t, c, "keys", "create", "survivor", "--role", "monitor").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestFailoverDoesNotLengthenALease(t *testing.T) {
+	t.Parallel()
 	const lease, killAfter, slack = 10 * time.Second, 6 * time.Second, 5 * time.Second
 	c := newChurn(t, startCluster(t, 3), 1000, 256, 2, 0)
 	asked := time.Now()
@@ -31,6 +32,7 @@ func TestFailoverDoesNotLengthenALease(t *testing.T) {
 
 // A node reads its wall clock only when it starts, to guess how long it was down.
 func TestOneWrongClockDoesNotEndALease(t *testing.T) {
+	t.Parallel()
 	c := newChurn(t, startCluster(t, 3), 1000, 256, 2, 0)
 	in := c.export(client.ExportRequest{LeaseSeconds: new(time.Hour.Seconds())})
 	c.write(1)

@@ -28,6 +28,7 @@ func (c *churn) state(in instant) client.Export {
 }
 
 func TestHistory(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, 3)
 	c := newChurn(t, cluster, 20_000, 256, 10, 0)
 	for _, test := range []struct {
@@ -36,7 +37,6 @@ func TestHistory(t *testing.T) {
 	}{
 		{"only what is needed", testOnlyWhatIsNeeded},
 		{"progress lets go", testProgressLetsGo},
-		{"a rush shares instants", testRush},
 		{"a budget ends one export", testBudget},
 		{"the files go too", testFilesGo},
 	} {
@@ -90,8 +90,10 @@ func testProgressLetsGo(t *testing.T, c *churn) {
 	}
 }
 
-func testRush(t *testing.T, c *churn) {
+// It runs alone, since requests that other tests hold up are no rush.
+func TestARushSharesInstants(t *testing.T) {
 	const requests = 40
+	c := newChurn(t, startCluster(t, 3), 20_000, 256, 10, 0)
 	var wg sync.WaitGroup
 	exports := make([]instant, requests)
 	for i := range exports {
@@ -111,6 +113,7 @@ func testRush(t *testing.T, c *churn) {
 		t.Errorf("%d requests made %d pins", requests, pins)
 	}
 	c.end(exports...)
+	c.untilKept()
 }
 
 func testBudget(t *testing.T, c *churn) {

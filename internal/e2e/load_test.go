@@ -33,6 +33,7 @@ func awkwardRows() (rows []string) {
 }
 
 func TestAnExportLoadsBackIntoAnIdenticalTable(t *testing.T) {
+	t.Parallel()
 	cluster, dir := startCluster(t, 3, "--split-bytes=262144"), t.TempDir()
 	c, rows := newCaller(t, cluster), awkwardRows()
 	c.post("/v1/tables", everyTypeTable("original")).is(201)
@@ -52,6 +53,7 @@ func TestAnExportLoadsBackIntoAnIdenticalTable(t *testing.T) {
 }
 
 func TestLoadCreateSaysThatAKeyIsNotUnique(t *testing.T) {
+	t.Parallel()
 	cluster, file := startCluster(t, 1), filepath.Join(t.TempDir(), "accounts.csv")
 	noError(t, os.WriteFile(file, []byte("tenant,id\nacme,1\nacme,2\nbolt,1\n"), 0o600))
 	out, err := command(t, cluster, "load", "accounts", file, "--create", "--key", "id").CombinedOutput()

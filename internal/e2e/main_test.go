@@ -1,16 +1,20 @@
 package e2e
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/faults"
 	"github.com/quarrytide/tidemark/internal/localcluster"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 // buildDir holds the binary for the length of the test run.
@@ -23,6 +27,8 @@ func TestMain(m *testing.M) {
 		os.Exit(1)
 	}
 	defer func() { _ = os.RemoveAll(buildDir) }()
+	// Most of these tests wait for clocks, so even two cores have room for more than two. -parallel still decides.
+	must.Do(flag.Set("test.parallel", strconv.Itoa(max(3, runtime.GOMAXPROCS(0)))))
 	m.Run()
 }
 
@@ -83,6 +89,6 @@ func startWatched(t testing.TB, cfg localcluster.Config) *localcluster.Cluster {
 func command(t testing.TB, c *localcluster.Cluster, args ...string) *exec.Cmd {
 	t.Helper()
 	cmd := exec.CommandContext(t.Context(), binary(t), args...)
-	cmd.Env = append(os.Environ(), "TIDEMARK_URL="+strings.Join(c.URLs(), ","), "TIDEMARK_KEY="+c.AdminKey())
+	cmd.Env = append(os.Environ(), "TIDEMARK_URL="+strings.Join(c.URLs(), ","), "TIDEMARK_KEY="+c.AdminKey(), "TIDEMARK_CA_FILE="+c.CAFile())
 	return cmd
 }

@@ -15,6 +15,7 @@ import (
 // The nights here are held to the gates on answers only: a shared machine says nothing about latency.
 
 func TestNightWithACrash(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, "--split-bytes=262144")
 	cfg := bench.DefaultConfig()
 	cfg.Ledger.Rows, cfg.Ranges = 20_000, 6
@@ -43,6 +44,7 @@ func TestNightWithACrash(t *testing.T) {
 }
 
 func TestBenchCommandGoesOnWithItsTable(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1)
 	for run := range 2 {
 		cmd := command(t, c, strings.Fields(`bench --json --rows 5000 --key-shape composite --reads 200 --writes 500
@@ -60,6 +62,7 @@ func TestBenchCommandGoesOnWithItsTable(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
+	t.Parallel()
 	tmp := t.TempDir()
 	cmd := exec.CommandContext(t.Context(), binary(t), "demo")
 	cmd.Env, cmd.Stderr = append(os.Environ(), "TMPDIR="+tmp), t.Output()

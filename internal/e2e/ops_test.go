@@ -14,6 +14,7 @@ import (
 )
 
 func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
+	t.Parallel()
 	c := newCaller(t, startCluster(t, 1))
 	c.get("/v1/nothing").is(404) // a counter with labels appears once it has counted
 	metrics := c.get("/metrics").is(200).body
@@ -61,6 +62,7 @@ func awaitAudit(t *testing.T, n *localcluster.Node, want map[string]any) {
 }
 
 func TestAuditLogHasEveryExportAndNoLogHasASecret(t *testing.T) {
+	t.Parallel()
 	for _, level := range []string{"debug", "error"} {
 		t.Run(level, func(t *testing.T) {
 			cluster := startCluster(t, 3, "--log-level="+level)
@@ -107,6 +109,7 @@ func TestAuditLogHasEveryExportAndNoLogHasASecret(t *testing.T) {
 }
 
 func TestClusterWithTLSComesBackAfterANodeWasRemoved(t *testing.T) {
+	t.Parallel()
 	cfg := localcluster.Config{Binary: binary(t), Dir: t.TempDir(), Nodes: 4, TLS: true}
 	start := func(wantNodes int) *localcluster.Cluster {
 		t.Helper()
@@ -119,10 +122,11 @@ func TestClusterWithTLSComesBackAfterANodeWasRemoved(t *testing.T) {
 		return c
 	}
 	c := start(4)
-	if out, err := command(t, c, "status", "--retry-for=1s").CombinedOutput(); err == nil || !strings.Contains(string(out), "certificate") {
+	untrusting := command(t, c, "status", "--retry-for=1s")
+	untrusting.Env = append(untrusting.Env, "TIDEMARK_CA_FILE=")
+	if out, err := untrusting.CombinedOutput(); err == nil || !strings.Contains(string(out), "certificate") {
 		t.Fatalf("without the authority: %v: %s", err, out)
 	}
-	t.Setenv("TIDEMARK_CA_FILE", c.CAFile())
 	const rows = "{\"id\":1}\n{\"id\":2}\n"
 	file := filepath.Join(t.TempDir(), "rows.ndjson")
 	noError(t, os.WriteFile(file, []byte(rows), 0o600))

@@ -118,6 +118,7 @@ func oracleAndOther(t *testing.T, cluster *localcluster.Cluster) (oracle, other 
 }
 
 func TestStatusPage(t *testing.T) {
+	t.Parallel()
 	needTool(t, "chromium")
 	const owner = `<img src=x onerror="document.title='markup'">`
 	cluster := startCluster(t, 3)

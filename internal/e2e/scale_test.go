@@ -13,6 +13,7 @@ import (
 
 // The split takes two stages, and the map more than one briefing.
 func TestARestartedNodeServesOnlyWithTheWholeOfALongMap(t *testing.T) {
+	t.Parallel()
 	const table, count = "long", control.MapPage + 200
 	cluster := startCluster(t, 4)
 	node := cluster.Nodes()[3]
