@@ -3,14 +3,17 @@ package e2e
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"net"
 	"os"
 	"os/exec"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/localcluster"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 func TestDevBringsAClusterBackAndLeavesOthersProcessesAlone(t *testing.T) {
@@ -68,6 +71,22 @@ func TestDevBringsAClusterBackAndLeavesOthersProcessesAlone(t *testing.T) {
 	}
 	if byHand.PID() == 0 {
 		t.Error("dev stopped a node that it had not started")
+	}
+}
+
+func TestDevDoesNotTakeAnotherClusterForItsOwn(t *testing.T) {
+	t.Parallel()
+	own := startCluster(t, 1)
+	own.Kill()
+	_, port, _ := net.SplitHostPort(own.Nodes()[0].Addr)
+	startWatched(t, localcluster.Config{Nodes: 1, Port: must.Get(strconv.Atoi(port))})
+
+	again, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary(t), Dir: own.Dir()})
+	if err == nil {
+		again.Kill()
+	}
+	if !errors.Is(err, syscall.EADDRINUSE) {
+		t.Errorf("with its port taken, it started with the error %v", err)
 	}
 }
 

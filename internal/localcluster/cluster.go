@@ -111,8 +111,8 @@ func (c *Cluster) boot(ctx context.Context) error {
 		}
 		c.nodes = append(c.nodes, n)
 		if err := checkFree(n.Addr); err != nil {
-			if created {
-				continue // restarted by hand; the wait below finds out if it is something else
+			if created && awaitInUse(ctx, n.Dir) {
+				continue // restarted by hand
 			}
 			return fmt.Errorf("node %d: %w", i+1, err)
 		}

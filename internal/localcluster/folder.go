@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,9 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -126,6 +130,29 @@ func wasRemoved(dir string) bool {
 	var identity struct{ Removed bool }
 	data, err := os.ReadFile(filepath.Join(dir, "data", "identity.json"))
 	return err == nil && json.Unmarshal(data, &identity) == nil && identity.Removed
+}
+
+// awaitInUse reports whether a node runs in a folder. One that is starting has its port a moment before its lock.
+func awaitInUse(ctx context.Context, dir string) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	for !isLocked(filepath.Join(dir, "LOCK")) {
+		if wait.For(ctx, pollInterval) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// isLocked only asks, since taking the lock could turn its node away.
+func isLocked(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
+	return syscall.FcntlFlock(file.Fd(), syscall.F_GETLK, &lock) == nil && lock.Type != syscall.F_UNLCK
 }
 
 func (c *Cluster) writeManifest() error {
