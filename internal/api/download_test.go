@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"net/http"
 	"runtime"
 	"strconv"
 	"strings"
@@ -181,26 +180,15 @@ func TestRetryableErrorsCannotBeSavedAsTheFile(t *testing.T) {
 	check(503, base.Unavailable)
 }
 
-func (n *node) startDownload(url, encoding string) io.ReadCloser {
-	req, _ := http.NewRequest(http.MethodGet, url, nil)
-	req.Header.Set("Accept-Encoding", encoding)
-	resp, err := n.web.Client().Do(req)
-	if err != nil || resp.StatusCode != http.StatusOK {
-		n.t.Fatal(resp, err)
-	}
-	return resp.Body
-}
-
 func TestFailureInMidBodyAbortsTheConnection(t *testing.T) {
 	t.Parallel()
 	for _, encoding := range []string{"identity", "zstd"} {
 		n := startNode(t, smallTable)
 		n.data.Nodes[1].Lagging.Store(true) // so the download waits at the second range
 		e := n.export("ndjson")
-		body := n.startDownload(e.URL, encoding)
+		body := n.open(t.Context(), e.URL, encoding)
 		n.do("DELETE", e.URL, "").want(204)
 		got, err := io.ReadAll(body)
-		body.Close()
 		if err == nil || encoding == "identity" && !bytes.HasPrefix(n.data.File(base.NDJSON), got) {
 			t.Errorf("%s: %d bytes, and the error %v", encoding, len(got), err)
 		}
@@ -214,8 +202,7 @@ func TestOnlyAClientThatReadsIsActive(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, largeTable)
 	e := n.export("ndjson")
-	body := n.startDownload(e.URL, "identity")
-	defer body.Close()
+	body := n.open(t.Context(), e.URL, "identity")
 	active := func() bool { return len(n.cluster.TakeActivity()) > 0 }
 	for range 2 {
 		eventually(t, "a stalled client is idle", func() bool {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"io"
 	"log/slog"
@@ -120,6 +121,22 @@ func (n *node) do(method, target, body string, headers ...string) response {
 	}
 	checkAgainstSpec(req, r)
 	return r
+}
+
+// open starts a download, and leaves its body unread.
+func (n *node) open(ctx context.Context, url, encoding string) io.Reader {
+	n.t.Helper()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	req.Header.Set("Accept-Encoding", encoding)
+	resp, err := n.web.Client().Do(req) //nolint:bodyclose // the clean-up does
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	n.t.Cleanup(func() { _ = resp.Body.Close() })
+	return resp.Body
 }
 
 func (r response) want(status int) response {

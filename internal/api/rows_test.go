@@ -232,7 +232,7 @@ func FuzzTransaction(f *testing.F) {
 			t.Fatalf("committed: %v, but the answer is %d %s", committed, w.Code, w.Body)
 		}
 		if committed {
-			if want := decoded[struct{ Ops []struct{} }](response{t: t, body: []byte(body)}).Ops; len(req.Ops) != len(want) {
+			if want := decoded[struct{ Ops []struct{} }](response{t: t, body: bytes.TrimPrefix([]byte(body), byteOrderMark)}).Ops; len(req.Ops) != len(want) {
 				t.Fatalf("%d operations of %d", len(req.Ops), len(want))
 			}
 		}

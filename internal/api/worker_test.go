@@ -2,12 +2,10 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/http"
 	"net/http/httptrace"
 	"os"
 	"path/filepath"
@@ -76,21 +74,6 @@ func TestAConnectionThatWasLentIsUsedAgain(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-}
-
-func (n *node) open(ctx context.Context, url, encoding string) io.Reader {
-	n.t.Helper()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		n.t.Fatal(err)
-	}
-	req.Header.Set("Accept-Encoding", encoding)
-	resp, err := n.web.Client().Do(req) //nolint:bodyclose // the clean-up does
-	if err != nil {
-		n.t.Fatal(err)
-	}
-	n.t.Cleanup(func() { _ = resp.Body.Close() })
-	return resp.Body
 }
 
 func TestTheNodeTakesOverFromADamagedCache(t *testing.T) {

@@ -105,7 +105,7 @@ func measureRepair(b *testing.B, readers int) {
 	live.Wait()
 
 	got := sha256.New()
-	c.must(c.client.Download(b.Context(), in.Export, got, client.DownloadOptions{}))
+	noError(c, c.client.Download(b.Context(), in.Export, got, client.DownloadOptions{}))
 	if [sha256.Size]byte(got.Sum(nil)) != sha256.Sum256(c.file(in)) {
 		b.Error("after the repair, the export is not the table as it was")
 	}

@@ -7,14 +7,27 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/localcluster"
 )
 
-func noError(t *testing.T, err error) {
+func noError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// newClient returns a client that lasts until the test ends. It is an admin's, and by default for all nodes.
+func newClient(t testing.TB, c *localcluster.Cluster, cfg client.Config) *client.Client {
+	t.Helper()
+	if cfg.Key, cfg.TLS = c.AdminKey(), c.ClientTLS(); cfg.URLs == nil {
+		cfg.URLs = c.URLs()
+	}
+	made, err := client.New(cfg)
+	noError(t, err)
+	t.Cleanup(made.Close)
+	return made
 }
 
 // await polls for half a minute.

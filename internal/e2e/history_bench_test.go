@@ -54,7 +54,7 @@ func measureHistory(b *testing.B, c *churn, count int) {
 	for name, in := range map[string]instant{"oldest": instants[0], "middle": instants[count/2]} {
 		if name == "oldest" || count > 1 { // a second download would come from the cache
 			before := c.settledCPU()
-			c.must(c.client.Download(c.Context(), in.Export, io.Discard, client.DownloadOptions{}))
+			noError(c, c.client.Download(c.Context(), in.Export, io.Discard, client.DownloadOptions{}))
 			b.ReportMetric(float64(in.Bytes)/mb/(c.settledCPU()-before), name+"-MB/cpu-s")
 		}
 	}

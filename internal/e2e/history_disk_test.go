@@ -31,10 +31,7 @@ func churnOnSmallDisk(t *testing.T, rows, width int) *churn {
 	c := newChurn(t, cluster, rows, width, 4, 0)
 
 	// From here on a refused write fails the test: it is not tried again.
-	var err error
-	c.client, err = client.New(client.Config{URLs: cluster.URLs(), Key: cluster.AdminKey(), RetryFor: time.Nanosecond})
-	noError(t, err)
-	t.Cleanup(c.client.Close)
+	c.client = newClient(t, cluster, client.Config{RetryFor: time.Nanosecond})
 	return c
 }
 
@@ -43,10 +40,10 @@ func (c *churn) leaveFree(bytes int64) {
 	c.Helper()
 	c.settledCPU()
 	f, err := os.CreateTemp(c.cluster.Dir(), "ballast")
-	c.must(err)
+	noError(c, err)
 	defer f.Close()
 	_, err = f.Write(make([]byte, c.status().Nodes[0].DiskFreeBytes-bytes))
-	c.must(err)
+	noError(c, err)
 }
 
 func (c *churn) settledCache() int64 {
@@ -59,7 +56,7 @@ func (c *churn) tryExport() bool {
 	c.Helper()
 	_, err := c.client.CreateExport(c.Context(), client.ExportRequest{Table: churnTable})
 	if client.CodeOf(err) != client.Busy {
-		c.must(err)
+		noError(c, err)
 	}
 	return err == nil
 }
@@ -139,7 +136,7 @@ func TestHistoryCannotFillTheDisk(t *testing.T) {
 		c.write(0.025)
 		<-pace
 		exports, err := c.client.Exports(t.Context())
-		c.must(err)
+		noError(c, err)
 		for _, e := range exports {
 			ended = ended || e.Reason == "budget"
 		}
@@ -168,11 +165,11 @@ func TestAFullDiskRefusesWritesAndRecovers(t *testing.T) {
 		t.Errorf("the pressure is %d", level)
 	}
 	_, err = c.client.Get(c.Context(), churnTable, c.key(0))
-	c.must(err)
+	noError(c, err)
 
 	ballast, err := filepath.Glob(filepath.Join(c.cluster.Dir(), "ballast*"))
-	c.must(err)
-	c.must(os.Remove(ballast[0]))
+	noError(c, err)
+	noError(c, os.Remove(ballast[0]))
 	c.until("a write to succeed", add)
 	c.wantFile(c.export(client.ExportRequest{}))
 }

@@ -45,17 +45,15 @@ func newChurn(t testing.TB, cluster *localcluster.Cluster, rows, width, ranges i
 	c := &churn{TB: t, cluster: cluster, rng: rand.New(rand.NewPCG(1, 2)), added: make([]int64, rows)}
 	var err error
 	c.ledger, err = ledger.New(ledger.Spec{Seed: 1, Rows: int64(rows), Width: width, Key: ledger.IntKey})
-	c.must(err)
-	c.client, err = client.New(client.Config{URLs: cluster.URLs(), Key: cluster.AdminKey()})
-	c.must(err)
-	t.Cleanup(c.client.Close)
+	noError(c, err)
+	c.client = newClient(t, cluster, client.Config{})
 
-	c.must(c.client.CreateTable(t.Context(), c.ledger.Table(churnTable)))
+	noError(c, c.client.CreateTable(t.Context(), c.ledger.Table(churnTable)))
 	var splits []json.RawMessage
 	for r := 1; r < ranges; r++ {
 		splits = append(splits, c.key(r*rows/ranges))
 	}
-	c.must(c.client.SplitTable(t.Context(), churnTable, splits))
+	noError(c, c.client.SplitTable(t.Context(), churnTable, splits))
 	c.commit(rows, max(1, 128<<10/width), func(row int) client.Op {
 		return client.Put(churnTable, c.ledger.AppendJSON(nil, c.row(row, 0)))
 	})
@@ -67,13 +65,6 @@ func newChurn(t testing.TB, cluster *localcluster.Cluster, rows, width, ranges i
 		c.weights = append(c.weights, sum)
 	}
 	return c
-}
-
-func (c *churn) must(err error) {
-	c.Helper()
-	if err != nil {
-		c.Fatal(err)
-	}
 }
 
 func (c *churn) key(row int) json.RawMessage { return c.ledger.AppendKey(nil, c.ledger.ID(int64(row))) }
@@ -102,7 +93,7 @@ func (c *churn) commit(count, batch int, op func(i int) client.Op) {
 			return err
 		})
 	}
-	c.must(g.Wait())
+	noError(c, g.Wait())
 }
 
 // write makes perRow writes for each row of the table, and returns how many that was.
@@ -121,7 +112,7 @@ func (c *churn) export(req client.ExportRequest) instant {
 	c.Helper()
 	req.Table = churnTable
 	e, err := c.client.CreateExport(c.Context(), req)
-	c.must(err)
+	noError(c, err)
 	return instant{e, slices.Clone(c.added)}
 }
 
@@ -131,7 +122,7 @@ func (c *churn) end(instants ...instant) {
 	for _, in := range instants {
 		g.Go(func() error { return c.client.DeleteExport(c.Context(), in.ID) })
 	}
-	c.must(g.Wait())
+	noError(c, g.Wait())
 }
 
 // file returns the bytes that an instant must have.
@@ -157,7 +148,7 @@ func (c *churn) need(instants ...instant) (bytes int64) {
 func (c *churn) status() client.Status {
 	c.Helper()
 	status, err := c.client.Status(c.Context())
-	c.must(err)
+	noError(c, err)
 	return status
 }
 
@@ -206,14 +197,14 @@ func (c *churn) historyFileBytes() (bytes float64) {
 	c.Helper()
 	for _, n := range c.cluster.Nodes() {
 		node, err := client.New(client.Config{URLs: []string{n.URL}, Key: c.cluster.AdminKey()})
-		c.must(err)
+		noError(c, err)
 		metrics, err := node.Metrics(c.Context())
 		node.Close()
-		c.must(err)
+		noError(c, err)
 		_, rest, _ := strings.Cut(string(metrics), "\ntidemark_store_history_bytes ")
 		var value float64
 		_, err = fmt.Sscan(rest, &value)
-		c.must(err)
+		noError(c, err)
 		bytes += value
 	}
 	return bytes

@@ -42,19 +42,19 @@ func TestOneWrongClockDoesNotEndALease(t *testing.T) {
 		}
 		file := filepath.Join(wrong.Dir, "data", "identity.json")
 		text, err := os.ReadFile(file)
-		c.must(err)
+		noError(c, err)
 		var identity map[string]json.RawMessage
-		c.must(json.Unmarshal(text, &identity))
+		noError(c, json.Unmarshal(text, &identity))
 		identity["epoch"], err = json.Marshal(time.Now().Add(-24 * time.Hour)) // as if its clock were a day ahead
-		c.must(err)
+		noError(c, err)
 		text, err = json.Marshal(identity)
-		c.must(err)
-		c.must(os.WriteFile(file, text, 0o600))
+		noError(c, err)
+		noError(c, os.WriteFile(file, text, 0o600))
 
 		for _, n := range c.cluster.Nodes() {
-			c.must(n.Start())
+			noError(c, n.Start())
 		}
-		c.must(c.cluster.WaitReady(t.Context()))
+		noError(c, c.cluster.WaitReady(t.Context()))
 		time.Sleep(time.Second) // the leader looks at leases twice a second
 		if e := c.state(in); e.State != "active" || e.LeaseLeftSeconds < 3400 {
 			t.Fatalf("with the clock of node %d wrong, the export is %s with %v s left", wrong.Number, e.State, e.LeaseLeftSeconds)

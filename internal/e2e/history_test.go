@@ -14,7 +14,7 @@ import (
 func (c *churn) wantFile(in instant) {
 	c.Helper()
 	var got bytes.Buffer
-	c.must(c.client.Download(c.Context(), in.Export, &got, client.DownloadOptions{}))
+	noError(c, c.client.Download(c.Context(), in.Export, &got, client.DownloadOptions{}))
 	if !bytes.Equal(got.Bytes(), c.file(in)) {
 		c.Fatalf("the export at %s has the wrong bytes", in.SnapshotTS)
 	}
@@ -23,7 +23,7 @@ func (c *churn) wantFile(in instant) {
 func (c *churn) state(in instant) client.Export {
 	c.Helper()
 	e, err := c.client.Export(c.Context(), in.ID)
-	c.must(err)
+	noError(c, err)
 	return e
 }
 
@@ -53,7 +53,7 @@ func testOnlyWhatIsNeeded(_ *testing.T, c *churn) {
 	for i := range 6 {
 		live = append(live, c.export(client.ExportRequest{}))
 		if c.write(0.2); i == 3 { // so that some buckets belong to two ranges
-			c.must(c.client.SplitTable(c.Context(), churnTable, []json.RawMessage{c.key(500), c.key(1500), c.key(9999)}))
+			noError(c, c.client.SplitTable(c.Context(), churnTable, []json.RawMessage{c.key(500), c.key(1500), c.key(9999)}))
 		}
 	}
 	for _, i := range []int{2, 4, 1, 0, 1, 0} { // middle, newest, beside the oldest, oldest, and the rest
@@ -79,7 +79,7 @@ func testProgressLetsGo(t *testing.T, c *churn) {
 			offset += int64(len(c.line(row, in.added[row])))
 		}
 		// One byte into a range, the one before it is no longer needed.
-		c.must(c.client.ConfirmProgress(t.Context(), in.ID, offset+1))
+		noError(c, c.client.ConfirmProgress(t.Context(), in.ID, offset+1))
 		rest := instant{added: slices.Concat(c.added[:from], in.added[from:])}
 		c.untilKept(rest)
 		c.until("held_bytes to be exact", func() bool { return c.state(in).HeldBytes == c.need(rest) })

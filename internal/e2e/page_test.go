@@ -102,9 +102,7 @@ func trickle(t *testing.T, url string) (stop func()) {
 // oracleAndOther returns the node that leads the meta group, and another.
 func oracleAndOther(t *testing.T, cluster *localcluster.Cluster) (oracle, other *localcluster.Node) {
 	t.Helper()
-	c, err := client.New(client.Config{URLs: cluster.URLs(), Key: cluster.AdminKey(), TLS: cluster.ClientTLS()})
-	noError(t, err)
-	defer c.Close()
+	c := newClient(t, cluster, client.Config{})
 	status, err := c.Status(t.Context())
 	noError(t, err)
 	for _, n := range status.Nodes {

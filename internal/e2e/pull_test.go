@@ -33,10 +33,7 @@ func newPullFixture(t *testing.T) *pullFixture {
 	t.Helper()
 	const rows, rowsPerRange = 12_000, 1000
 	f := &pullFixture{cluster: startCluster(t, 3)}
-	var err error
-	f.client, err = client.New(client.Config{URLs: f.cluster.URLs(), Key: f.cluster.AdminKey()})
-	noError(t, err)
-	t.Cleanup(f.client.Close)
+	f.client = newClient(t, f.cluster, client.Config{})
 	noError(t, f.client.CreateTable(t.Context(), client.Table{
 		Name: "ledger", PrimaryKey: []string{"id"},
 		Columns: []client.Column{{Name: "id", Type: "int64"}, {Name: "memo", Type: "string"}},

@@ -49,20 +49,13 @@ func BenchmarkScale(b *testing.B) {
 		name := fmt.Sprint("pin", i+1)
 		c.timed(name, func() {
 			_, err := c.client.CreateSnapshot(c.Context(), client.SnapshotRequest{Name: name, Tables: []string{crowdTable}})
-			c.must(err)
+			noError(c, err)
 		})
 		c.rest() // so that the next finds every range asleep
 	}
 	c.cpuDuring("writing", c.write)
 	c.timed("export", c.export)
 	b.ReportMetric(0, "ns/op")
-}
-
-func (c *crowd) must(err error) {
-	c.Helper()
-	if err != nil {
-		c.Fatal(err)
-	}
 }
 
 // report also logs, since a run takes minutes.
@@ -82,17 +75,15 @@ func (c *crowd) start(nodes int) {
 		Binary: binary(c), Dir: c.TempDir(), Nodes: nodes, Port: 10000, NodeFlags: []string{"--memory-bytes", "33554432"},
 		OnExit: func(n *localcluster.Node, err error) { c.Errorf("node %d exited by itself: %v", n.Number, err) },
 	})
-	c.must(err)
+	noError(c, err)
 	c.Cleanup(cluster.Kill)
-	c.client, err = client.New(client.Config{URLs: cluster.URLs(), Key: cluster.AdminKey(), RetryFor: 10 * time.Minute})
-	c.must(err)
-	c.Cleanup(c.client.Close)
+	c.client = newClient(c, cluster, client.Config{RetryFor: 10 * time.Minute})
 	c.ledger, err = ledger.New(ledger.Spec{Seed: 1, Rows: int64(c.ranges), Width: 256, Key: ledger.IntKey})
-	c.must(err)
+	noError(c, err)
 }
 
 func (c *crowd) split() {
-	c.must(c.client.CreateTable(c.Context(), c.ledger.Table(crowdTable)))
+	noError(c, c.client.CreateTable(c.Context(), c.ledger.Table(crowdTable)))
 	var keys []json.RawMessage
 	for row := 1; row < c.ranges; row++ {
 		keys = append(keys, c.ledger.AppendKey(nil, c.ledger.ID(int64(row))))
@@ -104,13 +95,13 @@ func (c *crowd) split() {
 		for i := call; i < len(keys); i += calls {
 			some = append(some, keys[i])
 		}
-		c.must(c.client.SplitTable(c.Context(), crowdTable, some))
+		noError(c, c.client.SplitTable(c.Context(), crowdTable, some))
 	}
 }
 
 func (c *crowd) status() client.Status {
 	status, err := c.client.Status(c.Context())
-	c.must(err)
+	noError(c, err)
 	return status
 }
 
@@ -137,7 +128,7 @@ func (c *crowd) settle() {
 // countPeers reports with how many others a node shares ranges, on average.
 func (c *crowd) countPeers() {
 	ranges, err := c.client.Ranges(c.Context(), crowdTable)
-	c.must(err)
+	noError(c, err)
 	pairs := map[[2]string]bool{}
 	for _, r := range ranges {
 		for _, a := range r.Replicas {
@@ -185,7 +176,7 @@ func (c *crowd) parallel(count int, f func(int) error) {
 	for i := range count {
 		group.Go(func() error { return f(i) })
 	}
-	c.must(group.Wait())
+	noError(c, group.Wait())
 }
 
 // write puts rows at a steady rate. They are a tenth of the table, since an awake
@@ -212,9 +203,9 @@ func (c *crowd) write() {
 // export checks that the first pin holds every row.
 func (c *crowd) export() {
 	export, err := c.client.CreateExport(c.Context(), client.ExportRequest{Table: crowdTable, Snapshot: "pin1"})
-	c.must(err)
+	noError(c, err)
 	var got bytes.Buffer
-	c.must(c.client.Download(c.Context(), export, &got, client.DownloadOptions{}))
+	noError(c, c.client.Download(c.Context(), export, &got, client.DownloadOptions{}))
 	var want []byte
 	for row := range c.ranges {
 		want = append(c.ledger.AppendLine(want, base.NDJSON, c.row(row)), '\n')

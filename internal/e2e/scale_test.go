@@ -17,9 +17,7 @@ func TestARestartedNodeServesOnlyWithTheWholeOfALongMap(t *testing.T) {
 	const table, count = "long", control.MapPage + 200
 	cluster := startCluster(t, 4)
 	node := cluster.Nodes()[3]
-	c, err := client.New(client.Config{URLs: []string{node.URL}, Key: cluster.AdminKey()})
-	noError(t, err)
-	defer c.Close()
+	c := newClient(t, cluster, client.Config{URLs: []string{node.URL}})
 	l, err := ledger.New(ledger.Spec{Seed: 1, Rows: count, Width: 256, Key: ledger.IntKey})
 	noError(t, err)
 	noError(t, c.CreateTable(t.Context(), l.Table(table)))

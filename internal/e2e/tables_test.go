@@ -34,9 +34,7 @@ func awaitRanges(t *testing.T, c *client.Client, count int) {
 func TestDeletingATableLeavesItsTransactionsWholeInOthers(t *testing.T) {
 	const writers = 32
 	cluster := startCluster(t, 3)
-	c, err := client.New(client.Config{URLs: cluster.URLs(), Key: cluster.AdminKey()})
-	noError(t, err)
-	defer c.Close()
+	c := newClient(t, cluster, client.Config{})
 	row := func(id int) json.RawMessage { return fmt.Appendf(nil, `{"id":%d,"n":0}`, id) }
 	key := func(id int) json.RawMessage { return fmt.Appendf(nil, `{"id":%d}`, id) }
 	for _, name := range []string{"doomed", "left", "right"} {
@@ -67,7 +65,7 @@ func TestDeletingATableLeavesItsTransactionsWholeInOthers(t *testing.T) {
 
 	awaitRanges(t, c, 2)
 	// An instant is complete only when no lock from before it is left.
-	_, err = c.CreateSnapshot(t.Context(), client.SnapshotRequest{Name: "after", Tables: []string{"left", "right"}})
+	_, err := c.CreateSnapshot(t.Context(), client.SnapshotRequest{Name: "after", Tables: []string{"left", "right"}})
 	noError(t, err)
 	var checksums []string
 	for _, name := range []string{"left", "right"} {
@@ -82,9 +80,7 @@ func TestDeletingATableLeavesItsTransactionsWholeInOthers(t *testing.T) {
 
 func TestADeletedTableOutlastsAnOutageButNotTheLossOfItsDisks(t *testing.T) {
 	cluster := startCluster(t, 5)
-	c, err := client.New(client.Config{URLs: cluster.URLs(), Key: cluster.AdminKey()})
-	noError(t, err)
-	defer c.Close()
+	c := newClient(t, cluster, client.Config{})
 	noError(t, c.CreateTable(t.Context(), counters("t")))
 	var holders []string
 	await(t, "the range to settle on its nodes", func() bool {

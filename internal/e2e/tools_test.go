@@ -183,9 +183,7 @@ func TestPostgresLoadsTheCSVWithTheSameValues(t *testing.T) {
 	t.Parallel()
 	postgres := startPostgres(t)
 	cluster := startCluster(t, 1)
-	c, err := client.New(client.Config{URLs: cluster.URLs(), Key: cluster.AdminKey()})
-	noError(t, err)
-	defer c.Close()
+	c := newClient(t, cluster, client.Config{})
 	noError(t, c.CreateTable(t.Context(), client.Table{Name: "ledger", PrimaryKey: []string{"id"}, Columns: []client.Column{
 		{Name: "id", Type: "int64"}, {Name: "memo", Type: "string", Nullable: true}, {Name: "amount", Type: "decimal", Nullable: true},
 		{Name: "rate", Type: "float64"}, {Name: "open", Type: "bool"}, {Name: "at", Type: "timestamp"},
@@ -204,7 +202,7 @@ func TestPostgresLoadsTheCSVWithTheSameValues(t *testing.T) {
 			int64(1<<63-1)-int64(i), text, amounts[i%len(amounts)], rates[i%len(rates)], i%2 == 0, times[i%len(times)]))
 		ops = append(ops, client.Put("ledger", rows[i]))
 	}
-	_, err = c.Commit(t.Context(), ops...)
+	_, err := c.Commit(t.Context(), ops...)
 	noError(t, err)
 	written, err := json.Marshal(rows)
 	noError(t, err)
