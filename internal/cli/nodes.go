@@ -43,10 +43,11 @@ func printNodes(cmd *cobra.Command, flags *clientFlags, nodes []client.Node) err
 		if n.DiskPressure > 0 {
 			state += ", disk low"
 		}
-		return []string{
-			fmt.Sprint(n.ID), n.URL, state, strconv.Itoa(n.Replicas), strconv.Itoa(n.Leaders),
-			size(n.DiskBytes), size(n.DiskFreeBytes), fmt.Sprintf("%.1f ms", n.ReadP99Millis), size(n.ExportBytesPerSecond) + "/s",
+		row := []string{fmt.Sprint(n.ID), n.URL, state, strconv.Itoa(n.Replicas), strconv.Itoa(n.Leaders)}
+		if n.State == "down" {
+			return append(row, "-", "-", "-", "-")
 		}
+		return append(row, size(n.DiskBytes), size(n.DiskFreeBytes), fmt.Sprintf("%.1f ms", n.ReadP99Millis), size(n.ExportBytesPerSecond)+"/s")
 	})
 }
 

@@ -196,6 +196,16 @@ func TestWaitingForInputCanBeInterrupted(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsDownShowsNoFigures(t *testing.T) {
+	var out strings.Builder
+	cmd := new(cobra.Command)
+	cmd.SetOut(&out)
+	err := printNodes(cmd, new(clientFlags), []client.Node{{ID: 3, URL: "http://db3", State: "down", Replicas: 49}})
+	if got := strings.Join(strings.Fields(out.String()), " "); err != nil || !strings.HasSuffix(got, "3 http://db3 down 49 0 - - - -") {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
 func TestProgressLine(t *testing.T) {
 	start := time.Unix(0, 0)
 	bar := &progressBar{total: 400e6, samples: []progressSample{{start, 50e6}, {start.Add(5 * time.Second), 100e6}}}
