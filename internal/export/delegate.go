@@ -37,9 +37,9 @@ const (
 )
 
 // workerSpell returns a context that lasts while work should go to the worker.
-// With no live traffic to protect, the node is quicker by itself.
+// The node is quicker by itself, and on a busy machine gentler too.
 func (s *Service) workerSpell() context.Context {
-	if s.worker == nil || s.pacer.governor.Share() < 0 {
+	if s.worker == nil || s.pacer.governor.Share() < 0 || !s.alwaysWorker && !s.pacer.governor.Delicate() {
 		return idle.NoSpell()
 	}
 	return s.worker.Spell()

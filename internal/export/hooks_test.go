@@ -61,3 +61,6 @@ func (f *File) Prepare(ctx context.Context, offset int64, key meta.KeyID) error 
 	_, err := f.load(ctx, must.Get(f.pieceAt(ctx, offset)), f.service.entitled.of(key), 0, b, true)
 	return err
 }
+
+// Await makes the service believe that it waits for many renderings from a node.
+func (s *Service) Await(node base.NodeID) { s.awaited.add(node, 1000) }

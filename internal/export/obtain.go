@@ -1,14 +1,10 @@
 package export
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/meta"
@@ -179,13 +175,7 @@ func (s *Service) renderAnywhere(ctx context.Context, req request, b *buffer) (r
 	var failures error
 	rewind := b.mark()
 	for _, node := range s.renderers(req) {
-		var part result
-		var err error
-		if node.ID == s.source.Self() {
-			part, err = s.render(ctx, req, b)
-		} else if err = s.pace(ctx, toPeer, len(req.Offer.index)); err == nil {
-			part, err = s.peers.call(ctx, node, renderPath, req, b)
-		}
+		part, err := s.renderAt(ctx, node, req, b)
 		if err == nil && (part.End <= req.From || part.End > req.Span.End) {
 			err = fmt.Errorf("the scan of keys %x to %x ended at %x", req.From, req.Span.End, part.End)
 		}
@@ -201,63 +191,14 @@ func (s *Service) renderAnywhere(ctx context.Context, req request, b *buffer) (r
 	return result{}, 0, failures
 }
 
-// renderers lists the nodes to ask for a span, best first. This node is always among them,
-// since the range map may be behind.
-func (s *Service) renderers(req request) []meta.Node {
-	self := meta.Node{ID: s.source.Self()}
-	var healthy, doubtful []meta.Node
-	local := false
-	if v, err := s.source.View(); err == nil {
-		live := s.source.LiveNodes()
-		located, _ := s.source.Locate(req.From)
-		for _, replica := range located.Descriptor.Replicas {
-			switch node := v.Node(replica.ID.Node()); {
-			case node == nil:
-			case node.ID == self.ID:
-				local = true
-			case replica.Learner || s.peers.suspected(node.ID) || !slices.ContainsFunc(live, func(n meta.Node) bool { return n.ID == node.ID }):
-				doubtful = append(doubtful, *node)
-			default:
-				healthy = append(healthy, *node)
-			}
-		}
+func (s *Service) renderAt(ctx context.Context, node meta.Node, req request, b *buffer) (result, error) {
+	s.awaited.add(node.ID, 1)
+	defer s.awaited.add(node.ID, -1)
+	if node.ID == s.source.Self() {
+		return s.render(ctx, req, b)
 	}
-	if local {
-		healthy = append(healthy, self)
-	} else {
-		doubtful = slices.Insert(doubtful, 0, self)
+	if err := s.pace(ctx, toPeer, len(req.Offer.index)); err != nil {
+		return result{}, err
 	}
-	// Each round shuffles the replicas anew, and separately for each range under a piece.
-	// Totals cannot say which range's rows were wrong, so every combination must get its turn.
-	hash := pieceID{req.Format, req.rest()}.hash() + uint64(req.Round)
-	rank := func(n meta.Node) uint64 {
-		if n.ID == self.ID && req.Round == 0 {
-			return 0
-		}
-		return affinity(hash, n.ID)
-	}
-	slices.SortFunc(healthy, func(a, b meta.Node) int { return cmp.Compare(rank(a), rank(b)) })
-	return append(healthy, doubtful...)
-}
-
-// home returns the node that caches a piece, at every instant. Rendezvous hashing moves only the
-// pieces of a node that comes or goes, and nodes that disagree for a moment lose only a scan.
-func (s *Service) home(id pieceID) meta.Node {
-	home := meta.Node{ID: s.source.Self()}
-	hash, best := id.hash(), uint64(0)
-	for _, node := range s.source.LiveNodes() {
-		if a := affinity(hash, node.ID); a >= best && !s.peers.suspected(node.ID) {
-			home, best = node, a
-		}
-	}
-	return home
-}
-
-func (id pieceID) hash() uint64 { return xxhash.Sum64String(string(id.span.Start)) + uint64(id.format) }
-
-func affinity(piece uint64, node base.NodeID) uint64 {
-	var b [12]byte
-	binary.BigEndian.PutUint64(b[:], piece)
-	binary.BigEndian.PutUint32(b[8:], uint32(node))
-	return xxhash.Sum64(b[:])
+	return s.peers.call(ctx, node, renderPath, req, b)
 }

@@ -16,6 +16,8 @@ type Governor interface {
 	WaitToSend(ctx context.Context, party governor.Party, cost time.Duration) error
 	// Share returns the cores' worth of cost that Wait lets through, or a negative number if there is no limit.
 	Share() float64
+	// Delicate reports whether live requests would notice even a small slice of work in this process.
+	Delicate() bool
 }
 
 // paceFunc is told of each slice of work, and returns when there is room for the next.

@@ -32,6 +32,7 @@ type Governor struct {
 	samples   [signals]samples
 	stirred   atomic.Bool // there has been live traffic in this period
 	live      atomic.Bool
+	delicate  atomic.Bool
 	wirePrice atomic.Uint64 // the bits of a float64
 	report    atomic.Pointer[Report]
 }
@@ -82,6 +83,9 @@ func (g *Governor) Share() float64 {
 	defer g.queue.mu.Unlock()
 	return g.queue.share / g.price()
 }
+
+// Delicate reports whether live requests are so quick that they would notice one slice of work ahead of them.
+func (g *Governor) Delicate() bool { return g.delicate.Load() }
 
 // Observe records one latency.
 func (g *Governor) Observe(signal Signal, latency time.Duration) {
@@ -139,7 +143,8 @@ func (g *Governor) steer(ctx context.Context, clock func() time.Duration) {
 		g.queue.setShare(share, steering.margin())
 		g.wirePrice.Store(math.Float64bits(steering.wirePrice()))
 		g.live.Store(o.live)
-		if report, ready := reporter.add(taken, o.used); ready {
+		g.delicate.Store(o.live && steering.delicate())
+		if report, ready := reporter.add(taken, o.used, steering.idle >= reportPeriods); ready {
 			report.Share, report.Crowded = share, steering.crowded()
 			g.report.Store(&report)
 		}
@@ -176,7 +181,8 @@ type reporter struct {
 	baselines    []time.Duration // of the last quiet reports
 }
 
-func (r *reporter) add(taken [signals][]time.Duration, used float64) (report Report, ready bool) {
+// add is told if no background work at all has run for as long as a report covers.
+func (r *reporter) add(taken [signals][]time.Duration, used float64, quiet bool) (report Report, ready bool) {
 	r.wakes, r.reads = append(r.wakes, taken[Wake]...), append(r.reads, taken[Read]...)
 	r.used += used / reportPeriods
 	if r.periods++; r.periods < reportPeriods {
@@ -184,7 +190,7 @@ func (r *reporter) add(taken [signals][]time.Duration, used float64) (report Rep
 	}
 	if report.Used = r.used; len(r.reads) > 0 {
 		report.ReadP99 = quantile(r.wakes, 0.99) + quantile(r.reads, 0.99)
-		if r.used <= leastShare/2 {
+		if quiet {
 			r.baselines = append(r.baselines[max(0, len(r.baselines)+1-baselinePeriods/reportPeriods):], report.ReadP99)
 		}
 	}

@@ -41,6 +41,8 @@ const (
 	commitMargin = 0.5
 	leastMargin  = 180 * time.Microsecond
 	steepHarm    = 6 // margins
+	// A slice of work takes about 200 µs, so several fit in this margin.
+	roomyMargin = 500 * time.Microsecond
 
 	// The share settles where exports put one period in five over its margin. On a noisy node many
 	// are over it anyway. Those are counted while work rests, and made up for, up to mostAlarms.
@@ -234,6 +236,8 @@ func (s *steering) queueing(o observation) float64 {
 	}
 	return float64(o.latency[Peer]-s.base[Peer]-2*max(o.latency[Wake]-s.base[Wake], 0)) / float64(s.margin())
 }
+
+func (s *steering) delicate() bool { return s.margin() < roomyMargin }
 
 func (s *steering) crowded() bool { return s.pinched >= crowdedPeriods }
 

@@ -170,6 +170,16 @@ func TestLightWorkThatDoesNoHarmIsNotCrowding(t *testing.T) {
 	})
 }
 
+func TestOnlyQuickRequestsAreDelicate(t *testing.T) {
+	eachPlant(t, 1, func(p *plant) {
+		quick := p.delicate()
+		p.base, p.demand = 10*time.Millisecond, 0
+		if p.run(20 * time.Second); !quick || p.delicate() {
+			t.Errorf("reads of 1 ms are delicate: %t, and of 10 ms: %t", quick, p.delicate())
+		}
+	})
+}
+
 func TestAShareThatIsNotUsedDoesNotGrow(t *testing.T) {
 	eachPlant(t, 1, func(p *plant) {
 		p.demand = 0.5

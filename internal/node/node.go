@@ -56,6 +56,8 @@ type Config struct {
 
 	// WorkerArgs make this program call [RunWorker].
 	WorkerArgs []string
+	// AlwaysWorker has exports use the worker even where the node would be gentler.
+	AlwaysWorker bool
 	// Die ends the process at once, or starts it again. It is for faults that nothing can unwind from.
 	Die func(restart bool)
 }
@@ -180,7 +182,7 @@ func (n *Node) assemble() (err error) {
 		return err
 	}
 	n.exports, err = export.New(export.Config{
-		Source: n, Governor: n.governor, Worker: n.worker, Checkpoints: n,
+		Source: n, Governor: n.governor, Worker: n.worker, AlwaysWorker: n.AlwaysWorker, Checkpoints: n,
 		Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
 		CacheDir: filepath.Join(n.Dir, "cache"), CacheBytes: n.CacheBytes, Logger: n.Logger, Metrics: n.metrics,
 	})

@@ -54,6 +54,9 @@ func (*Worker) WaitToSend(context.Context, governor.Party, time.Duration) error 
 // Share implements [export.Governor].
 func (w *Worker) Share() float64 { return w.share }
 
+// Delicate implements [export.Governor].
+func (*Worker) Delicate() bool { return true }
+
 // UseCheckpoint implements [export.Checkpoints].
 func (*Worker) UseCheckpoint(_ context.Context, _ base.Timestamp, _ base.Key, read func(export.Checkpoint) error) error {
 	return read(export.Checkpoint{})

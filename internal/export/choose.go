@@ -1,0 +1,100 @@
+package export
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+// awaited counts the renderings that this node is waiting for, by replica.
+// Copies are written in order, so a replica with little room would otherwise set every partner's pace.
+type awaited struct {
+	mu   sync.Mutex
+	from map[base.NodeID]int
+}
+
+func (a *awaited) add(node base.NodeID, n int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.from == nil {
+		a.from = map[base.NodeID]int{}
+	}
+	a.from[node] += n
+}
+
+// sort puts those with the fewest first, and keeps the order of equals.
+func (a *awaited) sort(nodes []meta.Node) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	slices.SortStableFunc(nodes, func(x, y meta.Node) int { return cmp.Compare(a.from[x.ID], a.from[y.ID]) })
+}
+
+// renderers lists the nodes to ask for a span, best first. This node is always among them,
+// since the range map may be behind.
+func (s *Service) renderers(req request) []meta.Node {
+	self := meta.Node{ID: s.source.Self()}
+	var healthy, doubtful []meta.Node
+	local := false
+	if v, err := s.source.View(); err == nil {
+		live := s.source.LiveNodes()
+		located, _ := s.source.Locate(req.From)
+		for _, replica := range located.Descriptor.Replicas {
+			switch node := v.Node(replica.ID.Node()); {
+			case node == nil:
+			case node.ID == self.ID:
+				local = true
+			case replica.Learner || s.peers.suspected(node.ID) || !slices.ContainsFunc(live, func(n meta.Node) bool { return n.ID == node.ID }):
+				doubtful = append(doubtful, *node)
+			default:
+				healthy = append(healthy, *node)
+			}
+		}
+	}
+	if local {
+		healthy = append(healthy, self)
+	} else {
+		doubtful = slices.Insert(doubtful, 0, self)
+	}
+	// Each round shuffles the replicas anew, and separately for each range under a piece.
+	// Totals cannot say which range's rows were wrong, so every combination must get its turn.
+	hash := pieceID{req.Format, req.rest()}.hash() + uint64(req.Round)
+	rank := func(n meta.Node) uint64 {
+		if n.ID == self.ID && req.Round == 0 {
+			return 0
+		}
+		return affinity(hash, n.ID)
+	}
+	slices.SortFunc(healthy, func(a, b meta.Node) int { return cmp.Compare(rank(a), rank(b)) })
+	if req.Round == 0 {
+		s.awaited.sort(healthy)
+	}
+	return append(healthy, doubtful...)
+}
+
+// home returns the node that caches a piece, at every instant. Rendezvous hashing moves only the
+// pieces of a node that comes or goes, and nodes that disagree for a moment lose only a scan.
+func (s *Service) home(id pieceID) meta.Node {
+	home := meta.Node{ID: s.source.Self()}
+	hash, best := id.hash(), uint64(0)
+	for _, node := range s.source.LiveNodes() {
+		if a := affinity(hash, node.ID); a >= best && !s.peers.suspected(node.ID) {
+			home, best = node, a
+		}
+	}
+	return home
+}
+
+func (id pieceID) hash() uint64 { return xxhash.Sum64String(string(id.span.Start)) + uint64(id.format) }
+
+func affinity(piece uint64, node base.NodeID) uint64 {
+	var b [12]byte
+	binary.BigEndian.PutUint64(b[:], piece)
+	binary.BigEndian.PutUint32(b[8:], uint32(node))
+	return xxhash.Sum64(b[:])
+}
