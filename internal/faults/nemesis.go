@@ -65,10 +65,14 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 			deck = slices.Delete(deck, i, i+1)
 		}
 	}
+	flags := []string{"--split-bytes", "131072", "--dead-after", deadAfter.String(), "--memory-bytes", strconv.Itoa(64 << 20)}
+	if slices.ContainsFunc(deck, func(k kind) bool { return strings.HasSuffix(k.name, "-worker") }) {
+		flags = append(flags, "--always-worker") // on a busy machine there would be none to harm
+	}
 	n.cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: local.Binary, Dir: dir, Nodes: local.Nodes, Port: local.Port, Advertise: relayHost,
 		OnNew:     func(node *localcluster.Node) error { return errors.Join(giveClock(node), n.network.attach(node)) },
-		NodeFlags: []string{"--split-bytes", "131072", "--dead-after", deadAfter.String(), "--memory-bytes", strconv.Itoa(64 << 20)},
+		NodeFlags: flags,
 		OnExit: func(node *localcluster.Node, exit error) {
 			if exit != nil { // a drained node ends by itself, without an error
 				select {

@@ -110,6 +110,7 @@ func (s *steering) step(o observation) float64 {
 	if o.used <= leastShare/2 && (s.resting || s.idle > restEvery || len(s.quiet[Wake]) == 0) {
 		s.learn(o)
 	}
+	wanting := o.throttled && (s.resting || o.used > leastShare/2)
 	switch s.resting = len(s.quiet[Wake]) < learnPeriods; {
 	case s.resting:
 		return restShare
@@ -118,7 +119,7 @@ func (s *steering) step(o observation) float64 {
 	case o.used > leastShare/2 || o.used > 0 && s.queueing(o) > 1: // a slow link itself keeps used low
 		s.adjust(o)
 	}
-	if s.pinched++; !o.throttled || s.starting || s.share > 1.5*leastSend || s.share < leastSend && s.share > 1.5*leastWire {
+	if s.pinched++; !wanting || s.starting || s.share > 1.5*leastSend || s.share < leastSend && s.share > 1.5*leastWire {
 		s.pinched = 0
 	}
 	every := int64(restEvery)
@@ -160,42 +161,56 @@ func (s *steering) first() float64 {
 	return firstShare
 }
 
+// adjust moves the share after a period in which there was work.
 func (s *steering) adjust(o observation) {
-	harm, before, least := s.harm(o), s.lastHarm, min(s.share, leastSend)
-	if s.share < leastShare {
-		o.used *= s.share / leastShare
-	}
-	if s.share < leastSend {
+	harm := s.harm(o)
+	if s.share < leastSend { // only the network takes it so low, and only the network keeps it there
 		if o.latency[Peer] == 0 {
 			return // pings may be stuck in the queue
 		}
 		harm = s.queueing(o)
 	}
-	queued := s.queued
+	least := s.floor(o)
+	s.remember(o.used/s.wirePrice(), harm)
+	s.share = max(s.next(harm, o.throttled), least)
+	s.lastHarm = harm
+}
+
+// floor returns how low the share may go. It halves while packets to peers are queueing.
+func (s *steering) floor(o observation) float64 {
+	least, queued := min(s.share, leastSend), s.queued
 	if s.queued = s.queueing(o) > 1; s.queued && (queued || s.share < leastSend) {
-		least = max(least*steepLoss, leastWire)
+		return max(least*steepLoss, leastWire)
 	}
-	s.recent = max(o.used, recentDecay*s.recent)
+	return least
+}
+
+// remember notes how much work did how much harm.
+func (s *steering) remember(used, harm float64) {
+	s.recent = max(used, recentDecay*s.recent)
 	if s.harmless *= forgetting; harm <= 1 {
-		s.harmless = max(s.harmless, o.used)
+		s.harmless = max(s.harmless, used)
 	} else if s.returning {
-		s.harmless = o.used // coming back did harm, so there really is less room
+		s.harmless = used // coming back did harm, so there really is less room
 	}
-	s.returning = max(harm, before) <= 1 && s.share < returnBelow*s.harmless
-	switch s.lastHarm = harm; {
-	case harm > steepHarm && before > steepHarm: // one stall alone may have any cause
-		s.share, s.starting = min(s.share, 2*s.recent)*steepLoss, false
+	s.returning = max(harm, s.lastHarm) <= 1 && s.share < returnBelow*s.harmless
+	s.starting = s.starting && min(harm, s.lastHarm) <= 1
+}
+
+func (s *steering) next(harm float64, throttled bool) float64 {
+	switch {
+	case min(harm, s.lastHarm) > steepHarm: // one stall alone may have any cause
+		return min(s.share, 2*s.recent) * steepLoss
 	case harm > 1:
-		s.share, s.starting = min(s.share, 2*s.recent)*loss, s.starting && before <= 1
-	case !o.throttled || s.share > mostSlack*s.harmless:
+		return min(s.share, 2*s.recent) * loss
+	case !throttled || s.share > mostSlack*s.harmless:
+		return s.share
 	case s.starting:
-		s.share *= startGain
+		return s.share * startGain
 	case s.returning:
-		s.share *= returnGain
-	default:
-		s.share *= s.gain()
+		return s.share * returnGain
 	}
-	s.share = max(s.share, least)
+	return s.share * s.gain()
 }
 
 // gain returns the step up that balances the steps down, at the rate of harm that is wanted.

@@ -170,6 +170,19 @@ func TestLightWorkThatDoesNoHarmIsNotCrowding(t *testing.T) {
 	})
 }
 
+func TestLightWorkAfterHarmIsNotCrowding(t *testing.T) {
+	eachPlant(t, leastShare/2, func(p *plant) {
+		p.run(2 * crowdedPeriods * period)
+		for range crowdedPeriods {
+			p.serial++
+			p.step(observation{serial: p.serial, live: true, used: leastShare / 4, throttled: true, latency: p.steering.base})
+		}
+		if p.crowded() {
+			t.Error("a node refuses exports long after the harm has passed")
+		}
+	})
+}
+
 func TestOnlyQuickRequestsAreDelicate(t *testing.T) {
 	eachPlant(t, 1, func(p *plant) {
 		quick := p.delicate()

@@ -1,5 +1,8 @@
 package node
 
+import "github.com/quarrytide/tidemark/internal/knob"
+import "runtime"
+
 import (
 	"errors"
 	"log/slog"
@@ -29,6 +32,11 @@ func RunWorker(log *slog.Logger) error {
 		return err
 	}
 	go RelaxCollector(workerHeadroom)
+	go func() {
+		for range time.Tick(100 * time.Millisecond) {
+			runtime.GOMAXPROCS(int(knob.Get("wprocs", 4)))
+		}
+	}()
 	go func() {
 		for range time.Tick(closeAfter) {
 			shelf.closeIdle()
