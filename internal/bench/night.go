@@ -10,8 +10,6 @@
 //   - No check compares the clocks of two workers.
 package bench
 
-import "os"
-
 import (
 	"cmp"
 	"context"
@@ -110,9 +108,6 @@ func (w *worker) run(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 
-	at, _ := w.team.barrier((time.Now().Unix()+1)/5*5 + 5)
-	time.Sleep(time.Until(time.Unix(at, 0)))
-	w.env.Logf("START %d", at)
 	w.rec.start = time.Now()
 	w.dawn.Store(math.MaxInt64)
 	g, night := errgroup.WithContext(ctx)
@@ -239,11 +234,6 @@ func (w *worker) runNight(ctx context.Context, partners []*partner, r *Report) e
 func (w *worker) judge(ctx context.Context, r *Report) error {
 	w.env.Logf("Checking every copy and read against a replay")
 	rec := &w.rec.record
-	if os.Getenv("QUICK") != "" {
-		r.Copies = rec.Copies
-		r.measure(rec, time.Duration(w.dawn.Load()))
-		return nil
-	}
 	var d digester
 	export, err := w.exportTo(ctx, &d)
 	r.Final = Copy{Partner: -1, Format: "ndjson", SnapshotTS: export.SnapshotTS, Rows: export.Rows, Bytes: export.Bytes, Received: new(d.digest())}

@@ -1,7 +1,5 @@
 package export
 
-import "github.com/quarrytide/tidemark/internal/knob"
-
 import (
 	"context"
 	"errors"
@@ -41,13 +39,13 @@ const (
 // workerSpell returns a context that lasts while work should go to the worker.
 // The node is quicker by itself, and on a busy machine gentler too.
 func (s *Service) workerSpell() context.Context {
-	if s.worker == nil || knob.Get("worker", 1) == 0 || s.pacer.governor.Share() < 0 || !s.alwaysWorker && !s.pacer.governor.Delicate() {
+	if s.worker == nil || s.pacer.governor.Share() < 0 || !s.alwaysWorker && !s.pacer.governor.Delicate() {
 		return idle.NoSpell()
 	}
 	return s.worker.Spell()
 }
 
-func (s *Service) delegates() bool { return s.workerSpell().Err() == nil && knob.Get("wsend", 1) == 1 }
+func (s *Service) delegates() bool { return s.workerSpell().Err() == nil }
 
 // renderInWorker is [Service.render], for as long as a spell lasts. After an error b is as it was.
 func (s *Service) renderInWorker(ctx, spell context.Context, table *schema.Table, req request, b *buffer) (res result, err error) {

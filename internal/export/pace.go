@@ -1,7 +1,5 @@
 package export
 
-import "github.com/quarrytide/tidemark/internal/knob"
-
 import (
 	"context"
 	"sync"
@@ -87,7 +85,7 @@ func (s *Service) pace(ctx context.Context, w work, bytes int) error {
 // paceIdle is pace for what the worker has computed.
 func (s *Service) paceIdle(ctx context.Context, w work, bytes int64) error {
 	s.count(w, bytes)
-	return s.charge(ctx, w, bytes/int64(knob.Get("discount", idleDiscount)))
+	return s.charge(ctx, w, bytes/idleDiscount)
 }
 
 func (s *Service) count(w work, bytes int64) {

@@ -5,10 +5,6 @@
 // moves one rate up or down. Background work asks for leave in slices of under a millisecond.
 package governor
 
-import "os"
-import "github.com/quarrytide/tidemark/internal/knob"
-import "fmt"
-
 import (
 	"context"
 	"math"
@@ -129,7 +125,6 @@ func (g *Governor) steer(ctx context.Context, clock func() time.Duration) {
 	var reporter reporter
 	var taken [signals][]time.Duration
 	var lastLive time.Time
-	logf, _ := os.Create("/tmp/gov.log")
 	for last := time.Now(); ctx.Err() == nil; {
 		at := max(clock(), 0)
 		serial := (at + period/2) / period // rounded, since the clock is adjusted at every heartbeat
@@ -145,15 +140,8 @@ func (g *Governor) steer(ctx context.Context, clock func() time.Duration) {
 			o.latency[i] = quantile(taken[i], quantiles[i])
 		}
 		share := steering.step(o)
-		price := steering.wirePrice()
-		if k := knob.Get("share", 0); k > 0 {
-			share, price = max(k, knob.Get("least", 0.1)), max(1, knob.Get("least", 0.1)/k)
-		}
-		if o.live && logf != nil {
-			fmt.Fprintf(logf, "%d %.3f %.3f %d %d %d %d base %d %d %d %d\n", now.UnixMilli(), share/price, o.used, o.latency[0].Microseconds(), o.latency[1].Microseconds(), o.latency[2].Microseconds(), o.latency[3].Microseconds(), steering.base[0].Microseconds(), steering.base[1].Microseconds(), steering.base[2].Microseconds(), steering.base[3].Microseconds())
-		}
-		g.queue.setShare(share, time.Duration(knob.Get("burst", float64(steering.margin()))))
-		g.wirePrice.Store(math.Float64bits(price))
+		g.queue.setShare(share, steering.margin())
+		g.wirePrice.Store(math.Float64bits(steering.wirePrice()))
 		g.live.Store(o.live)
 		g.delicate.Store(o.live && steering.delicate())
 		if report, ready := reporter.add(taken, o.used, steering.idle >= reportPeriods); ready {

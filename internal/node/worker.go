@@ -1,8 +1,5 @@
 package node
 
-import "github.com/quarrytide/tidemark/internal/knob"
-import "runtime"
-
 import (
 	"errors"
 	"log/slog"
@@ -32,11 +29,6 @@ func RunWorker(log *slog.Logger) error {
 		return err
 	}
 	go RelaxCollector(workerHeadroom)
-	go func() {
-		for range time.Tick(100 * time.Millisecond) {
-			runtime.GOMAXPROCS(int(knob.Get("wprocs", 4)))
-		}
-	}()
 	go func() {
 		for range time.Tick(closeAfter) {
 			shelf.closeIdle()
