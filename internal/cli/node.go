@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -49,6 +50,7 @@ SIGTERM hands its work to other nodes and stops it.`,
 			if err := f.complete(&cfg); err != nil {
 				return err
 			}
+			runtime.MemProfileRate = 8 << 20 // the default's stack traces cost a busy node 1% of its CPU
 			go node.RelaxCollector(min(cfg.MemoryBytes/2, maxGCHeadroom))
 			go node.LimitGarbage(cfg.MemoryBytes)
 			return node.Run(cmd.Context(), cfg)
