@@ -28,11 +28,12 @@ var errQueueFull = errors.New("the send queue is full")
 // exists before its connection, so that frames can wait for a dial, and it dies with it, so that
 // none is ever sent twice.
 type link struct {
-	t      *Transport
-	addr   string
-	conn   atomic.Pointer[conn] // set once, under t.mu
-	wake   chan struct{}        // the writer has work
-	closed atomic.Bool          // set under mu
+	t       *Transport
+	addr    string
+	conn    atomic.Pointer[conn] // set once, under t.mu
+	wake    chan struct{}        // the writer has work
+	gapOver *time.Timer          // likewise
+	closed  atomic.Bool          // set under mu
 
 	used      atomic.Bool // real traffic has passed since the monitor last looked
 	receiving atomic.Bool // a large frame is arriving
@@ -46,6 +47,8 @@ type link struct {
 	queue       []byte
 	frames      uint64 // in queue
 	hasMessages bool   // some of those are one-way
+	lastWrite   time.Duration
+	pressing    bool // the last batch had messages, so the next probably will
 	calls       calls
 	pings       pings
 }
@@ -68,12 +71,27 @@ func (l *link) sendLocked(h header, body []byte, limit int) error {
 	}
 	if len(l.queue) == 0 {
 		l.used.Store(true)
-		wait.Signal(l.wake)
+		l.callWriterLocked()
 	}
 	l.queue = appendFrame(l.queue, h, body)
 	l.frames++
 	l.hasMessages = l.hasMessages || h.kind == kindMessage
 	return nil
+}
+
+// callWriterLocked has the writer woken once, when the gap since its last write is over.
+func (l *link) callWriterLocked() {
+	gap := time.Duration(l.t.writeGap.Load())
+	if c := l.conn.Load(); c == nil || c.inMemory {
+		gap = 0
+	} else if l.pressing {
+		gap /= messageHaste
+	}
+	if left := l.lastWrite + gap - l.t.now(); left > 0 {
+		l.gapOver.Reset(left)
+	} else {
+		wait.Signal(l.wake)
+	}
 }
 
 // run serves the link's connection until it closes.
@@ -87,24 +105,18 @@ func (l *link) run() {
 
 func (l *link) write(c *conn) error {
 	var batch []byte
-	var lastWrite time.Duration
-	var pressing bool // the last batch had messages, so the next probably will
 	for {
-		<-l.wake
-		if gap := time.Duration(l.t.writeGap.Load()); gap > 0 && !c.inMemory {
-			if pressing {
-				gap /= messageHaste
-			}
-			time.Sleep(lastWrite + gap - l.t.now())
+		select {
+		case <-l.wake:
+		case <-l.gapOver.C:
 		}
 		var err error
-		if batch, pressing, err = l.takeBatch(batch[:0]); err != nil {
+		if batch, err = l.takeBatch(batch[:0]); err != nil {
 			return err
 		}
 		if len(batch) == 0 {
 			continue
 		}
-		lastWrite = l.t.now()
 		c.socket.cork()
 		if _, err := c.stream.Write(batch); err != nil {
 			return err
@@ -119,20 +131,22 @@ func (l *link) write(c *conn) error {
 }
 
 // takeBatch returns all that is queued, with a ping if one is due, and gives the queue a new buffer.
-func (l *link) takeBatch(empty []byte) (batch []byte, hasMessages bool, err error) {
+func (l *link) takeBatch(empty []byte) (batch []byte, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.cause != nil {
-		return nil, false, l.cause
+		return nil, l.cause
 	}
-	batch, hasMessages = l.queue, l.hasMessages
+	if batch = l.queue; len(batch) > 0 {
+		l.lastWrite, l.pressing = l.t.now(), l.hasMessages
+	}
 	l.t.counters.framesSent.Add(l.frames)
 	l.queue, l.frames, l.hasMessages = empty, 0, false
 	l.calls.lastWritten = l.calls.lastID
 	if l.pings.due {
 		batch = l.pings.take(l.t.now()).appendFrame(batch)
 	}
-	return batch, hasMessages, nil
+	return batch, nil
 }
 
 func (l *link) read(c *conn) error {

@@ -79,7 +79,7 @@ func (t *Transport) peerLocked(addr string) *peer {
 }
 
 func (t *Transport) newLinkLocked(addr string) *link {
-	l := &link{t: t, addr: addr, wake: make(chan struct{}, 1), calls: calls{pending: make(map[callID]call)}}
+	l := &link{t: t, addr: addr, wake: make(chan struct{}, 1), gapOver: time.NewTimer(0), calls: calls{pending: make(map[callID]call)}}
 	t.links[l] = struct{}{}
 	return l
 }
