@@ -17,6 +17,10 @@ We took the oracle. Each node keeps one request in flight and gathers callers be
 the number of nodes, not of transactions. Other oracles have gone backwards when a leader that lost and regained
 its post answered from old memory. So ours issues only from a window that an entry in its own term opened.
 
+Beyond 16 nodes, requests are also spaced: 8,000 a second from all nodes, until a node's gap reaches 8 ms, and never more than 20,000.
+The first bound was 20,000 alone. With 64 nodes that has the leader send about 19,000 packets a second where other nodes send 7,000.
+A gap of 8 ms mostly passes while a transaction prepares, but a write to one range waits for it. This is arithmetic, not measurement.
+
 ## Choosing the instant
 
 Ranges keep an old version only if a pin can see it ([version layout](version-layout.md)). So every range must know of
