@@ -32,5 +32,14 @@ func TableSpan(table TableID) Span { return Span{RowKey(table, nil), RowKey(tabl
 // Contains reports whether k lies in s.
 func (s Span) Contains(k Key) bool { return s.Start <= k && k < s.End }
 
+// Prefix returns what all the keys in s begin with.
+func (s Span) Prefix() Key {
+	n := 0
+	for n < min(len(s.Start), len(s.End)) && s.Start[n] == s.End[n] {
+		n++
+	}
+	return s.Start[:n]
+}
+
 // Overlaps reports whether some key lies in both spans.
 func (s Span) Overlaps(o Span) bool { return s.Start < o.End && o.Start < s.End }

@@ -25,17 +25,17 @@ type change struct {
 }
 
 // lookUpCost is about how many rows can be surveyed for the cost of looking one up.
-const lookUpCost = 16
+const lookUpCost = 32
 
 // changes returns what differs from the offer, whose rows are old, in key order.
 func (r *renderer) changes(ctx context.Context, old []indexRow) ([]change, error) {
 	switch offer := r.req.Offer; {
-	case offer.Known && len(offer.Written) <= 1+len(old)/lookUpCost:
-		return r.lookUp(ctx, offer.Written, old)
-	case offer.TS < r.req.TS:
+	case offer.TS < r.req.TS && (!offer.Known || len(offer.Written) > 1+len(old)/lookUpCost):
 		return r.survey(ctx, old)
+	case offer.Known && len(offer.Written) <= 1+len(old)/stackSurplus:
+		return r.lookUp(ctx, offer.Written, old)
 	}
-	return nil, errAfresh // a version says when it began, but not whether it lasted until the offer's instant
+	return nil, errAfresh // a version says when it began, but not whether it lasted until a later offer's instant
 }
 
 // lookUp returns the changes, given their keys.
@@ -87,9 +87,9 @@ func (r *renderer) survey(ctx context.Context, old []indexRow) (changes []change
 	return changes, nil
 }
 
-// scanned paces the search for changes, a block's worth at a time.
+// scanned paces the search for changes, a slice at a time.
 func (r *renderer) scanned(ctx context.Context, bytes int) error {
-	if r.unpaced += bytes; r.unpaced < blockBytes {
+	if r.unpaced += bytes; r.unpaced < sliceBytes {
 		return nil
 	}
 	bytes, r.unpaced = r.unpaced, 0

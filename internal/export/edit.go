@@ -27,6 +27,9 @@ func (r *renderer) edit(ctx context.Context) (res result, err error) {
 	if err != nil {
 		return res, errAfresh
 	}
+	if err := r.scanned(ctx, len(offer.index)); err != nil {
+		return res, err
+	}
 	changes, err := r.changes(ctx, old)
 	if err != nil {
 		return res, err

@@ -92,12 +92,3 @@ func varint(b []byte, at int) (n uint64, end int) {
 	}
 	return n, at + 1
 }
-
-// commonPrefix returns what all the keys of a span begin with.
-func commonPrefix(span base.Span) base.Key {
-	n := 0
-	for n < min(len(span.Start), len(span.End)) && span.Start[n] == span.End[n] {
-		n++
-	}
-	return span.Start[:n]
-}

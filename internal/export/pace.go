@@ -44,7 +44,7 @@ const (
 
 // nanosPerByte is about what each kind of work costs a core. Only the ratios matter much,
 // since the governor finds its rate by watching latency.
-var nanosPerByte = [workKinds]float64{rendering: 6, surveying: 0.7, inspecting: 1, unpacking: 1.5, fromCache: 0.3, toCache: 0.7, toPeer: 1, toClient: 1}
+var nanosPerByte = [workKinds]float64{rendering: 6, surveying: 2, inspecting: 1, unpacking: 1.5, fromCache: 0.3, toCache: 0.7, toPeer: 1, toClient: 1}
 
 type pacer struct {
 	governor Governor

@@ -52,7 +52,7 @@ func (s *Service) render(ctx context.Context, req request, b *buffer) (res resul
 		return result{}, err
 	}
 	defer s.scans.Release(1)
-	r := renderer{codec: s.codec, pace: s.paceRendering, table: table, req: req, out: b}
+	r := renderer{codec: s.codec, pace: s.pace, table: table, req: req, out: b}
 	err = s.source.Scan(req.TS, req.rest(), func(rows Rows) (err error) {
 		if workerErr != nil {
 			s.fellBack("rendering", workerErr)
@@ -64,13 +64,6 @@ func (s *Service) render(ctx context.Context, req request, b *buffer) (res resul
 		s.metrics.mismatches.Inc()
 	}
 	return res, err
-}
-
-func (s *Service) paceRendering(ctx context.Context, w work, bytes int) error {
-	if w == surveying {
-		return s.paceLater(ctx, w, bytes)
-	}
-	return s.pace(ctx, w, bytes)
 }
 
 // rest returns the keys that a replica is asked for.
@@ -97,7 +90,7 @@ type renderer struct {
 func (r *renderer) run(ctx context.Context, rows Rows) (res result, err error) {
 	scratch := spareSlices.Get().(*sliceBuffers)
 	defer spareSlices.Put(scratch)
-	r.rows, r.prefix, r.text = rows, commonPrefix(r.req.Span), scratch.plain[:0]
+	r.rows, r.prefix, r.text = rows, r.req.Span.Prefix(), scratch.plain[:0]
 	r.key = []byte(base.RowKey(r.req.Span.Start.Table(), nil))
 	r.out.frames, r.out.index = spareFrames.grow(r.out.frames, 0), spareIndexes.grow(r.out.index, 0)
 

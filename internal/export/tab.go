@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 )
 
-// tabBytes of surveying or cache traffic take about as long as rendering a block.
+// tabBytes of cache traffic take about as long as rendering a block.
 const tabBytes = 256 << 10
 
 // tabs hold work that has not been paced yet, by kind.

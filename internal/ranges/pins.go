@@ -46,7 +46,7 @@ func (r *Range) arm(ts base.Timestamp) Result {
 		return Result{Status: Refused}
 	}
 	r.state.LastArmed = ts
-	r.written.Begin(ts, sumOf(r.state.Segments))
+	r.written.Begin(ts, base.Extent{Span: r.span(), Totals: sumOf(r.state.Segments)})
 	r.state.Pins = append(r.state.Pins, Pin{TS: ts, Segments: slices.Clone(r.state.Segments)})
 	return Result{}
 }

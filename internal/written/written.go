@@ -13,7 +13,7 @@ import (
 
 const (
 	// A log may take so many bytes for each row of its range, but only this part of the rows' own size.
-	// That is the keys of 5 to 10 rows in 100, which is about where scanning becomes the cheaper way.
+	// With whole numbers for keys, that lasts while a quarter of the rows are written.
 	bytesPerRow, partOfRows = 2, 256
 	leastBytes              = 4 << 10
 	// maxGaps bounds the log of a range that is pinned, but seldom written.
@@ -29,14 +29,16 @@ type Log struct {
 
 // gap has the writes that are later than an instant, but not than the next.
 type gap struct {
-	after base.Timestamp
-	keys  []byte // each after its length; only ever appended to
+	after  base.Timestamp
+	prefix base.Key // of all the range's keys
+	keys   []byte   // the rest of each, after its length; only ever appended to
 }
 
-// Begin adds an instant, which must be later than every write and instant so far. size is the range's.
-func (l *Log) Begin(ts base.Timestamp, size base.Totals) {
+// Begin adds an instant, which must be later than every write and instant so far. The range may shrink afterwards, but not grow.
+func (l *Log) Begin(ts base.Timestamp, of base.Extent) {
+	size := of.Totals
 	l.room = int(max(leastBytes, min(bytesPerRow*size.Rows, size.In[base.NDJSON].Bytes/partOfRows)))
-	l.gaps = append(l.gaps, gap{after: ts})
+	l.gaps = append(l.gaps, gap{after: ts, prefix: of.Span.Prefix()})
 	l.trim()
 }
 
@@ -50,7 +52,7 @@ func (l *Log) Add(key base.Key, replaced, ts base.Timestamp) {
 		return
 	}
 	g := &l.gaps[i]
-	l.used -= len(g.keys)
+	key, l.used = key[len(g.prefix):], l.used-len(g.keys)
 	g.keys = append(binary.AppendUvarint(g.keys, uint64(len(key))), key...)
 	l.used += len(g.keys)
 	l.trim()
@@ -78,10 +80,11 @@ func (l *Log) Between(a, b base.Timestamp, span base.Span) (keys []base.Key, kno
 		return nil, false
 	}
 	for _, g := range l.gaps[first:end] {
+		key := []byte(g.prefix)
 		for rest := g.keys; len(rest) > 0; {
 			size, width := binary.Uvarint(rest)
-			key := rest[width:][:size]
-			if rest = rest[width+len(key):]; string(key) >= string(span.Start) && string(key) < string(span.End) {
+			key, rest = append(key[:len(g.prefix)], rest[width:][:size]...), rest[width:][size:]
+			if string(key) >= string(span.Start) && string(key) < string(span.End) {
 				keys = append(keys, base.Key(key))
 			}
 		}

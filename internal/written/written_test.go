@@ -24,10 +24,10 @@ func TestLogIsRightOrSaysThatItDoesNotKnow(t *testing.T) {
 	versions := map[base.Key]base.Timestamp{}
 	answers := map[bool]int{}
 	for now := base.Timestamp(1000); now < 200_000; now += 1000 {
-		log.Begin(now, base.Totals{})
+		log.Begin(now, base.Extent{Span: base.Span{Start: "key", End: "key~"}})
 		instants = append(instants, now)
 		for range random.IntN(1 << random.IntN(11)) {
-			w := write{base.Key(fmt.Sprint("key ", random.IntN(1<<random.IntN(14)))), now - 2 + base.Timestamp(random.IntN(1<<random.IntN(10)))}
+			w := write{base.Key(fmt.Sprint("key ", random.IntN(1<<random.IntN(14)), " and so on")), now - 2 + base.Timestamp(random.IntN(1<<random.IntN(10)))}
 			if w.ts > versions[w.key] {
 				log.Add(w.key, versions[w.key], w.ts)
 				writes, versions[w.key] = append(writes, w), w.ts
@@ -57,11 +57,11 @@ func TestLogIsRightOrSaysThatItDoesNotKnow(t *testing.T) {
 
 func TestAHotKeyFillsNoLog(t *testing.T) {
 	var log Log
-	log.Begin(1, base.Totals{})
+	log.Begin(1, base.Extent{})
 	for ts := range base.Timestamp(leastBytes) {
 		log.Add("hot", ts+1, ts+2)
 	}
-	log.Begin(2*leastBytes, base.Totals{})
+	log.Begin(2*leastBytes, base.Extent{})
 	got, _ := log.Between(1, 2*leastBytes, base.Span{End: "z"})
 	must.Equal(t, "the keys", got, []base.Key{"hot"})
 }
