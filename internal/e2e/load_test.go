@@ -32,23 +32,30 @@ func awkwardRows() (rows []string) {
 	return rows
 }
 
+// createAwkward makes a table of awkwardRows, and returns its NDJSON.
+func createAwkward(c caller, table string) string {
+	c.post("/v1/tables", everyTypeTable(table)).is(201)
+	rows := awkwardRows()
+	var ops []string
+	for _, row := range rows {
+		ops = append(ops, putOp(table, row))
+	}
+	c.txn(ops...).is(200)
+	return strings.Join(rows, "\n") + "\n"
+}
+
 func TestAnExportLoadsBackIntoAnIdenticalTable(t *testing.T) {
 	t.Parallel()
 	cluster, dir := startCluster(t, 3, "--split-bytes=262144"), t.TempDir()
-	c, rows := newCaller(t, cluster), awkwardRows()
-	c.post("/v1/tables", everyTypeTable("original")).is(201)
-	var ops []string
-	for _, row := range rows {
-		ops = append(ops, putOp("original", row))
-	}
-	c.txn(ops...).is(200)
+	c := newCaller(t, cluster)
+	content := createAwkward(c, "original")
 
 	for i, name := range []string{"out.ndjson", "out.csv", "out.ndjson.zst", "out.csv.zst"} {
 		file, table := filepath.Join(dir, name), fmt.Sprint("copy", i)
 		tidemark(t, cluster, "pull", "original", "-o", file)
 		c.post("/v1/tables", everyTypeTable(table)).is(201)
 		tidemark(t, cluster, "load", table, file)
-		c.get(c.post("/v1/exports", `{"table":"`+table+`"}`).is(201).text("url")).is(200).holds(strings.Join(rows, "\n") + "\n")
+		c.get(c.post("/v1/exports", `{"table":"`+table+`"}`).is(201).text("url")).is(200).holds(content)
 	}
 }
 
@@ -69,16 +76,11 @@ func TestLoadCreateSaysThatAKeyIsNotUnique(t *testing.T) {
 func TestVerifyReadsTheParquetThatPullWrote(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1)
-	c, rows := newCaller(t, cluster), awkwardRows()
-	c.post("/v1/tables", everyTypeTable("t")).is(201)
-	var ops []string
-	for _, row := range rows {
-		ops = append(ops, putOp("t", row))
-	}
-	c.txn(ops...).is(200)
+	c := newCaller(t, cluster)
+	content := createAwkward(c, "t")
 	file := filepath.Join(t.TempDir(), "copy")
 	tidemark(t, cluster, "pull", "t", "-o", file, "--format", "parquet")
-	tidemark(t, cluster, "verify", file, "--checksum", lineChecksum(strings.Join(rows, "\n")+"\n"))
+	tidemark(t, cluster, "verify", file, "--checksum", lineChecksum(content))
 
 	c.txn(putOp("t", `{"tenant":"new","id":1}`)).is(200)
 	later := c.post("/v1/exports", `{"table":"t"}`).is(201).text("id")
