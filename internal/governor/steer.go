@@ -35,6 +35,9 @@ const (
 	// It rests more often the smaller its share, since the cause may be that live load has risen.
 	// The intervals divide one another, so that all nodes rest together.
 	restEvery = 40
+	// Slow commits carry the harm into a rest, and a baseline that rose with it would allow ever more.
+	// So the rest begins early enough for them to drain.
+	mostDrainPeriods = 3
 
 	// How far above the baseline a period may be.
 	readMargin   = 0.2
@@ -44,11 +47,11 @@ const (
 	// A slice of work takes about 200 µs, so several fit in this margin.
 	roomyMargin = 500 * time.Microsecond
 
-	// The share settles where exports put one period in five over its margin. On a noisy node many
-	// are over it anyway. Those are counted while work rests, and made up for, up to mostAlarms.
-	harmed, mostAlarms = 0.2, 0.4
-	loss, steepLoss    = 0.86, 0.5
-	startGain          = 1.4
+	// The share settles where one period in five is over its margin. On a noisy node that many are over it
+	// anyway. Those are counted while work rests, up to mostAlarms, and exports may add a few to them.
+	harmed, mostAlarms, addedAlarms = 0.2, 0.4, 0.08
+	loss, steepLoss                 = 0.86, 0.5
+	startGain                       = 1.4
 	// Most harm passes, and has another cause, such as a compaction. So a share that is
 	// far below what lately did no harm comes back quickly. That memory halves in 7 s.
 	returnGain, returnBelow, forgetting = 1.15, 0.8, 0.99
@@ -90,8 +93,9 @@ type steering struct {
 	base      [signals]time.Duration
 	alarms    []bool // whether each of the last quiet periods looked like harm
 	resting   bool
-	idle      int // periods since there was any work
-	pinched   int // periods in a row near the least share
+	draining  bool // in the early part of a rest
+	idle      int  // periods since there was any work
+	pinched   int  // periods in a row near the least share
 }
 
 // unlimited is the share when there is nothing to protect.
@@ -107,29 +111,36 @@ func (s *steering) step(o observation) float64 {
 		return unlimited
 	}
 	// A lull on this node alone is not quiet: its peers may be busy, and the baseline would creep up.
-	if o.used <= leastShare/2 && (s.resting || s.idle > restEvery || len(s.quiet[Wake]) == 0) {
+	if o.used <= leastShare/2 && (s.resting && !s.draining || s.idle > restEvery || len(s.quiet[Wake]) == 0) {
 		s.learn(o)
 	}
-	wanting := o.throttled && (s.resting || o.used > leastShare/2)
+	rested := s.resting
+	wanting := o.throttled && (rested || o.used > leastShare/2)
 	switch s.resting = len(s.quiet[Wake]) < learnPeriods; {
 	case s.resting:
 		return restShare
 	case s.share == 0 || s.idle > 3*baselinePeriods:
 		s.share, s.starting = s.first(), true
-	case o.used > leastShare/2 || o.used > 0 && s.queueing(o) > 1: // a slow link itself keeps used low
+	case o.used > leastShare/2 || o.used > 0 && !rested && s.queueing(o) > 1: // a slow link itself keeps used low
 		s.adjust(o)
 	}
 	if s.pinched++; !wanting || s.starting || s.share > 1.5*leastSend || s.share < leastSend && s.share > 1.5*leastWire {
 		s.pinched = 0
 	}
-	every := int64(restEvery)
-	for share := s.share; share < 1 && every > restEvery/4; share *= 2 {
-		every /= 2
-	}
-	if s.resting = (o.serial+1)%every == 0; s.resting {
+	if s.resting, s.draining = s.rests(o.serial + 1); s.resting {
 		return restShare
 	}
 	return max(s.share, leastShare)
+}
+
+// rests reports whether work rests in a period, and if so whether it is too early in the rest to learn from.
+func (s *steering) rests(serial int64) (resting, draining bool) {
+	every, drain := int64(restEvery), min(int64((2*s.base[Commit]+period/2)/period), mostDrainPeriods)
+	for share := s.share; drain == 0 && share < 1 && every > restEvery/4; share *= 2 {
+		every /= 2
+	}
+	ahead := (every - serial%every) % every
+	return ahead <= drain, ahead > 0 && ahead <= drain
 }
 
 // wirePrice returns how many times its usual cost sending has.
@@ -221,8 +232,8 @@ func (s *steering) gain() float64 {
 			noise += 1 / float64(max(len(s.alarms), baselinePeriods/4))
 		}
 	}
-	clean := (1 - min(noise, mostAlarms)) * (1 - harmed)
-	return math.Pow(loss, -(1-clean)/clean)
+	over := max(harmed, min(noise, mostAlarms)+addedAlarms)
+	return math.Pow(loss, -over/(1-over))
 }
 
 // margin returns how much longer than its baseline a read may take.
