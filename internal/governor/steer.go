@@ -31,6 +31,7 @@ const (
 	baselinePeriods  = 80
 	baselineQuantile = 0.85
 	learnPeriods     = 4
+	alarmPeriods     = 4 * baselinePeriods // a rate of alarms takes more samples than a quantile
 	// Work rests for a period now and then, or a long export would never see the baseline again.
 	// It rests more often the smaller its share, since the cause may be that live load has risen.
 	// The intervals divide one another, so that all nodes rest together.
@@ -154,7 +155,7 @@ func (s *steering) wirePrice() float64 {
 // learn adds a period with next to no background work to the baseline.
 func (s *steering) learn(o observation) {
 	if len(s.quiet[Wake]) >= learnPeriods {
-		s.alarms = append(s.alarms[max(0, len(s.alarms)+1-baselinePeriods):], s.harm(o) > 1)
+		s.alarms = append(s.alarms[max(0, len(s.alarms)+1-alarmPeriods):], s.harm(o) > 1)
 	}
 	for i, latency := range o.latency {
 		if latency > 0 {
