@@ -50,7 +50,7 @@ const (
 
 	// The share settles where one period in five is over its margin. On a noisy node that many are over it
 	// anyway. Those are counted while work rests, up to mostAlarms, and exports may add a few to them.
-	harmed, mostAlarms, addedAlarms = 0.2, 0.4, 0.08
+	harmed, mostAlarms, addedAlarms = 0.2, 0.4, 0.12
 	loss, steepLoss                 = 0.86, 0.5
 	startGain                       = 1.4
 	// Most harm passes, and has another cause, such as a compaction. So a share that is
@@ -64,9 +64,10 @@ const (
 	restShare  = 0.01
 	leastShare = 0.1 // exports always make some progress
 	firstShare = 0.3
+	firstSend  = 0.05
 	// Sending costs the kernel too, and the least share would fill a gigabit link. So a share may fall
 	// further, and then applies to sending alone: to leastSend for any harm, and to leastWire if the network suffers.
-	leastSend, leastWire = 0.05, 0.001
+	leastSend, leastWire = 0.03, 0.001
 	// crowdedPeriods in a row near the least share mean that there is no room for another export.
 	crowdedPeriods = 100
 )
@@ -168,7 +169,7 @@ func (s *steering) learn(o observation) {
 // first returns the share to begin with. A link that is overfilled takes long to drain, so sending starts gently.
 func (s *steering) first() float64 {
 	if s.base[Peer] > 0 {
-		return leastSend
+		return firstSend
 	}
 	return firstShare
 }
