@@ -230,7 +230,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 		return nil, err
 	}
 	// A segment is allocated whole, so it must be small beside the room in which the disk guard acts.
-	log, err := raftlog.OpenSized(vfs.Default, n.folder.data("log"), int64(min(max(disk.TotalBytes/256, 1<<20), 64<<20)))
+	log, err := raftlog.Open(vfs.Default, n.folder.data("log"), int64(min(max(disk.TotalBytes/256, 1<<20), 64<<20)))
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ const goldenPath = "testdata/v1.segment"
 // writeGolden returns a segment that has every kind of change, and what it holds.
 func writeGolden() ([]byte, model) {
 	fs := vfs.NewMem()
-	l := must.Get(Open(fs, "log"))
+	l := must.Get(Open(fs, "log", fullSegment))
 	l.files.active.salt = salt([]byte("goldsalt"))
 	overwrite(fs, segmentPath(1), 0, l.files.active.encode()...)
 
@@ -47,7 +47,7 @@ func openSegment(data []byte) (*Log, error) {
 	fs := vfs.NewMem()
 	must.Do(fs.MkdirAll("log", 0o700))
 	overwrite(fs, segmentPath(1), 0, data...)
-	return Open(fs, "log")
+	return Open(fs, "log", fullSegment)
 }
 
 func TestGoldenSegment(t *testing.T) {

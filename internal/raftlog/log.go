@@ -75,11 +75,8 @@ type Log struct {
 }
 
 // Open opens the log in dir, or creates one. It drops a torn tail and syncs the rest. Damage
-// anywhere else, or a missing segment, is [ErrCorrupt].
-func Open(fs vfs.FS, dir string) (*Log, error) { return OpenSized(fs, dir, defaultSegmentSize) }
-
-// OpenSized is Open with a segment size, for small disks and for tests.
-func OpenSized(fs vfs.FS, dir string, segmentSize int64) (*Log, error) {
+// anywhere else, or a missing segment, is [ErrCorrupt]. segmentSize applies to segments from now on.
+func Open(fs vfs.FS, dir string, segmentSize int64) (*Log, error) {
 	if segmentSize <= segmentHeaderSize || segmentSize > maxRecordSize {
 		return nil, fmt.Errorf("raft log: segment size %d is out of range", segmentSize)
 	}

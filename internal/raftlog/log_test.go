@@ -38,7 +38,10 @@ func appendNext(l *Log) error {
 	return l.Append([]Write{{Range: 1, Replica: 7, Entries: []raftpb.Entry{entry(next, 1, 100)}}}, true)
 }
 
-func openSmall(fs vfs.FS) *Log { return must.Get(OpenSized(fs, "log", 1000)) }
+// fullSegment is the size that a node with a large disk uses.
+const fullSegment = 64 << 20
+
+func openSmall(fs vfs.FS) *Log { return must.Get(Open(fs, "log", 1000)) }
 
 func allDurable(base.RangeID) uint64 { return math.MaxUint64 }
 
@@ -110,7 +113,7 @@ func TestEveryDamagedByteIsNoticed(t *testing.T) {
 				break // the closing record holds nothing
 			}
 			overwrite(fs, segmentPath(id), offset, b^0x10)
-			if _, err := Open(fs, "log"); !errors.Is(err, ErrCorrupt) {
+			if _, err := Open(fs, "log", fullSegment); !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("damage at offset %d of segment %d: %v", offset, id, err)
 			}
 			overwrite(fs, segmentPath(id), offset, b)
@@ -139,7 +142,7 @@ func TestEveryMissingSegmentIsNoticed(t *testing.T) {
 	}
 	for id := first; id <= last; id++ {
 		must.Do(fs.Rename(segmentPath(id), "hidden"))
-		if _, err := Open(fs, "log"); !errors.Is(err, ErrCorrupt) {
+		if _, err := Open(fs, "log", fullSegment); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("without segment %d: %v", id, err)
 		}
 		must.Do(fs.Rename("hidden", segmentPath(id)))
@@ -302,7 +305,7 @@ func TestReadsRaceWithAppendAndTrim(t *testing.T) {
 func BenchmarkAppend(b *testing.B) {
 	for _, mode := range []string{"unsynced", "synced/new", "synced/recycled"} {
 		b.Run(mode, func(b *testing.B) {
-			l := must.Get(Open(vfs.Default, b.TempDir()))
+			l := must.Get(Open(vfs.Default, b.TempDir(), fullSegment))
 			defer l.Close()
 			writes := make([]Write, 16)
 			for i := range writes {
@@ -330,7 +333,7 @@ func BenchmarkAppend(b *testing.B) {
 
 func benchmarkLog(b *testing.B, entries uint64) (dir string) {
 	dir = b.TempDir()
-	l := must.Get(Open(vfs.Default, dir))
+	l := must.Get(Open(vfs.Default, dir, fullSegment))
 	for i := range entries {
 		must.Do(l.Append([]Write{{Range: base.RangeID(i % 4), Replica: 1, Entries: []raftpb.Entry{entry(i/4+1, 1, 300)}}}, false))
 	}
@@ -342,12 +345,12 @@ func benchmarkLog(b *testing.B, entries uint64) (dir string) {
 func BenchmarkOpen(b *testing.B) {
 	dir := benchmarkLog(b, 500_000)
 	for b.Loop() {
-		must.Do(must.Get(Open(vfs.Default, dir)).Close())
+		must.Do(must.Get(Open(vfs.Default, dir, fullSegment)).Close())
 	}
 }
 
 func BenchmarkEntriesFromDisk(b *testing.B) {
-	l := must.Get(Open(vfs.Default, benchmarkLog(b, 4000)))
+	l := must.Get(Open(vfs.Default, benchmarkLog(b, 4000), fullSegment))
 	defer l.Close()
 	b.SetBytes(1000 * 300)
 	for b.Loop() {

@@ -140,7 +140,7 @@ func (s *simulation) open() {
 		s.untilFull.Store(0)
 		s.untilCrash.Store(1 + s.rng.Int64N(150))
 		s.crashSeed = s.rng.Uint64()
-		l, err := OpenSized(errorfs.Wrap(s.disk, errorfs.InjectorFunc(s.inject)), "data/log", 16<<10)
+		l, err := Open(errorfs.Wrap(s.disk, errorfs.InjectorFunc(s.inject)), "data/log", 16<<10)
 		if err != nil {
 			s.t.Fatal(err)
 		}

@@ -21,8 +21,7 @@ const (
 	segmentHeaderSize = 40
 	recordHeaderSize  = 24
 
-	defaultSegmentSize = 64 << 20
-	maxRecordSize      = 1 << 30 // keeps offsets within 32 bits
+	maxRecordSize = 1 << 30 // keeps offsets within 32 bits
 )
 
 var (

@@ -29,7 +29,7 @@ const (
 	wakeUp                // asks a sleeping leader for a heartbeat
 	noReplica             // the addressee of the last message is not on this node
 	lagging               // the answer to a heartbeat, from a follower that would be slow to lead
-	hints                 // records that the leader has read, in place of entries
+	hints                 // records that the leader has read, in place of entries; Raft never sees it
 )
 
 type message struct {

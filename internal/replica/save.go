@@ -1,12 +1,9 @@
 package replica
 
 import (
-	"encoding/binary"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
-	"github.com/quarrytide/tidemark/internal/raftlog"
 )
 
 // A replica's writes wait in its buffer until there are saveBytes of them, or for saveEvery.
@@ -15,34 +12,6 @@ const (
 	saveBytes = 512 << 10
 	saveEvery = 5 * time.Second
 )
-
-// record is what the store holds for each replica:
-//
-//	replica id (8 bytes), applied index (8), its term (8), the machine's state
-type record struct {
-	id      base.ReplicaID
-	applied raftlog.Position
-	state   []byte
-}
-
-const recordHeaderLen = 24
-
-func (r record) encode() []byte {
-	b := make([]byte, 0, recordHeaderLen+len(r.state))
-	for _, n := range []uint64{uint64(r.id), r.applied.Index, r.applied.Term} {
-		b = binary.BigEndian.AppendUint64(b, n)
-	}
-	return append(b, r.state...)
-}
-
-func decodeRecord(b []byte) record {
-	at := func(i int) uint64 { return binary.BigEndian.Uint64(b[8*i:]) }
-	return record{base.ReplicaID(at(0)), raftlog.Position{Index: at(1), Term: at(2)}, b[recordHeaderLen:]}
-}
-
-func rangeKey(space string, id base.RangeID) string {
-	return string(binary.BigEndian.AppendUint64([]byte(space), uint64(id)))
-}
 
 // save writes the buffer, the state and the applied index in one batch. The caller holds r.mu.
 func (r *Replica) save() {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/iofunc"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/store"
 )
@@ -22,7 +23,7 @@ const maxSnapshotField = 1 << 30
 // ServeSnapshot takes a snapshot from a peer.
 func (h *Host) ServeSnapshot(w http.ResponseWriter, req *http.Request) {
 	control := http.NewResponseController(w)
-	err := h.receiveSnapshot(readerFunc(func(p []byte) (int, error) {
+	err := h.receiveSnapshot(iofunc.Reader(func(p []byte) (int, error) {
 		if err := control.SetReadDeadline(time.Now().Add(snapshotStall)); err != nil {
 			return 0, err
 		}
@@ -142,7 +143,3 @@ func (r *fieldReader) next(reuse []byte) []byte {
 	}
 	return field
 }
-
-type readerFunc func([]byte) (int, error)
-
-func (f readerFunc) Read(p []byte) (int, error) { return f(p) }

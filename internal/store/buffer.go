@@ -12,7 +12,7 @@ import (
 // Buffer is one replica's [machine.Store]. It holds writes in memory until Commit, so that a hot
 // row, or a counter, costs the database one write however often it has changed.
 //
-// Get may be called from any goroutine; the other methods belong to one at a time.
+// Get, Cached and Load may be called from any goroutine; the other methods belong to one at a time.
 type Buffer struct {
 	store  *Store
 	cursor cursor
@@ -45,8 +45,8 @@ func (b *Buffer) Get(key string) []byte {
 	return b.Load(key)
 }
 
-// Load reads a record that Cached did not know from the database. Unlike Get it does
-// not cache it, so it suits a row that is about to be replaced.
+// Load reads from the database a record that Cached does not know. It caches nothing,
+// so it suits a row that is about to be replaced.
 func (b *Buffer) Load(key string) []byte {
 	if key[:1] == machine.RowSpace {
 		return b.cursor.load(key)

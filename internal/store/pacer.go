@@ -16,8 +16,8 @@ const (
 	calmSublevels, busySublevels = 4, 6
 	// leastFillTime is how long a memtable must last for a flush with rests to keep up.
 	leastFillTime = 10 * time.Second
-	// roomyUnits of free disk keep the node well clear of its disk guard.
-	roomyUnits = 64
+	// This many units of free disk, and this share of it, keep the node well clear of its disk guard.
+	roomyUnits, roomyShare = 64, 50
 )
 
 // pacer slows flushes and compactions while there are requests to make way for, and nothing is pressing.
@@ -77,7 +77,7 @@ func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 			m := s.db.Metrics()
 			disk, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
 			now.filling = m.MemTable.Count > 2 || total-written[i] > int64(s.options.MemTableSize)/int64(leastFillTime/time.Second)
-			now.diskShort = err != nil || int64(disk.AvailBytes) < roomyUnits*unit
+			now.diskShort = err != nil || disk.AvailBytes < max(uint64(roomyUnits*unit), disk.TotalBytes/roomyShare)
 			now.sublevels = int(m.Levels[0].Sublevels)
 		}
 		written[i] = total

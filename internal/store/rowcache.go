@@ -23,7 +23,7 @@ const (
 )
 
 // rowCache holds the rows that were last written or read, outside the collected heap. Every write
-// needs the row that it replaces, on every replica, and a lookup in the database is slow even
+// needs the row that it replaces, and a lookup in the database is slow even
 // when it has the block in memory.
 //
 // It learns of a change after the database has it, and before the writer's buffer forgets it.

@@ -50,7 +50,7 @@ type nobody struct{ replica.Network }
 
 // LoneHost runs node 1 by itself, in memory, until the test ends.
 func LoneHost(t testing.TB, open func(base.RangeID, []byte, machine.Store) (machine.Machine, error)) *replica.Host {
-	log := must.Get(raftlog.OpenSized(vfs.NewMem(), "log", 1<<20))
+	log := must.Get(raftlog.Open(vfs.NewMem(), "log", 1<<20))
 	host := must.Get(replica.Start(replica.Config{
 		Node: 1, Log: log, Store: NewStore(t), Network: nobody{}, Logger: slog.New(slog.DiscardHandler), LogBytes: 1 << 20,
 		Open: open, Changed: func() {}, Fail: func(err error) { panic(err) },

@@ -1,0 +1,70 @@
+package store
+
+import (
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+)
+
+const minMemTableBytes = 2 << 20
+
+// unitBytes is the scale of the store's flushes and compactions. On a small disk it is smaller,
+// so that one of them cannot use up the room in which the disk guard acts.
+func unitBytes(cfg Config) int64 {
+	const most = 64 << 20
+	disk, err := cfg.FS.GetDiskUsage(cfg.FS.PathDir(cfg.Dir))
+	if err != nil {
+		return most // a file system in memory has no size
+	}
+	return int64(min(max(disk.TotalBytes/128, minMemTableBytes), most))
+}
+
+func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
+	memTable := min(max(cfg.CacheBytes/8, 2*minMemTableBytes), unit)
+	o := &pebble.Options{
+		FS:                          yieldingFS{patientFS{cfg.FS}, pacer},
+		Logger:                      logger{cfg},
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		DisableWAL:                  true,
+		CacheSize:                   cfg.CacheBytes/8 + 2*memTable, // memtables count against it
+		MemTableSize:                uint64(memTable),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       6,
+		L0StopWritesThreshold:       48,
+		LBaseMaxBytes:               4 * unit,
+		MaxOpenFiles:                8192,
+		FlushDelayDeleteRange:       10 * time.Minute, // the reclaimer flushes sooner, if anything is to be gained
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { cfg.Fail(info.Details) },
+		},
+	}
+	o.TargetFileSizes[0] = unit / 8
+	for i := range o.Levels {
+		o.Levels[i] = pebble.LevelOptions{
+			BlockSize:    8 << 10,
+			FilterPolicy: bloom.FilterPolicy(10),
+			Compression:  func() *block.CompressionProfile { return block.SnappyCompression },
+		}
+	}
+	o.Experimental.ReadSamplingMultiplier = -1 // scans must not set off compactions
+	// No file mixes kinds of record, so that history goes by deleting files, not by rewriting rows.
+	o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+		if len(start) == 0 {
+			return pebble.SpanPolicy{}, nil, nil
+		}
+		return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
+	}
+	o.EnsureDefaults()
+	return o
+}
+
+type logger struct{ cfg Config }
+
+func (l logger) Infof(format string, args ...any)  { l.cfg.Logger.Debug(fmt.Sprintf(format, args...)) }
+func (l logger) Errorf(format string, args ...any) { l.cfg.Logger.Error(fmt.Sprintf(format, args...)) }
+func (l logger) Fatalf(format string, args ...any) { l.cfg.Fail(fmt.Errorf(format, args...)) }

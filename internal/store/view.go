@@ -1,0 +1,34 @@
+package store
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// View is the store as it was at one moment. It is not safe for concurrent use.
+type View struct {
+	store *Store
+	iter  *pebble.Iterator
+}
+
+// View opens a view. It keeps files from being deleted, so close it soon.
+func (s *Store) View() *View {
+	iter, err := s.db.NewIter(nil)
+	s.check(err)
+	return &View{s, iter}
+}
+
+// Scan implements [machine.Scanner].
+func (v *View) Scan(start, end string, yield func(key, value []byte) bool) {
+	v.iter.SetBounds([]byte(start), []byte(end))
+	for ok := v.iter.First(); ok; ok = v.iter.Next() {
+		value, err := v.iter.ValueAndErr()
+		v.store.check(err)
+		if !yield(v.iter.Key(), value) {
+			break
+		}
+	}
+	v.store.check(v.iter.Error())
+}
+
+// Close releases the view.
+func (v *View) Close() { v.store.check(v.iter.Close()) }
