@@ -17,7 +17,10 @@ file's size, so each append still changes metadata. Overwriting a trimmed segmen
 | Synced, into a preallocated file | 230 µs |
 | Synced, into a recycled file | 118 µs |
 
-Filling new files with zeros should do the same, but writes every byte twice. A random salt in each record keeps a recycled
+Only one trimmed segment is kept, and none exists until the log first fills, so most appends still went to new files. Small records
+now have 256 KiB of zeros written ahead of them (`14ce3c9`). That writes their bytes twice, which a bulk load's large records are spared.
+A script that synced 3,000 writes of 2,500 bytes took 470 and 430 µs for each without the zeros, and 239 and 236 with them, at half the CPU.
+In a node the log's writer fell only from about 7.7% of the process to about 7%. A random salt in each record keeps a recycled
 file's old records from being read as new.
 
 **Each record says how much was durable when it was written.** Unsynced pages reach the disk in any order, so a good record
@@ -29,5 +32,7 @@ loss of the first or the last file. A manifest would be one more file to keep in
 **Trimming rewrites what idle groups still need,** so that one sleeping range cannot hold every segment. It waits while
 more than half of the bytes would have to be rewritten. Otherwise a store that is slow to flush would make the appender
 copy the same entries round and round.
+
+**One segment goes at a time,** behind the store's own flushes. Cutting half of the log at once [stalled writes](background-work.md).
 
 **Entries stay on disk.** Memory keeps 24 bytes for each, without pointers. Replay reads 600 MB/s from the page cache.

@@ -34,4 +34,5 @@ Blocks stay at 8 KiB, since exports would pay for smaller ones.
 - **Outcomes** have a Bloom filter in memory, because the usual answer is "none", and that is Pebble's slowest.
   It is rebuilt from the database at a start and when it is full, so nothing on disk changed.
 
-With five processes, lookups fell from 20% to 4% of a node. A table far larger than memory, read uniformly, gains next to nothing.
+With five processes, lookups fell from 20% to 4% of a node. A table far larger than memory, read uniformly, gains next to nothing:
+see [reading old rows once](old-rows.md).
