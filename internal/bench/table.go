@@ -18,7 +18,7 @@ import (
 
 const (
 	batchRows, batchBytes = 2000, 512 << 10
-	batchesPerNode        = 4 // in flight while loading
+	batchesPerNode        = 8 // in flight while loading
 
 	// A new table's ranges start at half of the size that splits them, or smaller to reach every node.
 	rangeBytes    = 128 << 20
@@ -64,30 +64,30 @@ func (w *worker) prepareTable(ctx context.Context, nodes int64) (ranges int64, e
 	return ranges, w.client.SplitTable(ctx, name, keys)
 }
 
-// loadTable loads this worker's share. Batches go round the ranges, and none crosses from one to the next.
+// loadTable loads this worker's share of the ranges, each with one batch at a time.
+// With no such bound, all of a large cluster's batches end up waiting at its slowest node.
 func (w *worker) loadTable(ctx context.Context, ranges, nodes int64) error {
-	l, workers := w.ledger, int64(w.cfg.Workers)
-	size := int64(max(1, min(batchRows, batchBytes/l.Width)))
-	rounds := (l.Rows/ranges + size) / size
+	rows, workers := w.ledger.Rows, int64(w.cfg.Workers)
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(int((nodes*batchesPerNode + workers - 1) / workers))
-	for batch := int64(w.index); batch < rounds*ranges && ctx.Err() == nil; batch += workers {
-		r := batch % ranges
-		from := r*l.Rows/ranges + batch/ranges*size
-		to := min(from+size, (r+1)*l.Rows/ranges)
-		if from >= to {
-			continue
-		}
-		g.Go(func() error {
-			writes := make([]write, to-from)
-			for i := range writes {
-				writes[i] = write{ID: l.ID(from + int64(i)), Change: put}
-			}
-			_, err := w.client.Commit(ctx, operations(l, w.cfg.Table, writes)...)
-			return err
-		})
+	for r := int64(w.index); r < ranges; r += workers {
+		g.Go(func() error { return w.loadRows(ctx, r*rows/ranges, (r+1)*rows/ranges) })
 	}
 	return g.Wait()
+}
+
+func (w *worker) loadRows(ctx context.Context, from, end int64) error {
+	l := w.ledger
+	for size := int64(max(1, min(batchRows, batchBytes/l.Width))); from < end; from += size {
+		writes := make([]write, min(size, end-from))
+		for i := range writes {
+			writes[i] = write{ID: l.ID(from + int64(i)), Change: put}
+		}
+		if _, err := w.client.Commit(ctx, operations(l, w.cfg.Table, writes)...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // awaitReplication keeps catching up after the load out of the baseline.
