@@ -35,7 +35,7 @@ copied the whole index of its log, and deleted seven files. Its appends took 25 
 | The log sheds one segment at a time, behind flushes that happen anyway, and reuses its file. | `0e1c659` |
 
 In the same night afterwards, on a quieter host, the nodes flushed at 0 s and at 30 to 34 s. The worst second of either had 1.6 ms for reads
-and 27 ms for writes, against 1.2 and 34 before the night. Seconds with no flush or compaction reached 3.0 ms.
+and 27 ms for writes, against 1.2 and 34 before the night. Reads reached 2.5 ms during the compactions that followed, and 2.6 in a second with none.
 
 Six more nights, alternating, with windows of 5 s. The figures are p99 in ms.
 
