@@ -47,18 +47,18 @@ func show(row schema.Row) string {
 // rig is one replica of a range, on a real store.
 type rig struct {
 	*Range
-	t      *testing.T
+	t      testing.TB
 	db     *store.Store
 	buffer *store.Buffer
 	now    base.Time
 }
 
-func openRig(t *testing.T, db *store.Store, state []byte) *rig {
+func openRig(t testing.TB, db *store.Store, state []byte) *rig {
 	buffer := db.NewBuffer()
 	return &rig{Range: must.Get(Open(state, buffer)), t: t, db: db, buffer: buffer}
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t testing.TB) *rig {
 	return openRig(t, machinetest.NewStore(t), EmptyState(base.Descriptor{ID: 2, Span: base.TableSpan(1)}, definition, 1<<20))
 }
 

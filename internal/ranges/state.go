@@ -51,7 +51,7 @@ func EmptyState(d base.Descriptor, table schema.Definition, segmentBytes int64) 
 func (r *Range) gather() State {
 	s := r.state
 	for _, txn := range r.prepared {
-		s.Prepared = append(s.Prepared, txn.only(func(w Write) bool { return r.locks[w.Key].place(txn) >= 0 }))
+		s.Prepared = append(s.Prepared, txn.only(func(w Write) bool { return r.locks[w.Key].awaits(txn) }))
 	}
 	slices.SortFunc(s.Prepared, func(a, b *Prepared) int { return cmp.Compare(a.Serial, b.Serial) })
 	s.Decisions = slices.SortedFunc(maps.Values(r.decisions), func(a, b Decision) int { return cmp.Compare(a.TS, b.TS) })

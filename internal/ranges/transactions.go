@@ -156,7 +156,10 @@ func (r *Range) commit(id TxnID, ts base.Timestamp) {
 	}
 	txn.TS, txn.Barrier = ts, r.state.Prepares
 	for i := range txn.Writes {
-		r.drain(txn.Writes[i].Key)
+		key := txn.Writes[i].Key
+		l := r.locks[key]
+		l.enqueue(txn, l.withdraw(txn))
+		r.drain(key)
 	}
 	r.readyPins()
 }
@@ -166,10 +169,10 @@ func (r *Range) abort(id TxnID) {
 	if txn == nil || txn.TS != 0 {
 		return
 	}
+	delete(r.prepared, id)
 	for i := range txn.Writes {
 		key := txn.Writes[i].Key
-		l := r.locks[key]
-		r.letGo(key, l, l.place(txn))
+		r.locks[key].withdraw(txn)
 		r.drain(key)
 	}
 	r.readyPins()
