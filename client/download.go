@@ -88,7 +88,7 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 				return err
 			}
 		}
-		d.window.leave(f.Piece, f.timing, awaited)
+		d.window.leave(f.Piece, f.took, awaited)
 	}
 	if at.Offset < export.Bytes && ctx.Err() != nil {
 		return context.Cause(ctx)

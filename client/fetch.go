@@ -54,7 +54,7 @@ type fetch struct {
 	second   string // another node to ask: the home of the next piece
 	checksum uint64
 	done     chan error
-	timing   timing
+	took     time.Duration // the last request for it
 
 	data  *[]byte     // the bytes so far; from pieceBuffers
 	shape patch.Shape // if it is not zero, those are of a stack of patches, not of the piece
@@ -159,7 +159,6 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 	start := time.Now()
 	f.asked.Store(true)
 	resp, err := f.client.roundTrip(f.client.transport, req)
-	toBegin := time.Since(start)
 	if err == nil {
 		defer resp.Body.Close()
 		if resp.StatusCode != http.StatusOK {
@@ -172,8 +171,8 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 		}
 	}
 	if err == nil {
-		f.timing = timing{toBegin, time.Since(start) - toBegin}
-		f.pace.record(n, time.Since(start))
+		f.took = time.Since(start)
+		f.pace.record(n, f.took)
 		return nil
 	}
 	if errors.Is(err, errSlow) {

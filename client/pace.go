@@ -16,19 +16,21 @@ const (
 	// A piece goes to its second choice if its home lags: the last piece from there took lagFactor
 	// times as long as the second choice's, and longer than rendering does.
 	lagFactor, lagFloor = 2, 300 * time.Millisecond
+	sparedPieces        = 2 // for each one that a lagging node is still asked for
 )
 
 // pace is what one download has learned about how long its pieces take.
 type pace struct {
-	mu    sync.Mutex
-	usual time.Duration // a moving average
-	slow  map[*node]time.Time
-	last  map[*node]time.Duration // that a piece took
-	asked map[*node]int           // for pieces that have not arrived
+	mu     sync.Mutex
+	usual  time.Duration // a moving average
+	slow   map[*node]time.Time
+	last   map[*node]time.Duration // that a piece took
+	asked  map[*node]int           // for pieces that have not arrived
+	spared map[*node]int           // pieces in a row that went to a second choice
 }
 
 func newPace() *pace {
-	return &pace{usual: time.Second, slow: map[*node]time.Time{}, last: map[*node]time.Duration{}, asked: map[*node]int{}}
+	return &pace{usual: time.Second, slow: map[*node]time.Time{}, last: map[*node]time.Duration{}, asked: map[*node]int{}, spared: map[*node]int{}}
 }
 
 // choose picks the node to ask for a piece, and counts the piece there until arrived is called.
@@ -38,9 +40,13 @@ func newPace() *pace {
 func (p *pace) choose(home, second *node) (n *node, arrived func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	// A lagging node still gets one piece at a time, which shows when it has caught up.
-	if n = home; p.asked[home] > 0 && p.last[home] > max(lagFactor*p.last[second], lagFloor) {
+	// A lagging node still gets a few pieces, one at a time, which show when it has caught up.
+	lags := p.last[second] > 0 && p.last[home] > max(lagFactor*p.last[second], lagFloor)
+	if lags && (p.asked[home] > 0 || p.spared[home] < sparedPieces) {
 		n = second
+		p.spared[home]++
+	} else {
+		n, p.spared[home] = home, 0
 	}
 	p.asked[n]++
 	return n, func() {

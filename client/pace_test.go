@@ -33,3 +33,19 @@ func TestPiecesMoveOffANodeWithAQueue(t *testing.T) {
 		}
 	}
 }
+
+// In a large cluster a partner seldom has two pieces on their way from one node.
+func TestALaggingNodeIsSparedThoughNothingIsAskedOfIt(t *testing.T) {
+	p, slow, free := newPace(), &node{}, &node{}
+	p.record(slow, 3*time.Second)
+	p.record(free, time.Second)
+	asked := map[*node]int{}
+	for range 9 {
+		n, arrived := p.choose(slow, free)
+		asked[n]++
+		arrived()
+	}
+	if asked[slow] != 3 {
+		t.Errorf("the slow node was asked for %d of 9 pieces, want 3", asked[slow])
+	}
+}

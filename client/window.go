@@ -12,16 +12,15 @@ const (
 	maxWindowPieces = 64
 	maxWindowBytes  = 192 << 20
 
-	// A link is full if a piece takes this many times as long to arrive as to begin.
-	fullLinkFactor = 4
-	// queuedAfter is far longer than rendering a piece takes, so the node has a queue.
-	queuedAfter = time.Second
+	// It grows while pieces take under quickPiece, and shrinks while they take over slowPiece. So it holds
+	// a few seconds' worth, whether the link or the cluster sets the pace. A client cannot tell which does.
+	quickPiece, slowPiece = 2 * time.Second, 4 * time.Second
 )
 
 // window bounds the pieces that have been asked for and not yet written.
 //
-// Consecutive pieces lie in one range, so few nodes can render them. A wide window reaches more,
-// but on a full link or a busy cluster it only makes each piece take longer.
+// Each node sends only as fast as its live traffic allows, so a wide window is needed to keep them all at work.
+// But on a full link or a full cluster it only makes each piece take longer.
 type window struct {
 	fixed   bool
 	least   int
@@ -32,12 +31,6 @@ type window struct {
 	pieces  int
 	bytes   int64
 	holders map[string]bool
-}
-
-// timing is how the last request for a piece went.
-type timing struct {
-	toBegin  time.Duration // until the answer began
-	toArrive time.Duration // from then until it ended
 }
 
 func newWindow(opts DownloadOptions) *window {
@@ -77,16 +70,16 @@ func (w *window) tryEnter(p Piece) bool {
 }
 
 // leave makes room once a piece has been written. awaited says that the writer was ready before it was.
-func (w *window) leave(p Piece, t timing, awaited bool) {
+func (w *window) leave(p Piece, took time.Duration, awaited bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.pieces, w.bytes = w.pieces-1, w.bytes-p.Bytes
 	switch {
 	case w.fixed:
-	case t.toBegin > queuedAfter || t.toArrive > fullLinkFactor*t.toBegin:
+	case took > slowPiece:
 		w.limit = max(w.limit-1, w.least)
-	case awaited:
-		w.limit = min(w.limit+piecesPerNode, piecesPerNode*len(w.holders), maxWindowPieces)
+	case awaited && took < quickPiece:
+		w.limit = min(w.limit+1, piecesPerNode*len(w.holders), maxWindowPieces)
 	}
 	select {
 	case w.changed <- struct{}{}:

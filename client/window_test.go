@@ -9,11 +9,11 @@ import (
 func TestWindowAdapts(t *testing.T) {
 	t.Parallel()
 	const ms = time.Millisecond
-	rendering := timing{toBegin: 30 * ms, toArrive: 5 * ms}
+	const rendering = 35 * ms
 	for name, tc := range map[string]struct {
 		parallel, nodes  int
 		pieceBytes, rate int64
-		then             timing // after a start in which rendering is what takes time
+		then             time.Duration // after a start in which rendering is what takes time
 		slowWriter       bool
 		want             int
 	}{
@@ -21,9 +21,9 @@ func TestWindowAdapts(t *testing.T) {
 		"five nodes":   {nodes: 5, pieceBytes: 1 << 20, then: rendering, want: 20},
 		"many nodes":   {nodes: 100, pieceBytes: 1 << 20, then: rendering, want: 64},
 		"large pieces": {nodes: 16, pieceBytes: 64 << 20, then: rendering, want: 3},
-		"full link":    {nodes: 16, pieceBytes: 1 << 20, then: timing{30 * ms, 900 * ms}, want: 4},
-		"limited rate": {nodes: 16, pieceBytes: 1 << 20, rate: 1e6, then: timing{30 * ms, 900 * ms}, want: 1},
-		"busy cluster": {nodes: 16, pieceBytes: 1 << 20, then: timing{3000 * ms, 5 * ms}, want: 4},
+		"full link":    {nodes: 16, pieceBytes: 1 << 20, then: 5000 * ms, want: 4},
+		"limited rate": {nodes: 16, pieceBytes: 1 << 20, rate: 1e6, then: 5000 * ms, want: 1},
+		"paced nodes":  {nodes: 16, pieceBytes: 1 << 20, then: 1500 * ms, want: 64},
 		"slow writer":  {nodes: 16, pieceBytes: 1 << 20, then: rendering, slowWriter: true, want: 4},
 		"fixed":        {parallel: 7, nodes: 16, pieceBytes: 64 << 20, then: rendering, want: 7},
 	} {

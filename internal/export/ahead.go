@@ -8,7 +8,7 @@ import (
 
 const (
 	// maxSectionsAhead bounds the sections, and so the pieces in memory, that a node renders ahead.
-	maxSectionsAhead = 12
+	maxSectionsAhead = 32
 	aheadTimeout     = time.Minute
 	// rememberedFiles bounds what a vanguard knows. Forgetting only repeats a look at the cache.
 	rememberedFiles = 1024
