@@ -82,7 +82,9 @@ func (im *Import) Finish() error { return im.closeFile() }
 // Commit adds the finished records, atomically and durably. They become durable ahead of any
 // batch that is not yet flushed, so flush first if one of those must not be replayed over them.
 func (im *Import) Commit() {
-	im.store.ingest(im.paths)
+	if durable := im.store.ingest(im.paths); !durable {
+		im.store.Flush()
+	}
 	im.paths = nil
 	if im.firstRow != nil {
 		im.store.voidRows(machine.Interval{Start: string(im.firstRow), End: string(im.lastRow) + "\x00"})

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 func TestASlowReadDoesNotCacheWhatWasReplacedMeanwhile(t *testing.T) {
@@ -81,6 +82,31 @@ func TestImportedRecordsAreFound(t *testing.T) {
 			t.Errorf("%s is %q", key, got)
 		}
 	}
+}
+
+// slowFlushFS makes a flush take long enough for a crash to come first.
+type slowFlushFS struct{ vfs.FS }
+
+func (fs slowFlushFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-memtable-flush" {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return fs.FS.Create(name, category)
+}
+
+func TestAnImportAmongUnflushedRecordsSurvivesACrash(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := open(t, slowFlushFS{fs})
+	b := s.NewBuffer()
+	b.Set("h2", []byte("live"))
+	b.Commit()
+
+	files := s.NewImport()
+	defer files.Discard()
+	must.Do(files.Set([]byte("h1"), []byte("imported")), files.Set([]byte("h3"), []byte("imported")), files.Finish())
+	files.Commit()
+	restarted := open(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	must.Equal(t, "the records", scanStore(restarted), []string{"h1=imported", "h2=live", "h3=imported"})
 }
 
 // awaitSurvey returns once the filter rules out some key.

@@ -118,9 +118,15 @@ func (s *Store) commit(batch *pebble.Batch) {
 }
 
 // ingest ends the tail, whose later batches would build on records that it lacks.
-func (s *Store) ingest(paths []string) {
+// Files that overlap a memtable only queue behind it, and are not durable until the next flush.
+func (s *Store) ingest(paths []string) (durable bool) {
 	s.tail.gate.RLock()
 	defer s.tail.gate.RUnlock()
 	s.tail.begin(nil)
-	s.pacer.hurrying(func() { s.check(s.db.Ingest(context.Background(), paths)) }) // it may need a flush
+	s.pacer.hurrying(func() { // it may wait for a flush
+		stats, err := s.db.IngestWithStats(context.Background(), paths)
+		s.check(err)
+		durable = stats.MemtableOverlappingFiles == 0
+	})
+	return durable
 }
