@@ -71,6 +71,7 @@ func (r *Replica) apply(committed []raftpb.Message) {
 
 	index, made := r.applied.Index, r.store.takeMade()
 	r.progress.Store(index)
+	r.store.passed(index)
 	r.host.steps.push(func() {
 		if g := r.group; g != nil {
 			for _, change := range changes {

@@ -69,6 +69,7 @@ func (g *group) receive(m *message) {
 		return
 	case hints:
 		g.store.receive(m.Entries)
+		g.store.passed(g.Progress()) // a heartbeat may have brought the commit first
 		return
 	}
 	g.held.streaming = m.Type == raftpb.MsgApp && len(m.Entries) > 0

@@ -75,9 +75,7 @@ func (s *hintedStore) Get(key string) []byte {
 func (s *hintedStore) next(key string) (value []byte, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.received) > 0 && s.received[0].Index < s.index {
-		s.dropFirst()
-	}
+	s.dropBefore(s.index)
 	if len(s.received) > 0 && s.received[0].Index == s.index {
 		if value, ok = hintedValue(s.received[0].Data, key); ok {
 			s.dropFirst()
@@ -86,9 +84,24 @@ func (s *hintedStore) next(key string) (value []byte, ok bool) {
 	return value, ok
 }
 
+// passed frees the hints of the commands up to an index, which an idle replica would otherwise keep for ever.
+func (s *hintedStore) passed(index uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dropBefore(index + 1)
+}
+
+func (s *hintedStore) dropBefore(index uint64) {
+	for len(s.received) > 0 && s.received[0].Index < index {
+		s.dropFirst()
+	}
+}
+
 func (s *hintedStore) dropFirst() {
 	s.receivedBytes -= hintOverhead + len(s.received[0].Data)
-	s.received[0].Data, s.received = nil, s.received[1:]
+	if s.received[0].Data, s.received = nil, s.received[1:]; len(s.received) == 0 {
+		s.received = nil // an empty slice would keep its array
+	}
 }
 
 // receive keeps as many hints as there is room for.

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/store"
 )
@@ -64,6 +65,33 @@ func TestFollowersDoWithoutHints(t *testing.T) {
 		for id := range base.NodeID(3) {
 			r.awaitValue(id+1, "k", "old+")
 		}
+	})
+}
+
+func TestHintsThatComeTooLateAreNotKept(t *testing.T) {
+	withColdRow(t, func(t *testing.T, r *rig, leader *Replica) {
+		must.Do(propose(leader, "k +"))
+		id := leader.host.Node%3 + 1
+		r.awaitValue(id, "k", "old+")
+		follower := r.host(id).Holding("k")
+		wantNone := func(when string) {
+			follower.Inspect(func(machine.Machine) {
+				follower.store.mu.Lock()
+				defer follower.store.mu.Unlock()
+				must.Equal(t, "no hints, nor room for any, "+when, follower.store.received == nil, true)
+			})
+		}
+		hint := func(index uint64) {
+			m := &message{kind: hints, Message: raftpb.Message{Entries: []raftpb.Entry{newHint(index, "cz", nil)}}}
+			must.Do(follower.withGroup(func(g *group) { g.receive(m) }))
+		}
+		wantNone("once they are used")
+		hint(follower.Progress())
+		wantNone("of a command that is applied")
+		hint(follower.Progress() + 1)
+		must.Do(propose(leader, "k +"))
+		r.awaitValue(id, "k", "old++")
+		wantNone("that their command did not ask for")
 	})
 }
 
