@@ -27,16 +27,28 @@ func (r *Router) Read(ctx context.Context, key base.Key) (ranges.Version, base.N
 			return version, r.host.Node, nil
 		}
 	}
-	c := newReadCall(actRead, key, nil)
-	body, err := r.do(ctx, c, readPatience)
-	if err != nil {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	entry, _ := r.Map.Find(key)
+	got := r.forwarder.read(ctx, entry.Descriptor.ID, key, r.fetch)
+	if got.err != nil {
 		return ranges.Version{}, 0, base.Errorf(base.Unavailable, "the row's range has no working leader")
+	}
+	return got.version, got.at, nil
+}
+
+// fetch asks a key's range for its row. It may be on behalf of many.
+func (r *Router) fetch(key base.Key) found {
+	c := newReadCall(actRead, key, nil)
+	body, err := r.do(context.Background(), c, readPatience)
+	if err != nil {
+		return found{err: err}
 	}
 	version := ranges.Version{TS: base.Timestamp(binary.BigEndian.Uint64(body))}
 	if version.TS != 0 {
 		version.Row = body[8:]
 	}
-	return version, c.asked, nil
+	return found{version: version, at: c.asked}
 }
 
 // Pieces returns the extents that tile a section of an instant, from however many ranges hold it now.

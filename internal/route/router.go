@@ -28,13 +28,17 @@ type Router struct {
 	host *replica.Host
 	book *peer.Book
 
-	reading  *semaphore.Weighted
-	backlogs backlogs
+	reading   *semaphore.Weighted
+	backlogs  backlogs
+	forwarder forwarder
 }
 
 // New returns a router.
 func New(ranges *Map, host *replica.Host, book *peer.Book) *Router {
-	return &Router{Map: ranges, host: host, book: book, reading: semaphore.NewWeighted(readSlots)}
+	return &Router{
+		Map: ranges, host: host, book: book,
+		reading: semaphore.NewWeighted(readSlots), forwarder: forwarder{lanes: map[base.RangeID]*lane{}},
+	}
 }
 
 // call is one request on its way to a range.
