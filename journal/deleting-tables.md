@@ -19,5 +19,9 @@ We found it by reading. `TestDeletingATableLeavesItsTransactionsWholeInOthers` t
 A closed range aborts what it could still decide, and prepares nothing. Once every range has said that it holds no decision, the
 catalog marks the table purged. From then on, "home in a purged table" proves that an attempt which is still in doubt did not commit.
 
-A range is passed over only if most of its voters are on nodes that have been replaced, or removed while down. Silence is not enough,
-since the decision may come back with the node.
+A range is passed over only if most of its voters are on nodes that have been replaced, or removed and silent for `--dead-after`.
+Silence is not enough, since the decision may come back with the node. At first, 2 s of it ruled out a node that was being drained.
+A stall of two such nodes could then have torn a transaction.
+
+A repeat's outcome is kept at its home, and so goes with that table. If the table is created again within the ten minutes,
+the repeat is a new transaction. Keeping outcomes by table name would need a second place to ask on every repeat, so we state the limit instead.

@@ -44,7 +44,7 @@ func (p *purger) round() {
 // close asks those of a table's ranges that are not finished, and reports whether all now are.
 func (p *purger) close(ranges meta.RangeMap, finished map[base.Span]bool) bool {
 	var open []base.Span
-	hopeful := p.mayAnswer()
+	hopeful := p.mayAnswer(p.members())
 	for _, r := range ranges {
 		// A range whose majority is gone for good has lost its decisions along with its rows.
 		if voters, left := countVoters(r.Descriptor, hopeful); left > voters/2 && !finished[r.Descriptor.Span] {
@@ -57,13 +57,14 @@ func (p *purger) close(ranges meta.RangeMap, finished map[base.Span]bool) bool {
 	return !slices.ContainsFunc(open, func(s base.Span) bool { return !finished[s] })
 }
 
-// mayAnswer returns the members that are up, or may return. Silence alone, however long, rules out none.
-func (l *Leader) mayAnswer() map[base.NodeID]bool {
-	members, nodes := l.members(), map[base.NodeID]bool{}
+// mayAnswer says which members are up, or may return. Silence alone, however long, rules out none.
+// One that is being drained is ruled out only once it counts as dead, since a stall must not cost a decision.
+func (l *Leader) mayAnswer(members []meta.Node) map[base.NodeID]bool {
+	nodes := map[base.NodeID]bool{}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, n := range members {
-		nodes[n.ID] = n.Staying() || l.up(n)
+		nodes[n.ID] = n.Staying() || !n.Lost && l.silence(n.ID) <= l.DeadAfter
 	}
 	return nodes
 }
