@@ -160,7 +160,7 @@ func (t *transaction) applyAt(ctx context.Context, untold []ranges.Bounds, commi
 		}
 	})
 	if err == nil {
-		t.finish(commit.Txn, t.home)
+		t.finish(finished{txn: commit.Txn, home: t.home})
 		await := commit
 		await.Await = true
 		err = Broadcast(ctx, t.cluster, waiting, ranges.Command{Commit: &await}, nil)

@@ -370,3 +370,14 @@ func TestDecisionsAreForgottenInBatches(t *testing.T) {
 	must.Equal(t, "batches once the rest have waited", batches, []int{forgetBatch, 3})
 	must.Equal(t, "something is in flight", c.ranges[0].Report().InFlight, false)
 }
+
+// Its range would report it again at every round, and each time every participant would be told.
+func TestASettledDecisionDoesNotWaitForABatch(t *testing.T) {
+	c := newCluster(t)
+	must.Get(c.commit("", transfer...))
+	for _, o := range c.ranges[0].Orphans(math.MaxInt64, math.MaxInt64) {
+		must.Do(c.Settle(t.Context(), o, c))
+	}
+	c.Tidy(time.Second)
+	must.Equal(t, "something is in flight", c.ranges[0].Report().InFlight, false)
+}

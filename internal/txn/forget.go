@@ -16,13 +16,15 @@ type finished struct {
 	txn   ranges.TxnID
 	home  base.Key
 	since base.Time
+	// settled says that its range has taken it for an orphan, and will again at every look until it is forgotten.
+	settled bool
 }
 
-func (c *Coordinator) finish(id ranges.TxnID, home base.Key) {
-	now := c.cluster.Now()
+func (c *Coordinator) finish(f finished) {
+	f.since = c.cluster.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.finished = append(c.finished, finished{id, home, now})
+	c.finished = append(c.finished, f)
 }
 
 // Tidy has finished decisions forgotten. Call it now and then.
@@ -39,7 +41,8 @@ func (c *Coordinator) Tidy(gather time.Duration) {
 	var commands []ranges.Command
 	var waiting []finished
 	for _, batch := range byHome(c.cluster, all) {
-		if len(batch) < forgetBatch && now.Sub(batch[0].since).Abs() < gather {
+		urgent := slices.ContainsFunc(batch, func(f finished) bool { return f.settled })
+		if !urgent && len(batch) < forgetBatch && now.Sub(batch[0].since).Abs() < gather {
 			waiting = append(waiting, batch...)
 			continue
 		}

@@ -40,7 +40,7 @@ func (c *Coordinator) Settle(ctx context.Context, o ranges.Orphan, tables Tables
 		return err
 	}
 	if o.Decided != 0 {
-		c.finish(o.Txn, o.Home)
+		c.finish(finished{txn: o.Txn, home: o.Home, settled: true})
 	}
 	return nil
 }
