@@ -113,10 +113,3 @@ func (c *Client) Serve(body []byte, reply func([]byte, error), guess func() stri
 		reply(machine.Encode(nil, &resp), nil)
 	}()
 }
-
-// every calls f at intervals until ctx ends.
-func every(ctx context.Context, interval time.Duration, f func()) {
-	for wait.For(ctx, interval) == nil {
-		f()
-	}
-}

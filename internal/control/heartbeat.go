@@ -1,17 +1,14 @@
 package control
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
-	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/placement"
 	"github.com/quarrytide/tidemark/internal/route"
-	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -163,35 +160,4 @@ func (l *Leader) record(hb *Heartbeat) {
 		r := lookup(l.ranges, led.Range.Descriptor.ID)
 		r.heard, r.leader, r.caughtUp, r.load = now, hb.Node, led.CaughtUp, led.Load
 	}
-}
-
-// poke asks every node for a heartbeat now, so that it hears of a change at once.
-func (l *Leader) poke() {
-	for _, n := range l.members() {
-		if !n.Lost {
-			l.Book.Transport.Send(n.Addr, peer.Poke, nil)
-		}
-	}
-}
-
-// awaitNodes returns once every node has the present catalog, or has stopped serving for want of it.
-func (l *Leader) awaitNodes(ctx context.Context) error {
-	var version meta.CatalogVersion
-	l.inspect(func(m *meta.Machine) { version = m.Catalog.Version })
-	members, deadline := l.members(), time.Now().Add(ViewTime)
-	behind := func(n meta.Node) bool {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		r := l.nodes[n.ID]
-		if r == nil || r.heard.IsZero() {
-			return time.Since(l.began) < ViewTime
-		}
-		return r.catalog < version && time.Since(r.heard) < ViewTime
-	}
-	for time.Now().Before(deadline) && slices.ContainsFunc(members, behind) {
-		if err := wait.For(ctx, searchPause/4); err != nil {
-			return err
-		}
-	}
-	return nil
 }

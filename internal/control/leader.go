@@ -103,7 +103,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 	loops.Go(l.pinLoop)
 	loops.Go(func() { every(ctx, placeEvery, l.place) })
 	loops.Go(func() { every(ctx, superviseEvery, l.supervise) })
-	loops.Go(func() { every(ctx, purgeEvery, (&purger{l, map[base.TableID]map[base.Span]bool{}}).round) })
+	loops.Go(func() { every(ctx, purgeEvery, newPurger(l).round) })
 	for l.leads() && ctx.Err() == nil {
 		_ = wait.For(ctx, searchPause)
 	}
@@ -160,68 +160,9 @@ func (l *Leader) propose(ctx context.Context, c *meta.Command) (meta.Result, err
 	}
 }
 
-func (l *Leader) serve(ctx context.Context, req *Request) Response {
-	if l.confirm(ctx) != nil {
-		return Response{Elsewhere: true}
+// every calls f at intervals until ctx ends.
+func every(ctx context.Context, interval time.Duration, f func()) {
+	for wait.For(ctx, interval) == nil {
+		f()
 	}
-	return l.answer(ctx, req)
-}
-
-// answer serves a request once the term has been confirmed. It may have ended since.
-func (l *Leader) answer(ctx context.Context, req *Request) Response {
-	resp, err := l.dispatch(ctx, req)
-	if err != nil || l.stopped.Load() {
-		return Response{Elsewhere: true}
-	}
-	return resp
-}
-
-func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err error) {
-	switch {
-	case req.Timestamps > 0:
-		resp.Result.TS, err = l.issue(ctx, req.Timestamps)
-	case req.Heartbeat != nil:
-		resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat)
-	case l.now() == 0:
-		err = errors.New("the clock is not set yet")
-	case req.Command != nil:
-		resp.Result, err = l.command(ctx, req.Command)
-	case req.Claim != nil:
-		resp.Result, err = l.claim(ctx, *req.Claim)
-	case req.CreateTable != nil:
-		resp.Result, err = l.createTable(ctx, *req.CreateTable)
-	case req.Export != "":
-		resp.Result = l.export(req.Export)
-	case req.Sections != nil:
-		l.inspect(func(m *meta.Machine) { resp.Sections = m.Sections(req.Sections.TS, req.Sections.Table) })
-	case req.Usage:
-		resp.Usage = l.usage()
-	case req.Balance:
-		err = l.awaitBalance(ctx)
-	}
-	return resp, err
-}
-
-func (l *Leader) export(id meta.ExportID) meta.Result {
-	result := meta.Result{Err: base.Errorf(base.ExportNotFound, "there is no export %q", id)}
-	l.inspect(func(m *meta.Machine) {
-		if e, ok := m.Export(id); ok {
-			result = meta.Result{Export: &e}
-		}
-	})
-	return result
-}
-
-// command applies a user's change, and tells the nodes.
-func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, error) {
-	result, err := l.propose(ctx, c)
-	if err != nil || result.Err != nil || c.Confirm != nil {
-		return result, err
-	}
-	l.poke()
-	if c.CreateTable != nil || c.DeleteTable != "" {
-		// A node that took a name for the old table's would acknowledge writes that nobody can read.
-		err = l.awaitNodes(ctx)
-	}
-	return result, err
 }

@@ -22,6 +22,8 @@ type purger struct {
 	finished map[base.TableID]map[base.Span]bool // closed, with no decisions left
 }
 
+func newPurger(l *Leader) *purger { return &purger{l, map[base.TableID]map[base.Span]bool{}} }
+
 func (p *purger) round() {
 	closing := map[base.TableID]meta.RangeMap{}
 	p.inspect(func(m *meta.Machine) {

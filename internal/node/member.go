@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/control"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
-	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/ranges"
 	"github.com/quarrytide/tidemark/internal/replica"
 	"github.com/quarrytide/tidemark/internal/route"
@@ -70,56 +68,4 @@ func openMachine(id base.RangeID, state []byte, s machine.Store) (machine.Machin
 		return meta.Open(state, s)
 	}
 	return ranges.Open(state, s)
-}
-
-// handlePeers sets the handlers of all that other nodes may send.
-func (n *Node) handlePeers() {
-	t := n.transport
-	t.Handle(peer.Vouch, n.serveVouch)
-	t.Handle(peer.Init, n.serveInit)
-	t.Handle(peer.Poke, func([]byte, func([]byte, error)) { n.briefing.request() })
-	t.Handle(peer.Meta, func(body []byte, reply func([]byte, error)) { n.meta.Serve(body, reply, n.metaGuess) })
-	t.Handle(peer.Raft, func(frame []byte, _ func([]byte, error)) {
-		if m := n.member.Load(); m != nil {
-			m.host.Receive(frame)
-		}
-	})
-	t.Handle(peer.Range, func(body []byte, reply func([]byte, error)) {
-		if m := n.member.Load(); m != nil {
-			m.router.Serve(body, reply)
-		} else {
-			route.Decline(reply)
-		}
-	})
-	t.Handle(peer.Running, func(body []byte, reply func([]byte, error)) {
-		if m := n.member.Load(); m != nil {
-			reply(m.serveRunning(body))
-		} else {
-			reply(nil, errStarting)
-		}
-	})
-}
-
-// metaGuess returns the address of the meta leader, as far as this node knows.
-func (n *Node) metaGuess() string {
-	if m := n.member.Load(); m != nil {
-		if r := m.host.Replica(base.MetaRange); r != nil && r.Leadership().Node != 0 {
-			return n.book.Addr(r.Leadership().Node)
-		}
-	}
-	known, _ := n.ranges.Find("")
-	return n.book.Addr(known.Leader)
-}
-
-// metaCandidates returns the meta group's members, and one other node in case those have all changed.
-func (n *Node) metaCandidates() []string {
-	all := n.addresses(n.folder.id().Members)
-	addrs := []string{all[rand.IntN(len(all))]}
-	known, _ := n.ranges.Find("")
-	for _, r := range known.Descriptor.Replicas {
-		if n.book.Alive(r.ID.Node()) {
-			addrs = append(addrs, n.book.Addr(r.ID.Node()))
-		}
-	}
-	return addrs
 }

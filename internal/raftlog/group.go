@@ -225,10 +225,10 @@ func (g *Group) append(entries []indexed, fresh []raftpb.Entry) {
 // restate applies a checkpoint.
 func (g *Group) restate(c *change) {
 	g.uncacheThrough(c.compacted.Index)
-	switch kept := c.last - c.compacted.Index; {
-	case c.last == g.last() && c.compacted.Index >= g.compacted.Index && 2*kept >= uint64(cap(g.index)):
+	kept := c.last - c.compacted.Index
+	if c.last == g.last() && c.compacted.Index >= g.compacted.Index && 2*kept >= uint64(cap(g.index)) {
 		g.index = g.index[g.slot(c.compacted.Index+1):] // copying would hold up appends, and free little
-	default:
+	} else {
 		// A new array, so that the memory of compacted entries is freed.
 		index := make([]location, kept)
 		if from := max(c.compacted.Index, g.compacted.Index); from < min(c.last, g.last()) {

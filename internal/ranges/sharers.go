@@ -94,15 +94,16 @@ func (l *lock) highest() base.Timestamp {
 	return l.committed[len(l.committed)-1].ts
 }
 
-// due reports whether there is a committed holder that no undecided one could yet come before. That one cannot if it has
-// promised a higher timestamp, or was prepared after some holder's commit reached this log, since its floor then covers that.
+// due reports whether the first committed holder is sure of its turn, as no undecided one can come before it.
+// One cannot if it has promised a higher timestamp. Nor can it if it was prepared after some holder's
+// commit reached this log, since its floor then covers that. Nor, then, can any that were prepared later.
 func (l *lock) due() bool {
 	if len(l.committed) == 0 {
 		return false
 	}
 	for i := range l.undecided {
 		if rival := &l.undecided[i]; rival.ts < l.committed[0].ts {
-			return slices.ContainsFunc(l.committed, func(h holder) bool { return h.mark < rival.mark }) // and so all after it
+			return slices.ContainsFunc(l.committed, func(h holder) bool { return h.mark < rival.mark })
 		}
 	}
 	return true

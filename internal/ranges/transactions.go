@@ -177,18 +177,3 @@ func (r *Range) abort(id TxnID) {
 	}
 	r.readyPins()
 }
-
-// close aborts the attempts that this range could still decide. The rest have their homes elsewhere.
-func (r *Range) close() Result {
-	r.state.Closed = true
-	for _, txn := range r.gather().Prepared {
-		if r.span().Contains(txn.Home) {
-			r.abort(txn.Txn)
-		}
-	}
-	return Result{Waiting: len(r.decisions) > 0}
-}
-
-func (r *Range) deleted() Result {
-	return Result{Status: Failed, Failure: base.Errorf(base.TableNotFound, "table %q has been deleted", r.state.Table.Name)}
-}

@@ -1,0 +1,21 @@
+package ranges
+
+import (
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// close is for a range of a deleted table. It aborts the attempts that the range could still decide.
+// The rest have their homes elsewhere, and end as those say.
+func (r *Range) close() Result {
+	r.state.Closed = true
+	for _, txn := range r.gather().Prepared {
+		if r.span().Contains(txn.Home) {
+			r.abort(txn.Txn)
+		}
+	}
+	return Result{Waiting: len(r.decisions) > 0}
+}
+
+func (r *Range) deleted() Result {
+	return Result{Status: Failed, Failure: base.Errorf(base.TableNotFound, "table %q has been deleted", r.state.Table.Name)}
+}
