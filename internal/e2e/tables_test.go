@@ -107,3 +107,96 @@ func TestADeletedTableOutlastsAnOutageButNotTheLossOfItsDisks(t *testing.T) {
 	}
 	awaitRanges(t, c, 0)
 }
+
+// Each transaction is decided in the table "first", and also adds to a row of "kept".
+func TestARepeatOutlivesTheTableThatDecidedIt(t *testing.T) {
+	cluster := startCluster(t, 3)
+	c, api := newClient(t, cluster, client.Config{}), newCaller(t, cluster)
+	put := func(table string, id int) string {
+		return fmt.Sprintf(`{"op":"put","table":%q,"row":{"id":%d,"n":0}}`, table, id)
+	}
+	add := func(table string, id int) string {
+		return fmt.Sprintf(`{"op":"add","table":%q,"key":{"id":%d},"column":"n","delta":1}`, table, id)
+	}
+	send := func(ops ...string) answer { return api.post("/v1/txn", txnBody(ops...), "Idempotency-Key", "k") }
+	noError(t, c.CreateTable(t.Context(), counters("first")))
+	noError(t, c.CreateTable(t.Context(), counters("kept")))
+	api.txn(put("first", 1), put("kept", 1)).is(200)
+
+	wouldApply := send(put("first", 2), add("kept", 1)).is(200).text("ts")
+	wouldFail := send(add("first", 1), add("kept", 1)).is(200).text("ts")
+	send(put("first", 3), add("kept", 1), add("kept", 2)).fails(409, "condition_failed")
+	api.txn(put("kept", 2)).is(200)
+
+	for range 2 {
+		api.delete("/v1/tables/first").is(204)
+		send(put("first", 2), add("kept", 1)).fails(404, "table_not_found")
+		noError(t, c.CreateTable(t.Context(), counters("first")))
+		awaitRanges(t, c, 2)
+
+		send(put("first", 2), add("kept", 1)).is(200).has("ts", wouldApply)
+		send(add("first", 1), add("kept", 1)).is(200).has("ts", wouldFail)
+		send(put("first", 3), add("kept", 1), add("kept", 2)).fails(409, "condition_failed")
+		api.get("/v1/tables/kept/row?id=1").has("row.n", "2")
+		api.get("/v1/tables/first/row?id=2").fails(404, "row_not_found")
+	}
+}
+
+// Writers repeat each transaction until it is answered, and then once more, while its home comes and goes and a node dies.
+func TestRepeatsApplyOnceWhileTheirFirstTableIsReplaced(t *testing.T) {
+	const writers, replacements = 16, 6
+	cluster := startCluster(t, 3)
+	c := newClient(t, cluster, client.Config{})
+	for _, name := range []string{"left", "first", "right"} {
+		noError(t, c.CreateTable(t.Context(), counters(name)))
+	}
+	row, key := json.RawMessage(`{"id":1,"n":0}`), json.RawMessage(`{"id":1}`)
+	_, err := c.Commit(t.Context(), client.Put("left", row), client.Put("right", row))
+	noError(t, err)
+	commit := func(name string) client.Timestamp {
+		for t.Context().Err() == nil {
+			ts, err := c.CommitWithKey(t.Context(), name, client.Put("first", row), client.Add("left", key, "n", 1), client.Add("right", key, "n", 1))
+			if err == nil {
+				return ts
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		return 0
+	}
+
+	var stop atomic.Bool
+	var commits atomic.Int64
+	var writing sync.WaitGroup
+	t.Cleanup(writing.Wait)
+	for id := range writers {
+		writing.Go(func() {
+			var stamps []client.Timestamp
+			for ; !stop.Load() && t.Context().Err() == nil; commits.Add(1) {
+				stamps = append(stamps, commit(fmt.Sprint(id, "/", len(stamps))))
+			}
+			for i, first := range stamps {
+				if again := commit(fmt.Sprint(id, "/", i)); again != first {
+					t.Errorf("a transaction was answered %s, and its repeat %s", first, again)
+					return
+				}
+			}
+		})
+	}
+	for i := range replacements {
+		before := commits.Load()
+		await(t, "some commits", func() bool { return commits.Load() > before+5*writers })
+		if i == replacements/2 {
+			cluster.Nodes()[2].Kill()
+		}
+		noError(t, c.DeleteTable(t.Context(), "first"))
+		noError(t, c.CreateTable(t.Context(), counters("first")))
+	}
+	stop.Store(true)
+	writing.Wait()
+
+	api := caller{t, cluster.URLs()[:2], cluster.AdminKey(), new(atomic.Int64)}
+	for _, name := range []string{"left", "right"} {
+		api.get("/v1/tables/"+name+"/row?id=1").has("row.n", fmt.Sprint(commits.Load()))
+	}
+	awaitRanges(t, c, 3)
+}

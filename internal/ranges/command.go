@@ -56,6 +56,9 @@ type Prepare struct {
 	// Above promises that the attempt will commit, if at all, with a higher timestamp than this.
 	// Sharers at or below it need not wait for its outcome.
 	Above base.Timestamp
+	// Receipt, if not empty, is the transaction's Repeat. Its outcome is then kept under the first
+	// write's key as well as at its home, whose table may be deleted while this one stays.
+	Receipt string
 }
 
 // Decide settles an attempt at its home, which is the command's Key.
@@ -67,7 +70,8 @@ type Decide struct {
 	Participants []Bounds
 	// Repeat identifies a transaction that the client may send again. The first commit or
 	// Failure under it is recorded, and is the answer to all later attempts.
-	Repeat  string
+	Repeat string
+	// Failure is also sent to the key of each receipt, and must wait while another attempt holds that.
 	Failure *base.Error
 }
 

@@ -5,6 +5,7 @@
 //   - The writes to one row are applied in timestamp order.
 //   - The segments tile the span, and their totals are those of the current rows.
 //   - An attempt that was found aborted at its home never commits.
+//   - A receipt has an outcome, or one undecided attempt that holds it, or neither.
 //   - A closed range makes no new decision.
 //   - A replaced version is kept in history if, and only if, a pin here can see it.
 //   - Once a pin is ready, no write at or below its timestamp is ever applied.
@@ -21,7 +22,7 @@ import (
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
-//msgp:ignore Range Version Instant Report PinReport Orphan
+//msgp:ignore Range Version Instant Report PinReport Orphan receipt
 
 // Range is the state machine. It is not safe for concurrent use.
 type Range struct {
@@ -34,6 +35,7 @@ type Range struct {
 	decisions map[TxnID]Decision
 	claims    map[base.Key]Claim
 	locks     map[base.Key]*lock
+	receipts  map[receipt]*Prepared // of the attempts that are undecided
 
 	nextSweep base.Time   // of claims; only saves work, so it need not agree between replicas
 	written   written.Log // likewise

@@ -29,9 +29,26 @@ type Outcome struct {
 	Failure *base.Error
 }
 
+// receipt is where a table other than the home's keeps a transaction's outcome.
+//
+// An attempt holds it from its prepare until it is decided. Copies of a transaction have different
+// homes if its first table was replaced between them, and then only this keeps two from committing.
+type receipt struct {
+	key    base.Key
+	repeat string
+}
+
+func (p *Prepared) receipt() receipt { return receipt{p.Writes[0].Key, p.Receipt} }
+
+func (r *Range) holdReceipt(txn *Prepared) {
+	if txn.Receipt != "" && txn.TS == 0 {
+		r.receipts[txn.receipt()] = txn
+	}
+}
+
 func (r *Range) epoch() Epoch { return Epoch(r.state.Now / base.Time(epochLength)) }
 
-// record files an outcome under its home key, so that it follows that key through splits.
+// record files an outcome under the key of its home or receipt, so that it follows that key through splits.
 // No row key is a prefix of another, so the suffix cannot carry it over a boundary.
 func (r *Range) record(home base.Key, repeat string, o Outcome) {
 	if repeat == "" {

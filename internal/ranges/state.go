@@ -64,6 +64,9 @@ func (r *Range) gather() State {
 func (p *Prepared) only(keep func(Write) bool) *Prepared {
 	part := *p
 	part.Writes, part.held = filter(p.Writes, keep), 0
+	if !keep(p.Writes[0]) {
+		part.Receipt = ""
+	}
 	return &part
 }
 
@@ -71,8 +74,10 @@ func (p *Prepared) only(keep func(Write) bool) *Prepared {
 func (r *Range) index(s State) {
 	r.prepared, r.locks = map[TxnID]*Prepared{}, map[base.Key]*lock{}
 	r.decisions, r.claims = map[TxnID]Decision{}, map[base.Key]Claim{}
+	r.receipts = map[receipt]*Prepared{}
 	for _, txn := range s.Prepared {
 		r.prepared[txn.Txn] = txn
+		r.holdReceipt(txn)
 		for i := range txn.Writes {
 			r.hold(txn, &txn.Writes[i], r.current(txn.Writes[i].Key))
 		}

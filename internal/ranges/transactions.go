@@ -19,6 +19,7 @@ type Prepared struct {
 	TS      base.Timestamp // zero until it is known to have committed
 	Barrier uint64         // the last prepare before that became known
 	Above   base.Timestamp // see [Prepare]
+	Receipt string         // likewise
 
 	held int // writes that are not applied yet
 }
@@ -77,6 +78,9 @@ func (r *Range) prepare(c *Prepare) Result {
 	if r.state.Closed {
 		return r.deleted()
 	}
+	if earlier, ok := r.recall(c.Writes[0].Key, c.Receipt); ok {
+		return earlier
+	}
 	if c.Txn.Began < r.state.Veto && r.span().Contains(c.Home) {
 		return Result{Status: Stale, Veto: r.state.Veto}
 	}
@@ -96,9 +100,11 @@ func (r *Range) prepare(c *Prepare) Result {
 	}
 	r.state.Prepares++
 	txn := &Prepared{
-		Txn: c.Txn, Age: c.Age, Home: c.Home, Since: r.state.Now, Serial: r.state.Prepares, Writes: c.Writes, Above: c.Above,
+		Txn: c.Txn, Age: c.Age, Home: c.Home, Since: r.state.Now, Serial: r.state.Prepares, Writes: c.Writes,
+		Above: c.Above, Receipt: c.Receipt,
 	}
 	r.prepared[c.Txn] = txn
+	r.holdReceipt(txn)
 	for i := range txn.Writes {
 		r.hold(txn, &txn.Writes[i], olds[i])
 	}
@@ -108,6 +114,12 @@ func (r *Range) prepare(c *Prepare) Result {
 // contend returns the worst clash among a prepare's keys. One that is next in turn claims
 // them all, or a large transaction would find other keys taken at every try.
 func (r *Range) contend(c *Prepare) (worst Result) {
+	if rival := r.receipts[receipt{c.Writes[0].Key, c.Receipt}]; rival != nil {
+		worst = Result{Status: Wait, Clash: Clash{c.Writes[0].Key, c.Writes[0].mode()}}
+		if rival.Age < c.Age {
+			worst.Status = Die
+		}
+	}
 	for i := range c.Writes {
 		if status, mode := r.clash(&c.Writes[i], c.Age); status > worst.Status {
 			worst = Result{Status: status, Clash: Clash{c.Writes[i].Key, mode}}
@@ -131,7 +143,9 @@ func (r *Range) decide(home base.Key, c *Decide) Result {
 		return earlier
 	}
 	if c.Failure != nil {
-		r.abort(c.Txn)
+		if r.abort(c.Txn); r.receipts[receipt{home, c.Repeat}] != nil {
+			return Result{Status: Wait}
+		}
 		r.record(home, c.Repeat, Outcome{Failure: c.Failure})
 		return Result{Status: Failed, Failure: c.Failure}
 	}
@@ -155,6 +169,8 @@ func (r *Range) commit(id TxnID, ts base.Timestamp) {
 		return
 	}
 	txn.TS, txn.Barrier = ts, r.state.Prepares
+	r.record(txn.Writes[0].Key, txn.Receipt, Outcome{TS: ts, Txn: id})
+	delete(r.receipts, txn.receipt())
 	for i := range txn.Writes {
 		key := txn.Writes[i].Key
 		l := r.locks[key]
@@ -170,6 +186,7 @@ func (r *Range) abort(id TxnID) {
 		return
 	}
 	delete(r.prepared, id)
+	delete(r.receipts, txn.receipt())
 	for i := range txn.Writes {
 		key := txn.Writes[i].Key
 		r.locks[key].withdraw(txn)

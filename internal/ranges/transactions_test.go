@@ -117,3 +117,31 @@ func TestAnOutcomeIsKeptForTenMinutesAndThenDropped(t *testing.T) {
 	r.expect(OK, Command{})
 	must.Equal(t, "outcomes left", r.stored(machine.RepeatSpace), 0)
 }
+
+// withReceipt is a prepare for a copy of one transaction, whose home is in another table.
+func withReceipt(n uint64, writes ...Write) Command {
+	c := prepare(n, writes...)
+	c.Prepare.Home, c.Prepare.Receipt = base.RowKey(base.TableID(10+n), []byte("k")), "r"
+	return c
+}
+
+func TestAReceiptIsHeldByOneAttemptAndThenKeepsItsOutcome(t *testing.T) {
+	failure := Command{Key: key(1), Decide: &Decide{Txn: attempt(9), Repeat: "r", Failure: base.Errorf(base.Overflow, "why")}}
+	r := newRig(t)
+	r.expect(OK, withReceipt(1, put(1, 1)))
+	r.expect(OK, Command{Abort: new(attempt(1))})
+	r.expect(OK, withReceipt(3, put(1, 1), put(5, 1)))
+
+	right := r.splitAt(5)
+	right.expect(OK, commit(3, 10))
+	must.Equal(t, "outcomes in the half that lacks the first key", right.stored(machine.RepeatSpace), 0)
+
+	r = openRig(t, r.db, r.AppendState(nil))
+	r.expect(Wait, withReceipt(2, put(1, 1)))
+	r.expect(Die, withReceipt(4, put(1, 1)))
+	r.expect(Wait, failure)
+
+	r.expect(OK, commit(3, 10))
+	must.Equal(t, "the answer to a prepare", r.expect(Repeated, withReceipt(4, put(1, 1))).TS, 10)
+	must.Equal(t, "the answer to a failure", r.expect(Repeated, failure).TS, 10)
+}

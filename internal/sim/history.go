@@ -15,10 +15,13 @@ type request struct {
 	ops    []op
 	repeat string
 	calls  []*call
+	// firsts, if any, are operations on a table that ops leave alone. Each copy begins with one of them, and so
+	// copies have different homes, as they do when that table is deleted and created again between them.
+	firsts []op
 }
 
-func (r *request) keys() (keys []key) {
-	for _, o := range r.ops {
+func (c *call) keys() (keys []key) {
+	for _, o := range c.ops {
 		if !slices.Contains(keys, o.key) {
 			keys = append(keys, o.key)
 		}
@@ -29,6 +32,7 @@ func (r *request) keys() (keys []key) {
 // call is one sending of a request.
 type call struct {
 	*request
+	ops            []op   // the request's, after one of its firsts
 	sent, answered moment // answered is zero if its node died
 	ts             base.Timestamp
 	code           base.Code
@@ -47,6 +51,12 @@ func (r *request) acknowledged() moment {
 		}
 	}
 	return first
+}
+
+// acknowledgedOn is acknowledged for the copies that have a key. No other vouches for that row.
+func (r *request) acknowledgedOn(k key) moment {
+	calls := slices.DeleteFunc(slices.Clone(r.calls), func(c *call) bool { return !slices.Contains(c.keys(), k) })
+	return (&request{calls: calls}).acknowledged()
 }
 
 type read struct {
@@ -128,7 +138,9 @@ func checkRealTime(committed []*call) {
 func (c *call) checkAnswer(m model) {
 	var outcome base.Timestamp
 	for _, other := range c.calls {
-		outcome = max(outcome, other.committed)
+		if outcome = max(outcome, other.committed); c.failed() && other.failed() && c.code != other.code {
+			failf("one transaction was answered both %s and %s", c.code, other.code)
+		}
 	}
 	switch {
 	case c.answered == 0, c.code == base.OutcomeUnknown:
@@ -136,11 +148,11 @@ func (c *call) checkAnswer(m model) {
 		if c.ts != outcome || outcome == 0 {
 			failf("a transaction was acknowledged at %s, but committed at %s", c.ts, outcome)
 		}
-	case c.code == base.ConditionFailed, c.code == base.Overflow:
+	case c.failed():
 		if outcome != 0 {
 			failf("a transaction was answered %s, but committed at %s", c.code, outcome)
 		}
-		if !slices.ContainsFunc(c.keys(), func(k key) bool { return c.couldFailOn(m, k) }) {
+		if !slices.ContainsFunc(c.calls, func(other *call) bool { return c.couldFailAs(m, other) }) {
 			failf("a transaction on %s was answered %s, which no row gave cause for", c.keys(), c.code)
 		}
 	case c.committed != 0:
@@ -148,11 +160,16 @@ func (c *call) checkAnswer(m model) {
 	}
 }
 
-func (c *call) couldFailOn(m model, k key) bool {
-	first, end := m.current(k, c.calls[0].sent, c.answered)
-	return slices.ContainsFunc(m.versions[k][first:end], func(v version) bool {
-		_, failures := run(c.ops, k, v)
-		return slices.Contains(failures, c.code)
+func (c *call) failed() bool { return c.code == base.ConditionFailed || c.code == base.Overflow }
+
+// couldFailAs reports whether the operations of a copy gave cause for the call's answer.
+func (c *call) couldFailAs(m model, other *call) bool {
+	return slices.ContainsFunc(other.keys(), func(k key) bool {
+		first, end := m.current(k, c.calls[0].sent, c.answered)
+		return slices.ContainsFunc(m.versions[k][first:end], func(v version) bool {
+			_, failures := run(other.ops, k, v)
+			return slices.Contains(failures, c.code)
+		})
 	})
 }
 
@@ -160,7 +177,7 @@ func (c *call) couldFailOn(m model, k key) bool {
 func (m model) current(k key, from, to moment) (first, end int) {
 	end = 1
 	for i, v := range m.versions[k][1:] {
-		if v.by.acknowledged() < from {
+		if v.by.acknowledgedOn(k) < from {
 			first = i + 1
 		}
 		if v.by.decided < to && end == i+1 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -125,12 +126,25 @@ func (w *world) transact() {
 		return pick(w, w.upTo(30*time.Millisecond), time.Second, 2*time.Second, 2*time.Second)
 	}
 	if w.chance(w.mix.repeats) {
-		req.repeat = w.newRepeat()
+		if req.repeat = w.newRepeat(); w.chance(0.3) {
+			w.varyHome(req)
+		}
 		for range w.rand.IntN(3) {
 			w.after(w.upTo(pick(w, 3*time.Millisecond, time.Second)), func() { w.send(req, timeout()) })
 		}
 	}
 	w.send(req, timeout())
+}
+
+// varyHome gives a request some firsts, in place of its operations on their table.
+func (w *world) varyHome(req *request) {
+	kept := req.ops[0].key.table
+	req.ops = slices.DeleteFunc(req.ops, func(o op) bool { return o.key.table != kept })
+	for len(req.firsts) < 3 {
+		if o := w.someOp(); o.key.table != kept {
+			req.firsts = append(req.firsts, o)
+		}
+	}
 }
 
 func (w *world) inFlight() int {
@@ -144,11 +158,14 @@ func (w *world) inFlight() int {
 
 // send has some node commit a request.
 func (w *world) send(req *request, timeout time.Duration) *call {
-	n, c := pick(w, w.nodes...), &call{request: req, sent: w.moment()}
+	n, c := pick(w, w.nodes...), &call{request: req, ops: req.ops, sent: w.moment()}
+	if req.firsts != nil {
+		c.ops = append([]op{pick(w, req.firsts...)}, req.ops...)
+	}
 	req.calls, w.history.calls = append(req.calls, c), append(w.history.calls, c)
 	t := n.start(func() {
 		n.within(timeout, func() {
-			ts, err := n.coordinator.Commit(context.Background(), req.encode())
+			ts, err := n.coordinator.Commit(context.Background(), c.encode())
 			c.ts, c.code, c.answered = ts, base.CodeOf(err), w.moment()
 			w.mark("answer: " + string(cmp.Or(c.code, "committed")))
 		})
@@ -157,9 +174,9 @@ func (w *world) send(req *request, timeout time.Duration) *call {
 	return c
 }
 
-func (r *request) encode() txn.Request {
-	encoded := txn.Request{Repeat: r.repeat}
-	for _, o := range r.ops {
+func (c *call) encode() txn.Request {
+	encoded := txn.Request{Repeat: c.repeat}
+	for _, o := range c.ops {
 		e := txn.Op{
 			Kind: o.kind, Table: layout, Key: o.key.encoded, IfVersion: o.ifVersion,
 			Column: 1 + o.number, Delta: schema.Number{Hi: o.delta >> 63, Lo: uint64(o.delta)},

@@ -30,6 +30,7 @@ type attempt struct {
 	above   base.Timestamp  // what it promises the ranges to exceed
 	floor   base.Timestamp  // what they require it to exceed
 	failure *base.Error     // a condition that does not hold
+	earlier *ranges.Result  // a receipt for another attempt's commit
 }
 
 // prepare locks every key, or returns why it could not.
@@ -52,7 +53,7 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 		commands := make([]ranges.Command, len(batches))
 		for i, batch := range batches {
 			commands[i] = ranges.Command{Key: batch[0].Key, Prepare: &ranges.Prepare{
-				Txn: a.id, Age: a.age, Home: a.home, Writes: batch, Above: a.above,
+				Txn: a.id, Age: a.age, Home: a.home, Writes: batch, Above: a.above, Receipt: a.receiptIn(batch),
 			}}
 		}
 		var again [][]ranges.Write
@@ -68,6 +69,8 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 				a.locked, a.floor = append(a.locked, boundsOf(batches[i])), max(a.floor, reply.TS)
 			case reply.Status == ranges.Failed:
 				a.failure, obstacle = reply.Failure, reply.Failure
+			case reply.Status == ranges.Repeated:
+				a.earlier, obstacle = new(reply.Result), errRetry
 			case reply.Status == ranges.Stale:
 				a.heed(reply.Veto)
 				obstacle = errGivenUp
@@ -101,16 +104,16 @@ func (a *attempt) chooseTimestamp(ctx context.Context, early PendingTimestamp) (
 	return ts, err
 }
 
-// decide asks the home for an outcome, and acts on the one that stands.
-func (a *attempt) decide(ctx context.Context, decide *ranges.Decide) (base.Timestamp, error) {
-	decide.Participants = a.locked
+// decide asks the home to commit, and acts on the outcome that stands.
+func (a *attempt) decide(ctx context.Context, ts base.Timestamp) (base.Timestamp, error) {
+	decide := &ranges.Decide{Txn: a.id, TS: ts, Participants: a.locked, Repeat: a.repeat}
 	reply, doubt := a.insist(ctx, ranges.Command{Key: a.home, Decide: decide})
 	a.end(a.id) // a participant that we cannot reach may now ask the home itself
 	if reply.Err == nil && reply.Status == ranges.OK {
 		return a.apply(ctx, reply.Result)
 	}
 	// After a lost answer, even "aborted" may mean committed, settled by others and forgotten.
-	a.doubt = a.doubt || doubt && decide.TS != 0
+	a.doubt = a.doubt || doubt
 	if reply.Err == nil && reply.Txn != a.id || !doubt {
 		a.abort()
 	}
@@ -172,5 +175,5 @@ func (a *attempt) apply(ctx context.Context, decision ranges.Result) (base.Times
 			missed = append(missed, unapplied[i])
 		}
 	}
-	return a.applyAt(ctx, missed, ranges.Commit{Txn: a.id, TS: decision.TS})
+	return a.applyAt(ctx, missed, ranges.Commit{Txn: a.id, TS: decision.TS}, func() { a.finish(finished{txn: a.id, home: a.home}) })
 }

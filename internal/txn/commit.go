@@ -22,6 +22,8 @@ type transaction struct {
 	repeat string
 	age    ranges.Age
 	wanted func() bool
+	// receipts are the keys under which its other tables keep its outcome. There are none without a repeat.
+	receipts []base.Key
 
 	// doubt says that an attempt may have committed without our hearing of it.
 	// Only the record under repeat can then tell, so without one there are no more attempts.
@@ -48,6 +50,9 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	t := &transaction{
 		Coordinator: c, writes: writes, home: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted,
 		age: ranges.Age(c.cluster.Now()) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
+	}
+	if t.repeat != "" {
+		t.receipts = receiptKeys(writes, t.home)
 	}
 	defer t.leaveLine()
 	if len(byRange(c.cluster, writes)) == 1 {
@@ -112,47 +117,29 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 	defer t.end(a.id)
 	early := t.cluster.AskTimestamp()
 
-	decide := &ranges.Decide{Txn: a.id, Repeat: t.repeat}
+	var ts base.Timestamp
 	err := a.prepare(ctx)
 	if err == nil {
 		t.leaveLine()
-		decide.TS, err = a.chooseTimestamp(ctx, early)
+		ts, err = a.chooseTimestamp(ctx, early)
 	}
-	if err != nil && a.failure == nil {
+	switch {
+	case a.failure != nil:
+		a.abort()
+		return a.fail(ctx)
+	case a.earlier != nil:
+		a.abort()
+		return t.earlierOutcome(ctx, *a.earlier)
+	case err != nil:
 		a.withdraw(ctx)
 		return t.retry(err)
 	}
-	if a.failure != nil {
-		a.abort()
-		if t.repeat == "" {
-			return 0, a.failure
-		}
-		// The condition may have failed because an earlier copy committed. If not, the failure
-		// is recorded, so that a copy that is still on its way cannot commit after this answer.
-		decide.Failure = a.failure
-	}
-	return a.decide(ctx, decide)
+	return a.decide(ctx, ts)
 }
 
-// earlierOutcome answers with what is on record. A commit may not have been applied
-// everywhere yet, and must be before the client is told.
-func (t *transaction) earlierOutcome(ctx context.Context, record ranges.Result) (base.Timestamp, error) {
-	if record.Status == ranges.Failed {
-		return 0, record.Failure
-	}
-	if record.Txn == (ranges.TxnID{}) {
-		return record.TS, nil
-	}
-	var everywhere []ranges.Bounds
-	for _, batch := range byRange(t.cluster, t.writes) {
-		everywhere = append(everywhere, boundsOf(batch))
-	}
-	return t.applyAt(ctx, everywhere, ranges.Commit{Txn: record.Txn, TS: record.TS})
-}
-
-// applyAt tells the participants that do not know of a commit, and then waits
+// applyAt tells the participants that do not know of a commit, calls told, and then waits
 // for those where it has to take its turn behind other sharers of a key.
-func (t *transaction) applyAt(ctx context.Context, untold []ranges.Bounds, commit ranges.Commit) (base.Timestamp, error) {
+func (t *transaction) applyAt(ctx context.Context, untold []ranges.Bounds, commit ranges.Commit, told func()) (base.Timestamp, error) {
 	var waiting []base.Span
 	err := Broadcast(ctx, t.cluster, spansOf(untold), ranges.Command{Commit: &commit}, func(r ranges.Result) {
 		if r.Waiting {
@@ -160,7 +147,7 @@ func (t *transaction) applyAt(ctx context.Context, untold []ranges.Bounds, commi
 		}
 	})
 	if err == nil {
-		t.finish(finished{txn: commit.Txn, home: t.home})
+		told()
 		await := commit
 		await.Await = true
 		err = Broadcast(ctx, t.cluster, waiting, ranges.Command{Commit: &await}, nil)

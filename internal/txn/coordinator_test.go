@@ -381,3 +381,29 @@ func TestASettledDecisionDoesNotWaitForABatch(t *testing.T) {
 	c.Tidy(time.Second)
 	must.Equal(t, "something is in flight", c.ranges[0].Report().InFlight, false)
 }
+
+func TestADeletedTableIsNotRecordedAsTheOutcome(t *testing.T) {
+	c := newCluster(t)
+	c.network = func(command ranges.Command) Reply {
+		if command.Prepare != nil && command.Key == key(away) {
+			return Reply{Result: ranges.Result{Status: ranges.Failed, Failure: base.Errorf(base.TableNotFound, "deleted")}}
+		}
+		return c.apply(command)
+	}
+	_, err := c.commit("r", transfer...)
+	must.Equal(t, "code", base.CodeOf(err), base.TableNotFound)
+	c.network = nil // as if it had been created again
+	must.Get(c.commit("r", transfer...))
+	c.wantBalances("1,70 9,130")
+}
+
+// The first copy may have written to a table that has replaced one of the repeat's.
+func TestARepeatLeavesAnotherCopysDecisionAlone(t *testing.T) {
+	c := newCluster(t)
+	must.Get(c.commit("r", transfer...))
+	c.Coordinator = NewCoordinator(2, c)
+	must.Get(c.commit("r", transfer...))
+	c.Tidy(0)
+	must.Equal(t, "the decision is kept", c.ranges[0].Report().InFlight, true)
+	c.wantNothingInFlight()
+}
