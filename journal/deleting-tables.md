@@ -23,5 +23,36 @@ A range is passed over only if most of its voters are on nodes that have been re
 Silence is not enough, since the decision may come back with the node. At first, 2 s of it ruled out a node that was being drained.
 A stall of two such nodes could then have torn a transaction.
 
-A repeat's outcome is kept at its home, and so goes with that table. If the table is created again within the ten minutes,
-the repeat is a new transaction. Keeping outcomes by table name would need a second place to ask on every repeat, so we state the limit instead.
+## Repeats
+
+A repeat's outcome was kept only at its home, and so went with that table. If the table was created again within the ten minutes,
+the repeat applied a second time, in tables that had never been deleted too. We first only stated that limit (b684c1b), which was wrong:
+it broke a promise about rows that nobody had touched. `TestRepeatsApplyOnceWhileTheirFirstTableIsReplaced` counted 824 adds for 808 transactions.
+
+| Option | Against |
+|---|---|
+| Closed ranges keep their outcomes, and the new table's transactions ask there first | Empty ranges must be kept and repaired. Each predecessor costs a round, and one that is down stops the new table, though loss is a reason to replace it. The old key may have another encoding. |
+| Hand the outcomes to the other tables on deletion | Deletion takes as long as copying 24 minutes of outcomes. |
+| Keep them in a table of their own | One more participant. |
+| Make the oldest table the home | That one can be deleted too. |
+| **Keep a receipt in each of the other tables** | A lookup and a small record for each further table. A failed condition takes a round in each table, and needs them all up. |
+
+Receipts ride on the prepares and commits that are sent anyway, and deletion is unchanged. A transaction on one table has none.
+Two-table puts from 64 clients, on three nodes sharing six cores, ran at 7,300 to 8,000 a second before and 6,900 to 8,100 after,
+in four runs of 8 s each. The data fitted in memory, and we did not measure the lookup on a cold disk.
+
+A record alone is not enough: the first copy may still be in doubt in the table that stays, and two adds share a key.
+So an attempt holds the receipt until it is decided, and other copies, and failures, wait.
+The simulation deletes no table. It gives the copies of a request different homes, which all stay alive.
+
+| Planted bug | Seeds that fail, of 64 |
+|---|---|
+| No receipts | 43 |
+| A prepare ignores the holder | 23 |
+| A failure ignores the holder | 4 |
+| A failure is recorded only at the home | 25 |
+| A restart forgets the holder | 6 |
+
+Reading this path showed two more faults. A closed range's `table_not_found` was recorded as the outcome, so a repeat would have got it
+after the table was back. And a repeat had the first copy's decision forgotten once its own participants knew, which after a replacement
+need not be the first copy's. Now only the attempt that made a decision, or its range, has it forgotten.
