@@ -37,7 +37,7 @@ it broke a promise about rows that nobody had touched. `TestRepeatsApplyOnceWhil
 | Make the oldest table the home | That one can be deleted too. |
 | **Keep a receipt in each of the other tables** | A lookup and a small record for each further table. A failed condition takes a round in each table, and needs them all up. |
 
-Receipts ride on the prepares and commits that are sent anyway, and deletion is unchanged. A transaction on one table has none.
+Receipts (d2473d2) ride on the prepares and commits that are sent anyway, and deletion is unchanged. A transaction on one table has none.
 Two-table puts from 64 clients, on three nodes sharing six cores, ran at 7,300 to 8,000 a second before and 6,900 to 8,100 after,
 in four runs of 8 s each. The data fitted in memory, and we did not measure the lookup on a cold disk.
 
