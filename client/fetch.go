@@ -58,7 +58,8 @@ type fetch struct {
 
 	data  *[]byte     // the bytes so far; from pieceBuffers
 	shape patch.Shape // if it is not zero, those are of a stack of patches, not of the piece
-	// unpatched is set once a stack has been of no use. The piece is then asked for as it is.
+	// unpatched is set once a stack has been of no use, or a copy was bad. The piece is then asked for
+	// as it is, which also makes the node check its cache.
 	unpatched bool
 	// plain is set once the link has dropped within one zstd block, of which nothing can be kept.
 	plain   bool
@@ -103,7 +104,7 @@ func (f *fetch) run(ctx context.Context) error {
 				return err
 			}
 			f.restart()
-			fail = &failure{err: err, transient: true}
+			f.unpatched, fail = true, &failure{err: err, transient: true}
 		case got > int64(had):
 			retry = f.client.newRetrier()
 			if !errors.Is(fail.err, errSlow) && !errors.Is(fail.err, errSilent) && ctx.Err() == nil {

@@ -93,10 +93,14 @@ func (s *server) send(c *call, e *meta.Export, file *export.File, part selection
 		return err
 	}
 	var shape patch.Shape
+	var wireBytes int64
 	body := newDownloadBody(c, func() {
 		gotBytes()
 		if shape.Patched() {
 			c.w.Header().Set(patch.ShapeHeader, shape.String())
+		}
+		if wireBytes > 0 {
+			c.w.Header().Set("Content-Length", strconv.FormatInt(wireBytes, 10))
 		}
 		if next[0] != "" {
 			c.w.Header().Set(next[0], next[1])
@@ -104,7 +108,7 @@ func (s *server) send(c *call, e *meta.Export, file *export.File, part selection
 		writeHead(c.w, e, part, compress)
 	})
 	if patches != nil && compress && next[0] == "" {
-		patches.Announce = func(sent patch.Shape) { shape = sent }
+		patches.Announce = func(sent patch.Shape, bytes int64) { shape, wireBytes = sent, bytes }
 		err = file.SendPatched(ctx, body, part.start, part.end, *patches)
 	} else {
 		err = file.Send(ctx, body, part.start, part.end, compress)

@@ -158,8 +158,10 @@ func (c *cache) read(ctx context.Context, e *entry, b *buffer) bool {
 	if err != nil {
 		b.frames = b.frames[:0]
 		c.dropUnreadable(ctx, e, err)
+		return false
 	}
-	return err == nil
+	e.checked.Store(new(time.Now()))
+	return true
 }
 
 // dropUnreadable forgets all that is in e's file, unless the reader merely gave up.

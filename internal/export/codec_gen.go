@@ -964,8 +964,8 @@ func (z *result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *sendJob) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Party)
 	o = msgp.AppendString(o, z.Path)
 	o, err = z.Layout.MarshalMsg(o)
@@ -983,6 +983,7 @@ func (z *sendJob) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Spread)
 	o = msgp.AppendBool(o, z.Compress)
 	o = msgp.AppendBool(o, z.Chunked)
+	o = msgp.AppendBool(o, z.Verbatim)
 	return
 }
 
@@ -1101,6 +1102,14 @@ func (z *sendJob) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Verbatim, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Verbatim")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1115,7 +1124,7 @@ func (z *sendJob) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *sendJob) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Party) + msgp.StringPrefixSize + len(z.Path) + z.Layout.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Party) + msgp.StringPrefixSize + len(z.Path) + z.Layout.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -106,9 +106,7 @@ func (d *download) delegate(ctx context.Context, piece *fetch) error {
 		Party: string(partyOf(ctx)), Path: piece.entry.file.path, Layout: piece.entry.layout,
 		From: progress{Offset: r.offset, At: piece.at, Skip: piece.skip}, End: min(r.end, piece.end.Load()), Compress: d.compress,
 	}
-	perJobTime := s.pacer.governor.Share() * float64(jobTime) / nanosPerByte[toClient]
-	j.Budget = min(max(int64(perJobTime), sendBytes), maxJobBytes)
-	j.Spread = time.Duration(float64(jobTime) * float64(j.Budget) / max(perJobTime, sendBytes))
+	j.Budget, j.Spread = s.sendBudget()
 	left := j.End - r.offset
 	if d.compress {
 		left = min(left, piece.entry.layout.Len()-piece.skip)
@@ -134,19 +132,31 @@ func (d *download) delegate(ctx context.Context, piece *fetch) error {
 	return s.paceIdle(ctx, unpacking, res.Unpacked)
 }
 
-// lend runs a job on the client's socket. What the client has no room for, the node writes afterwards.
-// So a stalled client holds nothing in the worker, and a stalled worker is never taken for an idle client.
-func (d *download) lend(ctx context.Context, j *sendJob) (res sendResult, err error) {
-	s := d.file.service
+// sendBudget returns how many bytes a send job may have, and over how long.
+func (s *Service) sendBudget() (budget int64, spread time.Duration) {
+	perJobTime := s.pacer.governor.Share() * float64(jobTime) / nanosPerByte[toClient]
+	budget = min(max(int64(perJobTime), sendBytes), maxJobBytes)
+	return budget, time.Duration(float64(jobTime) * float64(budget) / max(perJobTime, sendBytes))
+}
+
+// onSocket is [Lender.Lend], if the export is still active.
+func (d *download) onSocket(ctx context.Context, write func(socket Socket, chunked bool) (int64, error)) (err error) {
 	if d.begun {
-		_, _, err = s.active(d.file.export.ID)
+		_, _, err = d.file.service.active(d.file.export.ID)
 	} else {
 		err = d.write(ctx, d.client, nil)
 	}
 	if err != nil {
-		return res, err
+		return err
 	}
-	err = d.lender.Lend(func(socket Socket, chunked bool) (_ int64, err error) {
+	return d.lender.Lend(write)
+}
+
+// lend runs a job on the client's socket. What the client has no room for, the node writes afterwards.
+// So a stalled client holds nothing in the worker, and a stalled worker is never taken for an idle client.
+func (d *download) lend(ctx context.Context, j *sendJob) (res sendResult, err error) {
+	s := d.file.service
+	err = d.onSocket(ctx, func(socket Socket, chunked bool) (_ int64, err error) {
 		j.Chunked = chunked
 		if res, err = s.sendInWorker(ctx, j, socket); err == nil && res.Rest != nil {
 			err = d.write(ctx, socket, res.Rest)

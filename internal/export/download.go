@@ -49,8 +49,9 @@ func (f *File) Send(ctx context.Context, client Client, start, end int64, compre
 type Patches struct {
 	Key meta.KeyID // the client has shown it, and it may export the table
 	Has patch.Progress
-	// Announce is called before the first write, if a stack is what follows.
-	Announce func(patch.Shape)
+	// Announce is called before the first write, with the shape of what follows.
+	// wireBytes is how long that is as it is sent, or zero if that is not known.
+	Announce func(shape patch.Shape, wireBytes int64)
 }
 
 // SendPatched is [File.Send] with compression, except that it may send a stack if the bytes are one whole piece.
@@ -59,7 +60,7 @@ func (f *File) SendPatched(ctx context.Context, client Client, start, end int64,
 	return f.send(ctx, client, start, end, true, &patches)
 }
 
-func (f *File) send(ctx context.Context, client Client, start, end int64, compress bool, patches *Patches) error {
+func (f *File) send(ctx context.Context, client Client, start, end int64, compress bool, patches *Patches) (err error) {
 	s := f.service
 	s.metrics.downloads.Inc()
 	defer s.metrics.downloads.Dec()
@@ -77,31 +78,18 @@ func (f *File) send(ctx context.Context, client Client, start, end int64, compre
 	switch {
 	case !compress:
 		defer s.unpacker.join()()
+		err = d.sendSlices(w.ctx, end)
 	case start == end:
-		_, err := client.Write(s.codec.encoder.EncodeAll(nil, nil))
-		return err
+		_, err = client.Write(s.codec.appendPacked(nil, nil))
 	case patches != nil:
-		if err := r.takePatches(w.ctx, s.entitled.of(patches.Key), patches.Has); err != nil {
-			return err
-		}
-		if r.shape.Patched() {
-			s.metrics.patched.Inc()
-			patches.Announce(r.shape)
-		}
+		err = d.sendPatched(w.ctx, patches)
+	default:
+		err = d.sendSlices(w.ctx, end)
 	}
-	for r.offset < r.end {
-		from := r.offset
-		if err := d.advance(w.ctx); err != nil {
-			return err
-		}
-		sent := min(r.offset, end) - min(from, end) // a stack counts as its piece
-		s.activity.note(f.export.ID, sent)
-		s.metrics.sent.Add(float64(sent))
-	}
-	if compress && end < f.Size() { // a client that takes the file piece by piece, or page by page
+	if err == nil && compress && start < end && end < f.Size() { // a client that takes the file piece by piece, or page by page
 		f.renderAhead(w.ctx, end, r.entitled)
 	}
-	return nil
+	return err
 }
 
 // download is one call of [File.Send]. Its watch uses the client, the reader and writing.
@@ -115,6 +103,42 @@ type download struct {
 	begun     bool // there has been a write
 	writing   atomic.Bool
 	delivered uint64 // at the last poll
+}
+
+func (d *download) sendPatched(ctx context.Context, patches *Patches) error {
+	s, r := d.file.service, d.reader
+	start, end := r.offset, r.end
+	whole, err := r.takePatches(ctx, s.entitled.of(patches.Key), patches.Has)
+	if err != nil {
+		return err
+	}
+	if r.shape.Patched() {
+		s.metrics.patched.Inc()
+	}
+	if whole == nil {
+		patches.Announce(r.shape, 0)
+		return d.sendSlices(ctx, end)
+	}
+	defer whole.file.Close()
+	patches.Announce(r.shape, whole.entry.layout.Len())
+	return d.sendVerbatim(ctx, whole, end-start)
+}
+
+// sendSlices sends all that the reader has. Nothing past end is counted, so a stack counts as its piece.
+func (d *download) sendSlices(ctx context.Context, end int64) error {
+	for r := d.reader; r.offset < r.end; {
+		from := r.offset
+		if err := d.advance(ctx); err != nil {
+			return err
+		}
+		d.countSent(min(r.offset, end) - min(from, end))
+	}
+	return nil
+}
+
+func (d *download) countSent(bytes int64) {
+	d.file.service.activity.note(d.file.export.ID, bytes)
+	d.file.service.metrics.sent.Add(float64(bytes))
 }
 
 // advance sends the next slice, or has the worker send some.
@@ -136,8 +160,16 @@ func (d *download) advance(ctx context.Context) error {
 	return d.write(ctx, d.client, slice)
 }
 
-// write writes to the client or its socket, if the export is still active. Nothing else waits for the client.
+// write writes to the client or its socket.
 func (d *download) write(ctx context.Context, to io.Writer, p []byte) error {
+	return d.onClientTime(ctx, func() error {
+		_, err := to.Write(p)
+		return err
+	})
+}
+
+// onClientTime calls write if the export is still active. Nothing else waits for the client.
+func (d *download) onClientTime(ctx context.Context, write func() error) error {
 	if _, _, err := d.file.service.active(d.file.export.ID); err != nil {
 		return err
 	}
@@ -148,10 +180,7 @@ func (d *download) write(ctx context.Context, to io.Writer, p []byte) error {
 		return err
 	}
 	d.begun = true
-	return d.watch.onClientTime(func() error {
-		_, err := to.Write(p)
-		return err
-	})
+	return d.watch.onClientTime(write)
 }
 
 func (d *download) poll() bool {

@@ -3,6 +3,8 @@ package export
 import (
 	"hash/crc32"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/patch"
@@ -14,9 +16,12 @@ const (
 	stackSurplus = 4
 	// maxFileGrowth is how many times as long as a rendering its file may grow.
 	maxFileGrowth = 3
+	// soundFor is how long frames that have been written or checked may be sent without another check.
+	// For about that long they are still in the kernel's memory.
+	soundFor = 30 * time.Second
 )
 
-// entry is a piece's rendering at one instant, as it lies in a file. It never changes once it is cached.
+// entry is a piece's rendering at one instant, as it lies in a file. Only checked changes once it is cached.
 type entry struct {
 	piece pieceID
 	ts    base.Timestamp
@@ -28,23 +33,30 @@ type entry struct {
 	layout      patch.Layout // of the frames
 	indexLayout patch.Layout
 	index       patch.Shape
+
+	checked atomic.Pointer[time.Time] // all of the frames have been written or checked since then
 }
+
+func (e *entry) sound() bool { return time.Since(*e.checked.Load()) < soundFor }
 
 // newEntry describes the answer to a request, if that is written to a file at an offset. old is what it edits, if anything.
 func newEntry(req request, res result, b *buffer, old *entry, at int64) (e *entry, err error) {
 	frames := patch.Stretch{Start: at, End: at + int64(len(b.frames))}
 	index := patch.Stretch{Start: frames.End, End: frames.End + int64(len(b.index))}
 	if old == nil {
-		return &entry{
+		e = &entry{
 			piece: req.piece(), ts: req.TS, tally: req.Want, holds: res.Holds, layout: patch.Layout{frames}, indexLayout: patch.Layout{index},
 			index: patch.Shape{Base: index.Len(), Total: index.Len(), Sum: crc32.Checksum(b.index, castagnoli)},
-		}, nil
+		}
+		e.checked.Store(new(time.Now()))
+		return e, nil
 	}
 	e = &entry{
 		piece: req.piece(), ts: req.TS, tally: req.Want, holds: plainContents(req.TS, req.Want.Size.Bytes), depth: old.depth,
 		indexLayout: slices.Clone(old.indexLayout).Append(index),
 		index:       patch.Shape{Base: old.index.Base, Total: old.index.Total + index.Len(), Sum: crc32.Update(old.index.Sum, castagnoli, b.index)},
 	}
+	e.checked.Store(old.checked.Load())
 	if index.Len() > 0 {
 		e.depth++
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -13,17 +14,20 @@ import (
 // frames is rendered rows as they are kept in memory, cached and sent between nodes:
 // a run of independent zstd frames, each after a big-endian header:
 //
-//	CRC-32C of the rest (4) | uncompressed length (4) | compressed length (4) | zstd frame
+//	headerMark (8) | CRC-32C of the rest (4) | uncompressed length (4) | compressed length (4) | zstd frame
 //
-// Runs can be joined by appending, and a zstd frame can go to a client as it is.
+// Runs can be joined by appending. A zstd frame can go to a client as it is, and so can a whole run.
 //
 // A block is some whole rows. It is one frame, or several if its rows are long.
 type frames []byte
 
 const (
-	crcAt, plainLenAt, packedLenAt = 0, 4, 8
+	// headerMark makes a header a skippable frame to zstd: it is a magic number, and the length of what follows.
+	headerMark = "\x50\x2a\x4d\x18\x0c\x00\x00\x00"
 
-	frameHeaderLen = 12
+	crcAt, plainLenAt, packedLenAt = 8, 12, 16
+
+	frameHeaderLen = 20
 )
 
 var (
@@ -52,7 +56,8 @@ func (f frames) whole() (sound frames, plainLen int64, err error) {
 	rest := f
 	for len(rest) >= frameHeaderLen && frameHeaderLen+rest.word(packedLenAt) <= int64(len(rest)) {
 		_, n, next := rest.cut()
-		if rest.word(crcAt) != int64(crc32.Checksum(rest[plainLenAt:len(rest)-len(next)], castagnoli)) {
+		sum := crc32.Checksum(rest[plainLenAt:len(rest)-len(next)], castagnoli)
+		if string(rest[:crcAt]) != headerMark || rest.word(crcAt) != int64(sum) {
 			return nil, 0, errDamaged
 		}
 		rest, plainLen = next, plainLen+n
@@ -62,28 +67,41 @@ func (f frames) whole() (sound frames, plainLen int64, err error) {
 
 // codec compresses and decompresses single frames. It is safe for concurrent use.
 type codec struct {
-	encoder *zstd.Encoder
+	// An encoder's table is 256 KiB, so it matters that a core gets the one that it had last.
+	encoders sync.Pool
 	decoder *zstd.Decoder
 }
 
 func newCodec() (*codec, error) {
-	encoder, err := zstd.NewWriter(nil,
-		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(sliceBytes), zstd.WithZeroFrames(true))
-	if err != nil {
-		return nil, fmt.Errorf("starting the zstd encoder: %w", err)
-	}
 	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(2*sliceBytes))
 	if err != nil {
 		return nil, fmt.Errorf("starting the zstd decoder: %w", err)
 	}
-	return &codec{encoder, decoder}, nil
+	return &codec{encoders: sync.Pool{New: newEncoder}, decoder: decoder}, nil
+}
+
+func newEncoder() any {
+	encoder, err := zstd.NewWriter(nil,
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(sliceBytes), zstd.WithZeroFrames(true), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		panic(err) // the options are constants
+	}
+	return encoder
+}
+
+// appendPacked appends plain to dst, as one zstd frame.
+func (c *codec) appendPacked(dst, plain []byte) []byte {
+	encoder := c.encoders.Get().(*zstd.Encoder)
+	defer c.encoders.Put(encoder)
+	return encoder.EncodeAll(plain, dst)
 }
 
 // appendFrame adds plain, which is a slice at most, to f.
 func (c *codec) appendFrame(f frames, plain []byte) frames {
 	start := len(f)
-	f = c.encoder.EncodeAll(plain, append(f, make([]byte, frameHeaderLen)...))
+	f = c.appendPacked(append(f, make([]byte, frameHeaderLen)...), plain)
 	added := f[start:]
+	copy(added, headerMark)
 	binary.BigEndian.PutUint32(added[plainLenAt:], uint32(len(plain)))
 	binary.BigEndian.PutUint32(added[packedLenAt:], uint32(len(added)-frameHeaderLen))
 	binary.BigEndian.PutUint32(added[crcAt:], crc32.Checksum(added[plainLenAt:], castagnoli))

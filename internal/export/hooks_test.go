@@ -27,9 +27,13 @@ func (s *Service) CanReadAhead() bool {
 	return b != nil
 }
 
-// CoolCache makes the next reads come from the disk.
+// CoolCache makes the next reads come from the disk, as they would after a long time.
 func (s *Service) CoolCache() {
 	for _, c := range []*cache{s.cache, s.borrowed} {
+		c.retain(func(e *entry, _ standing) bool {
+			e.checked.Store(new(time.Time))
+			return true
+		})
 		c.hot.mu.Lock()
 		c.hot.recent.Purge()
 		c.hot.mu.Unlock()

@@ -127,6 +127,9 @@ func (w *JobServer) send(j *sendJob, loan *idle.Loan, res *sendResult) error {
 		return err
 	}
 	defer file.Close()
+	if j.Verbatim {
+		return w.sendVerbatim(j, file, loan, res)
+	}
 	if !j.Compress {
 		defer w.unpacker.join()()
 	}
@@ -135,7 +138,7 @@ func (w *JobServer) send(j *sendJob, loan *idle.Loan, res *sendResult) error {
 	slicer := newSlicer(&w.unpacker, j.From.Offset, j.End)
 	defer slicer.close()
 
-	lane := &w.lanes[xxhash.Sum64String(j.Party)%partyLanes]
+	lane := w.laneOf(j)
 	c, read := cursor{at: j.From.At}, j.From.Skip
 	next := func() (slice []byte, err error) {
 		lane.Lock()
@@ -150,9 +153,7 @@ func (w *JobServer) send(j *sendJob, loan *idle.Loan, res *sendResult) error {
 		return slicer.next(&c, j.Compress)
 	}
 	for began := time.Now(); slicer.offset < j.End && res.Wire+sendBytes <= j.Budget && res.Rest == nil; {
-		if early := j.Spread*time.Duration(res.Wire)/time.Duration(j.Budget) - time.Since(began); early > leastSleep {
-			time.Sleep(early)
-		}
+		j.keepPace(began, res.Wire)
 		slice, err := next()
 		if err != nil {
 			return err
@@ -170,6 +171,17 @@ func (w *JobServer) send(j *sendJob, loan *idle.Loan, res *sendResult) error {
 		res.Wire, res.Unpacked = res.Wire+int64(len(slice)), res.Unpacked+int64(slicer.unpacked)
 	}
 	return nil
+}
+
+func (w *JobServer) laneOf(j *sendJob) *sync.Mutex {
+	return &w.lanes[xxhash.Sum64String(j.Party)%partyLanes]
+}
+
+// keepPace sleeps if so many bytes have been sent too soon.
+func (j *sendJob) keepPace(began time.Time, sent int64) {
+	if early := j.Spread*time.Duration(sent)/time.Duration(j.Budget) - time.Since(began); early > leastSleep {
+		time.Sleep(early)
+	}
 }
 
 // writeSlice returns what is left if the socket's deadline passes.

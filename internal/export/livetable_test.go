@@ -97,8 +97,8 @@ func newLiveTable(t testing.TB, o liveOptions) *liveTable {
 		peers, web := httptest.NewServer(mux), httptest.NewUnstartedServer(nil)
 		cfg := export.Config{Source: n, Peers: peers.Client(), Mux: mux, CacheDir: n.cacheDir, CacheBytes: o.cacheBytes, Logger: quiet, Metrics: n.metrics}
 		if o.workers {
-			worker := exporttest.NewWorker(n, 1)
-			cfg.Governor, cfg.Worker, cfg.Checkpoints = worker, worker, worker
+			n.worker = exporttest.NewWorker(n, 1)
+			cfg.Governor, cfg.Worker, cfg.Checkpoints = n.worker, n.worker, n.worker
 		}
 		n.service = must.Get(export.New(cfg))
 		n.service.StopSweeping()
@@ -283,6 +283,7 @@ type liveNode struct {
 	id         base.NodeID
 	descriptor base.Descriptor
 	service    *export.Service
+	worker     *exporttest.Worker // if the table has workers
 	cacheDir   string
 	metrics    *prometheus.Registry
 }

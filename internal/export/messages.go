@@ -113,6 +113,7 @@ type sendJob struct {
 	Spread   time.Duration // over which to send that many
 	Compress bool
 	Chunked  bool // the response has HTTP's chunked encoding
+	Verbatim bool // the layout's bytes go as they are, and offsets count through them
 }
 
 // progress is how far a cached piece has been sent.

@@ -14,6 +14,7 @@ import (
 type obtained struct {
 	holds contents
 	entry *entry // if it has
+	cache *cache // that has entry
 }
 
 // load makes one attempt to put a piece into b: from its home, or failing that from the replicas.
@@ -71,7 +72,7 @@ func (s *Service) obtain(ctx context.Context, c *cache, fill fillFunc, req reque
 	}
 	for ctx.Err() == nil {
 		if e != nil && leaveCached {
-			return obtained{e.holds, e}, nil
+			return obtained{e.holds, e, c}, nil
 		} else if e != nil && c.share(ctx, e, b) {
 			return obtained{holds: e.holds}, nil
 		}

@@ -2,6 +2,7 @@ package export
 
 import (
 	"context"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,7 @@ type reader struct {
 	entitled entitlement
 	only     *piece
 	shape    patch.Shape
+	verbatim bool // it may yet be sent verbatim, for which it has to be left in the cache
 
 	mu      sync.Mutex // held by next, even while it waits
 	fetches []*fetch   // consecutive pieces, from the one that holds offset
@@ -54,22 +56,37 @@ func (f *File) newReader(start, end int64) *reader {
 
 // takePatches lets the reader yield a stack in place of its bytes, if those are one whole piece. It goes on
 // from what the client has, if that is of the same stack. It must come before any other call.
-func (r *reader) takePatches(ctx context.Context, client entitlement, has patch.Progress) error {
+//
+// If a delegating reader's piece can be sent verbatim, it returns that, and has no more to do. The caller closes the file.
+func (r *reader) takePatches(ctx context.Context, client entitlement, has patch.Progress) (*verbatim, error) {
 	p, err := r.file.awaitPiece(ctx, r.offset)
 	if err != nil || p.start != r.offset || p.end != r.end {
-		return err
+		return nil, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.entitled, r.only = client, &p
+	r.entitled, r.only, r.verbatim = client, &p, r.delegating && has.Bytes == 0
 	current, err := r.await(ctx)
+	if r.verbatim = false; err == nil && current.entry != nil {
+		if has.Bytes == 0 && current.entry.sound() {
+			if file, err := os.Open(current.entry.file.path); err == nil {
+				r.shape = current.holds.Shape
+				return &verbatim{current.obtained, file}, nil
+			}
+		}
+		if !r.delegates() {
+			r.discardFrom(0)
+			r.fetches = append(r.fetches, r.start(ctx, r.offset, nil, false))
+			current, err = r.await(ctx)
+		}
+	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if r.shape, r.end = current.holds.Shape, current.end.Load(); r.shape == has.Of {
 		r.offset += has.Bytes
 	}
-	return nil
+	return nil, nil
 }
 
 var errStackLost = base.Errorf(base.Unavailable, "the piece left the cache while it was being sent: ask again")
@@ -110,6 +127,7 @@ func (r *reader) sentFromCache(f *fetch, sent progress) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.offset, f.at, f.skip = sent.Offset, sent.At, sent.Skip; r.offset == f.end.Load() {
+		f.entry.checked.Store(new(f.since)) // the worker checks the frames that it skips too
 		r.passPiece()
 	}
 }
@@ -156,7 +174,7 @@ func (r *reader) fetchAhead(ctx context.Context) {
 	}
 }
 
-func (r *reader) delegates() bool { return r.delegating && r.file.service.delegates() }
+func (r *reader) delegates() bool { return r.verbatim || r.delegating && r.file.service.delegates() }
 
 // start fetches the piece that holds offset. Given a buffer, it tries once. Otherwise it
 // insists, and holds no buffer between attempts, so that a dead range starves nobody.

@@ -76,7 +76,7 @@ func (s *slicer) extract(out, frame []byte, plainLen int64, part patch.Stretch, 
 		return nil, err
 	}
 	if compress {
-		return codec.encoder.EncodeAll(b.plain[part.Start:part.End], out), nil
+		return codec.appendPacked(out, b.plain[part.Start:part.End]), nil
 	}
 	return append(out, b.plain[part.Start:part.End]...), nil
 }

@@ -61,6 +61,17 @@ func (l Layout) Append(s Stretch) Layout {
 	return l
 }
 
+// Cut returns the layout of the bytes from start up to end.
+func (l Layout) Cut(start, end int64) (part Layout) {
+	for _, s := range l {
+		if from, to := max(start, 0), min(end, s.Len()); from < to {
+			part = append(part, Stretch{s.Start + from, s.Start + to})
+		}
+		start, end = start-s.Len(), end-s.Len()
+	}
+	return part
+}
+
 // Edit keeps some bytes, drops those that follow, and puts others in their place.
 type Edit struct {
 	Keep, Drop int64

@@ -92,3 +92,11 @@ func TestHeaders(t *testing.T) {
 		}
 	}
 }
+
+func TestCut(t *testing.T) {
+	layout := Layout{{10, 13}, {0, 2}, {20, 24}}
+	must.Equal(t, "the whole", layout.Cut(0, 9), layout)
+	must.Equal(t, "the middle", layout.Cut(2, 6), Layout{{12, 13}, {0, 2}, {20, 21}})
+	must.Equal(t, "one stretch", layout.Cut(3, 5), Layout{{0, 2}})
+	must.Equal(t, "nothing", len(layout.Cut(4, 4)), 0)
+}
