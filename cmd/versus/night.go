@@ -42,7 +42,7 @@ var nights = []night{
 	{name: "resume", timing: true},
 }
 
-const resultHeader = "night    system     copies  seconds  longest  Mrows/s  CPU/copy  read p99: ms, ratio, worst 5 s  write p99: ms, ratio"
+const resultHeader = "night    system     copies  seconds  longest  Mrows/s  CPU/copy  read p99: ms, ratio, worst 5 s  write p99: ms, ratio, worst 5 s"
 
 // mark is a moment, with the CPU time that the server had used by then.
 type mark struct {
@@ -106,10 +106,10 @@ func (n night) run(ctx context.Context, cfg *config, s system, keys *accounts) (
 		longest = "-"
 	}
 	read, write := live.reads.p99(begun.at, dusk.at), live.transfers.p99(begun.at, dusk.at)
-	return fmt.Sprintf("%-8s %-10s %6d %8.1f %8s %8.2f %9.2f %13.2f %6.2f %10.2f %14.2f %6.2f\n",
+	return fmt.Sprintf("%-8s %-10s %6d %8.1f %8s %8.2f %9.2f %13.2f %6.2f %10.2f %14.2f %6.2f %10.2f\n",
 		n.name, s, copies, took*float64(n.copies)/float64(copies), longest, float64(cfg.rows)*float64(copies)/took/1e6, cpu,
 		ms(read), ms(live.reads.p99(dusk.at, dawn.at))/ms(read), ms(worstWindow(&live.reads, dusk.at, dawn.at))/ms(read),
-		ms(write), ms(live.transfers.p99(dusk.at, dawn.at))/ms(write)), nil
+		ms(write), ms(live.transfers.p99(dusk.at, dawn.at))/ms(write), ms(worstWindow(&live.transfers, dusk.at, dawn.at))/ms(write)), nil
 }
 
 // copyAll makes a copy for each of waits, and stores how long its partner waited.
