@@ -126,6 +126,24 @@ func TestDownloadOverALinkThatKeepsDropping(t *testing.T) {
 	}
 }
 
+func TestDownloadAsksTheSameNodeAfterOneDrop(t *testing.T) {
+	t.Parallel()
+	d := newDownload(t, 12, 5000)
+	var first sync.Map // the node that was asked for each offset
+	d.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		w.Header().Set("Connection", "close") // on a used connection, net/http would try again by itself
+		if offset := r.URL.Query().Get("offset"); fake.IsDownload(r) {
+			if asked, again := first.LoadOrStore(offset, node); !again {
+				panic(http.ErrAbortHandler)
+			} else if asked != node {
+				t.Errorf("the piece at %s was asked of node %d, and then of %d", offset, asked, node)
+			}
+		}
+		serve(w, r)
+	})
+	d.mustRun(client.DownloadOptions{})
+}
+
 func TestDownloadLeavesABadNode(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(w http.ResponseWriter, r *http.Request, serve http.HandlerFunc){

@@ -88,12 +88,14 @@ func (f *fetch) run(ctx context.Context) error {
 
 	retry := f.client.newRetrier()
 	retry.failed = f.pace.slowNodes()
-	for badCopies := 0; ; {
+	for badCopies, excused := 0, false; ; {
 		if f.shape.Patched() && !f.takesPatches() {
 			f.restart()
 		}
 		n, had := retry.pick(holder), len(*f.data)
 		fail := f.attempt(ctx, n, &retry)
+		// A dropped link says nothing against the node, and any other would have to get the piece from that one.
+		dropped := fail != nil && fail.code == "" && fail.uncertain && !errors.Is(fail.err, errSlow) && !errors.Is(fail.err, errSilent) && ctx.Err() == nil
 		switch got := int64(len(*f.data)); {
 		case got == f.length() && f.finish():
 			return nil
@@ -106,10 +108,12 @@ func (f *fetch) run(ctx context.Context) error {
 			f.restart()
 			f.unpatched, fail = true, &failure{err: err, transient: true}
 		case got > int64(had):
-			retry = f.client.newRetrier()
-			if !errors.Is(fail.err, errSlow) && !errors.Is(fail.err, errSilent) && ctx.Err() == nil {
-				continue // a dropped link says nothing against the node
+			if retry, excused = f.client.newRetrier(), false; dropped {
+				continue
 			}
+		case dropped && !excused:
+			excused = true
+			continue
 		}
 		if err := retry.next(ctx, n, fail); err != nil {
 			return err
