@@ -1,7 +1,6 @@
 package export
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -16,64 +15,80 @@ import (
 // errAfresh means that an offer is of no use, and the piece is to be rendered from nothing.
 var errAfresh = errors.New("the offered rendering cannot be built on")
 
-// change is a difference between the offered rendering and the instant that is asked for.
-type change struct {
-	key   []byte     // as the index has it
-	at    int        // how many of the index's rows come before it
-	drops bool       // the index has the key
-	row   schema.Row // nil if the instant does not
+const (
+	// lookUpCost is about how many rows can be surveyed for the cost of looking one up.
+	lookUpCost = 32
+	// maxListBytes lets a list of changes fit in a message.
+	maxListBytes = maxMessageBytes / 2
+)
+
+// quickToLookUp reports whether the keys that were written are known, and too few for a survey to be quicker.
+func (o *offer) quickToLookUp() bool {
+	return o.Known && int64(len(o.Written)) <= 1+o.Tally.Rows/lookUpCost
 }
 
-// lookUpCost is about how many rows can be surveyed for the cost of looking one up.
-const lookUpCost = 32
+// list answers a request for changes. It leaves the result unlisted if they are too long.
+func (r *renderer) list(ctx context.Context) (result, error) {
+	if r.rows.Span() != r.req.Span {
+		return result{}, nil
+	}
+	changes, err := r.lookUp(ctx, maxListBytes)
+	if errors.Is(err, errAfresh) {
+		return result{}, nil
+	}
+	return result{Listed: true, Changes: changes}, err
+}
 
 // changes returns what differs from the offer, whose rows are old, in key order.
-func (r *renderer) changes(ctx context.Context, old []indexRow) ([]change, error) {
-	switch offer := r.req.Offer; {
-	case offer.TS < r.req.TS && (!offer.Known || len(offer.Written) > 1+len(old)/lookUpCost):
+func (r *renderer) changes(ctx context.Context, old *indexCursor) ([]change, error) {
+	switch offer := &r.req.Offer; {
+	case offer.TS < r.req.TS && !offer.quickToLookUp():
+		defer old.rewind()
 		return r.survey(ctx, old)
-	case offer.Known && len(offer.Written) <= 1+len(old)/stackSurplus:
-		return r.lookUp(ctx, offer.Written, old)
+	case offer.Known && int64(len(offer.Written)) <= 1+offer.Tally.Rows/stackSurplus:
+		return r.lookUp(ctx, 2*r.req.Want.Size.Bytes+maxListBytes)
 	}
 	return nil, errAfresh // a version says when it began, but not whether it lasted until a later offer's instant
 }
 
-// lookUp returns the changes, given their keys.
-func (r *renderer) lookUp(ctx context.Context, keys []base.Key, old []indexRow) (changes []change, err error) {
-	for _, key := range keys {
-		c := change{key: []byte(key[len(r.prefix):])}
-		c.at, c.drops = slices.BinarySearchFunc(old, c.key, func(row indexRow, key []byte) int { return bytes.Compare(row.key, key) })
-		err := r.rows.Scan(base.Span{Start: key, End: key + "\x00"}, func(_ base.Timestamp, row schema.Row) error {
-			c.row = slices.Clone(row)
-			return r.scanned(ctx, lookUpCost*len(row))
-		})
-		if err != nil {
-			return nil, err
+// lookUp returns the changes to the keys that were written, or errAfresh if they take more than so many bytes.
+func (r *renderer) lookUp(ctx context.Context, room int64) (changes []change, err error) {
+	err = r.rows.LookUp(r.req.Offer.Written, r.req.Offer.TS, func(key base.Key, row schema.Row) error {
+		c := r.changeTo([]byte(key[len(r.prefix):]), row)
+		if changes, room = append(changes, c), room-c.size(); room < 0 {
+			return errAfresh
 		}
-		changes = append(changes, c)
-	}
-	return changes, nil
+		return r.scanned(ctx, lookUpCost*len(row))
+	})
+	return changes, err
 }
 
+// changeTo keeps key. row is nil if the instant has none.
+func (r *renderer) changeTo(key []byte, row schema.Row) change {
+	if row == nil {
+		return change{Key: key}
+	}
+	return change{key, slices.Clone(r.table.AppendLine(r.text[:0], r.req.Format, row))}
+}
+
+// size is about how many bytes a change takes in a message.
+func (c change) size() int64 { return int64(len(c.Key) + len(c.Text) + 12) }
+
 // survey finds the changes since an earlier instant by reading every row's key and version.
-func (r *renderer) survey(ctx context.Context, old []indexRow) (changes []change, err error) {
-	next := 0 // the first of old that the scan has not passed
-	dropNext := func() {
-		changes, next = append(changes, change{key: old[next].key, at: next, drops: true}), next+1
+func (r *renderer) survey(ctx context.Context, old *indexCursor) (changes []change, err error) {
+	drop := func(next []byte) {
+		changes = append(changes, change{Key: next})
+		old.pass(untilRow, nil)
 	}
 	err = r.rows.Scan(r.req.Span, func(written base.Timestamp, row schema.Row) error {
 		key := r.keyOf(row)
-		for next < len(old) && bytes.Compare(old[next].key, key) < 0 {
-			dropNext()
+		for gone, ok := old.key(); ok && string(gone) < string(key); gone, ok = old.key() {
+			drop(gone)
 		}
-		had := next < len(old) && bytes.Equal(old[next].key, key)
-		if !had || written > r.req.Offer.TS {
-			changes = append(changes, change{slices.Clone(key), next, had, slices.Clone(row)})
+		if old.passKey(key).Rows == 0 || written > r.req.Offer.TS {
+			changes = append(changes, r.changeTo(slices.Clone(key), row))
 		}
-		if had {
-			next++
-		}
-		if len(changes) > len(old)/2 {
+		if int64(len(changes)) > r.req.Offer.Tally.Rows/2 {
 			return errAfresh
 		}
 		return r.scanned(ctx, len(row))
@@ -81,8 +96,8 @@ func (r *renderer) survey(ctx context.Context, old []indexRow) (changes []change
 	if err != nil {
 		return nil, err
 	}
-	for next < len(old) {
-		dropNext()
+	for gone, ok := old.key(); ok; gone, ok = old.key() {
+		drop(gone)
 	}
 	return changes, nil
 }

@@ -66,6 +66,59 @@ func (z *Checkpoint) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *change) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, z.Key)
+	o = msgp.AppendBytes(o, z.Text)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *change) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadBytesBytes(bts, z.Key)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Text, bts, err = msgp.ReadBytesBytes(bts, z.Text)
+		if err != nil {
+			err = msgp.WrapError(err, "Text")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *change) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Key) + msgp.BytesPrefixSize + len(z.Text)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *contents) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -258,8 +311,8 @@ func (z *job) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -279,6 +332,7 @@ func (z *offer) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Index")
 		return
 	}
+	o = msgp.AppendBool(o, z.List)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Written)))
 	for za0001 := range z.Written {
 		o, err = z.Written[za0001].MarshalMsg(o)
@@ -358,6 +412,14 @@ func (z *offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.List, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "List")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -401,7 +463,7 @@ func (z *offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *offer) Msgsize() (s int) {
-	s = 1 + z.TS.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + msgp.Int64Size + z.Index.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.TS.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + msgp.Int64Size + z.Index.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Written {
 		s += z.Written[za0001].Msgsize()
 	}
@@ -741,8 +803,8 @@ func (z *request) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Failure)
 	o, err = z.End.MarshalMsg(o)
 	if err != nil {
@@ -779,6 +841,14 @@ func (z *result) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Edits", za0001)
 			return
 		}
+	}
+	o = msgp.AppendBool(o, z.Listed)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+	for za0002 := range z.Changes {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBytes(o, z.Changes[za0002].Key)
+		o = msgp.AppendBytes(o, z.Changes[za0002].Text)
 	}
 	o = msgp.AppendBool(o, z.NotHere)
 	o = msgp.AppendInt64(o, z.Surveyed)
@@ -923,6 +993,61 @@ func (z *result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Listed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Listed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes")
+			return
+		}
+		if cap(z.Changes) >= int(zb0005) {
+			z.Changes = (z.Changes)[:zb0005]
+		} else {
+			z.Changes = make([]change, zb0005)
+		}
+		for za0002 := range z.Changes {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes", za0002)
+				return
+			}
+			for zb0006 > 0 {
+				z.Changes[za0002].Key, bts, err = msgp.ReadBytesBytes(bts, z.Changes[za0002].Key)
+				if err != nil {
+					err = msgp.WrapError(err, "Changes", za0002, "Key")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.Changes[za0002].Text, bts, err = msgp.ReadBytesBytes(bts, z.Changes[za0002].Text)
+				if err != nil {
+					err = msgp.WrapError(err, "Changes", za0002, "Text")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.NotHere, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "NotHere")
@@ -956,6 +1081,10 @@ func (z *result) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Failure) + z.End.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + 1 + z.Holds.Shape.Msgsize() + z.Holds.Oldest.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Edits {
 		s += z.Edits[za0001].Msgsize()
+	}
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Changes {
+		s += 1 + msgp.BytesPrefixSize + len(z.Changes[za0002].Key) + msgp.BytesPrefixSize + len(z.Changes[za0002].Text)
 	}
 	s += msgp.BoolSize + msgp.Int64Size
 	return

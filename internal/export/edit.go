@@ -7,30 +7,30 @@ import (
 	"github.com/quarrytide/tidemark/internal/patch"
 )
 
-// Instants share renderings. A piece's home offers a replica the index of a nearby instant. The replica finds the
-// rows that have changed, and answers with edits, of one of two grains:
+// Instants share renderings. The rows that have changed since a nearby instant become edits, of one of two grains:
 //
 //   - Rows, for a client that takes patches. They edit the text, so it is the client that applies them.
 //   - Blocks, for any other. They edit the frames, so the home can apply them without opening any.
 //
-// Either way the home only appends the answer to the piece's file. It never reads the old rendering.
+// Making edits takes the changes, which a replica has, and the old index, which the piece's home has. If rows are wanted from
+// another node, and that knows which few keys were written, it lists the changes for the home. Otherwise it is given the index.
+// Either way the home only appends the edits to the piece's file. It never reads the old rendering.
+
+// indexDiscount is how many bytes of an index can be read for the cost of surveying one.
+const indexDiscount = 2
 
 // edit answers a request with edits to its offer, or fails with errAfresh.
-func (r *renderer) edit(ctx context.Context) (res result, err error) {
+func (r *renderer) edit(ctx context.Context, find func(context.Context, *indexCursor) ([]change, error)) (res result, err error) {
 	offer := r.req.Offer
-	if offer.TS == 0 || r.rows.Span() != r.req.Span {
-		return res, errAfresh
-	}
-	memory := spareDecodedIndexes.Get().(*decodedIndex)
-	defer spareDecodedIndexes.Put(memory)
-	old, err := memory.decode(offer.index, offer.Index)
+	old, err := openIndex(offer.index, offer.Index)
 	if err != nil {
 		return res, errAfresh
 	}
-	if err := r.scanned(ctx, len(offer.index)); err != nil {
+	defer old.close()
+	if err := r.scanned(ctx, len(offer.index)/indexDiscount); err != nil {
 		return res, err
 	}
-	changes, err := r.changes(ctx, old)
+	changes, err := find(ctx, old)
 	if err != nil {
 		return res, err
 	}
@@ -40,6 +40,9 @@ func (r *renderer) edit(ctx context.Context) (res result, err error) {
 	} else {
 		err = e.editBlocks(ctx, old, changes)
 		res.Edits = e.content.Edits
+	}
+	if err == nil && old.err != nil {
+		err = errAfresh
 	}
 	r.out.index = append(r.out.index[:0], e.index.Encode(r.out.index)...)
 	res.Edited = true
@@ -53,22 +56,20 @@ type editor struct {
 }
 
 // editRows leaves a patch of the text in the frames.
-func (e *editor) editRows(ctx context.Context, old []indexRow, changes []change) error {
-	next := 0
+func (e *editor) editRows(ctx context.Context, old *indexCursor, changes []change) error {
 	for _, c := range changes {
-		e.content.Keep(e.keep(old[next:c.at]))
-		var dropped indexRow
-		if next = c.at; c.drops {
-			dropped, next = old[next], next+1
+		kept := old.pass(untilKey, c.Key)
+		dropped, indexLen := old.passKey(c.Key), len(e.out.index)
+		if len(c.Text) > 0 {
+			e.text = append(e.text, c.Text...)
+			e.noteRow(c.Key, c.Text)
 		}
-		textLen, indexLen := len(e.text), len(e.out.index)
-		if c.row != nil {
-			e.addRow(c.row)
-		}
-		e.content.Replace(dropped.size.Bytes, int64(len(e.text)-textLen))
-		e.index.Replace(dropped.entryLen, int64(len(e.out.index)-indexLen))
+		e.keep(kept)
+		e.content.Keep(kept.Size.Bytes)
+		e.content.Replace(dropped.Size.Bytes, int64(len(c.Text)))
+		e.index.Replace(dropped.entriesLen, int64(len(e.out.index)-indexLen))
 	}
-	e.keep(old[next:])
+	e.keep(old.pass(untilEnd, nil))
 	encoded := e.content.Encode(e.text)
 	if int64(len(encoded)) > e.req.Offer.Room {
 		return errAfresh
@@ -77,23 +78,20 @@ func (e *editor) editRows(ctx context.Context, old []indexRow, changes []change)
 }
 
 // editBlocks renders the blocks that hold a change. Each stands for the keys from its first up to the next one's.
-func (e *editor) editBlocks(ctx context.Context, old []indexRow, changes []change) error {
-	span, first := base.Span{End: e.req.Span.Start}, 0
-	for last, row := range old {
-		if row.blockLen == 0 {
-			continue
-		}
-		block := old[first : last+1]
-		if span, first = (base.Span{Start: span.End, End: e.req.Span.End}), last+1; first < len(old) {
-			span.End = e.prefix + base.Key(old[first].key)
+func (e *editor) editBlocks(ctx context.Context, old *indexCursor, changes []change) error {
+	span := base.Span{End: e.req.Span.Start}
+	for block := old.pass(untilBlock, nil); block.Rows > 0; block = old.pass(untilBlock, nil) {
+		span = base.Span{Start: span.End, End: e.req.Span.End}
+		if next, ok := old.key(); ok {
+			span.End = e.prefix + base.Key(next)
 		}
 		before := len(changes)
-		for len(changes) > 0 && e.prefix+base.Key(changes[0].key) < span.End {
+		for len(changes) > 0 && e.prefix+base.Key(changes[0].Key) < span.End {
 			changes = changes[1:]
 		}
 		if len(changes) == before {
 			e.keep(block)
-			e.content.Keep(row.blockLen)
+			e.content.Keep(block.blocksLen)
 			continue
 		}
 		framesLen, indexLen := len(e.out.frames), len(e.out.index)
@@ -101,25 +99,14 @@ func (e *editor) editBlocks(ctx context.Context, old []indexRow, changes []chang
 		if err := e.render(ctx, span, 2*blockBytes); err != nil {
 			return err
 		}
-		_, entriesLen := total(block)
-		e.content.Replace(row.blockLen, int64(len(e.out.frames)-framesLen))
-		e.index.Replace(entriesLen, int64(len(e.out.index)-indexLen))
+		e.content.Replace(block.blocksLen, int64(len(e.out.frames)-framesLen))
+		e.index.Replace(block.entriesLen, int64(len(e.out.index)-indexLen))
 	}
 	return nil
 }
 
-// keep passes over some rows in the index, and returns the length of their text.
-func (e *editor) keep(rows []indexRow) (textLen int64) {
-	kept, entriesLen := total(rows)
-	e.done.add(kept)
-	e.index.Keep(entriesLen)
-	return kept.Size.Bytes
-}
-
-func total(rows []indexRow) (sum tally, entriesLen int64) {
-	for i := range rows {
-		sum.add(tally{1, rows[i].size})
-		entriesLen += rows[i].entryLen
-	}
-	return sum, entriesLen
+// keep leaves some rows in the index.
+func (e *editor) keep(rows indexRun) {
+	e.done.add(rows.tally)
+	e.index.Keep(rows.entriesLen)
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -315,6 +316,67 @@ func TestInstantsAskedForTogetherShareOneRendering(t *testing.T) {
 	running.Wait()
 	if got, most := l.counted("rendered_bytes"), size+len(downloads)*400; got > most {
 		t.Errorf("rendered %d bytes, want %d at most", got, most)
+	}
+}
+
+func TestSecondHomeSparesTheFirstUnlessTheInstantIsShared(t *testing.T) {
+	for exports := 1; exports <= 2; exports++ {
+		t.Run(fmt.Sprint(exports, " exports"), func(t *testing.T) {
+			t.Parallel()
+			o := narrowRows(4000)
+			o.segmentBytes = 100 << 10
+			l := newLiveTable(t, o)
+			p := l.newPartner()
+			p.swaps = true
+			for range 2 {
+				l.put(l.ledger.Row(100, uint32(l.now)))
+				at := l.pin(nil)
+				var e client.Export
+				for range exports {
+					e = p.export(at, base.NDJSON)
+				}
+				pieces := must.Get(p.client.Pieces(t.Context(), e.ID, 0))
+				p.download(e, l.want(at, base.NDJSON))
+
+				var second, borrowed int
+				for i := range pieces[1:] {
+					if exports == 1 && pieces[i].Node != pieces[i+1].Node {
+						second++
+					}
+				}
+				for _, n := range l.nodes {
+					for _, name := range n.cacheFiles() {
+						borrowed += strings.Count(filepath.Base(name), "borrowed")
+					}
+				}
+				must.Equal(t, "has second homes", second > 0, exports == 1)
+				must.Equal(t, "the pieces that were borrowed", borrowed, len(pieces)-second)
+				l.unpin(at.ts)
+				for _, n := range l.nodes {
+					n.service.PruneAfter(0)
+				}
+			}
+			if got, most := l.counted("rendered_bytes"), len(l.want(l.pin(nil), base.NDJSON))+1000; got > most {
+				t.Errorf("rendered %d bytes, want %d at most", got, most)
+			}
+		})
+	}
+}
+
+func TestIndexStaysOffTheNetwork(t *testing.T) {
+	t.Parallel()
+	o := narrowRows(8000)
+	o.segmentBytes = 300 << 10
+	l := newLiveTable(t, o)
+	p := l.newPartner()
+	p.check(l.pin(nil), base.NDJSON)
+	for id := int64(0); id < o.Rows; id += 500 {
+		l.put(l.ledger.Row(id, 1))
+	}
+	before := l.counted("peer_bytes")
+	p.check(l.pin(nil), base.NDJSON)
+	if sent := l.counted("peer_bytes") - before; sent == 0 || sent > 16*400 {
+		t.Errorf("16 changed rows took %d bytes between the nodes", sent)
 	}
 }
 

@@ -69,7 +69,7 @@ func (f frames) whole() (sound frames, plainLen int64, err error) {
 type codec struct {
 	// An encoder's table is 256 KiB, so it matters that a core gets the one that it had last.
 	encoders sync.Pool
-	decoder *zstd.Decoder
+	decoder  *zstd.Decoder
 }
 
 func newCodec() (*codec, error) {

@@ -62,15 +62,21 @@ func FuzzIndex(f *testing.F) {
 	f.Add([]byte("key"), uint32(250), uint64(1)<<40+7, uint16(11_000))
 	f.Add([]byte{0x80, 3, 1, 2}, uint32(0), uint64(0), uint16(0))
 	f.Fuzz(func(t *testing.T, key []byte, textLen uint32, checksum uint64, blockLen uint16) {
-		decode := func(index []byte) ([]indexRow, error) {
+		decode := func(index []byte) (first []byte, all indexRun, err error) {
 			size := int64(len(index))
-			return new(decodedIndex).decode(index, patch.Shape{Base: size, Total: size, Sum: crc32.Checksum(index, castagnoli)})
+			c := must.Get(openIndex(index, patch.Shape{Base: size, Total: size, Sum: crc32.Checksum(index, castagnoli)}))
+			first, _ = c.key()
+			all = c.pass(untilEnd, nil)
+			return first, all, c.err
 		}
-		_, _ = decode(key)
+		_, _, _ = decode(key)
 		size := base.Size{Bytes: int64(textLen), Checksum: checksum}
 		index := markBlockEnd(appendEntry(nil, key, size), int(blockLen))
-		must.Equal(t, "the rows", must.Get(decode(index)), []indexRow{{append([]byte{}, key...), size, int64(blockLen), int64(len(index))}})
-		if _, err := decode(index[:len(index)-1]); err == nil {
+		first, all, err := decode(index)
+		must.Do(err)
+		must.Equal(t, "the key", string(first), string(key))
+		must.Equal(t, "the row", all, indexRun{tally{1, size}, int64(len(index)), int64(blockLen)})
+		if _, _, err := decode(index[:len(index)-1]); err == nil {
 			t.Error("an entry that was cut short passed")
 		}
 	})
@@ -89,16 +95,17 @@ func TestSharedPieceOutlastsItsPlaceInMemory(t *testing.T) {
 	must.Equal(t, "the piece", string(second.frames), "a piece")
 }
 
-func BenchmarkDecodeIndex(b *testing.B) {
+func BenchmarkPassIndex(b *testing.B) {
 	const rows = 10_000
 	var index []byte
 	for i := range uint64(rows) {
 		index = appendEntry(index, []byte{byte(i >> 8), byte(i)}, base.Size{Bytes: 256, Checksum: i * 400_000})
 	}
 	shape := patch.Shape{Base: int64(len(index)), Total: int64(len(index)), Sum: crc32.Checksum(index, castagnoli)}
-	var memory decodedIndex
 	for b.Loop() {
-		must.Get(memory.decode(index, shape))
+		c := must.Get(openIndex(index, shape))
+		c.pass(untilKey, []byte{0xff})
+		c.close()
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/rows, "ns/row")
 }

@@ -1,17 +1,17 @@
 package export
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"sync"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/patch"
 )
 
-// An index lists a rendering's rows. With it a replica can find what has changed since, place each edit
-// and total the result, without the rendering itself, which is eight times as long and lies on another node.
+// An index lists a rendering's rows. With it each change can be placed, and the result totalled,
+// without the rendering itself, which is eight times as long.
 // It has an entry for each row, in order:
 //
 //	key length | key | length of the text | checksum's low 32 bits (4) | its high bits | length of the block
@@ -23,14 +23,6 @@ import (
 const maxIndexBytes = 32 << 20
 
 var errBadIndex = errors.New("a piece's index is damaged")
-
-// indexRow is a decoded entry.
-type indexRow struct {
-	key      []byte
-	size     base.Size
-	blockLen int64
-	entryLen int64
-}
 
 // appendEntry adds a row that does not end a block.
 func appendEntry(index, key []byte, size base.Size) []byte {
@@ -45,41 +37,81 @@ func markBlockEnd(index []byte, blockLen int) []byte {
 	return binary.AppendUvarint(index[:len(index)-1], uint64(blockLen))
 }
 
-// decodedIndex is memory for decoding indexes in.
-type decodedIndex struct {
+// indexCursor passes over an index's rows in order. It is far cheaper than listing them.
+type indexCursor struct {
 	entries []byte
-	rows    []indexRow
+	at      int
+	err     error // why it ended early
 }
 
-var spareDecodedIndexes = sync.Pool{New: func() any { return new(decodedIndex) }}
+// indexRun totals some consecutive rows of an index.
+type indexRun struct {
+	tally
+	entriesLen, blocksLen int64
+}
 
-// decode returns the rows of an index that has been on a disk and a network. They are valid until the next call.
-func (d *decodedIndex) decode(stack []byte, shape patch.Shape) (_ []indexRow, err error) {
+// openIndex returns a cursor before the first row of an index that has been on a disk, and perhaps a network.
+func openIndex(stack []byte, shape patch.Shape) (*indexCursor, error) {
 	if crc32.Checksum(stack, castagnoli) != shape.Sum {
 		return nil, errBadIndex
 	}
-	if d.entries, err = patch.Resolve(d.entries[:0], stack, shape.Base); err != nil {
-		return nil, err
+	entries, err := patch.Resolve(spareIndexes.grow(nil, 0), stack, shape.Base)
+	return &indexCursor{entries: entries}, err
+}
+
+func (c *indexCursor) close()  { spareIndexes.put(c.entries) }
+func (c *indexCursor) rewind() { c.at = 0 }
+
+// key returns the next row's key, if there is one. It lasts until the cursor is closed.
+func (c *indexCursor) key() (key []byte, ok bool) {
+	keyLen, at := varint(c.entries, c.at)
+	if at > len(c.entries) || keyLen > uint64(len(c.entries)-at) {
+		return nil, false
 	}
-	d.rows = d.rows[:0]
-	for b := d.entries; len(b) > 0; {
-		keyLen, keyAt := varint(b, 0)
-		if keyLen > uint64(len(b)) {
-			return nil, errBadIndex
-		}
-		textLen, lowAt := varint(b, keyAt+int(keyLen))
-		high, at := varint(b, lowAt+4)
-		blockLen, end := varint(b, at)
+	return c.entries[at:][:keyLen], true
+}
+
+// passKey passes the next row if it has a key.
+func (c *indexCursor) passKey(key []byte) indexRun {
+	if next, ok := c.key(); !ok || !bytes.Equal(next, key) {
+		return indexRun{}
+	}
+	return c.pass(untilRow, nil)
+}
+
+// until says how far a cursor is to go.
+type until uint8
+
+const (
+	untilEnd   until = iota
+	untilKey         // and not past it
+	untilRow         // one has been passed
+	untilBlock       // one has ended
+)
+
+// pass is the inner loop of every patch, so it decodes in place.
+func (c *indexCursor) pass(stop until, key []byte) indexRun {
+	b, at := c.entries, c.at
+	var rows, textLens, checksums, blockLens uint64
+	for at < len(b) && (stop != untilRow || rows == 0) && (stop != untilBlock || blockLens == 0) {
+		keyLen, keyAt := varint(b, at)
+		keyEnd := keyAt + int(min(keyLen, uint64(len(b))))
+		textLen, lowAt := varint(b, keyEnd)
+		high, blockAt := varint(b, lowAt+4)
+		blockLen, end := varint(b, blockAt)
 		if end > len(b) {
-			return nil, errBadIndex
+			at, c.err = len(b), errBadIndex
+			break
 		}
-		d.rows = append(d.rows, indexRow{})
-		row := &d.rows[len(d.rows)-1]
-		row.key, row.blockLen, row.entryLen = b[keyAt:][:keyLen], int64(blockLen), int64(end)
-		row.size = base.Size{Bytes: int64(textLen), Checksum: high<<32 | uint64(binary.LittleEndian.Uint32(b[lowAt:]))}
-		b = b[end:]
+		if stop == untilKey && string(b[keyAt:keyEnd]) >= string(key) {
+			break
+		}
+		rows, textLens, blockLens, at = rows+1, textLens+textLen, blockLens+blockLen, end
+		checksums += high<<32 | uint64(binary.LittleEndian.Uint32(b[lowAt:]))
 	}
-	return d.rows, nil
+	passed := indexRun{tally{int64(rows), base.Size{Bytes: int64(textLens), Checksum: checksums}}, int64(at - c.at), int64(blockLens)}
+	c.at = at
+	return passed
 }
 
 // varint returns the number at an offset, and where it ends. That is past the end of b if the number is cut short.

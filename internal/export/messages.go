@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:shim entitlement as:uint64 using:uint64/entitlement
-//msgp:vartuple request offer result contents tally job renderJob Checkpoint sendJob progress sendResult
+//msgp:vartuple request offer change result contents tally job renderJob Checkpoint sendJob progress sendResult
 
 // request asks a peer for a piece, or for the rest of one. The offer's index follows it.
 type request struct {
@@ -36,10 +36,17 @@ type offer struct {
 	Room  int64 // if positive, it asks for a patch of at most so many bytes, rather than for blocks
 	Index patch.Shape
 	index []byte `msg:"-"`
+	List  bool   // the index stays behind, and the changes are to be listed if that is quick
 
 	// The replica's node adds these, since its worker cannot know them.
 	Written []base.Key // between the two instants
 	Known   bool
+}
+
+// change is a row that may differ between the offered rendering and the instant that is asked for.
+type change struct {
+	Key  []byte // as the index has it
+	Text []byte // empty if the instant has no such row
 }
 
 // result answers a request. Some frames follow it, and then their index.
@@ -53,6 +60,10 @@ type result struct {
 
 	Edited bool         // the frames and the index build on the offer
 	Edits  []patch.Edit // where the frames go among the offer's, unless they are a patch
+
+	// An offer that asks for a list gets this, or edits if nothing has changed, or else the zero result.
+	Listed  bool
+	Changes []change // in key order
 
 	// Only the worker sets these.
 	NotHere  bool  // the failure is that the checkpoint lacks the instant

@@ -29,7 +29,7 @@ func (f *File) load(ctx context.Context, p piece, client entitlement, round int,
 	}
 	req := f.request(p, client)
 	req.Round = round
-	if home := s.home(req.piece()); home.ID != s.source.Self() {
+	if home := s.home(req.piece()); home.ID != s.source.Self() && !f.isSecondHome(ctx, p, client) {
 		borrow := func(ctx context.Context, req request, b *buffer) (*contents, error) {
 			return s.borrow(ctx, home, req, b)
 		}
@@ -42,6 +42,24 @@ func (f *File) load(ctx context.Context, p piece, client entitlement, round int,
 		return got, f.explain(err, p.end)
 	}
 	return got, nil
+}
+
+// isSecondHome reports whether this node should keep its own renderings of a piece whose home is another.
+//
+// Our client turns to the next piece's home when a piece's own lags. If no other export shares its instant, borrowing would
+// cost the lagging node just what sending would have. A second rendering costs that node nothing, and later instants patch it.
+func (f *File) isSecondHome(ctx context.Context, p piece, client entitlement) bool {
+	v, err := f.service.source.View()
+	if err != nil || client == 0 || p.end == f.Size() {
+		return false
+	}
+	for i := range v.Exports {
+		if e := &v.Exports[i]; e.Ended == "" && e.ID != f.export.ID && fileOf(e) == f.id {
+			return false
+		}
+	}
+	next, err := f.pieceAt(ctx, p.end)
+	return err == nil && f.service.home(pieceID{f.id.format, next.Span}).ID == f.service.source.Self()
 }
 
 func (f *File) request(p piece, client entitlement) request {
@@ -192,7 +210,30 @@ func (s *Service) renderAnywhere(ctx context.Context, req request, b *buffer) (r
 	return result{}, 0, failures
 }
 
+// renderAt keeps the offer's index off the network, if a list of changes will do.
+// This node's own replica gets the index, since the worker can then make the patch too.
 func (s *Service) renderAt(ctx context.Context, node meta.Node, req request, b *buffer) (result, error) {
+	if req.Offer.Room > 0 && node.ID != s.source.Self() {
+		brief := req
+		brief.Offer = offer{TS: req.Offer.TS, Tally: req.Offer.Tally, List: true}
+		res, err := s.askReplica(ctx, node, brief, b)
+		if err != nil || res.Edited {
+			return res, err
+		}
+		if res.Listed {
+			rewind := b.mark()
+			r := renderer{codec: s.codec, pace: s.pace, req: req, out: b}
+			if res, err = r.patch(ctx, res.Changes); !errors.Is(err, errAfresh) {
+				return res, err
+			}
+			rewind()
+			req.Offer = offer{}
+		}
+	}
+	return s.askReplica(ctx, node, req, b)
+}
+
+func (s *Service) askReplica(ctx context.Context, node meta.Node, req request, b *buffer) (result, error) {
 	s.awaited.add(node.ID, 1)
 	defer s.awaited.add(node.ID, -1)
 	if node.ID == s.source.Self() {

@@ -122,6 +122,9 @@ func (s *Service) peerHandler(buffers *pool, produce func(context.Context, reque
 			defer b.release()
 			res, err = produce(r.Context(), req, b)
 		}
+		for i := 0; i < len(res.Changes) && err == nil; i++ {
+			err = s.paceLater(r.Context(), toPeer, int(res.Changes[i].size()))
+		}
 		stop()
 		if err != nil {
 			res = result{Failure: err.Error()}

@@ -20,7 +20,7 @@ var tableKeyLen = len(base.RowKey(0, nil))
 var errSurplus = errors.New("the replica holds more bytes than its totals say")
 
 // render scans this node's replica, and appends to b the rows from req.From up to the piece's end
-// or the range's. If it can, it answers with edits to the offer instead.
+// or the range's. If it can, it answers with edits to the offer instead, or the list that it asks for.
 // It never waits for a client or a peer while it holds a scan slot.
 func (s *Service) render(ctx context.Context, req request, b *buffer) (res result, err error) {
 	table, err := s.tableOf(ctx, req)
@@ -37,8 +37,11 @@ func (s *Service) render(ctx context.Context, req request, b *buffer) (res resul
 		if err != nil {
 			return result{}, err
 		}
-		if offer.Known && len(offer.Written) == 0 {
+		switch {
+		case offer.Known && len(offer.Written) == 0:
 			return result{End: req.Span.End, Tally: offer.Tally, Edited: true}, nil
+		case offer.List && !offer.quickToLookUp():
+			return result{}, nil
 		}
 	}
 	// A retry reads the store itself, in case the worker is what was wrong.
@@ -88,23 +91,46 @@ type renderer struct {
 }
 
 func (r *renderer) run(ctx context.Context, rows Rows) (res result, err error) {
-	scratch := spareSlices.Get().(*sliceBuffers)
-	defer spareSlices.Put(scratch)
-	r.rows, r.prefix, r.text = rows, r.req.Span.Prefix(), scratch.plain[:0]
-	r.key = []byte(base.RowKey(r.req.Span.Start.Table(), nil))
-	r.out.frames, r.out.index = spareFrames.grow(r.out.frames, 0), spareIndexes.grow(r.out.index, 0)
-
+	defer r.borrowText()()
+	r.rows, r.prefix, r.key = rows, r.req.Span.Prefix(), []byte(base.RowKey(r.req.Span.Start.Table(), nil))
+	if r.req.Offer.List {
+		return r.list(ctx)
+	}
 	rewind := r.out.mark()
-	if res, err = r.edit(ctx); errors.Is(err, errAfresh) {
-		rewind()
-		res, r.done, r.text = result{}, tally{}, r.text[:0]
-		err = r.render(ctx, rows.Span(), blockBytes)
+	if r.req.Offer.TS != 0 && rows.Span() == r.req.Span {
+		if res, err = r.edit(ctx, r.changes); !errors.Is(err, errAfresh) {
+			return r.finish(res, rows.Span().End), err
+		}
 	}
-	if cap(r.text) <= 2*sendBytes {
-		scratch.plain = r.text
+	rewind()
+	r.done, r.text = tally{}, r.text[:0]
+	r.out.frames, r.out.index = spareFrames.grow(r.out.frames, 0), spareIndexes.grow(r.out.index, 0)
+	err = r.render(ctx, rows.Span(), blockBytes)
+	return r.finish(result{}, rows.Span().End), err
+}
+
+// patch is run for a home, which has no rows but those that a replica has listed. It may fail with errAfresh.
+func (r *renderer) patch(ctx context.Context, changes []change) (result, error) {
+	defer r.borrowText()()
+	res, err := r.edit(ctx, func(context.Context, *indexCursor) ([]change, error) { return changes, nil })
+	return r.finish(res, r.req.Span.End), err
+}
+
+func (r *renderer) borrowText() (giveBack func()) {
+	scratch := spareSlices.Get().(*sliceBuffers)
+	scratch.plain = slices.Grow(scratch.plain[:0], blockBytes)
+	r.text = scratch.plain
+	return func() {
+		if cap(r.text) <= 2*sendBytes {
+			scratch.plain = r.text
+		}
+		spareSlices.Put(scratch)
 	}
-	res.End, res.Tally, res.Holds = rows.Span().End, r.done, plainContents(r.req.TS, r.compressed)
-	return res, err
+}
+
+func (r *renderer) finish(res result, end base.Key) result {
+	res.End, res.Tally, res.Holds = end, r.done, plainContents(r.req.TS, r.compressed)
+	return res
 }
 
 // render adds the rows of a span. A block ends with the row that takes it to cutAt bytes.
@@ -124,8 +150,13 @@ func (r *renderer) render(ctx context.Context, span base.Span, cutAt int) error 
 func (r *renderer) addRow(row schema.Row) {
 	start := len(r.text)
 	r.text = r.table.AppendLine(r.text, r.req.Format, row)
-	size := base.Size{Bytes: int64(len(r.text) - start), Checksum: schema.Checksum(r.text[start:])}
-	r.out.index = appendEntry(r.out.index, r.keyOf(row), size)
+	r.noteRow(r.keyOf(row), r.text[start:])
+}
+
+// noteRow adds a row to the index and the totals.
+func (r *renderer) noteRow(key, text []byte) {
+	size := base.Size{Bytes: int64(len(text)), Checksum: schema.Checksum(text)}
+	r.out.index = appendEntry(r.out.index, key, size)
 	r.done.add(tally{1, size})
 }
 

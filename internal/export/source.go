@@ -45,6 +45,9 @@ type Rows interface {
 	// Scan yields the rows of a part of the span in key order, each with the time at which it was
 	// written. A row is valid only during the call. Scan stops at yield's first error.
 	Scan(part base.Span, yield func(written base.Timestamp, row schema.Row) error) error
+	// LookUp yields, in order, keys that were all written between this instant and another, each with
+	// its row or nil. It is otherwise like Scan.
+	LookUp(keys []base.Key, other base.Timestamp, yield func(base.Key, schema.Row) error) error
 	// Written returns, in order, the keys that were written between this instant and another.
 	// Only a running replica can know that, and only of recent instants.
 	Written(other base.Timestamp) (keys []base.Key, known bool)

@@ -90,7 +90,7 @@ func (r *Reading) Span() base.Span { return r.span }
 // Scan yields the rows of a part of the span in key order, each with the timestamp of its version.
 func (r *Reading) Scan(part base.Span, yield func(base.Timestamp, schema.Row) error) (err error) {
 	if r.old == nil {
-		r.old = r.history()
+		r.old = r.history(0)
 	}
 	old := r.old[r.oldBefore(part.Start):r.oldBefore(part.End)]
 	rows := within(machine.RowSpace, part)
@@ -111,6 +111,34 @@ func (r *Reading) Scan(part base.Span, yield func(base.Timestamp, schema.Row) er
 	return err
 }
 
+// LookUp yields some keys of the span, each with its row or nil. All were written between this instant and another.
+func (r *Reading) LookUp(keys []base.Key, other base.Timestamp, yield func(base.Key, schema.Row) error) error {
+	if other > r.in.ts {
+		other = 0
+	}
+	recent := Reading{in: r.in, view: r.view, span: r.span, old: r.history(other)}
+	for _, key := range keys {
+		if i := recent.oldBefore(key); i < len(recent.old) && string(recent.old[i].key) == string(key) {
+			if err := yield(key, recent.old[i].Row); err != nil {
+				return err
+			}
+			continue
+		}
+		found := false
+		err := recent.Scan(base.Span{Start: key, End: key + "\x00"}, func(_ base.Timestamp, row schema.Row) error {
+			found = true
+			return yield(key, row)
+		})
+		if err == nil && !found {
+			err = yield(key, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Written returns, in order, the keys of the span that were written between this instant and another, if they are known.
 func (r *Reading) Written(other base.Timestamp) (keys []base.Key, known bool) {
 	if slices.Contains(r.in.unready, other) {
@@ -129,13 +157,14 @@ func (r *Reading) oldBefore(key base.Key) int {
 }
 
 // history returns the replaced versions that the instant sees in the span: at most one for each key.
+// It leaves out those that a pin at or before since saw too, which among many pins is most of the buckets.
 // Collecting and sorting them needs one iterator, where a merge would need one for each bucket.
-func (r *Reading) history() []oldRow {
+func (r *Reading) history(since base.Timestamp) []oldRow {
 	const firstArenaBytes, arenaBytes = 4 << 10, 64 << 10
 	rows := []oldRow{}
 	arena := make([]byte, 0, firstArenaBytes)
 	for _, b := range r.in.buckets {
-		if !b.seenAt(r.in.ts) {
+		if !b.seenAt(r.in.ts) || b.Oldest <= since {
 			continue
 		}
 		r.scanBucket(b, func(key, value []byte) {

@@ -85,6 +85,8 @@ func (r rows) Span() base.Span { return r.span }
 
 func (r rows) Written(base.Timestamp) ([]base.Key, bool) { return nil, true }
 
+func (r rows) LookUp([]base.Key, base.Timestamp, func(base.Key, schema.Row) error) error { return nil }
+
 func (r rows) Scan(part base.Span, yield func(base.Timestamp, schema.Row) error) error {
 	n, c := r.node, r.node.cluster
 	first, _ := slices.BinarySearch(c.keys, part.Start)
