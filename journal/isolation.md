@@ -122,7 +122,43 @@ as the baselines show. Without exports, the worst 5 s were up to 1.6 times the b
   themselves shared with other guests, but have not shown it.
 - **Not tried:** charging the worker's rendering in full when the host steals time; homes in proportion to nodes' shares.
 
-## Forty instants under many writes
+### What a gigabyte costs
 
-On five local processes with 10,000 row writes a second, 40 instants in 60 s re-rendered about half of their blocks, and the last partner waited 128 s
-(`94b32d8`). That is the case in which [row patches](sharing-scans.md) should win by far, and they are not built.
+To see whether steering could matter, one night ran with fixed shares that changed every 5 s. The nodes were 60 to 70% busy before it.
+
+| Exported, GB/s before compression | No instant held | Held, nothing sent | 0.6 | 1.6 | 3.3 | 3.8 |
+|---|--:|--:|--:|--:|--:|--:|
+| Read p99, ms | 8.6 | 12.6 to 14.6 | 14.2 | 16.6 | 22.8 | 34.5 |
+
+So harm does follow the rate. The second column is too high, because each slot inherited the queues of the one before. Measured alone, holding an instant cost about 1.15x.
+Reno in place of BBR changed nothing. Nor did 0.6 times the transport's budget of packets, and 1.6 times was worse.
+
+**The worker was the worse choice on busy machines,** which we had not expected. Slots alternated within each of three nights:
+
+| Read p99 with no sending | Through the worker | In the node |
+|---|---|---|
+| 12.5 ms | 19.0 ms, for 15% of a core | 15.6 ms, for 8% |
+| | 26.1 ms at 2.5 GB/s | 19.0 ms at 2.15 GB/s |
+| 17.1 ms | 23.4 ms; 21.0 with one processor | 20.0 ms |
+
+A job costs the node a socket, a message and two wake-ups, and the kernel's work of sending is not at idle priority.
+A slice of 200 µs matters only where reads are that quick. So the node now uses the worker only then (`5cdaf2c`).
+
+**The baseline crept up.** In that commit's rush the nodes' own baselines went from 2.2 to 4.8 ms for waking, and from 70 to 120 ms for commits.
+A rest of 100 ms was shorter than a commit, so it still held the harm, and each rise allowed more. Rests now begin early enough to drain.
+
+| | Longest wait | Reads, whole night | Worst 5 s |
+|---|---|---|---|
+| `5cdaf2c` | 232 s | 1.56x | 1.95x |
+| Drained rests (`b873164`), while other guests grew busy | 329 s | 1.43x | 1.95x |
+| And a least share of 30 MB/s, not 50 (`b1973e5`) | 404 s | 1.08x | 1.37x |
+| The same governor on quiet hosts, with a wider window in `pull` (`0b806ea`) | 172 s | 1.14x | 1.53x |
+
+The last two differ mostly by their hosts: read p99 without exports was about 10 ms in one, and 3 in the other.
+
+### Write stalls that exports did not cause
+
+On quiet hosts write p99 was 34 ms in most windows and about 1 s in a few, with or without exports. We suspected the disks, and then TCP's timeouts.
+A probe that synced 50 times a second never waited 150 ms. Another sent UDP between all pairs of machines: six times in 100 s some pairs were held up for 0.2 to 2 s,
+with nothing lost. So the tunnels stall, and a shorter timeout could not help. Under Zipf, one stalled prepare holds the hottest account, and every commit that shares it waits.
+A link that is silent for a second is given up, which is why the stalls end there. **Not tried:** sending a late command a second time, through a third node.
