@@ -9,7 +9,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -82,6 +84,36 @@ func TestCallsGoToTheLeader(t *testing.T) {
 	_, err := c.Commit(t.Context(), client.Put("ledger", []byte(`{"memo":"x","id":250}`)), client.Delete("ledger", key(1)))
 	if err != nil || servedBy.Load() != 2 {
 		t.Errorf("the transaction went to node %d (%v), want its first key's leader, 2", servedBy.Load(), err)
+	}
+}
+
+func TestABusyLeaderIsSparedTheCoordinating(t *testing.T) {
+	t.Parallel()
+	cluster := fake.New(t, 3)
+	c := cluster.Client(t, client.Config{})
+	awaitRoutes(t, c, 3)
+	arrived, release := make(chan int), make(chan struct{})
+	cluster.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		if r.Method == http.MethodPost {
+			arrived <- node
+			<-release
+		}
+		serve(w, r)
+	})
+	var commits sync.WaitGroup
+	var nodes []int
+	for range 9 {
+		commits.Go(func() {
+			if _, err := c.Commit(t.Context(), client.Delete("ledger", key(1)), client.Delete("ledger", key(250))); err != nil {
+				t.Error(err)
+			}
+		})
+		nodes = append(nodes, <-arrived)
+	}
+	close(release)
+	commits.Wait()
+	if want := []int{0, 0, 0, 0, 0, 2, 2, 2, 0}; !slices.Equal(nodes, want) {
+		t.Errorf("the transactions went to nodes %v, want %v", nodes, want)
 	}
 }
 

@@ -91,17 +91,12 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 		return 0, err
 	}
 	commit := call{method: http.MethodPost, path: "/v1/txn", body: body, effect: idempotent, idempotencyKey: idempotencyKey}
-	if len(ops) > 0 {
-		if commit.table, err = c.routesOf(ctx, ops[0].Table); err != nil {
-			return 0, err
-		}
-		object := ops[0].Key
-		if object == nil {
-			object = ops[0].Row
-		}
-		if commit.key, err = commit.table.schema.RoutingKey(object); err != nil {
-			commit.table = nil // any node can say what is wrong with it
-		}
+	if commit.table, commit.key, err = c.coordinate(ctx, ops); err != nil {
+		return 0, err
+	}
+	if n := commit.table.leader(commit.key); n != nil {
+		n.commits.Add(1)
+		defer n.commits.Add(-1)
 	}
 	answer, err := c.do(ctx, &commit)
 	if err != nil {
@@ -112,6 +107,39 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 		return 0, &UnknownOutcomeError{idempotencyKey, fmt.Errorf("the answer has no timestamp: %.100q", answer)}
 	}
 	return ts, nil
+}
+
+// fewCommits may be under way at a node without its seeming busy.
+const fewCommits = 4
+
+// coordinate picks the key whose leader a transaction goes to. The first saves a hop, since its range takes the decision.
+// But a hot key's leader has more work than any other node, so it is spared the coordinating.
+func (c *Client) coordinate(ctx context.Context, ops []Op) (*routes, []byte, error) {
+	if len(ops) == 0 {
+		return nil, nil, nil
+	}
+	table, err := c.routesOf(ctx, ops[0].Table)
+	if err != nil {
+		return nil, nil, err
+	}
+	key, err := ops[0].routingKey(table)
+	if err != nil {
+		return nil, nil, nil //nolint:nilerr // any node can say what is wrong with it
+	}
+	if first, last := table.leader(key), ops[len(ops)-1]; first != nil && first.commits.Load() > fewCommits && last.Table == ops[0].Table {
+		other, err := last.routingKey(table)
+		if n := table.leader(other); err == nil && n != nil && n.up.Load() && 2*n.commits.Load() < first.commits.Load() {
+			key = other
+		}
+	}
+	return table, key, nil
+}
+
+func (op Op) routingKey(table *routes) ([]byte, error) {
+	if op.Key == nil {
+		return table.schema.RoutingKey(op.Row)
+	}
+	return table.schema.RoutingKey(op.Key)
 }
 
 // NewIdempotencyKey returns a key that has never been used.

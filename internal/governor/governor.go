@@ -31,6 +31,7 @@ type Governor struct {
 	queue     queue
 	samples   [signals]samples
 	stirred   atomic.Bool // there has been live traffic in this period
+	refused   atomic.Bool // and some of it was turned away
 	live      atomic.Bool
 	delicate  atomic.Bool
 	wirePrice atomic.Uint64 // the bits of a float64
@@ -109,6 +110,9 @@ func (g *Governor) Stir() {
 	}
 }
 
+// Refused says that a write was turned away because its leader cannot keep up.
+func (g *Governor) Refused() { g.refused.Store(true) }
+
 // Report returns the latest figures.
 func (g *Governor) Report() Report { return *g.report.Load() }
 
@@ -134,7 +138,10 @@ func (g *Governor) steer(ctx context.Context, clock func() time.Duration) {
 			lastLive = now
 		}
 		used, throttled := g.queue.account()
-		o := observation{serial: int64(serial), live: now.Sub(lastLive) < liveFor, used: float64(used) / float64(now.Sub(last)), throttled: throttled}
+		o := observation{
+			serial: int64(serial), live: now.Sub(lastLive) < liveFor, refusing: g.refused.Swap(false),
+			used: float64(used) / float64(now.Sub(last)), throttled: throttled,
+		}
 		for i := range taken {
 			taken[i] = g.samples[i].take(taken[i])
 			o.latency[i] = quantile(taken[i], quantiles[i])

@@ -45,6 +45,8 @@ const (
 	commitMargin = 0.5
 	leastMargin  = 180 * time.Microsecond
 	steepHarm    = 6 // margins
+	// Refusals keep latency level however great the overload, and they may be in the baseline too.
+	refusalHarm = 2 * steepHarm
 	// A slice of work takes about 200 µs, so several fit in this margin.
 	roomyMargin = 500 * time.Microsecond
 
@@ -66,7 +68,7 @@ const (
 	firstShare = 0.3
 	firstSend  = 0.05
 	// Sending costs the kernel too, and the least share would fill a gigabit link. So a share may fall
-	// further, and then applies to sending alone: to leastSend for any harm, and to leastWire if the network suffers.
+	// further, and then applies to sending alone: to leastSend for any harm, and to leastWire in distress.
 	leastSend, leastWire = 0.03, 0.001
 	// crowdedPeriods in a row near the least share mean that there is no room for another export.
 	crowdedPeriods = 100
@@ -79,6 +81,7 @@ type observation struct {
 	latency   [signals]time.Duration // zero for a signal with no samples
 	used      float64                // by background work, in cores
 	throttled bool                   // some of that work had to wait
+	refusing  bool                   // a write was turned away, because its leader could not keep up
 }
 
 // steering decides how much of the node background work may use. It has no clock:
@@ -87,7 +90,7 @@ type steering struct {
 	share     float64 // in cores
 	starting  bool    // no harm has been seen yet, so the share grows fast
 	returning bool    // to the harmless level, in large steps
-	queued    bool    // the network was, in the last period
+	troubled  bool    // there was distress in the last period
 	lastHarm  float64
 	recent    float64 // the most work of the last few periods: partners who move together come in waves
 	harmless  float64 // the most work that lately did no harm
@@ -123,7 +126,7 @@ func (s *steering) step(o observation) float64 {
 		return restShare
 	case s.share == 0 || s.idle > 3*baselinePeriods:
 		s.share, s.starting = s.first(), true
-	case o.used > leastShare/2 || o.used > 0 && !rested && s.queueing(o) > 1: // a slow link itself keeps used low
+	case o.used > leastShare/2 || o.used > 0 && !rested && s.distress(o) > 1: // a slow link itself keeps used low
 		s.adjust(o)
 	}
 	if s.pinched++; !wanting || s.starting || s.share > 1.5*leastSend || s.share < leastSend && s.share > 1.5*leastWire {
@@ -177,11 +180,11 @@ func (s *steering) first() float64 {
 // adjust moves the share after a period in which there was work.
 func (s *steering) adjust(o observation) {
 	harm := s.harm(o)
-	if s.share < leastSend { // only the network takes it so low, and only the network keeps it there
+	if s.share < leastSend { // only distress takes it so low, and only distress keeps it there
 		if o.latency[Peer] == 0 {
 			return // pings may be stuck in the queue
 		}
-		harm = s.queueing(o)
+		harm = s.distress(o)
 	}
 	least := s.floor(o)
 	s.remember(o.used/s.wirePrice(), harm)
@@ -189,10 +192,10 @@ func (s *steering) adjust(o observation) {
 	s.lastHarm = harm
 }
 
-// floor returns how low the share may go. It halves while packets to peers are queueing.
+// floor returns how low the share may go. It halves in distress.
 func (s *steering) floor(o observation) float64 {
-	least, queued := min(s.share, leastSend), s.queued
-	if s.queued = s.queueing(o) > 1; s.queued && (queued || s.share < leastSend) {
+	least, troubled := min(s.share, leastSend), s.troubled
+	if s.troubled = s.distress(o) > 1; s.troubled && (troubled || s.share < leastSend) {
 		return max(least*steepLoss, leastWire)
 	}
 	return least
@@ -245,6 +248,9 @@ func (s *steering) margin() time.Duration {
 
 // harm returns by how many margins the worst signal was above its baseline.
 func (s *steering) harm(o observation) (worst float64) {
+	if o.refusing {
+		return refusalHarm
+	}
 	for i, latency := range o.latency {
 		margin := float64(s.margin())
 		if Signal(i) == Commit {
@@ -257,9 +263,13 @@ func (s *steering) harm(o observation) (worst float64) {
 	return worst
 }
 
-// queueing is harm for the network alone: the delay to peers that a wait for the CPU at either end does not explain.
-func (s *steering) queueing(o observation) float64 {
-	if s.base[Peer] == 0 {
+// distress is the harm that a noisy machine would not show: refused writes,
+// or a delay to peers that a wait for the CPU at either end does not explain.
+func (s *steering) distress(o observation) float64 {
+	switch {
+	case o.refusing:
+		return refusalHarm
+	case s.base[Peer] == 0:
 		return 0
 	}
 	return float64(o.latency[Peer]-s.base[Peer]-2*max(o.latency[Wake]-s.base[Wake], 0)) / float64(s.margin())

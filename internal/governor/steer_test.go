@@ -15,6 +15,7 @@ type plant struct {
 	room    float64       // in cores
 	demand  float64       // likewise
 	hiccups float64       // the chance that a signal is three times as slow in a period, for no reason
+	refuses bool          // writes, whatever the work
 	allowed float64
 	serial  int64
 }
@@ -35,7 +36,7 @@ func eachPlant(t *testing.T, room float64, test func(p *plant)) {
 func (p *plant) run(d time.Duration) (used []float64) {
 	for range d / period {
 		p.serial++
-		o := observation{serial: p.serial, live: true, used: min(p.demand, p.allowed), throttled: p.demand > p.allowed}
+		o := observation{serial: p.serial, live: true, used: min(p.demand, p.allowed), throttled: p.demand > p.allowed, refusing: p.refuses}
 		slowdown := 1 + 4*max(0, o.used/p.room-1)
 		for i, part := range [signals]float64{Wake: 0.2, Read: 0.5, Peer: 0.3, Commit: 5} {
 			o.latency[i] = time.Duration(float64(p.base) * part * slowdown * (0.9 + 0.2*p.random.Float64()))
@@ -132,6 +133,22 @@ func TestWorkGoesOnWhenThereIsNoRoom(t *testing.T) {
 		if share := p.step(observation{}); share != unlimited || p.crowded() {
 			t.Errorf("with no live traffic the share is %.2f, and crowded is %t", share, p.crowded())
 		}
+	})
+}
+
+func TestSendingAllButStopsWhileWritesAreRefused(t *testing.T) {
+	eachPlant(t, 1, func(p *plant) {
+		p.run(10 * time.Second)
+		p.refuses = true
+		if p.run(2 * time.Second); p.share != leastWire {
+			t.Errorf("sending still has %.3f cores", p.share)
+		}
+		if p.run(2 * crowdedPeriods * period); !p.crowded() {
+			t.Error("there is said to be room for another export")
+		}
+		p.refuses = false
+		p.run(25 * time.Second)
+		p.keepsTo(t, 10*time.Second)
 	})
 }
 

@@ -69,6 +69,7 @@ func (n *Node) checkBacklogs(req txn.Request) error {
 	swamped := n.member.Load().router.Swamped()
 	for i := 0; len(swamped) > 0 && i < len(req.Ops); i++ {
 		if r, _ := n.ranges.Find(req.Ops[i].Key); slices.Contains(swamped, r.Leader) {
+			n.governor.Refused()
 			return base.Errorf(base.Busy, "node %d has more writes than it can keep up with", r.Leader)
 		}
 	}
