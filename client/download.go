@@ -31,8 +31,8 @@ type DownloadOptions struct {
 	From Position
 	// OnPiece is called after each write, with the position reached. An error stops the download.
 	OnPiece func(Position) error
-	// Parallel is how many pieces are fetched at once. By default that is 4, and grows to 4 for each
-	// node, 64 or 192 MiB while the cluster's rendering is what the download waits for.
+	// Parallel is how many pieces are fetched at once. By default that is 4, and grows to 8 for each
+	// node, 256 or 512 MiB while the cluster is what the download waits for.
 	// Memory use is up to twice that many pieces, of a few megabytes each.
 	Parallel int
 	// BytesPerSecond, if positive, limits what is read from the network.

@@ -7,10 +7,12 @@ import (
 )
 
 const (
-	// A window that adapts holds from piecesPerNode pieces up to so many for each node, within the two limits.
-	piecesPerNode   = 4
-	maxWindowPieces = 64
-	maxWindowBytes  = 192 << 20
+	// A window that adapts holds from leastWindow pieces up to so many for each node, within the two limits.
+	// Homes are drawn at random, so with only a few pieces for each, the unluckiest node keeps all the rest waiting.
+	leastWindow     = 4
+	piecesPerNode   = 8
+	maxWindowPieces = 256
+	maxWindowBytes  = 512 << 20
 
 	// It grows while pieces take under quickPiece, and shrinks while they take over slowPiece. So it holds
 	// a few seconds' worth, whether the link or the cluster sets the pace. A client cannot tell which does.
@@ -34,7 +36,7 @@ type window struct {
 }
 
 func newWindow(opts DownloadOptions) *window {
-	w := &window{fixed: opts.Parallel > 0, least: piecesPerNode, changed: make(chan struct{}, 1), holders: map[string]bool{}}
+	w := &window{fixed: opts.Parallel > 0, least: leastWindow, changed: make(chan struct{}, 1), holders: map[string]bool{}}
 	switch {
 	case w.fixed:
 		w.least = opts.Parallel

@@ -17,13 +17,13 @@ func TestWindowAdapts(t *testing.T) {
 		slowWriter       bool
 		want             int
 	}{
-		"one node":     {nodes: 1, pieceBytes: 1 << 20, then: rendering, want: 4},
-		"five nodes":   {nodes: 5, pieceBytes: 1 << 20, then: rendering, want: 20},
-		"many nodes":   {nodes: 100, pieceBytes: 1 << 20, then: rendering, want: 64},
-		"large pieces": {nodes: 16, pieceBytes: 64 << 20, then: rendering, want: 3},
+		"one node":     {nodes: 1, pieceBytes: 1 << 20, then: rendering, want: 8},
+		"five nodes":   {nodes: 5, pieceBytes: 1 << 20, then: rendering, want: 40},
+		"many nodes":   {nodes: 100, pieceBytes: 1 << 20, then: rendering, want: 256},
+		"large pieces": {nodes: 16, pieceBytes: 64 << 20, then: rendering, want: 8},
 		"full link":    {nodes: 16, pieceBytes: 1 << 20, then: 5000 * ms, want: 4},
 		"limited rate": {nodes: 16, pieceBytes: 1 << 20, rate: 1e6, then: 5000 * ms, want: 1},
-		"paced nodes":  {nodes: 16, pieceBytes: 1 << 20, then: 1500 * ms, want: 64},
+		"paced nodes":  {nodes: 16, pieceBytes: 1 << 20, then: 1500 * ms, want: 128},
 		"slow writer":  {nodes: 16, pieceBytes: 1 << 20, then: rendering, slowWriter: true, want: 4},
 		"fixed":        {parallel: 7, nodes: 16, pieceBytes: 64 << 20, then: rendering, want: 7},
 	} {
@@ -34,7 +34,7 @@ func TestWindowAdapts(t *testing.T) {
 				entered++
 			}
 		}
-		const written = 200
+		const written = 600
 		for i := range written {
 			took := rendering
 			if fill(); i > written/2 {
