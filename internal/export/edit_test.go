@@ -22,6 +22,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/patch"
+	"github.com/quarrytide/tidemark/internal/schema"
 )
 
 // churn makes a few writes of every kind.
@@ -250,6 +251,40 @@ func TestWritesUpToAnInstantAreUnknownUntilItIsReady(t *testing.T) {
 	}
 	l.pin(func() { check(false) })
 	check(true)
+}
+
+func TestLookUpIsNotMisledByWritesWhileItReads(t *testing.T) {
+	t.Parallel()
+	l := newLiveTable(t, narrowRows(100))
+	first := l.pin(nil)
+	for id := range int64(4) {
+		l.put(l.ledger.Row(id, 1))
+	}
+	l.delete(4)
+	at := l.pin(nil)
+	l.put(l.ledger.Row(0, 2))
+	l.buffer.Commit()
+	instant, _ := l.rng.At(at.ts)
+	view := l.db.View()
+	defer view.Close()
+	l.put(l.ledger.Row(1, 2))
+	l.delete(2)
+	l.put(l.ledger.Row(4, 2))
+	l.buffer.Commit()
+
+	rows, got := instant.Read(view, instant.Span), []string{}
+	keys, _ := rows.Written(first.ts)
+	must.Do(rows.LookUp(keys, first.ts, func(_ base.Key, row schema.Row) error {
+		if got = append(got, ""); row != nil {
+			got[len(got)-1] = string(l.schema.AppendLine(nil, base.NDJSON, row))
+		}
+		return nil
+	}))
+	want := make([]string, 5)
+	for id := range int64(4) {
+		want[id] = string(l.appendLine(nil, base.NDJSON, at.rows[id]))
+	}
+	must.Equal(t, "the rows", got, want)
 }
 
 func TestStackThatIsLostOnTheWayIsBrokenOff(t *testing.T) {

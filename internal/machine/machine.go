@@ -21,6 +21,12 @@ type Scanner interface {
 	Scan(start, end string, yield func(key, value []byte) bool)
 }
 
+// Peeker is a fixed [Scanner] that has a quicker way to a record that was written lately.
+type Peeker interface {
+	// Peek yields a record, if there is one, as a scan would or as it has been at any time since.
+	Peek(key string, yield func(value []byte))
+}
+
 // Store is a machine's storage. Writes are visible to it at once, and reach the disk
 // together with the machine's state, or not at all. A store that cannot be read stops
 // the node, so there are no errors. Values are never empty, and never changed once set or got.

@@ -118,25 +118,37 @@ func (r *Reading) LookUp(keys []base.Key, other base.Timestamp, yield func(base.
 	}
 	recent := Reading{in: r.in, view: r.view, span: r.span, old: r.history(other)}
 	for _, key := range keys {
-		if i := recent.oldBefore(key); i < len(recent.old) && string(recent.old[i].key) == string(key) {
-			if err := yield(key, recent.old[i].Row); err != nil {
-				return err
-			}
-			continue
-		}
-		found := false
-		err := recent.Scan(base.Span{Start: key, End: key + "\x00"}, func(_ base.Timestamp, row schema.Row) error {
-			found = true
-			return yield(key, row)
-		})
-		if err == nil && !found {
-			err = yield(key, nil)
-		}
-		if err != nil {
+		if err := recent.lookUp(key, yield); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *Reading) lookUp(key base.Key, yield func(base.Key, schema.Row) error) (err error) {
+	if i := r.oldBefore(key); i < len(r.old) && string(r.old[i].key) == string(key) {
+		return yield(key, r.old[i].Row)
+	}
+	found := false
+	take := func(_ base.Timestamp, row schema.Row) error {
+		found = true
+		return yield(key, row)
+	}
+	// A version from before the instant that is current now was current then. Any other says nothing.
+	if peeker, ok := r.view.(machine.Peeker); ok {
+		peeker.Peek(machine.RowSpace+string(key), func(value []byte) {
+			if v := decodeVersion(value); v.TS <= r.in.ts {
+				err = take(v.TS, v.Row)
+			}
+		})
+	}
+	if !found {
+		err = r.Scan(base.Span{Start: key, End: key + "\x00"}, take)
+	}
+	if err == nil && !found {
+		return yield(key, nil)
+	}
+	return err
 }
 
 // Written returns, in order, the keys of the span that were written between this instant and another, if they are known.

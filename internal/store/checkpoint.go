@@ -94,9 +94,15 @@ func (c *Checkpoint) Read(read func(*View) error) (err error) {
 	if err != nil {
 		return err
 	}
-	view := &View{&c.store, iter}
+	view := &View{&c.store, iter, c.get}
 	defer view.Close()
 	return read(view)
+}
+
+func (c *Checkpoint) get(key []byte) ([]byte, io.Closer, error) {
+	c.opening.Lock()
+	defer c.opening.Unlock()
+	return c.overlay.Get(key)
 }
 
 // Close closes the checkpoint, and leaves its folder.

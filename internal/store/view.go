@@ -1,6 +1,9 @@
 package store
 
 import (
+	"errors"
+	"io"
+
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -8,13 +11,14 @@ import (
 type View struct {
 	store *Store
 	iter  *pebble.Iterator
+	get   func(key []byte) ([]byte, io.Closer, error)
 }
 
 // View opens a view. It keeps files from being deleted, so close it soon.
 func (s *Store) View() *View {
 	iter, err := s.db.NewIter(nil)
 	s.check(err)
-	return &View{s, iter}
+	return &View{s, iter, s.db.Get}
 }
 
 // Scan implements [machine.Scanner].
@@ -28,6 +32,17 @@ func (v *View) Scan(start, end string, yield func(key, value []byte) bool) {
 		}
 	}
 	v.store.check(v.iter.Error())
+}
+
+// Peek implements [machine.Peeker]. A scan would read a block at every level, but this stops at the first that has the key.
+func (v *View) Peek(key string, yield func(value []byte)) {
+	value, closer, err := v.get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return
+	}
+	v.store.check(err)
+	defer closer.Close()
+	yield(value)
 }
 
 // Close releases the view.
