@@ -46,7 +46,8 @@ const (
 	leastMargin  = 180 * time.Microsecond
 	steepHarm    = 6 // margins
 	// Refusals keep latency level however great the overload, and they may be in the baseline too.
-	refusalHarm = 2 * steepHarm
+	// A link that has stalled causes a few, so they count only once they have lasted.
+	refusalHarm, refusalPeriods = 2 * steepHarm, 5
 	// A slice of work takes about 200 µs, so several fit in this margin.
 	roomyMargin = 500 * time.Microsecond
 
@@ -101,6 +102,7 @@ type steering struct {
 	draining  bool // in the early part of a rest
 	idle      int  // periods since there was any work
 	pinched   int  // periods in a row near the least share
+	refusals  int  // periods in a row in which writes were refused
 }
 
 // unlimited is the share when there is nothing to protect.
@@ -114,6 +116,9 @@ func (s *steering) step(o observation) float64 {
 	if !o.live {
 		*s = steering{}
 		return unlimited
+	}
+	if s.refusals++; !o.refusing {
+		s.refusals = 0
 	}
 	// A lull on this node alone is not quiet: its peers may be busy, and the baseline would creep up.
 	if o.used <= leastShare/2 && (s.resting && !s.draining || s.idle > restEvery || len(s.quiet[Wake]) == 0) {
@@ -248,7 +253,7 @@ func (s *steering) margin() time.Duration {
 
 // harm returns by how many margins the worst signal was above its baseline.
 func (s *steering) harm(o observation) (worst float64) {
-	if o.refusing {
+	if s.refusals >= refusalPeriods {
 		return refusalHarm
 	}
 	for i, latency := range o.latency {
@@ -267,7 +272,7 @@ func (s *steering) harm(o observation) (worst float64) {
 // or a delay to peers that a wait for the CPU at either end does not explain.
 func (s *steering) distress(o observation) float64 {
 	switch {
-	case o.refusing:
+	case s.refusals >= refusalPeriods:
 		return refusalHarm
 	case s.base[Peer] == 0:
 		return 0

@@ -140,6 +140,9 @@ func TestSendingAllButStopsWhileWritesAreRefused(t *testing.T) {
 	eachPlant(t, 1, func(p *plant) {
 		p.run(10 * time.Second)
 		p.refuses = true
+		if p.run((refusalPeriods - 1) * period); p.share < p.room/2 {
+			t.Errorf("a moment's refusals left %.3f cores", p.share)
+		}
 		if p.run(2 * time.Second); p.share != leastWire {
 			t.Errorf("sending still has %.3f cores", p.share)
 		}
