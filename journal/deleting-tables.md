@@ -53,6 +53,9 @@ The simulation deletes no table. It gives the copies of a request different home
 | A failure is recorded only at the home | 25 |
 | A restart forgets the holder | 6 |
 
+Our first version passed 1,000 seeds and failed seed 2,976. One copy recorded a failure at the home and got no further. The next was
+answered from that record alone, and a third, with another home, committed. Now every failure goes to all the tables, wherever it was found.
+
 Reading this path showed two more faults. A closed range's `table_not_found` was recorded as the outcome, so a repeat would have got it
 after the table was back. And a repeat had the first copy's decision forgotten once its own participants knew, which after a replacement
 need not be the first copy's. Now only the attempt that made a decision, or its range, has it forgotten.

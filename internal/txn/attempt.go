@@ -122,6 +122,9 @@ func (a *attempt) decide(ctx context.Context, ts base.Timestamp) (base.Timestamp
 		return a.retry(reply.Err)
 	case reply.Status == ranges.Aborted:
 		return a.retry(errGivenUp)
+	case reply.Status == ranges.Failed: // the copy that recorded it may have got no further
+		a.failure = reply.Failure
+		return a.fail(ctx)
 	}
 	return a.earlierOutcome(ctx, reply.Result)
 }

@@ -101,7 +101,9 @@ func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
 		return t.retry(reply.Err)
 	case reply.Status == ranges.OK:
 		return ts, nil
-	case reply.Status == ranges.Failed, reply.Status == ranges.Repeated:
+	case reply.Status == ranges.Failed:
+		return 0, reply.Failure
+	case reply.Status == ranges.Repeated:
 		return t.earlierOutcome(ctx, reply.Result)
 	}
 	return t.retry(errContended)

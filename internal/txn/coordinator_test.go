@@ -407,3 +407,31 @@ func TestARepeatLeavesAnotherCopysDecisionAlone(t *testing.T) {
 	must.Equal(t, "the decision is kept", c.ranges[0].Report().InFlight, true)
 	c.wantNothingInFlight()
 }
+
+func TestAFailureThatOnlyItsHomeHasIsRecordedEverywhereBeforeItIsAnswered(t *testing.T) {
+	c := newCluster(t)
+	emptyTable := func(id base.TableID) *ranges.Range {
+		state := ranges.EmptyState(base.Descriptor{Span: base.TableSpan(id)}, table.Definition(), 1<<20)
+		return must.Get(ranges.Open(state, machinetest.NewStore(t).NewBuffer()))
+	}
+	c.ranges = [2]*ranges.Range{emptyTable(1), emptyTable(2)}
+	ops := []Op{add(home, 1), put(away, 1)}
+	ops[1].Key = base.RowKey(2, []byte(key(away).PrimaryKey()))
+
+	c.network = func(command ranges.Command) Reply {
+		if command.Decide != nil && command.Key == ops[1].Key {
+			return Reply{Err: ErrNotApplied}
+		}
+		return c.apply(command)
+	}
+	_, err := c.commit("r", ops...)
+	must.Equal(t, "the answer while a table cannot record it", base.CodeOf(err), base.Unavailable)
+
+	c.network = nil
+	for _, when := range []string{"once the condition holds", "once the home has been replaced"} {
+		must.Get(c.commit("", put(home, 0)))
+		_, err = c.commit("r", ops...)
+		must.Equal(t, "the answer "+when, base.CodeOf(err), base.ConditionFailed)
+		c.ranges[0] = emptyTable(1)
+	}
+}

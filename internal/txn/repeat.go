@@ -62,12 +62,9 @@ func (a *attempt) fail(ctx context.Context) (base.Timestamp, error) {
 	return 0, a.failure
 }
 
-// earlierOutcome answers with what is on record. A commit may not have been applied
+// earlierOutcome answers with a commit that is on record. It may not have been applied
 // everywhere yet, and must be before the client is told.
 func (t *transaction) earlierOutcome(ctx context.Context, record ranges.Result) (base.Timestamp, error) {
-	if record.Status == ranges.Failed {
-		return 0, record.Failure
-	}
 	if record.Txn == (ranges.TxnID{}) {
 		return record.TS, nil
 	}
