@@ -416,7 +416,7 @@ func TestAFailureThatOnlyItsHomeHasIsRecordedEverywhereBeforeItIsAnswered(t *tes
 	}
 	c.ranges = [2]*ranges.Range{emptyTable(1), emptyTable(2)}
 	ops := []Op{add(home, 1), put(away, 1)}
-	ops[1].Key = base.RowKey(2, []byte(key(away).PrimaryKey()))
+	ops[1].Key = base.RowKey(2, key(away).PrimaryKey())
 
 	c.network = func(command ranges.Command) Reply {
 		if command.Decide != nil && command.Key == ops[1].Key {
