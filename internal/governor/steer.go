@@ -15,13 +15,14 @@ const (
 	Read                 // a point read, inside its handler
 	Peer                 // a round trip to another node
 	Commit               // a transaction, inside its handler
+	Sync                 // an append to this node's log
 	signals
 )
 
 // quantiles says which latency stands for a period. Each is as far into the tail as the
 // signal's samples in one period can show. That of peers is low, so that it rises
 // when this node's link is the cause, and not when one other node is slow.
-var quantiles = [signals]float64{Wake: 0.98, Read: 0.95, Peer: 0.7, Commit: 0.8}
+var quantiles = [signals]float64{Wake: 0.98, Read: 0.95, Peer: 0.7, Commit: 0.8, Sync: 0.8}
 
 const (
 	period = 100 * time.Millisecond
@@ -41,10 +42,12 @@ const (
 	mostDrainPeriods = 3
 
 	// How far above the baseline a period may be.
-	readMargin   = 0.2
-	commitMargin = 0.5
-	leastMargin  = 180 * time.Microsecond
-	steepHarm    = 6 // margins
+	readMargin = 0.2
+	// A commit is as slow as the slowest node that it waits for, and every node would back off for that one.
+	// So it gets a wide margin, and each node watches its own disk. A commit waits for about four syncs.
+	commitMargin, syncMargin = 1, 0.125 // of a commit
+	leastMargin              = 180 * time.Microsecond
+	steepHarm                = 6 // margins
 	// Refusals keep latency level however great the overload, and they may be in the baseline too.
 	// A link that has stalled causes a few, so they count only once they have lasted.
 	refusalHarm, refusalPeriods = 2 * steepHarm, 5
@@ -258,8 +261,12 @@ func (s *steering) harm(o observation) (worst float64) {
 	}
 	for i, latency := range o.latency {
 		margin := float64(s.margin())
-		if Signal(i) == Commit {
+		switch Signal(i) {
+		case Commit:
 			margin = max(margin, commitMargin*float64(s.base[Commit]))
+		case Sync:
+			margin = max(margin, syncMargin*float64(s.base[Commit]))
+		default:
 		}
 		if s.base[i] > 0 {
 			worst = max(worst, float64(latency-s.base[i])/margin)

@@ -38,7 +38,7 @@ func (p *plant) run(d time.Duration) (used []float64) {
 		p.serial++
 		o := observation{serial: p.serial, live: true, used: min(p.demand, p.allowed), throttled: p.demand > p.allowed, refusing: p.refuses}
 		slowdown := 1 + 4*max(0, o.used/p.room-1)
-		for i, part := range [signals]float64{Wake: 0.2, Read: 0.5, Peer: 0.3, Commit: 5} {
+		for i, part := range [signals]float64{Wake: 0.2, Read: 0.5, Peer: 0.3, Commit: 5, Sync: 0.5} {
 			o.latency[i] = time.Duration(float64(p.base) * part * slowdown * (0.9 + 0.2*p.random.Float64()))
 			if p.hiccups > 0 && p.random.Float64() < p.hiccups {
 				o.latency[i] *= 3
@@ -132,6 +132,17 @@ func TestWorkGoesOnWhenThereIsNoRoom(t *testing.T) {
 		}
 		if share := p.step(observation{}); share != unlimited || p.crowded() {
 			t.Errorf("with no live traffic the share is %.2f, and crowded is %t", share, p.crowded())
+		}
+	})
+}
+
+func TestANodeAnswersForItsOwnDiskAndNotForOthers(t *testing.T) {
+	eachPlant(t, 1, func(p *plant) {
+		elsewhere, here := observation{latency: p.steering.base}, observation{latency: p.steering.base}
+		elsewhere.latency[Commit] += p.steering.base[Commit] * 3 / 4
+		here.latency[Sync] += p.steering.base[Commit] / 4
+		if p.harm(elsewhere) > 1 || p.harm(here) <= 1 {
+			t.Errorf("slower commits are %.1f margins of harm, and slower syncs %.1f", p.harm(elsewhere), p.harm(here))
 		}
 	})
 }

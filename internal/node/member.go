@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/control"
+	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/ranges"
@@ -41,6 +43,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger,
 		LogBytes: int64(min(disk.TotalBytes/32, 512<<20)),
 		Open:     openMachine, Changed: m.keeper.nudge, Fail: n.fail,
+		Synced: func(d time.Duration) { n.governor.Observe(governor.Sync, d) },
 	})
 	if err != nil {
 		n.fail(err)

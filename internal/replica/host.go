@@ -64,6 +64,8 @@ type Config struct {
 	Open func(id base.RangeID, state []byte, store machine.Store) (machine.Machine, error)
 	// Changed is told when a leader here may have something new to report. It must not block.
 	Changed func()
+	// Synced, if set, is told how long each write to the log took.
+	Synced func(time.Duration)
 	// Fail is called when the node must not go on. It must not return.
 	Fail func(error)
 }

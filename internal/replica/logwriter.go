@@ -115,7 +115,11 @@ func (w *logWriter) runSome(jobs []logJob) int {
 	if len(w.writes) == 0 || w.append(w.writes) {
 		w.respond(jobs[:n])
 	}
-	if took := w.host.now() - began; took > slowTime {
+	took := w.host.now() - began
+	if len(w.writes) > 0 && w.host.Synced != nil {
+		w.host.Synced(took)
+	}
+	if took > slowTime {
 		w.slowInRow.Add(1)
 	} else if len(w.writes) > 0 {
 		w.slowInRow.Store(0)
