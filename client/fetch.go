@@ -32,6 +32,7 @@ const (
 )
 
 var (
+	errMoved     = errors.New("another node has time for the piece")
 	errSlow      = errors.New("much slower than other nodes")
 	errTooLong   = errors.New("more bytes than were asked for")
 	acceptZstd   = []string{"zstd"}
@@ -52,6 +53,7 @@ type fetch struct {
 	*download
 	Piece
 	second   string // another node to ask: the home of the next piece
+	errand   *errand
 	checksum uint64
 	done     chan error
 	took     time.Duration // the last request for it
@@ -82,9 +84,9 @@ func (f *fetch) assign(pieces []Piece, offset int64) (err error) {
 // run fills f.data with the verified piece.
 func (f *fetch) run(ctx context.Context) error {
 	f.data = pieceBuffers.get(int(f.Bytes) + bufferSlack)
-	holder, arrived := f.pace.choose(f.client.nodes.learn(f.Node), f.client.nodes.learn(f.second))
-	defer arrived()
-	f.client.nodes.awaitFirstProbe(holder, stallCheck)
+	f.errand = f.pace.choose(f.client.nodes.learn(f.Node), f.client.nodes.learn(f.second))
+	defer f.errand.end()
+	f.client.nodes.awaitFirstProbe(f.errand.node(), stallCheck)
 
 	retry := f.client.newRetrier()
 	retry.failed = f.pace.slowNodes()
@@ -92,7 +94,7 @@ func (f *fetch) run(ctx context.Context) error {
 		if f.shape.Patched() && !f.takesPatches() {
 			f.restart()
 		}
-		n, had := retry.pick(holder), len(*f.data)
+		n, had := retry.pick(f.errand.node()), len(*f.data)
 		fail := f.attempt(ctx, n, &retry)
 		// A dropped link says nothing against the node, and any other would have to get the piece from that one.
 		dropped := fail != nil && fail.code == "" && fail.uncertain && !errors.Is(fail.err, errSlow) && !errors.Is(fail.err, errSilent) && ctx.Err() == nil
@@ -107,6 +109,8 @@ func (f *fetch) run(ctx context.Context) error {
 			}
 			f.restart()
 			f.unpatched, fail = true, &failure{err: err, transient: true}
+		case errors.Is(fail.err, errMoved):
+			continue
 		case got > int64(had):
 			if retry, excused = f.client.newRetrier(), false; dropped {
 				continue
@@ -287,7 +291,11 @@ func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *no
 			}
 			probed = time.Now()
 		}
-		if f.limiter == nil && time.Since(start) > slow && f.client.nodes.hasOther(append(f.pace.slowNodes(), n)) {
+		switch waited := time.Since(start); {
+		case f.limiter != nil:
+		case f.errand.move(waited):
+			cancel(errMoved)
+		case waited > slow && f.client.nodes.hasOther(append(f.pace.slowNodes(), n)):
 			cancel(errSlow)
 		}
 	}

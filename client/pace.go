@@ -33,27 +33,63 @@ func newPace() *pace {
 	return &pace{usual: time.Second, slow: map[*node]time.Time{}, last: map[*node]time.Duration{}, asked: map[*node]int{}, spared: map[*node]int{}}
 }
 
-// choose picks the node to ask for a piece, and counts the piece there until arrived is called.
+// errand counts a piece at the node that is asked for it. Its fields are guarded by the pace's mu.
+type errand struct {
+	pace   *pace
+	at     *node
+	second *node // nil once the piece has arrived
+}
+
+// choose picks the node to ask for a piece.
 //
 // Pieces are written in order, so with no choice the node with the least room would set every partner's pace.
 // All partners have the same second choice for a piece, so its home sends that node only one copy.
-func (p *pace) choose(home, second *node) (n *node, arrived func()) {
+func (p *pace) choose(home, second *node) *errand {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	e := &errand{pace: p, at: home, second: second}
 	// A lagging node still gets a few pieces, one at a time, which show when it has caught up.
-	lags := p.last[second] > 0 && p.last[home] > max(lagFactor*p.last[second], lagFloor)
-	if lags && (p.asked[home] > 0 || p.spared[home] < sparedPieces) {
-		n = second
+	if p.outpaces(second, p.last[home]) && (p.asked[home] > 0 || p.spared[home] < sparedPieces) {
+		e.at = second
 		p.spared[home]++
 	} else {
-		n, p.spared[home] = home, 0
+		p.spared[home] = 0
 	}
-	p.asked[n]++
-	return n, func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.asked[n]--
+	p.asked[e.at]++
+	return e
+}
+
+func (p *pace) outpaces(n *node, took time.Duration) bool {
+	return p.last[n] > 0 && took > max(lagFactor*p.last[n], lagFloor)
+}
+
+func (e *errand) node() *node {
+	e.pace.mu.Lock()
+	defer e.pace.mu.Unlock()
+	return e.at
+}
+
+// move hands the piece to its second choice, if that has nothing to do and would have delivered it by now.
+// Partners move through a file together, so a queue can build up at a node after they have all chosen it.
+func (e *errand) move(waited time.Duration) bool {
+	p := e.pace
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if e.second == nil || p.asked[e.second] > 0 || !e.second.up.Load() || !p.outpaces(e.second, waited) {
+		return false
 	}
+	p.last[e.at] = waited
+	p.asked[e.at]--
+	e.at = e.second
+	p.asked[e.at]++
+	return true
+}
+
+func (e *errand) end() {
+	e.pace.mu.Lock()
+	defer e.pace.mu.Unlock()
+	e.pace.asked[e.at]--
+	e.second = nil
 }
 
 func (p *pace) record(n *node, took time.Duration) {

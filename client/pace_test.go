@@ -3,6 +3,8 @@ package client
 import (
 	"testing"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 func TestPiecesMoveOffANodeWithAQueue(t *testing.T) {
@@ -10,9 +12,9 @@ func TestPiecesMoveOffANodeWithAQueue(t *testing.T) {
 	busy, free := &node{}, &node{}
 	diverted := func() (count int) {
 		for range 10 {
-			if n, arrived := p.choose(busy, free); n == free {
+			if e := p.choose(busy, free); e.node() == free {
 				count++
-				arrived()
+				e.end()
 			}
 		}
 		return count
@@ -41,11 +43,25 @@ func TestALaggingNodeIsSparedThoughNothingIsAskedOfIt(t *testing.T) {
 	p.record(free, time.Second)
 	asked := map[*node]int{}
 	for range 9 {
-		n, arrived := p.choose(slow, free)
-		asked[n]++
-		arrived()
+		e := p.choose(slow, free)
+		asked[e.node()]++
+		e.end()
 	}
 	if asked[slow] != 3 {
 		t.Errorf("the slow node was asked for %d of 9 pieces, want 3", asked[slow])
 	}
+}
+
+func TestAWaitingPieceMovesToAnIdleSecondChoice(t *testing.T) {
+	p, home, second := newPace(), &node{}, &node{}
+	second.up.Store(true)
+	p.record(second, 400*time.Millisecond)
+	first, next := p.choose(home, second), p.choose(home, second)
+	must.Equal(t, "a move before the second choice could have done better", first.move(700*time.Millisecond), false)
+	must.Equal(t, "a move after that", first.move(time.Second), true)
+	must.Equal(t, "the node to ask", first.node(), second)
+	must.Equal(t, "a move to a node that is at work", next.move(time.Second), false)
+	first.end()
+	must.Equal(t, "a move of a piece that has arrived", first.move(time.Second), false)
+	must.Equal(t, "a move once the node is idle again", next.move(time.Second), true)
 }
