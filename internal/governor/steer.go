@@ -239,14 +239,21 @@ func (s *steering) next(harm float64, throttled bool) float64 {
 
 // gain returns the step up that balances the steps down, at the rate of harm that is wanted.
 func (s *steering) gain() float64 {
-	var noise float64
-	for _, alarm := range s.alarms {
-		if alarm {
-			noise += 1 / float64(max(len(s.alarms), baselinePeriods/4))
-		}
-	}
+	// Quiet periods are few while there is work, so a long record alone would miss that the node has turned noisy.
+	noise := max(s.alarmRate(alarmPeriods), s.alarmRate(baselinePeriods))
 	over := max(harmed, min(noise, mostAlarms)+addedAlarms)
 	return math.Pow(loss, -over/(1-over))
+}
+
+// alarmRate returns how many of the last quiet periods looked like harm.
+func (s *steering) alarmRate(periods int) (rate float64) {
+	alarms := s.alarms[max(0, len(s.alarms)-periods):]
+	for _, alarm := range alarms {
+		if alarm {
+			rate += 1 / float64(max(len(alarms), baselinePeriods/4))
+		}
+	}
+	return rate
 }
 
 // margin returns how much longer than its baseline a read may take.

@@ -102,7 +102,7 @@ func TestItComesBackSoonAfterHarmThatItDidNotCause(t *testing.T) {
 func TestNoiseDoesNotStarveTheWork(t *testing.T) {
 	eachPlant(t, 1, func(p *plant) {
 		p.demand, p.hiccups = 0, 0.07
-		p.run(alarmPeriods * period)
+		p.run(10 * time.Second)
 		p.demand = 64
 		p.run(10 * time.Second)
 		if used := mean(p.run(time.Minute)); used < 0.55*p.room || used > 1.1*p.room {
