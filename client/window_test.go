@@ -24,6 +24,7 @@ func TestWindowAdapts(t *testing.T) {
 		"full link":    {nodes: 16, pieceBytes: 1 << 20, then: 5000 * ms, want: 4},
 		"limited rate": {nodes: 16, pieceBytes: 1 << 20, rate: 1e6, then: 5000 * ms, want: 1},
 		"paced nodes":  {nodes: 16, pieceBytes: 1 << 20, then: 1500 * ms, want: 128},
+		"held steady":  {nodes: 16, pieceBytes: 1 << 20, then: 3000 * ms, want: 128},
 		"slow writer":  {nodes: 16, pieceBytes: 1 << 20, then: rendering, slowWriter: true, want: 4},
 		"fixed":        {parallel: 7, nodes: 16, pieceBytes: 64 << 20, then: rendering, want: 7},
 	} {

@@ -51,7 +51,7 @@ func (m *monitor) run(ctx context.Context) {
 			if n.CPUSeconds == 0 { // it has not reported
 				continue
 			}
-			if n.CPUSeconds < before { // it has restarted
+			if n.CPUSeconds < before/2 { // it has restarted; a small fall is only an older report
 				before = 0
 			}
 			if known {
