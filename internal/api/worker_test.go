@@ -45,6 +45,18 @@ func fetchParts(n *node, url string, file []byte, seed uint64) {
 	}
 }
 
+func TestANarrowLinkGetsTheSameBytesInSmallWrites(t *testing.T) {
+	t.Parallel()
+	n := startWithWorker(t, 4)
+	n.cluster.Worker.NarrowLink.Store(true)
+	e, file := n.export("csv"), n.data.File(base.CSV)
+	n.do("GET", e.URL, "").want(200).wantBody(file)
+	if sends := int(n.cluster.Worker.Sends.Load()); sends < len(file)/(8<<10) {
+		t.Errorf("%d bytes went in %d writes", len(file), sends)
+	}
+	fetchParts(n, e.URL, file, 1)
+}
+
 func TestTheWorkerSendsTheSameBytes(t *testing.T) {
 	t.Parallel()
 	for _, share := range []float64{0.01, 4} { // a job for each slice, and for each piece

@@ -45,7 +45,8 @@ func (s *Service) workerSpell() context.Context {
 	return s.worker.Spell()
 }
 
-func (s *Service) delegates() bool { return s.workerSpell().Err() == nil }
+// delegates reports whether the worker should do the sending. Its writes are too large for a narrow link.
+func (s *Service) delegates() bool { return s.workerSpell().Err() == nil && !s.pacer.governor.Narrow() }
 
 // renderInWorker is [Service.render], for as long as a spell lasts. After an error b is as it was.
 func (s *Service) renderInWorker(ctx, spell context.Context, table *schema.Table, req request, b *buffer) (res result, err error) {

@@ -151,13 +151,10 @@ func (d *download) advance(ctx context.Context) error {
 	if err == nil && d.reader.unpacked > 0 {
 		err = s.pace(ctx, unpacking, d.reader.unpacked)
 	}
-	if err == nil {
-		err = s.pace(ctx, toClient, len(slice))
-	}
 	if err != nil {
 		return err
 	}
-	return d.write(ctx, d.client, slice)
+	return s.send(ctx, toClient, slice, func(p []byte) error { return d.write(ctx, d.client, p) })
 }
 
 // write writes to the client or its socket.

@@ -18,12 +18,14 @@ type Governor interface {
 	Share() float64
 	// Delicate reports whether live requests would notice even a small slice of work in this process.
 	Delicate() bool
+	// Narrow reports whether they would notice one large write ahead of them on the network.
+	Narrow() bool
 }
 
 // paceFunc is told of each slice of work, and returns when there is room for the next.
 type paceFunc func(ctx context.Context, w work, bytes int) error
 
-// sliceBytes is the most that is rendered or sent to a peer between two calls of
+// sliceBytes is the most that is rendered between two calls of
 // [Service.pace]. It is also the most that a frame holds.
 const sliceBytes = 64 << 10
 
@@ -70,6 +72,32 @@ func (f *File) withParty(ctx context.Context) context.Context {
 		}
 	}
 	return context.WithValue(ctx, partyKey{}, party)
+}
+
+// narrowBytes take a third of a millisecond at 200 Mbit/s.
+const narrowBytes = 8 << 10
+
+// writeBytes returns the most to put on the network at once.
+func (s *Service) writeBytes() int {
+	if s.pacer.governor != nil && s.pacer.governor.Narrow() {
+		return narrowBytes
+	}
+	return sendBytes
+}
+
+// send writes p to a client or a peer, as fast as there is room.
+func (s *Service) send(ctx context.Context, to work, p []byte, write func([]byte) error) error {
+	for len(p) > 0 {
+		n := min(len(p), s.writeBytes())
+		if err := s.pace(ctx, to, n); err != nil {
+			return err
+		}
+		if err := write(p[:n]); err != nil {
+			return err
+		}
+		p = p[n:]
+	}
+	return nil
 }
 
 // idleDiscount is how much less the worker's computing weighs than the node's own.

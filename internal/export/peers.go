@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -174,13 +173,8 @@ func keepAlive(w http.ResponseWriter) (stop func()) {
 }
 
 func (s *Service) sendToPeer(ctx context.Context, w io.Writer, payload []byte) error {
-	for slice := range slices.Chunk(payload, sliceBytes) {
-		if err := s.pace(ctx, toPeer, len(slice)); err != nil {
-			return err
-		}
-		if _, err := w.Write(slice); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.send(ctx, toPeer, payload, func(p []byte) error {
+		_, err := w.Write(p)
+		return err
+	})
 }

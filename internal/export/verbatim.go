@@ -61,12 +61,13 @@ func (d *download) sendVerbatim(ctx context.Context, piece *verbatim, textBytes 
 // If it can, it has the worker send them, and returns how many that has sent.
 func (d *download) payAndDelegate(ctx context.Context, socket Socket, e *entry, from int64) (sent, end int64, err error) {
 	s := d.file.service
-	j := &sendJob{Party: string(partyOf(ctx)), Path: e.file.path, Layout: e.layout, From: progress{Offset: from}, Budget: sendBytes, Verbatim: true}
-	if s.delegates() {
+	j := &sendJob{Party: string(partyOf(ctx)), Path: e.file.path, Layout: e.layout, From: progress{Offset: from}, Budget: int64(s.writeBytes()), Verbatim: true}
+	delegating := s.delegates()
+	if delegating {
 		j.Budget, j.Spread = s.sendBudget()
 	}
 	j.End = min(from+j.Budget, e.layout.Len())
-	if err := s.charge(ctx, toClient, j.End-from); err != nil || !s.delegates() {
+	if err := s.charge(ctx, toClient, j.End-from); err != nil || !delegating || !s.delegates() {
 		return 0, j.End, err
 	}
 	if _, _, err := s.active(d.file.export.ID); err != nil {

@@ -117,6 +117,19 @@ func TestDamageSinceTheLastCheckCostsOnlyTime(t *testing.T) {
 	})
 }
 
+func TestVerbatimPieceGoesOnWhenTheLinkTurnsNarrow(t *testing.T) {
+	t.Parallel()
+	l, p, e, want := stackedTable(t, true)
+	for _, narrow := range []bool{true, false} {
+		resp := p.askForStack(e, &http.Transport{DisableKeepAlives: true})
+		for _, n := range l.nodes {
+			n.worker.NarrowLink.Store(narrow)
+		}
+		wantStackOf(t, resp, want)
+		must.Do(resp.Body.Close())
+	}
+}
+
 func TestVerbatimPieceOutlastsItsWorkerItsFileAndAStall(t *testing.T) {
 	t.Parallel()
 	l, p, e, want := stackedTable(t, true)

@@ -34,6 +34,7 @@ type Governor struct {
 	refused   atomic.Bool // and some of it was turned away
 	live      atomic.Bool
 	delicate  atomic.Bool
+	narrow    atomic.Bool
 	wirePrice atomic.Uint64 // the bits of a float64
 	report    atomic.Pointer[Report]
 }
@@ -87,6 +88,9 @@ func (g *Governor) Share() float64 {
 
 // Delicate reports whether live requests are so quick that they would notice one slice of work ahead of them.
 func (g *Governor) Delicate() bool { return g.delicate.Load() }
+
+// Narrow reports whether the network is so slow that live requests would notice one large write ahead of them.
+func (g *Governor) Narrow() bool { return g.narrow.Load() }
 
 // Observe records one latency.
 func (g *Governor) Observe(signal Signal, latency time.Duration) {
@@ -151,6 +155,7 @@ func (g *Governor) steer(ctx context.Context, clock func() time.Duration) {
 		g.wirePrice.Store(math.Float64bits(steering.wirePrice()))
 		g.live.Store(o.live)
 		g.delicate.Store(o.live && steering.delicate())
+		g.narrow.Store(steering.narrow())
 		if report, ready := reporter.add(taken, o.used, steering.idle >= reportPeriods); ready {
 			report.Share, report.Crowded = share, steering.crowded()
 			g.report.Store(&report)

@@ -296,6 +296,8 @@ func (s *steering) distress(o observation) float64 {
 
 func (s *steering) delicate() bool { return s.margin() < roomyMargin }
 
+func (s *steering) narrow() bool { return s.share > 0 && s.share < leastSend }
+
 func (s *steering) crowded() bool { return s.pinched >= crowdedPeriods }
 
 // quantile sorts samples, and returns zero if there are none.

@@ -182,8 +182,8 @@ func TestItFindsASlowLink(t *testing.T) {
 			p.allowed = p.step(o)
 		}
 		const settled = 50 // periods
-		if rate, worst := mean(sent[settled:]), slices.Max(delays[settled:]); rate < link/2 || worst > 0.25 || p.crowded() {
-			t.Errorf("it used %.2f of the link, queued up to %.2f of a period, and crowded is %t", rate/link, worst, p.crowded())
+		if rate, worst := mean(sent[settled:]), slices.Max(delays[settled:]); rate < link/2 || worst > 0.25 || p.crowded() || !p.narrow() {
+			t.Errorf("it used %.2f of the link, queued up to %.2f of a period, crowded is %t, and narrow %t", rate/link, worst, p.crowded(), p.narrow())
 		}
 	})
 }

@@ -21,6 +21,10 @@ import (
 // Worker is a node's [export.Worker], run in goroutines. It is also the governor, with a fixed share.
 type Worker struct {
 	Jobs atomic.Int64
+	// Sends counts the times that leave was asked to send.
+	Sends atomic.Int64
+	// NarrowLink has the governor ask for small writes.
+	NarrowLink atomic.Bool
 	// Flaky makes it unfit for work, unable to take a job, or lose one between two writes, now and then.
 	Flaky atomic.Bool
 	// Dying makes it write half of a job's first slice to the client, and go without an answer.
@@ -49,13 +53,19 @@ func NewWorker(n export.Source, share float64) *Worker {
 func (*Worker) Wait(context.Context, governor.Party, time.Duration) error { return nil }
 
 // WaitToSend implements [export.Governor].
-func (*Worker) WaitToSend(context.Context, governor.Party, time.Duration) error { return nil }
+func (w *Worker) WaitToSend(context.Context, governor.Party, time.Duration) error {
+	w.Sends.Add(1)
+	return nil
+}
 
 // Share implements [export.Governor].
 func (w *Worker) Share() float64 { return w.share }
 
 // Delicate implements [export.Governor].
 func (*Worker) Delicate() bool { return true }
+
+// Narrow implements [export.Governor].
+func (w *Worker) Narrow() bool { return w.NarrowLink.Load() }
 
 // UseCheckpoint implements [export.Checkpoints].
 func (*Worker) UseCheckpoint(_ context.Context, _ base.Timestamp, _ base.Key, read func(export.Checkpoint) error) error {
