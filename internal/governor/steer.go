@@ -189,7 +189,7 @@ func (s *steering) first() float64 {
 func (s *steering) adjust(o observation) {
 	harm := s.harm(o)
 	if s.share < leastSend { // only distress takes it so low, and only distress keeps it there
-		if o.latency[Peer] == 0 {
+		if o.latency[Peer] == 0 && s.base[Peer] > 0 {
 			return // pings may be stuck in the queue
 		}
 		harm = s.distress(o)

@@ -16,6 +16,7 @@ type plant struct {
 	demand  float64       // likewise
 	hiccups float64       // the chance that a signal is three times as slow in a period, for no reason
 	refuses bool          // writes, whatever the work
+	alone   bool          // it has no peers
 	allowed float64
 	serial  int64
 }
@@ -43,6 +44,9 @@ func (p *plant) run(d time.Duration) (used []float64) {
 			if p.hiccups > 0 && p.random.Float64() < p.hiccups {
 				o.latency[i] *= 3
 			}
+		}
+		if p.alone {
+			o.latency[Peer] = 0
 		}
 		p.allowed, used = p.step(o), append(used, o.used)
 	}
@@ -164,6 +168,18 @@ func TestSendingAllButStopsWhileWritesAreRefused(t *testing.T) {
 		p.run(25 * time.Second)
 		p.keepsTo(t, 10*time.Second)
 	})
+}
+
+func TestANodeWithoutPeersRecoversFromRefusals(t *testing.T) {
+	p := &plant{random: rand.New(rand.NewPCG(0, 0)), base: time.Millisecond, room: 1, alone: true}
+	p.run(10 * time.Second)
+	p.demand, p.refuses = 64, true
+	if p.run(10 * time.Second); !p.narrow() {
+		t.Errorf("sending still has %.3f cores", p.share)
+	}
+	p.refuses = false
+	p.run(25 * time.Second)
+	p.keepsTo(t, 10*time.Second)
 }
 
 // A link that carries a fifth of the least share delays pings, by a queue that outlasts the period.
