@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -32,12 +31,10 @@ const (
 )
 
 var (
-	errMoved     = errors.New("another node has time for the piece")
-	errSlow      = errors.New("much slower than other nodes")
-	errTooLong   = errors.New("more bytes than were asked for")
-	acceptZstd   = []string{"zstd"}
-	pieceBuffers bufferPool
-	wireBuffers  bufferPool
+	errMoved   = errors.New("another node has time for the piece")
+	errSlow    = errors.New("much slower than other nodes")
+	errTooLong = errors.New("more bytes than were asked for")
+	acceptZstd = []string{"zstd"}
 
 	decoder = sync.OnceValue(func() *zstd.Decoder {
 		d, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
@@ -60,7 +57,7 @@ type fetch struct {
 
 	data  *[]byte     // the bytes so far; from pieceBuffers
 	shape patch.Shape // if it is not zero, those are of a stack of patches, not of the piece
-	// unpatched is set once a stack has been of no use, or a copy was bad. The piece is then asked for
+	// unpatched is set once a stack has been given up, or a copy was bad. The piece is then asked for
 	// as it is, which also makes the node check its cache.
 	unpatched bool
 	// plain is set once the link has dropped within one zstd block, of which nothing can be kept.
@@ -269,38 +266,6 @@ func fill(buf []byte, r io.Reader) ([]byte, error) {
 	return buf, errTooLong
 }
 
-// watch cancels an attempt whose node has stopped, or that takes longer than slow while other
-// nodes could be asked. A node that answers probes may be silent: it is rendering, or holding back.
-func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, body *watchedBody, interval, slow time.Duration) {
-	start := time.Now()
-	heard, probed := start, start
-	for tick := time.Tick(watchEvery); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
-		switch {
-		case body.moved.Swap(false) || body.throttled.Load():
-			heard = time.Now()
-		case time.Since(heard) > silenceLimit:
-			cancel(errSilent)
-		case time.Since(heard) > interval && time.Since(probed) > interval:
-			if !f.client.nodes.answers(n, interval) && !body.moved.Load() {
-				cancel(errSilent)
-			}
-			probed = time.Now()
-		}
-		switch waited := time.Since(start); {
-		case f.limiter != nil:
-		case f.errand.move(waited):
-			cancel(errMoved)
-		case waited > slow && f.client.nodes.hasOther(append(f.pace.slowNodes(), n)):
-			cancel(errSlow)
-		}
-	}
-}
-
 func (f *fetch) writeTo(w io.Writer) error {
 	defer pieceBuffers.put(f.data)
 	n, err := w.Write(*f.data)
@@ -309,44 +274,3 @@ func (f *fetch) writeTo(w io.Writer) error {
 	}
 	return err
 }
-
-// watchedBody applies the rate limit to a body, and lets a watchdog see whether it moves.
-type watchedBody struct {
-	io.Reader
-	ctx       context.Context
-	download  *download
-	moved     atomic.Bool
-	throttled atomic.Bool
-}
-
-func (b *watchedBody) Read(p []byte) (int, error) {
-	limiter := b.download.limiter
-	if limiter != nil {
-		p = p[:min(len(p), limiter.Burst())]
-	}
-	n, err := b.Reader.Read(p)
-	if limiter != nil {
-		b.throttled.Store(true)
-		defer b.throttled.Store(false)
-		if waitErr := limiter.WaitN(b.ctx, n); err == nil {
-			err = waitErr
-		}
-	}
-	b.moved.Store(true)
-	return n, err
-}
-
-// bufferPool recycles buffers of about one size.
-type bufferPool struct{ pool sync.Pool }
-
-// get returns an empty buffer with room for at least size bytes.
-func (p *bufferPool) get(size int) *[]byte {
-	buf, ok := p.pool.Get().(*[]byte)
-	if !ok {
-		buf = new([]byte)
-	}
-	*buf = slices.Grow((*buf)[:0], size)
-	return buf
-}
-
-func (p *bufferPool) put(buf *[]byte) { p.pool.Put(buf) }

@@ -24,20 +24,14 @@ type cache struct {
 	log    *slog.Logger
 	pace   paceFunc
 	hot    *hotSet
+	turns  turns
 
 	mu     sync.Mutex
 	pieces map[pieceID][]*entry // by instant
 	recent *simplelru.LRU[*entry, time.Time]
-	turns  map[pieceID]*fillers
 	limit  int64
 	bytes  int64 // of all files, and of what is being written to them
 	serial uint64
-}
-
-// fillers are those who want to render one piece.
-type fillers struct {
-	turn  chan struct{}
-	count int
 }
 
 // newCache returns a cache whose files' paths begin with prefix.
@@ -52,7 +46,7 @@ func newCache(prefix string, limit int64, log *slog.Logger) (*cache, error) {
 	}
 	return &cache{
 		prefix: prefix, log: log, hot: hot, limit: limit,
-		pieces: map[pieceID][]*entry{}, recent: recent, turns: map[pieceID]*fillers{},
+		pieces: map[pieceID][]*entry{}, recent: recent,
 	}, nil
 }
 
@@ -102,35 +96,8 @@ func (c *cache) nearest(req request, fits func(*entry) bool) (best *entry) {
 	return best
 }
 
-func search(entries []*entry, ts base.Timestamp) (int, bool) {
+func findInstant(entries []*entry, ts base.Timestamp) (int, bool) {
 	return slices.BinarySearchFunc(entries, ts, func(e *entry, ts base.Timestamp) int { return cmp.Compare(e.ts, ts) })
-}
-
-// awaitTurn lets one caller at a time render a piece, at whatever instant, so that each can use
-// what the last one left. They go in the order in which they came.
-func (c *cache) awaitTurn(ctx context.Context, piece pieceID) (done func(), err error) {
-	c.mu.Lock()
-	f := c.turns[piece]
-	if f == nil {
-		f = &fillers{turn: make(chan struct{}, 1)}
-		c.turns[piece] = f
-	}
-	f.count++
-	c.mu.Unlock()
-	leave := func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if f.count--; f.count == 0 {
-			delete(c.turns, piece)
-		}
-	}
-	select {
-	case f.turn <- struct{}{}:
-		return func() { <-f.turn; leave() }, nil
-	case <-ctx.Done():
-		leave()
-		return nil, context.Cause(ctx)
-	}
 }
 
 // share is read for a caller that will not write to b.
@@ -219,7 +186,7 @@ func (c *cache) add(ctx context.Context, req request, res result, b *buffer, old
 // insert replaces any other rendering of e's instant, which suited fewer clients or e would not have been made.
 // The caller holds mu, and removes the unused files.
 func (c *cache) insert(e *entry) (unused []*cacheFile) {
-	i, found := search(c.pieces[e.piece], e.ts)
+	i, found := findInstant(c.pieces[e.piece], e.ts)
 	if found {
 		unused = c.forget(nil, c.pieces[e.piece][i])
 	}

@@ -65,6 +65,9 @@ func (f frames) whole() (sound frames, plainLen int64, err error) {
 	return f[:len(f)-len(rest)], plainLen, nil
 }
 
+// recycle gives up f's memory.
+func (f frames) recycle() { spareFrames.put(f) }
+
 // codec compresses and decompresses single frames. It is safe for concurrent use.
 type codec struct {
 	// An encoder's table is 256 KiB, so it matters that a core gets the one that it had last.

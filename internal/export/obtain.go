@@ -44,24 +44,6 @@ func (f *File) load(ctx context.Context, p piece, client entitlement, round int,
 	return got, nil
 }
 
-// isSecondHome reports whether this node should keep its own renderings of a piece whose home is another.
-//
-// Our client turns to the next piece's home when a piece's own lags. If no other export shares its instant, borrowing would
-// cost the lagging node just what sending would have. A second rendering costs that node nothing, and later instants patch it.
-func (f *File) isSecondHome(ctx context.Context, p piece, client entitlement) bool {
-	v, err := f.service.source.View()
-	if err != nil || client == 0 || p.end == f.Size() {
-		return false
-	}
-	for i := range v.Exports {
-		if e := &v.Exports[i]; e.Ended == "" && e.ID != f.export.ID && fileOf(e) == f.id {
-			return false
-		}
-	}
-	next, err := f.pieceAt(ctx, p.end)
-	return err == nil && f.service.home(pieceID{f.id.format, next.Span}).ID == f.service.source.Self()
-}
-
 func (f *File) request(p piece, client entitlement) request {
 	want := tally{p.Totals.Rows, p.Totals.In[f.id.format]}
 	return request{TS: f.id.ts, Format: f.id.format, Span: p.Span, Want: want, Entitled: client, From: p.Span.Start}
@@ -103,20 +85,6 @@ func (s *Service) obtain(ctx context.Context, c *cache, fill fillFunc, req reque
 		}
 	}
 	return obtained{}, context.Cause(ctx)
-}
-
-// fillInTurn calls fill, unless someone else caches the piece first.
-func (c *cache) fillInTurn(ctx context.Context, fill fillFunc, req request, b *buffer) (*contents, error) {
-	done, err := c.awaitTurn(ctx, req.piece())
-	if err != nil {
-		return nil, err
-	}
-	defer done()
-	if c.exact(req) != nil {
-		return nil, nil
-	}
-	b.frames = b.frames[:0]
-	return fill(ctx, req, b)
 }
 
 // borrow is a [fillFunc] that asks the piece's home. Clients that read whole files through
@@ -175,9 +143,10 @@ func (s *Service) assemble(ctx context.Context, req request, b *buffer) (whole r
 		if err != nil {
 			return result{}, err
 		}
-		part.Tally.add(whole.Tally)
-		part.Holds = plainContents(req.TS, whole.Holds.Shape.Total+part.Holds.Shape.Total)
-		whole, renderers = part, append(renderers, node)
+		whole.Tally.add(part.Tally)
+		whole.Holds = plainContents(req.TS, whole.Holds.Shape.Total+part.Holds.Shape.Total)
+		whole.Edited, whole.Edits = part.Edited, part.Edits // an edit is the only part
+		renderers = append(renderers, node)
 		req.From, req.Offer = part.End, offer{}
 	}
 	if whole.Tally != req.Want || !whole.Edited && whole.Holds.Shape.Total != req.Want.Size.Bytes {

@@ -57,7 +57,7 @@ func (p *pool) lend() *buffer { return &buffer{pool: p} }
 // crowded reports whether someone is waiting for a buffer, or has just had to do without.
 func (p *pool) crowded() bool {
 	refused := p.refused.Load()
-	return p.waiters.Load() > 0 || refused != nil && time.Since(*refused) < turn
+	return p.waiters.Load() > 0 || refused != nil && time.Since(*refused) < tenure
 }
 
 func (b *buffer) release() {
@@ -99,6 +99,3 @@ func (s *spares) put(b []byte) {
 		s.pool.Put(&b)
 	}
 }
-
-// recycle gives up f's memory.
-func (f frames) recycle() { spareFrames.put(f) }

@@ -14,8 +14,8 @@ import (
 const (
 	// readAhead is how many pieces a reader fetches beyond the one that it is in.
 	readAhead = 2
-	// turn is how long a reader may keep a piece while others are waiting for memory.
-	turn = time.Second
+	// tenure is how long a reader may keep a piece while others are waiting for memory.
+	tenure = time.Second
 )
 
 // reader yields part of a file, a slice at a time. A slice is a copy, so the pieces
@@ -33,7 +33,7 @@ type reader struct {
 
 	mu      sync.Mutex // held by next, even while it waits
 	fetches []*fetch   // consecutive pieces, from the one that holds offset
-	slow    bool       // it has outstayed a turn, so it reads ahead only while nobody else lacks memory
+	slow    bool       // it has outstayed its tenure, so it reads ahead only while nobody else lacks memory
 }
 
 // fetch is a piece that is on its way, or has arrived.
@@ -219,7 +219,7 @@ func (r *reader) start(ctx context.Context, offset int64, spare *buffer, leaveCa
 	return result
 }
 
-// makeRoom gives up the reader's pieces if it has had its turn and others need the memory.
+// makeRoom gives up the reader's pieces if its tenure is over and others need the memory.
 // It may be called from any goroutine.
 func (r *reader) makeRoom() {
 	if !r.mu.TryLock() {
@@ -230,7 +230,7 @@ func (r *reader) makeRoom() {
 		return
 	}
 	current := r.fetches[0]
-	if !current.arrived() || time.Since(current.since) < turn {
+	if !current.arrived() || time.Since(current.since) < tenure {
 		return
 	}
 	if current.buffer != nil && current.buffer.pool.crowded() {

@@ -103,7 +103,7 @@ func (r *renderer) run(ctx context.Context, rows Rows) (res result, err error) {
 		}
 	}
 	rewind()
-	r.done, r.text = tally{}, r.text[:0]
+	r.done, r.text, r.compressed = tally{}, r.text[:0], 0
 	r.out.frames, r.out.index = spareFrames.grow(r.out.frames, 0), spareIndexes.grow(r.out.index, 0)
 	err = r.render(ctx, rows.Span(), blockBytes)
 	return r.finish(result{}, rows.Span().End), err

@@ -2,11 +2,8 @@ package export
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"sync"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/meta"
@@ -75,26 +72,4 @@ func (s *Service) renderers(req request) []meta.Node {
 		s.awaited.sort(healthy)
 	}
 	return append(healthy, doubtful...)
-}
-
-// home returns the node that caches a piece, at every instant. Rendezvous hashing moves only the
-// pieces of a node that comes or goes, and nodes that disagree for a moment lose only a scan.
-func (s *Service) home(id pieceID) meta.Node {
-	home := meta.Node{ID: s.source.Self()}
-	hash, best := id.hash(), uint64(0)
-	for _, node := range s.source.LiveNodes() {
-		if a := affinity(hash, node.ID); a >= best && !s.peers.suspected(node.ID) {
-			home, best = node, a
-		}
-	}
-	return home
-}
-
-func (id pieceID) hash() uint64 { return xxhash.Sum64String(string(id.span.Start)) + uint64(id.format) }
-
-func affinity(piece uint64, node base.NodeID) uint64 {
-	var b [12]byte
-	binary.BigEndian.PutUint64(b[:], piece)
-	binary.BigEndian.PutUint32(b[8:], uint32(node))
-	return xxhash.Sum64(b[:])
 }

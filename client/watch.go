@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+)
+
+// watch cancels an attempt whose node has stopped, or that takes longer than slow while other
+// nodes could be asked. A node that answers probes may be silent: it is rendering, or holding back.
+func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, body *watchedBody, interval, slow time.Duration) {
+	start := time.Now()
+	heard, probed := start, start
+	for tick := time.Tick(watchEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		switch {
+		case body.moved.Swap(false) || body.throttled.Load():
+			heard = time.Now()
+		case time.Since(heard) > silenceLimit:
+			cancel(errSilent)
+		case time.Since(heard) > interval && time.Since(probed) > interval:
+			if !f.client.nodes.answers(n, interval) && !body.moved.Load() {
+				cancel(errSilent)
+			}
+			probed = time.Now()
+		}
+		switch waited := time.Since(start); {
+		case f.limiter != nil:
+		case f.errand.move(waited):
+			cancel(errMoved)
+		case waited > slow && f.client.nodes.hasOther(append(f.pace.slowNodes(), n)):
+			cancel(errSlow)
+		}
+	}
+}
+
+// watchedBody applies the rate limit to a body, and lets a watchdog see whether it moves.
+type watchedBody struct {
+	io.Reader
+	ctx       context.Context
+	download  *download
+	moved     atomic.Bool
+	throttled atomic.Bool
+}
+
+func (b *watchedBody) Read(p []byte) (int, error) {
+	limiter := b.download.limiter
+	if limiter != nil {
+		p = p[:min(len(p), limiter.Burst())]
+	}
+	n, err := b.Reader.Read(p)
+	if limiter != nil {
+		b.throttled.Store(true)
+		defer b.throttled.Store(false)
+		if waitErr := limiter.WaitN(b.ctx, n); err == nil {
+			err = waitErr
+		}
+	}
+	b.moved.Store(true)
+	return n, err
+}
