@@ -362,7 +362,6 @@ func TestSecondHomeSparesTheFirstUnlessTheInstantIsShared(t *testing.T) {
 			o.segmentBytes = 100 << 10
 			l := newLiveTable(t, o)
 			p := l.newPartner()
-			p.swaps = true
 			for range 2 {
 				l.put(l.ledger.Row(100, uint32(l.now)))
 				at := l.pin(nil)
@@ -371,6 +370,7 @@ func TestSecondHomeSparesTheFirstUnlessTheInstantIsShared(t *testing.T) {
 					e = p.export(at, base.NDJSON)
 				}
 				pieces := must.Get(p.client.Pieces(t.Context(), e.ID, 0))
+				p.diverted = pieces
 				p.download(e, l.want(at, base.NDJSON))
 
 				var second, borrowed int

@@ -40,6 +40,14 @@ func (s *Service) CoolCache() {
 	}
 }
 
+// RenewChecks makes it seem that no time has passed since the cache was checked.
+func (s *Service) RenewChecks() {
+	s.cache.retain(func(e *entry, _ standing) bool {
+		e.checked.Store(new(time.Now()))
+		return true
+	})
+}
+
 // PruneAfter does what a sweep would if so much time passed.
 func (s *Service) PruneAfter(d time.Duration) { s.prune(must.Get(s.source.View()), time.Now().Add(d)) }
 

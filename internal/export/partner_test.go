@@ -35,7 +35,8 @@ type partner struct {
 	declines bool       // the link takes the request for patches off
 	drops    *rand.Rand // if set, it cuts a third of the answers short
 	wrongWay bool       // it takes every request to the first node
-	swaps    bool       // it takes every request to the other node
+	// If set, it takes the request for each of these pieces to the node that is not its home, whichever the client chose.
+	diverted []client.Piece
 
 	mu      sync.Mutex
 	shown   map[uint64]bool // hashes of the texts that could be read in stacks
@@ -86,9 +87,11 @@ func (p *partner) RoundTrip(req *http.Request) (*http.Response, error) {
 	if p.wrongWay {
 		req.URL.Host = strings.TrimPrefix(p.table.view.Load().Nodes[0].URL, "http://")
 	}
-	if nodes := p.table.view.Load().Nodes; p.swaps {
-		other := nodes[slices.IndexFunc(nodes, func(n meta.Node) bool { return n.URL != "http://"+req.URL.Host })]
-		req.URL.Host = strings.TrimPrefix(other.URL, "http://")
+	for _, piece := range p.diverted {
+		if nodes := p.table.view.Load().Nodes; req.URL.Query().Get("offset") == strconv.FormatInt(piece.Offset, 10) {
+			other := nodes[slices.IndexFunc(nodes, func(n meta.Node) bool { return n.URL != piece.Node })]
+			req.URL.Host = strings.TrimPrefix(other.URL, "http://")
+		}
 	}
 	resp, err := http.DefaultTransport.RoundTrip(req)
 	if err != nil {

@@ -145,8 +145,12 @@ func TestVerbatimPieceOutlastsItsWorkerItsFileAndAStall(t *testing.T) {
 		t.Error("the worker never faltered")
 	}
 
+	for _, n := range l.nodes {
+		n.service.RenewChecks()
+	}
 	resp := p.askForStack(e, &http.Transport{DisableKeepAlives: true}) // an old connection's buffers would hold the piece
 	defer resp.Body.Close()
+	must.Equal(t, "verbatim", resp.ContentLength > 0, true)
 	eventually(t, "the workers were left alone", func() bool {
 		jobs := l.nodes[0].worker.Jobs.Load() + l.nodes[1].worker.Jobs.Load()
 		time.Sleep(300 * time.Millisecond)
