@@ -30,6 +30,14 @@ only 200 ms in that way. After that it tells every participant first, and only t
 home's own prepare was still on its way, that abort found nothing, the prepare landed afterwards, and the attempt committed
 without the aborted half. The [simulation](simulation.md) found it; homes now keep a veto (`68ff154`).
 
+**A lock's cost grew with its holders.** Each step looked at all of them, so once commits slowed, the holders multiplied and kept them slow. That showed only
+at 7,000 writes a second on one key, on [64 machines](scale.md#on-64-machines). Holders are now kept in order, with running bounds for overflow (`c035a95`).
+
+| Holders (`BenchmarkHotKey`) | 10 | 1,000 | 10,000 |
+|---|--:|--:|--:|
+| Before, µs for an add | 3.7 | 18 | 151 |
+| After | 4.5 | 6.1 | 15 |
+
 **Retrying through the log collapsed.** With 400 clients on 32 rows, every loser polled its range every few milliseconds,
 and so did copies whose clients had timed out. Commits fell from 750 to about 60 a second, with no error to show it.
 Longer pauses would have left the key idle under its claim. So each node now queues its losers by key and only the

@@ -31,3 +31,10 @@ The cores were shared with other tests, so compare goodput within a cell. Floods
 **Left open.** A small operation on a wide row weighs little but rewrites the row, so thousands of adds to
 1 MiB rows in one transaction hold those rows at once. Admission is at the coordinator: a range that many nodes flood
 is guarded only by Raft's 32 MiB of uncommitted entries.
+
+## Exports and refusals
+
+A swamped leader's 429s keep latency level, so the governor saw little harm while a half of all attempts were refused. Exports went on at 30 MB/s from each of 64 nodes.
+We made a refusal count as distress, which takes sending down to 1 MB/s (`b9ec126`). In the next night, which was not overloaded, sending fell to 10 to 20 MB/s a node.
+A few dozen refusals a second had come from links that stall for a moment, and we took those for the cause. Refusals now count only after half a second (`742dce4`).
+Sending was still only 20 to 25 MB/s, so [commit latency](scale.md#on-64-machines) had been most of it. A sustained overload has been tried only in the governor's model.

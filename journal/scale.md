@@ -33,6 +33,19 @@ At 520 transactions a second for each node and a round trip under a millisecond,
 a second cost the leader about 0.3 of a core beyond its idle load and its own ranges, so 130,000 transactions would cost ten. Nodes now share 20,000 batches
 a second. This comes from arithmetic: one machine cannot offer that load. The price is a longer wait for a timestamp.
 
+## On 64 machines
+
+200 million rows, 150,000 row writes and 128,000 reads a second. Each figure is from one run, and the hosts' speed drifted by up to two between runs.
+
+| Found | Change | Result |
+|---|---|---|
+| Uniform load held, but each partner got 45 MB/s. | `pull` had taken paced nodes for a queue, and shrunk its window to 4 pieces. It now judges by whole pieces' times (`3d0aa64`). | 160 MB/s each, and 323 s |
+| Zipf collapsed, and read p99 was 5.5 s on every node. | We blamed [the hot key's lock](hot-keys.md), and fixed it. It collapsed again. Clients that gave up on its leader asked other nodes, which all forwarded and retried. Forwarded reads are now bounded and shared (`0b806ea`). | Reads held. Writes fell behind on slow hosts, with 429s. |
+| That leader also coordinated four times its share of transactions. | The client picks its last key's leader if the first's is busy (`b9ec126`). | All committed, but the hosts were quicker too, so the gain is not shown. |
+| Exports went on at their least share while writes were refused. | Refusals [slow them further](overload.md#exports-and-refusals). | |
+| Under Zipf every node sank to its least share. | Commits wait for the slowest sharer of the hot key, so all nodes saw each node's delays. Commits got a wider margin, and each node watches its own syncs (`d038faf`). | Most shares doubled. The rate rose by a third, since a few hot nodes then set it. Write p99 was 2.2x. |
+| Nodes used a third of their shares. | 64 pieces fall unevenly on 64 nodes, and 40 partners in step queue at the unluckiest. The window grows to 256 (`1daeea2`), and a waiting piece moves to an idle second choice (`df9f545`). | On 16 nodes all then used their whole share. On 64 the hosts had slowed, and we stopped the run. |
+
 ## Wrong guesses
 
 - *Reporting every range twice a second would be the leader's main load.* It was a fifth of it, and planning a seventh. Most of the
