@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 func startWithWorker(t *testing.T, share float64) *node {
@@ -114,6 +115,23 @@ func TestTheNodeTakesOverFromADamagedCache(t *testing.T) {
 		}
 		n.do("GET", e.URL, "").want(200).wantBody(file)
 	}
+}
+
+// Each frame is sound in itself, and the worker does not read a whole piece before it sends some.
+func TestFramesOfAnotherPieceAreNotSent(t *testing.T) {
+	t.Parallel()
+	n := startWithWorker(t, 4)
+	e, file := n.export("ndjson"), n.data.File(base.NDJSON)
+	n.do("GET", e.URL, "").want(200).wantBody(file)
+	paths := must.Get(filepath.Glob(filepath.Join(n.cluster.CacheDir, "*")))
+	if len(paths) < 2 {
+		t.Fatalf("%d pieces were cached", len(paths))
+	}
+	first := must.Get(os.ReadFile(paths[0]))
+	for _, path := range paths[1:] {
+		must.Do(os.WriteFile(path, first, 0o600))
+	}
+	n.do("GET", e.URL, "").want(200).wantBody(file)
 }
 
 func TestAWorkerThatDiesInMidWriteBreaksTheDownloadOff(t *testing.T) {

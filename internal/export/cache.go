@@ -119,7 +119,7 @@ func (c *cache) share(ctx context.Context, e *entry, b *buffer) bool {
 // read puts a rendering into b, and reports whether it was there and sound. If not, it is forgotten.
 func (c *cache) read(ctx context.Context, e *entry, b *buffer) bool {
 	var err error
-	if b.frames, err = e.file.read(ctx, spareFrames.grow(b.frames[:0], e.layout.Len()), e.layout, c.pace); err == nil {
+	if b.frames, err = e.file.readFrames(ctx, spareFrames.grow(b.frames[:0], e.layout.Len()), e.layout, c.pace); err == nil {
 		err = b.frames.check(e.holds.Shape.Total)
 	}
 	if err != nil {

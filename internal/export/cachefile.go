@@ -2,11 +2,13 @@ package export
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
-	"io"
 	"os"
 	"slices"
 	"strconv"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrytide/tidemark/internal/patch"
 )
@@ -23,6 +25,31 @@ type cacheFile struct {
 
 func newCacheFile(prefix string, serial uint64) *cacheFile {
 	return &cacheFile{path: prefix + strconv.FormatUint(serial, 10)}
+}
+
+// bind mixes the place where frames lie in a file into their CRCs, or takes it out again.
+// A sound frame that is found anywhere else, as after a misdirected write, then fails its check.
+func (f frames) bind(path string, at int64) {
+	var place [16]byte
+	binary.BigEndian.PutUint64(place[:], xxhash.Sum64String(path))
+	for i := int64(0); i+frameHeaderLen <= int64(len(f)); i += frameHeaderLen + f[i:].word(packedLenAt) {
+		binary.BigEndian.PutUint64(place[8:], uint64(at+i))
+		binary.BigEndian.PutUint32(f[i+crcAt:], uint32(f[i:].word(crcAt))^uint32(xxhash.Sum64(place[:])))
+	}
+}
+
+// readFrames is read for frames, which it appends to an empty dst.
+func (c *cacheFile) readFrames(ctx context.Context, dst frames, layout patch.Layout, pace paceFunc) (frames, error) {
+	dst, err := c.read(ctx, dst, layout, pace)
+	if err != nil {
+		return dst, err
+	}
+	rest := dst
+	for _, s := range layout {
+		rest[:s.Len()].bind(c.path, s.Start)
+		rest = rest[s.Len():]
+	}
+	return dst, nil
 }
 
 // read appends some stretches of the file to dst.
@@ -59,25 +86,28 @@ func sliced(ctx context.Context, transfer func([]byte, int64) (int, error), w wo
 	}
 }
 
-// write puts b's frames at an offset, and its index after them.
+// write puts b's frames at an offset, and its index after them. Nobody else may read b meanwhile.
 func (c *cacheFile) write(ctx context.Context, at int64, b *buffer, pace paceFunc) error {
 	f, err := os.OpenFile(c.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
+	b.frames.bind(c.path, at)
+	defer b.frames.bind(c.path, at)
 	write := sliced(ctx, f.WriteAt, toCache, pace)
 	return errors.Join(write(b.frames, at), write(b.index, at+int64(len(b.frames))), f.Close())
 }
 
 // readWindow returns as many of a rendering's frames as fit in window, checked, from skip bytes in.
 // There is at least one.
-func readWindow(file io.ReaderAt, layout patch.Layout, skip int64, window []byte) (frames, error) {
+func readWindow(file *os.File, layout patch.Layout, skip int64, window []byte) (frames, error) {
 	var filled int64
 	for _, s := range layout {
 		if n := min(s.Len()-skip, int64(len(window))-filled); n > 0 {
 			if _, err := file.ReadAt(window[filled:filled+n], s.Start+skip); err != nil {
 				return nil, err
 			}
+			frames(window[filled:filled+n]).bind(file.Name(), s.Start+skip)
 			filled += n
 		}
 		skip = max(skip-s.Len(), 0)

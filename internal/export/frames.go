@@ -17,6 +17,7 @@ import (
 //	headerMark (8) | CRC-32C of the rest (4) | uncompressed length (4) | compressed length (4) | zstd frame
 //
 // Runs can be joined by appending. A zstd frame can go to a client as it is, and so can a whole run.
+// In a cache's file each CRC also covers the frame's place: see [frames.bind].
 //
 // A block is some whole rows. It is one frame, or several if its rows are long.
 type frames []byte

@@ -72,8 +72,8 @@ func TestItFindsTheRoom(t *testing.T) {
 	for _, room := range []float64{0.25, 1, 6} {
 		eachPlant(t, room, func(p *plant) {
 			p.run(3 * time.Second)
-			if p.keepsTo(t, time.Minute); p.crowded() {
-				t.Errorf("room for %.2f cores counts as crowded", room)
+			if p.keepsTo(t, time.Minute); p.crowded() || p.narrow() {
+				t.Errorf("room for %.2f cores counts as crowded or narrow", room)
 			}
 		})
 	}
@@ -155,7 +155,7 @@ func TestSendingAllButStopsWhileWritesAreRefused(t *testing.T) {
 	eachPlant(t, 1, func(p *plant) {
 		p.run(10 * time.Second)
 		p.refuses = true
-		if p.run((refusalPeriods - 1) * period); p.share < p.room/2 {
+		if p.run(400 * time.Millisecond); p.share < p.room/2 {
 			t.Errorf("a moment's refusals left %.3f cores", p.share)
 		}
 		if p.run(2 * time.Second); p.share != leastWire {
