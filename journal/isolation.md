@@ -100,6 +100,26 @@ noisy machine would bring exports to a stop. The worst window is the first, in w
 promise does not hold on such a link: one slice takes a millisecond to leave. Those runs began at 40 and 15 MB/s a node; it now begins at 50, since
 from 15 the 16 machines took most of a minute to reach their pace. A single node has no peers, and cannot see its link fill.
 
+On four machines held to 200 Mbit/s each, it then used a fifth of the link, and reads were at 2.3 to 3.9 times: one write of 128 KiB takes 5 ms to leave.
+Below 30 MB/s it now writes 8 KiB at a time (`411ebb1`). The night took 61 s in place of 131, with reads at 1.3 to 3.1 times after the first 10 s. Those were no better.
+**Not tried:** a gentler start. Rendering comes first, and the share grows on that before anything has been sent.
+
+## When the disk is what is scarce
+
+This is unsolved. Four machines with disks held to 30 MiB/s, and less memory than data:
+
+| | Read p99 | Write p99 |
+|---|---|---|
+| No exports | 6 ms | 147 ms |
+| The governor as it is, over the night | 265 ms | 6.7 s |
+| Slow syncs count as distress, which slows rendering too, and rests do not learn from them | 128 to 1,024 ms | 1 to 4 s |
+| And the cache's files are written back as they grow | 1 to 256 ms | 0.1 to 4 s |
+
+The last two are the nodes' own histograms over a few spans of 6 s, in runs that we stopped, and neither change was kept. The first passed a model of a disk with a queue.
+The real one has a page cache in front: a node gathered 130 MB of dirty pages while every signal was calm and its share grew, and then wrote them at once.
+We blamed the cache's files, but writing those early did not end the bursts. We did not find whose pages they were; the test disks are loop devices, whose own buffers may be to blame.
+Disk bytes probably need a rate of their own, which moves over seconds and not tenths.
+
 ## On 16 machines
 
 The reference load, 50 million rows, 40 partners at once. Each line is one run, and the hosts grew busier from one to the next,
@@ -155,6 +175,20 @@ A rest of 100 ms was shorter than a commit, so it still held the harm, and each 
 | The same governor on quiet hosts, with a wider window in `pull` (`0b806ea`) | 172 s | 1.14x | 1.53x |
 
 The last two differ mostly by their hosts: read p99 without exports was about 10 ms in one, and 3 in the other.
+
+That quiet night used about a third of the nodes' shares, since `pull` waited for the slowest. [It now balances them](scale.md#on-64-machines), and each node uses all of its share.
+We never had quiet hosts again, so **we have not shown that this is a gain, and it may have used up slack that kept p99 down.**
+
+| On busy hosts | Longest wait | Without exports | Reads, whole night | Worst 5 s | The last window, with nothing sent |
+|---|---|---|---|---|---|
+| Half the margin for reads (not kept) | 370 s | 7.6 ms | 1.24x | 2.2x | 1.0x |
+| `411ebb1` | 286 s | 5.0 ms | 2.0x | 2.9x | 1.35x |
+| Again | 368 s | 8.7 ms | 1.8x | 3.6x | 1.5x |
+
+In all three, p99 stepped up by a half after two or three minutes, at a steady rate of export. One step came just as another test cluster began to load.
+We did not find the cause. The nodes' baselines follow such a step, so the governor does not answer it. **Not tried:** holding the baseline unless the live load has grown.
+
+Staggered nights took 116 s on one day (`5cdaf2c`, least share 50 MB/s), and 308 and 358 s on the next (30 MB/s). Keeping up takes 42 MB/s from each node, so below that the queue only grows.
 
 ### Write stalls that exports did not cause
 

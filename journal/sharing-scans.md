@@ -133,7 +133,7 @@ A benchmark of the encoders alone showed no difference, probably because in a ti
 
 ## The client's window
 
-Four consecutive pieces lie in one range, so only its replicas rendered. The window therefore grows, up to four pieces for each node, 64, or 192 MiB.
+Four consecutive pieces lie in one range, so only its replicas rendered. The window therefore grows, at first up to four pieces for each node, and now [up to eight](scale.md#on-64-machines), 256, or 512 MiB.
 At first it shrank when a piece took over a second to begin, which we took for a queue. But paced nodes always have one. On 64 machines that rule
 shrank the window to 4, and each partner got 45 MB/s. It now grows while pieces take under 2 s and shrinks while they take over 4, whatever the cause (`3d0aa64`).
 
