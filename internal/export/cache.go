@@ -3,6 +3,7 @@ package export
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"math"
@@ -45,7 +46,8 @@ func newCache(prefix string, limit int64, log *slog.Logger) (*cache, error) {
 		return nil, err
 	}
 	return &cache{
-		prefix: prefix, log: log, hot: hot, limit: limit,
+		// Frames are bound to their file's name, so no other run or node may use the same.
+		prefix: prefix + rand.Text()[:13] + "-", log: log, hot: hot, limit: limit,
 		pieces: map[pieceID][]*entry{}, recent: recent,
 	}, nil
 }
