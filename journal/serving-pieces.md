@@ -56,3 +56,11 @@ cache, of up to 256 MiB for 10 s (`d0c1fdd`). Putting those pieces in the main c
 Forty uncompressed streams from five local processes then took 44 s, with read p99 at 1.4 times its baseline in the worst 5 s.
 There is no run without borrowing to set beside that. We expected a piece to be borrowed once for each node, but when `pull` moved
 pieces freely between nodes, partners drifted apart, and the traffic between nodes came to about 8% of what they were sent.
+
+## A sound frame in the wrong place
+
+Each cached frame had a CRC, and the node checked a piece's length before it sent any. The worker checks only the frames that it is about to send.
+An independent check overwrote one cache file with another, and curl saved 12 wrong files of 34, each of the right length. `pull` saved none, since it checks pieces itself.
+
+A list of each piece's CRCs in memory would have had to travel with every job. So each CRC is mixed with its file's name and its offset instead (`335785d`).
+The same check then put back a file from before a restart, and that passed: names began again at 1. They now have a random part.
