@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -76,7 +77,8 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 	at := opts.From
 	for f := range queue {
 		awaited := len(f.done) == 0
-		if err := <-f.done; err != nil {
+		// A wide window holds many pieces that have arrived, and a caller that has given up wants none of them.
+		if err := cmp.Or(<-f.done, context.Cause(ctx)); err != nil {
 			return err
 		}
 		if err := f.writeTo(w); err != nil {

@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -65,6 +66,23 @@ func (d *downloadTest) onDownloads(fault fake.Fault) {
 			serve(w, r)
 		}
 	})
+}
+
+func TestACancelledDownloadWritesNoPieceThatItAlreadyHas(t *testing.T) {
+	t.Parallel()
+	d := newDownload(t, 8, 5000)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	pieces := 0
+	err := d.client.Download(ctx, d.export, io.Discard, client.DownloadOptions{Parallel: 8, OnPiece: func(client.Position) error {
+		pieces++
+		time.Sleep(200 * time.Millisecond) // for the others to arrive; if they do not, the test is only weaker
+		cancel()
+		return nil
+	}})
+	if pieces != 1 || !errors.Is(err, context.Canceled) {
+		t.Errorf("%d pieces were written, and the error is %v", pieces, err)
+	}
 }
 
 func TestDownloadTakesPiecesCompressedFromEveryHolder(t *testing.T) {
