@@ -1,9 +1,14 @@
 package e2e
 
 import (
+	"context"
+	"os/exec"
 	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/faults"
 )
@@ -15,7 +20,31 @@ func TestPromisesHoldUnderAFewFaults(t *testing.T) {
 
 // It runs alone, since a worker gets only the time that others leave.
 func TestPromisesHoldWhenAWorkerDies(t *testing.T) {
-	runFaults(t, binary(t), 3, "kill-worker")
+	executable := binary(t)
+	awaitSpareCores(t)
+	runFaults(t, executable, 3, "kill-worker")
+}
+
+// awaitSpareCores gives other packages' tests a few minutes to leave two cores free.
+func awaitSpareCores(t *testing.T) {
+	const probeTime, enough = 2 * time.Second, 3 * time.Second
+	for deadline := time.Now().Add(3 * time.Minute); time.Now().Before(deadline); {
+		ctx, cancel := context.WithTimeout(t.Context(), probeTime)
+		var spent atomic.Int64
+		var probes sync.WaitGroup
+		for range 2 {
+			probes.Go(func() {
+				spin := exec.CommandContext(ctx, "nice", "-n", "19", "sh", "-c", "while :; do :; done")
+				if _ = spin.Run(); spin.ProcessState != nil { // it ends by being killed
+					spent.Add(int64(spin.ProcessState.UserTime()))
+				}
+			})
+		}
+		probes.Wait()
+		if cancel(); time.Duration(spent.Load()) >= enough {
+			return
+		}
+	}
 }
 
 func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {

@@ -50,37 +50,12 @@ func (n *nemesis) jobsDone(ctx context.Context, node *localcluster.Node) string 
 	return ""
 }
 
-// starvation adds up how long workers' threads have been ready to run, and given no CPU.
-type starvation struct {
-	total time.Duration
-	seen  map[int]time.Duration // by thread
-}
-
-func (s *starvation) update(worker procfs.Proc) {
-	threads, _ := procfs.AllThreads(worker.PID) // it may have ended
-	for _, thread := range threads {
-		if stat, err := thread.Schedstat(); err == nil {
-			waited := time.Duration(stat.WaitingNanoseconds)
-			if before, known := s.seen[thread.PID]; known {
-				s.total += waited - before
-			}
-			s.seen[thread.PID] = waited
-		}
-	}
-}
-
 // busyWorker waits until a node's worker has done another job, so that harming it tests something.
-// A worker gets only the CPU time that other programs leave, so up to mostStarvation is not held against it.
 func (n *nemesis) busyWorker(ctx context.Context, node *localcluster.Node) (*os.Process, error) {
-	const mostStarvation = 2 * healLimit
-	ctx, cancel := context.WithTimeout(ctx, healLimit+mostStarvation)
+	ctx, cancel := context.WithTimeout(ctx, healLimit)
 	defer cancel()
-	began, starved := time.Now(), starvation{seen: map[int]time.Duration{}}
-	for before := ""; time.Since(began) < healLimit+starved.total && sleep(ctx, 50*time.Millisecond); {
+	for before := ""; sleep(ctx, 50*time.Millisecond); {
 		worker, ok := workerOf(node)
-		if ok {
-			starved.update(worker)
-		}
 		switch jobs := n.jobsDone(ctx, node); {
 		case !ok || jobs == "":
 		case before == "":
@@ -91,8 +66,7 @@ func (n *nemesis) busyWorker(ctx context.Context, node *localcluster.Node) (*os.
 			return os.FindProcess(worker.PID)
 		}
 	}
-	return nil, fmt.Errorf("the worker of node %d has done no job for %v, and waited %v for a CPU",
-		node.Number, time.Since(began).Round(time.Second), starved.total.Round(time.Second))
+	return nil, fmt.Errorf("the worker of node %d has done no job for %v", node.Number, healLimit)
 }
 
 // harmWorker makes a fault of some harm to a working worker. Afterwards that one, or another, must work again.
