@@ -5,7 +5,8 @@
 //
 // Beside a CPU hog such a process gets next to nothing. So the parent pings it, and
 // callers do the work themselves while it is slow to answer. It takes back the sockets that it has lent
-// without the child's help, unless the child is in the middle of a write.
+// without the child's help, unless the child is in the middle of a write. It does the same if a job is overdue,
+// and then replaces the child.
 //
 // Only Linux has this priority. Elsewhere the child is never fit for work.
 package idle

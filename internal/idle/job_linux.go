@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 // recallEvery is how often the parent reaches for a baton that the child has.
@@ -30,7 +32,9 @@ func (p *Process) Dial(socket syscall.Conn) (Job, error) {
 	}
 	defer syscall.Close(theirs)
 	j := &job{File: os.NewFile(uintptr(ours), "job"), process: p, baton: noBaton}
+	j.overdue = time.AfterFunc(overdueAfter, func() { p.overdue.Store(true) })
 	p.jobs.Add(1)
+	wait.Signal(p.wanted) // the pings may have stopped since the caller asked for a spell
 	if socket == nil {
 		err = sendJob(control, theirs)
 	} else {
@@ -50,6 +54,7 @@ func sendJob(control *net.UnixConn, fds ...int) error {
 type job struct {
 	*os.File
 	process *Process
+	overdue *time.Timer
 
 	mu         sync.Mutex
 	baton      baton // noBaton without a loan, and once the job is closed
@@ -108,6 +113,7 @@ func (j *job) Close() error {
 	}
 	err := j.File.Close()
 	if !errors.Is(err, os.ErrClosed) {
+		j.overdue.Stop()
 		j.process.jobs.Add(-1)
 	}
 	return err

@@ -25,11 +25,15 @@ const (
 	recoveryPings = 10
 	// killAfter bounds how long a job that cannot be taken back may be stuck.
 	killAfter = 10 * time.Second
+	// overdueAfter is far more than a job takes, and leaves its caller time to do the work before a client is told to come back.
+	overdueAfter = 5 * time.Second
 	// restartAfter keeps a child that cannot run from being started again and again.
 	restartAfter = 5 * time.Second
 )
 
-// Process is a child at idle priority. It starts when it is first wanted, and again if it dies.
+var errOverdue = errors.New("it answered pings, but a job was overdue")
+
+// Process is a child at idle priority. It starts when it is first wanted, and again if it dies or a job is overdue.
 type Process struct {
 	args []string
 	log  *slog.Logger
@@ -38,6 +42,7 @@ type Process struct {
 	tried     chan struct{} // closed once the first child has been started, or could not be
 	markTried func()
 	jobs      atomic.Int32 // that are open
+	overdue   atomic.Bool  // one of this child's has been open for too long
 	stop      context.CancelFunc
 	done      sync.WaitGroup
 
@@ -117,6 +122,7 @@ func (p *Process) run(ctx context.Context) error {
 	if err := errors.Join(child.Start(), childEnd.Close()); err != nil {
 		return err
 	}
+	p.overdue.Store(false)
 	p.started(control, child.Process.Pid)
 	p.setFit(true) // jobs can queue while it starts
 	p.markTried()
@@ -128,6 +134,9 @@ func (p *Process) run(ctx context.Context) error {
 }
 
 // watch pings the child while it has work, or might be given some.
+//
+// An overdue job ends the spell for good, since the child may hold its memory and a client's socket for ever.
+// But the child may only be slow, so it is left to finish the writes that it has begun.
 func (p *Process) watch(ctx context.Context, control *net.UnixConn) error {
 	for doubts := 0; ; {
 		timely, err := p.ping(control)
@@ -137,12 +146,15 @@ func (p *Process) watch(ctx context.Context, control *net.UnixConn) error {
 		if doubts--; !timely {
 			doubts = recoveryPings
 		}
-		p.setFit(doubts <= 0)
+		overdue := p.overdue.Load()
+		p.setFit(doubts <= 0 && !overdue)
 		if err := wait.For(ctx, pingEvery); err != nil {
 			return err
 		}
 		if p.jobs.Load() > 0 {
 			continue
+		} else if overdue {
+			return errOverdue
 		}
 		select {
 		case <-ctx.Done():

@@ -20,6 +20,9 @@ import (
 
 const childArg = "be-the-child"
 
+// stuckArg makes a child that never ends a job with a loan. It holds the baton until it is sent a byte.
+const stuckArg = "stuck"
+
 // TestMain lets the test program be its own child, which answers each job with its process id.
 func TestMain(m *testing.M) {
 	if os.Args[len(os.Args)-1] != childArg {
@@ -28,6 +31,11 @@ func TestMain(m *testing.M) {
 	err := Serve(func(job io.ReadWriter, loan *Loan) {
 		if loan != nil && loan.Take() {
 			fmt.Fprintln(loan.Socket, "from the child")
+			if os.Args[1] == stuckArg {
+				_, _ = job.Read(make([]byte, 1))
+				loan.Put(7)
+				select {}
+			}
 			loan.Put(7)
 		}
 		fmt.Fprint(job, os.Getpid())
@@ -37,8 +45,8 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func startProcess(t *testing.T) *Process {
-	p := New(slog.New(slog.DiscardHandler), childArg)
+func startProcess(t *testing.T, args ...string) *Process {
+	p := New(slog.New(slog.DiscardHandler), append(args, childArg)...)
 	t.Cleanup(p.Close)
 	return p
 }
@@ -141,6 +149,40 @@ func TestAChildThatDoesNotRunLosesItsSpellAndIsReplacedWhenItDies(t *testing.T) 
 	}
 	if second := ask(p); second == first {
 		t.Errorf("process %d answered after it was killed", first)
+	}
+}
+
+func TestAChildWithAnOverdueJobFinishesItsWriteAndIsReplaced(t *testing.T) {
+	t.Parallel()
+	client, server := connect(t)
+	p, fromChild := startProcess(t, stuckArg), bufio.NewReader(client)
+	var job Job
+	var first int
+	for writing := false; !writing; { // a busy machine may have the loan recalled first
+		first, job = ask(p), must.Get(p.Dial(server))
+		for recalled := false; !writing && !recalled; _, recalled = job.Recalled() {
+			must.Do(client.SetReadDeadline(time.Now().Add(pingEvery)))
+			_, err := fromChild.Peek(1)
+			writing = err == nil
+		}
+	}
+	time.Sleep(overdueAfter + 10*pingEvery)
+	if p.Spell().Err() == nil {
+		t.Fatal("a child with an overdue job is still taken to be fit")
+	}
+
+	must.Get(job.Write([]byte{0}))
+	if _, err := io.ReadAll(job); !errors.Is(err, os.ErrClosed) {
+		t.Fatalf("the job ended with %v", err)
+	}
+	if mark, ok := job.Recalled(); mark != 7 || !ok {
+		t.Errorf("recalled: %v, at %d", ok, mark)
+	}
+	// The connection ends only once the child has lost its copy of the socket too.
+	must.Do(errors.Join(server.Close(), client.SetReadDeadline(time.Now().Add(time.Minute))))
+	must.Equal(t, "what the client got", string(must.Get(io.ReadAll(fromChild))), "from the child\n")
+	if second := ask(p); second == first {
+		t.Errorf("process %d was not replaced", first)
 	}
 }
 

@@ -4,6 +4,7 @@ package exporttest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -46,6 +47,8 @@ type Options struct {
 	Rows, RowsPerPiece int
 	CacheBytes         int64
 	WorkerShare        float64 // if not zero, each node has a [Worker] with this share
+	// Process, if set, gets the jobs in place of that worker.
+	Process export.Worker
 }
 
 // Cluster is some nodes that share a catalog.
@@ -111,7 +114,7 @@ func Start(t testing.TB, o Options) *Cluster {
 		}
 		if o.WorkerShare != 0 {
 			n.Worker = NewWorker(n, o.WorkerShare)
-			cfg.Governor, cfg.Worker, cfg.Checkpoints = n.Worker, n.Worker, n.Worker
+			cfg.Governor, cfg.Worker, cfg.Checkpoints = n.Worker, cmp.Or[export.Worker](o.Process, n.Worker), n.Worker
 		}
 		n.Service = must.Get(export.New(cfg))
 		t.Cleanup(n.Close)
