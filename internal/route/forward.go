@@ -42,12 +42,15 @@ type sharedRead struct {
 }
 
 // read calls fetch for a key, now or once the range has room, unless ctx ends first.
+// A read that has to wait for room gives up after readPatience, as fetch does by itself.
 func (f *forwarder) read(ctx context.Context, id base.RangeID, key base.Key, fetch func(base.Key) found) found {
 	shared := f.enter(id, key)
 	if shared == nil {
 		defer f.leave(id, fetch)
 		return fetch(key)
 	}
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
 	select {
 	case <-shared.done:
 		return shared.found

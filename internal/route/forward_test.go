@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/must"
@@ -51,5 +52,17 @@ func TestReadsOfASlowRangeAreBoundedSharedAndFresh(t *testing.T) {
 		must.Equal(t, "answers", answered.Load(), 2001)
 		must.Equal(t, "requests in all", sent.Load(), readsPerRange+3)
 		must.Equal(t, "lanes left", len(f.lanes), 0)
+	})
+}
+
+func TestAReadWaitsForRoomOnlySoLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := forwarder{lanes: map[base.RangeID]*lane{}}
+		for range readsPerRange {
+			f.enter(1, "stuck")
+		}
+		began := time.Now()
+		must.Equal(t, "its error", f.read(t.Context(), 1, "late", nil).err, context.DeadlineExceeded)
+		must.Equal(t, "its wait", time.Since(began), readPatience)
 	})
 }

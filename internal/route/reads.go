@@ -27,8 +27,6 @@ func (r *Router) Read(ctx context.Context, key base.Key) (ranges.Version, base.N
 			return version, r.host.Node, nil
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
 	entry, _ := r.Map.Find(key)
 	got := r.forwarder.read(ctx, entry.Descriptor.ID, key, r.fetch)
 	if got.err != nil {
