@@ -94,7 +94,7 @@ func (f *fetch) run(ctx context.Context) error {
 		n, had := retry.pick(f.errand.node()), len(*f.data)
 		fail := f.attempt(ctx, n, &retry)
 		// A dropped link says nothing against the node, and any other would have to get the piece from that one.
-		dropped := fail != nil && fail.code == "" && fail.uncertain && !errors.Is(fail.err, errSlow) && !errors.Is(fail.err, errSilent) && ctx.Err() == nil
+		dropped := linkDropped(ctx, fail)
 		switch got := int64(len(*f.data)); {
 		case got == f.length() && f.finish():
 			return nil
@@ -120,6 +120,14 @@ func (f *fetch) run(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// linkDropped reports whether an attempt's connection broke, though the node had not refused and the client had not given up.
+func linkDropped(ctx context.Context, fail *failure) bool {
+	if fail == nil || fail.code != "" || !fail.uncertain {
+		return false
+	}
+	return ctx.Err() == nil && !errors.Is(fail.err, errMoved) && !errors.Is(fail.err, errSlow) && !errors.Is(fail.err, errSilent)
 }
 
 // length returns how long f.data is to be.

@@ -91,12 +91,13 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 		return 0, err
 	}
 	commit := call{method: http.MethodPost, path: "/v1/txn", body: body, effect: idempotent, idempotencyKey: idempotencyKey}
-	if commit.table, commit.key, err = c.coordinate(ctx, ops); err != nil {
+	leader, err := c.coordinate(ctx, &commit, ops)
+	if err != nil {
 		return 0, err
 	}
-	if n := commit.table.leader(commit.key); n != nil {
-		n.commits.Add(1)
-		defer n.commits.Add(-1)
+	if leader != nil {
+		leader.commits.Add(1)
+		defer leader.commits.Add(-1)
 	}
 	answer, err := c.do(ctx, &commit)
 	if err != nil {
@@ -112,27 +113,30 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 // fewCommits may be under way at a node without its seeming busy.
 const fewCommits = 4
 
-// coordinate picks the key whose leader a transaction goes to. The first saves a hop, since its range takes the decision.
+// coordinate routes a commit by one of its keys, and returns that key's leader, if it is known.
+// The first key saves a hop, since its range takes the decision.
 // But a hot key's leader has more work than any other node, so it is spared the coordinating.
-func (c *Client) coordinate(ctx context.Context, ops []Op) (*routes, []byte, error) {
+func (c *Client) coordinate(ctx context.Context, commit *call, ops []Op) (*node, error) {
 	if len(ops) == 0 {
-		return nil, nil, nil
+		return nil, nil
 	}
 	table, err := c.routesOf(ctx, ops[0].Table)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	key, err := ops[0].routingKey(table)
 	if err != nil {
-		return nil, nil, nil //nolint:nilerr // any node can say what is wrong with it
+		return nil, nil //nolint:nilerr // any node can say what is wrong with it
 	}
-	if first, last := table.leader(key), ops[len(ops)-1]; first != nil && first.commits.Load() > fewCommits && last.Table == ops[0].Table {
+	leader := table.leader(key)
+	if last := ops[len(ops)-1]; leader != nil && leader.commits.Load() > fewCommits && last.Table == ops[0].Table {
 		other, err := last.routingKey(table)
-		if n := table.leader(other); err == nil && n != nil && n.up.Load() && 2*n.commits.Load() < first.commits.Load() {
-			key = other
+		if n := table.leader(other); err == nil && n != nil && n.up.Load() && 2*n.commits.Load() < leader.commits.Load() {
+			key, leader = other, n
 		}
 	}
-	return table, key, nil
+	commit.table, commit.key = table, key
+	return leader, nil
 }
 
 func (op Op) routingKey(table *routes) ([]byte, error) {
