@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +19,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	fake "github.com/quarrytide/tidemark/internal/fakecluster"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/patch"
 )
 
@@ -205,6 +208,42 @@ func TestDownloadLeavesABadNode(t *testing.T) {
 				}
 				return nil
 			}})
+		})
+	}
+}
+
+// The last but one of six pieces lags at its home. The last piece's home has served the third, and is soon idle.
+func TestALaggingPieceMovesToTheNextPiecesHome(t *testing.T) {
+	t.Parallel()
+	const home, second = 1, 2
+	for name, sent := range map[string]int{"before its first byte": 0, "halfway": 2500} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDownload(t, 6, 5000)
+			// Leaving a node for being slow or silent is a retry. A move is not.
+			d.client = d.Client(t, client.Config{OnRetry: func(err error, _ time.Duration) { t.Errorf("it retried after: %v", err) }})
+			lagging := must.Get(d.client.Pieces(t.Context(), d.export.ID, 0))[4]
+			var mu sync.Mutex
+			var asked []string
+			d.onDownloads(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+				r.Header.Del("Accept-Encoding")
+				whole := httptest.NewRecorder()
+				serve(whole, r)
+				into := must.Get(strconv.ParseInt(r.URL.Query().Get("offset"), 10, 64)) - lagging.Offset
+				if into >= 0 && into < lagging.Bytes {
+					mu.Lock()
+					asked = append(asked, fmt.Sprintf("node %d from %d", node, into))
+					mu.Unlock()
+					if node == home {
+						_, _ = w.Write(whole.Body.Next(sent))
+						w.(http.Flusher).Flush()
+						fake.Hang(r)
+					}
+				}
+				_, _ = whole.Body.WriteTo(w)
+			})
+			d.mustRun(client.DownloadOptions{})
+			must.Equal(t, "the requests for the piece", strings.Join(asked, ", "), fmt.Sprintf("node %d from 0, node %d from %d", home, second, sent))
 		})
 	}
 }
