@@ -136,17 +136,18 @@ type Status struct {
 
 // Node describes one node.
 type Node struct {
-	ID                   uint32  `json:"id"`
-	URL                  string  `json:"url"`
-	State                string  `json:"state"` // up, down or draining
-	Replicas             int     `json:"replicas"`
-	Leaders              int     `json:"leaders"`
-	Oracle               bool    `json:"oracle"`
-	DiskBytes            int64   `json:"disk_bytes"`
-	DiskFreeBytes        int64   `json:"disk_free_bytes"`
-	DiskPressure         int     `json:"disk_pressure"` // from 0, roomy, to 5, refusing writes
-	CPUSeconds           float64 `json:"cpu_s"`
-	ReadP99Millis        float64 `json:"read_p99_ms"`
-	BaselineP99Millis    float64 `json:"baseline_p99_ms"`
-	ExportBytesPerSecond int64   `json:"export_bytes_per_s"`
+	ID                   uint32    `json:"id"`
+	URL                  string    `json:"url"`
+	State                string    `json:"state"` // up, down or draining
+	Replicas             int       `json:"replicas"`
+	Leaders              int       `json:"leaders"`
+	Oracle               bool      `json:"oracle"`
+	DiskBytes            int64     `json:"disk_bytes"`
+	DiskFreeBytes        int64     `json:"disk_free_bytes"`
+	DiskPressure         int       `json:"disk_pressure"`       // from 0, roomy, to 5, refusing writes
+	StartedAt            time.Time `json:"started_at,omitzero"` // of its process, by its own clock
+	CPUSeconds           float64   `json:"cpu_s"`               // since then
+	ReadP99Millis        float64   `json:"read_p99_ms"`
+	BaselineP99Millis    float64   `json:"baseline_p99_ms"`
+	ExportBytesPerSecond int64     `json:"export_bytes_per_s"`
 }

@@ -586,7 +586,8 @@ components:
               disk_bytes: {$ref: "#/components/schemas/Count"}
               disk_free_bytes: {$ref: "#/components/schemas/Count"}
               disk_pressure: {type: integer, minimum: 0, maximum: 5, description: The level in operations.md; 0 is roomy.}
-              cpu_s: {type: number}
+              started_at: {type: string, format: date-time, description: "When its process started, by its own clock. Absent while it is down."}
+              cpu_s: {type: number, description: Used by that process and its workers.}
               read_p99_ms: {type: number}
               baseline_p99_ms: {type: number}
               export_bytes_per_s: {$ref: "#/components/schemas/Count"}

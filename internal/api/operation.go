@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/control"
+	"github.com/quarrytide/tidemark/internal/meta"
 )
 
 func (s *server) health(c *call) error {
@@ -35,11 +36,19 @@ func (s *server) status(c *call) error {
 			Replicas: n.Replicas, Leaders: n.Leaders, Oracle: n.Oracle,
 			DiskBytes: n.Load.DiskBytes, DiskFreeBytes: n.Load.DiskFree, DiskPressure: int(control.PressureOf(n.Load)),
 			ReadP99Millis: millis(n.Load.ReadP99), BaselineP99Millis: millis(n.Load.BaselineP99),
-			CPUSeconds: n.Load.CPU.Seconds(), ExportBytesPerSecond: n.Load.ExportRate,
+			StartedAt: startedAt(n.Load), CPUSeconds: n.Load.CPU.Seconds(), ExportBytesPerSecond: n.Load.ExportRate,
 		})
 	}
 	slices.SortFunc(status.Nodes, func(a, b client.Node) int { return cmp.Compare(a.ID, b.ID) })
 	return c.reply(http.StatusOK, status)
+}
+
+// startedAt is zero for a node that has not reported.
+func startedAt(load meta.Load) time.Time {
+	if load.Started == 0 {
+		return time.Time{}
+	}
+	return time.UnixMicro(load.Started).UTC()
 }
 
 func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

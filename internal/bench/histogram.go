@@ -65,10 +65,10 @@ func (h *histogram) summary() Latency {
 	return Latency{h.Total, h.Failed, h.percentile(50), h.percentile(99), h.percentile(100)}
 }
 
-// Number is a measurement that may be infinite, which JSON writes as null.
+// Number is a measurement that may be infinite or unknown, which JSON writes as null.
 type Number float64
 
-var infinite = Number(math.Inf(1))
+var infinite, unknown = Number(math.Inf(1)), Number(math.NaN())
 
 // MarshalJSON implements [encoding/json.Marshaler].
 func (n Number) MarshalJSON() ([]byte, error) {

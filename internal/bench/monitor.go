@@ -39,32 +39,45 @@ type monitor struct {
 }
 
 func (m *monitor) run(ctx context.Context) {
-	var total float64
-	last := map[uint32]float64{}
+	var cpu cpuMeter
 	for ; ctx.Err() == nil; _ = wait.For(ctx, sampleEvery) {
 		status, held, err := m.poll(ctx)
 		if err != nil {
 			continue // a gap in the series
 		}
-		for _, n := range status.Nodes {
-			before, known := last[n.ID]
-			if n.CPUSeconds == 0 { // it has not reported
-				continue
-			}
-			if n.CPUSeconds < before/2 { // it has restarted; a small fall is only an older report
-				before = 0
-			}
-			if known {
-				total += n.CPUSeconds - before
-			}
-			last[n.ID] = n.CPUSeconds
-		}
+		total := cpu.add(status.Nodes)
 		m.mu.Lock()
 		m.samples = append(m.samples, Sample{
-			seconds(m.now()), Number(total), status.Snapshots, status.HistoryBytes, status.CacheBytes, held, status.UnderReplicated,
+			seconds(m.now()), total, status.Snapshots, status.HistoryBytes, status.CacheBytes, held, status.UnderReplicated,
 		})
 		m.mu.Unlock()
 	}
+}
+
+// cpuMeter adds up the nodes' CPU time. A node's figure falls when it restarts, but also when
+// an older report overtakes a newer one, so the meter keeps the highest of each process.
+type cpuMeter struct {
+	total   Number
+	highest map[uint32]map[int64]float64 // by node, and by when its process started
+}
+
+// add takes reports, and returns what all nodes have used since their first.
+func (m *cpuMeter) add(nodes []client.Node) Number {
+	if m.highest == nil {
+		m.highest = map[uint32]map[int64]float64{}
+	}
+	for _, n := range nodes {
+		processes, started := m.highest[n.ID], n.StartedAt.UnixMicro()
+		switch {
+		case n.CPUSeconds <= processes[started]: // as when it is down
+		case processes == nil:
+			m.highest[n.ID] = map[int64]float64{started: n.CPUSeconds}
+		default:
+			m.total += Number(n.CPUSeconds - processes[started])
+			processes[started] = n.CPUSeconds
+		}
+	}
+	return m.total
 }
 
 func (m *monitor) poll(ctx context.Context) (status client.Status, held int64, err error) {

@@ -37,7 +37,11 @@ func (r *Report) Print(out io.Writer) error {
 		}
 		line("  Wait for a copy\tlongest %s, median %s", inSeconds(r.LongestWait), inSeconds(r.MedianWait))
 		line("  Delivered\t%s/s, through %d link drops", inBytes(int64(r.ExportRate)), drops)
-		line("  Per copy\t%s, %s on the wire, %.2f s of server CPU", inBytes(r.BytesPerCopy), inBytes(r.WireBytesPerCopy), r.CPUPerCopy)
+		cpu := "server CPU unknown: the night was no busier than the baseline"
+		if r.CPUPerCopy > 0 {
+			cpu = fmt.Sprintf("%.2f s of server CPU", r.CPUPerCopy)
+		}
+		line("  Per copy\t%s, %s on the wire, %s", inBytes(r.BytesPerCopy), inBytes(r.WireBytesPerCopy), cpu)
 	}
 	if len(r.Copies) > 0 {
 		line("  Instants\t%d; the slowest export took %s to create", r.Instants, inSeconds(r.LongestCreate))

@@ -28,7 +28,7 @@ type Report struct {
 	ExportRate       Number `json:"export_bytes_per_s"` // of the scored partners, uncompressed
 	BaselineCores    Number `json:"baseline_cores"`     // that the nodes keep busy
 	NightCores       Number `json:"night_cores"`
-	CPUPerCopy       Number `json:"cpu_s_per_copy"` // of the nodes, beyond the baseline's
+	CPUPerCopy       Number `json:"cpu_s_per_copy"` // of the nodes, beyond the baseline's; unknown if that is nothing
 	BytesPerCopy     int64  `json:"bytes_per_copy"`
 	WireBytesPerCopy int64  `json:"wire_bytes_per_copy"`
 	PeakHeldBytes    int64  `json:"peak_held_bytes"`
@@ -244,7 +244,11 @@ func (r *Report) measureServers() {
 	warm, dusk, dawn := sampleAt(r.Samples, seconds(r.Config.Warmup)), sampleAt(r.Samples, seconds(r.Config.dusk())), r.Samples[len(r.Samples)-1]
 	r.BaselineCores = (dusk.CPU - warm.CPU) / (dusk.At - warm.At)
 	r.NightCores = (dawn.CPU - dusk.CPU) / (dawn.At - dusk.At)
-	if len(r.Copies) > 0 {
-		r.CPUPerCopy = (r.NightCores - r.BaselineCores) * (dawn.At - dusk.At) / Number(len(r.Copies))
+	switch extraCores := r.NightCores - r.BaselineCores; {
+	case len(r.Copies) == 0:
+	case extraCores > 0:
+		r.CPUPerCopy = extraCores * (dawn.At - dusk.At) / Number(len(r.Copies))
+	default: // the live load cost less than in the baseline, as when a node is down or compactions have ended
+		r.CPUPerCopy = unknown
 	}
 }

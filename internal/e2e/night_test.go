@@ -4,12 +4,14 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/bench"
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 // The nights here are held to the gates on answers only: a shared machine says nothing about latency.
@@ -27,8 +29,9 @@ func TestNightWithACrash(t *testing.T) {
 	}
 	cfg.Warmup, cfg.Baseline, cfg.Window = 0, time.Second, time.Second
 
+	admin, began := client.Config{URLs: c.URLs(), Key: c.AdminKey()}, time.Now()
 	r, err := bench.Run(t.Context(), cfg, bench.Env{
-		Cluster: client.Config{URLs: c.URLs(), Key: c.AdminKey()},
+		Cluster: admin,
 		Disturb: bench.Crash(c.Nodes()[0], time.Second, 2*time.Second, t.Logf),
 	})
 	if err != nil {
@@ -41,6 +44,14 @@ func TestNightWithACrash(t *testing.T) {
 	if writes := r.Traffic["writes"].Night; writes.Failed*2 >= writes.Requests {
 		t.Error("most writes failed, so the copies prove little")
 	}
+	// The bench tells a restart from an old report of CPU time by this.
+	api := must.Get(client.New(admin))
+	defer api.Close()
+	await(t, "only the node that crashed to have started in the night", func() bool {
+		return !slices.ContainsFunc(must.Get(api.Status(t.Context())).Nodes, func(n client.Node) bool {
+			return n.StartedAt.IsZero() || n.StartedAt.After(began) != (n.URL == c.Nodes()[0].URL)
+		})
+	})
 }
 
 func TestBenchCommandGoesOnWithItsTable(t *testing.T) {

@@ -2305,9 +2305,9 @@ func (z KeyID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 11
 	// string "HistoryBytes"
-	o = append(o, 0x8a, 0xac, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = append(o, 0x8b, 0xac, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.HistoryBytes)
 	// string "CacheBytes"
 	o = append(o, 0xaa, 0x43, 0x61, 0x63, 0x68, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
@@ -2321,6 +2321,9 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "DiskFilling"
 	o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x46, 0x69, 0x6c, 0x6c, 0x69, 0x6e, 0x67)
 	o = msgp.AppendInt64(o, z.DiskFilling)
+	// string "Started"
+	o = append(o, 0xa7, 0x53, 0x74, 0x61, 0x72, 0x74, 0x65, 0x64)
+	o = msgp.AppendInt64(o, z.Started)
 	// string "CPU"
 	o = append(o, 0xa3, 0x43, 0x50, 0x55)
 	o = msgp.AppendDuration(o, z.CPU)
@@ -2387,6 +2390,12 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DiskFilling")
 				return
 			}
+		case "Started":
+			z.Started, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Started")
+				return
+			}
 		case "CPU":
 			z.CPU, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
@@ -2431,7 +2440,7 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Load) Msgsize() (s int) {
-	s = 1 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize
+	s = 1 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize
 	return
 }
 

@@ -46,7 +46,8 @@ type Load struct {
 	DiskBytes    int64
 	DiskFree     int64
 	DiskFilling  int64         // bytes a second that go into the store, before compression
-	CPU          time.Duration // used since the process started
+	Started      int64         // when the process did, in Unix microseconds by its own clock
+	CPU          time.Duration // used since then
 	ReadP99      time.Duration // of point reads, over the last few seconds
 	BaselineP99  time.Duration // the same, when no export was running
 	ExportRate   int64         // wire bytes a second

@@ -65,6 +65,7 @@ type Config struct {
 // Node is one process. It is the [api.Cluster] and the [export.Source].
 type Node struct {
 	Config
+	started     time.Time
 	folder      *folder
 	transport   *transport.Transport
 	book        *peer.Book
@@ -96,7 +97,7 @@ const (
 
 // Run runs a node until ctx ends, and then hands its work to others.
 func Run(ctx context.Context, cfg Config) error {
-	n := &Node{Config: cfg, metrics: prometheus.NewRegistry(), foundings: make(chan founding), joined: make(chan struct{})}
+	n := &Node{Config: cfg, started: time.Now(), metrics: prometheus.NewRegistry(), foundings: make(chan founding), joined: make(chan struct{})}
 	ctx, n.quit = context.WithCancel(ctx)
 	defer n.quit()
 	reserveDescriptors()
