@@ -18,7 +18,9 @@ signature has been checked, which costs two atomic stores a call and no lock.
 byte, it held 9,999 descriptors and answered `/healthz` in 12 ms. A header sent a byte a second was cut off at
 10.0 s, and such a body at 60.0 s.
 
-**Headers.** `net/http` limits a header's bytes but not its lines, and 20 KiB of short lines take 360 KiB to parse.
+**Headers.** `net/http` limits a header's bytes but not its lines, and short lines are costly to parse. Measured as the heap
+of 200 connections, each on its second request, distinct names of one to three letters take 229 KiB for 8 KiB of header, 245 for 12,
+451 for 16, 468 for 20 and 483 for 24. An earlier figure of 360 KiB was too low.
 Connections that have shown no key share a budget for the bytes that they have sent. Three ways to bound the others
 were weighed, and none was built:
 
@@ -26,9 +28,9 @@ were weighed, and none was built:
 |---|---|
 | Charge them too, for what arrives between two calls | A pipelined header arrives with the call before it, and under TLS a whole record does. The bound would hold only for clients that meant no harm. |
 | Count lines in a wrapper above TLS | It must know where each body ends, so it would be a second parser of HTTP that has to agree with the first. |
-| A lower limit on bytes | The longest key, escaped, needs 6 KiB, and `net/http` reads 4 KiB more than it is told. That saves half at best. |
+| A lower limit on bytes | A string key of 2 KiB needs 6 KiB, and one of 256 timestamps over 12 KiB. After a first request `net/http` reads up to 8 KiB more than it is told, so even a limit of 8 KiB would save only 7%. |
 
-**Left open.** So whoever has a key or a signed URL can hold those 360 KiB on each connection, for 10 s at a time, or
+**Left open.** So whoever has a key or a signed URL can hold those 483 KiB on each connection, for 10 s at a time, or
 2 minutes on a connection for reads alone. The cure is to delete the key.
 
 A connection that sends nothing at all spends its first 10 s in the transport, which waits to see whether

@@ -57,6 +57,9 @@ func (f *fakeCluster) Refresh(context.Context) (*meta.View, error) {
 func (f *fakeCluster) Ranges(base.TableID) []meta.Range { return f.data.Ranges() }
 
 func (f *fakeCluster) Read(_ context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
+	if key.Table() != exporttest.TableID {
+		return nil, 0, f.Self(), nil
+	}
 	holder, _ := f.Locate(key)
 	for _, row := range f.data.Rows {
 		if base.RowKey(exporttest.TableID, f.data.Table.AppendKey(nil, row)) == key {

@@ -13,7 +13,7 @@ const (
 	maxTxnBytes     = 16 << 20
 	maxControlBytes = 1 << 20 // of any other body
 	maxPageBytes    = 4 << 20
-	maxHeaderBytes  = 16 << 10 // twice a URL with the longest key, all escaped
+	maxHeaderBytes  = 16 << 10 // a URL with a 2 KiB key takes 6 KiB if that is a string, and over 12 KiB if it is 256 timestamps
 )
 
 // maxConnections is well above the calls and downloads together, so that some are always idle.

@@ -1,11 +1,11 @@
 package api
 
 // A stranger is a connection that has yet to show a key or a signature. net/http limits a header's bytes
-// but not its lines, and short lines take twenty times their size in memory until the header ends.
+// but not its lines, and short lines take up to thirty times their size in memory until the header ends.
 // So strangers share a budget for what they have sent. Past it, the oldest are closed.
 const (
 	maxStrangerBytes = 16 << 20
-	// maxCharge is the most that net/http reads of one header. It holds only one at a time.
+	// maxCharge is the most that net/http reads of one header, but for what it has read ahead. It holds only one at a time.
 	maxCharge = maxHeaderBytes + 4<<10
 )
 
