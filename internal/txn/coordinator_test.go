@@ -148,7 +148,8 @@ func (c *cluster) wantNothingInFlight() {
 	}
 }
 
-func TestADecisionOutlivesAStalledParticipant(t *testing.T) {
+// withAParticipantInDoubt returns a cluster whose transfer has committed, which the away range never hears.
+func withAParticipantInDoubt(t *testing.T) *cluster {
 	c := newCluster(t)
 	c.network = func(command ranges.Command) Reply {
 		if command.Commit != nil && command.Key == key(away) {
@@ -158,6 +159,11 @@ func TestADecisionOutlivesAStalledParticipant(t *testing.T) {
 	}
 	_, err := c.commit("", transfer...)
 	must.Equal(t, "code", base.CodeOf(err), base.OutcomeUnknown)
+	return c
+}
+
+func TestADecisionOutlivesAStalledParticipant(t *testing.T) {
+	c := withAParticipantInDoubt(t)
 	for range 3 {
 		c.now = c.now.Add(time.Hour)
 		c.settle(home)
@@ -294,15 +300,7 @@ func (c *cluster) closeHome() (finished bool) {
 }
 
 func TestAClosedRangeStaysUntilItsDecisionsAreKnown(t *testing.T) {
-	c := newCluster(t)
-	c.network = func(command ranges.Command) Reply {
-		if command.Commit != nil && command.Key == key(away) {
-			return Reply{Err: errLost}
-		}
-		return c.apply(command)
-	}
-	_, err := c.commit("", transfer...)
-	must.Equal(t, "code", base.CodeOf(err), base.OutcomeUnknown)
+	c := withAParticipantInDoubt(t)
 	must.Equal(t, "finished while a participant is in doubt", c.closeHome(), false)
 
 	c.network = nil
