@@ -155,6 +155,7 @@ func New(cfg Config) (*Service, error) {
 		stop:         stop,
 	}
 	cache.pace, borrowed.pace = s.paceLater, s.paceLater
+	cache.turns.rouse, borrowed.turns.rouse = s.rouse, s.rouse
 	s.metrics = newMetrics(cfg.Metrics, s.CacheBytes)
 	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(s.homing, s.servePiece))
 	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(s.renders, s.render))

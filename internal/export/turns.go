@@ -5,8 +5,15 @@ import (
 	"sync"
 )
 
+// rouseBytes of cache traffic cost about as much as beginning one answer.
+const rouseBytes = 256 << 10
+
 // turns orders those who fill a cache.
 type turns struct {
+	// rouse returns when there is room for one more of those who waited for a piece to go on.
+	// Forty who all began their answers at once would keep live requests waiting for milliseconds.
+	rouse func(context.Context) error
+
 	mu      sync.Mutex
 	byPiece map[pieceID]*fillers
 }
@@ -55,8 +62,10 @@ func (c *cache) fillInTurn(ctx context.Context, fill fillFunc, req request, b *b
 	}
 	defer done()
 	if c.exact(req) != nil {
-		return nil, nil
+		return nil, c.turns.rouse(ctx)
 	}
 	b.frames = b.frames[:0]
 	return fill(ctx, req, b)
 }
+
+func (s *Service) rouse(ctx context.Context) error { return s.charge(ctx, fromCache, rouseBytes) }
