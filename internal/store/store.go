@@ -63,6 +63,8 @@ func Open(cfg Config) (*Store, error) {
 		s.fresh.noteFlush(info)
 		s.reclaimer.nudge()
 	}
+	s.options.Cache = pebble.NewCache(s.options.CacheSize)
+	defer s.options.Cache.Unref() // the database has its own reference
 	var err error
 	if s.db, err = pebble.Open(cfg.Dir, s.options); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
@@ -74,6 +76,7 @@ func Open(cfg Config) (*Store, error) {
 	s.background.Go(func() { s.reclaimer.run(s.running) })
 	s.background.Go(func() { s.repeats.run(s.running, s) })
 	s.background.Go(func() { s.pacer.run(s.running, s, unit) })
+	s.background.Go(func() { s.fitBlockCache(s.running, s.options.Cache) })
 	return s, nil
 }
 
