@@ -21,11 +21,12 @@ import (
 // cache keeps renderings on disk, and drops the least recently used.
 // Its index lives only in memory, so nothing is ever synced.
 type cache struct {
-	prefix string
-	log    *slog.Logger
-	pace   paceFunc
-	hot    *hotSet
-	turns  turns
+	prefix   string
+	log      *slog.Logger
+	disk     *disk
+	fleeting bool // its files go before the kernel would write them out
+	hot      *hotSet
+	turns    turns
 
 	mu     sync.Mutex
 	pieces map[pieceID][]*entry // by instant
@@ -76,7 +77,7 @@ func (c *cache) offer(ctx context.Context, req request) (*entry, offer) {
 	if useless {
 		return nil, offer{}
 	}
-	index, err := old.file.read(ctx, spareIndexes.grow(nil, old.index.Total), old.indexLayout, c.pace)
+	index, err := old.file.read(ctx, spareIndexes.grow(nil, old.index.Total), old.indexLayout, c.disk)
 	if err != nil {
 		c.dropUnreadable(ctx, old, err)
 		return nil, offer{}
@@ -121,7 +122,7 @@ func (c *cache) share(ctx context.Context, e *entry, b *buffer) bool {
 // read puts a rendering into b, and reports whether it was there and sound. If not, it is forgotten.
 func (c *cache) read(ctx context.Context, e *entry, b *buffer) bool {
 	var err error
-	if b.frames, err = e.file.readFrames(ctx, spareFrames.grow(b.frames[:0], e.layout.Len()), e.layout, c.pace); err == nil {
+	if b.frames, err = e.file.readFrames(ctx, spareFrames.grow(b.frames[:0], e.layout.Len()), e.layout, c.disk); err == nil {
 		err = b.frames.check(e.holds.Shape.Total)
 	}
 	if err != nil {
@@ -170,7 +171,7 @@ func (c *cache) add(ctx context.Context, req request, res result, b *buffer, old
 		e, err = newEntry(req, res, b, old, end)
 	}
 	if err == nil {
-		e.file, err = file, file.write(ctx, end, b, c.pace)
+		e.file, err = file, file.write(ctx, end, b, c.disk, c.fleeting || old != nil)
 	}
 	c.mu.Lock()
 	added := err == nil && c.limit > 0

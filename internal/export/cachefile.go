@@ -39,8 +39,8 @@ func (f frames) bind(path string, at int64) {
 }
 
 // readFrames is read for frames, which it appends to an empty dst.
-func (c *cacheFile) readFrames(ctx context.Context, dst frames, layout patch.Layout, pace paceFunc) (frames, error) {
-	dst, err := c.read(ctx, dst, layout, pace)
+func (c *cacheFile) readFrames(ctx context.Context, dst frames, layout patch.Layout, d *disk) (frames, error) {
+	dst, err := c.read(ctx, dst, layout, d)
 	if err != nil {
 		return dst, err
 	}
@@ -53,49 +53,32 @@ func (c *cacheFile) readFrames(ctx context.Context, dst frames, layout patch.Lay
 }
 
 // read appends some stretches of the file to dst.
-func (c *cacheFile) read(ctx context.Context, dst []byte, layout patch.Layout, pace paceFunc) ([]byte, error) {
+func (c *cacheFile) read(ctx context.Context, dst []byte, layout patch.Layout, d *disk) ([]byte, error) {
 	f, err := os.Open(c.path)
 	if err != nil {
 		return dst, err
 	}
 	defer f.Close()
-	read := sliced(ctx, f.ReadAt, fromCache, pace)
+	readNothingAhead(f)
 	for _, s := range layout {
 		at := len(dst)
 		dst = slices.Grow(dst, int(s.Len()))[:at+int(s.Len())]
-		if err := read(dst[at:], s.Start); err != nil {
+		if err := d.read(ctx, f, dst[at:], s.Start); err != nil {
 			return dst, err
 		}
 	}
 	return dst, nil
 }
 
-// sliced makes paced reads or writes of a file's ReadAt or WriteAt.
-func sliced(ctx context.Context, transfer func([]byte, int64) (int, error), w work, pace paceFunc) func([]byte, int64) error {
-	return func(p []byte, at int64) error {
-		for slice := range slices.Chunk(p, tabBytes) {
-			if err := pace(ctx, w, len(slice)); err != nil {
-				return err
-			}
-			if _, err := transfer(slice, at); err != nil {
-				return err
-			}
-			at += int64(len(slice))
-		}
-		return nil
-	}
-}
-
 // write puts b's frames at an offset, and its index after them. Nobody else may read b meanwhile.
-func (c *cacheFile) write(ctx context.Context, at int64, b *buffer, pace paceFunc) error {
+func (c *cacheFile) write(ctx context.Context, at int64, b *buffer, d *disk, fleeting bool) error {
 	f, err := os.OpenFile(c.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	b.frames.bind(c.path, at)
 	defer b.frames.bind(c.path, at)
-	write := sliced(ctx, f.WriteAt, toCache, pace)
-	return errors.Join(write(b.frames, at), write(b.index, at+int64(len(b.frames))), f.Close())
+	return errors.Join(d.write(ctx, f, b.frames, at, fleeting), d.write(ctx, f, b.index, at+int64(len(b.frames)), fleeting), f.Close())
 }
 
 // readWindow returns as many of a rendering's frames as fit in window, checked, from skip bytes in.

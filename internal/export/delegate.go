@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/idle"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
@@ -46,7 +47,9 @@ func (s *Service) workerSpell() context.Context {
 }
 
 // delegates reports whether the worker should do the sending. Its writes are too large for a narrow link.
-func (s *Service) delegates() bool { return s.workerSpell().Err() == nil && !s.pacer.governor.Narrow() }
+func (s *Service) delegates() bool {
+	return s.workerSpell().Err() == nil && s.writeBytes() == sendBytes
+}
 
 // renderInWorker is [Service.render], for as long as a spell lasts. After an error b is as it was.
 func (s *Service) renderInWorker(ctx, spell context.Context, table *schema.Table, req request, b *buffer) (res result, err error) {
@@ -135,7 +138,7 @@ func (d *download) delegate(ctx context.Context, piece *fetch) error {
 
 // sendBudget returns how many bytes a send job may have, and over how long.
 func (s *Service) sendBudget() (budget int64, spread time.Duration) {
-	perJobTime := s.pacer.governor.Share() * float64(jobTime) / nanosPerByte[toClient]
+	perJobTime := s.pacer.governor.Share() * float64(jobTime) / float64(governor.SendCost)
 	budget = min(max(int64(perJobTime), sendBytes), maxJobBytes)
 	return budget, time.Duration(float64(jobTime) * float64(budget) / max(perJobTime, sendBytes))
 }

@@ -16,14 +16,14 @@ import (
 
 func TestFramesOfAnEarlierRunAreNotTakenForThisOnes(t *testing.T) {
 	codec, prefix := must.Get(newCodec()), filepath.Join(t.TempDir(), "home-")
-	pace := func(context.Context, work, int) error { return nil }
+	disk := newDisk(nil, func(context.Context, work, int) error { return nil })
 	b := &buffer{frames: codec.appendFrame(nil, []byte("1,old\n"))}
 	layout := patch.Layout{{End: int64(len(b.frames))}}
 	firstFile := func() *cacheFile { return newCacheFile(must.Get(newCache(prefix, 1<<20, nil)).prefix, 1) }
-	check := func(f *cacheFile) error { return must.Get(f.readFrames(t.Context(), nil, layout, pace)).check(6) }
+	check := func(f *cacheFile) error { return must.Get(f.readFrames(t.Context(), nil, layout, disk)).check(6) }
 
 	earlier, current := firstFile(), firstFile()
-	must.Do(earlier.write(t.Context(), 0, b, pace))
+	must.Do(earlier.write(t.Context(), 0, b, disk, false))
 	must.Equal(t, "checking frames in their own file", check(earlier), nil)
 	must.Do(os.Rename(earlier.path, current.path))
 	must.Equal(t, "checking them in this run's", check(current), errDamaged)

@@ -71,16 +71,19 @@ func (s *Service) obtain(ctx context.Context, c *cache, fill fillFunc, req reque
 		s.metrics.cacheHits.Inc()
 	}
 	for ctx.Err() == nil {
-		if e != nil && leaveCached {
+		// Reading a piece checks it, and brings it back from the disk more gently than sending it would.
+		if e != nil && leaveCached && (e.sound() || c.read(ctx, e, b)) {
 			return obtained{e.holds, e, c}, nil
-		} else if e != nil && c.share(ctx, e, b) {
+		} else if e != nil && !leaveCached && c.share(ctx, e, b) {
 			return obtained{holds: e.holds}, nil
 		}
 		inBuffer, err := c.fillInTurn(ctx, fill, req, b)
 		if err != nil {
 			return obtained{}, err
 		}
-		if e = c.exact(req); inBuffer != nil && (e == nil || !leaveCached) {
+		if e = c.exact(req); inBuffer != nil && e != nil && leaveCached {
+			return obtained{e.holds, e, c}, nil
+		} else if inBuffer != nil {
 			return obtained{holds: *inBuffer}, nil
 		}
 	}

@@ -13,13 +13,16 @@ import (
 // Governor says when background work may go on.
 type Governor interface {
 	Wait(ctx context.Context, party governor.Party, cost time.Duration) error
-	WaitToSend(ctx context.Context, party governor.Party, cost time.Duration) error
+	WaitToSend(ctx context.Context, party governor.Party, bytes int64) error
 	// Share returns the cores' worth of cost that Wait lets through, or a negative number if there is no limit.
 	Share() float64
 	// Delicate reports whether live requests would notice even a small slice of work in this process.
 	Delicate() bool
-	// Narrow reports whether they would notice one large write ahead of them on the network.
-	Narrow() bool
+	// WriteBytes returns the longest write that they would not notice ahead of them on the network.
+	WriteBytes() int
+	// NoteDisk is told how long the disk took for a write, and DiskNanosPerByte says what is usual.
+	NoteDisk(bytes int, took time.Duration)
+	DiskNanosPerByte() float64
 }
 
 // paceFunc is told of each slice of work, and returns when there is room for the next.
@@ -39,6 +42,8 @@ const (
 	unpacking
 	fromCache
 	toCache
+	fromDisk // fromCache, when the kernel no longer had the bytes
+	toDisk   // toCache, and on to the disk
 	toPeer
 	toClient
 	workKinds
@@ -46,7 +51,12 @@ const (
 
 // nanosPerByte is about what each kind of work costs a core. Only the ratios matter much,
 // since the governor finds its rate by watching latency.
-var nanosPerByte = [workKinds]float64{rendering: 6, surveying: 2, inspecting: 1, unpacking: 1.5, fromCache: 0.3, toCache: 0.7, toPeer: 1, toClient: 1}
+var nanosPerByte = [workKinds]float64{
+	rendering: 6, surveying: 2, inspecting: 1, unpacking: 1.5, fromCache: 0.3, toCache: 0.7, fromDisk: 0.3, toDisk: 0.7,
+}
+
+// diskBytesPerByte is how much each kind of work may ask of the disk. The store keeps rows at about half of their text's size.
+var diskBytesPerByte = [workKinds]float64{rendering: 0.5, surveying: 0.5, fromDisk: 1, toDisk: 1}
 
 type pacer struct {
 	governor Governor
@@ -74,15 +84,12 @@ func (f *File) withParty(ctx context.Context) context.Context {
 	return context.WithValue(ctx, partyKey{}, party)
 }
 
-// narrowBytes take a third of a millisecond at 200 Mbit/s.
-const narrowBytes = 8 << 10
-
 // writeBytes returns the most to put on the network at once.
 func (s *Service) writeBytes() int {
-	if s.pacer.governor != nil && s.pacer.governor.Narrow() {
-		return narrowBytes
+	if s.pacer.governor == nil {
+		return sendBytes
 	}
-	return sendBytes
+	return min(s.pacer.governor.WriteBytes(), sendBytes)
 }
 
 // send writes p to a client or a peer, as fast as there is room.
@@ -132,11 +139,11 @@ func (s *Service) charge(ctx context.Context, w work, bytes int64) error {
 	if w == toClient || w == inspecting || w == unpacking {
 		party = partyOf(ctx)
 	}
-	cost := time.Duration(nanosPerByte[w] * float64(bytes))
 	if w == toClient || w == toPeer {
-		return s.pacer.governor.WaitToSend(ctx, party, cost)
+		return s.pacer.governor.WaitToSend(ctx, party, bytes)
 	}
-	return s.pacer.governor.Wait(ctx, party, cost)
+	price := max(nanosPerByte[w], diskBytesPerByte[w]*s.pacer.governor.DiskNanosPerByte())
+	return s.pacer.governor.Wait(ctx, party, time.Duration(price*float64(bytes)))
 }
 
 func partyOf(ctx context.Context) governor.Party {

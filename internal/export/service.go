@@ -67,13 +67,12 @@ const sweepEvery = time.Second
 // A piece's newest rendering outlives its exports, so that the next instant can build on it.
 const (
 	// spareFor is how long it may lie unused while the table has other exports.
-	// Linux writes a file out after 30 s, so most never reach the disk.
 	spareFor = 20 * time.Second
 	// lingerFor is the same when it has none. It bridges the gaps between exports that end quickly.
 	lingerFor = 3 * time.Second
 )
 
-// Borrowed pieces are few and short-lived, so that they never reach the disk.
+// Borrowed pieces are few and short-lived, so that they need not reach the disk.
 const (
 	maxBorrowedBytes = 256 << 20
 	borrowFor        = 10 * time.Second
@@ -87,6 +86,7 @@ type Service struct {
 	checkpoints  Checkpoints
 	tabs         tabs
 	pacer        pacer
+	disk         *disk
 	log          *slog.Logger
 	metrics      *metrics
 	codec        *codec
@@ -154,7 +154,8 @@ func New(cfg Config) (*Service, error) {
 		views:        make(chan *meta.View, 1),
 		stop:         stop,
 	}
-	cache.pace, borrowed.pace = s.paceLater, s.paceLater
+	s.disk = newDisk(cfg.Governor, s.paceLater)
+	cache.disk, borrowed.disk, borrowed.fleeting = s.disk, s.disk, true
 	cache.turns.rouse, borrowed.turns.rouse = s.rouse, s.rouse
 	s.metrics = newMetrics(cfg.Metrics, s.CacheBytes)
 	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(s.homing, s.servePiece))

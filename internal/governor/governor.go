@@ -1,8 +1,8 @@
 // Package governor gives exports and replica repair whatever room live traffic leaves on a node.
 //
-// It does not try to know what is scarce. CPU, disk and network all show up as the latency of live
-// requests, so it watches that, compares it with its level when no background work runs, and
-// moves one rate up or down. Background work asks for leave in slices of under a millisecond.
+// CPU, disk and network all show up as the latency of live requests, so it watches that, compares it with
+// its level when no background work runs, and moves one rate up or down. Background work asks for leave
+// in slices of under a millisecond. A slow disk or link fills before latency can warn of it, so those are measured too.
 package governor
 
 import (
@@ -24,20 +24,36 @@ const (
 	// liveFor is how long after the last live request the node still counts as having live traffic.
 	liveFor       = 2 * time.Second
 	reportPeriods = 20
+
+	// SendCost is about what sending a byte costs a core.
+	SendCost = time.Nanosecond
 )
 
 // Governor is safe for concurrent use.
 type Governor struct {
-	queue     queue
-	samples   [signals]samples
-	stirred   atomic.Bool // there has been live traffic in this period
-	refused   atomic.Bool // and some of it was turned away
-	live      atomic.Bool
-	delicate  atomic.Bool
-	narrow    atomic.Bool
-	wirePrice atomic.Uint64 // the bits of a float64
-	report    atomic.Pointer[Report]
+	queue   queue
+	link    link
+	disk    diskGauge
+	samples [signals]samples
+	stirred atomic.Bool // there has been live traffic in this period
+	refused atomic.Bool // and some of it was turned away
+	live    atomic.Bool
+	terms   atomic.Pointer[terms]
+	report  atomic.Pointer[Report]
+
+	limiting sync.Mutex // so that the link's limit is not set from older terms
 }
+
+// terms are what the steering has decided for a period.
+type terms struct {
+	share            float64
+	wirePrice        float64
+	margin           time.Duration
+	delicate, narrow bool
+}
+
+// sendShare returns the part of the share that sending may use.
+func (t *terms) sendShare() float64 { return t.share / t.wirePrice }
 
 // Report describes the last two seconds.
 type Report struct {
@@ -56,12 +72,16 @@ type samples struct {
 }
 
 // Start runs a governor until ctx ends. clock is one that all nodes share.
-func Start(ctx context.Context, clock func() time.Duration) *Governor {
+// pickEcho returns a way to measure the link to some peer, or nil if there is none.
+func Start(ctx context.Context, clock func() time.Duration, pickEcho func() Echo) *Governor {
 	g := &Governor{}
 	g.queue.init()
-	g.wirePrice.Store(math.Float64bits(1))
+	g.link.init(g.limitLink)
+	g.terms.Store(&terms{share: unlimited, wirePrice: 1})
 	g.report.Store(&Report{Share: unlimited})
 	go g.queue.run(ctx)
+	go g.link.queue.run(ctx)
+	go g.link.run(ctx, pickEcho)
 	go g.steer(ctx, clock)
 	go g.probe(ctx)
 	return g
@@ -72,25 +92,42 @@ func (g *Governor) Wait(ctx context.Context, party Party, cost time.Duration) er
 	return g.queue.wait(ctx, party, cost)
 }
 
-// WaitToSend is Wait for work that puts bytes on the network. That may be all that is scarce.
-func (g *Governor) WaitToSend(ctx context.Context, party Party, cost time.Duration) error {
-	return g.queue.wait(ctx, party, time.Duration(float64(cost)*g.price()))
+// WaitToSend is Wait for putting bytes on the network. That may be all that is scarce.
+func (g *Governor) WaitToSend(ctx context.Context, party Party, bytes int64) error {
+	t, cost := g.terms.Load(), time.Duration(bytes)*SendCost
+	if t.share != unlimited {
+		wait.Signal(g.link.wanted)
+	}
+	if err := g.queue.wait(ctx, party, time.Duration(float64(cost)*t.wirePrice)); err != nil {
+		return err
+	}
+	return g.link.queue.wait(ctx, party, cost)
 }
 
-func (g *Governor) price() float64 { return math.Float64frombits(g.wirePrice.Load()) }
+func (g *Governor) limitLink() {
+	g.limiting.Lock()
+	defer g.limiting.Unlock()
+	t := g.terms.Load()
+	g.link.limit(t.sendShare(), t.margin)
+}
 
 // Share returns the cores' worth of work that WaitToSend lets through, or a negative number if there is no limit.
-func (g *Governor) Share() float64 {
-	g.queue.mu.Lock()
-	defer g.queue.mu.Unlock()
-	return g.queue.share / g.price()
-}
+func (g *Governor) Share() float64 { return g.terms.Load().sendShare() }
 
 // Delicate reports whether live requests are so quick that they would notice one slice of work ahead of them.
-func (g *Governor) Delicate() bool { return g.delicate.Load() }
+func (g *Governor) Delicate() bool { return g.terms.Load().delicate }
 
-// Narrow reports whether the network is so slow that live requests would notice one large write ahead of them.
-func (g *Governor) Narrow() bool { return g.narrow.Load() }
+// WriteBytes returns how much may go onto the network at once without live requests noticing it ahead of them.
+func (g *Governor) WriteBytes() int {
+	switch t := g.terms.Load(); {
+	case t.share == unlimited:
+		return math.MaxInt32
+	case t.narrow || !g.link.measured.Load():
+		return leastWriteBytes
+	default:
+		return int(min(max(g.link.bytesPerSecond()*t.margin.Seconds(), leastWriteBytes), math.MaxInt32))
+	}
+}
 
 // Observe records one latency.
 func (g *Governor) Observe(signal Signal, latency time.Duration) {
@@ -151,11 +188,10 @@ func (g *Governor) steer(ctx context.Context, clock func() time.Duration) {
 			o.latency[i] = quantile(taken[i], quantiles[i])
 		}
 		share := steering.step(o)
+		g.terms.Store(&terms{share, steering.wirePrice(), steering.margin(), o.live && steering.delicate(), steering.narrow()})
 		g.queue.setShare(share, steering.margin())
-		g.wirePrice.Store(math.Float64bits(steering.wirePrice()))
+		g.limitLink()
 		g.live.Store(o.live)
-		g.delicate.Store(o.live && steering.delicate())
-		g.narrow.Store(steering.narrow())
 		if report, ready := reporter.add(taken, o.used, steering.idle >= reportPeriods); ready {
 			report.Share, report.Crowded = share, steering.crowded()
 			g.report.Store(&report)

@@ -38,7 +38,12 @@ func (n network) Post(ctx context.Context, to base.NodeID, body io.Reader) error
 	if addr == "" {
 		return errors.New("the node has no address")
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+addr+snapshotPath, body)
+	return n.postBulk(ctx, addr+snapshotPath, body)
+}
+
+// postBulk posts to a peer's address and path.
+func (n *Node) postBulk(ctx context.Context, to string, body io.Reader) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+to, body)
 	if err != nil {
 		return err
 	}

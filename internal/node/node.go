@@ -167,7 +167,8 @@ func (n *Node) assemble() (err error) {
 	n.book = peer.NewBook(n.transport)
 	n.meta = control.NewClient(n.transport, n.metaCandidates)
 	n.briefing.init()
-	n.governor = governor.Start(context.Background(), func() time.Duration { return time.Duration(n.clock.now()) })
+	n.governor = governor.Start(context.Background(), func() time.Duration { return time.Duration(n.clock.now()) }, n.pickEcho)
+	n.transport.BulkMux().HandleFunc("POST "+echoPath, serveEcho)
 	n.transport.OnRoundTrip(func(_ string, rtt time.Duration) { n.governor.Observe(governor.Peer, rtt) })
 	n.handlePeers()
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 )
 
@@ -26,7 +27,7 @@ func unitBytes(cfg Config) int64 {
 func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 	memTable := min(max(cfg.CacheBytes/8, 2*minMemTableBytes), unit)
 	o := &pebble.Options{
-		FS:                          yieldingFS{patientFS{cfg.FS}, pacer},
+		FS:                          yieldingFS{steppingFS{patientFS{cfg.FS}}, pacer},
 		Logger:                      logger{cfg},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
@@ -51,7 +52,9 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 			Compression:  func() *block.CompressionProfile { return block.SnappyCompression },
 		}
 	}
-	o.Experimental.ReadSamplingMultiplier = -1 // scans must not set off compactions
+	o.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	o.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead) // for compactions, and for scans
+	o.Experimental.ReadSamplingMultiplier = -1                                                         // scans must not set off compactions
 	// No file mixes kinds of record, so that history goes by deleting files, not by rewriting rows.
 	o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 		if len(start) == 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -53,7 +54,7 @@ func NewWorker(n export.Source, share float64) *Worker {
 func (*Worker) Wait(context.Context, governor.Party, time.Duration) error { return nil }
 
 // WaitToSend implements [export.Governor].
-func (w *Worker) WaitToSend(context.Context, governor.Party, time.Duration) error {
+func (w *Worker) WaitToSend(context.Context, governor.Party, int64) error {
 	w.Sends.Add(1)
 	return nil
 }
@@ -64,8 +65,22 @@ func (w *Worker) Share() float64 { return w.share }
 // Delicate implements [export.Governor].
 func (*Worker) Delicate() bool { return true }
 
-// Narrow implements [export.Governor].
-func (w *Worker) Narrow() bool { return w.NarrowLink.Load() }
+// NarrowBytes is the longest write on a narrow link.
+const NarrowBytes = 8 << 10
+
+// WriteBytes implements [export.Governor].
+func (w *Worker) WriteBytes() int {
+	if w.NarrowLink.Load() {
+		return NarrowBytes
+	}
+	return math.MaxInt
+}
+
+// NoteDisk implements [export.Governor].
+func (*Worker) NoteDisk(int, time.Duration) {}
+
+// DiskNanosPerByte implements [export.Governor].
+func (*Worker) DiskNanosPerByte() float64 { return 0 }
 
 // UseCheckpoint implements [export.Checkpoints].
 func (*Worker) UseCheckpoint(_ context.Context, _ base.Timestamp, _ base.Key, read func(export.Checkpoint) error) error {

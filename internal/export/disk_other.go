@@ -1,0 +1,9 @@
+//go:build !linux
+
+package export
+
+import "os"
+
+func writeBack(*os.File, int64, int64) bool { return false }
+
+func readNothingAhead(*os.File) {}

@@ -1,0 +1,68 @@
+package store
+
+import (
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// scanStep is the most that a scan asks of the disk at once. A request that needs the disk may have to wait for that:
+// 2 ms at 30 MB/s. Pebble would read 256 KiB ahead, and then leave it to the kernel, which may read 16 MiB.
+const scanStep = 64 << 10
+
+// steppingFS has scans read ahead a step at a time, as they come to each.
+type steppingFS struct{ vfs.FS }
+
+func (fs steppingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, opts...)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, err
+	}
+	return &steppingFile{File: file}, nil
+}
+
+func (fs steppingFS) Unwrap() vfs.FS { return fs.FS }
+
+// maxPlannedSteps bounds what abandoned scans leave behind. Forgetting a step only makes a scan read it block by block.
+const maxPlannedSteps = 64
+
+type steppingFile struct {
+	vfs.File
+
+	mu      sync.Mutex
+	planned []int64 // the offsets of steps that some scan is about to reach
+}
+
+// Prefetch reads up to the start of the next step, and plans the rest.
+func (f *steppingFile) Prefetch(offset, length int64) error {
+	next := stepAfter(offset)
+	f.mu.Lock()
+	for at := next; at < offset+length; at += scanStep {
+		f.planned = append(f.planned[max(0, len(f.planned)+1-maxPlannedSteps):], at)
+	}
+	f.mu.Unlock()
+	return f.File.Prefetch(offset, next-offset)
+}
+
+func (f *steppingFile) ReadAt(p []byte, offset int64) (int, error) {
+	for at := stepAfter(offset - 1); at < offset+int64(len(p)); at += scanStep {
+		if f.reach(at) {
+			_ = f.File.Prefetch(at, scanStep) // it is only a hint
+		}
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+// reach reports whether a step was planned, and forgets it.
+func (f *steppingFile) reach(at int64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	before := len(f.planned)
+	f.planned = slices.DeleteFunc(f.planned, func(other int64) bool { return other == at })
+	return len(f.planned) < before
+}
+
+// stepAfter returns the offset of the first step that starts after an offset.
+func stepAfter(offset int64) int64 { return (offset + scanStep) / scanStep * scanStep }
