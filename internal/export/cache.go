@@ -119,6 +119,12 @@ func (c *cache) share(ctx context.Context, e *entry, b *buffer) bool {
 	return true
 }
 
+// warm reports whether a rendering may be sent from its file. On a slow disk it first reads it into b,
+// which brings it back into the kernel's memory more gently than sending it would.
+func (c *cache) warm(ctx context.Context, e *entry, b *buffer) bool {
+	return !c.disk.slow() || e.checkedWithin(warmFor) || c.read(ctx, e, b)
+}
+
 // read puts a rendering into b, and reports whether it was there and sound. If not, it is forgotten.
 func (c *cache) read(ctx context.Context, e *entry, b *buffer) bool {
 	var err error

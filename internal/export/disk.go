@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -17,6 +18,7 @@ type disk struct {
 	governor Governor // nil for no limit
 	pace     paceFunc
 	turn     *semaphore.Weighted
+	paidFor  atomic.Int64 // bytesRead, as of the last payment
 }
 
 func newDisk(governor Governor, pace paceFunc) *disk {
@@ -26,45 +28,29 @@ func newDisk(governor Governor, pace paceFunc) *disk {
 // guarded reports whether there is live traffic to make way for.
 func (d *disk) guarded() bool { return d.governor != nil && d.governor.Share() >= 0 }
 
-// slow reports whether rendering takes the disk longer than it takes a core.
-func (d *disk) slow() bool {
-	return d.governor != nil && d.governor.DiskNanosPerByte()*diskBytesPerByte[rendering] > nanosPerByte[rendering]
+func (d *disk) slow() bool { return d.governor != nil && d.governor.SlowDisk() }
+
+// payForReading follows a read of so many bytes of the store or the cache. What the kernel had in memory is free.
+func (d *disk) payForReading(ctx context.Context, bytes int64) error {
+	if !d.slow() {
+		return nil
+	}
+	total := bytesRead()
+	if bytes = min(bytes, total-d.paidFor.Swap(total)); bytes <= 0 {
+		return nil
+	}
+	return d.governor.WaitForDisk(ctx, bytes)
 }
 
 // read fills p from an offset of a file, which should be set to read nothing ahead.
 func (d *disk) read(ctx context.Context, f *os.File, p []byte, at int64) error {
-	return d.steps(ctx, p, at, func(step []byte, at int64) (work, error) {
-		began := time.Now()
-		_, err := f.ReadAt(step, at)
-		if d.slow() && float64(time.Since(began)) > d.governor.DiskNanosPerByte()*float64(len(step))/4 {
-			return fromDisk, err
-		}
-		return fromCache, err
-	})
-}
-
-// write puts p at an offset of a file. The kernel would keep it in memory, and later write all that it has gathered
-// at once, ahead of the log's syncs. So it goes straight to the disk, unless it is fleeting and the disk is quick.
-func (d *disk) write(ctx context.Context, f *os.File, p []byte, at int64, fleeting bool) error {
-	through := d.guarded() && (!fleeting || d.slow())
-	return d.steps(ctx, p, at, func(step []byte, at int64) (work, error) {
-		if _, err := f.WriteAt(step, at); err != nil || !through {
-			return toCache, err
-		}
-		began := time.Now()
-		if writeBack(f, at, int64(len(step))) && len(step) == diskStep {
-			d.governor.NoteDisk(len(step), time.Since(began))
-		}
-		return toDisk, nil
-	})
-}
-
-// steps pays for each step afterwards, when it is known what kind of work that was.
-func (d *disk) steps(ctx context.Context, p []byte, at int64, transfer func([]byte, int64) (work, error)) error {
 	for step := range slices.Chunk(p, diskStep) {
-		w, err := d.inTurn(ctx, func() (work, error) { return transfer(step, at) })
+		err := d.inTurn(ctx, fromCache, len(step), func() error {
+			_, err := f.ReadAt(step, at)
+			return err
+		})
 		if err == nil {
-			err = d.pace(ctx, w, len(step))
+			err = d.payForReading(ctx, int64(len(step)))
 		}
 		if err != nil {
 			return err
@@ -74,10 +60,39 @@ func (d *disk) steps(ctx context.Context, p []byte, at int64, transfer func([]by
 	return nil
 }
 
-func (d *disk) inTurn(ctx context.Context, step func() (work, error)) (work, error) {
+// write puts p at an offset of a file. The kernel would keep it in memory, and later write all that it has gathered
+// at once, ahead of the log's syncs. So it goes straight to the disk, unless it is fleeting and the disk is quick.
+func (d *disk) write(ctx context.Context, f *os.File, p []byte, at int64, fleeting bool) error {
+	slow := d.slow()
+	through := d.guarded() && (slow || !fleeting)
+	for step := range slices.Chunk(p, diskStep) {
+		err := d.inTurn(ctx, toCache, len(step), func() error {
+			if _, err := f.WriteAt(step, at); err != nil || !through {
+				return err
+			}
+			if began := time.Now(); writeBack(f, at, int64(len(step))) && len(step) == diskStep {
+				d.governor.NoteDisk(len(step), time.Since(began))
+			}
+			return nil
+		})
+		if err == nil && slow {
+			err = d.governor.WaitForDisk(ctx, int64(len(step)))
+		}
+		if err != nil {
+			return err
+		}
+		at += int64(len(step))
+	}
+	return nil
+}
+
+func (d *disk) inTurn(ctx context.Context, w work, bytes int, step func() error) error {
+	if err := d.pace(ctx, w, bytes); err != nil {
+		return err
+	}
 	if d.guarded() {
 		if err := d.turn.Acquire(ctx, 1); err != nil {
-			return 0, err
+			return err
 		}
 		defer d.turn.Release(1)
 	}

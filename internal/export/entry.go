@@ -19,6 +19,8 @@ const (
 	// soundFor is how long frames that have been written or checked may be sent without another check.
 	// For about that long they are still in the kernel's memory.
 	soundFor = 30 * time.Second
+	// warmFor is how long that is relied on if the disk is slow.
+	warmFor = 2 * time.Second
 )
 
 // entry is a piece's rendering at one instant, as it lies in a file. Only checked changes once it is cached.
@@ -37,7 +39,7 @@ type entry struct {
 	checked atomic.Pointer[time.Time] // all of the frames have been written or checked since then
 }
 
-func (e *entry) sound() bool { return time.Since(*e.checked.Load()) < soundFor }
+func (e *entry) checkedWithin(d time.Duration) bool { return time.Since(*e.checked.Load()) < d }
 
 // newEntry describes the answer to a request, if that is written to a file at an offset. old is what it edits, if anything.
 func newEntry(req request, res result, b *buffer, old *entry, at int64) (e *entry, err error) {

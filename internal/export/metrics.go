@@ -26,17 +26,13 @@ func newMetrics(r prometheus.Registerer, cacheBytes func() int64) *metrics {
 	}
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_export_cache_bytes", Help: "Size of this node's cached pieces."},
 		func() float64 { return float64(cacheBytes()) })
-	read := counter("cache_read_bytes_total", "Compressed bytes read from the cache.")
-	written := counter("cache_written_bytes_total", "Compressed bytes written to the cache.")
 	return &metrics{
 		paced: [workKinds]prometheus.Counter{
 			rendering:  counter("rendered_bytes_total", "Bytes scanned and rendered, before compression."),
 			surveying:  counter("surveyed_bytes_total", "Bytes of rows scanned to find what differs between two instants."),
 			unpacking:  counter("unpacked_bytes_total", "Bytes decompressed for clients that take them plain."),
-			fromCache:  read,
-			fromDisk:   read,
-			toCache:    written,
-			toDisk:     written,
+			fromCache:  counter("cache_read_bytes_total", "Compressed bytes read from the cache."),
+			toCache:    counter("cache_written_bytes_total", "Compressed bytes written to the cache."),
 			toPeer:     counter("peer_bytes_total", "Compressed bytes sent to other nodes."),
 			toClient:   counter("wire_bytes_total", "Bytes sent to clients, as encoded."),
 			inspecting: counter("inspected_bytes_total", "Bytes read to find row ends for pages and tokens, and the like amount for listing pieces."),

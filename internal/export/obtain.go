@@ -71,8 +71,7 @@ func (s *Service) obtain(ctx context.Context, c *cache, fill fillFunc, req reque
 		s.metrics.cacheHits.Inc()
 	}
 	for ctx.Err() == nil {
-		// Reading a piece checks it, and brings it back from the disk more gently than sending it would.
-		if e != nil && leaveCached && (e.sound() || c.read(ctx, e, b)) {
+		if e != nil && leaveCached && c.warm(ctx, e, b) {
 			return obtained{e.holds, e, c}, nil
 		} else if e != nil && !leaveCached && c.share(ctx, e, b) {
 			return obtained{holds: e.holds}, nil

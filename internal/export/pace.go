@@ -14,15 +14,16 @@ import (
 type Governor interface {
 	Wait(ctx context.Context, party governor.Party, cost time.Duration) error
 	WaitToSend(ctx context.Context, party governor.Party, bytes int64) error
-	// Share returns the cores' worth of cost that Wait lets through, or a negative number if there is no limit.
+	// Share returns the cores' worth of cost that WaitToSend lets through, or a negative number if there is no limit.
 	Share() float64
 	// Delicate reports whether live requests would notice even a small slice of work in this process.
 	Delicate() bool
 	// WriteBytes returns the longest write that they would not notice ahead of them on the network.
 	WriteBytes() int
-	// NoteDisk is told how long the disk took for a write, and DiskNanosPerByte says what is usual.
+	// NoteDisk is told how long the disk took for a write.
 	NoteDisk(bytes int, took time.Duration)
-	DiskNanosPerByte() float64
+	SlowDisk() bool
+	WaitForDisk(ctx context.Context, bytes int64) error
 }
 
 // paceFunc is told of each slice of work, and returns when there is room for the next.
@@ -42,21 +43,14 @@ const (
 	unpacking
 	fromCache
 	toCache
-	fromDisk // fromCache, when the kernel no longer had the bytes
-	toDisk   // toCache, and on to the disk
 	toPeer
 	toClient
 	workKinds
 )
 
-// nanosPerByte is about what each kind of work costs a core. Only the ratios matter much,
+// nanosPerByte is about what each kind of work costs a core, but for sending. Only the ratios matter much,
 // since the governor finds its rate by watching latency.
-var nanosPerByte = [workKinds]float64{
-	rendering: 6, surveying: 2, inspecting: 1, unpacking: 1.5, fromCache: 0.3, toCache: 0.7, fromDisk: 0.3, toDisk: 0.7,
-}
-
-// diskBytesPerByte is how much each kind of work may ask of the disk. The store keeps rows at about half of their text's size.
-var diskBytesPerByte = [workKinds]float64{rendering: 0.5, surveying: 0.5, fromDisk: 1, toDisk: 1}
+var nanosPerByte = [workKinds]float64{rendering: 6, surveying: 2, inspecting: 1, unpacking: 1.5, fromCache: 0.3, toCache: 0.7}
 
 type pacer struct {
 	governor Governor
@@ -114,6 +108,11 @@ const idleDiscount = 8
 // pace accounts for one slice of work, and waits until there is room for it.
 func (s *Service) pace(ctx context.Context, w work, bytes int) error {
 	s.count(w, int64(bytes))
+	if w == rendering || w == surveying {
+		if err := s.disk.payForReading(ctx, int64(bytes)); err != nil {
+			return err
+		}
+	}
 	return s.charge(ctx, w, int64(bytes))
 }
 
@@ -142,8 +141,7 @@ func (s *Service) charge(ctx context.Context, w work, bytes int64) error {
 	if w == toClient || w == toPeer {
 		return s.pacer.governor.WaitToSend(ctx, party, bytes)
 	}
-	price := max(nanosPerByte[w], diskBytesPerByte[w]*s.pacer.governor.DiskNanosPerByte())
-	return s.pacer.governor.Wait(ctx, party, time.Duration(price*float64(bytes)))
+	return s.pacer.governor.Wait(ctx, party, time.Duration(nanosPerByte[w]*float64(bytes)))
 }
 
 func partyOf(ctx context.Context) governor.Party {

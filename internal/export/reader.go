@@ -68,7 +68,7 @@ func (r *reader) takePatches(ctx context.Context, client entitlement, has patch.
 	r.entitled, r.only, r.verbatim = client, &p, r.delegating && has.Bytes == 0
 	current, err := r.await(ctx)
 	if r.verbatim = false; err == nil && current.entry != nil {
-		if has.Bytes == 0 && current.entry.sound() {
+		if has.Bytes == 0 && current.entry.checkedWithin(soundFor) {
 			if file, err := os.Open(current.entry.file.path); err == nil {
 				r.shape = current.holds.Shape
 				return &verbatim{current.obtained, file}, nil

@@ -14,9 +14,6 @@ type tabs [workKinds]atomic.Int64
 // paceLater is [Service.pace] for work that is done for everyone, in bits that take
 // far less time than waiting for a turn does. Whoever fills the tab waits for all of it.
 func (s *Service) paceLater(ctx context.Context, w work, bytes int) error {
-	if diskBytesPerByte[w] > 0 && s.disk.slow() {
-		return s.pace(ctx, w, bytes)
-	}
 	if s.tabs[w].Add(int64(bytes)) < tabBytes {
 		return context.Cause(ctx)
 	}

@@ -2,12 +2,11 @@
 //
 // CPU, disk and network all show up as the latency of live requests, so it watches that, compares it with
 // its level when no background work runs, and moves one rate up or down. Background work asks for leave
-// in slices of under a millisecond. A slow disk or link fills before latency can warn of it, so those are measured too.
+// in slices of under a millisecond. A slow disk or link fills before latency can warn of it, so each has a limit of its own.
 package governor
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -33,15 +32,13 @@ const (
 type Governor struct {
 	queue   queue
 	link    link
-	disk    diskGauge
+	disk    disk
 	samples [signals]samples
 	stirred atomic.Bool // there has been live traffic in this period
 	refused atomic.Bool // and some of it was turned away
 	live    atomic.Bool
 	terms   atomic.Pointer[terms]
 	report  atomic.Pointer[Report]
-
-	limiting sync.Mutex // so that the link's limit is not set from older terms
 }
 
 // terms are what the steering has decided for a period.
@@ -50,10 +47,14 @@ type terms struct {
 	wirePrice        float64
 	margin           time.Duration
 	delicate, narrow bool
+	peers            bool
 }
 
-// sendShare returns the part of the share that sending may use.
-func (t *terms) sendShare() float64 { return t.share / t.wirePrice }
+// noTerms hold while there is no live traffic.
+var noTerms = terms{share: unlimited, wirePrice: 1}
+
+// guardsLink reports whether there is live traffic, and a peer to show when the link is full.
+func (t terms) guardsLink() bool { return t.share != unlimited && t.peers }
 
 // Report describes the last two seconds.
 type Report struct {
@@ -72,14 +73,16 @@ type samples struct {
 }
 
 // Start runs a governor until ctx ends. clock is one that all nodes share.
-// pickEcho returns a way to measure the link to some peer, or nil if there is none.
+// pickEcho returns a way to time round trips to some peer.
 func Start(ctx context.Context, clock func() time.Duration, pickEcho func() Echo) *Governor {
 	g := &Governor{}
 	g.queue.init()
-	g.link.init(g.limitLink)
-	g.terms.Store(&terms{share: unlimited, wirePrice: 1})
+	g.disk.queue.init()
+	g.link.init()
+	g.terms.Store(&noTerms)
 	g.report.Store(&Report{Share: unlimited})
 	go g.queue.run(ctx)
+	go g.disk.queue.run(ctx)
 	go g.link.queue.run(ctx)
 	go g.link.run(ctx, pickEcho)
 	go g.steer(ctx, clock)
@@ -94,40 +97,15 @@ func (g *Governor) Wait(ctx context.Context, party Party, cost time.Duration) er
 
 // WaitToSend is Wait for putting bytes on the network. That may be all that is scarce.
 func (g *Governor) WaitToSend(ctx context.Context, party Party, bytes int64) error {
-	t, cost := g.terms.Load(), time.Duration(bytes)*SendCost
-	if t.share != unlimited {
-		wait.Signal(g.link.wanted)
-	}
-	if err := g.queue.wait(ctx, party, time.Duration(float64(cost)*t.wirePrice)); err != nil {
+	cost := time.Duration(bytes) * SendCost
+	if err := g.queue.wait(ctx, party, time.Duration(float64(cost)*g.terms.Load().wirePrice)); err != nil {
 		return err
 	}
 	return g.link.queue.wait(ctx, party, cost)
 }
 
-func (g *Governor) limitLink() {
-	g.limiting.Lock()
-	defer g.limiting.Unlock()
-	t := g.terms.Load()
-	g.link.limit(t.sendShare(), t.margin)
-}
-
-// Share returns the cores' worth of work that WaitToSend lets through, or a negative number if there is no limit.
-func (g *Governor) Share() float64 { return g.terms.Load().sendShare() }
-
 // Delicate reports whether live requests are so quick that they would notice one slice of work ahead of them.
 func (g *Governor) Delicate() bool { return g.terms.Load().delicate }
-
-// WriteBytes returns how much may go onto the network at once without live requests noticing it ahead of them.
-func (g *Governor) WriteBytes() int {
-	switch t := g.terms.Load(); {
-	case t.share == unlimited:
-		return math.MaxInt32
-	case t.narrow || !g.link.measured.Load():
-		return leastWriteBytes
-	default:
-		return int(min(max(g.link.bytesPerSecond()*t.margin.Seconds(), leastWriteBytes), math.MaxInt32))
-	}
-}
 
 // Observe records one latency.
 func (g *Governor) Observe(signal Signal, latency time.Duration) {
@@ -188,9 +166,14 @@ func (g *Governor) steer(ctx context.Context, clock func() time.Duration) {
 			o.latency[i] = quantile(taken[i], quantiles[i])
 		}
 		share := steering.step(o)
-		g.terms.Store(&terms{share, steering.wirePrice(), steering.margin(), o.live && steering.delicate(), steering.narrow()})
-		g.queue.setShare(share, steering.margin())
-		g.limitLink()
+		t := terms{
+			share: share, wirePrice: steering.wirePrice(), margin: steering.margin(),
+			delicate: o.live && steering.delicate(), narrow: steering.narrow(), peers: steering.base[Peer] > 0,
+		}
+		g.terms.Store(&t)
+		g.queue.setShare(share, t.margin)
+		g.disk.limit(share, t.margin)
+		g.link.begin(t)
 		g.live.Store(o.live)
 		if report, ready := reporter.add(taken, o.used, steering.idle >= reportPeriods); ready {
 			report.Share, report.Crowded = share, steering.crowded()

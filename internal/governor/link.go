@@ -3,135 +3,142 @@ package governor
 import (
 	"context"
 	"math"
-	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
-// Latency says nothing of a link until it is full, and by the time that shows, its queue is long.
-// So the link is measured, with a few short bursts, and sending stays below what it can carry.
-
-// Echo times sending so many bytes to one peer, up to its answer.
-type Echo func(ctx context.Context, bytes int) (time.Duration, error)
+// Echo times a round trip to a peer, by the way that exports take.
+type Echo func(context.Context) (time.Duration, error)
 
 const (
-	// A link that carries the longest burst within slowBurst is faster than a gigabit, and gets no limit.
-	shortestBurst = 16 << 10
-	LongestBurst  = 512 << 10 // the most that an [Echo] is asked to send
-	slowBurst     = 3 * time.Millisecond
-	// A burst may be slow by chance, or while TCP's window opens, so it is repeated. Live requests
-	// queue behind it meanwhile, so not for longer than slowTries.
-	mostTries    = 4
-	slowTries    = 20 * time.Millisecond
-	probeTimeout = 500 * time.Millisecond
-
-	// Noise only ever makes a link look slower, so the best of the last few measures counts.
-	linkMeasures                   = 5
-	firstMeasureGap, maxMeasureGap = time.Second, 16 * time.Second
-	linkShare                      = 0.7
-	// leastWriteBytes take a third of a millisecond at 200 Mbit/s.
-	leastWriteBytes = 8 << 10
+	echoPause   = 5 * time.Millisecond
+	echoTimeout = 500 * time.Millisecond
+	// The speed rises only while this much of it is used, so it is never far above what has been tried.
+	pressedUse = 0.85
+	// What has been found out is forgotten after so many periods with nothing sent beside live traffic.
+	linkMemory = 600
+	// narrowBytes take a third of a millisecond at 200 Mbit/s.
+	narrowBytes = 8 << 10
 )
 
-// link keeps sending below the speed of this node's network.
+// link keeps sending below what the node's network can carry.
+//
+// Latency says nothing of a link until it is full, and after one period too much its queue is long.
+// So sending speeds up smoothly, and only while echoes to peers, a hundred or so a second, come back promptly.
 type link struct {
-	queue    queue
-	wanted   chan struct{} // something is being sent beside live traffic
-	measured atomic.Bool   // or found impossible to measure
-	open     atomic.Bool   // it has been measured, and is not being measured now
-	speed    atomic.Uint64 // the bits of a float64: bytes a second, or infinity
-	changed  func()
+	queue queue
+	climb chan struct{}
+
+	mu      sync.Mutex
+	ramp    ramp
+	terms   terms
+	pressed bool
+	unused  int // periods
 }
 
-func (l *link) init(changed func()) {
+func (l *link) init() {
 	l.queue.init()
-	l.wanted, l.changed = make(chan struct{}, 1), changed
-	l.speed.Store(math.Float64bits(math.Inf(1)))
+	l.climb, l.ramp, l.terms = make(chan struct{}, 1), newRamp(), noTerms
 }
 
-func (l *link) bytesPerSecond() float64 { return math.Float64frombits(l.speed.Load()) }
+// begin starts a period.
+func (l *link) begin(t terms) {
+	used, _ := l.queue.account()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.unused++; used > 0 && l.terms.guardsLink() {
+		l.unused = 0
+	} else if l.unused == linkMemory {
+		l.ramp = newRamp()
+	}
+	l.pressed = l.terms.guardsLink() && float64(used/SendCost) >= pressedUse*l.ramp.speed*period.Seconds()
+	if l.terms = t; l.wanting() {
+		wait.Signal(l.climb)
+	}
+	l.limit()
+}
 
-// limit sets the rate of sending. share is what the steering allows it, and margin how long it may hold up a request.
-func (l *link) limit(share float64, margin time.Duration) {
-	ceiling := linkShare * l.bytesPerSecond() * SendCost.Seconds()
-	switch {
-	case share != unlimited && !l.open.Load():
-		l.queue.setShare(leastWire, 0)
-	case share == unlimited || math.IsInf(ceiling, 1):
+// The next four are called with mu held.
+
+// wanting reports whether the speed is all that holds sending back.
+func (l *link) wanting() bool { return l.pressed && l.share() == l.speedShare() }
+
+func (l *link) speedShare() float64 { return l.ramp.speed * SendCost.Seconds() }
+
+// share returns the cores' worth of sending that is let through, or a negative number.
+func (l *link) share() float64 {
+	share := l.terms.share / l.terms.wirePrice
+	if l.terms.guardsLink() {
+		return min(share, l.speedShare())
+	}
+	return share
+}
+
+func (l *link) limit() {
+	if !l.terms.guardsLink() {
 		l.queue.setShare(unlimited, 0)
-	default:
-		l.queue.setShare(min(share, ceiling), time.Duration(ceiling*float64(margin)))
+		return
 	}
+	l.queue.setShare(l.share(), time.Duration(l.ramp.speed*l.terms.margin.Seconds())*SendCost)
 }
 
-// run measures the link now and then, while it is in use. pick returns nil if there is no peer.
+// run sends echoes whenever more speed is wanted.
 func (l *link) run(ctx context.Context, pick func() Echo) {
-	setOpen := func(open bool) {
-		l.open.Store(open)
-		l.changed()
-	}
-	var speeds []float64
-	for gap := firstMeasureGap; ; gap = min(2*gap, maxMeasureGap) {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-l.wanted:
+		case <-l.climb:
+			// Two peers, so that one's trouble is not taken for this link's.
+			_ = wait.For(ctx, l.speedUp(ctx, [...]Echo{pick(), pick()})) // the select sees it end
 		}
-		if echo := pick(); echo != nil {
-			setOpen(false)
-			if speed, err := measure(ctx, echo); err == nil {
-				speeds = append(speeds[max(0, len(speeds)+1-linkMeasures):], speed)
-				l.speed.Store(math.Float64bits(slices.Max(speeds)))
-			}
-		}
-		l.measured.Store(true)
-		setOpen(true)
-		_ = wait.For(ctx, gap) // the select sees it end
 	}
 }
 
-// measure sends ever longer bursts until one is slow, and returns the bytes a second that it showed, or infinity.
-func measure(ctx context.Context, echo Echo) (float64, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	roundTrip := probeTimeout
-	for range mostTries {
-		took, err := echo(ctx, 0)
-		if err != nil {
-			return 0, err
+// speedUp goes on until sending is fast enough, or the link is full. It returns how long to leave it at that.
+func (l *link) speedUp(ctx context.Context, echoes [2]Echo) (hold time.Duration) {
+	for i, last := 0, time.Now(); ; i++ {
+		inTime, cancel := context.WithTimeout(ctx, echoTimeout)
+		roundTrip, err := echoes[i%len(echoes)](inTime)
+		if cancel(); err != nil {
+			return period
 		}
-		roundTrip = min(roundTrip, took)
+		now := time.Now()
+		if hold, more := l.note(roundTrip, min(now.Sub(last), period)); !more {
+			return hold
+		}
+		last = now
+		time.Sleep(echoPause)
 	}
-	slow := roundTrip + max(slowBurst, roundTrip)
-	for bytes := shortestBurst; bytes <= LongestBurst; bytes *= 2 {
-		took, err := timeBurst(ctx, echo, bytes, slow)
-		if err != nil {
-			return 0, err
-		}
-		if took > slow {
-			// A wire is idle for the whole round trip, and a shaper saves that time up. This is between the two.
-			return float64(bytes) / (took - roundTrip/2).Seconds(), nil
-		}
-	}
-	return math.Inf(1), nil
 }
 
-// timeBurst returns the time of the first try that is not slow, or else of the best.
-// That leaves out the first, which may have spent what a shaper had saved up.
-func timeBurst(ctx context.Context, echo Echo, bytes int, slow time.Duration) (time.Duration, error) {
-	first, err := echo(ctx, bytes)
-	if err != nil || first <= slow {
-		return first, err
+func (l *link) note(roundTrip, since time.Duration) (hold time.Duration, more bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	hold = l.ramp.note(roundTrip, since, l.terms.margin)
+	l.limit()
+	return hold, hold == 0 && l.wanting()
+}
+
+// Share returns the cores' worth of work that WaitToSend lets through, or a negative number if there is no limit.
+func (g *Governor) Share() float64 {
+	g.link.mu.Lock()
+	defer g.link.mu.Unlock()
+	return g.link.share()
+}
+
+// WriteBytes returns how much may go onto the network at once without live requests noticing it ahead of them.
+func (g *Governor) WriteBytes() int {
+	l := &g.link
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.terms.narrow || l.terms.guardsLink() && l.speedShare() < leastSend:
+		return narrowBytes
+	case l.terms.guardsLink():
+		return int(min(max(l.ramp.capacity()*l.terms.margin.Seconds(), narrowBytes), math.MaxInt32))
 	}
-	best, spent := probeTimeout, time.Duration(0)
-	for try := 1; try < mostTries && best > slow && spent+first < slowTries || try == 1; try++ {
-		took, err := echo(ctx, bytes)
-		if err != nil {
-			return 0, err
-		}
-		best, spent = min(best, took), spent+took
-	}
-	return best, nil
+	return math.MaxInt32
 }

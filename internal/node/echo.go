@@ -1,9 +1,8 @@
 package node
 
 import (
-	"bytes"
 	"context"
-	"io"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -13,27 +12,21 @@ import (
 	"github.com/quarrytide/tidemark/internal/meta"
 )
 
-// A node measures its link by posting ballast to a peer, which drops it.
+// A node learns whether its link is full from empty posts to its peers.
 const echoPath = "/echo"
 
-var ballast [governor.LongestBurst]byte
+func serveEcho(http.ResponseWriter, *http.Request) {}
 
-func serveEcho(w http.ResponseWriter, r *http.Request) {
-	if _, err := io.Copy(io.Discard, r.Body); err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-	}
-}
-
-// pickEcho returns a way to time bursts to some live peer, or nil.
+// pickEcho returns a way to time round trips to some live peer.
 func (n *Node) pickEcho() governor.Echo {
 	peers := slices.DeleteFunc(n.LiveNodes(), func(m meta.Node) bool { return m.ID == n.Self() })
 	if len(peers) == 0 {
-		return nil
+		return func(context.Context) (time.Duration, error) { return 0, errors.New("no peer is up") }
 	}
 	addr := peers[rand.IntN(len(peers))].Addr
-	return func(ctx context.Context, size int) (time.Duration, error) {
+	return func(ctx context.Context) (time.Duration, error) {
 		began := time.Now()
-		err := n.postBulk(ctx, addr+echoPath, bytes.NewReader(ballast[:size]))
+		err := n.postBulk(ctx, addr+echoPath, http.NoBody)
 		return time.Since(began), err
 	}
 }

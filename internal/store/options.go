@@ -53,8 +53,8 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 		}
 	}
 	o.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
-	o.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead) // for compactions, and for scans
-	o.Experimental.ReadSamplingMultiplier = -1                                                         // scans must not set off compactions
+	setReadahead(o.Local.ReadaheadConfig, false)
+	o.Experimental.ReadSamplingMultiplier = -1 // scans must not set off compactions
 	// No file mixes kinds of record, so that history goes by deleting files, not by rewriting rows.
 	o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 		if len(start) == 0 {

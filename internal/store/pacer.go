@@ -14,6 +14,8 @@ const (
 	longRest, shortRest = 4 * turnLength, turnLength
 	// Up to these many sublevels in L0, the rests are long, and short.
 	calmSublevels, busySublevels = 4, 6
+	// Rests double at most this many times on a disk that stalls. With more, work falls behind and has to rush.
+	mostStalling = 2
 	// leastFillTime is how long a memtable must last for a flush with rests to keep up.
 	leastFillTime = 10 * time.Second
 	// This many units of free disk, and this share of it, keep the node well clear of its disk guard.
@@ -26,6 +28,7 @@ type pacer struct {
 	asked   atomic.Bool  // for a record, since the last look
 	waiters atomic.Int32 // for a flush or a compaction to end
 	rest    atomic.Int64 // a time.Duration
+	stalls  wait.Stalls
 }
 
 // pressure is what decides the pace.
@@ -34,6 +37,7 @@ type pressure struct {
 	filling   bool // the memtables, and fast
 	diskShort bool
 	sublevels int
+	stalling  int // the level of the disk's stalls
 }
 
 func (p pressure) rest() time.Duration {
@@ -41,9 +45,9 @@ func (p pressure) rest() time.Duration {
 	case !p.asked || p.filling || p.diskShort || p.sublevels > busySublevels:
 		return 0
 	case p.sublevels > calmSublevels:
-		return shortRest
+		return shortRest << p.stalling
 	}
-	return longRest
+	return longRest << p.stalling
 }
 
 func (p *pacer) noteRequest() {
@@ -69,18 +73,19 @@ func (p *pacer) restNow() time.Duration {
 
 func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 	defer p.rest.Store(0)
-	// Replicas save in bursts, so the rate of writing is judged over the last second.
-	var written [time.Second / paceEvery]int64
+	// Replicas save in bursts, a few seconds apart, so the rate of writing is judged over longer than that.
+	var written [leastFillTime / paceEvery]int64
 	for i := 0; wait.For(ctx, paceEvery) == nil; i = (i + 1) % len(written) {
 		now, total := pressure{asked: p.asked.Swap(false)}, s.Written()
 		if now.asked {
 			m := s.db.Metrics()
 			disk, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
-			now.filling = m.MemTable.Count > 2 || total-written[i] > int64(s.options.MemTableSize)/int64(leastFillTime/time.Second)
+			now.filling = m.MemTable.Size > 2*s.options.MemTableSize || total-written[i] > int64(s.options.MemTableSize)
 			now.diskShort = err != nil || disk.AvailBytes < max(uint64(roomyUnits*unit), disk.TotalBytes/roomyShare)
-			now.sublevels = int(m.Levels[0].Sublevels)
+			now.sublevels, now.stalling = int(m.Levels[0].Sublevels), min(p.stalls.Level(time.Now()), mostStalling)
 		}
 		written[i] = total
 		p.rest.Store(int64(now.rest()))
+		setReadahead(s.options.Local.ReadaheadConfig, p.restNow() > 0)
 	}
 }

@@ -5,14 +5,26 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// scanStep is the most that a scan asks of the disk at once. A request that needs the disk may have to wait for that:
-// 2 ms at 30 MB/s. Pebble would read 256 KiB ahead, and then leave it to the kernel, which may read 16 MiB.
-const scanStep = 64 << 10
+// diskStep is the most that a scan or a paced compaction asks of the disk at once.
+// A request that needs the disk may have to wait for that: 2 ms at 30 MB/s.
+const diskStep = 64 << 10
+
+// setReadahead leaves compactions' reads to the kernel, unless they are paced. Other scans always go in steps.
+func setReadahead(config *pebble.ReadaheadConfig, paced bool) {
+	compactions := objstorageprovider.FadviseSequential
+	if paced {
+		compactions = objstorageprovider.SysReadahead
+	}
+	config.Set(compactions, objstorageprovider.SysReadahead)
+}
 
 // steppingFS has scans read ahead a step at a time, as they come to each.
+// Pebble would read 256 KiB ahead, and then leave it to the kernel, which may read 16 MiB.
 type steppingFS struct{ vfs.FS }
 
 func (fs steppingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
@@ -39,7 +51,7 @@ type steppingFile struct {
 func (f *steppingFile) Prefetch(offset, length int64) error {
 	next := stepAfter(offset)
 	f.mu.Lock()
-	for at := next; at < offset+length; at += scanStep {
+	for at := next; at < offset+length; at += diskStep {
 		f.planned = append(f.planned[max(0, len(f.planned)+1-maxPlannedSteps):], at)
 	}
 	f.mu.Unlock()
@@ -47,9 +59,9 @@ func (f *steppingFile) Prefetch(offset, length int64) error {
 }
 
 func (f *steppingFile) ReadAt(p []byte, offset int64) (int, error) {
-	for at := stepAfter(offset - 1); at < offset+int64(len(p)); at += scanStep {
+	for at := stepAfter(offset - 1); at < offset+int64(len(p)); at += diskStep {
 		if f.reach(at) {
-			_ = f.File.Prefetch(at, scanStep) // it is only a hint
+			_ = f.File.Prefetch(at, diskStep) // it is only a hint
 		}
 	}
 	return f.File.ReadAt(p, offset)
@@ -65,4 +77,4 @@ func (f *steppingFile) reach(at int64) bool {
 }
 
 // stepAfter returns the offset of the first step that starts after an offset.
-func stepAfter(offset int64) int64 { return (offset + scanStep) / scanStep * scanStep }
+func stepAfter(offset int64) int64 { return (offset + diskStep) / diskStep * diskStep }

@@ -12,6 +12,9 @@ import (
 // turnLength is how long background work keeps a core. The kernel would leave it for 3 ms, and Go for 10.
 const turnLength = 200 * time.Microsecond
 
+// A turn that waits for the disk lasts longer, and so does its rest, up to this many times.
+const mostStretch = 20
+
 // turn lets long work give way to the requests that are queued behind it. On an idle core that costs it nothing.
 type turn struct {
 	began time.Time
@@ -19,11 +22,12 @@ type turn struct {
 }
 
 func (t *turn) endIfDue() {
-	if time.Since(t.began) <= turnLength {
+	took := time.Since(t.began)
+	if took <= turnLength {
 		return
 	}
 	if rest := t.pacer.restNow(); rest > 0 {
-		time.Sleep(rest)
+		time.Sleep(rest * min(took/turnLength, mostStretch))
 	} else {
 		runtime.Gosched()
 		wait.YieldThread()
@@ -42,7 +46,7 @@ func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err != nil || category != "pebble-compaction" && category != "pebble-memtable-flush" {
 		return file, err
 	}
-	return &yieldingFile{File: file, turn: turn{pacer: fs.pacer}}, nil
+	return &yieldingFile{File: file, turn: turn{time.Now(), fs.pacer}}, nil
 }
 
 func (fs yieldingFS) Unwrap() vfs.FS { return fs.FS }
@@ -50,9 +54,21 @@ func (fs yieldingFS) Unwrap() vfs.FS { return fs.FS }
 type yieldingFile struct {
 	vfs.File
 	turn turn
+
+	written, handed int64 // the disk has been handed the bytes up to there
+	onlySyncs       bool  // the system cannot hand them over without a whole sync
 }
 
 func (f *yieldingFile) Write(p []byte) (int, error) {
 	f.turn.endIfDue()
-	return f.File.Write(p)
+	n, err := f.File.Write(p)
+	if f.written += int64(n); err != nil || f.written-f.handed < diskStep || f.onlySyncs || f.turn.pacer.restNow() == 0 {
+		return n, err
+	}
+	// Pebble would hand the disk up to 1.5 MiB at once. This waits for the step before.
+	f.handed += (f.written - f.handed) / diskStep * diskStep
+	began := time.Now()
+	f.onlySyncs, err = f.SyncTo(f.handed)
+	f.turn.pacer.stalls.Note(time.Now(), time.Since(began))
+	return n, err
 }

@@ -26,6 +26,9 @@ type Worker struct {
 	Sends atomic.Int64
 	// NarrowLink has the governor ask for small writes.
 	NarrowLink atomic.Bool
+	// Slow has the governor say that the disk is slow, and DiskBytes counts the leave that was then asked for it.
+	Slow      atomic.Bool
+	DiskBytes atomic.Int64
 	// Flaky makes it unfit for work, unable to take a job, or lose one between two writes, now and then.
 	Flaky atomic.Bool
 	// Dying makes it write half of a job's first slice to the client, and go without an answer.
@@ -79,8 +82,14 @@ func (w *Worker) WriteBytes() int {
 // NoteDisk implements [export.Governor].
 func (*Worker) NoteDisk(int, time.Duration) {}
 
-// DiskNanosPerByte implements [export.Governor].
-func (*Worker) DiskNanosPerByte() float64 { return 0 }
+// SlowDisk implements [export.Governor].
+func (w *Worker) SlowDisk() bool { return w.Slow.Load() }
+
+// WaitForDisk implements [export.Governor].
+func (w *Worker) WaitForDisk(_ context.Context, bytes int64) error {
+	w.DiskBytes.Add(bytes)
+	return nil
+}
 
 // UseCheckpoint implements [export.Checkpoints].
 func (*Worker) UseCheckpoint(_ context.Context, _ base.Timestamp, _ base.Key, read func(export.Checkpoint) error) error {
