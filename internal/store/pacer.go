@@ -14,8 +14,6 @@ const (
 	longRest, shortRest = 4 * turnLength, turnLength
 	// Up to these many sublevels in L0, the rests are long, and short.
 	calmSublevels, busySublevels = 4, 6
-	// Rests double at most this many times on a disk that stalls. With more, work falls behind and has to rush.
-	mostStalling = 2
 	// leastFillTime is how long a memtable must last for a flush with rests to keep up.
 	leastFillTime = 10 * time.Second
 	// This many units of free disk, and this share of it, keep the node well clear of its disk guard.
@@ -37,17 +35,21 @@ type pressure struct {
 	filling   bool // the memtables, and fast
 	diskShort bool
 	sublevels int
-	stalling  int // the level of the disk's stalls
+	stalling  bool // the disk
 }
 
 func (p pressure) rest() time.Duration {
+	rest := longRest
 	switch {
 	case !p.asked || p.filling || p.diskShort || p.sublevels > busySublevels:
 		return 0
 	case p.sublevels > calmSublevels:
-		return shortRest << p.stalling
+		rest = shortRest
 	}
-	return longRest << p.stalling
+	if p.stalling {
+		return 2 * rest // with more, the work falls behind and has to rush
+	}
+	return rest
 }
 
 func (p *pacer) noteRequest() {
@@ -82,7 +84,7 @@ func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 			disk, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
 			now.filling = m.MemTable.Size > 2*s.options.MemTableSize || total-written[i] > int64(s.options.MemTableSize)
 			now.diskShort = err != nil || disk.AvailBytes < max(uint64(roomyUnits*unit), disk.TotalBytes/roomyShare)
-			now.sublevels, now.stalling = int(m.Levels[0].Sublevels), min(p.stalls.Level(time.Now()), mostStalling)
+			now.sublevels, now.stalling = int(m.Levels[0].Sublevels), p.stalls.Level(time.Now()) > 0
 		}
 		written[i] = total
 		p.rest.Store(int64(now.rest()))

@@ -12,8 +12,12 @@ import (
 // turnLength is how long background work keeps a core. The kernel would leave it for 3 ms, and Go for 10.
 const turnLength = 200 * time.Microsecond
 
-// A turn that waits for the disk lasts longer, and so does its rest, up to this many times.
-const mostStretch = 20
+const (
+	// A turn that waits for the disk lasts longer, and so does its rest, up to this many times.
+	mostStretch = 20
+	// A step of writing lasts at least so many rests. With long ones, that is 13 MB/s.
+	restsPerStep = 6
+)
 
 // turn lets long work give way to the requests that are queued behind it. On an idle core that costs it nothing.
 type turn struct {
@@ -56,19 +60,32 @@ type yieldingFile struct {
 	turn turn
 
 	written, handed int64 // the disk has been handed the bytes up to there
-	onlySyncs       bool  // the system cannot hand them over without a whole sync
+	handedAt        time.Time
+	onlySyncs       bool // the system cannot hand them over without a whole sync
 }
 
 func (f *yieldingFile) Write(p []byte) (int, error) {
 	f.turn.endIfDue()
 	n, err := f.File.Write(p)
-	if f.written += int64(n); err != nil || f.written-f.handed < diskStep || f.onlySyncs || f.turn.pacer.restNow() == 0 {
-		return n, err
+	if f.written += int64(n); err == nil && f.written-f.handed >= diskStep && !f.onlySyncs {
+		err = f.handOver()
 	}
-	// Pebble would hand the disk up to 1.5 MiB at once. This waits for the step before.
-	f.handed += (f.written - f.handed) / diskStep * diskStep
-	began := time.Now()
-	f.onlySyncs, err = f.SyncTo(f.handed)
-	f.turn.pacer.stalls.Note(time.Now(), time.Since(began))
 	return n, err
+}
+
+// handOver gives the disk a step of paced work, once it has taken the last. Pebble would give it up to 1.5 MiB at once.
+func (f *yieldingFile) handOver() (err error) {
+	pacer := f.turn.pacer
+	rest := pacer.restNow()
+	if rest == 0 {
+		return nil
+	}
+	if early := restsPerStep*rest - time.Since(f.handedAt); early > 0 {
+		time.Sleep(early)
+		f.turn.began = time.Now()
+	}
+	f.handed, f.handedAt = f.written/diskStep*diskStep, time.Now()
+	f.onlySyncs, err = f.SyncTo(f.handed)
+	pacer.stalls.Note(time.Now(), time.Since(f.handedAt))
+	return err
 }
