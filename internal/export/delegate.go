@@ -48,7 +48,7 @@ func (s *Service) workerSpell() context.Context {
 
 // delegates reports whether the worker should do the sending. Its writes are too large for a narrow link.
 func (s *Service) delegates() bool {
-	return s.workerSpell().Err() == nil && s.writeBytes() == sendBytes
+	return s.workerSpell().Err() == nil && (s.alwaysWorker || s.writeBytes() == sendBytes)
 }
 
 // renderInWorker is [Service.render], for as long as a spell lasts. After an error b is as it was.

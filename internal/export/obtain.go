@@ -71,9 +71,11 @@ func (s *Service) obtain(ctx context.Context, c *cache, fill fillFunc, req reque
 		s.metrics.cacheHits.Inc()
 	}
 	for ctx.Err() == nil {
-		if e != nil && leaveCached && c.warm(ctx, e, b) {
+		switch {
+		case e == nil:
+		case leaveCached && c.warm(ctx, e, b):
 			return obtained{e.holds, e, c}, nil
-		} else if e != nil && !leaveCached && c.share(ctx, e, b) {
+		case !leaveCached && c.share(ctx, e, b):
 			return obtained{holds: e.holds}, nil
 		}
 		inBuffer, err := c.fillInTurn(ctx, fill, req, b)

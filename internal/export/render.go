@@ -44,7 +44,8 @@ func (s *Service) render(ctx context.Context, req request, b *buffer) (res resul
 			return result{}, nil
 		}
 	}
-	// A retry reads the store itself, in case the worker is what was wrong. The worker scans without a pause, which would fill a slow disk.
+	// A retry reads the store itself, in case the worker is what was wrong.
+	// The worker scans without a pause, which would fill a slow disk.
 	var workerErr error
 	if spell := s.workerSpell(); req.Round == 0 && spell.Err() == nil && (s.alwaysWorker || !s.disk.slow()) {
 		if res, workerErr = s.renderInWorker(ctx, spell, table, req, b); workerErr == nil {
