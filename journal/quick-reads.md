@@ -16,7 +16,7 @@ Those *slots* had a fixed share, and count from when a read was sent. Their figu
 
 ## The collector
 
-Most long stalls fell in a collection. Marking took 35 to 83 ms, in which requests were made to help with it, and up to 230 reads took 1 to 30 ms.
+Most long stalls fell in a collection. Marking took 35 to 83 ms, in which requests were made to help with it, and often 100 to 230 reads took 1 to 30 ms.
 Exports make little of the garbage, but they take the room that the node needs meanwhile.
 
 Without cgo, Pebble's block cache is on the collected heap. It was 60% of all allocation, and most of the live objects, three for each block.
@@ -30,8 +30,8 @@ With 16 GB for rows it could grow to 2 GB, so each collection took longer than t
 | **A cache of a sixteenth of the store's files** (`df6868c`) | Kept. Marking takes 6 to 38 ms, mostly under 20. |
 
 We first dismissed the smaller cache, from runs in which the host was stealing time. It has a price: a row that is not in the row cache now mostly costs
-a read from the kernel's cache, and collections come every 4 or 5 s. Baselines looked no worse, but the drift would hide a small loss.
-**Not measured:** a table far larger than memory. On the reference cluster the cache shrinks too, from 256 MB to between 110 and 180.
+a read from the kernel's cache, and collections come every 4 or 5 s. One node's baselines looked no worse, but the drift would hide a small loss, and [five processes](#five-processes) leave a doubt.
+**Not measured:** a table far larger than memory. On the reference cluster the cache shrinks too, by our reckoning from 256 MB to about 80.
 
 ## The herd
 
@@ -61,8 +61,20 @@ So the gain was clear in one night, and within the noise in the other.
 | | New | 0.21, 0.62, 0.69 | 104, 105, 75 | 0.7, 2.5, 3.5 | 4.1, 2.9, 1.9 | 7.0, 5.4, 2.9 |
 
 The worst window was milder in all nine pairs. The whole night was no better, and with 40 instants it was worse in two, in which the host grew busier after the baseline.
-The times follow the host, and say nothing of either build. In the quietest minute that we had, a rush with both changes took 15 s, with a baseline of 0.52 ms,
+The times follow the host, and say nothing of either build. In the quietest minute that we had, a rush with an experimental build of both changes took 15 s, with a baseline of 0.52 ms,
 1.42 times that over the night, and 1.65 in the worst 5 s.
+
+### Five processes
+
+A rush on 2 million rows, with 10 cores for the nodes. The live load alone kept 8 of them busy, and the host was stealing time. Every copy was right, and no night passed both gates for latency.
+
+| Build | Longest wait, s | Baseline read p99, ms | Cores busy in it | Reads, worst 5 s | Writes, worst 5 s |
+|---|---|---|---|---|---|
+| Old | 51, 32, 44 | 4.2, 6.5, 5.2 | 7.8, 7.9, 8.0 | 57, 1.3, 1.6 | 17, 2.2, 1.6 |
+| New | 39, 39, 42 | 12.5, 8.1, 7.1 | 8.4, 8.2, 8.2 | 5.5, 2.8, 1.7 | 4.2, 6.2, 3.3 |
+
+**These show no gain, and the new build's baseline was worse in all three.** Its first run came straight after loading. So we ran the live load alone, twice each:
+read p99 was 2.1 to 8.7 ms on 7.8 to 8.1 cores with the new build, and 3.3 to 5.2 ms on 7.9 to 8.1 with the old. That does not settle whether the smaller cache costs a full node something.
 
 ## Wrong guesses
 
@@ -76,7 +88,7 @@ The times follow the host, and say nothing of either build. In the quietest minu
 
 ## What is left
 
-- **A steady 1.3 to 1.4 times.** An idle-priority process that only computes did as much harm in slots as exports did. Our reading is that a core which runs one
+- **A steady 1.3 to 1.4 times.** Two idle-priority processes that only compute, and never yield, did as much harm in one night's slots as exports did. Our reading is that a core which runs one
   does not fetch a thread that waits elsewhere, as an idle core would.
 - **The node spends about 0.3 ms on each request for a piece,** a thousand times a second. Pieces of twice the size would halve that. Not tried.
 - **Each new instant has every range save itself at once.** That was six times as common during slow reads as at other times.
