@@ -34,6 +34,7 @@ type group struct {
 	lease   lease
 	promise promise
 	sleep   sleep
+	backlog backlog
 	// ready says which followers could lead at once. One that has just restarted
 	// has the whole log well before it has applied it, and writes would wait for that.
 	ready     map[base.ReplicaID]bool
@@ -191,7 +192,8 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 			g.stepper.out.add(g.rangeID, plain, m)
 		}
 	case raftpb.MsgHeartbeatResp:
-		if g.hard.Commit > g.appliedIndex+closeEnough || g.host.writer.stalled(g.stepper.now) {
+		behind := g.backlog.long(g.hard.Commit, g.appliedIndex, g.stepper.now)
+		if behind || g.hard.Commit > g.appliedIndex+closeEnough || g.host.writer.stalled(g.stepper.now) {
 			g.stepper.out.add(g.rangeID, lagging, m)
 			return
 		}
