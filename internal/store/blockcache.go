@@ -26,8 +26,9 @@ func (s *Store) fitBlockCache(ctx context.Context, cache *pebble.Cache) {
 	for ctx.Err() == nil {
 		m := s.db.Metrics()
 		blocks := max(m.Total().TablesSize/blockShare, least)
-		// Memtables count against the cache, and need room to double.
-		memTables := 2 * int64(min(m.MemTable.Size+m.MemTable.ZombieSize, s.options.MemTableSize))
+		// Memtables count against the cache, and the next may come at any time.
+		held := m.MemTable.Size + m.MemTable.ZombieSize
+		memTables := int64(held + min(held, s.options.MemTableSize))
 		release := cache.Reserve(int(max(cache.MaxSize()-blocks-memTables, 0)))
 		_ = wait.For(ctx, fitEvery)
 		release()
