@@ -198,6 +198,7 @@ func (g *Governor) probe(ctx context.Context) {
 		alarm.Sleep(pause)
 		// Requests would have kept coming during a stall, and each would have waited for the rest of it.
 		late := min(max(time.Since(began)-pause, 1), period)
+		g.link.late.Store(max(g.link.late.Load(), int64(late)))
 		for ; late > 0; late -= probeEvery {
 			g.Observe(Wake, late)
 		}

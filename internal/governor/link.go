@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/wait"
@@ -30,6 +31,7 @@ const (
 type link struct {
 	queue queue
 	climb chan struct{}
+	late  atomic.Int64 // the longest wait for the CPU since the last echo left
 
 	mu      sync.Mutex
 	ramp    ramp
@@ -101,12 +103,13 @@ func (l *link) run(ctx context.Context, pick func() Echo) {
 func (l *link) speedUp(ctx context.Context, echoes [2]Echo) (hold time.Duration) {
 	for i, last := 0, time.Now(); ; i++ {
 		inTime, cancel := context.WithTimeout(ctx, echoTimeout)
-		roundTrip, err := echoes[i%len(echoes)](inTime)
+		l.late.Store(0)
+		took, err := echoes[i%len(echoes)](inTime)
 		if cancel(); err != nil {
 			return period
 		}
 		now := time.Now()
-		if hold, more := l.note(roundTrip, min(now.Sub(last), period)); !more {
+		if hold, more := l.note(echo{took, time.Duration(l.late.Load()), min(now.Sub(last), period)}); !more {
 			return hold
 		}
 		last = now
@@ -114,10 +117,10 @@ func (l *link) speedUp(ctx context.Context, echoes [2]Echo) (hold time.Duration)
 	}
 }
 
-func (l *link) note(roundTrip, since time.Duration) (hold time.Duration, more bool) {
+func (l *link) note(e echo) (hold time.Duration, more bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	hold = l.ramp.note(roundTrip, since, l.terms.margin)
+	hold = l.ramp.note(e, l.terms.margin)
 	l.limit()
 	return hold, hold == 0 && l.wanting()
 }

@@ -38,7 +38,7 @@ func TestSpeedThatIsNotUsedDoesNotGrow(t *testing.T) {
 	for _, use := range []float64{0, 0.5, 1, 0.5} {
 		l.queue.spend(time.Duration(use*firstSpeed*period.Seconds()) * SendCost)
 		l.begin(live)
-		if _, more := l.note(time.Millisecond, 0); more != (use == 1) {
+		if _, more := l.note(echo{took: time.Millisecond}); more != (use == 1) {
 			t.Errorf("with %.1f of the speed in use, echoes go on: %t", use, more)
 		}
 	}

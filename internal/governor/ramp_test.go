@@ -32,7 +32,7 @@ func (w *wire) run(d time.Duration) (speed float64, worst time.Duration) {
 		}
 		roundTrip += delay()
 		pass(roundTrip + echoPause)
-		pass(w.note(roundTrip, roundTrip+echoPause, leastMargin))
+		pass(w.note(echo{took: roundTrip, since: roundTrip + echoPause}, leastMargin))
 	}
 	return speed / elapsed.Seconds(), worst
 }
