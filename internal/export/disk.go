@@ -13,16 +13,20 @@ import (
 // diskStep is the most that the cache asks of the disk at once. A request that needs the disk may have to wait for that.
 const diskStep = 64 << 10
 
+// A slow disk fills slowFills pieces at a time, and sees each through, for up to slowFillTime. If all that are wanted
+// shared it, each would outlast its caller's patience, and be begun again.
+const slowFills, slowFillTime = 2, time.Minute
+
 // disk is how the caches reach their files: one step at a time, as fast as there is room.
 type disk struct {
-	governor Governor // nil for no limit
-	pace     paceFunc
-	turn     *semaphore.Weighted
-	paidFor  atomic.Int64 // bytesRead, as of the last payment
+	governor    Governor // nil for no limit
+	pace        paceFunc
+	turn, fills *semaphore.Weighted
+	paidFor     atomic.Int64 // bytesRead, as of the last payment
 }
 
 func newDisk(governor Governor, pace paceFunc) *disk {
-	return &disk{governor: governor, pace: pace, turn: semaphore.NewWeighted(1)}
+	return &disk{governor: governor, pace: pace, turn: semaphore.NewWeighted(1), fills: semaphore.NewWeighted(slowFills)}
 }
 
 // guarded reports whether there is live traffic to make way for.
@@ -30,7 +34,20 @@ func (d *disk) guarded() bool { return d.governor != nil && d.governor.Share() >
 
 func (d *disk) slow() bool { return d.governor != nil && d.governor.SlowDisk() }
 
-// payForReading follows a read of so many bytes of the store or the cache. What the kernel had in memory is free.
+// admit returns when a piece may be rendered and cached, with the context in which to do that.
+func (d *disk) admit(ctx context.Context) (_ context.Context, done func(), err error) {
+	if !d.guarded() || !d.slow() {
+		return ctx, func() {}, nil
+	}
+	if d.fills.Acquire(ctx, 1) != nil {
+		return nil, nil, context.Cause(ctx)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), slowFillTime)
+	return ctx, func() { cancel(); d.fills.Release(1) }, nil
+}
+
+// payForReading follows a read of so many bytes of the store or the cache. It is free
+// if the whole process has had nothing from the disk since the last.
 func (d *disk) payForReading(ctx context.Context, bytes int64) error {
 	if !d.slow() {
 		return nil

@@ -104,12 +104,19 @@ func (s *Service) borrow(ctx context.Context, home meta.Node, req request, b *bu
 	if err != nil {
 		return nil, err
 	}
-	s.borrowed.add(ctx, req, got, b, nil)
+	if !s.disk.slow() { // otherwise another transfer costs less than keeping it
+		s.borrowed.add(ctx, req, got, b, nil)
+	}
 	return &got.Holds, nil
 }
 
 // fill is a [fillFunc] that asks the replicas, for no more than edits if it can.
 func (s *Service) fill(ctx context.Context, req request, b *buffer) (*contents, error) {
+	ctx, done, err := s.disk.admit(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	s.metrics.assembled.Inc()
 	var old *entry
 	// A retry starts from nothing, in case the old rendering is what was wrong.

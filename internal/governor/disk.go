@@ -16,7 +16,7 @@ const (
 	diskTimings = 15
 	// A slow disk takes at least this many nanoseconds for a byte: 0.8 ms for 64 KiB.
 	slowDiskPrice = 12
-	// slowDiskShare is the most of its time that background work gets. Latency alone would let that fill it,
+	// slowDiskShare is how much of its time that background work gets. Latency alone would let that fill it,
 	// since on such a disk a compaction raises the baseline several times over.
 	slowDiskShare = 0.25
 )
@@ -61,5 +61,8 @@ func (d *disk) price() float64 {
 
 // limit is given the share of all background work, and how long that may hold up a request.
 func (d *disk) limit(share float64, margin time.Duration) {
-	d.queue.setShare(min(share, slowDiskShare), margin)
+	if share > restShare {
+		share = slowDiskShare
+	}
+	d.queue.setShare(share, margin)
 }

@@ -10,7 +10,7 @@ const (
 	stall                       = 50 * time.Millisecond
 	stallsApart, stallsTogether = 500 * time.Millisecond, 10 * time.Second
 	calmPerLevel                = 30 * time.Second
-	highestLevel                = 4
+	highestLevel                = 3
 )
 
 // Stalls notices a disk that is rationed, as cloud disks are: it is quick until its allowance is spent,
