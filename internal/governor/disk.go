@@ -21,10 +21,10 @@ const (
 	slowDiskShare = 0.25
 )
 
-// disk knows how long the node's disk takes for a byte, with whatever else it has to do.
+// disk knows how long the node's disk takes for a byte.
 type disk struct {
 	queue  queue
-	median atomic.Uint64 // of recent, as the bits of a float64
+	quick  atomic.Uint64 // the bits of a float64: what the quicker ones of recent took, which had little to wait behind
 	stalls wait.Stalls
 
 	mu     sync.Mutex
@@ -39,7 +39,7 @@ func (g *Governor) NoteDisk(bytes int, took time.Duration) {
 	defer d.mu.Unlock()
 	d.recent = append(d.recent[max(0, len(d.recent)+1-diskTimings):], float64(took)/float64(bytes))
 	sorted := slices.Sorted(slices.Values(d.recent))
-	d.median.Store(math.Float64bits(sorted[(len(sorted)-1)/2]))
+	d.quick.Store(math.Float64bits(sorted[len(sorted)/5]))
 }
 
 // SlowDisk reports whether work on the disk should call WaitForDisk.
@@ -52,7 +52,7 @@ func (g *Governor) WaitForDisk(ctx context.Context, bytes int64) error {
 
 // price returns the nanoseconds that a byte takes. A disk that stalls counts as slow, however quick it is in between.
 func (d *disk) price() float64 {
-	price := math.Float64frombits(d.median.Load())
+	price := math.Float64frombits(d.quick.Load())
 	if level := d.stalls.Level(time.Now()); level > 0 {
 		return max(price, float64(int(slowDiskPrice)<<(level-1)))
 	}
