@@ -83,6 +83,7 @@ One node on 4 cores, 5 million rows, 40 partners, 4,000 reads and 1,000 transfer
 | With 40 instants, compactions took 0.6 of a core and p99 rose 4 to 5 times | We blamed the flush that each new checkpoint needed, and gave checkpoints a tail of recent batches (`89585eb`). Compactions did not change. | The tail stayed, because it cut the worst wait for a first byte from 2 s to 0.3. |
 | The same | Partners confirm progress all the time. Each release flushed the store, and every third flush rewrote a level of 250 MB. | Small deletions gather for up to 20 s (`b3910e0`): 1.4 times. |
 | The share spent most of a night climbing back | It fell for harm that it had not caused, and rose by 4% a period. | It remembers what lately did no harm, and returns there by 15% a period. |
+| With a planted bug, a worker answered pings but never ended a job, and a download got 503 after 24 s | Only silence counted as failure. | The node takes over a job after 5 s (`952c2a2`). A sound rendering that takes longer is done twice. |
 | Downloads paused for 3 s beside a CPU hog | A starved worker held their sockets. | The two pass a baton, an eventfd, so the node can take a socket back between slices (`eb7509c`). |
 
 ## When the network is what is scarce
@@ -102,23 +103,11 @@ from 15 the 16 machines took most of a minute to reach their pace. A single node
 
 On four machines held to 200 Mbit/s each, it then used a fifth of the link, and reads were at 2.3 to 3.9 times: one write of 128 KiB takes 5 ms to leave.
 Below 30 MB/s it now writes 8 KiB at a time (`411ebb1`). The night took 61 s in place of 131, with reads at 1.3 to 3.1 times after the first 10 s. Those were no better.
-**Not tried:** a gentler start. Rendering comes first, and the share grows on that before anything has been sent.
+[A limit of its own](slow-links-and-disks.md#the-link) ended that.
 
 ## When the disk is what is scarce
 
-This is unsolved. Four machines with disks held to 30 MiB/s, and less memory than data:
-
-| | Read p99 | Write p99 |
-|---|---|---|
-| No exports | 6 ms | 147 ms |
-| The governor as it is, over the night | 265 ms | 6.7 s |
-| Slow syncs count as distress, which slows rendering too, and rests do not learn from them | 128 to 1,024 ms | 1 to 4 s |
-| And the cache's files are written back as they grow | 1 to 256 ms | 0.1 to 4 s |
-
-The last two are the nodes' own histograms over a few spans of 6 s, in runs that we stopped, and neither change was kept. The first passed a model of a disk with a queue.
-The real one has a page cache in front: a node gathered 130 MB of dirty pages while every signal was calm and its share grew, and then wrote them at once.
-We blamed the cache's files, but writing those early did not end the bursts. We did not find whose pages they were; the test disks are loop devices, whose own buffers may be to blame.
-Disk bytes probably need a rate of their own, which moves over seconds and not tenths.
+Steering by latency failed here too. [Slow links and disks](slow-links-and-disks.md#the-disk) has the attempts.
 
 ## On 16 machines
 

@@ -1,0 +1,79 @@
+# Slow links and slow disks
+
+## Problem
+
+[The governor](isolation.md) steers one rate by latency. That works for the CPU, where harm grows with the rate. A link or a rationed disk does no harm
+until it is full, and a tenth of a second beyond that is a queue of tens of milliseconds. On four machines, links of 200 Mbit/s gave reads 100 times their
+baseline in the first 5 s. Disks of 30 MiB/s took read p99 from 6 to 265 ms over the night, and write p99 to 6.7 s.
+
+Each line below is one night of 40 partners. *Local* means four processes in network namespaces, with a token bucket on each link, or with ext4 on a mock disk
+that serves one queue from memory. The local rig found the mechanisms. **It also hid the two things that mattered most:** noise, and disks that are quick until they stop.
+
+## The link
+
+Four machines held to 200 Mbit/s, which is 25 MB/s. Read p99 in ms.
+
+| Design | Without exports | Over the night | Worst 5 s | Seconds |
+|---|--:|--:|--:|--:|
+| Latency alone, from 50 MB/s (`411ebb1`) | 3.5 | | 357 | 61 |
+| Measure the link with bursts, and stay at 0.7 of it (`21c335b`) | 7.9 | 17.9 | 337 | 113 |
+| A smooth ramp from 6 MB/s, watched by echoes | 5.5 | 8.5 | 34 | 51 |
+| And it climbs only while it is the tightest limit (`31972f4`), twice | 12.7; 6.2 | 11.4; 7.5 | 13.4; 8.8 | 50; 60 |
+| And it allows for noise (`ff677d7`), twice | 8.0; 5.9 | 8.6; 10.7 | 11.8; 15.4 | 69; 70 |
+
+The second had a table a third larger, and began with measures from before the links were narrowed. The first was on another day.
+Allowing for noise may have cost some latency, since a full link is now noticed later; two runs each cannot say.
+
+**Bursts were the wrong guess.** Locally they read 23 to 25 MB/s nearly every time. On the machines they read 3 to 14. Timing plain posts showed why no tuning would help:
+with no cap at all, 1 MiB took 30 ms between some pairs, against 51 with it. A burst measures how one TCP flow starts. It cannot tell a narrow link from a wide one.
+
+The ramp needs no model of the link. It grows by half each second, so one that has just become full queues 2 ms in the first tenth. The pings that the transport sends
+anyway come too seldom and too late to see that, so a node sends its own echoes, and only while it climbs.
+
+| What failed | Cause | Change |
+|---|---|---|
+| The ramp stood at 35 MB/s on a link of 25 | It grew while 70% of it was used and the share was what held sending back. Then the share rose. | It grows only while it is the limit, and 85% used. |
+| On 16 busy machines it stayed at 6 to 15 MB/s, on course for half an hour | Five echoes in a row at 1.5 times the median are common there. Frequent false alarms all come at the same speed, and so confirm one another. | The bar is the 80th percentile and a margin, less this node's own waits for the CPU, for 50 margins (`2ba5a36`). About 50 alarms in 90 s became one in a night. |
+
+It costs time at the start: 6 s to reach 72 MB/s, and about 30 s on those 16 machines, where each node climbs only while the partners wait for it.
+**Not tried:** starting from what the other nodes have found. A node with no peers still cannot see its link fill.
+
+## The disk
+
+Tracing the mock disk's requests showed three causes.
+
+| Cause | Change (`21c335b`, `62288f6`) |
+|---|---|
+| The cache's files gathered 160 MB of dirty pages, which the kernel then wrote at once, ahead of the log. | Renderings go straight to the disk, 64 KiB at a time, one step at once. Those steps also time the disk. |
+| Scans read 256 KiB ahead, and then left it to the kernel, which on the test machines may read 5 MiB. | Scans read ahead 64 KiB, as they come to it. |
+| A compaction in the baseline raised it fivefold, and exports grew into that room. | On a slow disk they get a quarter of its time. |
+
+That was enough locally: the worst 5 s went from 808 ms to 19, which is what a compaction alone gave. The machines' disks are rationed instead. They take 64 KiB
+in a third of a millisecond until the allowance is spent, and then stop for a tenth of a second or more. Four of them at 30 MiB/s, with less memory than data; p99 in ms:
+
+| | Reads: without exports, night, worst 5 s | Writes, likewise | Windows with writes over 0.3 s |
+|---|---|---|---|
+| Before (`d8c1ce3`, another load) | 6, 265, 3,000 | 147, 6,700 | |
+| The three changes | 22, 29, 323 | 117, 1,809, 2,945 | 33 of 44 |
+| Repeated stalls count as slowness; one machine's disk was bad | 28, 49, 496 | 163, 1,670, 5,040 | 32 of 67 |
+| Reads from memory are free, and flushes keep their rests after a start | 6.5, 8.2, 50 | 36, 1,369, 2,018 | 15 of 37 |
+| Flushes are paced by bytes too (`31972f4`), with 1.25 GiB of memory | 7.9, 8.8, 290 | 34, 3,189, 5,350 | 4 of 37 |
+| Two pieces at a time, and a higher floor (`ff677d7`) | 7.5, 8.8, 128 | 39, 1,215, 2,100 | 4 of 31 |
+
+**What is left is the store's own work.** In the fifth night, the stalls came while compactions wrote the disk's whole allowance; in some of them the store had fallen behind and stopped resting.
+Exports bring that on sooner, through history and its deletion. No night without exports ran long enough to say how often it happens anyway.
+
+| What failed | Cause | Change |
+|---|---|---|
+| Two earlier attempts: slow syncs as distress, and writing the cache back as it grew | The second did not wait for each step, and neither touched scans or flushes. | Not kept. |
+| Flushes ran at full speed for a minute after each start, and for a second in every five | Pebble's first memtables are tiny, and we counted them. Replicas save every 5 s, and we judged the rate over 1. | Their size counts, and the rate is over 10 s. |
+| Rests of up to 16 times their length on a disk that stalls | The store fell behind, and then rushed. | They only double. |
+| Charging the disk's time to the one share | A node with a poor disk held every partner up, though its rows were in memory. | The disk has its own queue, and a read is free if the process has read nothing. |
+| A node was killed for memory | We had given it 1 GiB, with 256 MiB for rows. The manual asks for twice that. | None. |
+| **Forty partners at different offsets nearly stopped:** 819 MB in a minute, against 25,000 before, and one waited 88 s for a byte | An independent check found it. All writers shared the disk step by step, so each outlasted its caller, and its work was thrown away. | Two pieces at a time, each seen through; no borrowed copies; a higher floor (`ff677d7`). 71,000 MB on more cores, and 7 s. |
+
+## A load that gave up
+
+On 16 slow machines, one load of 50 million rows failed after 30 s without a commit. Followers were half a minute behind in applying, and leaders had been moving to them.
+A follower counted as fit to lead if it was within 1,000 entries, and a load's entries are large. It now must also apply within half a second (`0bf1190`).
+The next load finished, but so might that one have: **we did not show that this was the cause.**
