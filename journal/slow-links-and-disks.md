@@ -70,7 +70,8 @@ Exports bring that on sooner, through history and its deletion. No night without
 | Rests of up to 16 times their length on a disk that stalls | The store fell behind, and then rushed. | They only double. |
 | Charging the disk's time to the one share | A node with a poor disk held every partner up, though its rows were in memory. | The disk has its own queue, and a read is free if the process has read nothing. |
 | A node was killed for memory | We had given it 1 GiB, with 256 MiB for rows. The manual asks for twice that. | None. |
-| **Forty partners at different offsets nearly stopped:** 819 MB in a minute, against 25,000 before, and one waited 88 s for a byte | An independent check found it. All writers shared the disk step by step, so each outlasted its caller, and its work was thrown away. | Two pieces at a time, each seen through; no borrowed copies; a higher floor (`ff677d7`). 71,000 MB on more cores, and 7 s. |
+| **Forty partners at different offsets nearly stopped:** 819 MB in a minute, against 25,000 before, and one waited 88 s for a byte | An independent check found it. All writers shared the disk step by step, so each outlasted its caller, and its work was thrown away. | Two pieces at a time, each seen through; no borrowed copies; a higher floor (`ff677d7`). 52,000 MB in two minutes, against 45,000 before, and 9 s. |
+| With the kernel's cache emptied every 4 s, seven partners made 15 copies in 200 s, against 167 before, and some took over 180 s | The same check. We priced the disk by the median write, which includes its wait behind compactions. | The quickest fifth sets the price (`6f58906`): 25 copies. The rest is the cost of a quarter share. The rationed disks were not run again. |
 
 ## A load that gave up
 
