@@ -21,6 +21,8 @@ func TestADiskIsSlowIfItsWritesAreOrIfItKeepsStalling(t *testing.T) {
 		must.Equal(t, "slow before any write", g.SlowDisk(), false)
 		write(diskTimings, slow)
 		must.Equal(t, "slow at 30 MB/s", g.SlowDisk(), true)
+		write(diskTimings/3, quick)
+		must.Equal(t, "slow when two writes in three have waited behind others", g.SlowDisk(), false)
 		write(diskTimings, quick)
 		write(1, stall)
 		write(diskTimings, quick)
