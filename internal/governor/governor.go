@@ -101,7 +101,7 @@ func (g *Governor) WaitToSend(ctx context.Context, party Party, bytes int64) err
 	if err := g.queue.wait(ctx, party, time.Duration(float64(cost)*g.terms.Load().wirePrice)); err != nil {
 		return err
 	}
-	return g.link.queue.wait(ctx, party, cost)
+	return g.link.queue.pass(ctx, party, cost)
 }
 
 // Delicate reports whether live requests are so quick that they would notice one slice of work ahead of them.

@@ -138,8 +138,10 @@ func (g *Governor) WriteBytes() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
-	case l.terms.narrow || l.terms.guardsLink() && l.speedShare() < leastSend:
+	case l.terms.narrow:
 		return narrowBytes
+	case l.terms.guardsLink() && l.speedShare() < leastSend:
+		return max(int(l.ramp.speed*l.terms.margin.Seconds()), narrowBytes)
 	case l.terms.guardsLink():
 		return int(min(max(l.ramp.capacity()*l.terms.margin.Seconds(), narrowBytes), math.MaxInt32))
 	}
