@@ -21,12 +21,11 @@ import (
 // cache keeps renderings on disk, and drops the least recently used.
 // Its index lives only in memory, so nothing is ever synced.
 type cache struct {
-	prefix   string
-	log      *slog.Logger
-	disk     *disk
-	fleeting bool // its files go before the kernel would write them out
-	hot      *hotSet
-	turns    turns
+	prefix string
+	log    *slog.Logger
+	disk   *disk
+	hot    *hotSet
+	turns  turns
 
 	mu     sync.Mutex
 	pieces map[pieceID][]*entry // by instant
@@ -177,7 +176,7 @@ func (c *cache) add(ctx context.Context, req request, res result, b *buffer, old
 		e, err = newEntry(req, res, b, old, end)
 	}
 	if err == nil {
-		e.file, err = file, file.write(ctx, end, b, c.disk, c.fleeting || old != nil)
+		e.file, err = file, file.write(ctx, end, b, c.disk, old != nil)
 	}
 	c.mu.Lock()
 	added := err == nil && c.limit > 0

@@ -8,10 +8,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-)
 
-// diskStep is the most that the cache asks of the disk at once. A request that needs the disk may have to wait for that.
-const diskStep = 64 << 10
+	"github.com/quarrytide/tidemark/internal/ration"
+)
 
 // A slow disk fills slowFills pieces at a time, and sees each through, for up to slowFillTime. If all that are wanted
 // shared it, each would outlast its caller's patience, and be begun again.
@@ -20,13 +19,14 @@ const slowFills, slowFillTime = 2, time.Minute
 // disk is how the caches reach their files: one step at a time, as fast as there is room.
 type disk struct {
 	governor    Governor // nil for no limit
+	ration      *ration.Disk
 	pace        paceFunc
 	turn, fills *semaphore.Weighted
 	paidFor     atomic.Int64 // bytesRead, as of the last payment
 }
 
-func newDisk(governor Governor, pace paceFunc) *disk {
-	return &disk{governor: governor, pace: pace, turn: semaphore.NewWeighted(1), fills: semaphore.NewWeighted(slowFills)}
+func newDisk(governor Governor, r *ration.Disk, pace paceFunc) *disk {
+	return &disk{governor: governor, ration: r, pace: pace, turn: semaphore.NewWeighted(1), fills: semaphore.NewWeighted(slowFills)}
 }
 
 // guarded reports whether there is live traffic to make way for.
@@ -61,7 +61,7 @@ func (d *disk) payForReading(ctx context.Context, bytes int64) error {
 
 // read fills p from an offset of a file, which should be set to read nothing ahead.
 func (d *disk) read(ctx context.Context, f *os.File, p []byte, at int64) error {
-	for step := range slices.Chunk(p, diskStep) {
+	for step := range slices.Chunk(p, ration.Step) {
 		err := d.inTurn(ctx, fromCache, len(step), func() error {
 			_, err := f.ReadAt(step, at)
 			return err
@@ -78,19 +78,19 @@ func (d *disk) read(ctx context.Context, f *os.File, p []byte, at int64) error {
 }
 
 // write puts p at an offset of a file. The kernel would keep it in memory, and later write all that it has gathered
-// at once, ahead of the log's syncs. So it goes straight to the disk, unless it is fleeting and the disk is quick.
-func (d *disk) write(ctx context.Context, f *os.File, p []byte, at int64, fleeting bool) error {
+// at once, ahead of the log's syncs. So it goes straight to the disk, or soon after if it is a patch and the disk is quick.
+func (d *disk) write(ctx context.Context, f *os.File, p []byte, at int64, isPatch bool) error {
 	slow := d.slow()
-	through := d.guarded() && (slow || !fleeting)
-	for step := range slices.Chunk(p, diskStep) {
+	through := d.guarded() && (slow || !isPatch)
+	if d.guarded() && !through {
+		defer d.ration.Appended(f.Name(), at)
+	}
+	for step := range slices.Chunk(p, ration.Step) {
 		err := d.inTurn(ctx, toCache, len(step), func() error {
 			if _, err := f.WriteAt(step, at); err != nil || !through {
 				return err
 			}
-			if began := time.Now(); writeBack(f, at, int64(len(step))) && len(step) == diskStep {
-				d.governor.NoteDisk(len(step), time.Since(began))
-			}
-			return nil
+			return d.ration.WriteBack(ctx, f, at, len(step))
 		})
 		if err == nil && slow {
 			err = d.governor.WaitForDisk(ctx, int64(len(step)))

@@ -6,11 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// writeBack waits until the disk has taken a part of a file, and reports whether it could. That makes nothing durable.
-func writeBack(f *os.File, at, length int64) bool {
-	return unix.SyncFileRange(int(f.Fd()), at, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) == nil
-}
-
 // readNothingAhead asks the kernel to read no more of a file than it is asked for.
 func readNothingAhead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
 

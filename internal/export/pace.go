@@ -20,8 +20,6 @@ type Governor interface {
 	Delicate() bool
 	// WriteBytes returns the longest write that they would not notice ahead of them on the network.
 	WriteBytes() int
-	// NoteDisk is told how long the disk took for a write.
-	NoteDisk(bytes int, took time.Duration)
 	SlowDisk() bool
 	WaitForDisk(ctx context.Context, bytes int64) error
 }

@@ -19,6 +19,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/ration"
 )
 
 // Config is what a [Service] is built from.
@@ -46,6 +48,7 @@ type Config struct {
 	Checkpoints  Checkpoints    // for the worker
 	Peers        *http.Client   // reaches the other nodes' Mux
 	Mux          *http.ServeMux // only peers may reach it
+	Disk         *ration.Disk   // nil if the cache has it to itself
 	CacheDir     string         // emptied at the start
 	CacheBytes   int64
 	Logger       *slog.Logger
@@ -154,8 +157,8 @@ func New(cfg Config) (*Service, error) {
 		views:        make(chan *meta.View, 1),
 		stop:         stop,
 	}
-	s.disk = newDisk(cfg.Governor, s.paceLater)
-	cache.disk, borrowed.disk, borrowed.fleeting = s.disk, s.disk, true
+	s.disk = newDisk(cfg.Governor, cmp.Or(cfg.Disk, ration.NewDisk()), s.paceLater)
+	cache.disk, borrowed.disk = s.disk, s.disk
 	cache.turns.rouse, borrowed.turns.rouse = s.rouse, s.rouse
 	s.metrics = newMetrics(cfg.Metrics, s.CacheBytes)
 	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(s.homing, s.servePiece))

@@ -8,11 +8,12 @@ package governor
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/ration"
+	"github.com/quarrytide/tidemark/internal/recent"
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
@@ -74,8 +75,8 @@ type samples struct {
 
 // Start runs a governor until ctx ends. clock is one that all nodes share.
 // pickEcho returns a way to time round trips to some peer.
-func Start(ctx context.Context, clock func() time.Duration, pickEcho func() Echo) *Governor {
-	g := &Governor{}
+func Start(ctx context.Context, clock func() time.Duration, pickEcho func() Echo, d *ration.Disk) *Governor {
+	g := &Governor{disk: disk{Disk: d}}
 	g.queue.init()
 	g.disk.queue.init()
 	g.link.init()
@@ -163,8 +164,9 @@ func (g *Governor) steer(ctx context.Context, clock func() time.Duration) {
 		}
 		for i := range taken {
 			taken[i] = g.samples[i].take(taken[i])
-			o.latency[i] = quantile(taken[i], quantiles[i])
+			o.latency[i] = recent.Quantile(taken[i], quantiles[i])
 		}
+		g.disk.NoteLate(recent.Quantile(taken[Wake], 1))
 		share := steering.step(o)
 		t := terms{
 			share: share, wirePrice: steering.wirePrice(), margin: steering.margin(),
@@ -221,12 +223,12 @@ func (r *reporter) add(taken [signals][]time.Duration, used float64, quiet bool)
 		return report, false
 	}
 	if report.Used = r.used; len(r.reads) > 0 {
-		report.ReadP99 = quantile(r.wakes, 0.99) + quantile(r.reads, 0.99)
+		report.ReadP99 = recent.Quantile(r.wakes, 0.99) + recent.Quantile(r.reads, 0.99)
 		if quiet {
-			r.baselines = append(r.baselines[max(0, len(r.baselines)+1-baselinePeriods/reportPeriods):], report.ReadP99)
+			r.baselines = recent.Add(r.baselines, baselinePeriods/reportPeriods, report.ReadP99)
 		}
 	}
-	report.BaselineP99 = quantile(slices.Clone(r.baselines), 0.5)
+	report.BaselineP99 = recent.Quantile(r.baselines, 0.5)
 	r.wakes, r.reads, r.used, r.periods = r.wakes[:0], r.reads[:0], 0, 0
 	return report, true
 }

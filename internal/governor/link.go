@@ -55,7 +55,7 @@ func (l *link) begin(t terms) {
 	} else if l.unused == linkMemory {
 		l.ramp = newRamp()
 	}
-	l.pressed = l.terms.guardsLink() && float64(used/SendCost) >= pressedUse*l.ramp.speed*period.Seconds()
+	l.pressed = l.terms.guardsLink() && float64(used/SendCost) >= pressedUse*l.ramp.Speed()*period.Seconds()
 	if l.terms = t; l.wanting() {
 		wait.Signal(l.climb)
 	}
@@ -67,7 +67,7 @@ func (l *link) begin(t terms) {
 // wanting reports whether the speed is all that holds sending back.
 func (l *link) wanting() bool { return l.pressed && l.share() == l.speedShare() }
 
-func (l *link) speedShare() float64 { return l.ramp.speed * SendCost.Seconds() }
+func (l *link) speedShare() float64 { return l.ramp.Speed() * SendCost.Seconds() }
 
 // share returns the cores' worth of sending that is let through, or a negative number.
 func (l *link) share() float64 {
@@ -83,7 +83,7 @@ func (l *link) limit() {
 		l.queue.setShare(unlimited, 0)
 		return
 	}
-	l.queue.setShare(l.share(), time.Duration(l.ramp.speed*l.terms.margin.Seconds())*SendCost)
+	l.queue.setShare(l.share(), time.Duration(l.ramp.Speed()*l.terms.margin.Seconds())*SendCost)
 }
 
 // run sends echoes whenever more speed is wanted.
@@ -141,9 +141,9 @@ func (g *Governor) WriteBytes() int {
 	case l.terms.narrow:
 		return narrowBytes
 	case l.terms.guardsLink() && l.speedShare() < leastSend:
-		return max(int(l.ramp.speed*l.terms.margin.Seconds()), narrowBytes)
+		return max(int(l.ramp.Speed()*l.terms.margin.Seconds()), narrowBytes)
 	case l.terms.guardsLink():
-		return int(min(max(l.ramp.capacity()*l.terms.margin.Seconds(), narrowBytes), math.MaxInt32))
+		return int(min(max(l.ramp.Capacity()*l.terms.margin.Seconds(), narrowBytes), math.MaxInt32))
 	}
 	return math.MaxInt32
 }

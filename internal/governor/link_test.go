@@ -22,7 +22,7 @@ func TestTheLinkIsGuardedOnlyBesideLiveTrafficAndPeers(t *testing.T) {
 	check("no live traffic", noTerms, unlimited, false)
 	check("no peers", alone, 1, false)
 	check("a link that has not been tried", live, firstSpeed*SendCost.Seconds(), true)
-	g.link.ramp.speed = 2e9
+	g.link.ramp.Grow(2e9/firstSpeed, time.Second)
 	check("a link that is faster than the share", live, 1, false)
 	for range linkMemory {
 		g.link.begin(live)

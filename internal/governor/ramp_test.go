@@ -15,15 +15,18 @@ type wire struct {
 	distance time.Duration // the least round trip
 	hiccups  float64       // the chance that an echo is five times as slow, for no reason
 	queued   float64       // bytes
+	hold     time.Duration // the last
 }
+
+const longestHold = 128 * time.Second
 
 // run returns the mean speed, and the longest that the queue grew.
 func (w *wire) run(d time.Duration) (speed float64, worst time.Duration) {
 	delay := func() time.Duration { return time.Duration(w.queued / w.carries * float64(time.Second)) }
 	var elapsed time.Duration
 	pass := func(d time.Duration) {
-		w.queued = max(0, w.queued+(w.speed-w.carries)*d.Seconds())
-		elapsed, speed, worst = elapsed+d, speed+w.speed*d.Seconds(), max(worst, delay())
+		w.queued = max(0, w.queued+(w.Speed()-w.carries)*d.Seconds())
+		elapsed, speed, worst = elapsed+d, speed+w.Speed()*d.Seconds(), max(worst, delay())
 	}
 	for elapsed < d {
 		roundTrip := w.distance + time.Duration(w.random.Float64()*float64(w.distance)/2)
@@ -32,7 +35,10 @@ func (w *wire) run(d time.Duration) (speed float64, worst time.Duration) {
 		}
 		roundTrip += delay()
 		pass(roundTrip + echoPause)
-		pass(w.note(echo{took: roundTrip, since: roundTrip + echoPause}, leastMargin))
+		if hold := w.note(echo{took: roundTrip, since: roundTrip + echoPause}, leastMargin); hold > 0 {
+			w.hold = hold
+			pass(hold)
+		}
 	}
 	return speed / elapsed.Seconds(), worst
 }
@@ -55,7 +61,7 @@ func TestSendingFindsALinkWithoutFillingItsQueue(t *testing.T) {
 			if worst := max(first, later); speed < 0.65*carries || speed > 0.85*carries || worst > time.Millisecond+3*w.distance {
 				t.Errorf("it used %.2f of the link, and queued for up to %v", speed/carries, worst)
 			}
-			if got := w.capacity() / carries; w.hold != longestHold || got < 0.95 || got > 1.15 {
+			if got := w.Capacity() / carries; w.hold != longestHold || got < 0.95 || got > 1.15 {
 				t.Errorf("it tries again every %v, and puts the link at %.2f of its speed", w.hold, got)
 			}
 		})
@@ -65,8 +71,8 @@ func TestSendingFindsALinkWithoutFillingItsQueue(t *testing.T) {
 func TestNoiseIsNotTakenForAFullLink(t *testing.T) {
 	eachWire(t, 1e15, func(w *wire) {
 		w.hiccups = 0.1
-		if w.run(20 * time.Second); w.speed < 300e6 || !math.IsInf(w.capacity(), 1) {
-			t.Errorf("it has reached %.0f MB/s, and puts the link at %.0f", w.speed/1e6, w.capacity()/1e6)
+		if w.run(20 * time.Second); w.Speed() < 300e6 || !math.IsInf(w.Capacity(), 1) {
+			t.Errorf("it has reached %.0f MB/s, and puts the link at %.0f", w.Speed()/1e6, w.Capacity()/1e6)
 		}
 	})
 }

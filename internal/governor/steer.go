@@ -2,8 +2,9 @@ package governor
 
 import (
 	"math"
-	"slices"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/recent"
 )
 
 // Signal is one measure of how live traffic is faring.
@@ -167,12 +168,12 @@ func (s *steering) wirePrice() float64 {
 // learn adds a period with next to no background work to the baseline.
 func (s *steering) learn(o observation) {
 	if len(s.quiet[Wake]) >= learnPeriods {
-		s.alarms = append(s.alarms[max(0, len(s.alarms)+1-alarmPeriods):], s.harm(o) > 1)
+		s.alarms = recent.Add(s.alarms, alarmPeriods, s.harm(o) > 1)
 	}
 	for i, latency := range o.latency {
 		if latency > 0 {
-			s.quiet[i] = append(s.quiet[i][max(0, len(s.quiet[i])+1-baselinePeriods):], latency)
-			s.base[i] = quantile(slices.Clone(s.quiet[i]), baselineQuantile)
+			s.quiet[i] = recent.Add(s.quiet[i], baselinePeriods, latency)
+			s.base[i] = recent.Quantile(s.quiet[i], baselineQuantile)
 		}
 	}
 }
@@ -247,7 +248,7 @@ func (s *steering) gain() float64 {
 
 // alarmRate returns how many of the last quiet periods looked like harm.
 func (s *steering) alarmRate(periods int) (rate float64) {
-	alarms := s.alarms[max(0, len(s.alarms)-periods):]
+	alarms := recent.Last(s.alarms, periods)
 	for _, alarm := range alarms {
 		if alarm {
 			rate += 1 / float64(max(len(alarms), baselinePeriods/4))
@@ -299,12 +300,3 @@ func (s *steering) delicate() bool { return s.margin() < roomyMargin }
 func (s *steering) narrow() bool { return s.share > 0 && s.share < leastSend }
 
 func (s *steering) crowded() bool { return s.pinched >= crowdedPeriods }
-
-// quantile sorts samples, and returns zero if there are none.
-func quantile(samples []time.Duration, q float64) time.Duration {
-	if len(samples) == 0 {
-		return 0
-	}
-	slices.Sort(samples)
-	return samples[int(q*float64(len(samples)-1)+0.5)]
-}

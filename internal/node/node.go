@@ -31,6 +31,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/idle"
 	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/raftlog"
+	"github.com/quarrytide/tidemark/internal/ration"
 	"github.com/quarrytide/tidemark/internal/replica"
 	"github.com/quarrytide/tidemark/internal/route"
 	"github.com/quarrytide/tidemark/internal/store"
@@ -78,6 +79,7 @@ type Node struct {
 	clock       clock
 	briefing    briefing
 	governor    *governor.Governor
+	ration      *ration.Disk
 
 	log       atomic.Pointer[raftlog.Log]
 	member    atomic.Pointer[member] // once it has joined
@@ -112,6 +114,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer n.transport.Close()
 	defer n.worker.Close()
 	defer n.exports.Close()
+	go n.ration.WriteBehind(ctx)
 
 	public := n.transport.Listen(cfg.Listener)
 	if cfg.TLS != nil {
@@ -167,7 +170,8 @@ func (n *Node) assemble() (err error) {
 	n.book = peer.NewBook(n.transport)
 	n.meta = control.NewClient(n.transport, n.metaCandidates)
 	n.briefing.init()
-	n.governor = governor.Start(context.Background(), func() time.Duration { return time.Duration(n.clock.now()) }, n.pickEcho)
+	n.ration = ration.NewDisk()
+	n.governor = governor.Start(context.Background(), func() time.Duration { return time.Duration(n.clock.now()) }, n.pickEcho, n.ration)
 	n.transport.BulkMux().HandleFunc("POST "+echoPath, serveEcho)
 	n.transport.OnRoundTrip(func(_ string, rtt time.Duration) { n.governor.Observe(governor.Peer, rtt) })
 	n.handlePeers()
@@ -186,7 +190,7 @@ func (n *Node) assemble() (err error) {
 	n.exports, err = export.New(export.Config{
 		Source: n, Governor: n.governor, Worker: n.worker, AlwaysWorker: n.AlwaysWorker, Checkpoints: n,
 		Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
-		CacheDir: filepath.Join(n.Dir, "cache"), CacheBytes: n.CacheBytes, Logger: n.Logger, Metrics: n.metrics,
+		Disk: n.ration, CacheDir: filepath.Join(n.Dir, "cache"), CacheBytes: n.CacheBytes, Logger: n.Logger, Metrics: n.metrics,
 	})
 	return err
 }
@@ -242,7 +246,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	}
 	var db *store.Store
 	if err == nil {
-		db, err = store.Open(store.Config{FS: vfs.Default, Dir: n.folder.data("store"), CacheBytes: n.MemoryBytes, Logger: n.Logger, Fail: n.fail})
+		db, err = store.Open(store.Config{FS: vfs.Default, Dir: n.folder.data("store"), CacheBytes: n.MemoryBytes, Disk: n.ration, Logger: n.Logger, Fail: n.fail})
 	}
 	if err != nil {
 		n.log.Store(nil)

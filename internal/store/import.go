@@ -53,7 +53,7 @@ func (im *Import) Set(key, value []byte) error {
 		if err != nil {
 			return err
 		}
-		file = vfs.NewSyncingFile(&yieldingFile{File: file}, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
+		file = vfs.NewSyncingFile(&yieldingFile{File: file, pacer: &s.pacer}, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
 		im.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(6, s.db.TableFormat()))
 		im.paths, im.space = append(im.paths, path), key[0]
 	}

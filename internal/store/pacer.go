@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/ration"
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
@@ -12,8 +13,8 @@ const (
 	paceEvery = 250 * time.Millisecond
 	// A rest follows each turn. The long one leaves a flush or a compaction about a fifth of a core.
 	longRest, shortRest = 4 * turnLength, turnLength
-	// Up to these many sublevels in L0, the rests are long, and short.
-	calmSublevels, busySublevels = 4, 6
+	// Up to these many sublevels in L0, the rests are long, and short. Up to the last, writes keep to the disk's ration.
+	calmSublevels, busySublevels, urgentSublevels = 4, 6, 12
 	// leastFillTime is how long a memtable must last for a flush with rests to keep up.
 	leastFillTime = 10 * time.Second
 	// This many units of free disk, and this share of it, keep the node well clear of its disk guard.
@@ -26,22 +27,29 @@ type pacer struct {
 	asked   atomic.Bool  // for a record, since the last look
 	waiters atomic.Int32 // for a flush or a compaction to end
 	rest    atomic.Int64 // a time.Duration
-	stalls  wait.Stalls
+	careful atomic.Bool  // with the disk
+	disk    *ration.Disk
 }
 
 // pressure is what decides the pace.
 type pressure struct {
 	asked     bool
 	filling   bool // the memtables, and fast
+	backedUp  bool // full memtables are waiting for a flush
 	diskShort bool
 	sublevels int
 	stalling  bool // the disk
 }
 
+// careful reports whether work keeps to the disk's ration. That leaves it most of the disk, so even work in a hurry can.
+func (p pressure) careful() bool {
+	return p.asked && !p.backedUp && !p.diskShort && p.sublevels <= urgentSublevels
+}
+
 func (p pressure) rest() time.Duration {
 	rest := longRest
 	switch {
-	case !p.asked || p.filling || p.diskShort || p.sublevels > busySublevels:
+	case !p.careful() || p.filling || p.sublevels > busySublevels:
 		return 0
 	case p.sublevels > calmSublevels:
 		rest = shortRest
@@ -58,7 +66,7 @@ func (p *pacer) noteRequest() {
 	}
 }
 
-// hurrying calls f, which waits for background work, and has that work go at full speed meanwhile.
+// hurrying calls f, which waits for background work, and has that work take no rests meanwhile.
 func (p *pacer) hurrying(f func()) {
 	p.waiters.Add(1)
 	defer p.waiters.Add(-1)
@@ -73,8 +81,10 @@ func (p *pacer) restNow() time.Duration {
 	return time.Duration(p.rest.Load())
 }
 
+func (p *pacer) rationed() bool { return p != nil && p.careful.Load() }
+
 func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
-	defer p.rest.Store(0)
+	defer p.set(pressure{})
 	// Replicas save in bursts, a few seconds apart, so the rate of writing is judged over longer than that.
 	var written [leastFillTime / paceEvery]int64
 	for i := 0; wait.For(ctx, paceEvery) == nil; i = (i + 1) % len(written) {
@@ -82,12 +92,17 @@ func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 		if now.asked {
 			m := s.db.Metrics()
 			disk, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
-			now.filling = m.MemTable.Size > 2*s.options.MemTableSize || total-written[i] > int64(s.options.MemTableSize)
+			now.filling, now.backedUp = total-written[i] > int64(s.options.MemTableSize), m.MemTable.Size > 2*s.options.MemTableSize
 			now.diskShort = err != nil || disk.AvailBytes < max(uint64(roomyUnits*unit), disk.TotalBytes/roomyShare)
-			now.sublevels, now.stalling = int(m.Levels[0].Sublevels), p.stalls.Level(time.Now()) > 0
+			now.sublevels, now.stalling = int(m.Levels[0].Sublevels), p.disk.Stalling()
 		}
 		written[i] = total
-		p.rest.Store(int64(now.rest()))
-		setReadahead(s.options.Local.ReadaheadConfig, p.restNow() > 0)
+		p.set(now)
+		setReadahead(s.options.Local.ReadaheadConfig, now.careful())
 	}
+}
+
+func (p *pacer) set(now pressure) {
+	p.rest.Store(int64(now.rest()))
+	p.careful.Store(now.careful())
 }

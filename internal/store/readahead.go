@@ -8,11 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/vfs"
-)
 
-// diskStep is the most that a scan or a paced compaction asks of the disk at once.
-// A request that needs the disk may have to wait for that: 2 ms at 30 MB/s.
-const diskStep = 64 << 10
+	"github.com/quarrytide/tidemark/internal/ration"
+	"github.com/quarrytide/tidemark/internal/recent"
+)
 
 // setReadahead leaves compactions' reads to the kernel, unless they are paced. Other scans always go in steps.
 func setReadahead(config *pebble.ReadaheadConfig, paced bool) {
@@ -51,17 +50,17 @@ type steppingFile struct {
 func (f *steppingFile) Prefetch(offset, length int64) error {
 	next := stepAfter(offset)
 	f.mu.Lock()
-	for at := next; at < offset+length; at += diskStep {
-		f.planned = append(f.planned[max(0, len(f.planned)+1-maxPlannedSteps):], at)
+	for at := next; at < offset+length; at += ration.Step {
+		f.planned = recent.Add(f.planned, maxPlannedSteps, at)
 	}
 	f.mu.Unlock()
 	return f.File.Prefetch(offset, next-offset)
 }
 
 func (f *steppingFile) ReadAt(p []byte, offset int64) (int, error) {
-	for at := stepAfter(offset - 1); at < offset+int64(len(p)); at += diskStep {
+	for at := stepAfter(offset - 1); at < offset+int64(len(p)); at += ration.Step {
 		if f.reach(at) {
-			_ = f.File.Prefetch(at, diskStep) // it is only a hint
+			_ = f.File.Prefetch(at, ration.Step) // it is only a hint
 		}
 	}
 	return f.File.ReadAt(p, offset)
@@ -77,4 +76,4 @@ func (f *steppingFile) reach(at int64) bool {
 }
 
 // stepAfter returns the offset of the first step that starts after an offset.
-func stepAfter(offset int64) int64 { return (offset + diskStep) / diskStep * diskStep }
+func stepAfter(offset int64) int64 { return (offset + ration.Step) / ration.Step * ration.Step }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/must"
+	"github.com/quarrytide/tidemark/internal/ration"
 )
 
 // watchedFS notes what its tables ask of the disk.
@@ -64,22 +65,28 @@ func TestAScanReadsAheadInSteps(t *testing.T) {
 
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if fs.sequential || fs.longest > diskStep || fs.fetched < 0.9*records*size {
+	if fs.sequential || fs.longest > ration.Step || fs.fetched < 0.9*records*size {
 		t.Errorf("it read %d bytes ahead, up to %d at once, and left that to the kernel: %t", fs.fetched, fs.longest, fs.sequential)
 	}
 }
 
-func TestOnlyPacedWorkIsHandedToTheDiskInSteps(t *testing.T) {
-	var p pacer
+func TestWorkIsHandedToTheDiskInStepsWhileThereAreRequests(t *testing.T) {
+	p := pacer{disk: ration.NewDisk()}
 	fs := &watchedFS{FS: vfs.NewMem()}
-	file := &yieldingFile{File: watchedFile{must.Get(fs.Create("table", "")), fs}, turn: turn{pacer: &p}}
+	file := &yieldingFile{File: watchedFile{must.Get(fs.Create("table", "")), fs}, pacer: &p, turn: turn{pacer: &p}}
 	write := func(bytes int) {
 		for range bytes / 4096 {
 			must.Get(file.Write(make([]byte, 4096)))
 		}
 	}
-	p.rest.Store(1)
-	write(5 * diskStep / 2)
-	p.hurrying(func() { write(3 * diskStep) })
-	must.Equal(t, "handed up to", fmt.Sprint(fs.handed), fmt.Sprint([]int64{diskStep, 2 * diskStep}))
+	p.set(pressure{asked: true})
+	write(5 * ration.Step / 2)
+	p.hurrying(func() { write(ration.Step) })
+	p.set(pressure{asked: true, filling: true})
+	write(ration.Step)
+	for _, now := range []pressure{{}, {asked: true, backedUp: true}, {asked: true, diskShort: true}, {asked: true, sublevels: urgentSublevels + 1}} {
+		p.set(now)
+		write(3 * ration.Step)
+	}
+	must.Equal(t, "handed up to", fmt.Sprint(fs.handed), fmt.Sprint([]int64{ration.Step, 2 * ration.Step, 3 * ration.Step, 4 * ration.Step}))
 }

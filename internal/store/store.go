@@ -9,6 +9,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -19,13 +20,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/ration"
 )
 
 // Config says where a store lives.
 type Config struct {
 	FS         vfs.FS
 	Dir        string
-	CacheBytes int64 // for memtables, blocks and rows together
+	CacheBytes int64        // for memtables, blocks and rows together
+	Disk       *ration.Disk // nil if the store has it to itself
 	Logger     *slog.Logger
 	// Fail is called when the store cannot be read or written. It must not return.
 	Fail func(error)
@@ -55,7 +58,8 @@ func IsCorrupt(err error) bool { return pebble.IsCorruptionError(err) }
 // Open opens or creates a store.
 func Open(cfg Config) (*Store, error) {
 	unit := unitBytes(cfg)
-	s := &Store{cfg: cfg, repeats: newRepeatFilter()}
+	disk := cmp.Or(cfg.Disk, ration.NewDisk())
+	s := &Store{cfg: cfg, repeats: newRepeatFilter(), pacer: pacer{disk: disk}, tail: tail{disk: disk}}
 	s.options = options(cfg, unit, &s.pacer)
 	s.rows, s.reclaimer = newRowCache(cfg.CacheBytes-s.options.CacheSize), newReclaimer(s, unit)
 	s.fresh = newFreshness(s.options.MemTableSize)

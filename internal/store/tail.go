@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quarrytide/tidemark/internal/ration"
 )
 
 // A checkpoint's folder has hard links to the database's files, and perhaps a tail: the batches
@@ -27,10 +29,11 @@ type tail struct {
 	// gate is shared by those who change the database, so that
 	// each change is either there before the tail begins, or in the tail.
 	gate sync.RWMutex
+	disk *ration.Disk
 
 	mu    sync.Mutex
 	file  *os.File // nil if no checkpoint follows
-	bytes int
+	bytes int64
 }
 
 // Link makes a checkpoint, in a new folder, of what the store has flushed.
@@ -101,8 +104,9 @@ func (t *tail) add(batch []byte) {
 	if t.file == nil {
 		return
 	}
+	t.disk.Appended(t.file.Name(), t.bytes)
 	_, err := t.file.Write(binary.BigEndian.AppendUint32(nil, uint32(len(batch))))
-	if t.bytes += len(batch); err == nil {
+	if t.bytes += int64(tailHeaderLen + len(batch)); err == nil {
 		_, err = t.file.Write(batch)
 	}
 	if err != nil || t.bytes > maxTailBytes {

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"context"
 	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrytide/tidemark/internal/ration"
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
@@ -50,14 +52,15 @@ func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err != nil || category != "pebble-compaction" && category != "pebble-memtable-flush" {
 		return file, err
 	}
-	return &yieldingFile{File: file, turn: turn{time.Now(), fs.pacer}}, nil
+	return &yieldingFile{File: file, pacer: fs.pacer, turn: turn{time.Now(), fs.pacer}}, nil
 }
 
 func (fs yieldingFS) Unwrap() vfs.FS { return fs.FS }
 
 type yieldingFile struct {
 	vfs.File
-	turn turn
+	pacer *pacer
+	turn  turn
 
 	written, handed int64 // the disk has been handed the bytes up to there
 	handedAt        time.Time
@@ -67,25 +70,24 @@ type yieldingFile struct {
 func (f *yieldingFile) Write(p []byte) (int, error) {
 	f.turn.endIfDue()
 	n, err := f.File.Write(p)
-	if f.written += int64(n); err == nil && f.written-f.handed >= diskStep && !f.onlySyncs {
+	if f.written += int64(n); err == nil && f.written-f.handed >= ration.Step && !f.onlySyncs {
 		err = f.handOver()
 	}
 	return n, err
 }
 
-// handOver gives the disk a step of paced work, once it has taken the last. Pebble would give it up to 1.5 MiB at once.
+// handOver gives the disk a step, once it has taken the last. Pebble would give it up to 1.5 MiB at once.
 func (f *yieldingFile) handOver() (err error) {
-	pacer := f.turn.pacer
-	rest := pacer.restNow()
-	if rest == 0 {
+	if !f.pacer.rationed() {
 		return nil
 	}
-	if early := restsPerStep*rest - time.Since(f.handedAt); early > 0 {
-		time.Sleep(early)
-		f.turn.began = time.Now()
-	}
-	f.handed, f.handedAt = f.written/diskStep*diskStep, time.Now()
-	f.onlySyncs, err = f.SyncTo(f.handed)
-	pacer.stalls.Note(time.Now(), time.Since(f.handedAt))
+	worked := time.Since(f.turn.began)
+	time.Sleep(restsPerStep*f.turn.pacer.restNow() - time.Since(f.handedAt))
+	f.handed = f.written / ration.Step * ration.Step
+	_, _ = f.pacer.disk.Write(context.Background(), ration.Step, func() { // that context does not end
+		f.handedAt = time.Now()
+		f.onlySyncs, err = f.SyncTo(f.handed)
+	})
+	f.turn.began = f.handedAt.Add(-worked) // waiting for room was no part of the turn
 	return err
 }

@@ -68,19 +68,13 @@ func (w *Worker) Share() float64 { return w.share }
 // Delicate implements [export.Governor].
 func (*Worker) Delicate() bool { return true }
 
-// NarrowBytes is the longest write on a narrow link.
-const NarrowBytes = 8 << 10
-
 // WriteBytes implements [export.Governor].
 func (w *Worker) WriteBytes() int {
 	if w.NarrowLink.Load() {
-		return NarrowBytes
+		return 8 << 10
 	}
 	return math.MaxInt
 }
-
-// NoteDisk implements [export.Governor].
-func (*Worker) NoteDisk(int, time.Duration) {}
 
 // SlowDisk implements [export.Governor].
 func (w *Worker) SlowDisk() bool { return w.Slow.Load() }
