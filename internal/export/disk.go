@@ -22,7 +22,7 @@ type disk struct {
 	ration      *ration.Disk
 	pace        paceFunc
 	turn, fills *semaphore.Weighted
-	paidFor     atomic.Int64 // bytesRead, as of the last payment
+	paidFor     atomic.Int64 // ration.BytesRead, as of the last payment
 }
 
 func newDisk(governor Governor, r *ration.Disk, pace paceFunc) *disk {
@@ -52,7 +52,7 @@ func (d *disk) payForReading(ctx context.Context, bytes int64) error {
 	if !d.slow() {
 		return nil
 	}
-	total := bytesRead()
+	total := ration.BytesRead()
 	if bytes = min(bytes, total-d.paidFor.Swap(total)); bytes <= 0 {
 		return nil
 	}

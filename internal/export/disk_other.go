@@ -5,5 +5,3 @@ package export
 import "os"
 
 func readNothingAhead(*os.File) {}
-
-func bytesRead() int64 { return 0 }

@@ -11,10 +11,12 @@ const (
 	catchUp = 10 * time.Millisecond
 	// Any disk takes a short burst, so rates are over a slice of time. The speed rises only while most of it is used.
 	slice, pressedUse = 100 * time.Millisecond, 0.75
+	// Writes go on, however much live requests read.
+	mostReadPerWrite = 4 * Step
 	// A write that takes so long may have met the end of the allowance.
 	slowWrite = 15 * time.Millisecond
-	// It was chance, if the disk later takes nearly as much for so long.
-	disproofUse, disproofTime = 0.85, time.Second
+	// It was chance, if the disk later takes as much for so long.
+	disproofTime = time.Second
 	// A capacity that has not been met for so long after its hold is forgotten.
 	capacityMemory = 30 * time.Second
 )
@@ -22,9 +24,10 @@ const (
 // allowance spaces writes, so that together they stay below what a disk takes without stopping. It has no clock.
 type allowance struct {
 	Ceiling
-	free   time.Time     // when the next write may begin
-	held   time.Time     // the speed does not rise until then
-	spared time.Duration // of writing near the last speed that was too much
+	writing, reading line
+	read             int64         // by the process, as of the last write
+	held             time.Time     // the speed does not rise until then
+	spared           time.Duration // of writing at the last speed that was too much
 
 	writes []write // of the last slice
 	bytes  int     // their sum
@@ -39,11 +42,25 @@ func timeFor(bytes int, speed float64) time.Duration {
 	return time.Duration(float64(bytes) / speed * float64(time.Second))
 }
 
-// reserve returns how long a write must wait for its turn.
-func (a *allowance) reserve(now time.Time, bytes int) time.Duration {
-	turn := max(a.free.Sub(now), -catchUp)
-	a.free = now.Add(turn + timeFor(bytes, a.Speed()))
+// line is when the next of a series may begin.
+type line struct{ free time.Time }
+
+// join returns how long to wait.
+func (l *line) join(now time.Time, lasting time.Duration) time.Duration {
+	turn := max(l.free.Sub(now), -catchUp)
+	l.free = now.Add(turn + lasting)
 	return max(turn, 0)
+}
+
+// reserve returns how long a write must wait for its turn. read is how much the process has had from the disk in all.
+// Those who write much also read much, and that is rationed too. So on a disk that has been full, they wait for both.
+func (a *allowance) reserve(now time.Time, bytes int, read int64) time.Duration {
+	turn := a.writing.join(now, timeFor(bytes, a.Speed()))
+	if now.Before(a.held) {
+		turn = max(turn, a.reading.join(now, timeFor(int(min(read-a.read, mostReadPerWrite)), a.Speed())))
+	}
+	a.read = read
+	return turn
 }
 
 // note takes a write that has just ended.
@@ -59,7 +76,7 @@ func (a *allowance) note(now time.Time, bytes int, took time.Duration) {
 	if rate >= pressedUse*a.Speed() && !held {
 		a.Grow(diskGrowth, timeFor(bytes, rate))
 	}
-	if rate >= disproofUse*a.fullAt && !held {
+	if rate >= a.fullAt && !held {
 		if a.spared += timeFor(bytes, rate); a.spared > disproofTime {
 			a.fullAt, a.hold = 0, 0
 		}

@@ -122,3 +122,18 @@ func TestWaitsForTheCPUAreNotTakenForAnAllowance(t *testing.T) {
 		}
 	})
 }
+
+func TestOnADiskThatHasBeenFullWritersWaitForWhatTheyRead(t *testing.T) {
+	began := time.Unix(1e9, 0)
+	for _, c := range []struct {
+		held             time.Duration
+		read, stepsWorth int
+	}{{0, 3, 1}, {time.Hour, 0, 1}, {time.Hour, 3, 3}, {time.Hour, 100, mostReadPerWrite / Step}} {
+		a := allowance{Ceiling: NewCeiling(leastDiskSpeed), held: began.Add(c.held)}
+		var turn time.Duration
+		for i := range 101 {
+			turn = a.reserve(began, Step, int64((i+1)*c.read*Step))
+		}
+		must.Equal(t, "the last write's wait", turn.Round(time.Millisecond), (timeFor(100*c.stepsWorth*Step, leastDiskSpeed) - catchUp).Round(time.Millisecond))
+	}
+}
