@@ -75,7 +75,7 @@ const (
 	lingerFor = 3 * time.Second
 )
 
-// Borrowed pieces are few and short-lived, so that they need not reach the disk.
+// Borrowed pieces are few and short-lived.
 const (
 	maxBorrowedBytes = 256 << 20
 	borrowFor        = 10 * time.Second

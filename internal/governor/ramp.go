@@ -11,6 +11,7 @@ const (
 	firstSpeed = 6e6 // bytes a second: half of 100 Mbit/s
 	// speedGrowth is in a second. A full link's queue is then 2 ms long after a tenth of a second.
 	speedGrowth = 1.5
+	longestHold = 128 * time.Second
 
 	// A full link delays every echo, and noise only some. The noisier the node, the wider its margin, and the longer they must last.
 	slowEchoes, slowMargins = 5, 50
@@ -28,7 +29,9 @@ type ramp struct {
 	slowFor time.Duration
 }
 
-func newRamp() ramp { return ramp{Ceiling: ration.NewCeiling(firstSpeed)} }
+func newRamp() ramp {
+	return ramp{Ceiling: ration.NewCeiling(firstSpeed, ration.Holds{3 * time.Second, 24 * time.Second, longestHold})}
+}
 
 // echo is one round trip to a peer.
 type echo struct {

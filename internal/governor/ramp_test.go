@@ -18,8 +18,6 @@ type wire struct {
 	hold     time.Duration // the last
 }
 
-const longestHold = 128 * time.Second
-
 // run returns the mean speed, and the longest that the queue grew.
 func (w *wire) run(d time.Duration) (speed float64, worst time.Duration) {
 	delay := func() time.Duration { return time.Duration(w.queued / w.carries * float64(time.Second)) }

@@ -13,12 +13,14 @@ import (
 
 // DefaultMemoryBytes returns how much of its rows a node keeps in memory unless told otherwise:
 // an eighth of what the machine or its control group has. The kernel's page cache does the rest.
-func DefaultMemoryBytes() int64 {
+func DefaultMemoryBytes() int64 { return max(totalMemory()/8, 32<<20) }
+
+func totalMemory() int64 {
 	total := memory.TotalMemory()
 	if limit, err := memlimit.FromCgroup(); err == nil {
 		total = min(total, limit)
 	}
-	return int64(max(total/8, 32<<20))
+	return int64(total)
 }
 
 // RelaxCollector has the garbage collector wait for at least headroom bytes of new garbage.
@@ -37,17 +39,19 @@ func RelaxCollector(headroom int64) {
 }
 
 // LimitGarbage has the collector work harder once the process outgrows its rows and what the requests
-// that it admits can hold. By default a flood's garbage would double that. It never returns.
+// that it admits can hold. By default a flood's garbage would double that.
+// On a small machine it does so sooner, to leave room for the worker and the kernel's cache. It never returns.
 func LimitGarbage(rowBytes int64) {
 	const requestBytes = 768 << 20
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
+	limit := min(3*rowBytes+requestBytes, totalMemory()*3/5)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	for ; ; time.Sleep(time.Second) {
 		metrics.Read(samples)
 		live, stacks := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
 		// A limit close to what is alive would have the collector run without a break.
-		debug.SetMemoryLimit(max(3*rowBytes+requestBytes, live+live/3+stacks))
+		debug.SetMemoryLimit(max(limit, live+live/3+stacks))
 	}
 }

@@ -33,6 +33,11 @@ type allowance struct {
 	bytes  int     // their sum
 }
 
+// Each try at a disk's allowance holds up some commits, so tries are rare.
+var diskHolds = Holds{3 * time.Second, time.Minute, 10 * time.Minute}
+
+func newAllowance() allowance { return allowance{Ceiling: NewCeiling(leastDiskSpeed, diskHolds)} }
+
 type write struct {
 	ended time.Time
 	bytes int
@@ -78,7 +83,7 @@ func (a *allowance) note(now time.Time, bytes int, took time.Duration) {
 	}
 	if rate >= a.fullAt && !held {
 		if a.spared += timeFor(bytes, rate); a.spared > disproofTime {
-			a.fullAt, a.hold = 0, 0
+			a.fullAt, a.again = 0, 0
 		}
 	}
 }

@@ -84,7 +84,7 @@ func TestWritersFindAnAllowanceAndThenStayBelowIt(t *testing.T) {
 				t.Errorf("at %.0f MB/s: first %+v, and later %+v", allows/1e6, first, later)
 			}
 			must.Equal(t, "slow", c.Slow(), allows < 1e9/slowPrice)
-			time.Sleep(longestHold + capacityMemory)
+			time.Sleep(diskHolds[2] + capacityMemory)
 			must.Equal(t, "slow after a long rest", c.Slow(), false)
 		})
 	}
@@ -129,7 +129,8 @@ func TestOnADiskThatHasBeenFullWritersWaitForWhatTheyRead(t *testing.T) {
 		held             time.Duration
 		read, stepsWorth int
 	}{{0, 3, 1}, {time.Hour, 0, 1}, {time.Hour, 3, 3}, {time.Hour, 100, mostReadPerWrite / Step}} {
-		a := allowance{Ceiling: NewCeiling(leastDiskSpeed), held: began.Add(c.held)}
+		a := newAllowance()
+		a.held = began.Add(c.held)
 		var turn time.Duration
 		for i := range 101 {
 			turn = a.reserve(began, Step, int64((i+1)*c.read*Step))

@@ -9,24 +9,24 @@ import (
 	"time"
 )
 
-const (
-	backOff = 0.7
-	// What is full at the same speed again was no false alarm, and is left alone for ever longer.
-	firstHold, longestHold = 3 * time.Second, 128 * time.Second
-	holdGrowth             = 8
-	sameSpeed              = 1.2
-)
+const backOff, sameSpeed = 0.7, 1.2
+
+// Holds say how long a limit stays lowered. Being full at the same speed again was no false alarm, so each is longer.
+type Holds [3]time.Duration
 
 // Ceiling is a speed limit that is found by trying. It has no clock. Speeds are in bytes a second.
 type Ceiling struct {
 	least  float64
+	holds  Holds
 	speed  float64
 	fullAt float64 // the last speed that was too much
-	hold   time.Duration
+	again  int     // how often it has been since
 }
 
 // NewCeiling returns a limit that starts at the least that it can be.
-func NewCeiling(least float64) Ceiling { return Ceiling{least: least, speed: least} }
+func NewCeiling(least float64, holds Holds) Ceiling {
+	return Ceiling{least: least, holds: holds, speed: least}
+}
 
 // Speed returns the limit.
 func (c *Ceiling) Speed() float64 { return c.speed }
@@ -39,17 +39,17 @@ func (c *Ceiling) Grow(factor float64, used time.Duration) {
 // Full lowers the limit below a speed that was too much, and returns how long it should stay there.
 func (c *Ceiling) Full(at float64) (hold time.Duration) {
 	if at < sameSpeed*c.fullAt && c.fullAt < sameSpeed*at {
-		c.hold = min(holdGrowth*c.hold, longestHold)
+		c.again = min(c.again+1, len(c.holds)-1)
 	} else {
-		c.hold = firstHold
+		c.again = 0
 	}
 	c.speed, c.fullAt = max(backOff*at, c.least), at
-	return c.hold
+	return c.holds[c.again]
 }
 
 // Capacity returns the speed that has been too much more than once, or infinity.
 func (c *Ceiling) Capacity() float64 {
-	if c.hold > firstHold && c.speed < sameSpeed*c.fullAt {
+	if c.again > 0 && c.speed < sameSpeed*c.fullAt {
 		return c.fullAt
 	}
 	return math.Inf(1)

@@ -36,7 +36,7 @@ type Disk struct {
 
 // NewDisk returns a disk of which nothing is known yet.
 func NewDisk() *Disk {
-	return &Disk{allowance: allowance{Ceiling: NewCeiling(leastDiskSpeed)}, unwritten: map[string]int64{}}
+	return &Disk{allowance: newAllowance(), unwritten: map[string]int64{}}
 }
 
 // Write waits until there is room for so many bytes, and then times write, which should wait for the disk.

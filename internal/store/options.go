@@ -33,7 +33,7 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 		DisableWAL:                  true,
 		CacheSize:                   cfg.CacheBytes/8 + 2*memTable, // memtables count against it
 		MemTableSize:                uint64(memTable),
-		MemTableStopWritesThreshold: 4,
+		MemTableStopWritesThreshold: mostMemTables,
 		L0CompactionThreshold:       6,
 		L0StopWritesThreshold:       48,
 		LBaseMaxBytes:               4 * unit,

@@ -15,6 +15,8 @@ const (
 	longRest, shortRest = 4 * turnLength, turnLength
 	// Up to these many sublevels in L0, the rests are long, and short. Up to the last, writes keep to the disk's ration.
 	calmSublevels, busySublevels, urgentSublevels = 4, 6, 12
+	// One memtable fills while another is flushed. With the most, the next to fill stops all writes.
+	calmMemTables, mostMemTables = 2, 4
 	// leastFillTime is how long a memtable must last for a flush with rests to keep up.
 	leastFillTime = 10 * time.Second
 	// This many units of free disk, and this share of it, keep the node well clear of its disk guard.
@@ -35,7 +37,7 @@ type pacer struct {
 type pressure struct {
 	asked     bool
 	filling   bool // the memtables, and fast
-	backedUp  bool // full memtables are waiting for a flush
+	memTables int  // how many full ones' worth of memory they have
 	diskShort bool
 	sublevels int
 	stalling  bool // the disk
@@ -43,13 +45,15 @@ type pressure struct {
 
 // careful reports whether work keeps to the disk's ration. That leaves it most of the disk, so even work in a hurry can.
 func (p pressure) careful() bool {
-	return p.asked && !p.backedUp && !p.diskShort && p.sublevels <= urgentSublevels
+	// A flush that somebody asks for adds a memtable too, and that is no sign of falling behind.
+	backedUp := p.memTables >= mostMemTables || p.filling && p.memTables > calmMemTables
+	return p.asked && !backedUp && !p.diskShort && p.sublevels <= urgentSublevels
 }
 
 func (p pressure) rest() time.Duration {
 	rest := longRest
 	switch {
-	case !p.careful() || p.filling || p.sublevels > busySublevels:
+	case !p.careful() || p.filling || p.memTables > calmMemTables || p.sublevels > busySublevels:
 		return 0
 	case p.sublevels > calmSublevels:
 		rest = shortRest
@@ -92,7 +96,8 @@ func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 		if now.asked {
 			m := s.db.Metrics()
 			disk, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
-			now.filling, now.backedUp = total-written[i] > int64(s.options.MemTableSize), m.MemTable.Size > 2*s.options.MemTableSize
+			size := s.options.MemTableSize
+			now.filling, now.memTables = total-written[i] > int64(size), int((m.MemTable.Size+size-1)/size)
 			now.diskShort = err != nil || disk.AvailBytes < max(uint64(roomyUnits*unit), disk.TotalBytes/roomyShare)
 			now.sublevels, now.stalling = int(m.Levels[0].Sublevels), p.disk.Stalling()
 		}

@@ -17,7 +17,7 @@ func TestBackgroundWorkRestsOnlyWhileItCanAffordTo(t *testing.T) {
 		{asked: true, stalling: true}: 2 * longRest,
 		{asked: true, stalling: true, filling: true}: 0,
 		{asked: true, filling: true}:                 0,
-		{asked: true, backedUp: true}:                0,
+		{asked: true, memTables: 3}:                  0,
 		{asked: true, diskShort: true}:               0,
 	} {
 		must.Equal(t, fmt.Sprintf("the rest under %+v", p), p.rest(), want)

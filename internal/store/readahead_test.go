@@ -82,11 +82,16 @@ func TestWorkIsHandedToTheDiskInStepsWhileThereAreRequests(t *testing.T) {
 	p.set(pressure{asked: true})
 	write(5 * ration.Step / 2)
 	p.hurrying(func() { write(ration.Step) })
-	p.set(pressure{asked: true, filling: true})
+	p.set(pressure{asked: true, filling: true, memTables: 2})
 	write(ration.Step)
-	for _, now := range []pressure{{}, {asked: true, backedUp: true}, {asked: true, diskShort: true}, {asked: true, sublevels: urgentSublevels + 1}} {
+	p.set(pressure{asked: true, memTables: 3})
+	write(ration.Step)
+	for _, now := range []pressure{
+		{}, {asked: true, memTables: 4}, {asked: true, filling: true, memTables: 3},
+		{asked: true, diskShort: true}, {asked: true, sublevels: urgentSublevels + 1},
+	} {
 		p.set(now)
 		write(3 * ration.Step)
 	}
-	must.Equal(t, "handed up to", fmt.Sprint(fs.handed), fmt.Sprint([]int64{ration.Step, 2 * ration.Step, 3 * ration.Step, 4 * ration.Step}))
+	must.Equal(t, "handed up to", fmt.Sprint(fs.handed), fmt.Sprint([]int64{ration.Step, 2 * ration.Step, 3 * ration.Step, 4 * ration.Step, 5 * ration.Step}))
 }
