@@ -80,7 +80,7 @@ func (s *server) listExports(c *call) error {
 			list = append(list, s.describeExport(c.view, e, usage))
 		}
 	}
-	return replyList(c, "exports", list)
+	return replyList(s, c, "exports", list)
 }
 
 func (s *server) getExport(c *call) error {
@@ -240,7 +240,7 @@ func (s *server) listPieces(c *call) error {
 		node := cmp.Or(p.Home.URL, nodeURL(c.view, s.Cluster.Self()))
 		list[i] = client.Piece{Offset: p.Offset, Bytes: p.Size.Bytes, Checksum: checksumText(p.Size), Node: node}
 	}
-	return replyList(c, "pieces", list)
+	return replyList(s, c, "pieces", list)
 }
 
 // openAtOffset opens the export that the path names, and reads the parameter "offset".

@@ -19,6 +19,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
+	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/meta"
 )
 
@@ -63,6 +64,10 @@ func startNode(t testing.TB, o exporttest.Options) *node {
 	n.server = New(Config{
 		Cluster: n.cluster, Exports: n.cluster.Service, Secret: testSecret, Logger: logger,
 		Metrics: prometheus.NewRegistry(), ObserveRead: func(time.Duration) { n.reads.Add(1) },
+		Trickle: func(_ context.Context, _ governor.Party, to io.Writer, p []byte) error {
+			_, err := to.Write(p)
+			return err
+		},
 	}).(*server)
 	n.web = httptest.NewUnstartedServer(nil)
 	n.web.Config = NewServer(n.server, logger)

@@ -81,7 +81,7 @@ func (s *server) listKeys(c *call) error {
 	for _, key := range c.view.Keys {
 		list = append(list, describeKey(key, ""))
 	}
-	return replyList(c, "keys", list)
+	return replyList(s, c, "keys", list)
 }
 
 func (s *server) deleteKey(c *call) error {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export"
 )
 
 const methodNotAllowed base.Code = "method_not_allowed"
@@ -94,14 +95,19 @@ func accepts(h http.Header, header, value string) bool {
 }
 
 func (c *call) reply(status int, body any) error {
+	encoded, err := encode(body)
+	if err == nil {
+		c.replyEncoded(status, encoded)
+	}
+	return err
+}
+
+func encode(body any) ([]byte, error) {
 	var encoded bytes.Buffer
 	encoder := json.NewEncoder(&encoded)
 	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(body); err != nil {
-		return err
-	}
-	c.replyEncoded(status, encoded.Bytes())
-	return nil
+	err := encoder.Encode(body)
+	return encoded.Bytes(), err
 }
 
 func (c *call) replyEncoded(status int, body []byte) {
@@ -119,11 +125,18 @@ func (c *call) replyDone(err error) error {
 }
 
 // replyList answers {"name": [...]}.
-func replyList[T any](c *call, name string, items []T) error {
+func replyList[T any](s *server, c *call, name string, items []T) error {
 	if items == nil {
 		items = []T{}
 	}
-	return c.reply(http.StatusOK, map[string][]T{name: items})
+	body, err := encode(map[string][]T{name: items})
+	if err != nil {
+		return err
+	}
+	c.w.Header()["Content-Type"] = jsonType
+	c.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_ = s.Trickle(c.r.Context(), export.PartyOf(c.key), c.w, body) // it fails only if the client has gone
+	return nil
 }
 
 func createdOrOK(created bool) int {

@@ -10,6 +10,7 @@ package api
 
 import (
 	"context"
+	"io"
 	stdlog "log"
 	"log/slog"
 	"net/http"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/meta"
 )
 
@@ -34,6 +36,8 @@ type Config struct {
 	Metrics *prometheus.Registry
 	// ObserveRead, if set, is told how long each point read took.
 	ObserveRead func(time.Duration)
+	// Trickle writes a list. With many exports or nodes, one would hold up live requests on the link.
+	Trickle func(context.Context, governor.Party, io.Writer, []byte) error
 }
 
 type server struct {

@@ -46,7 +46,7 @@ func (s *server) listSnapshots(c *call) error {
 	for _, snapshot := range c.view.Snapshots {
 		list = append(list, describeSnapshot(c.view, snapshot))
 	}
-	return replyList(c, "snapshots", list)
+	return replyList(s, c, "snapshots", list)
 }
 
 func (s *server) deleteSnapshot(c *call) error {

@@ -41,7 +41,7 @@ func (s *server) listTables(c *call) error {
 			tables = append(tables, t.Definition)
 		}
 	}
-	return replyList(c, "tables", tables)
+	return replyList(s, c, "tables", tables)
 }
 
 func (s *server) getTable(c *call) error {
@@ -79,7 +79,7 @@ func (s *server) listRanges(c *call) error {
 		}
 		ranges = append(ranges, described)
 	}
-	return replyList(c, "ranges", ranges)
+	return replyList(s, c, "ranges", ranges)
 }
 
 func (s *server) splitTable(c *call) error {

@@ -14,7 +14,7 @@ func (slowDisk) Share() float64 { return 1 }
 func (slowDisk) SlowDisk() bool { return true }
 
 func TestASlowDiskFinishesAFewPiecesAndBeginsNoMore(t *testing.T) {
-	d := newDisk(slowDisk{}, nil)
+	d := newDisk(slowDisk{}, nil, nil)
 	caller, giveUp := context.WithCancel(t.Context())
 	var ends []func()
 	var fills []context.Context

@@ -16,7 +16,7 @@ import (
 
 func TestFramesOfAnEarlierRunAreNotTakenForThisOnes(t *testing.T) {
 	codec, prefix := must.Get(newCodec()), filepath.Join(t.TempDir(), "home-")
-	disk := newDisk(nil, func(context.Context, work, int) error { return nil })
+	disk := newDisk(nil, nil, func(context.Context, work, int) error { return nil })
 	b := &buffer{frames: codec.appendFrame(nil, []byte("1,old\n"))}
 	layout := patch.Layout{{End: int64(len(b.frames))}}
 	firstFile := func() *cacheFile { return newCacheFile(must.Get(newCache(prefix, 1<<20, nil)).prefix, 1) }

@@ -62,6 +62,14 @@ type pacer struct {
 
 type partyKey struct{}
 
+// PartyOf returns whose turns work for a key takes.
+func PartyOf(key *meta.Key) governor.Party {
+	if key.Role != meta.Partner {
+		return governor.Everyone
+	}
+	return governor.Party("key " + key.Name)
+}
+
 // withParty charges what is done under ctx to the export's partner.
 // Other keys stand for no one partner, so each of their exports counts as one.
 func (f *File) withParty(ctx context.Context) context.Context {
@@ -69,7 +77,7 @@ func (f *File) withParty(ctx context.Context) context.Context {
 	if v, err := f.service.source.View(); err == nil {
 		for _, key := range v.Keys {
 			if key.ID == f.export.Owner && key.Role == meta.Partner {
-				party = governor.Party("key " + key.Name)
+				party = PartyOf(&key)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package governor
 
 import (
 	"context"
+	"io"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ const (
 	linkMemory = 600
 	// narrowBytes take a third of a millisecond at 200 Mbit/s.
 	narrowBytes = 8 << 10
+	mostTrickle = 64 << 10
 )
 
 // link keeps sending below what the node's network can carry.
@@ -146,4 +148,20 @@ func (g *Governor) WriteBytes() int {
 		return int(min(max(l.ramp.Capacity()*l.terms.margin.Seconds(), narrowBytes), math.MaxInt32))
 	}
 	return math.MaxInt32
+}
+
+// Trickle writes a long answer that is no export, such as a list, no faster than the link has room for.
+func (g *Governor) Trickle(ctx context.Context, party Party, to io.Writer, p []byte) error {
+	for len(p) > narrowBytes {
+		n := min(len(p), g.WriteBytes(), mostTrickle)
+		if err := g.link.queue.pass(ctx, party, time.Duration(n)*SendCost); err != nil {
+			return err
+		}
+		if _, err := to.Write(p[:n]); err != nil {
+			return err
+		}
+		p = p[n:]
+	}
+	_, err := to.Write(p)
+	return err
 }

@@ -1,6 +1,8 @@
 package governor
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -22,6 +24,10 @@ func TestTheLinkIsGuardedOnlyBesideLiveTrafficAndPeers(t *testing.T) {
 	check("no live traffic", noTerms, unlimited, false)
 	check("no peers", alone, 1, false)
 	check("a link that has not been tried", live, firstSpeed*SendCost.Seconds(), true)
+	noisy := live
+	noisy.margin = 10 * time.Millisecond
+	g.link.begin(noisy)
+	must.Equal(t, "a write beside slow requests", g.WriteBytes(), firstSpeed/100)
 	g.link.ramp.Grow(2e9/firstSpeed, time.Second)
 	check("a link that is faster than the share", live, 1, false)
 	for range linkMemory {
@@ -42,4 +48,29 @@ func TestSpeedThatIsNotUsedDoesNotGrow(t *testing.T) {
 			t.Errorf("with %.1f of the speed in use, echoes go on: %t", use, more)
 		}
 	}
+}
+
+// writes records each write's length.
+type writes []int
+
+func (w *writes) Write(p []byte) (int, error) {
+	*w = append(*w, len(p))
+	return len(p), nil
+}
+
+func TestALongAnswerTakesTurnsOnAGuardedLink(t *testing.T) {
+	var g Governor
+	g.link.init()
+	g.link.begin(terms{share: 1, wirePrice: 1, margin: leastMargin, peers: true})
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	var sent writes
+	g.link.queue.spend(time.Hour)
+	must.Equal(t, "a short one, with no room", g.Trickle(ended, "a", &sent, make([]byte, narrowBytes)), nil)
+	must.Equal(t, "a long one, with no room", g.Trickle(ended, "a", &sent, make([]byte, narrowBytes+1)), context.Canceled)
+
+	g.link.queue.credit = 0
+	go g.link.queue.run(t.Context())
+	must.Do(g.Trickle(t.Context(), "a", &sent, make([]byte, 2*narrowBytes+5)))
+	must.Equal(t, "the writes", fmt.Sprint(sent), fmt.Sprint([]int{narrowBytes, narrowBytes, narrowBytes, 5}))
 }

@@ -83,7 +83,7 @@ func (q *queue) wait(ctx context.Context, party Party, cost time.Duration) error
 // pass is wait for work that has just had its turn in another queue. If there is credit, it need not give way again.
 func (q *queue) pass(ctx context.Context, party Party, cost time.Duration) error {
 	q.mu.Lock()
-	free := q.share != unlimited && len(q.lines) == 0 && q.refill()
+	free := len(q.lines) == 0 && q.refill()
 	if free {
 		q.spend(cost)
 	}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/must"
 )
 
 // crowd is a party's goroutines, which ask for one slice after another.
@@ -86,4 +88,16 @@ func TestAWaiterThatGivesUpCostsNothing(t *testing.T) {
 			t.Errorf("it got %v and used %v, and the queue has %d lines", err, used, len(q.lines))
 		}
 	})
+}
+
+func TestWorkPassesWithoutATurnOnlyWhileThereIsCredit(t *testing.T) {
+	var q queue // nothing grants turns, so one that is waited for never comes
+	q.init()
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	must.Equal(t, "with no limit", q.pass(ended, "a", time.Hour), nil)
+	q.refill()
+	q.setShare(1, time.Millisecond)
+	must.Equal(t, "with credit", q.pass(ended, "a", time.Hour), nil)
+	must.Equal(t, "in debt", q.pass(ended, "a", time.Nanosecond), context.Canceled)
 }

@@ -10,7 +10,8 @@ import (
 )
 
 // recentlyEnded is how many ended exports stay in the catalog. Older ones are only in the store.
-const recentlyEnded = 200
+// Every node is sent the whole catalog whenever it changes.
+const recentlyEnded = 64
 
 // Export finds any export that ever existed.
 func (m *Machine) Export(id ExportID) (Export, bool) {

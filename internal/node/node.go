@@ -122,7 +122,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	server := api.NewServer(api.New(api.Config{
 		Cluster: n, Exports: n.exports, Secret: cfg.Secret, Logger: cfg.Logger, Metrics: n.metrics,
-		ObserveRead: func(d time.Duration) { n.governor.Observe(governor.Read, d) },
+		ObserveRead: func(d time.Duration) { n.governor.Observe(governor.Read, d) }, Trickle: n.governor.Trickle,
 	}), cfg.Logger)
 	go func() { _ = server.Serve(public) }() // it ends only when it is closed
 	defer server.Close()
