@@ -15,8 +15,10 @@ const (
 	mostReadPerWrite = 4 * Step
 	// A write that takes so long may have met the end of the allowance.
 	slowWrite = 15 * time.Millisecond
-	// It was chance, if the disk later takes as much for so long.
-	disproofTime = time.Second
+	// A stop that long leaves no rate in its slice. Two such, close together, give one.
+	longStop, stopsApart = 80 * time.Millisecond, 2 * time.Second
+	// Either was chance, if the disk later takes as much for so long.
+	disproofTime, mostCredit = time.Second, 10 * time.Second
 	// A capacity that has not been met for so long after its hold is forgotten.
 	capacityMemory = 30 * time.Second
 )
@@ -27,7 +29,10 @@ type allowance struct {
 	writing, reading line
 	read             int64         // by the process, as of the last write
 	held             time.Time     // the speed does not rise until then
-	spared           time.Duration // of writing at the last speed that was too much
+	disproof         time.Duration // how much more writing at the speed that was too much would show that it is not
+
+	stopped   time.Time // the end of the last long stop
+	sinceStop int       // bytes
 
 	writes []write // of the last slice
 	bytes  int     // their sum
@@ -70,19 +75,45 @@ func (a *allowance) reserve(now time.Time, bytes int, read int64) time.Duration 
 
 // note takes a write that has just ended.
 func (a *allowance) note(now time.Time, bytes int, took time.Duration) {
-	rate, held := a.rate(write{now, bytes}), now.Before(a.held)
-	if took >= slowWrite {
-		// A disk that stops when it is given less than the least has some other trouble.
-		if rate > leastDiskSpeed && !held {
-			a.held, a.spared = now.Add(a.Full(min(rate, a.Speed()))), 0
-		}
-		return
+	rate := a.rate(write{now, bytes})
+	switch a.sinceStop += bytes; {
+	case now.Before(a.held):
+	case took >= longStop:
+		a.noteStop(now, took)
+	case took >= slowWrite:
+		a.full(now, rate, disproofTime)
+	default:
+		a.noteRoom(rate, timeFor(bytes, rate))
 	}
-	if rate >= pressedUse*a.Speed() && !held {
-		a.Grow(diskGrowth, timeFor(bytes, rate))
+}
+
+// noteStop is for a disk that lets credit gather, and so took more than its allowance before it stopped.
+// It has none left at any stop, so what it takes from one to the next is that allowance.
+func (a *allowance) noteStop(now time.Time, took time.Duration) {
+	apart := now.Sub(a.stopped)
+	if apart < took {
+		return // it waited beside the last
 	}
-	if rate >= a.fullAt && !held {
-		if a.spared += timeFor(bytes, rate); a.spared > disproofTime {
+	if apart < stopsApart {
+		a.full(now, float64(a.sinceStop)/apart.Seconds(), mostCredit)
+	}
+	a.stopped, a.sinceStop = now, 0
+}
+
+func (a *allowance) full(now time.Time, rate float64, disproof time.Duration) {
+	// A disk that stops when it is given less than the least has some other trouble.
+	if rate > leastDiskSpeed {
+		a.held, a.disproof = now.Add(a.Full(min(rate, a.Speed()))), disproof
+	}
+}
+
+// noteRoom takes a stretch of writing that did no harm.
+func (a *allowance) noteRoom(rate float64, lasted time.Duration) {
+	if rate >= pressedUse*a.Speed() {
+		a.Grow(diskGrowth, lasted)
+	}
+	if rate >= a.fullAt {
+		if a.disproof -= lasted; a.disproof < 0 {
 			a.fullAt, a.again = 0, 0
 		}
 	}

@@ -14,8 +14,9 @@ import (
 // cloudDisk takes its allowance at once in each tenth of a second, and then stops until the next.
 type cloudDisk struct {
 	*Disk
-	allows  float64 // bytes a second
-	hiccups float64 // the chance that a write is slow for no reason
+	allows  float64       // bytes a second
+	credit  time.Duration // if set, so much allowance can gather, and a stop lasts a whole slice
+	hiccups float64       // the chance that a write is slow for no reason
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -37,6 +38,9 @@ func newCloudDisk(allows float64) *cloudDisk {
 // take returns how long a step has to wait.
 func (c *cloudDisk) take() time.Duration {
 
+	if c.credit > 0 {
+		return c.takeOnCredit()
+	}
 	if now := time.Now().Truncate(slice); c.slice.Before(now) {
 		c.slice, c.spent = now, 0
 	}
@@ -47,6 +51,16 @@ func (c *cloudDisk) take() time.Duration {
 		return 2 * slowWrite
 	}
 	return max(time.Until(c.slice), 0)
+}
+
+func (c *cloudDisk) takeOnCredit() time.Duration {
+	if now := time.Now(); c.slice.Before(now) {
+		c.slice, c.spent = now, max(c.spent-c.allows*now.Sub(c.slice).Seconds(), 0)
+	}
+	if c.spent += Step; c.spent > c.allows*c.credit.Seconds() {
+		c.slice, c.spent = c.slice.Add(slice), c.spent-c.allows*slice.Seconds()
+	}
+	return time.Until(c.slice)
 }
 
 // run has three writers go as fast as they may, for a burst of steps each and then a pause.
@@ -86,6 +100,19 @@ func TestWritersFindAnAllowanceAndThenStayBelowIt(t *testing.T) {
 			must.Equal(t, "slow", c.Slow(), allows < 1e9/slowPrice)
 			time.Sleep(diskHolds[2] + capacityMemory)
 			must.Equal(t, "slow after a long rest", c.Slow(), false)
+		})
+	}
+}
+
+func TestWritersFindTheAllowanceBehindABurstOfCredit(t *testing.T) {
+	for _, credit := range []time.Duration{200 * time.Millisecond, time.Second, 10 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCloudDisk(31e6)
+			c.credit = credit
+			c.run(30*time.Second, 1, 0)
+			if u := c.run(3*time.Minute, 1, 0); u.stopped > 0.002 || u.speed < 0.6*c.allows || !c.Slow() {
+				t.Errorf("with %v of credit: %+v, at a price of %.1f", credit, u, c.Price())
+			}
 		})
 	}
 }

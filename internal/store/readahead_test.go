@@ -74,11 +74,7 @@ func TestWorkIsHandedToTheDiskInStepsWhileThereAreRequests(t *testing.T) {
 	p := pacer{disk: ration.NewDisk()}
 	fs := &watchedFS{FS: vfs.NewMem()}
 	file := &yieldingFile{File: watchedFile{must.Get(fs.Create("table", "")), fs}, pacer: &p, turn: turn{pacer: &p}}
-	write := func(bytes int) {
-		for range bytes / 4096 {
-			must.Get(file.Write(make([]byte, 4096)))
-		}
-	}
+	write := func(bytes int) { must.Equal(t, "bytes written", must.Get(file.Write(make([]byte, bytes))), bytes) }
 	p.set(pressure{asked: true})
 	write(5 * ration.Step / 2)
 	p.hurrying(func() { write(ration.Step) })

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -67,13 +68,18 @@ type yieldingFile struct {
 	onlySyncs       bool // the system cannot hand them over without a whole sync
 }
 
-func (f *yieldingFile) Write(p []byte) (int, error) {
-	f.turn.endIfDue()
-	n, err := f.File.Write(p)
-	if f.written += int64(n); err == nil && f.written-f.handed >= ration.Step && !f.onlySyncs {
-		err = f.handOver()
+func (f *yieldingFile) Write(p []byte) (total int, _ error) {
+	for step := range slices.Chunk(p, ration.Step) { // a block may hold a row of many steps
+		f.turn.endIfDue()
+		n, err := f.File.Write(step)
+		if f.written += int64(n); err == nil && f.written-f.handed >= ration.Step && !f.onlySyncs {
+			err = f.handOver()
+		}
+		if total += n; err != nil {
+			return total, err
+		}
 	}
-	return n, err
+	return total, nil
 }
 
 // handOver gives the disk a step, once it has taken the last. Pebble would give it up to 1.5 MiB at once.
