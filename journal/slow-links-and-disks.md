@@ -39,6 +39,23 @@ anyway come too seldom and too late to see that, so a node sends its own echoes,
 It costs time at the start: 6 s to reach 72 MB/s, and about 30 s on those 16 machines, where each node climbs only while the partners wait for it.
 **Not tried:** starting from what the other nodes have found. A node with no peers still cannot see its link fill.
 
+### A list that filled the link
+
+Of the last two nights above, the second failed. Locally, on a quiet host, read p99 then stood at 5 to 7 ms against 1.2 to 1.6, while every signal of the governor was calm.
+A packet capture showed the link full for 30 to 40 ms at a time, about once a second, and each time behind one answer of 240 KB.
+It was `GET /v1/exports`, which the benchmark polls during a night and not in its baseline, and which the status page polls too.
+It listed 200 ended exports, each with a URL for every node. So it grew with each night on a cluster, and by our reckoning reaches 600 KB on 16 nodes and 2.4 MB on 64.
+
+| Option | Verdict |
+|---|---|
+| Have the benchmark poll less | It would hide what an open status page does. |
+| Compress it, or leave out the URLs | Smaller, but still a burst on a large cluster. The second changes the interface. |
+| **Send long lists through the link's queue** (`debe07c`) | Kept. It covers the lists of pieces too, which forty partners ask for as a night begins. |
+| **Keep 64 ended exports in the catalog** (`debe07c`) | Kept. The capture also showed the catalog going whole to each node at each change, 35 KB at a time. |
+
+[The figures](../docs/performance.md#when-something-else-is-scarce) compare the two builds. **We have not shown that this was the cause on the machines,** though there too later nights on a cluster were the worse ones.
+The governor could not see it: its signals are the 70th to 98th percentiles of a tenth of a second, and resting exports did not stop the polling.
+
 ## The disk
 
 Tracing the mock disk's requests showed three causes.
@@ -61,8 +78,7 @@ in a third of a millisecond until the allowance is spent, and then stop for a te
 | Flushes are paced by bytes too (`31972f4`), with 1.25 GiB of memory | 7.9, 8.8, 290 | 34, 3,189, 5,350 | 4 of 37 |
 | Two pieces at a time, and a higher floor (`ff677d7`) | 7.5, 8.8, 128 | 39, 1,215, 2,100 | 4 of 31 |
 
-**What is left is the store's own work.** In the fifth night, the stalls came while compactions wrote the disk's whole allowance; in some of them the store had fallen behind and stopped resting.
-Exports bring that on sooner, through history and its deletion. No night without exports ran long enough to say how often it happens anyway.
+Writes were still unprotected, and we put that down to the store's own work. That was half right: [one ration for the disk](disk-ration.md) has the rest.
 
 | What failed | Cause | Change |
 |---|---|---|
