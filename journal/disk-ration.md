@@ -52,11 +52,12 @@ Everything that is written beside live traffic reaches the disk through it withi
 | Bursts of 600 KiB came back | A slower flush was overtaken by a checkpoint's, and three memtables looked like a backlog. | Three count only if they fill fast. |
 | A node was killed for memory, after the stall of 731 ms | Pieces now wait longer for the disk. 460 MB were alive, and the collector let that double. The node had less than the manual asks for. | The collector works harder from three fifths of the machine. |
 | In a model of a disk that lets credit gather, it stood still for 61% of the time | Found by reading. A stop of a tenth of a second leaves no writes in the slice over which we took the rate. | The rate between two such stops is the allowance (`135d36f`). Tested only in that model. |
+| In a model of a fast disk that pauses for 20 ms every second or two, writers got 20 MB/s | An independent check found it. Each pause lowered the limit, until all came at the least speed and confirmed one another. | Pauses that go on while the limit is lowered are the disk's habit. They end the hold and raise the bar: 570 MB/s. |
 
 ## What it costs
 
 - **Each try is felt.** A node makes two in its first busy minute. We know of no way to find an allowance without meeting it once.
-- **A hiccup of 15 ms lowers the limit for 3 s,** unless the node was waiting for the CPU too. Two at the same speed make the disk count as slow for a minute and a half.
+- **A hiccup of 15 ms lowers the limit for 3 s,** unless the node was waiting for the CPU too. Two at the same speed make the disk count as slow for a minute and a half, unless more follow.
 - **Heavy writes may be a little slower.** Three nodes that each took 13 MB/s, on a disk with no ration, had write p99 of 23 and 26 ms, against 21 and 21 before.
   The host stole twice as much time in the worst of those runs. Loading was no slower.
 - **Nothing under 16 MB/s is found,** and a ration of operations is not either. **None of this has run on separate machines.**

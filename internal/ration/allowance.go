@@ -31,6 +31,7 @@ type allowance struct {
 	held             time.Time     // the speed does not rise until then
 	disproof         time.Duration // how much more writing at the speed that was too much would show that it is not
 
+	hiccups   hiccups
 	stopped   time.Time // the end of the last long stop
 	sinceStop int       // bytes
 
@@ -77,10 +78,13 @@ func (a *allowance) reserve(now time.Time, bytes int, read int64) time.Duration 
 func (a *allowance) note(now time.Time, bytes int, took time.Duration) {
 	rate := a.rate(write{now, bytes})
 	switch a.sinceStop += bytes; {
-	case now.Before(a.held):
 	case took >= longStop:
 		a.noteStop(now, took)
-	case took >= slowWrite:
+	case now.Before(a.held):
+		if took >= slowWrite && a.hiccups.note(now, took) {
+			a.held, a.fullAt, a.again = now, 0, 0
+		}
+	case took >= slowWrite+a.hiccups.usual(now):
 		a.full(now, rate, disproofTime)
 	default:
 		a.noteRoom(rate, timeFor(bytes, rate))

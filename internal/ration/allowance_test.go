@@ -165,3 +165,19 @@ func TestOnADiskThatHasBeenFullWritersWaitForWhatTheyRead(t *testing.T) {
 		must.Equal(t, "the last write's wait", turn.Round(time.Millisecond), (timeFor(100*c.stepsWorth*Step, leastDiskSpeed) - catchUp).Round(time.Millisecond))
 	}
 }
+
+func TestADiskThatPausesByHabitIsNotHeldBack(t *testing.T) {
+	for _, every := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			const lasting, pause = 3 * time.Minute, 20 * time.Millisecond
+			d, began := NewDisk(), time.Now()
+			var steps int
+			for ; time.Since(began) < lasting; steps++ {
+				must.Get(d.Write(t.Context(), Step, func() { time.Sleep(max(pause-time.Since(began)%every, 0) + 500*time.Microsecond) }))
+			}
+			if speed := float64(steps*Step) / lasting.Seconds(); speed < 100e6 || d.Slow() {
+				t.Errorf("with a pause every %v: %.0f of 130 MB/s, at a price of %.1f", every, speed/1e6, d.Price())
+			}
+		})
+	}
+}
