@@ -28,9 +28,11 @@ to find how much of the time the disks stood still for writes. Each cell is one 
 | Lowered at the first (`ffee74e`), twice | 0.13%; 0.35% | 23, 30, 75; 24, 42, 78 |
 | Writers wait for their reads too (`04cda8b`), twice | 0.07%; 0.22% | 31, 73, 195; 12, 52, 91 |
 | Longer holds, twice | 0.25%; 0.12% | 13, 44, 731; 14, 27, 84 |
+| The collector works sooner, and the first hold is short again | 0.12% | 14, 38, 133 |
 | And a second flush does not lift the limit (`5812559`) | 0.10% | 16, 19, 29 |
+| And habits are told from allowances (`23f937b`), twice | 0.24%; 0.06% | 14, 42, 92; 13, 17, 35 |
 
-[The performance page](../docs/performance.md#when-something-else-is-scarce) has the present code's nights.
+We do not know why the first of the last two was worse. The host was stealing time, which may have passed for a habit and lifted the hold. The second was traced, and saw no habit.
 
 ## Choice
 
@@ -60,4 +62,5 @@ Everything that is written beside live traffic reaches the disk through it withi
 - **A hiccup of 15 ms lowers the limit for 3 s,** unless the node was waiting for the CPU too. Two at the same speed make the disk count as slow for a minute and a half, unless more follow.
 - **Heavy writes may be a little slower.** Three nodes that each took 13 MB/s, on a disk with no ration, had write p99 of 23 and 26 ms, against 21 and 21 before.
   The host stole twice as much time in the worst of those runs. Loading was no slower.
+- **A rebuild on such disks took 15.9 s, against 13.3,** and reads beside a bulk load had a p99 of 52 ms, against 36. One run each.
 - **Nothing under 16 MB/s is found,** and a ration of operations is not either. **None of this has run on separate machines.**

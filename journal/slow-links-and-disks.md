@@ -53,7 +53,8 @@ It listed 200 ended exports, each with a URL for every node. So it grew with eac
 | **Send long lists through the link's queue** (`debe07c`) | Kept. It covers the lists of pieces too, which forty partners ask for as a night begins. |
 | **Keep 64 ended exports in the catalog** (`debe07c`) | Kept. The capture also showed the catalog going whole to each node at each change, 35 KB at a time. |
 
-[The figures](../docs/performance.md#when-something-else-is-scarce) compare the two builds. **We have not shown that this was the cause on the machines,** though there too later nights on a cluster were the worse ones.
+With 240 exports listed, read p99 over the night was 3.5 and 5.3 times its baseline before. With both changes it was 1.3, on a busy host, and 1.6.
+The old build on the shortened catalog gave 1.4, also on a busy host, so we cannot say how much is due to each. **We have not shown that this was the cause on the machines,** though there too later nights on a cluster were the worse ones.
 The governor could not see it: its signals are the 70th to 98th percentiles of a tenth of a second, and resting exports did not stop the polling.
 
 ## The disk
