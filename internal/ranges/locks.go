@@ -10,29 +10,25 @@ import (
 
 //msgp:vartuple Claim
 
-// Mode says whom a prepared write can share its key with. Writes of one shared mode
-// succeed in any order, so they need not know their order until they commit.
+// Mode says whether a prepared write can share its key. Sharers succeed in
+// any order, so they need not know their order until they commit.
 type Mode uint8
 
 // The modes.
 const (
-	Exclusive Mode = iota // it depends on the exact row
-	Adding
-	Replacing
+	Exclusive Mode = iota // it depends on the exact row, or some order would make an add fail
+	Shared
 )
 
 func (w *Write) mode() Mode {
-	switch {
-	case w.IfVersion != nil, w.Replace && len(w.Adds) > 0:
+	if w.IfVersion != nil {
 		return Exclusive
-	case w.Replace:
-		return Replacing
 	}
-	return Adding
+	return Shared
 }
 
 // SharesWith reports whether writes of two modes can hold one key together.
-func (m Mode) SharesWith(o Mode) bool { return m == o && m != Exclusive }
+func (m Mode) SharesWith(o Mode) bool { return m == Shared && o == Shared }
 
 // Claim keeps younger transactions off a key that an older one was refused.
 // Without it, a stream of sharers would starve a write that cannot share.
@@ -59,7 +55,7 @@ func (r *Range) current(key base.Key) Version {
 func (r *Range) clash(w *Write, age Age) (status Status, mode Mode) {
 	mode = w.mode()
 	l := r.locks[w.Key]
-	if l != nil && mode == Adding && l.mode == Adding && !r.fitsInAnyOrder(l, w) {
+	if l != nil && l.mode.SharesWith(mode) && !r.fitsInAnyOrder(l, w) {
 		mode = Exclusive
 	}
 	if c, ok := r.claims[w.Key]; ok && c.Until > r.state.Now && c.Age < age && !c.Mode.SharesWith(mode) {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/schema"
 )
 
 // lock is a key with prepared writes, all of one mode.
@@ -18,9 +17,9 @@ type lock struct {
 	undecided []holder // in the order of their prepares
 	committed []holder // in timestamp order, waiting for their turn
 	current   Version  // the row, so that a commit need not read it again
-	// reach has, for some columns, bounds on what any of the held adds can make of them.
-	// They only widen, so they may be too wide. They save work, and need not agree between replicas.
-	reach map[int]bounds
+	// reach, unless nil, allows for the row and every holder, and perhaps for writes that have gone or were refused.
+	// It saves work, and need not agree between replicas.
+	reach reach
 }
 
 // holder repeats what a search needs of its transaction, so that it follows no pointer.
@@ -31,9 +30,7 @@ type holder struct {
 	mark  uint64         // its Serial, until it has a Barrier
 }
 
-type bounds struct{ low, high schema.Number }
-
-// hold adds a prepared write to its key's lock.
+// hold adds a prepared write to its key's lock. The lock's reach allowed for it when it was found not to clash.
 func (r *Range) hold(txn *Prepared, w *Write, current Version) {
 	l := r.locks[w.Key]
 	if l == nil {
@@ -44,13 +41,6 @@ func (r *Range) hold(txn *Prepared, w *Write, current Version) {
 		l.undecided = append(l.undecided, holder{txn, w, txn.Above, txn.Serial})
 	} else {
 		l.enqueue(txn, w)
-	}
-	for column, b := range l.reach {
-		if r.widen(&b, column, w) {
-			l.reach[column] = b
-		} else {
-			delete(l.reach, column)
-		}
 	}
 }
 
@@ -129,44 +119,15 @@ func (r *Range) drain(key base.Key) {
 	}
 }
 
-// fitsInAnyOrder reports whether w's adds stay in bounds whichever of the prepared adds commit, and in whatever order.
+// fitsInAnyOrder reports whether w and the held writes all succeed, whichever of them commit and in whatever order.
 func (r *Range) fitsInAnyOrder(l *lock, w *Write) bool {
-	for _, mine := range w.Adds {
-		if b, known := l.reach[mine.Column]; known && r.widen(&b, mine.Column, w) {
-			continue
-		}
-		now, ok := r.table.Number(l.current.Row, mine.Column)
-		if !ok {
-			continue // a null fails in every order
-		}
-		b := bounds{now, now}
-		overflows := func(h holder) bool { return !r.widen(&b, mine.Column, h.write) }
-		if slices.ContainsFunc(l.undecided, overflows) || slices.ContainsFunc(l.committed, overflows) {
-			return false
-		}
-		if l.reach == nil {
-			l.reach = map[int]bounds{}
-		}
-		if l.reach[mine.Column] = b; !r.widen(&b, mine.Column, w) {
-			return false
-		}
+	if l.reach != nil && l.reach.widen(r.table, w) {
+		return true
 	}
-	return true
-}
-
-// widen lets a column's bounds allow for a write's adds, and reports whether they still fit its type.
-func (r *Range) widen(b *bounds, column int, w *Write) (fits bool) {
-	for _, a := range w.Adds {
-		if a.Column != column {
-			continue
-		}
-		bound := &b.high
-		if a.Delta.Negative() {
-			bound = &b.low
-		}
-		if *bound, fits = r.table.Sum(column, *bound, a.Delta); !fits {
-			return false
-		}
+	writes := []*Write{{Replace: true, Row: l.current.Row}, w}
+	for _, h := range slices.Concat(l.undecided, l.committed) {
+		writes = append(writes, h.write)
 	}
-	return true
+	l.reach = reachOf(r.table, writes)
+	return l.reach != nil
 }

@@ -65,19 +65,49 @@ type naiveRow struct {
 	holders []naiveHolder
 }
 
-// fits tries every subset of the held adds before w.
-func (r *naiveRow) fits(w naiveWrite, holders []naiveHolder) bool {
-	for column, delta := range w.values {
-		for subset := 0; subset < 2<<len(holders) && delta != 0; subset++ {
-			sum := big.NewInt(r.values[column])
-			for i, h := range append(slices.Clip(holders), naiveHolder{naiveWrite: w}) {
-				if subset>>i&1 == 1 {
-					sum.Add(sum, big.NewInt(h.values[column]))
+// starts returns what a column may hold before some run of the held adds.
+func (r *naiveRow) starts(column int, holders []naiveHolder) []int64 {
+	starts := []int64{r.values[column]}
+	for _, h := range holders {
+		if h.sets {
+			starts = append(starts, h.values[column])
+		}
+	}
+	return starts
+}
+
+// safe tries every subset of the holders' adds on every value that they could start from.
+func (r *naiveRow) safe(holders []naiveHolder) bool {
+	for column := range r.values {
+		for _, start := range r.starts(column, holders) {
+			for subset := range 1 << len(holders) {
+				sum := big.NewInt(start)
+				for i, h := range holders {
+					if subset>>i&1 == 1 && !h.sets {
+						sum.Add(sum, big.NewInt(h.values[column]))
+					}
+				}
+				if !sum.IsInt64() {
+					return false
 				}
 			}
-			if !sum.IsInt64() {
-				return false
-			}
+		}
+	}
+	return true
+}
+
+// roomy is the rule for sharing: in each column that is added to, the numbers of either sign have a sum that fits.
+func (r *naiveRow) roomy(holders []naiveHolder) bool {
+	for column, value := range r.values {
+		sums := map[bool]*big.Int{value < 0: big.NewInt(value), value >= 0: new(big.Int)}
+		added := false
+		for _, h := range holders {
+			n := h.values[column]
+			sums[n < 0].Add(sums[n < 0], big.NewInt(n))
+			added = added || !h.sets && n != 0
+		}
+		if added && (!sums[true].IsInt64() || !sums[false].IsInt64()) {
+			return false
 		}
 	}
 	return true
@@ -85,15 +115,15 @@ func (r *naiveRow) fits(w naiveWrite, holders []naiveHolder) bool {
 
 // admit returns the answer to a prepare, and whether the size of a sum is the reason.
 func (r *naiveRow) admit(w naiveWrite, age Age) (_ Status, overflows bool) {
+	all := append(slices.Clip(r.holders), naiveHolder{naiveWrite: w})
 	if len(r.holders) == 0 {
-		if !w.sets && !r.fits(w, nil) {
+		if !r.safe(all) {
 			return Failed, true
 		}
 		return OK, false
 	}
-	first := r.holders[0]
-	if alike := !w.exclusive && !first.exclusive && w.sets == first.sets; alike {
-		if overflows = !w.sets && !r.fits(w, r.holders); !overflows {
+	if !w.exclusive && !r.holders[0].exclusive {
+		if overflows = !r.roomy(all); !overflows {
 			return OK, false
 		}
 	}
@@ -148,7 +178,7 @@ func TestLocksAgreeWithANaiveModel(t *testing.T) {
 			c.play(1000)
 		})
 	}
-	for _, rare := range []string{"overflow among sharers", "commit behind a rival", "split while commits wait"} {
+	for _, rare := range []string{"overflow among sharers", "a put among adds", "commit behind a rival", "split while commits wait"} {
 		if reached[rare] < 5 {
 			t.Errorf("%q was reached only %d times", rare, reached[rare])
 		}
@@ -232,7 +262,11 @@ func (c *contest) prepare() {
 		for _, h := range row.holders {
 			txn.floor = max(txn.floor, h.ts)
 		}
+		if slices.ContainsFunc(row.holders, func(h naiveHolder) bool { return h.sets != w.sets }) {
+			c.reached["a put among adds"]++
+		}
 		row.holders = append(row.holders, naiveHolder{txn, w})
+		must.Equal(c.t, "every order fits", row.safe(row.holders), true)
 	}
 	must.Equal(c.t, "the floor", result.TS, txn.floor)
 	c.open = append(c.open, txn)

@@ -55,6 +55,29 @@ func TestAddsShareOnlyWhileEveryOrderFits(t *testing.T) {
 	r.wantRow(1, "1,9223372036854775807@21")
 }
 
+func TestPutsAndAddsShareAKey(t *testing.T) {
+	r := newRig(t)
+	r.write(10, put(1, 100))
+	r.expect(OK, prepare(1, add(1, 1)))
+	r.expect(OK, prepare(2, put(1, 50)))
+	r.expect(OK, prepare(3, add(1, 2)))
+	r.expect(Die, prepare(4, put(1, math.MaxInt64-2)))
+
+	r.expect(OK, commit(1, 40))
+	r.expect(OK, commit(2, 30))
+	r.expect(OK, commit(3, 20))
+	r.wantRow(1, "1,51@40")
+}
+
+func TestAnAddDoesNotShareWithAWriteThatDecidesWhetherItsRowExists(t *testing.T) {
+	r := newRig(t)
+	r.write(10, put(2, 0), put(3, 0))
+	r.expect(OK, prepare(1, put(1, 0), del(2), add(3, 1)))
+	r.expect(Die, prepare(2, add(1, 1)))
+	r.expect(Die, prepare(3, add(2, 1)))
+	r.expect(Die, prepare(4, del(3)))
+}
+
 func TestTheOlderWaitsAndIsNotOvertaken(t *testing.T) {
 	r := newRig(t)
 	r.write(10, put(1, 0))
