@@ -107,13 +107,13 @@ func (k *keeper) round(view *meta.View, urgent bool) {
 		k.compared, k.comparedAt = now, uptime()
 		k.enrol(view)
 	}
-	var orphans []ranges.Orphan
+	var suspects []suspect
 	for r, w := range k.wards {
 		if thorough || !w.quiet(r) {
-			orphans = append(orphans, k.visit(view, r, w)...)
+			suspects = append(suspects, k.visit(view, r, w)...)
 		}
 	}
-	k.settle(view, orphans)
+	k.settle(view, suspects)
 
 	if urgent || uptime()-k.surveyedAt >= surveyEvery {
 		k.surveyedAt = uptime()
@@ -143,7 +143,7 @@ func (k *keeper) enrol(view *meta.View) {
 }
 
 // visit does one replica's chores, and returns the attempts in it that may be orphans.
-func (k *keeper) visit(view *meta.View, r *replica.Replica, w *ward) []ranges.Orphan {
+func (k *keeper) visit(view *meta.View, r *replica.Replica, w *ward) []suspect {
 	if w.update(r); w.load > liveLoad {
 		k.node.governor.Stir()
 	}
@@ -152,7 +152,7 @@ func (k *keeper) visit(view *meta.View, r *replica.Replica, w *ward) []ranges.Or
 		return nil
 	}
 	k.tend(view, r, d, w)
-	return k.orphansOf(r, w)
+	return k.suspectsIn(r, w)
 }
 
 // bootstrapTables creates this node's replicas of new tables, even of one that has to be closed already.

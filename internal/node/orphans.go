@@ -22,19 +22,33 @@ const (
 	askTime      = 700 * time.Millisecond
 )
 
-func (k *keeper) orphansOf(r *replica.Replica, w *ward) (orphans []ranges.Orphan) {
+// suspect is an attempt that has been in a replica for long.
+type suspect struct {
+	ranges.Orphan
+	in *replica.Replica
+}
+
+func (k *keeper) suspectsIn(r *replica.Replica, w *ward) (suspects []suspect) {
 	if w.report.InFlight {
 		now := k.Now()
 		r.Inspect(func(m machine.Machine) {
-			orphans = m.(*ranges.Range).Orphans(now.Add(-preparedTooLong), now.Add(-decidedTooLong))
+			for _, o := range m.(*ranges.Range).Orphans(now.Add(-preparedTooLong), now.Add(-decidedTooLong)) {
+				suspects = append(suspects, suspect{o, r})
+			}
 		})
 	}
-	return orphans
+	return suspects
+}
+
+// remains looks again. On a busy node, most suspects end while their coordinators are being asked.
+func (s suspect) remains() (remains bool) {
+	s.in.Inspect(func(m machine.Machine) { remains = m.(*ranges.Range).Holds(s.Orphan) })
+	return remains
 }
 
 // settle finishes the attempts that their coordinators have abandoned, or cannot speak for.
-func (k *keeper) settle(view *meta.View, suspects []ranges.Orphan) {
-	byCoordinator := map[base.NodeID][]ranges.Orphan{}
+func (k *keeper) settle(view *meta.View, suspects []suspect) {
+	byCoordinator := map[base.NodeID][]suspect{}
 	for _, o := range suspects {
 		byCoordinator[o.Txn.Coordinator] = append(byCoordinator[o.Txn.Coordinator], o)
 	}
@@ -46,16 +60,16 @@ func (k *keeper) settle(view *meta.View, suspects []ranges.Orphan) {
 		k.chore(coordinator, func(ctx context.Context) {
 			running := k.askRunning(ctx, coordinator, suspects)
 			for _, o := range suspects {
-				if !running[o.Txn] {
+				if !running[o.Txn] && o.remains() {
 					// If this fails, the next round finds the orphan again.
-					k.chore(settling{o.Txn, o.Here[0]}, func(ctx context.Context) { _ = k.coordinator.Settle(ctx, o, view) })
+					k.chore(settling{o.Txn, o.Here[0]}, func(ctx context.Context) { _ = k.coordinator.Settle(ctx, o.Orphan, view) })
 				}
 			}
 		})
 	}
 }
 
-func (k *keeper) askRunning(ctx context.Context, coordinator base.NodeID, suspects []ranges.Orphan) map[ranges.TxnID]bool {
+func (k *keeper) askRunning(ctx context.Context, coordinator base.NodeID, suspects []suspect) map[ranges.TxnID]bool {
 	addr := k.node.book.Addr(coordinator)
 	if addr == "" {
 		return nil

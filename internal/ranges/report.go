@@ -83,3 +83,13 @@ func (r *Range) Orphans(preparedBefore, decidedBefore base.Time) []Orphan {
 	slices.SortFunc(orphans, func(a, b Orphan) int { return cmp.Compare(a.Txn.Serial, b.Txn.Serial) })
 	return orphans
 }
+
+// Holds reports whether an orphan has yet to be settled here.
+func (r *Range) Holds(o Orphan) bool {
+	if o.Decided != 0 {
+		_, kept := r.decisions[o.Txn]
+		return kept
+	}
+	txn := r.prepared[o.Txn]
+	return txn != nil && txn.TS == 0
+}

@@ -108,10 +108,10 @@ func (a *attempt) chooseTimestamp(ctx context.Context, early PendingTimestamp) (
 func (a *attempt) decide(ctx context.Context, ts base.Timestamp) (base.Timestamp, error) {
 	decide := &ranges.Decide{Txn: a.id, TS: ts, Participants: a.locked, Repeat: a.repeat}
 	reply, doubt := a.insist(ctx, ranges.Command{Key: a.home, Decide: decide})
-	a.end(a.id) // a participant that we cannot reach may now ask the home itself
 	if reply.Err == nil && reply.Status == ranges.OK {
 		return a.apply(ctx, reply.Result)
 	}
+	a.end(a.id)
 	// After a lost answer, even "aborted" may mean committed, settled by others and forgotten.
 	a.doubt = a.doubt || doubt
 	if reply.Err == nil && reply.Txn != a.id || !doubt {
@@ -178,5 +178,6 @@ func (a *attempt) apply(ctx context.Context, decision ranges.Result) (base.Times
 			missed = append(missed, unapplied[i])
 		}
 	}
+	a.end(a.id) // a participant that we cannot reach may now ask the home itself
 	return a.applyAt(ctx, missed, ranges.Commit{Txn: a.id, TS: decision.TS}, func() { a.finish(finished{txn: a.id, home: a.home}) })
 }
