@@ -19,6 +19,10 @@ const (
 	maxWait = 300 * time.Millisecond
 	// turnPatience is how long a commit waits for its turn before every participant is known to have it.
 	turnPatience = 200 * time.Millisecond
+	// It waits turnRounds of the attempt's own rounds longer, up to longestTurn. Giving up costs two more
+	// entries in a log, so with a fixed limit, a cluster that had become slow would give itself more to do.
+	turnRounds  = 4
+	longestTurn = 2 * time.Second
 )
 
 // attempt is one try at committing a transaction in two phases.
@@ -31,10 +35,19 @@ type attempt struct {
 	floor   base.Timestamp  // what they require it to exceed
 	failure *base.Error     // a condition that does not hold
 	earlier *ranges.Result  // a receipt for another attempt's commit
+	round   time.Duration   // its quickest so far, since a slower one may have waited for an election
+}
+
+// timeRound notes a round that ends now.
+func (a *attempt) timeRound(began base.Time) {
+	if took := a.cluster.Now().Sub(began).Abs(); a.round == 0 || took < a.round {
+		a.round = took
+	}
 }
 
 // prepare locks every key, or returns why it could not.
 func (a *attempt) prepare(ctx context.Context) error {
+	defer a.timeRound(a.cluster.Now())
 	batches := byRange(a.cluster, a.writes)
 	if a.troubled != "" {
 		i := slices.IndexFunc(batches, func(b []ranges.Write) bool { return boundsOf(b).Last >= a.troubled })
@@ -107,7 +120,9 @@ func (a *attempt) chooseTimestamp(ctx context.Context, early PendingTimestamp) (
 // decide asks the home to commit, and acts on the outcome that stands.
 func (a *attempt) decide(ctx context.Context, ts base.Timestamp) (base.Timestamp, error) {
 	decide := &ranges.Decide{Txn: a.id, TS: ts, Participants: a.locked, Repeat: a.repeat}
+	began := a.cluster.Now()
 	reply, doubt := a.insist(ctx, ranges.Command{Key: a.home, Decide: decide})
+	a.timeRound(began)
 	if reply.Err == nil && reply.Status == ranges.OK {
 		return a.apply(ctx, reply.Result)
 	}
@@ -173,7 +188,7 @@ func (a *attempt) apply(ctx context.Context, decision ranges.Result) (base.Times
 		commands[i] = ranges.Command{Key: b.First, Commit: &await}
 	}
 	var missed []ranges.Bounds
-	for i, reply := range a.cluster.SendWithin(ctx, turnPatience, commands...) {
+	for i, reply := range a.cluster.SendWithin(ctx, min(turnPatience+turnRounds*a.round, longestTurn), commands...) {
 		if reply.Err != nil || reply.Status != ranges.OK || !covers(reply.Result, unapplied[i]) {
 			missed = append(missed, unapplied[i])
 		}
