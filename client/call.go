@@ -117,6 +117,9 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 	if resp.StatusCode/100 != 2 {
 		return nil, refusal(n, resp)
 	}
+	if call.effect == idempotent {
+		n.committed.Add(1)
+	}
 	body, err := readAnswer(resp)
 	if err != nil && (call.usable == nil || !call.usable(body)) {
 		return nil, linkFailure(n, err)
@@ -125,10 +128,14 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 }
 
 // watch cancels an attempt once its node stops answering probes. That tells a paused node
-// from a long transaction, which a time limit could not.
+// from a long transaction, which a time limit could not. A node that commits others meanwhile
+// is only busy, and sending all of its transactions again would make it busier.
 func (c *Client) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, interval time.Duration) {
 	limit := time.After(silenceLimit)
-	for c.nodes.answers(n, interval) {
+	for {
+		if before := n.committed.Load(); !c.nodes.answers(n, interval) && n.committed.Load() == before {
+			break
+		}
 		select {
 		case <-ctx.Done():
 			return

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/ranges"
 	"github.com/quarrytide/tidemark/internal/replica"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -19,7 +20,10 @@ const (
 	decidedTooLong  = 5 * time.Second
 	// forgetWithin is how long a coordinator keeps a finished decision. It is well under decidedTooLong.
 	forgetWithin = 2500 * time.Millisecond
-	askTime      = 700 * time.Millisecond
+	// askTime is for a coordinator that is only slow. The transport gives up a silent one within a second.
+	askTime = 3 * time.Second
+	// A command takes about so many times as long as a question.
+	asksPerCommand = 4
 )
 
 // suspect is an attempt that has been in a replica for long.
@@ -58,7 +62,11 @@ func (k *keeper) settle(view *meta.View, suspects []suspect) {
 	}
 	for coordinator, suspects := range byCoordinator {
 		k.chore(coordinator, func(ctx context.Context) {
-			running := k.askRunning(ctx, coordinator, suspects)
+			began := time.Now()
+			running, answered := k.askRunning(ctx, coordinator, suspects)
+			if answered { // the aborts of those that it has ended may be on their way
+				_ = wait.For(ctx, asksPerCommand*time.Since(began))
+			}
 			for _, o := range suspects {
 				if !running[o.Txn] && o.remains() {
 					// If this fails, the next round finds the orphan again.
@@ -69,10 +77,10 @@ func (k *keeper) settle(view *meta.View, suspects []suspect) {
 	}
 }
 
-func (k *keeper) askRunning(ctx context.Context, coordinator base.NodeID, suspects []suspect) map[ranges.TxnID]bool {
+func (k *keeper) askRunning(ctx context.Context, coordinator base.NodeID, suspects []suspect) (running map[ranges.TxnID]bool, answered bool) {
 	addr := k.node.book.Addr(coordinator)
 	if addr == "" {
-		return nil
+		return nil, false
 	}
 	var ids attempts
 	for _, o := range suspects {
@@ -84,11 +92,11 @@ func (k *keeper) askRunning(ctx context.Context, coordinator base.NodeID, suspec
 	if err == nil {
 		_, err = ids.UnmarshalMsg(body)
 	}
-	running := map[ranges.TxnID]bool{}
+	running = map[ranges.TxnID]bool{}
 	for _, id := range ids {
 		running[id] = err == nil
 	}
-	return running
+	return running, err == nil
 }
 
 func (m *member) serveRunning(body []byte) ([]byte, error) {
