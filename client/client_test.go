@@ -236,6 +236,40 @@ func TestALongTransactionOnALiveNodeIsNotRepeated(t *testing.T) {
 	}
 }
 
+func TestANodeThatCommitsOthersKeepsATransactionThoughItsProbesAreLate(t *testing.T) {
+	t.Parallel()
+	cluster := fake.New(t, 1)
+	c := cluster.Client(t, client.Config{})
+	var copies atomic.Int32
+	cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		switch {
+		case r.URL.Path == "/healthz":
+			fake.Hang(r)
+		case r.Header.Get("Idempotency-Key") == "slow" && copies.Add(1) == 1:
+			time.Sleep(1200 * time.Millisecond)
+		}
+		serve(w, r)
+	})
+	slow := make(chan error)
+	go func() {
+		_, err := c.CommitWithKey(t.Context(), "slow", client.Delete("ledger", key(1)))
+		slow <- err
+	}()
+	for {
+		select {
+		case err := <-slow:
+			if err != nil || copies.Load() != 1 {
+				t.Errorf("it was sent %d times, and ended with error %v", copies.Load(), err)
+			}
+			return
+		case <-time.After(time.Millisecond):
+			if _, err := c.Commit(t.Context(), client.Delete("ledger", key(2))); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+}
+
 func TestALostAnswerAppliesOnce(t *testing.T) {
 	t.Parallel()
 	cluster := fake.New(t, 2)

@@ -31,7 +31,7 @@ type node struct {
 	foreign   atomic.Bool  // its address leads, from here, to something other than this cluster
 	roundTrip atomic.Int64 // of the last probe, in nanoseconds
 	commits   atomic.Int32 // under way, of those that were meant for it
-	committed atomic.Int64 // how many transactions it has acknowledged
+	committed atomic.Int64 // how many changes it has acknowledged
 
 	mu        sync.Mutex
 	probe     chan struct{} // non-nil while a probe runs; closed when it ends

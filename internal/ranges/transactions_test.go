@@ -109,6 +109,21 @@ func TestAHomeKeepsItsWordThatAnAttemptIsAborted(t *testing.T) {
 	home.expect(OK, next)
 }
 
+func TestAnOrphanIsHeldUntilItsOutcomeIsKnownAndThenForgotten(t *testing.T) {
+	r := newRig(t)
+	r.expect(OK, prepare(1, put(1, 1)))
+	r.expect(OK, prepare(2, put(1, 2)))
+	prepared := r.Orphans(1, 1)
+	r.expect(OK, Command{Key: key(1), Decide: &Decide{Txn: attempt(1), TS: 10}})
+	decided := r.Orphans(0, 1)[0]
+	held := func() []bool { return []bool{r.Holds(prepared[0]), r.Holds(prepared[1]), r.Holds(decided)} }
+	must.Equal(t, "held while a commit waits for its turn", held(), []bool{false, true, true})
+
+	r.expect(OK, Command{Abort: new(attempt(2))})
+	r.expect(OK, Command{Forget: []TxnID{attempt(1)}})
+	must.Equal(t, "held in the end", held(), []bool{false, false, false})
+}
+
 func TestASplitDividesAPrepare(t *testing.T) {
 	left := newRig(t)
 	left.expect(OK, prepare(1, put(1, 1), put(5, 1)))

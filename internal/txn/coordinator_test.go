@@ -52,6 +52,7 @@ type cluster struct {
 	deadline base.Time
 	ts       base.Timestamp
 	purged   base.TableID
+	limit    time.Duration // of the last SendWithin
 	// network, if set, decides what becomes of a command.
 	network func(c ranges.Command) Reply
 }
@@ -86,6 +87,7 @@ func (c *cluster) AskTimestamp() PendingTimestamp {
 }
 
 func (c *cluster) SendWithin(ctx context.Context, limit time.Duration, commands ...ranges.Command) []Reply {
+	c.limit = limit
 	return c.Send(ctx, limit, commands...)
 }
 
@@ -174,6 +176,44 @@ func TestADecisionOutlivesAStalledParticipant(t *testing.T) {
 	c.settle(away)
 	c.wantBalances("1,70 9,130")
 	c.wantNothingInFlight()
+}
+
+func TestAnAttemptIsRunningUntilItsFirstRoundOfCommitsHasEnded(t *testing.T) {
+	c := newCluster(t)
+	var running []bool
+	c.network = func(command ranges.Command) Reply {
+		if command.Commit != nil {
+			if running = append(running, c.Running(command.Commit.Txn)); len(running) == 1 {
+				return Reply{Err: errLost}
+			}
+		}
+		return c.apply(command)
+	}
+	must.Get(c.commit("", transfer...))
+	must.Equal(t, "running at each commit", running, []bool{true, false})
+}
+
+func TestACommitWaitsLongerForItsTurnOnlyIfEveryRoundWasSlow(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct{ eachPrepare, decide, want time.Duration }{
+		{1 * ms, 1 * ms, 204 * ms},
+		{150 * ms, 400 * ms, 1400 * ms},
+		{1 * ms, 900 * ms, 208 * ms},
+		{450 * ms, 1 * ms, 204 * ms},
+		{450 * ms, 900 * ms, longestTurn},
+	} {
+		c := newCluster(t)
+		c.network = func(command ranges.Command) Reply {
+			if command.Prepare != nil {
+				c.now = c.now.Add(test.eachPrepare)
+			} else if command.Decide != nil {
+				c.now = c.now.Add(test.decide)
+			}
+			return c.apply(command)
+		}
+		must.Get(c.commit("", transfer...))
+		must.Equal(t, fmt.Sprint("the wait after ", test), c.limit, test.want)
+	}
 }
 
 func TestAnAttemptThatIsSettledBeforeItsHomeHasItCannotCommit(t *testing.T) {
