@@ -129,11 +129,7 @@ func replyList[T any](s *server, c *call, name string, items []T) error {
 	if items == nil {
 		items = []T{}
 	}
-	list := map[string][]T{name: items}
-	if s.Trickle == nil {
-		return c.reply(http.StatusOK, list)
-	}
-	body, err := encode(list)
+	body, err := encode(map[string][]T{name: items})
 	if err != nil {
 		return err
 	}

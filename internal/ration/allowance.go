@@ -27,7 +27,7 @@ const (
 type allowance struct {
 	Ceiling
 	writing, reading line
-	read             int64         // by the process, as of the last write
+	read             int64         // by the process, as of the last write in a hold
 	held             time.Time     // the speed does not rise until then
 	disproof         time.Duration // how much more writing at the speed that was too much would show that it is not
 
@@ -63,14 +63,15 @@ func (l *line) join(now time.Time, lasting time.Duration) time.Duration {
 	return max(turn, 0)
 }
 
-// reserve returns how long a write must wait for its turn. read is how much the process has had from the disk in all.
+// reserve returns how long a write must wait for its turn. bytesRead says how much the process has had from the disk in all.
 // Those who write much also read much, and that is rationed too. So on a disk that has been full, they wait for both.
-func (a *allowance) reserve(now time.Time, bytes int, read int64) time.Duration {
+func (a *allowance) reserve(now time.Time, bytes int, bytesRead func() int64) time.Duration {
 	turn := a.writing.join(now, timeFor(bytes, a.Speed()))
 	if now.Before(a.held) {
+		read := bytesRead()
 		turn = max(turn, a.reading.join(now, timeFor(int(min(read-a.read, mostReadPerWrite)), a.Speed())))
+		a.read = read
 	}
-	a.read = read
 	return turn
 }
 

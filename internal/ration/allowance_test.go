@@ -160,7 +160,7 @@ func TestOnADiskThatHasBeenFullWritersWaitForWhatTheyRead(t *testing.T) {
 		a.held = began.Add(c.held)
 		var turn time.Duration
 		for i := range 101 {
-			turn = a.reserve(began, Step, int64((i+1)*c.read*Step))
+			turn = a.reserve(began, Step, func() int64 { return int64((i + 1) * c.read * Step) })
 		}
 		must.Equal(t, "the last write's wait", turn.Round(time.Millisecond), (timeFor(100*c.stepsWorth*Step, leastDiskSpeed) - catchUp).Round(time.Millisecond))
 	}

@@ -16,7 +16,7 @@ const writeBehindAfter = 3 * time.Second
 func (d *Disk) Appended(path string, at int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if _, known := d.unwritten[path]; !known {
+	if _, known := d.unwritten[path]; !known && canWriteBack {
 		d.unwritten[path] = at
 	}
 }
@@ -35,6 +35,7 @@ func (d *Disk) WriteBehind(ctx context.Context) {
 }
 
 // writeRest does its best: the file may be gone, and the kernel writes what it leaves.
+// It sets no price, since the kernel may have written some of it already.
 func (d *Disk) writeRest(ctx context.Context, path string, at int64) {
 	f, err := os.Open(path)
 	if err != nil {

@@ -42,7 +42,7 @@ func NewDisk() *Disk {
 // Write waits until there is room for so many bytes, and then times write, which should wait for the disk.
 func (d *Disk) Write(ctx context.Context, bytes int, write func()) (took time.Duration, err error) {
 	d.mu.Lock()
-	turn := d.allowance.reserve(time.Now(), bytes, BytesRead())
+	turn := d.allowance.reserve(time.Now(), bytes, BytesRead)
 	d.mu.Unlock()
 	if turn > 0 {
 		if err := wait.For(ctx, turn); err != nil {
