@@ -11,7 +11,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/ranges"
 	"github.com/quarrytide/tidemark/internal/replica"
-	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -22,8 +21,9 @@ const (
 	forgetWithin = 2500 * time.Millisecond
 	// askTime is for a coordinator that is only slow. The transport gives up a silent one within a second.
 	askTime = 3 * time.Second
-	// A command takes about so many times as long as a question.
-	asksPerCommand = 4
+	// The aborts of an attempt that has ended may still be on their way. They get
+	// so many times as long as the question took, since a busy node is slow at both.
+	asksPerAbort, longestAbort = 4, 500 * time.Millisecond
 )
 
 // suspect is an attempt that has been in a replica for long.
@@ -62,25 +62,26 @@ func (k *keeper) settle(view *meta.View, suspects []suspect) {
 	}
 	for coordinator, suspects := range byCoordinator {
 		k.chore(coordinator, func(ctx context.Context) {
-			began := time.Now()
-			running, answered := k.askRunning(ctx, coordinator, suspects)
-			if answered { // the aborts of those that it has ended may be on their way
-				_ = wait.For(ctx, asksPerCommand*time.Since(began))
-			}
+			running, took := k.askRunning(ctx, coordinator, suspects)
 			for _, o := range suspects {
-				if !running[o.Txn] && o.remains() {
-					// If this fails, the next round finds the orphan again.
-					k.chore(settling{o.Txn, o.Here[0]}, func(ctx context.Context) { _ = k.coordinator.Settle(ctx, o.Orphan, view) })
+				if running[o.Txn] {
+					continue
 				}
+				k.chore(settling{o.Txn, o.Here[0]}, func(ctx context.Context) {
+					if time.Sleep(min(asksPerAbort*took, longestAbort)); o.remains() {
+						_ = k.coordinator.Settle(ctx, o.Orphan, view) // if it fails, the next round finds the orphan again
+					}
+				})
 			}
 		})
 	}
 }
 
-func (k *keeper) askRunning(ctx context.Context, coordinator base.NodeID, suspects []suspect) (running map[ranges.TxnID]bool, answered bool) {
+// askRunning returns the attempts that a coordinator still runs, and how long it took to say so. Without an answer, both are zero.
+func (k *keeper) askRunning(ctx context.Context, coordinator base.NodeID, suspects []suspect) (map[ranges.TxnID]bool, time.Duration) {
 	addr := k.node.book.Addr(coordinator)
 	if addr == "" {
-		return nil, false
+		return nil, 0
 	}
 	var ids attempts
 	for _, o := range suspects {
@@ -88,15 +89,19 @@ func (k *keeper) askRunning(ctx context.Context, coordinator base.NodeID, suspec
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
+	began := time.Now()
 	body, err := k.node.transport.Call(ctx, addr, peer.Running, machine.Encode(nil, ids))
 	if err == nil {
 		_, err = ids.UnmarshalMsg(body)
 	}
-	running = map[ranges.TxnID]bool{}
-	for _, id := range ids {
-		running[id] = err == nil
+	if err != nil {
+		return nil, 0
 	}
-	return running, err == nil
+	running := map[ranges.TxnID]bool{}
+	for _, id := range ids {
+		running[id] = true
+	}
+	return running, time.Since(began)
 }
 
 func (m *member) serveRunning(body []byte) ([]byte, error) {

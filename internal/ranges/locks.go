@@ -70,10 +70,17 @@ func (r *Range) clash(w *Write, age Age) (status Status, mode Mode) {
 	return Wait, mode
 }
 
+// claim keeps an exclusive claim exclusive. Its key has drained only because of it,
+// and the sharers would otherwise be back before the claimant's other keys were free.
 func (r *Range) claim(key base.Key, age Age, mode Mode) {
-	if c, ok := r.claims[key]; !ok || c.Until <= r.state.Now || age <= c.Age {
-		r.claims[key] = Claim{Key: key, Age: age, Mode: mode, Until: r.state.Now.Add(claimTime)}
+	switch c, ok := r.claims[key]; {
+	case !ok || c.Until <= r.state.Now:
+	case age > c.Age:
+		return
+	case c.Mode == Exclusive:
+		mode = Exclusive
 	}
+	r.claims[key] = Claim{Key: key, Age: age, Mode: mode, Until: r.state.Now.Add(claimTime)}
 }
 
 func (r *Range) unclaim(writes []Write, age Age) {

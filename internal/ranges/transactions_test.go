@@ -89,6 +89,27 @@ func TestTheOlderWaitsAndIsNotOvertaken(t *testing.T) {
 	r.expect(OK, prepare(1, del(1)))
 }
 
+func TestAKeyThatHasDrainedStaysFreeWhileItsClaimantWaitsForOthers(t *testing.T) {
+	for name, w := range map[string]func(id int) Write{
+		"delete":    del,
+		"large put": func(id int) Write { return put(id, math.MaxInt64) },
+		"large add": func(id int) Write { return add(id, math.MaxInt64) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.write(10, put(1, 0), put(2, 0))
+			r.expect(OK, prepare(2, add(1, 1)))
+			r.expect(Wait, prepare(1, w(1), w(2)))
+			r.expect(OK, prepare(3, add(2, 1)))
+			r.expect(OK, Command{Abort: new(attempt(2))})
+			r.expect(Wait, prepare(1, w(1), w(2)))
+			r.expect(Die, prepare(4, add(1, 1)))
+			r.expect(OK, Command{Abort: new(attempt(3))})
+			r.expect(OK, prepare(1, w(1), w(2)))
+		})
+	}
+}
+
 func TestAWriteCannotSlipUnderADelete(t *testing.T) {
 	r := newRig(t)
 	r.write(20, del(1))
