@@ -1,6 +1,9 @@
 package ranges
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -35,6 +38,27 @@ func TestOldCommandsStillDecode(t *testing.T) {
 		var got Command
 		must.Get(got.UnmarshalMsg(encoded[name]))
 		must.Equal(t, name, got, want)
+	}
+}
+
+// describe gives a command's answer, and the first rows as it has left them.
+func (r *rig) describe(answer *Result) string {
+	text := fmt.Sprintf("status %d at %s:", answer.Status, answer.TS)
+	for id := 1; id <= 3; id++ {
+		if v := Current(r.buffer.Get, key(id)); v.Row != nil {
+			text += fmt.Sprint(" ", show(v.Row), "@", v.TS)
+		}
+	}
+	return text
+}
+
+// A log holds the commands that were refused too. So the rules for locks are part of the format:
+// a release that granted one of those would lose writes as it replayed the log of the one before.
+func TestAnOldLogGetsTheSameAnswers(t *testing.T) {
+	r, log := newRig(t), machinetest.Golden("contended-log.txt")
+	for i, want := range slices.Sorted(maps.Keys(log)) {
+		answer := r.Apply(1, log[want]).Reply.(*Result)
+		must.Equal(t, "an entry", fmt.Sprintf("%03d %s", i+1, r.describe(answer)), want)
 	}
 }
 
