@@ -129,7 +129,11 @@ func replyList[T any](s *server, c *call, name string, items []T) error {
 	if items == nil {
 		items = []T{}
 	}
-	body, err := encode(map[string][]T{name: items})
+	list := map[string][]T{name: items}
+	if s.Trickle == nil {
+		return c.reply(http.StatusOK, list)
+	}
+	body, err := encode(list)
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ type Config struct {
 	Metrics *prometheus.Registry
 	// ObserveRead, if set, is told how long each point read took.
 	ObserveRead func(time.Duration)
-	// Trickle writes each list. With many exports or nodes, one would hold up live requests on the link.
+	// Trickle, if set, writes each list. With many exports or nodes, one would hold up live requests on the link.
 	Trickle func(context.Context, governor.Party, io.Writer, []byte) error
 }
 
