@@ -106,7 +106,7 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 	}
 	defer watchdog.Stop()
 
-	resp, err := c.roundTrip(transport, c.request(ctx, n, call))
+	resp, err := c.nodes.roundTrip(transport, c.request(ctx, n, call))
 	if err != nil {
 		return nil, linkFailure(n, err)
 	}
@@ -170,14 +170,6 @@ func (c *Client) request(ctx context.Context, n *node, call *call) *http.Request
 		req.Body, req.ContentLength = io.NopCloser(bytes.NewReader(call.body)), int64(len(call.body))
 	}
 	return req.WithContext(ctx)
-}
-
-func (c *Client) roundTrip(transport http.RoundTripper, req *http.Request) (*http.Response, error) {
-	resp, err := transport.RoundTrip(req)
-	if err == nil && !c.contacted.Load() {
-		c.contacted.Store(true)
-	}
-	return resp, err
 }
 
 func readAnswer(resp *http.Response) ([]byte, error) {

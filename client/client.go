@@ -18,7 +18,6 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -64,7 +63,6 @@ type Client struct {
 	retryFor      time.Duration
 	onRetry       func(error, time.Duration)
 	nodes         *nodeSet
-	contacted     atomic.Bool // something has answered
 
 	routes       sync.Map // table name to *routes
 	routeLookups singleflight.Group

@@ -172,7 +172,7 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 	req := f.request(ctx, n)
 	start := time.Now()
 	f.asked.Store(true)
-	resp, err := f.client.roundTrip(f.client.transport, req)
+	resp, err := f.client.nodes.roundTrip(f.client.transport, req)
 	if err == nil {
 		defer resp.Body.Close()
 		if resp.StatusCode != http.StatusOK {

@@ -56,7 +56,8 @@ func (n *node) patience(nearby time.Duration) time.Duration {
 type nodeSet struct {
 	ctx       context.Context
 	transport http.RoundTripper
-	plaintext bool // some given URL is http, so learned ones may be too
+	plaintext bool        // some given URL is http, so learned ones may be too
+	contacted atomic.Bool // something has answered, if only a probe
 
 	mu  sync.RWMutex
 	all []*node // append only; the given nodes come first
@@ -215,6 +216,14 @@ func (s *nodeSet) runProbe(n *node) {
 	n.probe = nil
 }
 
+func (s *nodeSet) roundTrip(transport http.RoundTripper, req *http.Request) (*http.Response, error) {
+	resp, err := transport.RoundTrip(req)
+	if err == nil && !s.contacted.Load() {
+		s.contacted.Store(true)
+	}
+	return resp, err
+}
+
 func (s *nodeSet) healthy(n *node) bool {
 	ctx, cancel := context.WithTimeout(s.ctx, probeTimeout)
 	defer cancel()
@@ -222,7 +231,7 @@ func (s *nodeSet) healthy(n *node) bool {
 	if err != nil {
 		return false
 	}
-	resp, err := s.transport.RoundTrip(req)
+	resp, err := s.roundTrip(s.transport, req)
 	if err != nil {
 		return false
 	}

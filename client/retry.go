@@ -57,7 +57,7 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	}
 	wait := r.wait(n, f)
 	limit := r.client.retryFor
-	if !r.client.contacted.Load() {
+	if !r.client.nodes.contacted.Load() {
 		limit = min(limit, firstContactLimit)
 	}
 	if elapsed := time.Since(r.since); elapsed+wait > limit && !stranger {
