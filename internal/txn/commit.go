@@ -52,7 +52,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		age: ranges.Age(c.cluster.Now()) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
 	if t.repeat != "" {
-		t.receipts = receiptKeys(writes, t.home)
+		t.receipts, t.age = receiptKeys(writes, t.home), c.seniority.take(t.repeat, t.age)
 	}
 	defer t.leaveLine()
 	if len(byRange(c.cluster, writes)) == 1 {
@@ -67,6 +67,9 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		if !t.awaitTurn(ctx, backoff/2+time.Duration(c.cluster.Random()%uint64(backoff/2))) {
 			break
 		}
+	}
+	if t.repeat != "" {
+		c.seniority.keep(t.repeat, t.age)
 	}
 	return 0, t.giveUp()
 }
