@@ -1,6 +1,8 @@
 package ranges
 
 import (
+	"time"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
@@ -59,6 +61,8 @@ type Prepare struct {
 	// Receipt, if not empty, is the transaction's Repeat. Its outcome is then kept under the first
 	// write's key as well as at its home, whose table may be deleted while this one stays.
 	Receipt string
+	// Linger is how much longer than usual its claims should last, since its coordinator will be slow to come back.
+	Linger time.Duration
 }
 
 // Decide settles an attempt at its home, which is the command's Key.

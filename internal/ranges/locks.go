@@ -72,7 +72,7 @@ func (r *Range) clash(w *Write, age Age) (status Status, mode Mode) {
 
 // claim keeps an exclusive claim exclusive. Its key has drained only because of it,
 // and the sharers would otherwise be back before the claimant's other keys were free.
-func (r *Range) claim(key base.Key, age Age, mode Mode) {
+func (r *Range) claim(key base.Key, age Age, mode Mode, linger time.Duration) {
 	switch c, ok := r.claims[key]; {
 	case !ok || c.Until <= r.state.Now:
 	case age > c.Age:
@@ -80,7 +80,7 @@ func (r *Range) claim(key base.Key, age Age, mode Mode) {
 	case c.Mode == Exclusive:
 		mode = Exclusive
 	}
-	r.claims[key] = Claim{Key: key, Age: age, Mode: mode, Until: r.state.Now.Add(claimTime)}
+	r.claims[key] = Claim{Key: key, Age: age, Mode: mode, Until: r.state.Now.Add(claimTime + linger)}
 }
 
 func (r *Range) unclaim(writes []Write, age Age) {

@@ -128,7 +128,7 @@ func (r *Range) contend(c *Prepare) (worst Result) {
 	if worst.Status == Wait {
 		for i := range c.Writes {
 			_, mode := r.clash(&c.Writes[i], c.Age)
-			r.claim(c.Writes[i].Key, c.Age, mode)
+			r.claim(c.Writes[i].Key, c.Age, mode, c.Linger)
 		}
 	}
 	return worst

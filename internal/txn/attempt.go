@@ -23,6 +23,9 @@ const (
 	// entries in a log, so with a fixed limit, a cluster that had become slow would give itself more to do.
 	turnRounds  = 4
 	longestTurn = 2 * time.Second
+	// Its claims last lingerRounds longer too, or on a slow cluster each would lapse before the next try.
+	lingerRounds  = 2
+	longestLinger = time.Second
 )
 
 // attempt is one try at committing a transaction in two phases.
@@ -66,12 +69,15 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 		commands := make([]ranges.Command, len(batches))
 		for i, batch := range batches {
 			commands[i] = ranges.Command{Key: batch[0].Key, Prepare: &ranges.Prepare{
-				Txn: a.id, Age: a.age, Home: a.home, Writes: batch, Above: a.above, Receipt: a.receiptIn(batch),
+				Txn: a.id, Age: a.age, Home: a.home, Writes: batch, Above: a.above, Receipt: a.receiptIn(batch), Linger: a.linger,
 			}}
 		}
 		var again [][]ranges.Write
 		var obstacle error
-		for i, reply := range a.cluster.Send(ctx, patience, commands...) {
+		began := a.cluster.Now()
+		replies := a.cluster.Send(ctx, patience, commands...)
+		a.linger = min(lingerRounds*a.cluster.Now().Sub(began).Abs(), longestLinger)
+		for i, reply := range replies {
 			switch {
 			case reply.Err != nil:
 				if !errors.Is(reply.Err, ErrNotApplied) {

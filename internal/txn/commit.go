@@ -30,9 +30,10 @@ type transaction struct {
 	doubt bool
 	// troubled is a key that was taken, or had no leader. The next attempt tries it before locking others.
 	troubled base.Key
-	clash    ranges.Clash // what the last attempt was refused
-	place    *place       // in the line for a key
-	obstacle error        // why the last attempt failed
+	clash    ranges.Clash  // what the last attempt was refused
+	place    *place        // in the line for a key
+	linger   time.Duration // see [ranges.Prepare]
+	obstacle error         // why the last attempt failed
 }
 
 var (
