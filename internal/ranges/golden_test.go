@@ -18,6 +18,7 @@ func goldenCommands() map[string]Command {
 		"one phase": {Key: key(1), Now: 9, OnePhase: &OnePhase{TS: 10, Age: 11, Repeat: "r", Writes: writes}},
 		"prepare":   {Key: key(1), Prepare: &Prepare{Txn: id, Age: 11, Home: key(2), Writes: writes}},
 		"receipt":   {Key: key(1), Prepare: &Prepare{Txn: id, Age: 11, Home: key(2), Writes: writes, Above: 9, Receipt: "r"}},
+		"linger":    {Key: key(1), Prepare: &Prepare{Txn: id, Writes: writes, Linger: 12}},
 		"decide": {Key: key(2), Decide: &Decide{
 			Txn: id, TS: 10, Participants: []Bounds{{key(1), key(3)}}, Repeat: "r", Failure: base.Errorf(base.Overflow, "why"),
 		}},
@@ -33,7 +34,7 @@ func goldenCommands() map[string]Command {
 }
 
 func TestOldCommandsStillDecode(t *testing.T) {
-	encoded := machinetest.Golden("commands.txt", "commands-closing.txt", "commands-receipts.txt")
+	encoded := machinetest.Golden("commands.txt", "commands-closing.txt", "commands-receipts.txt", "commands-linger.txt")
 	for name, want := range goldenCommands() {
 		var got Command
 		must.Get(got.UnmarshalMsg(encoded[name]))
