@@ -13,7 +13,7 @@ const (
 	superviseEvery = 500 * time.Millisecond
 	// idleSlack allows for the time that news of a download takes to get here.
 	idleSlack = 1500 * time.Millisecond
-	// overBudgetFor outlasts the moment after a handover when two leaders report one range.
+	// overBudgetFor gives the nodes time to hear of progress, and report what that has freed.
 	overBudgetFor = 1500 * time.Millisecond
 	// evictEvery gives the disks time to show what the last eviction freed.
 	evictEvery = 5 * time.Second
@@ -96,7 +96,7 @@ func (r *nodeReport) evictions(sinceLast time.Duration) []base.Timestamp {
 }
 
 // judge returns why an export must end, if it must.
-func (r *exportReport) judge(e meta.Export, held int64, now time.Time) base.EndReason {
+func (r *exportReport) judge(e meta.Export, held holding, now time.Time) base.EndReason {
 	if r.active.IsZero() {
 		r.active = now // a new leader cannot know how long it has been idle
 	}
@@ -105,11 +105,11 @@ func (r *exportReport) judge(e meta.Export, held int64, now time.Time) base.EndR
 		r.rateAt, r.rateStart = now, r.sent
 	}
 	switch {
-	case e.Budget == 0 || held <= e.Budget:
+	case e.Budget == 0 || held.reported <= e.Budget:
 		r.overSince = time.Time{}
 	case r.overSince.IsZero():
 		r.overSince = now
-	case now.Sub(r.overSince) >= overBudgetFor:
+	case now.Sub(r.overSince) >= overBudgetFor && held.certain > e.Budget:
 		return base.EndBudget
 	}
 	if now.Sub(r.active)-idleSlack > e.Idle {
@@ -118,12 +118,29 @@ func (r *exportReport) judge(e meta.Export, held int64, now time.Time) base.EndR
 	return ""
 }
 
+// holding is the bytes of history that an export holds.
+type holding struct {
+	reported int64 // after a handover, this has some ranges twice
+	certain  int64 // without the nodes that may be the cause of that
+}
+
 // heldBytes adds up what the live nodes say that each export holds. The caller holds l.mu.
-func (l *Leader) heldBytes() map[meta.ExportID]int64 {
-	held := map[meta.ExportID]int64{}
+func (l *Leader) heldBytes() map[meta.ExportID]holding {
+	held := map[meta.ExportID]holding{}
 	for id, n := range l.nodes {
-		for i := 0; l.silence(id) < overBudgetFor && i < len(n.survey.Held); i++ {
-			held[n.survey.Held[i].Export] += n.survey.Held[i].Bytes
+		if len(n.survey.Held) == 0 || l.silence(id) >= overBudgetFor {
+			continue
+		}
+		outdated := slices.ContainsFunc(n.survey.Led, func(led Led) bool {
+			r := l.ranges[led.Range.Descriptor.ID]
+			return r != nil && r.leader != id
+		})
+		for _, h := range n.survey.Held {
+			sum := held[h.Export]
+			if sum.reported += h.Bytes; !outdated {
+				sum.certain += h.Bytes
+			}
+			held[h.Export] = sum
 		}
 	}
 	return held

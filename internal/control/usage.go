@@ -38,7 +38,7 @@ func (l *Leader) usage() *meta.Usage {
 	held := l.heldBytes()
 	for _, e := range s.exports {
 		r := lookup(l.exports, e.ID)
-		u.Exports = append(u.Exports, meta.ExportUsage{ID: e.ID, HeldBytes: held[e.ID], SentBytes: r.sent, Rate: r.rate})
+		u.Exports = append(u.Exports, meta.ExportUsage{ID: e.ID, HeldBytes: held[e.ID].reported, SentBytes: r.sent, Rate: r.rate})
 	}
 	return u
 }
