@@ -38,19 +38,13 @@ type attempt struct {
 	floor   base.Timestamp  // what they require it to exceed
 	failure *base.Error     // a condition that does not hold
 	earlier *ranges.Result  // a receipt for another attempt's commit
-	round   time.Duration   // its quickest so far, since a slower one may have waited for an election
 }
 
-// timeRound notes a round that ends now.
-func (a *attempt) timeRound(began base.Time) {
-	if took := a.cluster.Now().Sub(began).Abs(); a.round == 0 || took < a.round {
-		a.round = took
-	}
-}
+// since allows for the cluster's clock being set back.
+func (a *attempt) since(began base.Time) time.Duration { return max(a.cluster.Now().Sub(began), 0) }
 
 // prepare locks every key, or returns why it could not.
 func (a *attempt) prepare(ctx context.Context) error {
-	defer a.timeRound(a.cluster.Now())
 	batches := byRange(a.cluster, a.writes)
 	if a.troubled != "" {
 		i := slices.IndexFunc(batches, func(b []ranges.Write) bool { return boundsOf(b).Last >= a.troubled })
@@ -69,14 +63,15 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 		commands := make([]ranges.Command, len(batches))
 		for i, batch := range batches {
 			commands[i] = ranges.Command{Key: batch[0].Key, Prepare: &ranges.Prepare{
-				Txn: a.id, Age: a.age, Home: a.home, Writes: batch, Above: a.above, Receipt: a.receiptIn(batch), Linger: a.linger,
+				Txn: a.id, Age: a.age, Home: a.home, Writes: batch, Above: a.above, Receipt: a.receiptIn(batch),
+				Linger: min(lingerRounds*a.round, longestLinger),
 			}}
 		}
 		var again [][]ranges.Write
 		var obstacle error
 		began := a.cluster.Now()
 		replies := a.cluster.Send(ctx, patience, commands...)
-		a.linger = min(lingerRounds*a.cluster.Now().Sub(began).Abs(), longestLinger)
+		a.round = a.since(began)
 		for i, reply := range replies {
 			switch {
 			case reply.Err != nil:
@@ -128,7 +123,7 @@ func (a *attempt) decide(ctx context.Context, ts base.Timestamp) (base.Timestamp
 	decide := &ranges.Decide{Txn: a.id, TS: ts, Participants: a.locked, Repeat: a.repeat}
 	began := a.cluster.Now()
 	reply, doubt := a.insist(ctx, ranges.Command{Key: a.home, Decide: decide})
-	a.timeRound(began)
+	a.round = min(a.round, a.since(began)) // the slower may have waited for an election
 	if reply.Err == nil && reply.Status == ranges.OK {
 		return a.apply(ctx, reply.Result)
 	}

@@ -32,7 +32,7 @@ type transaction struct {
 	troubled base.Key
 	clash    ranges.Clash  // what the last attempt was refused
 	place    *place        // in the line for a key
-	linger   time.Duration // see [ranges.Prepare]
+	round    time.Duration // how long ranges have lately taken to answer it
 	obstacle error         // why the last attempt failed
 }
 
