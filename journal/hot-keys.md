@@ -7,7 +7,7 @@ about 10 ms on a real network, which allows 100.
 
 ## Decision
 
-Writes that succeed in any order share a key: adds with adds, and puts and deletes with each other. They are applied
+Writes that succeed in any order share a key. They are applied
 in timestamp order. A prepare is answered with a floor for its timestamp, and promises one itself. So a committed write
 waits only for sharers that were prepared before its commit reached the log, and could still come below it. An add that could overflow in some order does not share.
 
@@ -16,6 +16,22 @@ sum that never existed.
 
 Writes that cannot share follow wait-die. A refused one leaves a claim for 200 ms that keeps younger ones out,
 or a stream of adds would starve an `if_version` for ever.
+
+## Puts among adds
+
+At first adds shared only with adds, and puts and deletes with each other. Each put to a hot account then drained it, and [on a slow cluster that collapsed](slow-commits.md).
+But a prepared put's row is known, so it is only one more value that the adds may start from. Writes now share unless a column that is added to could be missing or null,
+or the numbers of one sign in it have a sum that does not fit (`ffe0c40`). That sum is looser than the exact bounds, and lets a put be taken in without looking at the other holders.
+
+Five nodes on 12 cores, 500,000 rows, 10,000 row writes and 4,000 reads a second, Zipf 0.99. Write p99 in ms, in three alternating runs on an unsteady host:
+
+| Transactions | `361a558` | `67effd6` |
+|---|---|---|
+| 10% put the accounts that others add to | 260, 143, 90 | 29, 52, 24 |
+| None do | 90, 49, 41 | 32, 46, 26 |
+
+**The rule for sharing is part of the log's format,** which we had not seen. Refused prepares are in the log too, so a build that grants them replays it differently, and can lose a write.
+No release had the old rule. A golden log now holds the answers still.
 
 ## What failed
 
