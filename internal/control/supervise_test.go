@@ -9,6 +9,17 @@ import (
 	"github.com/quarrytide/tidemark/internal/must"
 )
 
+func TestABudgetActsOnlyOnceItHasStayedExceeded(t *testing.T) {
+	var r exportReport
+	began := time.Now()
+	judge := func(at time.Duration, held int64) base.EndReason {
+		return r.judge(meta.Export{Budget: 100, Idle: time.Hour}, holding{held, held}, began.Add(at))
+	}
+	must.Equal(t, "the verdicts", []base.EndReason{
+		judge(0, 101), judge(time.Second, 100), judge(2*time.Second, 101), judge(3*time.Second, 101), judge(2*time.Second+overBudgetFor, 101),
+	}, []base.EndReason{"", "", "", "", base.EndBudget})
+}
+
 func TestARangeThatTwoNodesReportDoesNotEndAnExport(t *testing.T) {
 	export := meta.Export{ID: "e", Budget: 100, Idle: time.Hour}
 	l := &Leader{

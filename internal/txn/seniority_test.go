@@ -40,6 +40,22 @@ func TestAnAgeGoesToOneCopyAndIsForgottenInTheEnd(t *testing.T) {
 	must.Equal(t, "one of the last", s.take(fmt.Sprint(seniorsKept), 9), 1)
 }
 
+func TestAClaimDoesNotLingerForAsLongAsAnOutage(t *testing.T) {
+	c := newCluster(t)
+	var lingers []time.Duration
+	c.network = func(command ranges.Command) Reply {
+		if command.Prepare != nil && command.Key == key(away) {
+			if lingers = append(lingers, command.Prepare.Linger); len(lingers) == 1 {
+				c.now = c.now.Add(900 * time.Millisecond)
+				return Reply{Result: ranges.Result{Status: ranges.Wait}}
+			}
+		}
+		return c.apply(command)
+	}
+	must.Get(c.commit("", transfer...))
+	must.Equal(t, "what each prepare asked for", lingers, []time.Duration{0, longestLinger})
+}
+
 func TestAClaimOutlastsASlowRound(t *testing.T) {
 	const round = 400 * time.Millisecond
 	c := newCluster(t)
