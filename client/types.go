@@ -138,6 +138,7 @@ type Status struct {
 type Node struct {
 	ID                   uint32    `json:"id"`
 	URL                  string    `json:"url"`
+	Role                 string    `json:"role"`  // storage or export
 	State                string    `json:"state"` // up, down or draining
 	Replicas             int       `json:"replicas"`
 	Leaders              int       `json:"leaders"`

@@ -579,6 +579,7 @@ components:
             properties:
               id: {type: integer}
               url: {type: string}
+              role: {type: string, enum: [storage, export]}
               state: {type: string, enum: [up, down, draining]}
               replicas: {type: integer}
               leaders: {type: integer}

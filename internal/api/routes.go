@@ -32,6 +32,10 @@ func (s *server) routes() []route {
 		writers  = []meta.Role{meta.Admin, meta.Writer}
 		partners = []meta.Role{meta.Admin, meta.Partner}
 	)
+	commit := s.commit
+	if s.Forward != nil {
+		commit = s.forwardCommit
+	}
 	return []route{
 		{pattern: "GET /{$}", handle: pageFile("index.html", "text/html")},
 		{pattern: "GET /status.css", handle: pageFile("status.css", "text/css")},
@@ -46,7 +50,7 @@ func (s *server) routes() []route {
 		{pattern: "GET /v1/tables/{table}/ranges", roles: writers, handle: s.listRanges},
 		{pattern: "POST /v1/tables/{table}/split", roles: writers, handle: s.splitTable},
 		{pattern: "GET /v1/tables/{table}/row", roles: writers, handle: s.readRow, observe: s.ObserveRead},
-		{pattern: "POST /v1/txn", roles: writers, handle: s.commit},
+		{pattern: TxnPattern, roles: writers, handle: commit},
 
 		{pattern: "POST /v1/exports", roles: partners, handle: s.createExport},
 		{pattern: "GET /v1/exports", roles: partners, handle: s.listExports},

@@ -34,6 +34,8 @@ type Config struct {
 	Secret  []byte // the cluster's; it signs download URLs and resume tokens
 	Logger  *slog.Logger
 	Metrics *prometheus.Registry
+	// Forward, if set, takes every transaction to another node.
+	Forward Forwarder
 	// ObserveRead, if set, is told how long each point read took.
 	ObserveRead func(time.Duration)
 	// Trickle, if set, writes each list. With many exports or nodes, one would hold up live requests on the link.

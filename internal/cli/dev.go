@@ -27,6 +27,9 @@ One that was removed from the cluster stays out until you empty its folder.`,
 			if cmd.Flags().Changed("nodes") && cfg.Nodes < 1 {
 				return usageErrorf("--nodes must be at least 1")
 			}
+			if cfg.ExportNodes < 0 {
+				return usageErrorf("--export-nodes must not be negative")
+			}
 			if cfg.Dir == "" {
 				return usageErrorf("--dir must name a folder")
 			}
@@ -54,7 +57,8 @@ One that was removed from the cluster stays out until you empty its folder.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.IntVar(&cfg.Nodes, "nodes", 0, "number of nodes (default 3, or as many as the folder has)")
+	flags.IntVar(&cfg.Nodes, "nodes", 0, "number of storage nodes (default 3, or as many as the folder has)")
+	flags.IntVar(&cfg.ExportNodes, "export-nodes", 0, "number of export nodes besides (default 0, or as many as the folder has)")
 	flags.StringVar(&cfg.Dir, "dir", "tidemark-dev", "`folder` for the cluster's data and logs")
 	flags.IntVar(&cfg.Port, "port", 0, "the first node's port; each later one's is 10 higher (default 7400, or as before)")
 	flags.BoolVar(&cfg.TLS, "tls", false, "serve HTTPS, with a certificate from a new authority in DIR/ca.pem")

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/node"
 )
 
@@ -27,6 +28,7 @@ const (
 type nodeFlags struct {
 	listen, advertise, secretFile string
 	certFile, keyFile             string
+	role                          string
 	plaintext                     bool
 	settings                      *nodeSettings
 }
@@ -58,6 +60,7 @@ SIGTERM hands its work to other nodes and stops it.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Dir, "dir", "", "`folder` for all of the node's data")
+	flags.StringVar(&f.role, "role", "", "storage, or export for a node that only serves exports (default: the folder's, or storage if it is new)")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7400", "`host:port` to listen on")
 	flags.StringVar(&f.advertise, "advertise", "", "`host`, or host:port, at which others reach this node (default as --listen)")
 	flags.StringSliceVar(&cfg.Join, "join", nil, "`host:port` of the cluster's first nodes, separated by commas")
@@ -73,6 +76,13 @@ SIGTERM hands its work to other nodes and stops it.`,
 func (f *nodeFlags) complete(cfg *node.Config) error {
 	if cfg.Dir == "" || f.secretFile == "" {
 		return usageErrorf("--dir and --secret-file are required")
+	}
+	if f.role != "" {
+		role, err := meta.ParseNodeRole(f.role)
+		if err != nil {
+			return usageErrorf("--role must be storage or export, not %q", f.role)
+		}
+		cfg.Role = &role
 	}
 	s := f.settings
 	if err := s.check(); err != nil {

@@ -34,7 +34,7 @@ func newNodesCommand() *cobra.Command {
 }
 
 func printNodes(cmd *cobra.Command, flags *clientFlags, nodes []client.Node) error {
-	header := []string{"ID", "URL", "STATE", "REPLICAS", "LEADERS", "DISK", "FREE", "READ P99", "EXPORTING"}
+	header := []string{"ID", "URL", "ROLE", "STATE", "REPLICAS", "LEADERS", "DISK", "FREE", "READ P99", "EXPORTING"}
 	return printList(cmd, flags, "nodes", nodes, header, func(n client.Node) []string {
 		state := n.State
 		if n.Oracle {
@@ -43,7 +43,7 @@ func printNodes(cmd *cobra.Command, flags *clientFlags, nodes []client.Node) err
 		if n.DiskPressure > 0 {
 			state += ", disk low"
 		}
-		row := []string{fmt.Sprint(n.ID), n.URL, state, strconv.Itoa(n.Replicas), strconv.Itoa(n.Leaders)}
+		row := []string{fmt.Sprint(n.ID), n.URL, n.Role, state, strconv.Itoa(n.Replicas), strconv.Itoa(n.Leaders)}
 		if n.State == "down" {
 			return append(row, "-", "-", "-", "-")
 		}

@@ -67,6 +67,9 @@ func (l *Leader) members() (nodes []meta.Node) {
 	return nodes
 }
 
+// storageNodes returns the members whose disks and load decide what the cluster admits.
+func (l *Leader) storageNodes() []meta.Node { return meta.StorageNode.Among(l.members()) }
+
 // heartbeat takes a node's report, and tells it what it has yet to hear.
 func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	b := &Briefing{Ranges: []meta.Range{route.Describe(l.replica)}}
@@ -92,12 +95,14 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	defer l.mu.Unlock()
 	l.record(hb)
 	l.news = append(l.news, news...)
-	l.clock.hear(hb.Node, hb.Clock, time.Since(l.began), len(catalog.Nodes))
+	if !l.clock.settled {
+		l.clock.hear(hb.Node, hb.Clock, time.Since(l.began), len(meta.StorageNode.Among(catalog.Nodes)))
+	}
 	b.Clock = l.timeToServe(logged)
 	for _, n := range catalog.Nodes {
 		if !l.up(n) {
 			b.Down = append(b.Down, n.ID)
-		} else if r := l.nodes[n.ID]; r != nil && PressureOf(r.load) == NoWrites {
+		} else if r := l.nodes[n.ID]; r != nil && n.Role == meta.StorageNode && PressureOf(r.load) == NoWrites {
 			b.Full = append(b.Full, n.ID)
 		}
 		if hb.Survey != nil {

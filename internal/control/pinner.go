@@ -68,7 +68,7 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 
 // admit says why the cluster has no room for another export, if it has none.
 func (l *Leader) admit(fresh bool) *base.Error {
-	members := l.members()
+	members := l.storageNodes()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	up, crowded := 0, 0

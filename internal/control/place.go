@@ -34,6 +34,7 @@ const (
 // situation is a copy of the replicated state that plans and reports start from.
 type situation struct {
 	members  []meta.Node
+	storage  []meta.Node  // those of the members that may vote
 	ranges   []meta.Range // the meta group first
 	exports  []meta.Export
 	replicas int
@@ -51,9 +52,10 @@ func (l *Leader) situation() situation {
 	// and machines with like names, which may fail together, are seldom neighbours.
 	place := func(n meta.Node) uint32 { return crc32.ChecksumIEEE([]byte(n.Addr)) }
 	slices.SortStableFunc(s.members, func(a, b meta.Node) int { return cmp.Compare(place(a), place(b)) })
+	s.storage = meta.StorageNode.Among(s.members)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, n := range s.members {
+	for _, n := range s.storage {
 		if !l.leaving(n) {
 			s.staying++
 		}
@@ -76,7 +78,7 @@ func (l *Leader) leaving(n meta.Node) bool { return !n.Staying() || l.silence(n.
 func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []placement.Range, busy bool) {
 	now := time.Now()
 	ranges = make([]placement.Range, 0, len(s.ranges))
-	for _, n := range s.members {
+	for _, n := range s.storage {
 		r := l.nodes[n.ID]
 		nodes = append(nodes, placement.Node{
 			ID: n.ID, Up: r != nil && l.up(n), Leaving: l.leaving(n), Full: r != nil && PressureOf(r.load) >= NoNewPins,

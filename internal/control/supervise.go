@@ -44,7 +44,7 @@ func (l *Leader) supervise() {
 			}
 		}
 	})
-	commands := append(l.overdue(active, l.members()), meta.Command{})
+	commands := append(l.overdue(active, l.storageNodes()), meta.Command{})
 	for _, id := range leavers {
 		commands = append(commands, meta.Command{Forget: id})
 	}

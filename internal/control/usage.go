@@ -68,7 +68,7 @@ func countVoters(d base.Descriptor, nodes map[base.NodeID]bool) (all, among int)
 
 // describe returns a member's state and load. The caller holds l.mu.
 func (l *Leader) describe(n meta.Node) meta.NodeUsage {
-	node := meta.NodeUsage{ID: n.ID, URL: n.URL, State: meta.Down, Oracle: n.ID == l.Host.Node}
+	node := meta.NodeUsage{ID: n.ID, URL: n.URL, Role: n.Role, State: meta.Down, Oracle: n.ID == l.Host.Node}
 	if !l.up(n) {
 		return node
 	}

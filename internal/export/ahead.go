@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/meta"
 )
 
 const (
@@ -28,7 +30,7 @@ type vanguard struct {
 // about as many sections as there are other nodes to render them.
 func (f *File) renderAhead(ctx context.Context, offset int64, client entitlement) {
 	s := f.service
-	reach := min(len(s.source.LiveNodes())-1, maxSectionsAhead)
+	reach := min(len(meta.StorageNode.Among(s.source.LiveNodes()))-1, maxSectionsAhead)
 	if reach < 3 || offset < int64(len(f.header)) {
 		return // every node has a replica of every section
 	}

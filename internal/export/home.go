@@ -3,6 +3,7 @@ package export
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -15,8 +16,8 @@ import (
 func (s *Service) home(id pieceID) meta.Node {
 	home := meta.Node{ID: s.source.Self()}
 	hash, best := id.hash(), uint64(0)
-	for _, node := range s.source.LiveNodes() {
-		if a := affinity(hash, node.ID); a >= best && !s.peers.suspected(node.ID) {
+	for _, node := range meta.Exporters(slices.DeleteFunc(slices.Clone(s.source.LiveNodes()), s.peers.suspects)) {
+		if a := affinity(hash, node.ID); a >= best {
 			home, best = node, a
 		}
 	}

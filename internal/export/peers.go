@@ -33,11 +33,13 @@ var errSilent = errors.New("the peer went silent")
 // peers calls other nodes, and remembers which of them failed to answer lately.
 type peers struct {
 	client   *http.Client
-	suspects sync.Map // base.NodeID to the time.Time of the failure
+	failedAt sync.Map // base.NodeID to the time.Time of the failure
 }
 
+func (p *peers) suspects(node meta.Node) bool { return p.suspected(node.ID) }
+
 func (p *peers) suspected(node base.NodeID) bool {
-	at, ok := p.suspects.Load(node)
+	at, ok := p.failedAt.Load(node)
 	return ok && time.Since(at.(time.Time)) < suspectFor
 }
 
@@ -49,7 +51,7 @@ func (p *peers) call(ctx context.Context, node meta.Node, path string, req reque
 	case err != nil:
 		rewind()
 		if ctx.Err() == nil {
-			p.suspects.Store(node.ID, time.Now())
+			p.failedAt.Store(node.ID, time.Now())
 		}
 	case res.Failure != "":
 		err = errors.New(res.Failure)

@@ -36,26 +36,29 @@ func (a *awaited) sort(nodes []meta.Node) {
 // since the range map may be behind.
 func (s *Service) renderers(req request) []meta.Node {
 	self := meta.Node{ID: s.source.Self()}
-	var healthy, doubtful []meta.Node
+	var spare, healthy, doubtful []meta.Node
 	local := false
 	if v, err := s.source.View(); err == nil {
 		live := s.source.LiveNodes()
 		located, _ := s.source.Locate(req.From)
 		for _, replica := range located.Descriptor.Replicas {
-			switch node := v.Node(replica.ID.Node()); {
-			case node == nil:
-			case node.ID == self.ID:
-				local = true
-			case replica.Learner || s.peers.suspected(node.ID) || !slices.ContainsFunc(live, func(n meta.Node) bool { return n.ID == node.ID }):
-				doubtful = append(doubtful, *node)
-			default:
+			node := v.Node(replica.ID.Node())
+			if node == nil {
+				continue
+			}
+			local = local || node.ID == self.ID
+			working := node.ID == self.ID || !s.peers.suspects(*node) && slices.ContainsFunc(live, func(n meta.Node) bool { return n.ID == node.ID })
+			switch {
+			case working && node.Role == meta.ExportNode && req.Round == 0:
+				spare = append(spare, *node) // it has no live traffic to disturb
+			case working && (node.ID == self.ID || !replica.Learner):
 				healthy = append(healthy, *node)
+			default:
+				doubtful = append(doubtful, *node)
 			}
 		}
 	}
-	if local {
-		healthy = append(healthy, self)
-	} else {
+	if !local {
 		doubtful = slices.Insert(doubtful, 0, self)
 	}
 	// Each round shuffles the replicas anew, and separately for each range under a piece.
@@ -71,5 +74,5 @@ func (s *Service) renderers(req request) []meta.Node {
 	if req.Round == 0 {
 		s.awaited.sort(healthy)
 	}
-	return append(healthy, doubtful...)
+	return slices.Concat(spare, healthy, doubtful)
 }

@@ -78,7 +78,7 @@ func spread(ctx context.Context, cluster Cluster, table *schema.Table, keys [][]
 func countNodes(ctx context.Context, cluster Cluster, ranges []client.Range) (int, error) {
 	status, err := cluster.Status(ctx)
 	if client.CodeOf(err) != client.Forbidden {
-		return len(status.Nodes), err
+		return len(slices.DeleteFunc(status.Nodes, func(n client.Node) bool { return n.Role == "export" })), err
 	}
 	holders := map[string]bool{}
 	for _, r := range ranges {

@@ -34,6 +34,8 @@ type Config struct {
 	Binary string // the tidemark executable; this process's own if empty
 	Dir    string // if empty, a temporary folder that goes when the cluster is stopped or killed
 	Nodes  int    // if 0, as many as Dir already has, or else 3
+	// ExportNodes is how many export nodes there are besides. If 0, as many as Dir already has.
+	ExportNodes int
 	// Port is the first node's port; each later node's is 10 higher. If it is 0, a cluster
 	// that Dir already holds keeps its ports, and a new one takes DefaultPort.
 	Port int
@@ -146,7 +148,7 @@ func (c *Cluster) newNode(i int) (*Node, error) {
 		onExit: c.cfg.OnExit,
 		direct: directClient(c.ClientTLS()),
 	}
-	n.URL = "http://" + n.Addr
+	n.URL, n.Export = "http://"+n.Addr, slices.Contains(c.layout.Export, n.Number)
 	host := cmp.Or(c.cfg.Advertise, loopback)
 	join := make([]string, c.layout.Founders)
 	for j := range join {
@@ -155,6 +157,9 @@ func (c *Cluster) newNode(i int) (*Node, error) {
 	n.Command = []string{
 		c.cfg.Binary, "node", "--dir", n.Dir, "--listen", n.Addr, "--advertise", host,
 		"--join", strings.Join(join, ","), "--secret-file", c.SecretFile(),
+	}
+	if n.Export {
+		n.Command = append(n.Command, "--role", "export")
 	}
 	if c.cfg.TLS {
 		n.URL = "https://" + n.Addr
@@ -172,13 +177,19 @@ func (c *Cluster) newNode(i int) (*Node, error) {
 	return n, nil
 }
 
-// AddNode starts one more node, and returns once it serves.
-func (c *Cluster) AddNode(ctx context.Context) (*Node, error) {
+// AddNode starts one more storage node, and returns once it serves.
+func (c *Cluster) AddNode(ctx context.Context) (*Node, error) { return c.add(ctx, 1, 0) }
+
+// AddExportNode starts one more export node, and returns once it serves.
+func (c *Cluster) AddExportNode(ctx context.Context) (*Node, error) { return c.add(ctx, 0, 1) }
+
+// add starts one node, of the role whose count is 1.
+func (c *Cluster) add(ctx context.Context, storage, export int) (*Node, error) {
 	c.mu.Lock()
-	n, err := c.newNode(c.layout.Nodes)
+	c.layout.grow(storage, export)
+	n, err := c.newNode(c.layout.Nodes - 1)
 	if err == nil {
 		c.nodes = append(c.nodes, n)
-		c.layout.Nodes++
 		err = c.writeFile(layoutFile, c.layout)
 	}
 	c.mu.Unlock()
@@ -193,7 +204,7 @@ func (c *Cluster) AddNode(ctx context.Context) (*Node, error) {
 
 // WaitReady returns once every node serves. It fails if one of them exits first.
 func (c *Cluster) WaitReady(ctx context.Context) error {
-	for _, n := range c.Nodes() {
+	for _, n := range c.AllNodes() {
 		if err := n.WaitReady(ctx); err != nil {
 			return err
 		}
@@ -213,14 +224,24 @@ func (c *Cluster) SecretFile() string { return c.path(secretFile) }
 // ManifestFile returns the path of cluster.json.
 func (c *Cluster) ManifestFile() string { return c.path(manifestFile) }
 
-// Nodes returns the nodes in order, running or not.
-func (c *Cluster) Nodes() []*Node {
+// AllNodes returns the nodes of both roles in order, running or not.
+func (c *Cluster) AllNodes() []*Node {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Clone(c.nodes)
 }
 
-// URLs returns every node's URL.
+// Nodes returns the storage nodes in order, running or not.
+func (c *Cluster) Nodes() []*Node {
+	return slices.DeleteFunc(c.AllNodes(), func(n *Node) bool { return n.Export })
+}
+
+// ExportNodes returns the export nodes in order, running or not.
+func (c *Cluster) ExportNodes() []*Node {
+	return slices.DeleteFunc(c.AllNodes(), func(n *Node) bool { return !n.Export })
+}
+
+// URLs returns every storage node's URL.
 func (c *Cluster) URLs() []string {
 	var urls []string
 	for _, n := range c.Nodes() {
@@ -231,7 +252,7 @@ func (c *Cluster) URLs() []string {
 
 // NodeAt returns the node that a URL points to, whatever its path, or nil.
 func (c *Cluster) NodeAt(url string) *Node {
-	for _, n := range c.Nodes() {
+	for _, n := range c.AllNodes() {
 		if url == n.URL || strings.HasPrefix(url, n.URL+"/") {
 			return n
 		}
@@ -241,7 +262,7 @@ func (c *Cluster) NodeAt(url string) *Node {
 
 // Stop shuts the nodes down in good order and frees the folder for another run.
 func (c *Cluster) Stop() error {
-	nodes := c.Nodes()
+	nodes := c.AllNodes()
 	errs := make([]error, len(nodes))
 	var wg sync.WaitGroup
 	for i, n := range nodes {
@@ -254,7 +275,7 @@ func (c *Cluster) Stop() error {
 
 // Kill ends the nodes as a crash would, and frees the folder for another run.
 func (c *Cluster) Kill() {
-	for _, n := range c.Nodes() {
+	for _, n := range c.AllNodes() {
 		n.Kill()
 	}
 	c.closeDir()

@@ -32,6 +32,16 @@ type layout struct {
 	Nodes    int    `json:"nodes"`
 	Founders int    `json:"founders"` // how many nodes the cluster began with: every node's --join list
 	AdminKey string `json:"admin_key"`
+	Export   []int  `json:"export,omitempty"` // the numbers of those of the nodes that are export nodes
+}
+
+// grow adds storage nodes, and export nodes after them.
+func (l *layout) grow(storage, export int) {
+	l.Nodes += storage
+	for range export {
+		l.Nodes++
+		l.Export = append(l.Export, l.Nodes)
+	}
 }
 
 // Manifest is the content of cluster.json.
@@ -39,6 +49,8 @@ type Manifest struct {
 	AdminKey string         `json:"admin_key"`
 	CAFile   string         `json:"ca_file,omitempty"`
 	Nodes    []ManifestNode `json:"nodes"`
+
+	ExportNodes []ManifestNode `json:"export_nodes"`
 }
 
 // ManifestNode describes one node in cluster.json.
@@ -96,10 +108,18 @@ func (c *Cluster) loadLayout() error {
 	if c.cfg.Port != 0 && c.cfg.Port != c.layout.Port {
 		return fmt.Errorf("the cluster in %s begins at port %d, not %d", c.cfg.Dir, c.layout.Port, c.cfg.Port)
 	}
-	if c.cfg.Nodes != 0 && c.cfg.Nodes < c.layout.Nodes {
-		return fmt.Errorf("the cluster in %s has %d nodes, and cannot start with %d", c.cfg.Dir, c.layout.Nodes, c.cfg.Nodes)
+	export := len(c.layout.Export)
+	storage := c.layout.Nodes - export
+	if c.cfg.Nodes != 0 && c.cfg.Nodes < storage {
+		return fmt.Errorf("the cluster in %s has %d nodes, and cannot start with %d", c.cfg.Dir, storage, c.cfg.Nodes)
 	}
-	c.layout.Nodes = max(c.layout.Nodes, c.cfg.Nodes)
+	if c.cfg.ExportNodes != 0 && c.cfg.ExportNodes < export {
+		return fmt.Errorf("the cluster in %s has %d export nodes, and cannot start with %d", c.cfg.Dir, export, c.cfg.ExportNodes)
+	}
+	if err := checkPorts(c.layout.Port, max(c.cfg.ExportNodes, 1)); err != nil {
+		return err
+	}
+	c.layout.grow(max(c.cfg.Nodes-storage, 0), max(c.cfg.ExportNodes-export, 0))
 	if err := checkPorts(c.layout.Port, c.layout.Nodes); err != nil {
 		return err
 	}
@@ -114,7 +134,7 @@ func (c *Cluster) newLayout() (err error) {
 	nodes := cmp.Or(c.cfg.Nodes, defaultNodes)
 	c.layout = layout{Port: cmp.Or(c.cfg.Port, c.cfg.DefaultPort), Nodes: nodes, Founders: nodes}
 	if c.layout.Port == 0 {
-		if c.layout.Port, err = findPorts(nodes); err != nil {
+		if c.layout.Port, err = findPorts(nodes + c.cfg.ExportNodes); err != nil {
 			return err
 		}
 	}
@@ -156,11 +176,17 @@ func isLocked(path string) bool {
 }
 
 func (c *Cluster) writeManifest() error {
-	m := Manifest{AdminKey: c.AdminKey(), CAFile: c.CAFile()}
-	for _, n := range c.Nodes() {
-		m.Nodes = append(m.Nodes, ManifestNode{URL: n.URL, PID: n.PID(), Dir: n.Dir, Command: n.Command, Log: n.Log})
+	return c.writeFile(manifestFile, Manifest{
+		AdminKey: c.AdminKey(), CAFile: c.CAFile(), Nodes: describe(c.Nodes()), ExportNodes: describe(c.ExportNodes()),
+	})
+}
+
+func describe(nodes []*Node) []ManifestNode {
+	described := make([]ManifestNode, len(nodes))
+	for i, n := range nodes {
+		described[i] = ManifestNode{URL: n.URL, PID: n.PID(), Dir: n.Dir, Command: n.Command, Log: n.Log}
 	}
-	return c.writeFile(manifestFile, m)
+	return described
 }
 
 func (c *Cluster) writeFile(name string, v any) error {

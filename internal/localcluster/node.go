@@ -20,6 +20,7 @@ const stopGrace = 10 * time.Second
 // Node is one node of a local cluster. Its methods may be called concurrently.
 type Node struct {
 	Number  int    // from 1
+	Export  bool   // it is an export node
 	Addr    string // HOST:PORT
 	URL     string
 	Dir     string

@@ -38,7 +38,19 @@ type Node struct {
 	Token    string // chosen by the store, so that a repeated join yields the same id
 	Draining bool   // its replicas are moving away; it is removed when it has none
 	Lost     bool   // its data is gone, and it will never answer again
+
+	Role NodeRole `msg:",omitempty" json:",omitempty"`
 }
+
+// NodeRole is the job that a node has for its whole life.
+type NodeRole uint8
+
+const (
+	// StorageNode is a node that votes, leads ranges and coordinates transactions.
+	StorageNode NodeRole = iota
+	// ExportNode is a node that serves exports. Nothing on it is irreplaceable, and no write waits for it.
+	ExportNode
+)
 
 // Table is a table in the catalog.
 type Table struct {

@@ -2475,29 +2475,47 @@ func (z MapVersion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Role == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
-	// string "Addr"
-	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
-	o = msgp.AppendString(o, z.Addr)
-	// string "URL"
-	o = append(o, 0xa3, 0x55, 0x52, 0x4c)
-	o = msgp.AppendString(o, z.URL)
-	// string "Token"
-	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
-	o = msgp.AppendString(o, z.Token)
-	// string "Draining"
-	o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Draining)
-	// string "Lost"
-	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
-	o = msgp.AppendBool(o, z.Lost)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		// string "Addr"
+		o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
+		o = msgp.AppendString(o, z.Addr)
+		// string "URL"
+		o = append(o, 0xa3, 0x55, 0x52, 0x4c)
+		o = msgp.AppendString(o, z.URL)
+		// string "Token"
+		o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+		o = msgp.AppendString(o, z.Token)
+		// string "Draining"
+		o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.Draining)
+		// string "Lost"
+		o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+		o = msgp.AppendBool(o, z.Lost)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Role"
+			o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
+			o = msgp.AppendUint8(o, uint8(z.Role))
+		}
+	}
 	return
 }
 
@@ -2555,6 +2573,16 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lost")
 				return
 			}
+		case "Role":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Role")
+					return
+				}
+				z.Role = NodeRole(zb0002)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2569,7 +2597,35 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z NodeRole) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NodeRole) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = NodeRole(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z NodeRole) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -2604,9 +2660,9 @@ func (z NodeState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "ID"
-	o = append(o, 0x87, 0xa2, 0x49, 0x44)
+	o = append(o, 0x88, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -2615,6 +2671,9 @@ func (z *NodeUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "URL"
 	o = append(o, 0xa3, 0x55, 0x52, 0x4c)
 	o = msgp.AppendString(o, z.URL)
+	// string "Role"
+	o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
+	o = msgp.AppendUint8(o, uint8(z.Role))
 	// string "State"
 	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
 	o = msgp.AppendString(o, string(z.State))
@@ -2667,15 +2726,25 @@ func (z *NodeUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "URL")
 				return
 			}
+		case "Role":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Role")
+					return
+				}
+				z.Role = NodeRole(zb0002)
+			}
 		case "State":
 			{
-				var zb0002 string
-				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				var zb0003 string
+				zb0003, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "State")
 					return
 				}
-				z.State = NodeState(zb0002)
+				z.State = NodeState(zb0003)
 			}
 		case "Replicas":
 			z.Replicas, bts, err = msgp.ReadIntBytes(bts)
@@ -2715,7 +2784,7 @@ func (z *NodeUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeUsage) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(string(z.State)) + 9 + msgp.IntSize + 8 + msgp.IntSize + 7 + msgp.BoolSize + 5 + z.Load.Msgsize()
+	s = 1 + 3 + z.ID.Msgsize() + 4 + msgp.StringPrefixSize + len(z.URL) + 5 + msgp.Uint8Size + 6 + msgp.StringPrefixSize + len(string(z.State)) + 9 + msgp.IntSize + 8 + msgp.IntSize + 7 + msgp.BoolSize + 5 + z.Load.Msgsize()
 	return
 }
 

@@ -12,9 +12,36 @@ const MaxReplicas = 3
 // Staying reports whether a node may be given replicas.
 func (n Node) Staying() bool { return !n.Draining && !n.Lost }
 
+var nodeRoleNames = []string{StorageNode: "storage", ExportNode: "export"}
+
+func (r NodeRole) String() string { return nodeRoleNames[r] }
+
+// ParseNodeRole is the inverse of [NodeRole.String].
+func ParseNodeRole(name string) (NodeRole, error) {
+	if i := slices.Index(nodeRoleNames, name); i >= 0 {
+		return NodeRole(i), nil
+	}
+	return 0, base.Errorf(base.BadRequest, "a node's role is storage or export, not %q", name)
+}
+
+// Among returns a new list of the nodes that have the role.
+func (r NodeRole) Among(nodes []Node) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Role != r })
+}
+
+// Exporters returns those of the live nodes to which partners are sent: the export nodes that
+// are staying, or the storage nodes if there are none.
+func Exporters(live []Node) []Node {
+	if nodes := slices.DeleteFunc(ExportNode.Among(live), func(n Node) bool { return !n.Staying() }); len(nodes) > 0 {
+		return nodes
+	}
+	return StorageNode.Among(live)
+}
+
+// staying counts the storage nodes that may be given replicas.
 func (m *Machine) staying() int {
 	count := 0
-	for _, n := range m.Catalog.Nodes {
+	for _, n := range StorageNode.Among(m.Catalog.Nodes) {
 		if n.Staying() {
 			count++
 		}
@@ -46,7 +73,7 @@ func (m *Machine) drain(id base.NodeID) Result {
 	switch {
 	case n == nil:
 		return failure(base.NotFound, "there is no node %d", id)
-	case n.Staying() && m.staying() <= m.Catalog.Replicas:
+	case n.Role == StorageNode && n.Staying() && m.staying() <= m.Catalog.Replicas:
 		return failure(base.InUse, "the cluster keeps %d replicas, so add a node before removing this one", m.Catalog.Replicas)
 	}
 	n.Draining = true

@@ -32,6 +32,7 @@ const (
 type NodeUsage struct {
 	ID       base.NodeID
 	URL      string
+	Role     NodeRole
 	State    NodeState
 	Replicas int
 	Leaders  int

@@ -13,6 +13,8 @@ import (
 type View struct {
 	Catalog
 
+	storageNodes int
+
 	nodes   map[base.NodeID]*Node
 	tables  map[string]*OpenTable
 	byID    map[base.TableID]*OpenTable
@@ -36,6 +38,7 @@ func NewView(c Catalog) *View {
 		tables:  map[string]*OpenTable{},
 		byID:    map[base.TableID]*OpenTable{},
 	}
+	v.storageNodes = len(StorageNode.Among(c.Nodes))
 	for _, t := range c.Tables {
 		open := &OpenTable{ID: t.ID, Schema: mustCompile(t.Definition)}
 		v.tables[t.Definition.Name], v.byID[t.ID] = open, open
@@ -53,6 +56,9 @@ func index[K comparable, V any](items []V, key func(*V) K) map[K]*V {
 
 // Node returns a member, or nil.
 func (v *View) Node(id base.NodeID) *Node { return v.nodes[id] }
+
+// StorageNodes returns how many of the members are storage nodes.
+func (v *View) StorageNodes() int { return v.storageNodes }
 
 // Table returns the table with the given name, or nil.
 func (v *View) Table(name string) *OpenTable { return v.tables[name] }

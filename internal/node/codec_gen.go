@@ -57,9 +57,9 @@ func (z attempts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Token"
-	o = append(o, 0x86, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = append(o, 0x87, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 	o = msgp.AppendString(o, z.Token)
 	// string "Cluster"
 	o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
@@ -87,6 +87,13 @@ func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Seen"
 	o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x6e)
 	o = msgp.AppendUint64(o, z.Seen)
+	// string "Role"
+	o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
+	o, err = z.Role.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Role")
+		return
+	}
 	return
 }
 
@@ -157,6 +164,12 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Seen")
 				return
 			}
+		case "Role":
+			bts, err = z.Role.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Role")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -175,6 +188,6 @@ func (z *testimony) Msgsize() (s int) {
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
-	s += 8 + msgp.BoolSize + 5 + msgp.Uint64Size
+	s += 8 + msgp.BoolSize + 5 + msgp.Uint64Size + 5 + z.Role.Msgsize()
 	return
 }

@@ -29,6 +29,8 @@ type identity struct {
 	Cluster string      `json:"cluster,omitempty"`
 	Node    base.NodeID `json:"node,omitempty"` // zero until it has joined
 	Members []meta.Node `json:"members,omitempty"`
+
+	Role meta.NodeRole `json:"role,omitempty"`
 	// Epoch is when the cluster's clock began, by this machine's wall clock.
 	Epoch time.Time `json:"epoch,omitzero"`
 	// Birthmark is the change time of a file that is never written again. No copy can keep that.
@@ -48,6 +50,7 @@ type identity struct {
 type folder struct {
 	dir  string
 	lock io.Closer
+	role meta.NodeRole
 
 	mu       sync.Mutex
 	identity identity
@@ -64,6 +67,22 @@ func openFolder(dir string) (*folder, error) {
 		return nil, fmt.Errorf("%s is in use by another node: %w", dir, err)
 	}
 	return &folder{dir: dir, lock: lock}, nil
+}
+
+// settleRole fixes the node's role: the one that the folder was made with, or else the wanted one, which may be nil.
+func (f *folder) settleRole(wanted *meta.NodeRole) error {
+	var id identity
+	text, err := os.ReadFile(f.data("identity.json"))
+	// An identity that cannot be read is reported by load.
+	switch made := err == nil && json.Unmarshal(text, &id) == nil; {
+	case made && wanted != nil && *wanted != id.Role:
+		return fmt.Errorf("%s was made for the role %s, and keeps it: give a node of the role %s an empty folder", f.dir, id.Role, *wanted)
+	case made:
+		f.role = id.Role
+	case wanted != nil:
+		f.role = *wanted
+	}
+	return nil
 }
 
 func (f *folder) data(name ...string) string {
@@ -114,7 +133,7 @@ func (f *folder) create() error {
 	if err := errors.Join(os.MkdirAll(f.data(), 0o700), syncPath(f.dir), f.touchBirthmark()); err != nil {
 		return err
 	}
-	return f.write(identity{Format: diskFormat, Token: rand.Text(), Birthmark: f.birthmark()})
+	return f.write(identity{Format: diskFormat, Token: rand.Text(), Role: f.role, Birthmark: f.birthmark()})
 }
 
 func (f *folder) touchBirthmark() error {

@@ -88,7 +88,7 @@ func (n *Node) heartbeat(m *member, activity []meta.Activity) (heard, current bo
 func (n *Node) absorb(m *member, b *control.Briefing) {
 	if b.Catalog != nil {
 		n.book.Learn(b.Catalog.Nodes)
-		n.meta.ShareOracle(len(b.Catalog.Nodes))
+		n.meta.ShareOracle(len(meta.StorageNode.Among(b.Catalog.Nodes)))
 	}
 	n.book.SetDown(b.Down)
 	n.briefing.full.Store(&b.Full)

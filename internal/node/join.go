@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	mathrand "math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -33,7 +34,7 @@ type founding struct {
 var errExists = base.Errorf(base.AlreadyExists, "the cluster has already been created")
 
 func (n *Node) self() meta.Node {
-	return meta.Node{Addr: n.Addr, URL: n.URL, Token: n.folder.id().Token}
+	return meta.Node{Addr: n.Addr, URL: n.URL, Token: n.folder.id().Token, Role: n.folder.role}
 }
 
 // join gives a new store its id: from the cluster if there is one, or else by being told to found it.
@@ -95,7 +96,7 @@ func (n *Node) bootstrapMeta(m *member) error {
 }
 
 // Init implements [api.Cluster]. Every node named at start must be there and have no cluster, and
-// the one with the lowest token founds it. So two inits at once cannot make two clusters.
+// the storage node with the lowest token founds it. So two inits at once cannot make two clusters.
 func (n *Node) Init(ctx context.Context, admin meta.Key) error {
 	if n.folder.id().Cluster != "" {
 		return errExists
@@ -109,6 +110,9 @@ func (n *Node) Init(ctx context.Context, admin meta.Key) error {
 		if t.Cluster != "" || len(t.Members) > 0 {
 			return errExists
 		}
+		if t.Role != meta.StorageNode {
+			continue
+		}
 		if tokens[t.Token] = true; founder == "" || t.Token < answers[founder].Token {
 			founder = addr
 		}
@@ -117,6 +121,9 @@ func (n *Node) Init(ctx context.Context, admin meta.Key) error {
 		if _, ok := answers[addr]; !ok {
 			return base.Errorf(base.Unavailable, "the node at %s does not answer; it must be running, with the same secret", addr)
 		}
+	}
+	if founder == "" {
+		return base.Errorf(base.BadRequest, "a cluster needs a storage node, and this node's --join names none")
 	}
 	body, err := n.transport.Call(ctx, founder, peer.Init, append(machine.Encode(nil, &admin), byte(min(len(tokens), meta.MaxReplicas))))
 	if err != nil {
@@ -127,11 +134,15 @@ func (n *Node) Init(ctx context.Context, admin meta.Key) error {
 	}
 	// The key exists now, so it must be handed out even if the cluster is slow to form.
 	for wait.For(ctx, retryPause/4) == nil {
-		if u, err := n.Usage(ctx); err == nil && len(u.Nodes) >= len(tokens) && u.UnderReplicated == 0 {
+		if u, err := n.Usage(ctx); err == nil && countStorage(u.Nodes) >= len(tokens) && u.UnderReplicated == 0 {
 			break
 		}
 	}
 	return nil
+}
+
+func countStorage(nodes []meta.NodeUsage) int {
+	return len(slices.DeleteFunc(nodes, func(n meta.NodeUsage) bool { return n.Role != meta.StorageNode }))
 }
 
 // serveInit takes an admin key followed by the number of replicas. It answers with nothing if it is too late.

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/idle"
+	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/raftlog"
 	"github.com/quarrytide/tidemark/internal/ration"
@@ -45,6 +47,7 @@ type Config struct {
 	Addr     string // at which peers reach the listener
 	URL      string // at which clients do
 	Join     []string
+	Role     *meta.NodeRole // nil for the folder's own, or storage if the folder is new
 	Secret   []byte
 	TLS      *tls.Config // for clients; nil for plain text
 	Logger   *slog.Logger
@@ -108,6 +111,9 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer n.folder.lock.Close()
+	if err := n.folder.settleRole(cfg.Role); err != nil {
+		return err
+	}
 	if err := n.assemble(); err != nil {
 		return err
 	}
@@ -120,10 +126,13 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.TLS != nil {
 		public = tls.NewListener(public, cfg.TLS)
 	}
-	server := api.NewServer(api.New(api.Config{
+	handler := api.New(api.Config{
 		Cluster: n, Exports: n.exports, Secret: cfg.Secret, Logger: cfg.Logger, Metrics: n.metrics,
 		ObserveRead: func(d time.Duration) { n.governor.Observe(governor.Read, d) }, Trickle: n.governor.Trickle,
-	}), cfg.Logger)
+		Forward: n.forwarder(),
+	})
+	n.acceptForwarded(handler)
+	server := api.NewServer(handler, cfg.Logger)
 	go func() { _ = server.Serve(public) }() // it ends only when it is closed
 	defer server.Close()
 
@@ -134,7 +143,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	n.Logger.Info("started", "node", m.host.Node, "url", cfg.URL)
+	n.Logger.Info("started", "node", m.host.Node, "role", n.folder.role.String(), "url", cfg.URL)
 	<-ctx.Done()
 
 	n.Logger.Info("stopping")
@@ -181,7 +190,9 @@ func (n *Node) assemble() (err error) {
 		if err != nil {
 			return err
 		}
-		n.CacheBytes = int64(min(disk.TotalBytes/5, disk.AvailBytes/3))
+		if n.CacheBytes = int64(min(disk.TotalBytes/5, disk.AvailBytes/3)); n.folder.role == meta.ExportNode {
+			n.CacheBytes = int64(disk.AvailBytes / 3 * 2)
+		}
 	}
 	n.worker = idle.New(n.Logger, n.WorkerArgs...)
 	if n.checkpoints, err = newCheckpoints(filepath.Join(n.Dir, "checkpoints"), n.link, n.Logger); err != nil {
@@ -216,7 +227,16 @@ func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 
 // curedByRebuilding reports whether err is the fault of this node's data, and there is a peer to rebuild that from.
 func (n *Node) curedByRebuilding(err error) bool {
-	return untrustworthy(err) && len(n.addresses(n.folder.id().Members)) > 1
+	return untrustworthy(err) && n.hasPeer()
+}
+
+// hasPeer reports whether some other node may be a storage node.
+func (n *Node) hasPeer() bool {
+	members := n.folder.id().Members
+	exportNodes := meta.ExportNode.Among(members)
+	return slices.ContainsFunc(n.addresses(members), func(addr string) bool {
+		return addr != n.Addr && !slices.ContainsFunc(exportNodes, func(m meta.Node) bool { return m.Addr == addr })
+	})
 }
 
 func untrustworthy(err error) bool {

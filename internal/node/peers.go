@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/route"
 )
@@ -49,7 +50,7 @@ func (n *Node) metaGuess() string {
 
 // metaCandidates returns the meta group's members, and one other node in case those have all changed.
 func (n *Node) metaCandidates() []string {
-	all := n.addresses(n.folder.id().Members)
+	all := n.addresses(meta.StorageNode.Among(n.folder.id().Members))
 	addrs := []string{all[rand.IntN(len(all))]}
 	known, _ := n.ranges.Find("")
 	for _, r := range known.Descriptor.Replicas {

@@ -16,6 +16,7 @@ type testimony struct {
 	Members []meta.Node
 	Serving bool   // it has heard from the meta group lately
 	Seen    uint64 // the furthest that it knows the asker's log to have come
+	Role    meta.NodeRole
 }
 
 // attempts asks a coordinator which of its attempts are running, and answers with those.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/control"
+	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/ranges"
 )
 
@@ -28,7 +29,7 @@ func (n *Node) SplitTable(ctx context.Context, keys []base.Key) error {
 	defer cancel()
 	keys = slices.Sorted(slices.Values(keys))
 	stages := [][]base.Key{keys}
-	if seeds := seedsPerNode * len(n.LiveNodes()); len(keys) > 2*seeds && n.ranges.Count(keys[0].Table()) < seeds {
+	if seeds := seedsPerNode * len(meta.StorageNode.Among(n.LiveNodes())); len(keys) > 2*seeds && n.ranges.Count(keys[0].Table()) < seeds {
 		var some []base.Key
 		for i := 1; i < seeds; i++ {
 			some = append(some, keys[i*len(keys)/seeds])

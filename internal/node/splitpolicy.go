@@ -22,7 +22,7 @@ const (
 )
 
 func (k *keeper) splitPolicy(view *meta.View, d base.Descriptor) splitPolicy {
-	return splitPolicy{k.node.ranges.Count(d.Span.Start.Table()), len(view.Nodes), k.node.SplitBytes}
+	return splitPolicy{k.node.ranges.Count(d.Span.Start.Table()), view.StorageNodes(), k.node.SplitBytes}
 }
 
 // splits reports whether a range with so many bytes, and requests a second, should split.

@@ -31,7 +31,7 @@ func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 	go func() {
 		id := n.folder.id()
 		_, stale := n.View()
-		t := testimony{id.Token, id.Cluster, id.Node, id.Members, stale == nil, log.Witnessed(asker)}
+		t := testimony{id.Token, id.Cluster, id.Node, id.Members, stale == nil, log.Witnessed(asker), n.folder.role}
 		reply(machine.Encode(nil, &t), nil)
 	}()
 }
@@ -69,8 +69,8 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 	members := id.Members
 	for round := 1; ; round++ {
 		heard, serving, grew := map[base.NodeID]bool{id.Node: true}, false, false
-		for _, t := range n.canvass(ctx, n.addresses(members)) {
-			if t.Cluster != id.Cluster || t.Node == id.Node {
+		for _, t := range n.canvass(ctx, n.addresses(meta.StorageNode.Among(members))) {
+			if t.Cluster != id.Cluster || t.Node == id.Node || t.Role != meta.StorageNode {
 				continue
 			}
 			if t.Seen > seq {
@@ -100,7 +100,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 // will do after an ordinary restart. A copy is suspect, and the one peer that knows may be the last to return.
 func enoughWitnesses(members []meta.Node, heard map[base.NodeID]bool, isCopy bool) bool {
 	all, missing := 0, 0
-	for _, m := range members {
+	for _, m := range meta.StorageNode.Among(members) {
 		if !m.Lost {
 			if all++; !heard[m.ID] {
 				missing++

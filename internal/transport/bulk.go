@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -44,7 +45,13 @@ func (t *Transport) startBulk() {
 	})
 }
 
-func (t *Transport) dialBulk(ctx context.Context, _, addr string) (net.Conn, error) {
+// dialBulk marks its errors with [ErrNotSent], since no request has left when it fails.
+func (t *Transport) dialBulk(ctx context.Context, _, addr string) (_ net.Conn, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("%w: %w", ErrNotSent, err)
+		}
+	}()
 	if t.ctx.Err() != nil {
 		return nil, errClosed
 	}
