@@ -227,7 +227,7 @@ func (raw *rawOp) parse(t *meta.OpenTable) (op txn.Op, err error) {
 		}
 		var scratch [64]byte
 		op.Key = base.RowKey(t.ID, t.Schema.AppendKey(scratch[:0], op.Row))
-		return op, nil
+		return op, t.Schema.CheckWritable(op.Row)
 	}
 	primaryKey, err := t.Schema.ParseKey(raw[keyField])
 	if err != nil {

@@ -52,7 +52,8 @@ starts a new export).`,
 		Example: `  tidemark pull ledger -o ledger.ndjson
   tidemark pull ledger -o ledger.csv.zst --snapshot nightly-0105 --limit-rate 20MB
   tidemark pull ledger -o ledger.parquet --json
-  tidemark pull ledger -o - --format csv | psql -c 'COPY ledger FROM STDIN CSV HEADER'`,
+  tidemark pull ledger -o - --format csv | perl -pe 's/^\\\./"$&"/; s/\0/\xff/' |
+    psql -c "COPY ledger FROM STDIN (FORMAT csv, HEADER, ENCODING 'UTF8')"`,
 		Args: exactArgs("TABLE"),
 		RunE: p.run,
 	}

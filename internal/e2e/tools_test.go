@@ -182,6 +182,7 @@ func startPostgres(t *testing.T) []string {
 func TestPostgresLoadsTheCSVWithTheSameValues(t *testing.T) {
 	t.Parallel()
 	postgres := startPostgres(t)
+	needTool(t, "perl")
 	cluster := startCluster(t, 1)
 	c := newClient(t, cluster, client.Config{})
 	noError(t, c.CreateTable(t.Context(), client.Table{Name: "ledger", PrimaryKey: []string{"id"}, Columns: []client.Column{
@@ -189,10 +190,11 @@ func TestPostgresLoadsTheCSVWithTheSameValues(t *testing.T) {
 		{Name: "rate", Type: "float64"}, {Name: "open", Type: "bool"}, {Name: "at", Type: "timestamp"},
 	}}))
 
-	memos := []any{nil, "", " ", `\.`, `\N`, "NULL", `a,b`, `say "hi"`, "line\nbreak", "cr\rlf\r\n", "tab\t", `back\slash`, "ünï 😀"}
+	memos := []any{nil, "", " ", `\.`, `\N`, "NULL", `a,b`, `say "hi"`, "line\nbreak", "cr\rlf\r\n", "tab\t", `back\slash`, "ünï 😀",
+		"a\n\\.\nb", "a\r\n\\.\r\nb", "a\n\\.", "\\.\n\\.\n\\.\"\n"}
 	amounts := []string{`null`, `"0.00"`, `"-0.01"`, `"999999999999999999999999999999999999.99"`}
 	rates := []string{"0", "0.1", "-1e-7", "1.7976931348623157e308", "5e-324"}
-	times := []string{"0001-01-01T00:00:00Z", "1969-12-31T23:59:59.999999Z", "2027-01-05T14:00:00.5+02:00"}
+	times := []string{"0001-01-01T00:00:00Z", "1969-12-31T23:59:59.999999Z", "2027-01-05T14:00:00.5+02:00", "9999-12-31T23:59:59.999999Z"}
 	var ops []client.Op
 	var rows []json.RawMessage
 	for i, memo := range memos {
@@ -207,17 +209,38 @@ func TestPostgresLoadsTheCSVWithTheSameValues(t *testing.T) {
 	written, err := json.Marshal(rows)
 	noError(t, err)
 
-	// PostgreSQL reads what was written by itself, as JSON, and compares that with what it loaded.
-	script := exec.CommandContext(t.Context(), "sh", "-ec",
-		`psql -qc 'CREATE TABLE ledger (id bigint, memo text, amount numeric(38, 2), rate double precision, open boolean, at timestamptz)'`+"\n"+
-			recipe(t, "Into PostgreSQL")+`psql -At -v ON_ERROR_STOP=1 -v written="$WRITTEN"`)
-	script.Stdin = strings.NewReader(`SELECT count(*) || ' equal' FROM
-		(TABLE ledger INTERSECT SELECT * FROM json_populate_recordset(NULL::ledger, :'written')) AS same;`)
-	script.Dir = t.TempDir()
-	script.Env = append(append(command(t, cluster).Env, postgres...),
-		"WRITTEN="+string(written), "PATH="+filepath.Dir(binary(t))+":"+os.Getenv("PATH"))
-	out, err := script.CombinedOutput()
-	if want := fmt.Appendf(nil, "COPY %d\n%d equal\n", len(rows), len(rows)); err != nil || !bytes.HasSuffix(out, want) {
-		t.Errorf("got %v and\n%s\nwant\n%s", err, out, want)
+	for _, at := range []string{"0001-01-01T00:00:00+01:00", "9999-12-31T23:59:59-01:00"} {
+		_, err := c.Commit(t.Context(), client.Put("ledger", fmt.Appendf(nil, `{"id":0,"rate":0,"open":true,"at":%q}`, at)))
+		if client.CodeOf(err) != client.BadRequest || !strings.Contains(err.Error(), "years 0001 to 9999") {
+			t.Errorf("writing %s, which PostgreSQL could not read from the export: %v", at, err)
+		}
+	}
+
+	run := func(commands string) ([]byte, error) {
+		script := exec.CommandContext(t.Context(), "sh", "-ec", commands)
+		// PostgreSQL reads what was written by itself, as JSON, and compares that with what it loaded.
+		script.Stdin = strings.NewReader(`SELECT count(*) || ' equal' FROM
+			(TABLE ledger INTERSECT SELECT * FROM json_populate_recordset(NULL::ledger, :'written')) AS same; TRUNCATE ledger;`)
+		script.Dir = t.TempDir()
+		script.Env = append(append(command(t, cluster).Env, postgres...),
+			"WRITTEN="+string(written), "PATH="+filepath.Dir(binary(t))+":"+os.Getenv("PATH"))
+		return script.CombinedOutput()
+	}
+	_, err = run(`psql -c 'CREATE TABLE ledger (id bigint, memo text, amount numeric(38, 2), rate double precision, open boolean, at timestamptz)'`)
+	noError(t, err)
+	recipes := []string{recipe(t, "Into PostgreSQL"), regexp.MustCompile(`tidemark pull .*\|\n.*psql .*\n`).FindString(tidemark(t, cluster, "pull", "--help"))}
+	for _, recipe := range recipes {
+		out, err := run(recipe + `psql -Atq -v ON_ERROR_STOP=1 -v written="$WRITTEN"`)
+		if want := fmt.Appendf(nil, "COPY %d\n%d equal\n", len(rows), len(rows)); err != nil || !bytes.HasSuffix(out, want) {
+			t.Errorf("%s: got %v and\n%s\nwant\n%s", recipe, err, out, want)
+		}
+	}
+
+	_, err = c.Commit(t.Context(), client.Put("ledger", []byte(`{"id":0,"memo":"a\u0000b\nc","rate":0,"open":true,"at":"2027-01-05T14:00:00Z"}`)))
+	noError(t, err)
+	for _, recipe := range recipes {
+		if out, err := run(recipe); err == nil || !bytes.Contains(out, []byte("invalid byte sequence")) {
+			t.Errorf("%s: a value with a NUL must fail the load, not lose text: %v\n%s", recipe, err, out)
+		}
 	}
 }

@@ -113,7 +113,7 @@ func (r *reading) newConverter() *converter {
 func (c *converter) parse(record []byte) (asItIs bool, err error) {
 	if c.exactJSON {
 		if c.row, err = c.table.ParseRow(c.row[:0], record); err == nil {
-			return true, nil
+			return true, c.table.CheckWritable(c.row)
 		}
 		c.exactJSON = c.layout.filler(record)
 	}
@@ -132,8 +132,10 @@ func (c *converter) parse(record []byte) (asItIs bool, err error) {
 			return false, err
 		}
 	}
-	c.row, err = c.builder.AppendRow(c.row[:0])
-	return false, err
+	if c.row, err = c.builder.AppendRow(c.row[:0]); err != nil {
+		return false, err
+	}
+	return false, c.table.CheckWritable(c.row)
 }
 
 // find returns the column for the name of field i, which is mostly what it was in the last record.

@@ -136,3 +136,29 @@ func TestBadDefinitionsAreRefused(t *testing.T) {
 		wantError(t, cause, err, base.BadRequest, cause)
 	}
 }
+
+func TestTheYearZeroIsNotWrittenButStillReadsAndExports(t *testing.T) {
+	table := must.Get(Compile(Definition{Name: "t", PrimaryKey: []string{"k"}, Columns: []Column{
+		{Name: "k", Type: Timestamp}, {Name: "memo", Type: String}, {Name: "at", Type: Timestamp, Nullable: true},
+	}}))
+	const first, last = "0001-01-01T00:00:00.000000Z", "9999-12-31T23:59:59.999999Z"
+	for _, c := range []struct{ k, at, csv, refused string }{
+		{first, `null`, first + ",x,\n", ""},
+		{"0000-12-31T23:00:00-01:00", `"` + last + `"`, first + ",x," + last + "\n", ""},
+		{"0001-01-01T00:00:00+01:00", `null`, "0000-12-31T23:00:00.000000Z,x,\n", `column "k"`},
+		{last, `"0000-12-31T23:59:59.999999Z"`, last + ",x,0000-12-31T23:59:59.999999Z\n", `column "at"`},
+	} {
+		row := must.Get(table.ParseRow(nil, fmt.Appendf(nil, `{"k":%q,"memo":"x","at":%s}`, c.k, c.at)))
+		if err := table.CheckWritable(row); c.refused != "" {
+			wantError(t, c, err, base.BadRequest, c.refused)
+		} else if err != nil {
+			t.Errorf("%v: %v", c, err)
+		}
+		if got := table.AppendLine(nil, base.CSV, must.Get(table.ParseLine(base.CSV, []byte(c.csv)))); string(got) != c.csv || string(table.AppendLine(nil, base.CSV, row)) != c.csv {
+			t.Errorf("%v is exported as %q", c, got)
+		}
+		if key, err := table.ParseKey(fmt.Appendf(nil, `{"k":%q}`, c.k)); err != nil || string(key) != string(table.AppendKey(nil, row)) {
+			t.Errorf("%v cannot be found by its key: %v", c, err)
+		}
+	}
+}

@@ -68,6 +68,7 @@ type Table struct {
 	def       Definition
 	columns   []column
 	key       []int // indexes of the key's columns, in key order
+	times     []int // indexes of the timestamp columns
 	byName    map[string]int
 	csvHeader []byte
 	// fixedBytes bounds the part of an NDJSON line that is not the text of strings.
@@ -86,6 +87,9 @@ func Compile(def Definition) (*Table, error) {
 	for i := range t.def.Columns {
 		if err := t.addColumn(&t.def.Columns[i]); err != nil {
 			return nil, err
+		}
+		if t.columns[i].kind == kindTimestamp {
+			t.times = append(t.times, i)
 		}
 	}
 	t.csvHeader[len(t.csvHeader)-1] = '\n'

@@ -6,9 +6,11 @@ import (
 )
 
 // Timestamps are microseconds since 1970, within the years that RFC 3339 can write.
+// New rows must also stay out of the year 0000: see [Table.CheckWritable].
 const (
 	minMicros = -62167219200_000000 // 0000-01-01T00:00:00Z
 	maxMicros = 253402300799_999999 // 9999-12-31T23:59:59.999999Z
+	yearOne   = -62135596800_000000 // 0001-01-01T00:00:00Z
 
 	microsPerDay = 86400_000000
 )
@@ -16,8 +18,23 @@ const (
 var (
 	errNotTime       = errors.New("is not an RFC 3339 time such as 2027-01-05T09:30:00Z")
 	errTimePrecision = errors.New("is finer than a microsecond")
-	errTimeRange     = errors.New("is outside the years 0000 to 9999 in UTC")
+	errTimeRange     = errors.New("is outside the years 0001 to 9999 in UTC")
 )
+
+// CheckWritable refuses a new row that has a time in the year 0000, which PostgreSQL and Python cannot read
+// from an export. Parsing admits that year, because rows that are already stored may have it,
+// and they must still be read, exported, verified and deleted.
+func (t *Table) CheckWritable(row Row) error {
+	for _, i := range t.times {
+		c := &t.columns[i]
+		if value, ok := c.present(t.seek(row, i)); ok {
+			if micros, _ := readInt(value); micros < yearOne {
+				return badRequest("column %q: the time %s %v", c.name, appendTimestamp(nil, micros), errTimeRange)
+			}
+		}
+	}
+	return nil
+}
 
 // parseTimestamp reads RFC 3339. [time.Parse] would not do: it admits other forms,
 // and silently drops the digits after the ninth.
