@@ -74,6 +74,26 @@ func TestDevBringsAClusterBackAndLeavesOthersProcessesAlone(t *testing.T) {
 	}
 }
 
+// A paused process stands for one that was killed, and has yet to let go of its port and its folder.
+func TestDevStartsTheNodesWhoseLastProcessesWereStillEnding(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.Kill()
+	for _, n := range c.Nodes() {
+		noError(t, n.Start())
+	}
+	noError(t, c.WaitReady(t.Context()))
+	for i, n := range c.Nodes() {
+		noError(t, n.Pause())
+		time.AfterFunc(time.Duration(i+1)*500*time.Millisecond, n.Kill)
+	}
+	for _, n := range startWatched(t, localcluster.Config{Dir: c.Dir()}).Nodes() {
+		if n.PID() == 0 {
+			t.Errorf("node %d was not started", n.Number)
+		}
+	}
+}
+
 func TestDevDoesNotTakeAnotherClusterForItsOwn(t *testing.T) {
 	t.Parallel()
 	own := startCluster(t, 1)

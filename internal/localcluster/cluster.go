@@ -18,13 +18,14 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+
+	"github.com/gofrs/flock"
 
 	"github.com/quarrytide/tidemark/internal/node"
 )
@@ -56,7 +57,7 @@ type Config struct {
 type Cluster struct {
 	cfg       Config
 	temporary bool
-	lock      *os.File
+	lock      *flock.Flock
 	clientTLS *tls.Config
 
 	mu     sync.Mutex
@@ -83,7 +84,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		return nil, err
 	}
 	c := &Cluster{cfg: cfg, temporary: temporary}
-	if err := c.openDir(); err != nil {
+	if err := c.openDir(ctx); err != nil {
 		return nil, err
 	}
 	if err := c.boot(ctx); err != nil {
@@ -102,7 +103,6 @@ func (c *Cluster) boot(ctx context.Context) error {
 			return err
 		}
 	}
-	created := c.layout.AdminKey != ""
 	for i := range c.layout.Nodes {
 		n, err := c.newNode(i)
 		if err != nil {
@@ -112,17 +112,11 @@ func (c *Cluster) boot(ctx context.Context) error {
 			continue
 		}
 		c.nodes = append(c.nodes, n)
-		if err := checkFree(n.Addr); err != nil {
-			if created && awaitInUse(ctx, n.Dir) {
-				continue // restarted by hand
-			}
-			return fmt.Errorf("node %d: %w", i+1, err)
-		}
-		if err := n.Start(); err != nil {
-			return err
-		}
 	}
-	if !created {
+	if err := c.startMissing(ctx); err != nil {
+		return err
+	}
+	if c.layout.AdminKey == "" {
 		key, err := c.initialize(ctx)
 		if err != nil {
 			return err

@@ -10,10 +10,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
-	"time"
 
-	"github.com/quarrytide/tidemark/internal/wait"
+	"github.com/gofrs/flock"
 )
 
 const (
@@ -66,23 +64,20 @@ func (c *Cluster) path(elem ...string) string {
 	return filepath.Join(append([]string{c.cfg.Dir}, elem...)...)
 }
 
-// openDir creates the folder and locks it against a second run.
-func (c *Cluster) openDir() error {
+// openDir creates the folder and locks it against a second run. A run that has just been killed may still hold the lock.
+func (c *Cluster) openDir(ctx context.Context) error {
 	if err := os.MkdirAll(c.path(logsDir), 0o700); err != nil {
 		return err
 	}
-	f, err := os.OpenFile(c.path(lockFile), os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
-		return err
+	ctx, cancel := context.WithTimeout(ctx, releaseTime)
+	defer cancel()
+	c.lock = flock.New(c.path(lockFile))
+	_, err := c.lock.TryLockContext(ctx, pollInterval)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("another process is running the cluster in %s", c.cfg.Dir)
+	} else if err != nil {
+		return fmt.Errorf("locking %s: %w", c.lock.Path(), err)
 	}
-	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		_ = f.Close()
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			return fmt.Errorf("another process is running the cluster in %s", c.cfg.Dir)
-		}
-		return fmt.Errorf("locking %s: %w", f.Name(), err)
-	}
-	c.lock = f
 	return nil
 }
 
@@ -150,29 +145,6 @@ func wasRemoved(dir string) bool {
 	var identity struct{ Removed bool }
 	data, err := os.ReadFile(filepath.Join(dir, "data", "identity.json"))
 	return err == nil && json.Unmarshal(data, &identity) == nil && identity.Removed
-}
-
-// awaitInUse reports whether a node runs in a folder. One that is starting has its port a moment before its lock.
-func awaitInUse(ctx context.Context, dir string) bool {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	for !isLocked(filepath.Join(dir, "LOCK")) {
-		if wait.For(ctx, pollInterval) != nil {
-			return false
-		}
-	}
-	return true
-}
-
-// isLocked only asks, since taking the lock could turn its node away.
-func isLocked(path string) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
-	return syscall.FcntlFlock(file.Fd(), syscall.F_GETLK, &lock) == nil && lock.Type != syscall.F_UNLCK
 }
 
 func (c *Cluster) writeManifest() error {
