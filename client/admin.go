@@ -35,6 +35,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	status, err := get[Status](ctx, c, "/v1/status", "")
 	for _, n := range status.Nodes {
 		c.nodes.learn(n.URL) // so that the client outlives the nodes that it was given
+		c.nodes.learn(n.PublicURL)
 	}
 	return status, err
 }

@@ -154,7 +154,7 @@ func (c *Client) request(ctx context.Context, n *node, call *call) *http.Request
 	path, _ := url.PathUnescape(call.path) // it was escaped by this package
 	req := http.Request{
 		Method: call.method,
-		URL:    &url.URL{Scheme: n.url.Scheme, Host: n.url.Host, Path: path, RawPath: call.path, RawQuery: call.query},
+		URL:    &url.URL{Scheme: n.url.Scheme, Host: n.url.Host, Path: n.url.Path + path, RawPath: n.url.Path + call.path, RawQuery: call.query},
 		Header: http.Header{"Accept": jsonType},
 	}
 	if call.authorization != nil {

@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 // DefaultRetryFor is the default of [Config.RetryFor].
@@ -34,7 +36,7 @@ const (
 
 // Config says how to reach a cluster. Only URLs is required.
 type Config struct {
-	// URLs are those of some nodes, or of a proxy in front of them.
+	// URLs are those of some nodes, or of a proxy in front of them, which may have a path.
 	URLs []string
 	// Key is the API key.
 	Key string
@@ -94,7 +96,7 @@ func New(cfg Config) (*Client, error) {
 	given := make([]*url.URL, len(cfg.URLs))
 	for i, raw := range cfg.URLs {
 		var err error
-		if given[i], err = parseNodeURL(raw); err != nil {
+		if given[i], err = base.ParseURL(raw); err != nil {
 			return nil, err
 		}
 	}

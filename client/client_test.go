@@ -429,7 +429,7 @@ func TestTransactionBody(t *testing.T) {
 }
 
 func TestBadURLs(t *testing.T) {
-	for _, url := range []string{"", "db1:7400", "ftp://db1", "http://", "http://db1/v1", "http://db1?x"} {
+	for _, url := range []string{"", "db1:7400", "ftp://db1", "http://", "http://db1/a//b", "http://db1/a b", "http://db1/../a", "http://db1?x"} {
 		if _, err := client.New(client.Config{URLs: []string{url}}); err == nil {
 			t.Errorf("%q was accepted", url)
 		}

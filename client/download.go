@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/url"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -53,17 +52,18 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 	if err != nil {
 		return err
 	}
-	file, err := url.Parse(export.URL)
-	if err != nil {
-		return fmt.Errorf("export %s has no valid download URL", export.ID) // err would show the signature
+	_, path := splitDownloadURL(export.URL)
+	if path == "" {
+		return fmt.Errorf("export %s has no valid download URL", export.ID) // the URL would show the signature
 	}
-	d := &download{client: c, export: export, path: file.EscapedPath(), pace: newPace(), window: newWindow(opts)}
+	d := &download{client: c, export: export, path: path, pace: newPace(), window: newWindow(opts)}
 	if opts.BytesPerSecond > 0 {
 		burst := min(max(opts.BytesPerSecond/50, 1), 1<<20)
 		d.limiter = rate.NewLimiter(rate.Limit(opts.BytesPerSecond), int(burst))
 	}
 	for _, u := range export.URLs {
-		c.nodes.learn(u)
+		root, _ := splitDownloadURL(u)
+		c.nodes.learn(root)
 	}
 
 	ctx, cancel := context.WithCancel(ctx)

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -12,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 const (
@@ -74,30 +75,30 @@ func newNodeSet(ctx context.Context, transport http.RoundTripper, given []*url.U
 	return s
 }
 
-func parseNodeURL(raw string) (*url.URL, error) {
-	u, err := url.Parse(strings.TrimRight(raw, "/"))
-	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" ||
-		u.User != nil || u.Path != "" || u.RawQuery != "" || u.Fragment != "" {
-		return nil, fmt.Errorf("%q is not a node URL, such as https://db1.example.com:7400", raw)
+// splitDownloadURL returns the URL of a download's node, and the path that opens the export on any node.
+// Both are empty if it is no download URL.
+func splitDownloadURL(raw string) (root, path string) {
+	at := strings.LastIndex(raw, "/download/") // the node's own path may have that segment too
+	if at < 0 {
+		return "", ""
 	}
-	return u, nil
+	return raw[:at], raw[at:]
 }
 
-// learn returns the node at the scheme and host of a URL that the cluster mentioned,
-// or nil if that is nowhere to send a key to.
+// learn returns the node at a URL that the cluster mentioned, or nil if that is nowhere to send a key to.
 func (s *nodeSet) learn(raw string) *node {
-	u, err := url.Parse(raw)
-	if err != nil || u.Host == "" || (u.Scheme != "https" && (u.Scheme != "http" || !s.plaintext)) {
+	u, err := base.ParseURL(raw)
+	if err != nil || (u.Scheme == "http" && !s.plaintext) {
 		return nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, n := range s.all {
-		if n.url.Scheme == u.Scheme && n.url.Host == u.Host {
+		if *n.url == *u {
 			return n
 		}
 	}
-	n := &node{url: &url.URL{Scheme: u.Scheme, Host: u.Host}, learned: time.Now()}
+	n := &node{url: u, learned: time.Now()}
 	s.all = append(s.all, n)
 	s.startProbe(n)
 	return n

@@ -138,8 +138,9 @@ type Status struct {
 type Node struct {
 	ID                   uint32    `json:"id"`
 	URL                  string    `json:"url"`
-	Role                 string    `json:"role"`  // storage or export
-	State                string    `json:"state"` // up, down or draining
+	PublicURL            string    `json:"public_url,omitempty"` // what partners are given in place of URL
+	Role                 string    `json:"role"`                 // storage or export
+	State                string    `json:"state"`                // up, down or draining
 	Replicas             int       `json:"replicas"`
 	Leaders              int       `json:"leaders"`
 	Oracle               bool      `json:"oracle"`

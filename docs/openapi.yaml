@@ -580,6 +580,7 @@ components:
               id: {type: integer}
               url: {type: string}
               role: {type: string, enum: [storage, export]}
+              public_url: {type: string, description: What partners are given in place of url}
               state: {type: string, enum: [up, down, draining]}
               replicas: {type: integer}
               leaders: {type: integer}

@@ -49,7 +49,7 @@ func (s *server) download(c *call) error {
 	if err != nil {
 		return err
 	}
-	if err := checkValidators(c.r.Header, etag(&e)); err != nil {
+	if err := checkValidators(c.r.Header, &e); err != nil {
 		return err
 	}
 	part, err := s.selectPart(c, &e)
@@ -59,22 +59,25 @@ func (s *server) download(c *call) error {
 	if err != nil {
 		return err
 	}
-	compress := !part.ranged && c.r.ProtoAtLeast(1, 1) && accepts(c.r.Header, "Accept-Encoding", "zstd")
+	as := plain
+	if !part.ranged && c.r.ProtoAtLeast(1, 1) && accepts(c.r.Header, "Accept-Encoding", "zstd") {
+		as = compressed
+	}
 	if c.r.Method == http.MethodHead {
 		if err := file.Readable(c.ctx(), part.start); err != nil {
 			return err
 		}
-		writeHead(c.w, &e, part, compress)
+		writeHead(c.w, &e, part, as)
 		return nil
 	}
 	if !s.perExport.take(e.ID) {
 		return base.Errorf(base.Busy, "this export already has %d downloads on this node", maxDownloadsPerExport)
 	}
 	defer s.perExport.give(e.ID)
-	return s.send(c, &e, file, part, compress)
+	return s.send(c, &e, file, part, as)
 }
 
-func (s *server) send(c *call, e *meta.Export, file *export.File, part selection, compress bool) error {
+func (s *server) send(c *call, e *meta.Export, file *export.File, part selection, as encoding) error {
 	ctx, gotBytes := untilFirstByte(c.ctx())
 	defer gotBytes()
 	var next [2]string // the header that follows a page
@@ -98,6 +101,7 @@ func (s *server) send(c *call, e *meta.Export, file *export.File, part selection
 		gotBytes()
 		if shape.Patched() {
 			c.w.Header().Set(patch.ShapeHeader, shape.String())
+			as = patched
 		}
 		if wireBytes > 0 {
 			c.w.Header().Set("Content-Length", strconv.FormatInt(wireBytes, 10))
@@ -105,13 +109,13 @@ func (s *server) send(c *call, e *meta.Export, file *export.File, part selection
 		if next[0] != "" {
 			c.w.Header().Set(next[0], next[1])
 		}
-		writeHead(c.w, e, part, compress)
+		writeHead(c.w, e, part, as)
 	})
-	if patches != nil && compress && next[0] == "" {
+	if patches != nil && as == compressed && next[0] == "" {
 		patches.Announce = func(sent patch.Shape, bytes int64) { shape, wireBytes = sent, bytes }
 		err = file.SendPatched(ctx, body, part.start, part.end, *patches)
 	} else {
-		err = file.Send(ctx, body, part.start, part.end, compress)
+		err = file.Send(ctx, body, part.start, part.end, as == compressed)
 	}
 	switch {
 	case err == nil:
@@ -141,26 +145,6 @@ func acceptedPatches(c *call, e *meta.Export) (*export.Patches, error) {
 		return nil, nil
 	}
 	return &export.Patches{Key: key.ID, Has: has}, nil
-}
-
-func etag(e *meta.Export) string { return `"` + string(e.ID) + `"` }
-
-// checkValidators refuses a client that expects another file. For a wrong If-Range, HTTP would
-// send the whole file, which wget splices onto its old one.
-func checkValidators(h http.Header, etag string) error {
-	if given := h.Get("If-Range"); given != "" && given != etag {
-		return base.Errorf(base.PreconditionFailed, "If-Range does not match this export's ETag, %s", etag)
-	}
-	given := strings.Join(h.Values("If-Match"), ",")
-	if given == "" || given == "*" {
-		return nil
-	}
-	for tag := range strings.SplitSeq(given, ",") {
-		if strings.TrimSpace(tag) == etag {
-			return nil
-		}
-	}
-	return base.Errorf(base.PreconditionFailed, "If-Match does not name this export's ETag, %s", etag)
 }
 
 func (s *server) selectPart(c *call, e *meta.Export) (part selection, err error) {
@@ -212,17 +196,17 @@ func (s *server) startIn(query url.Values, e *meta.Export) (int64, error) {
 	return offset, checkOffset(offset, e.Size.Bytes)
 }
 
-func writeHead(w http.ResponseWriter, e *meta.Export, part selection, compress bool) {
+func writeHead(w http.ResponseWriter, e *meta.Export, part selection, as encoding) {
 	h := w.Header()
 	h.Set("Content-Type", contentTypes[e.Format])
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fileName(e)}))
-	h.Set("ETag", etag(e))
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("Cache-Control", "no-store, no-transform")
-	h.Set("Vary", "Accept-Encoding")
+	h.Set("Vary", "Accept-Encoding, Authorization, "+patch.AcceptHeader)
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Tidemark-Checksum", checksumText(e.Size))
-	if compress {
+	h.Set("ETag", etag(e, as))
+	if as != plain {
 		h.Set("Content-Encoding", "zstd")
 	} else if part.pageBytes == 0 {
 		h.Set("Content-Length", strconv.FormatInt(part.end-part.start, 10))

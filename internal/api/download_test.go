@@ -222,3 +222,30 @@ func TestOnlyAClientThatReadsIsActive(t *testing.T) {
 		t.Errorf("the log:\n%s", log)
 	}
 }
+
+func TestPlainBytesNeverContinueACompressedBody(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	e, file := n.export("ndjson"), n.data.File(base.NDJSON)
+	tag := `W/"` + e.ID + `-zstd"`
+	for _, method := range []string{"GET", "HEAD"} {
+		for _, query := range []string{"", "?offset=7", "?page_bytes=500"} {
+			n.do(method, e.URL+query, "", "Accept-Encoding", "zstd").want(200).wantHeader("ETag", tag).
+				wantHeader("Vary", "Accept-Encoding, Authorization, Tidemark-Accept-Patches")
+		}
+	}
+	for _, validator := range []string{"If-Range", "If-Match"} {
+		n.do("GET", e.URL, "", "Range", "bytes=9-", "Accept-Encoding", "zstd", validator, tag).wantError(412, base.PreconditionFailed, "uncompressed")
+		n.do("GET", e.URL+"?offset=9", "", validator, tag).want(200).wantBody(file[9:])
+	}
+}
+
+func TestNoAnswerMayBeCached(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	e := n.export("ndjson")
+	n.do("DELETE", e.URL, "").want(204)
+	for path, status := range map[string]int{e.URL: 410, "/v1/tables/ledger": 200, "/v1/tables/absent": 404, "/healthz": 200} {
+		n.do("GET", path, "").want(status).wantHeader("Cache-Control", "no-store")
+	}
+}

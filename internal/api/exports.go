@@ -157,6 +157,7 @@ func checksumText(size base.Size) string { return client.FormatChecksum(size.Che
 // downloadURLs lists the nodes that serve exports, and then one storage node if those are export nodes.
 // It begins with this node if that is one of them, and otherwise with one that the export's id picks.
 // The others follow in a circle, so that the clients of a large cluster do not all fall back on the same few.
+// Nodes that share a public URL appear once.
 func (s *server) downloadURLs(v *meta.View, e *meta.Export) (urls []string) {
 	self, path, live := s.Cluster.Self(), s.signer.downloadPath(e), s.Cluster.LiveNodes()
 	if me := v.Node(self); me != nil && !slices.Contains(live, *me) {
@@ -168,7 +169,7 @@ func (s *server) downloadURLs(v *meta.View, e *meta.Export) (urls []string) {
 			first = int(crc32.ChecksumIEEE([]byte(e.ID)) >> 1)
 		}
 		for i := 0; i < len(nodes) && len(urls) < most; i++ {
-			if url := nodes[(first+i)%len(nodes)].URL + path; !slices.Contains(urls, url) {
+			if url := nodes[(first+i)%len(nodes)].PartnerURL() + path; !slices.Contains(urls, url) {
 				urls = append(urls, url)
 			}
 		}
@@ -181,9 +182,17 @@ func (s *server) downloadURLs(v *meta.View, e *meta.Export) (urls []string) {
 		add(exporters, maxURLs)
 	}
 	if len(urls) == 0 { // an export node that is draining, and sees no other node
-		urls = []string{nodeURL(v, self) + path}
+		urls = []string{partnerURL(v, self) + path}
 	}
 	return urls
+}
+
+// partnerURL is empty for a node that the view does not have.
+func partnerURL(v *meta.View, id base.NodeID) string {
+	if n := v.Node(id); n != nil {
+		return n.PartnerURL()
+	}
+	return ""
 }
 
 func (s *server) deleteExport(c *call) error {
@@ -256,7 +265,7 @@ func (s *server) listPieces(c *call) error {
 	}
 	list := make([]client.Piece, len(pieces))
 	for i, p := range pieces {
-		node := cmp.Or(p.Home.URL, nodeURL(c.view, s.Cluster.Self()))
+		node := cmp.Or(p.Home.PartnerURL(), partnerURL(c.view, s.Cluster.Self()))
 		list[i] = client.Piece{Offset: p.Offset, Bytes: p.Size.Bytes, Checksum: checksumText(p.Size), Node: node}
 	}
 	return replyList(s, c, "pieces", list)

@@ -32,7 +32,7 @@ func (s *server) status(c *call) error {
 	}
 	for _, n := range usage.Nodes {
 		status.Nodes = append(status.Nodes, client.Node{
-			ID: uint32(n.ID), URL: n.URL, Role: n.Role.String(), State: string(n.State),
+			ID: uint32(n.ID), URL: n.URL, PublicURL: publicURL(c.view, n.ID), Role: n.Role.String(), State: string(n.State),
 			Replicas: n.Replicas, Leaders: n.Leaders, Oracle: n.Oracle,
 			DiskBytes: n.Load.DiskBytes, DiskFreeBytes: n.Load.DiskFree, DiskPressure: int(control.PressureOf(n.Load)),
 			ReadP99Millis: millis(n.Load.ReadP99), BaselineP99Millis: millis(n.Load.BaselineP99),
@@ -41,6 +41,14 @@ func (s *server) status(c *call) error {
 	}
 	slices.SortFunc(status.Nodes, func(a, b client.Node) int { return cmp.Compare(a.ID, b.ID) })
 	return c.reply(http.StatusOK, status)
+}
+
+// publicURL is empty for a node that has none.
+func publicURL(v *meta.View, id base.NodeID) string {
+	if n := v.Node(id); n != nil {
+		return n.PublicURL
+	}
+	return ""
 }
 
 // startedAt is zero for a node that has not reported.

@@ -40,8 +40,11 @@ var statuses = map[base.Code]int{
 	base.OutcomeUnknown:      http.StatusGatewayTimeout,
 }
 
-// jsonType is shared by all responses, to save the hot paths an allocation.
-var jsonType = []string{"application/json"}
+// These header values are shared by all responses, to save the hot paths an allocation.
+var (
+	jsonType = []string{"application/json"}
+	noStore  = []string{"no-store"}
+)
 
 // fail answers with an error. Nothing may have been written yet.
 func (s *server) fail(c *call, err error) {

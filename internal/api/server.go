@@ -36,6 +36,8 @@ type Config struct {
 	Metrics *prometheus.Registry
 	// Forward, if set, takes every transaction to another node.
 	Forward Forwarder
+	// PublicPath is the path of the node's public URL, if that has one. Requests may begin with it.
+	PublicPath string
 	// ObserveRead, if set, is told how long each point read took.
 	ObserveRead func(time.Duration)
 	// Trickle, if set, writes each list. With many exports or nodes, one would hold up live requests on the link.
@@ -47,6 +49,7 @@ type server struct {
 	signer  signer
 	metrics *metrics
 	mux     *http.ServeMux
+	entry   http.Handler // takes off the public path, and dispatches
 
 	calls, downloads, bodyBytes quota
 	perExport                   quotas
@@ -84,6 +87,7 @@ func New(cfg Config) http.Handler {
 		s.mux.Handle(r.pattern, s.handler(r))
 	}
 	s.mux.Handle("/", s.handler(route{pattern: "other", handle: s.noRoute}))
+	s.entry = newPrefix(cfg.PublicPath, s.routes()).around(http.HandlerFunc(s.dispatch))
 	return s
 }
 
@@ -123,6 +127,11 @@ func (l serverLog) Write(line []byte) (int, error) {
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header()["Cache-Control"] = noStore // a proxy that kept a row, a 404 or a 410 would serve it after it had changed
+	s.entry.ServeHTTP(w, r)
+}
+
+func (s *server) dispatch(w http.ResponseWriter, r *http.Request) {
 	// The mux would redirect these.
 	if p := r.URL.Path; !strings.HasPrefix(p, "/") || path.Clean(p) != p && p != profilesPath {
 		s.fail(&call{w: w, r: r}, unknownPath(p))

@@ -84,7 +84,7 @@ func startFake(t *testing.T, b bugs) client.Config {
 			_ = json.NewEncoder(w).Encode(v)
 		})
 	}
-	mux.HandleFunc("GET /files/{id}", f.download)
+	mux.HandleFunc("GET /download/{id}", f.download)
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	f.url = server.URL
@@ -173,7 +173,7 @@ func (f *fake) export(r *http.Request) (any, error) {
 	file := slices.Concat(f.table.Header(format), bytes.Join(lines, nil))
 	id := strconv.Itoa(len(f.files))
 	f.files = append(f.files, file)
-	url := f.url + "/files/" + id
+	url := f.url + "/download/" + id
 	return client.Export{
 		ID: id, Format: format.String(), SnapshotTS: f.now, URL: url, URLs: []string{url},
 		Rows: int64(len(lines)), Bytes: int64(len(file)), Checksum: checksum(file),

@@ -2,9 +2,12 @@ package cli
 
 import (
 	"log/slog"
+	"net/url"
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 const minSplitBytes = 64 << 10
@@ -21,6 +24,7 @@ type nodeSettings struct {
 	splitBytes, cacheBytes, memoryBytes byteSize
 	maxExports                          int
 	deadAfter                           time.Duration
+	publicURL                           urlValue
 	level                               slog.Level
 }
 
@@ -32,6 +36,7 @@ func newNodeSettings(defaultMemory string) *nodeSettings {
 	s.flags.DurationVar(&s.deadAfter, "dead-after", time.Minute, "rebuild a node's replicas once it has been silent this long")
 	s.flags.Var(&s.cacheBytes, "cache-bytes", "a node's disk for rendered exports (default: up to a fifth of the disk)")
 	s.flags.Var(&s.memoryBytes, "memory-bytes", "a node's memory for recently used rows (default: "+defaultMemory+")")
+	s.flags.Var(&s.publicURL, "public-url", "what partners are given in place of a node's own address, such as a load balancer's URL; it may have a path")
 	s.flags.TextVar(&s.level, "log-level", slog.LevelInfo, "`level` of a node's log: debug, info, warn or error")
 	return s
 }
@@ -56,4 +61,20 @@ func changedArgs(flags *pflag.FlagSet) (args []string) {
 		}
 	})
 	return args
+}
+
+// urlValue is a flag that holds a node's or a proxy's URL. An empty value means none.
+type urlValue struct{ url.URL }
+
+func (v *urlValue) Type() string { return "URL" }
+
+func (v *urlValue) Set(raw string) error {
+	if v.URL = (url.URL{}); raw == "" {
+		return nil
+	}
+	u, err := base.ParseURL(raw)
+	if err == nil {
+		v.URL = *u
+	}
+	return err
 }

@@ -40,6 +40,8 @@ type Node struct {
 	Lost     bool   // its data is gone, and it will never answer again
 
 	Role NodeRole `msg:",omitempty" json:",omitempty"`
+	// PublicURL, if set, is what partners are given in place of URL. Several nodes may share one.
+	PublicURL string `msg:",omitempty" json:",omitempty"`
 }
 
 // NodeRole is the job that a node has for its whole life.

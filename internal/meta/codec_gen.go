@@ -2476,12 +2476,16 @@ func (z MapVersion) Msgsize() (s int) {
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Role == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.PublicURL == "" {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2514,6 +2518,11 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Role"
 			o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
 			o = msgp.AppendUint8(o, uint8(z.Role))
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "PublicURL"
+			o = append(o, 0xa9, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x55, 0x52, 0x4c)
+			o = msgp.AppendString(o, z.PublicURL)
 		}
 	}
 	return
@@ -2583,6 +2592,12 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Role = NodeRole(zb0002)
 			}
+		case "PublicURL":
+			z.PublicURL, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PublicURL")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2597,7 +2612,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.Uint8Size
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.Uint8Size + 10 + msgp.StringPrefixSize + len(z.PublicURL)
 	return
 }
 

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -11,6 +12,9 @@ const MaxReplicas = 3
 
 // Staying reports whether a node may be given replicas.
 func (n Node) Staying() bool { return !n.Draining && !n.Lost }
+
+// PartnerURL returns the URL at which partners reach a node.
+func (n Node) PartnerURL() string { return cmp.Or(n.PublicURL, n.URL) }
 
 var nodeRoleNames = []string{StorageNode: "storage", ExportNode: "export"}
 
@@ -52,7 +56,7 @@ func (m *Machine) staying() int {
 func (m *Machine) join(n Node) Result {
 	m.changed()
 	if known := find(m.Catalog.Nodes, func(o Node) bool { return o.Token == n.Token }); known != nil {
-		known.Addr, known.URL = n.Addr, n.URL
+		known.Addr, known.URL, known.PublicURL = n.Addr, n.URL, n.PublicURL
 		return Result{Node: known.ID}
 	}
 	// A new store at an old address means that the old one is gone: no need to wait and see.

@@ -149,7 +149,7 @@ func (n *Node) load(m *member) meta.Load {
 // remember keeps on disk what the node will need to find its cluster, and the time, after a restart.
 func (n *Node) remember(view *meta.View) error {
 	id, epoch := n.folder.id(), n.clock.epoch()
-	if me := view.Node(id.Node); me != nil && (me.Addr != n.Addr || me.URL != n.URL) {
+	if me := view.Node(id.Node); me != nil && (me.Addr != n.Addr || me.URL != n.URL || me.PublicURL != n.PublicURL.String()) {
 		if _, err := n.askMeta(context.Background(), &control.Request{Command: &meta.Command{Join: new(n.self())}}); err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ type founding struct {
 var errExists = base.Errorf(base.AlreadyExists, "the cluster has already been created")
 
 func (n *Node) self() meta.Node {
-	return meta.Node{Addr: n.Addr, URL: n.URL, Token: n.folder.id().Token, Role: n.folder.role}
+	return meta.Node{Addr: n.Addr, URL: n.URL, PublicURL: n.PublicURL.String(), Token: n.folder.id().Token, Role: n.folder.role}
 }
 
 // join gives a new store its id: from the cluster if there is one, or else by being told to found it.

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -51,6 +52,9 @@ type Config struct {
 	Secret   []byte
 	TLS      *tls.Config // for clients; nil for plain text
 	Logger   *slog.Logger
+
+	// PublicURL, unless it is empty, is what partners are given in place of URL.
+	PublicURL url.URL
 
 	SplitBytes  int64
 	MaxExports  int
@@ -129,7 +133,7 @@ func Run(ctx context.Context, cfg Config) error {
 	handler := api.New(api.Config{
 		Cluster: n, Exports: n.exports, Secret: cfg.Secret, Logger: cfg.Logger, Metrics: n.metrics,
 		ObserveRead: func(d time.Duration) { n.governor.Observe(governor.Read, d) }, Trickle: n.governor.Trickle,
-		Forward: n.forwarder(),
+		Forward: n.forwarder(), PublicPath: cfg.PublicURL.Path,
 	})
 	n.acceptForwarded(handler)
 	server := api.NewServer(handler, cfg.Logger)
