@@ -12,7 +12,7 @@ import (
 func ParseURL(raw string) (*url.URL, error) {
 	u, err := url.Parse(strings.TrimRight(raw, "/"))
 	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Hostname() == "" || u.User != nil || strings.ContainsAny(raw, "?#") {
-		return nil, fmt.Errorf("%q is not a node's or a proxy's URL, such as https://db1.example.com:7400 or https://example.com/tidemark", raw)
+		return nil, fmt.Errorf("%q is not a node URL, such as https://db1.example.com:7400 or https://example.com/tidemark", raw)
 	}
 	unclean := func(segment string) bool { return segment == "" || segment == "." || segment == ".." }
 	if slices.ContainsFunc(strings.Split(u.Path, "/")[1:], unclean) || u.EscapedPath() != u.Path {
