@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 const (
@@ -42,7 +44,7 @@ type DownloadOptions struct {
 }
 
 // Download writes an export's bytes to w, in order. Each write is one piece, so whole rows, that
-// has been checked against its length and checksum; nil means that the whole was checked too.
+// has been checked against its length, checksum and digest; nil means that the whole was checked too.
 //
 // Pieces come compressed from the nodes that hold them, several at once. Dropped links and dead
 // or slow nodes cost only time. However slow w is, the export does not go idle.
@@ -52,11 +54,15 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 	if err != nil {
 		return err
 	}
+	format, err := base.ParseFormat(cmp.Or(export.Format, "ndjson"))
+	if err != nil {
+		return err
+	}
 	_, path := splitDownloadURL(export.URL)
 	if path == "" {
 		return fmt.Errorf("export %s has no valid download URL", export.ID) // the URL would show the signature
 	}
-	d := &download{client: c, export: export, path: path, pace: newPace(), window: newWindow(opts)}
+	d := &download{client: c, export: export, format: format, path: path, pace: newPace(), window: newWindow(opts)}
 	if opts.BytesPerSecond > 0 {
 		burst := min(max(opts.BytesPerSecond/50, 1), 1<<20)
 		d.limiter = rate.NewLimiter(rate.Limit(opts.BytesPerSecond), int(burst))
@@ -106,6 +112,7 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 type download struct {
 	client  *Client
 	export  Export
+	format  base.Format
 	path    string        // signed: it must stay out of errors
 	limiter *rate.Limiter // nil for no limit
 	pace    *pace

@@ -18,9 +18,11 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/digest"
 	fake "github.com/quarrytide/tidemark/internal/fakecluster"
 	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/patch"
+	"github.com/quarrytide/tidemark/internal/schema"
 )
 
 type downloadTest struct {
@@ -265,6 +267,32 @@ func TestDownloadNeverPassesOnABadPiece(t *testing.T) {
 				whole := httptest.NewRecorder()
 				serve(whole, r)
 				_, _ = w.Write(spoil(whole.Body.Bytes()))
+			})
+			if err := d.run(client.DownloadOptions{}); err == nil || !strings.Contains(err.Error(), "do not match") {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestDownloadCatchesWhatTheChecksumMisses(t *testing.T) {
+	t.Parallel()
+	const first, second = `{"id":409899,"balance":481}` + "\n", `{"id":482216,"balance":807}` + "\n"
+	for name, wrong := range map[string]string{
+		"changes that cancel": strings.NewReplacer("481}", "485}", "807}", "803}").Replace(first + second),
+		"swapped rows":        second + first,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDownload(t, 0, 0)
+			d.want = d.SetPieces([][]byte{[]byte(first + second)})
+			d.export = must.Get(d.client.CreateExport(t.Context(), client.ExportRequest{Table: "ledger"}))
+			must.Equal(t, "the wrong piece's checksum", client.FormatChecksum(schema.Checksum([]byte(wrong))), d.export.Checksum)
+			d.onDownloads(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+				right := httptest.NewRecorder()
+				serve(right, r)
+				w.Header().Set(digest.Header, right.Header().Get(digest.Header))
+				_, _ = io.WriteString(w, wrong)
 			})
 			if err := d.run(client.DownloadOptions{}); err == nil || !strings.Contains(err.Error(), "do not match") {
 				t.Errorf("got %v", err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/patch"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
@@ -52,6 +53,7 @@ type fetch struct {
 	second   string // another node to ask: the home of the next piece
 	errand   *errand
 	checksum uint64
+	digest   string // as the last answer gave it; a node of the first release gives none
 	done     chan error
 	took     time.Duration // the last request for it
 
@@ -99,7 +101,7 @@ func (f *fetch) run(ctx context.Context) error {
 		case got == f.length() && f.finish():
 			return nil
 		case got >= f.length() || fail == nil:
-			err := fmt.Errorf("%s: the %d bytes at %d of export %s do not match their length and checksum",
+			err := fmt.Errorf("%s: the %d bytes at %d of export %s do not match their length, checksum and digest",
 				n.url, f.Bytes, f.Offset, f.export.ID)
 			if badCopies++; badCopies == maxBadCopies {
 				return err
@@ -157,6 +159,9 @@ func (f *fetch) finish() (ok bool) {
 	if int64(len(*piece)) != f.Bytes || schema.Checksum(*piece) != f.checksum {
 		return false
 	}
+	if f.digest != "" && digest.OfPiece(f.format, *piece).String() != f.digest {
+		return false
+	}
 	f.data, piece = piece, f.data
 	return true
 }
@@ -180,6 +185,7 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 			fail.disowned = fail.code == Forbidden
 			return fail
 		}
+		f.digest = cmp.Or(resp.Header.Get(digest.Header), f.digest)
 		if body.Reader, err = resp.Body, f.expect(resp.Header.Get(patch.ShapeHeader)); err == nil {
 			err = f.receive(body, resp.Header.Get("Content-Encoding") == "zstd")
 		}

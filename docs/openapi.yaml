@@ -447,6 +447,7 @@ components:
         Accept-Ranges: {required: true, schema: {type: string, enum: [bytes]}}
         Content-Disposition: {required: true, schema: {type: string}}
         Tidemark-Checksum: {required: true, description: Of the whole file., schema: {$ref: "#/components/schemas/Checksum"}}
+        Tidemark-Piece-Digest: {description: "Of the whole piece, if the answer lies within one. http.md defines it.", schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
         Tidemark-Patched: {description: "BASE-TOTAL-TAG. The body is a stack of patches, as http.md describes.", schema: {type: string}}
         Tidemark-Resume-Token: {description: On a page that is not the last., schema: {type: string}}
         Tidemark-Complete: {description: On the last page., schema: {type: boolean}}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/export"
 )
 
@@ -77,6 +78,10 @@ func (b *downloadBody) Write(p []byte) (int, error) {
 		return n, err
 	}
 	return n, b.control.Flush()
+}
+
+func (b *downloadBody) AnnounceDigest(piece digest.Hash) {
+	b.w.Header().Set(digest.Header, piece.String())
 }
 
 func (b *downloadBody) CanLend() bool {

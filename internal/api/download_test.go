@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/meta"
 )
@@ -99,6 +100,21 @@ func TestOffsetsTokensAndZstd(t *testing.T) {
 	pieces := decoded[struct{ Pieces []client.Piece }](n.do("GET", "/v1/exports/"+e.ID+"/pieces?offset=1", "").want(200)).Pieces
 	if last := pieces[len(pieces)-1]; len(pieces) != 20 || last.Offset+last.Bytes != e.Bytes || last.Node == "" {
 		t.Errorf("the pieces are %+v", pieces)
+	}
+}
+
+func TestAnAnswerWithinOnePieceGivesItsDigest(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	e, file := n.export("csv"), n.data.File(base.CSV)
+	pieces := decoded[struct{ Pieces []client.Piece }](n.do("GET", "/v1/exports/"+e.ID+"/pieces", "").want(200)).Pieces
+	for _, p := range pieces[:3] { // the first is the header
+		want, end := digest.OfPiece(base.CSV, file[p.Offset:][:p.Bytes]).String(), p.Offset+p.Bytes
+		whole := fmt.Sprint(e.URL, "?offset=", p.Offset, "&length=", p.Bytes)
+		n.do("GET", whole, "").want(200).wantHeader(digest.Header, want)
+		n.do("GET", whole, "", "Accept-Encoding", "zstd", "Tidemark-Accept-Patches", "0").want(200).wantHeader(digest.Header, want)
+		n.do("GET", e.URL, "", "Range", fmt.Sprint("bytes=", end-1, "-", end-1)).want(206).wantHeader(digest.Header, want)
+		n.do("GET", e.URL, "", "Range", fmt.Sprint("bytes=", end-1, "-", end)).want(206).wantHeader(digest.Header, "")
 	}
 }
 

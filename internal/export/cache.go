@@ -81,7 +81,7 @@ func (c *cache) offer(ctx context.Context, req request) (*entry, offer) {
 		c.dropUnreadable(ctx, old, err)
 		return nil, offer{}
 	}
-	return old, offer{TS: old.ts, Tally: old.tally, Room: room, Index: old.index, index: index}
+	return old, offer{TS: old.ts, Tally: old.tally, Room: room, Index: old.index, index: index, digest: old.holds.Digest}
 }
 
 // nearest returns, of the piece's renderings that fit, the last at or before the request's instant,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/meta"
@@ -18,8 +19,9 @@ import (
 // eagerClient takes all that it is sent.
 type eagerClient struct{ bytes.Buffer }
 
-func (*eagerClient) Delivered() uint64 { return 0 }
-func (*eagerClient) Interrupt()        {}
+func (*eagerClient) Delivered() uint64          { return 0 }
+func (*eagerClient) Interrupt()                 {}
+func (*eagerClient) AnnounceDigest(digest.Hash) {}
 
 // stalledClient takes nothing until it is let go.
 type stalledClient struct {
@@ -42,8 +44,9 @@ func (c *stalledClient) Write(p []byte) (int, error) {
 		return 0, io.ErrClosedPipe
 	}
 }
-func (c *stalledClient) Delivered() uint64 { return c.delivered.Load() }
-func (c *stalledClient) Interrupt()        { close(c.interrupted) }
+func (c *stalledClient) Delivered() uint64        { return c.delivered.Load() }
+func (c *stalledClient) Interrupt()               { close(c.interrupted) }
+func (*stalledClient) AnnounceDigest(digest.Hash) {}
 
 // stall starts a download, and returns once it is blocked on its client.
 func stall(t *testing.T, f *export.File) (*stalledClient, <-chan error) {

@@ -121,8 +121,8 @@ func (z *change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *contents) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Shape.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shape")
@@ -131,6 +131,11 @@ func (z *contents) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Oldest.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Oldest")
+		return
+	}
+	o, err = (*digestBytes)(&z.Digest).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Digest")
 		return
 	}
 	return
@@ -161,6 +166,14 @@ func (z *contents) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = (*digestBytes)(&z.Digest).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -175,7 +188,31 @@ func (z *contents) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *contents) Msgsize() (s int) {
-	s = 1 + z.Shape.Msgsize() + z.Oldest.Msgsize()
+	s = 1 + z.Shape.Msgsize() + z.Oldest.Msgsize() + (*digestBytes)(&z.Digest).Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *digestBytes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, (z)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *digestBytes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	bts, err = msgp.ReadExactBytes(bts, (z)[:])
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *digestBytes) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
 	return
 }
 
@@ -819,8 +856,8 @@ func (z *result) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tally", "Size")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Holds.Shape.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holds", "Shape")
@@ -829,6 +866,11 @@ func (z *result) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Holds.Oldest.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holds", "Oldest")
+		return
+	}
+	o, err = (*digestBytes)(&z.Holds.Digest).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Holds", "Digest")
 		return
 	}
 	o = msgp.AppendInt64(o, z.FrameSize)
@@ -932,6 +974,14 @@ func (z *result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Holds.Oldest.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Holds", "Oldest")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			bts, err = (*digestBytes)(&z.Holds.Digest).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holds", "Digest")
 				return
 			}
 			if zb0003--; zb0003 == 0 {
@@ -1078,7 +1128,7 @@ func (z *result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *result) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Failure) + z.End.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + 1 + z.Holds.Shape.Msgsize() + z.Holds.Oldest.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.Failure) + z.End.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + 1 + z.Holds.Shape.Msgsize() + z.Holds.Oldest.Msgsize() + (*digestBytes)(&z.Holds.Digest).Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Edits {
 		s += z.Edits[za0001].Msgsize()
 	}

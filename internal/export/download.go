@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/patch"
 )
@@ -20,6 +21,8 @@ type Client interface {
 	Delivered() uint64
 	// Interrupt makes a blocked Write fail, and all later ones.
 	Interrupt()
+	// AnnounceDigest is called before the first Write if all of the bytes lie in one piece, with that piece's digest.
+	AnnounceDigest(piece digest.Hash)
 }
 
 // Lender is a [Client] to which the worker may be able to write.
@@ -175,6 +178,9 @@ func (d *download) onClientTime(ctx context.Context, write func() error) error {
 	defer d.writing.Store(false)
 	if err := context.Cause(ctx); err != nil {
 		return err
+	}
+	if !d.begun && d.reader.digest != nil {
+		d.client.AnnounceDigest(*d.reader.digest)
 	}
 	d.begun = true
 	return d.watch.onClientTime(write)

@@ -86,7 +86,7 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 				o.Rows, o.Width, o.segmentBytes, instants = 100, 70_000, 2<<20, 15 // a row is longer than a frame
 			}
 			if seed%6 == 4 {
-				o.cacheBytes = 200 << 10
+				o.cacheBytes = 235 << 10
 			}
 			l := newLiveTable(t, o)
 
@@ -300,7 +300,7 @@ func TestStackThatIsLostOnTheWayIsBrokenOff(t *testing.T) {
 	for _, n := range l.nodes {
 		for _, name := range n.cacheFiles() {
 			content := must.Get(os.ReadFile(name))
-			content[len(content)*3/4] ^= 1
+			content[len(content)*5/8] ^= 1 // late in the frames, which the index follows
 			must.Do(os.WriteFile(name, content, 0o600))
 		}
 		n.service.CoolCache()

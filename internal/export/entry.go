@@ -58,6 +58,7 @@ func newEntry(req request, res result, b *buffer, old *entry, at int64) (e *entr
 		indexLayout: slices.Clone(old.indexLayout).Append(index),
 		index:       patch.Shape{Base: old.index.Base, Total: old.index.Total + index.Len(), Sum: crc32.Update(old.index.Sum, castagnoli, b.index)},
 	}
+	e.holds.Digest = res.Holds.Digest
 	e.checked.Store(old.checked.Load())
 	if index.Len() > 0 {
 		e.depth++
@@ -65,7 +66,7 @@ func newEntry(req request, res result, b *buffer, old *entry, at int64) (e *entr
 	if req.Offer.Room > 0 {
 		stack := patch.Shape{Base: old.holds.Shape.Base, Total: old.holds.Shape.Total + res.Holds.Shape.Total, Sum: e.index.Sum}
 		if e.layout = slices.Clone(old.layout).Append(frames); stack.Patched() {
-			e.holds = contents{stack, min(old.holds.Oldest, req.TS)}
+			e.holds.Shape, e.holds.Oldest = stack, min(old.holds.Oldest, req.TS)
 		}
 		return e, nil
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/patch"
 )
@@ -89,7 +90,7 @@ func FuzzIndex(f *testing.F) {
 		}
 		_, _, _ = decode(key)
 		size := base.Size{Bytes: int64(textLen), Checksum: checksum}
-		index := markBlockEnd(appendEntry(nil, key, size), int(blockLen))
+		index := markBlockEnd(appendEntry(nil, key, digest.OfRow(key), size), int(blockLen))
 		first, all, err := decode(index)
 		must.Do(err)
 		must.Equal(t, "the key", string(first), string(key))
@@ -117,7 +118,7 @@ func BenchmarkPassIndex(b *testing.B) {
 	const rows = 10_000
 	var index []byte
 	for i := range uint64(rows) {
-		index = appendEntry(index, []byte{byte(i >> 8), byte(i)}, base.Size{Bytes: 256, Checksum: i * 400_000})
+		index = appendEntry(index, []byte{byte(i >> 8), byte(i)}, digest.Hash{}, base.Size{Bytes: 256, Checksum: i * 400_000})
 	}
 	shape := patch.Shape{Base: int64(len(index)), Total: int64(len(index)), Sum: crc32.Checksum(index, castagnoli)}
 	for b.Loop() {

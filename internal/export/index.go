@@ -7,14 +7,15 @@ import (
 	"hash/crc32"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/patch"
 )
 
-// An index lists a rendering's rows. With it each change can be placed, and the result totalled,
-// without the rendering itself, which is eight times as long.
+// An index lists a rendering's rows. With it each change can be placed, and the result totalled and digested,
+// without the rendering itself, which is several times as long.
 // It has an entry for each row, in order:
 //
-//	key length | key | length of the text | checksum's low 32 bits (4) | its high bits | length of the block
+//	key length | key | hash of the text (16) | length of the text | checksum's low 32 bits (4) | its high bits | length of the block
 //
 // The other numbers are varints. Keys leave out what the whole piece has in common. The block's length, as
 // frames, is zero except on its last row. The index is patched along with the rendering, so it is a stack too.
@@ -25,9 +26,9 @@ const maxIndexBytes = 32 << 20
 var errBadIndex = errors.New("a piece's index is damaged")
 
 // appendEntry adds a row that does not end a block.
-func appendEntry(index, key []byte, size base.Size) []byte {
+func appendEntry(index, key []byte, hash digest.Hash, size base.Size) []byte {
 	index = append(binary.AppendUvarint(index, uint64(len(key))), key...)
-	index = binary.AppendUvarint(index, uint64(size.Bytes))
+	index = binary.AppendUvarint(append(index, hash[:]...), uint64(size.Bytes))
 	index = binary.LittleEndian.AppendUint32(index, uint32(size.Checksum))
 	return append(binary.AppendUvarint(index, size.Checksum>>32), 0)
 }
@@ -96,7 +97,7 @@ func (c *indexCursor) pass(stop until, key []byte) indexRun {
 	for at < len(b) && (stop != untilRow || rows == 0) && (stop != untilBlock || blockLens == 0) {
 		keyLen, keyAt := varint(b, at)
 		keyEnd := keyAt + int(min(keyLen, uint64(len(b))))
-		textLen, lowAt := varint(b, keyEnd)
+		textLen, lowAt := varint(b, keyEnd+digest.Size)
 		high, blockAt := varint(b, lowAt+4)
 		blockLen, end := varint(b, blockAt)
 		if end > len(b) {
@@ -112,6 +113,29 @@ func (c *indexCursor) pass(stop until, key []byte) indexRun {
 	passed := indexRun{tally{int64(rows), base.Size{Bytes: int64(textLens), Checksum: checksums}}, int64(at - c.at), int64(blockLens)}
 	c.at = at
 	return passed
+}
+
+// digestOf returns the digest of the rendering that an index lists, given as a base and any patches on it.
+func digestOf(stack []byte, baseLen int64) (_ digest.Hash, err error) {
+	entries := stack
+	if baseLen < int64(len(stack)) {
+		if entries, err = patch.Resolve(spareIndexes.grow(nil, 0), stack, baseLen); err != nil {
+			return digest.Hash{}, err
+		}
+		defer spareIndexes.put(entries)
+	}
+	var rows digest.Builder
+	for at := 0; at < len(entries); {
+		keyLen, keyAt := varint(entries, at)
+		hashAt := keyAt + int(min(keyLen, uint64(len(entries))))
+		_, lowAt := varint(entries, hashAt+digest.Size)
+		_, blockAt := varint(entries, lowAt+4)
+		if _, at = varint(entries, blockAt); at > len(entries) {
+			return digest.Hash{}, errBadIndex
+		}
+		rows.Add(digest.Hash(entries[hashAt:]))
+	}
+	return rows.Digest(), nil
 }
 
 // varint returns the number at an offset, and where it ends. That is past the end of b if the number is cut short.

@@ -4,12 +4,14 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/patch"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:shim entitlement as:uint64 using:uint64/entitlement
+//msgp:replace digest.Hash with:digestBytes
 //msgp:vartuple request offer change result contents tally job renderJob Checkpoint sendJob progress sendResult
 
 // request asks a peer for a piece, or for the rest of one. The offer's index follows it.
@@ -31,12 +33,13 @@ func (r request) piece() pieceID { return pieceID{r.Format, r.Span} }
 // offer describes a rendering of the same piece at another instant, which the asker has.
 // The zero value offers nothing.
 type offer struct {
-	TS    base.Timestamp
-	Tally tally
-	Room  int64 // if positive, it asks for a patch of at most so many bytes, rather than for blocks
-	Index patch.Shape
-	index []byte `msg:"-"`
-	List  bool   // the index stays behind, and the changes are to be listed if that is quick
+	TS     base.Timestamp
+	Tally  tally
+	Room   int64 // if positive, it asks for a patch of at most so many bytes, rather than for blocks
+	Index  patch.Shape
+	index  []byte      `msg:"-"`
+	digest digest.Hash `msg:"-"`
+	List   bool        // the index stays behind, and the changes are to be listed if that is quick
 
 	// The replica's node adds these, since its worker cannot know them.
 	Written []base.Key // between the two instants
@@ -74,10 +77,14 @@ type result struct {
 type contents struct {
 	Shape  patch.Shape
 	Oldest base.Timestamp // the earliest instant that they have rows of
+	Digest digest.Hash    // of the piece that they stand for; its home sets this
 }
 
+// digestBytes is how a message holds a digest.
+type digestBytes [16]byte
+
 func plainContents(ts base.Timestamp, bytes int64) contents {
-	return contents{patch.Shape{Base: bytes, Total: bytes}, ts}
+	return contents{Shape: patch.Shape{Base: bytes, Total: bytes}, Oldest: ts}
 }
 
 // suit reports whether the frames may be sent for the instant that they stand for.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/meta"
 )
 
@@ -25,7 +26,9 @@ func (f *File) load(ctx context.Context, p piece, client entitlement, round int,
 		for slice := range slices.Chunk(f.header, sliceBytes) {
 			b.frames = s.codec.appendFrame(b.frames, slice)
 		}
-		return obtained{holds: plainContents(f.id.ts, p.end)}, nil
+		holds := plainContents(f.id.ts, p.end)
+		holds.Digest = digest.OfPiece(f.id.format, f.header)
+		return obtained{holds: holds}, nil
 	}
 	req := f.request(p, client)
 	req.Round = round
@@ -146,9 +149,10 @@ func (s *Service) fill(ctx context.Context, req request, b *buffer) (*contents, 
 	return &got.Holds, nil
 }
 
-// assemble appends to b what the ranges that hold a piece now make of it, and checks that against its totals.
+// assemble appends to b what the ranges that hold a piece now make of it, checks that against its totals, and adds its digest.
 func (s *Service) assemble(ctx context.Context, req request, b *buffer) (whole result, err error) {
 	var renderers []base.NodeID
+	offered := req.Offer
 	for req.From < req.Span.End {
 		part, node, err := s.renderAnywhere(ctx, req, b)
 		if err != nil {
@@ -166,7 +170,15 @@ func (s *Service) assemble(ctx context.Context, req request, b *buffer) (whole r
 			"nodes", renderers, "got", whole.Tally, "edited", whole.Edited, "want", req.Want)
 		return result{}, fmt.Errorf("the rows from nodes %v do not match their totals", renderers)
 	}
-	return whole, nil
+	switch {
+	case !whole.Edited:
+		whole.Holds.Digest, err = digestOf(b.index, int64(len(b.index)))
+	case len(b.index) == 0:
+		whole.Holds.Digest = offered.digest
+	default:
+		whole.Holds.Digest, err = digestOf(append(offered.index, b.index...), offered.Index.Base)
+	}
+	return whole, err
 }
 
 // renderAnywhere appends the first part of a span to b, from the first replica that can render it.

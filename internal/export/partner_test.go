@@ -19,6 +19,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/patch"
@@ -99,6 +100,10 @@ func (p *partner) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 	defer resp.Body.Close()
 	body, err := io.ReadAll(resp.Body)
+	// The client checks each piece against this, so every download of these tests checks the nodes' digests too.
+	if resp.StatusCode == http.StatusOK && resp.Header.Get(digest.Header) == "" {
+		p.table.t.Errorf("the answer to %s has no digest", req.URL.RawQuery)
+	}
 
 	p.mu.Lock()
 	defer p.mu.Unlock()

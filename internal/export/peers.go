@@ -19,8 +19,8 @@ import (
 // which follows, and then come the frames. So a busy peer can be told from a dead one within
 // a second, and is not given up on, which would only add to the load.
 const (
-	piecePath  = "/export/v3/piece"  // a whole, checked piece from its home
-	renderPath = "/export/v3/render" // the first part of a span from a replica
+	piecePath  = "/export/v4/piece"  // a whole, checked piece from its home
+	renderPath = "/export/v4/render" // the first part of a span from a replica
 
 	keepAliveEvery = 150 * time.Millisecond
 	firstPatience  = 900 * time.Millisecond // of silence; it grows with each round

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/patch"
 )
 
@@ -30,6 +31,10 @@ type reader struct {
 	only     *piece
 	shape    patch.Shape
 	verbatim bool // it may yet be sent verbatim, for which it has to be left in the cache
+
+	// digest is that of the first piece, once it has arrived, if that piece holds all of the reader's bytes.
+	digest  *digest.Hash
+	arrived bool
 
 	mu      sync.Mutex // held by next, even while it waits
 	fetches []*fetch   // consecutive pieces, from the one that holds offset
@@ -154,6 +159,11 @@ func (r *reader) await(ctx context.Context) (*fetch, error) {
 		}
 		if err := context.Cause(ctx); err != nil {
 			return nil, err
+		}
+		if current.err == nil && !r.arrived {
+			if r.arrived = true; r.only != nil || r.end <= current.end.Load() {
+				r.digest = &current.holds.Digest
+			}
 		}
 		if current.err == nil || insisting {
 			return current, current.err

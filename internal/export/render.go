@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
@@ -157,7 +158,7 @@ func (r *renderer) addRow(row schema.Row) {
 // noteRow adds a row to the index and the totals.
 func (r *renderer) noteRow(key, text []byte) {
 	size := base.Size{Bytes: int64(len(text)), Checksum: schema.Checksum(text)}
-	r.out.index = appendEntry(r.out.index, key, size)
+	r.out.index = appendEntry(r.out.index, key, digest.OfRow(text), size)
 	r.done.add(tally{1, size})
 }
 

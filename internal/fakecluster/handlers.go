@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
@@ -51,7 +52,9 @@ func (c *Cluster) routes(node int) *http.ServeMux {
 	handle("DELETE /v1/exports/{id}", true, c.onExport(false, (*export).release))
 	handle("POST /v1/exports/{id}/progress", true, c.onExport(true, (*export).confirm))
 	handle("GET /v1/exports/{id}/pieces", true, c.onExport(true, (*export).list))
-	handle("GET /download/{id}", false, c.onExport(true, (*export).read))
+	handle("GET /download/{id}", false, func(w http.ResponseWriter, r *http.Request) any {
+		return c.onExport(true, func(e *export, r *http.Request) any { return e.read(w.Header(), r) })(w, r)
+	})
 	return mux
 }
 
@@ -155,12 +158,18 @@ func (e *export) list(r *http.Request) any {
 }
 
 // read lets go of confirmed bytes at once, as a real cluster may.
-func (e *export) read(r *http.Request) any {
-	offset := number(r, "offset")
+func (e *export) read(answer http.Header, r *http.Request) any {
+	offset, length := number(r, "offset"), number(r, "length")
 	if offset < e.ConfirmedBytes {
 		return base.Expired(base.EndReleased)
 	}
-	return e.content[offset : offset+number(r, "length")]
+	format, _ := base.ParseFormat(e.Format) // absent is NDJSON
+	for _, p := range e.pieces {
+		if end := p.Offset + p.Bytes; p.Offset <= offset && offset+length <= end {
+			answer.Set(digest.Header, digest.OfPiece(format, e.content[p.Offset:end]).String())
+		}
+	}
+	return e.content[offset : offset+length]
 }
 
 func number(r *http.Request, parameter string) int64 {
