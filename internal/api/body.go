@@ -10,7 +10,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/digest"
-	"github.com/quarrytide/tidemark/internal/export"
 )
 
 // firstByteTimeout bounds all the steps between finding an export and its first byte.
@@ -31,21 +30,18 @@ func untilFirstByte(request context.Context) (ctx context.Context, gotBytes func
 type downloadBody struct {
 	w         http.ResponseWriter
 	control   *http.ResponseController
-	conn      *net.TCPConn    // nil if it cannot be reached
-	socket    syscall.RawConn // conn's
-	encrypted bool
+	socket    syscall.RawConn // nil if it cannot be reached
 	writeHead func()
 	begun     bool
 }
 
 func newDownloadBody(c *call, writeHead func()) *downloadBody {
-	b := &downloadBody{w: c.w, control: http.NewResponseController(c.w), encrypted: c.r.TLS != nil, writeHead: writeHead}
+	b := &downloadBody{w: c.w, control: http.NewResponseController(c.w), writeHead: writeHead}
 	if conn := connectionOf(c.r); conn != nil {
-		b.conn = tcpOf(conn.Conn)
-	}
-	if b.conn != nil {
-		b.socket, _ = b.conn.SyscallConn() // which fails only for nil
-		limitUnsent(b.socket)
+		if tcp := tcpOf(conn.Conn); tcp != nil {
+			b.socket, _ = tcp.SyscallConn() // which fails only for nil
+			limitUnsent(b.socket)
+		}
 	}
 	// The export's idle limit ends a stalled download. A server without deadlines has none to lift.
 	_ = b.control.SetWriteDeadline(time.Time{})
@@ -84,27 +80,15 @@ func (b *downloadBody) AnnounceDigest(piece digest.Hash) {
 	b.w.Header().Set(digest.Header, piece.String())
 }
 
-func (b *downloadBody) CanLend() bool {
-	_, counts := b.w.(io.ReaderFrom)
-	return counts && b.socket != nil && !b.encrypted
-}
-
-func (b *downloadBody) Lend(write func(socket export.Socket, chunked bool) (int64, error)) error {
-	n, err := write(b.conn, b.w.Header().Get("Content-Length") == "")
+// ReadFrom is Write for a stretch of a file, which net/http hands to sendfile if the connection is not encrypted.
+func (b *downloadBody) ReadFrom(r io.Reader) (int64, error) {
+	b.begin()
+	n, err := io.Copy(b.w, r)
 	if err != nil {
-		_ = b.conn.CloseWrite()
-		return err
+		return n, err
 	}
-	_, err = b.w.(io.ReaderFrom).ReadFrom(sentElsewhere(n))
-	return err
+	return n, b.control.Flush()
 }
-
-// sentElsewhere counts towards a response's Content-Length without writing anything.
-// Without it net/http would take the response for short, and not use the connection again.
-type sentElsewhere int64
-
-func (sentElsewhere) Read([]byte) (int, error)           { return 0, io.EOF }
-func (n sentElsewhere) WriteTo(io.Writer) (int64, error) { return int64(n), nil }
 
 func (b *downloadBody) Delivered() uint64 {
 	if b.socket == nil {

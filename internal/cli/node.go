@@ -35,7 +35,7 @@ type nodeFlags struct {
 
 func newNodeCommand() *cobra.Command {
 	f := nodeFlags{settings: newNodeSettings(ownMemory)}
-	cfg := node.Config{WorkerArgs: []string{workerCommand}, Die: die}
+	cfg := node.Config{Die: die}
 	cmd := &cobra.Command{
 		Use:   "node",
 		Short: "Run one node",
@@ -68,7 +68,6 @@ SIGTERM hands its work to other nodes and stops it.`,
 	flags.StringVar(&f.certFile, "tls-cert", "", "PEM `file` with the certificate for clients")
 	flags.StringVar(&f.keyFile, "tls-key", "", "PEM `file` with that certificate's key")
 	flags.BoolVar(&f.plaintext, "plaintext", false, "serve clients without TLS, even beyond loopback")
-	flags.BoolVar(&cfg.AlwaysWorker, "always-worker", false, "give exports to the idle-priority worker beside any live traffic, however slow")
 	flags.AddFlagSet(f.settings.flags)
 	return cmd
 }

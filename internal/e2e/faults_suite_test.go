@@ -1,14 +1,9 @@
 package e2e
 
 import (
-	"context"
-	"os/exec"
 	"runtime"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/quarrytide/tidemark/internal/faults"
 )
@@ -16,35 +11,6 @@ import (
 func TestPromisesHoldUnderAFewFaults(t *testing.T) {
 	t.Parallel()
 	runFaults(t, binary(t), 1, "kill", "isolate", "empty-disk")
-}
-
-// It runs alone, since a worker gets only the time that others leave.
-func TestPromisesHoldWhenAWorkerDies(t *testing.T) {
-	executable := binary(t)
-	awaitSpareCores(t)
-	runFaults(t, executable, 3, "kill-worker")
-}
-
-// awaitSpareCores gives other packages' tests a few minutes to leave two cores free.
-func awaitSpareCores(t *testing.T) {
-	const probeTime, enough = 2 * time.Second, 3 * time.Second
-	for deadline := time.Now().Add(3 * time.Minute); time.Now().Before(deadline); {
-		ctx, cancel := context.WithTimeout(t.Context(), probeTime)
-		var spent atomic.Int64
-		var probes sync.WaitGroup
-		for range 2 {
-			probes.Go(func() {
-				spin := exec.CommandContext(ctx, "nice", "-n", "19", "sh", "-c", "while :; do :; done")
-				if _ = spin.Run(); spin.ProcessState != nil { // it ends by being killed
-					spent.Add(int64(spin.ProcessState.UserTime()))
-				}
-			})
-		}
-		probes.Wait()
-		if cancel(); time.Duration(spent.Load()) >= enough {
-			return
-		}
-	}
 }
 
 func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {

@@ -25,7 +25,6 @@ func churnOnSmallDisk(t *testing.T, rows, width int) *churn {
 	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=256m,mode=700", "tmpfs", dir).CombinedOutput(); err != nil {
 		t.Skipf("cannot mount a small disk: %v: %s", err, out)
 	}
-	// The worker of a killed node may take a moment to go.
 	t.Cleanup(func() { noError(t, exec.Command("umount", "--lazy", dir).Run()) })
 	cluster := startWatched(t, localcluster.Config{Dir: dir, Nodes: 1})
 	c := newChurn(t, cluster, rows, width, 4, 0)

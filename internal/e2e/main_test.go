@@ -57,7 +57,7 @@ func startCluster(t testing.TB, nodes int, nodeFlags ...string) *localcluster.Cl
 	return startWatched(t, localcluster.Config{Nodes: nodes, NodeFlags: nodeFlags})
 }
 
-// startWatched starts a cluster in which a node or a worker that exits by itself fails the test.
+// startWatched starts a cluster in which a node that exits by itself fails the test.
 // A failed test shows the end of each node's log.
 func startWatched(t testing.TB, cfg localcluster.Config) *localcluster.Cluster {
 	t.Helper()
@@ -71,13 +71,13 @@ func startWatched(t testing.TB, cfg localcluster.Config) *localcluster.Cluster {
 	}
 	t.Cleanup(func() {
 		c.Kill()
-		for _, n := range c.Nodes() {
+		for _, n := range c.AllNodes() {
 			if err := faults.HiddenCrash(n); err != nil {
 				t.Error(err)
 			}
 		}
 		if t.Failed() {
-			for _, n := range c.Nodes() {
+			for _, n := range c.AllNodes() {
 				t.Logf("the log of node %d ends:\n%s", n.Number, n.LogTail(30))
 			}
 		}

@@ -80,24 +80,3 @@ func (c *cacheFile) write(ctx context.Context, at int64, b *buffer, d *disk, isP
 	defer b.frames.bind(c.path, at)
 	return errors.Join(d.write(ctx, f, b.frames, at, isPatch), d.write(ctx, f, b.index, at+int64(len(b.frames)), isPatch), f.Close())
 }
-
-// readWindow returns as many of a rendering's frames as fit in window, checked, from skip bytes in.
-// There is at least one.
-func readWindow(file *os.File, layout patch.Layout, skip int64, window []byte) (frames, error) {
-	var filled int64
-	for _, s := range layout {
-		if n := min(s.Len()-skip, int64(len(window))-filled); n > 0 {
-			if _, err := file.ReadAt(window[filled:filled+n], s.Start+skip); err != nil {
-				return nil, err
-			}
-			frames(window[filled:filled+n]).bind(file.Name(), s.Start+skip)
-			filled += n
-		}
-		skip = max(skip-s.Len(), 0)
-	}
-	sound, _, err := frames(window[:filled]).whole()
-	if err != nil || len(sound) == 0 {
-		return nil, errDamaged
-	}
-	return sound, nil
-}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/meta"
@@ -14,7 +13,7 @@ import (
 // Client is the receiving end of a download. Delivered and Interrupt are called from another
 // goroutine than Write.
 type Client interface {
-	// Write blocks while the client does not read.
+	// Write blocks while the client does not read. If the client is also an [io.ReaderFrom], that is given whole stretches of files.
 	io.Writer
 	// Delivered returns a count that rises when the client takes bytes, even during a Write.
 	// It may be constant if the system cannot tell.
@@ -23,22 +22,6 @@ type Client interface {
 	Interrupt()
 	// AnnounceDigest is called before the first Write if all of the bytes lie in one piece, with that piece's digest.
 	AnnounceDigest(piece digest.Hash)
-}
-
-// Lender is a [Client] to which the worker may be able to write.
-type Lender interface {
-	// CanLend reports whether the client's bytes go to a socket as they are, without encryption.
-	CanLend() bool
-	// Lend lets write put bytes on that socket, in HTTP chunks if chunked is set. It returns how many,
-	// without the chunks' framing. If it fails, the socket is shut down, for whoever may still have it.
-	// There must have been a Write, if only of nothing.
-	Lend(write func(socket Socket, chunked bool) (int64, error)) error
-}
-
-// Socket is a client's connection. [Client.Interrupt] applies to its Write too.
-type Socket interface {
-	io.Writer
-	syscall.Conn
 }
 
 // Send writes the bytes from start up to end to a client, as zstd frames if compress is set.
@@ -71,9 +54,6 @@ func (f *File) send(ctx context.Context, client Client, start, end int64, compre
 	r := f.newReader(start, end)
 	defer r.close()
 	d := &download{file: f, client: client, compress: compress, reader: r, delivered: client.Delivered()}
-	if lender, ok := client.(Lender); ok && lender.CanLend() {
-		d.lender, r.delegating = lender, true
-	}
 	w := f.watch(ctx, d)
 	defer w.close()
 	d.watch = w
@@ -99,7 +79,6 @@ func (f *File) send(ctx context.Context, client Client, start, end int64, compre
 type download struct {
 	file      *File
 	client    Client
-	lender    Lender // nil unless it can lend
 	compress  bool
 	reader    *reader
 	watch     *watch
@@ -144,27 +123,21 @@ func (d *download) countSent(bytes int64) {
 	d.file.service.metrics.sent.Add(float64(bytes))
 }
 
-// advance sends the next slice, or has the worker send some.
+// advance sends the next slice.
 func (d *download) advance(ctx context.Context) error {
 	s := d.file.service
-	slice, cached, err := d.reader.next(ctx, d.compress)
-	if cached != nil {
-		return d.delegate(ctx, cached)
-	}
+	slice, err := d.reader.next(ctx, d.compress)
 	if err == nil && d.reader.unpacked > 0 {
 		err = s.pace(ctx, unpacking, d.reader.unpacked)
 	}
 	if err != nil {
 		return err
 	}
-	return s.send(ctx, toClient, slice, func(p []byte) error { return d.write(ctx, d.client, p) })
-}
-
-// write writes to the client or its socket.
-func (d *download) write(ctx context.Context, to io.Writer, p []byte) error {
-	return d.onClientTime(ctx, func() error {
-		_, err := to.Write(p)
-		return err
+	return s.send(ctx, toClient, slice, func(p []byte) error {
+		return d.onClientTime(ctx, func() error {
+			_, err := d.client.Write(p)
+			return err
+		})
 	})
 }
 

@@ -80,7 +80,7 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random, format, o := rand.New(rand.NewPCG(seed, 0)), base.Format(seed/6), narrowRows(2000)
-			o.Key, o.segmentBytes, o.workers = []ledger.KeyShape{ledger.IntKey, ledger.StringKey, ledger.CompositeKey}[seed%3], 300<<10, seed%2 == 1
+			o.Key, o.segmentBytes = []ledger.KeyShape{ledger.IntKey, ledger.StringKey, ledger.CompositeKey}[seed%3], 300<<10
 			instants, damaging, dropping := 60, seed%6 == 1 || seed == 6, seed%6 == 2 || seed == 11
 			if seed%6 == 3 {
 				o.Rows, o.Width, o.segmentBytes, instants = 100, 70_000, 2<<20, 15 // a row is longer than a frame
@@ -148,7 +148,7 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 			for _, p := range partners {
 				retries, resumed = retries+p.retries, resumed+p.resumed
 			}
-			if n := l.counted("retries") + l.counted("mismatches") + l.counted("worker_fallbacks"); !damaging && !dropping && n+retries > 0 || l.counted("mismatches") > 0 {
+			if n := l.counted("retries") + l.counted("mismatches"); !damaging && !dropping && n+retries > 0 || l.counted("mismatches") > 0 {
 				t.Errorf("the nodes tried again %d times, and the partners %d", n, retries)
 			}
 			if patched := l.counted("patched_pieces"); patched < instants/10 || dropping && resumed == 0 {
@@ -287,11 +287,9 @@ func TestLookUpIsNotMisledByWritesWhileItReads(t *testing.T) {
 	must.Equal(t, "the rows", got, want)
 }
 
-func TestStackThatIsLostOnTheWayIsBrokenOff(t *testing.T) {
+func TestDamagedStackIsRenderedAgain(t *testing.T) {
 	t.Parallel()
-	o := narrowRows(3000)
-	o.workers = true
-	l := newLiveTable(t, o)
+	l := newLiveTable(t, narrowRows(3000))
 	p := l.newPartner()
 	p.check(l.pin(nil), base.NDJSON)
 	l.put(l.ledger.Row(100, 1))
@@ -305,9 +303,9 @@ func TestStackThatIsLostOnTheWayIsBrokenOff(t *testing.T) {
 		}
 		n.service.CoolCache()
 	}
+	before := l.counted("cache_misses")
 	p.check(at, base.NDJSON) // its link checks every stack that ends cleanly
-	must.Equal(t, "the worker's failures", l.counted("worker_fallbacks"), 1)
-	must.Equal(t, "the times that the node found the piece cached", l.counted("cache_hits"), 3) // the worker's, its own, and the retry's
+	must.Equal(t, "pieces rendered again", l.counted("cache_misses")-before, 1)
 }
 
 func TestRenderingIsKeptForAPartnerThatIsBehind(t *testing.T) {

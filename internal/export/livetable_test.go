@@ -41,7 +41,6 @@ var notes = [][2]string{{`null`, ``}, {`"two\nlines"`, "\"two\nlines\""}, {`"\"\
 type liveOptions struct {
 	ledger.Spec
 	segmentBytes, cacheBytes int64
-	workers                  bool
 }
 
 func narrowRows(rows int64) liveOptions {
@@ -95,11 +94,7 @@ func newLiveTable(t testing.TB, o liveOptions) *liveTable {
 		n := &liveNode{table: l, id: base.NodeID(i + 1), descriptor: descriptor, cacheDir: t.TempDir(), metrics: prometheus.NewRegistry()}
 		mux := http.NewServeMux()
 		peers, web := httptest.NewServer(mux), httptest.NewUnstartedServer(nil)
-		cfg := export.Config{Source: n, Peers: peers.Client(), Mux: mux, CacheDir: n.cacheDir, CacheBytes: o.cacheBytes, Logger: quiet, Metrics: n.metrics}
-		if o.workers {
-			n.worker = exporttest.NewWorker(n, 1)
-			cfg.Governor, cfg.Worker, cfg.Checkpoints = n.worker, n.worker, n.worker
-		}
+		cfg := export.Config{Source: n, Governor: &n.governor, Peers: peers.Client(), Mux: mux, CacheDir: n.cacheDir, CacheBytes: o.cacheBytes, Logger: quiet, Metrics: n.metrics}
 		n.service = must.Get(export.New(cfg))
 		n.service.StopSweeping()
 		web.Config = api.NewServer(api.New(api.Config{Cluster: n, Exports: n.service, Secret: []byte("secret"), Logger: quiet, Metrics: n.metrics}), quiet)
@@ -283,7 +278,7 @@ type liveNode struct {
 	id         base.NodeID
 	descriptor base.Descriptor
 	service    *export.Service
-	worker     *exporttest.Worker // if the table has workers
+	governor   exporttest.Governor
 	cacheDir   string
 	metrics    *prometheus.Registry
 }

@@ -1,18 +1,15 @@
 package export
 
 import (
-	"time"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/patch"
-	"github.com/quarrytide/tidemark/internal/schema"
 )
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:shim entitlement as:uint64 using:uint64/entitlement
 //msgp:replace digest.Hash with:digestBytes
-//msgp:vartuple request offer change result contents tally job renderJob Checkpoint sendJob progress sendResult
+//msgp:vartuple request offer change result contents tally
 
 // request asks a peer for a piece, or for the rest of one. The offer's index follows it.
 type request struct {
@@ -41,9 +38,9 @@ type offer struct {
 	digest digest.Hash `msg:"-"`
 	List   bool        // the index stays behind, and the changes are to be listed if that is quick
 
-	// The replica's node adds these, since its worker cannot know them.
-	Written []base.Key // between the two instants
-	Known   bool
+	// The replica adds these.
+	Written []base.Key `msg:"-"` // between the two instants
+	Known   bool       `msg:"-"`
 }
 
 // change is a row that may differ between the offered rendering and the instant that is asked for.
@@ -67,10 +64,6 @@ type result struct {
 	// An offer that asks for a list gets this, or edits if nothing has changed, or else the zero result.
 	Listed  bool
 	Changes []change // in key order
-
-	// Only the worker sets these.
-	NotHere  bool  // the failure is that the checkpoint lacks the instant
-	Surveyed int64 // bytes
 }
 
 // contents says what some frames hold: plain text, or a stack of patches on another instant's.
@@ -100,52 +93,4 @@ func (t *tally) add(o tally) {
 	t.Rows += o.Rows
 	t.Size.Bytes += o.Size.Bytes
 	t.Size.Checksum += o.Size.Checksum
-}
-
-// job is what a node asks of its worker: one of two things.
-type job struct {
-	Render *renderJob // answered as a peer would
-	Send   *sendJob   // answered with a sendResult
-}
-
-type renderJob struct {
-	Checkpoint Checkpoint
-	Table      schema.Definition
-	Request    request
-}
-
-// Checkpoint says where the worker finds a replica.
-type Checkpoint struct {
-	Dir   string
-	Range base.RangeID
-}
-
-// sendJob has part of a cached piece written to the socket that comes with it.
-type sendJob struct {
-	Party    string
-	Path     string
-	Layout   patch.Layout
-	From     progress
-	End      int64         // the offset at which to stop, unless the piece ends first
-	Budget   int64         // bytes on the wire after which to stop
-	Spread   time.Duration // over which to send that many
-	Compress bool
-	Chunked  bool // the response has HTTP's chunked encoding
-	Verbatim bool // the layout's bytes go as they are, and offsets count through them
-}
-
-// progress is how far a cached piece has been sent.
-type progress struct {
-	Offset int64 // of the next byte to send
-	At     int64 // of the first byte of a frame that is not past that one
-	Skip   int64 // where that frame lies in the rendering
-}
-
-type sendResult struct {
-	Reached  progress
-	Wire     int64 // bytes, without the chunks' framing
-	Unpacked int64
-	Failure  string
-	Torn     bool   // a write failed, so the socket may have had part of one
-	Rest     []byte // what the socket had no room for of the last slice, framing included; the other fields count it as sent
 }

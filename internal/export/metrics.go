@@ -14,8 +14,6 @@ type metrics struct {
 	reused     prometheus.Counter
 	retries    prometheus.Counter
 	mismatches prometheus.Counter
-	workerJobs prometheus.Counter
-	fallbacks  prometheus.Counter
 	downloads  prometheus.Gauge
 }
 
@@ -44,8 +42,6 @@ func newMetrics(r prometheus.Registerer, cacheBytes func() int64) *metrics {
 		reused:     counter("reused_bytes_total", "Bytes taken from another instant's rendering, before compression."),
 		retries:    counter("retries_total", "Times that a download had to wait and try again."),
 		mismatches: counter("mismatches_total", "Renderings that did not match their totals, and were not sent."),
-		workerJobs: counter("worker_jobs_total", "Renderings and sendings that the idle-priority process has done."),
-		fallbacks:  counter("worker_fallbacks_total", "Jobs for that process that the node had to do itself."),
 		downloads:  auto.NewGauge(prometheus.GaugeOpts{Name: "tidemark_export_downloads", Help: "Downloads in progress."}),
 	}
 }

@@ -95,7 +95,7 @@ func (s *Service) obtain(ctx context.Context, c *cache, fill fillFunc, req reque
 }
 
 // borrow is a [fillFunc] that asks the piece's home. Clients that read whole files through
-// this node then share one transfer, and the worker can send them the piece.
+// this node then share one transfer.
 func (s *Service) borrow(ctx context.Context, home meta.Node, req request, b *buffer) (*contents, error) {
 	if s.peers.suspected(home.ID) {
 		return nil, errSilent // as the one before found; do not wait for it once each
@@ -203,7 +203,6 @@ func (s *Service) renderAnywhere(ctx context.Context, req request, b *buffer) (r
 }
 
 // renderAt keeps the offer's index off the network, if a list of changes will do.
-// This node's own replica gets the index, since the worker can then make the patch too.
 func (s *Service) renderAt(ctx context.Context, node meta.Node, req request, b *buffer) (result, error) {
 	if req.Offer.Room > 0 && node.ID != s.source.Self() {
 		brief := req

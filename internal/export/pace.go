@@ -16,9 +16,7 @@ type Governor interface {
 	WaitToSend(ctx context.Context, party governor.Party, bytes int64) error
 	// Share returns the cores' worth of cost that WaitToSend lets through, or a negative number if there is no limit.
 	Share() float64
-	// Delicate reports whether live requests would notice even a small slice of work in this process.
-	Delicate() bool
-	// WriteBytes returns the longest write that they would not notice ahead of them on the network.
+	// WriteBytes returns the longest write that live requests would not notice ahead of them on the network.
 	WriteBytes() int
 	SlowDisk() bool
 	WaitForDisk(ctx context.Context, bytes int64) error
@@ -107,10 +105,6 @@ func (s *Service) send(ctx context.Context, to work, p []byte, write func([]byte
 	return nil
 }
 
-// idleDiscount is how much less the worker's computing weighs than the node's own.
-// It still takes memory bandwidth, disk reads, and a container's quota.
-const idleDiscount = 8
-
 // pace accounts for one slice of work, and waits until there is room for it.
 func (s *Service) pace(ctx context.Context, w work, bytes int) error {
 	s.count(w, int64(bytes))
@@ -120,12 +114,6 @@ func (s *Service) pace(ctx context.Context, w work, bytes int) error {
 		}
 	}
 	return s.charge(ctx, w, int64(bytes))
-}
-
-// paceIdle is pace for what the worker has computed.
-func (s *Service) paceIdle(ctx context.Context, w work, bytes int64) error {
-	s.count(w, bytes)
-	return s.charge(ctx, w, bytes/idleDiscount)
 }
 
 func (s *Service) count(w work, bytes int64) {

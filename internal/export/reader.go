@@ -24,7 +24,6 @@ const (
 type reader struct {
 	file *File
 	slicer
-	delegating bool // pieces in this node's cache may be left there, for the worker
 
 	// A reader that takes patches reads one piece. Its offsets then count through that piece's stack.
 	entitled entitlement
@@ -52,7 +51,6 @@ type fetch struct {
 	cursor         // in buffer, or else in entry
 	buffer *buffer // nil after an error, or if the piece was left in the cache
 	obtained
-	skip int64 // how much of entry's frames lies before the cursor
 }
 
 func (f *File) newReader(start, end int64) *reader {
@@ -62,7 +60,7 @@ func (f *File) newReader(start, end int64) *reader {
 // takePatches lets the reader yield a stack in place of its bytes, if those are one whole piece. It goes on
 // from what the client has, if that is of the same stack. It must come before any other call.
 //
-// If a delegating reader's piece can be sent verbatim, it returns that, and has no more to do. The caller closes the file.
+// If the piece can be sent verbatim, it returns that, and has no more to do. The caller closes the file.
 func (r *reader) takePatches(ctx context.Context, client entitlement, has patch.Progress) (*verbatim, error) {
 	p, err := r.file.awaitPiece(ctx, r.offset)
 	if err != nil || p.start != r.offset || p.end != r.end {
@@ -70,20 +68,17 @@ func (r *reader) takePatches(ctx context.Context, client entitlement, has patch.
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.entitled, r.only, r.verbatim = client, &p, r.delegating && has.Bytes == 0
+	r.entitled, r.only, r.verbatim = client, &p, has.Bytes == 0
 	current, err := r.await(ctx)
 	if r.verbatim = false; err == nil && current.entry != nil {
-		if has.Bytes == 0 && current.entry.checkedWithin(soundFor) {
+		if current.entry.checkedWithin(soundFor) {
 			if file, err := os.Open(current.entry.file.path); err == nil {
 				r.shape = current.holds.Shape
 				return &verbatim{current.obtained, file}, nil
 			}
 		}
-		if !r.delegates() {
-			r.discardFrom(0)
-			r.fetches = append(r.fetches, r.start(ctx, r.offset, nil, false))
-			current, err = r.await(ctx)
-		}
+		r.discardFrom(0)
+		current, err = r.await(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -98,51 +93,23 @@ var errStackLost = base.Errorf(base.Unavailable, "the piece left the cache while
 
 // next returns the bytes at r.offset, which must be below r.end, and moves past them.
 // If compress is set they come as zstd frames. They are valid until the next call.
-//
-// A delegating reader may return their piece instead, which it has left in the cache for the worker
-// to send. The caller must then call sentFromCache or takeOver.
-func (r *reader) next(ctx context.Context, compress bool) (slice []byte, cached *fetch, err error) {
+func (r *reader) next(ctx context.Context, compress bool) ([]byte, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	current, err := r.await(ctx)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if r.only != nil && current.holds.Shape != r.shape {
-		return nil, nil, errStackLost
+		return nil, errStackLost
 	}
 	r.fetchAhead(ctx)
-	if current.entry != nil {
-		return nil, current, nil
-	}
-	slice, err = r.slicer.next(&current.cursor, compress)
+	slice, err := r.slicer.next(&current.cursor, compress)
 	if err == nil && len(current.unread) == 0 {
-		r.passPiece()
+		current.discard()
+		r.fetches = r.fetches[1:]
 	}
-	return slice, nil, err
-}
-
-func (r *reader) passPiece() {
-	r.fetches[0].discard()
-	r.fetches = r.fetches[1:]
-}
-
-// sentFromCache moves past what the worker has sent of a piece.
-func (r *reader) sentFromCache(f *fetch, sent progress) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.offset, f.at, f.skip = sent.Offset, sent.At, sent.Skip; r.offset == f.end.Load() {
-		f.entry.checked.Store(new(f.since)) // the worker checks the frames that it skips too
-		r.passPiece()
-	}
-}
-
-// takeOver has the piece at r.offset fetched into memory after all.
-func (r *reader) takeOver(ctx context.Context) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.fetches[0].discard()
-	r.fetches[0] = r.start(ctx, r.offset, nil, false)
+	return slice, err
 }
 
 // await returns the piece that holds r.offset.
@@ -150,7 +117,7 @@ func (r *reader) await(ctx context.Context) (*fetch, error) {
 	for {
 		insisting := len(r.fetches) == 0
 		if insisting {
-			r.fetches = append(r.fetches, r.start(ctx, r.offset, nil, r.delegates()))
+			r.fetches = append(r.fetches, r.start(ctx, r.offset, nil))
 		}
 		current := r.fetches[0]
 		select {
@@ -179,16 +146,15 @@ func (r *reader) fetchAhead(ctx context.Context) {
 	}
 	if next := r.fetches[len(r.fetches)-1].end.Load(); next != 0 && next < r.end {
 		if b := r.file.service.ahead.tryGet(); b != nil {
-			r.fetches = append(r.fetches, r.start(ctx, next, b, r.delegates()))
+			r.fetches = append(r.fetches, r.start(ctx, next, b))
 		}
 	}
 }
 
-func (r *reader) delegates() bool { return r.verbatim || r.delegating && r.file.service.delegates() }
-
 // start fetches the piece that holds offset. Given a buffer, it tries once. Otherwise it
 // insists, and holds no buffer between attempts, so that a dead range starves nobody.
-func (r *reader) start(ctx context.Context, offset int64, spare *buffer, leaveCached bool) *fetch {
+func (r *reader) start(ctx context.Context, offset int64, spare *buffer) *fetch {
+	leaveCached := r.verbatim
 	ctx, cancel := context.WithCancel(ctx)
 	f, s := r.file, r.file.service
 	result := &fetch{cancel: cancel, done: make(chan struct{})}

@@ -30,7 +30,7 @@ func (s *Service) render(ctx context.Context, req request, b *buffer) (res resul
 	}
 	if offer := &req.Offer; offer.TS != 0 {
 		err := s.source.Scan(req.TS, req.Span, func(rows Rows) error {
-			if rows.Span() == req.Span { // a checkpoint may be from before a split, and hold more than the replica
+			if rows.Span() == req.Span {
 				offer.Written, offer.Known = rows.Written(offer.TS)
 			}
 			return nil
@@ -45,23 +45,12 @@ func (s *Service) render(ctx context.Context, req request, b *buffer) (res resul
 			return result{}, nil
 		}
 	}
-	// A retry reads the store itself, in case the worker is what was wrong.
-	// The worker scans without a pause, which would fill a slow disk.
-	var workerErr error
-	if spell := s.workerSpell(); req.Round == 0 && spell.Err() == nil && (s.alwaysWorker || !s.disk.slow()) {
-		if res, workerErr = s.renderInWorker(ctx, spell, table, req, b); workerErr == nil {
-			return res, nil
-		}
-	}
 	if err := s.scans.Acquire(ctx, 1); err != nil {
 		return result{}, err
 	}
 	defer s.scans.Release(1)
 	r := renderer{codec: s.codec, pace: s.pace, table: table, req: req, out: b}
 	err = s.source.Scan(req.TS, req.rest(), func(rows Rows) (err error) {
-		if workerErr != nil {
-			s.fellBack("rendering", workerErr)
-		}
 		res, err = r.run(ctx, rows)
 		return err
 	})

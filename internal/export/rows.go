@@ -109,7 +109,7 @@ func (f *File) walk(ctx context.Context, p piece, accept func(rowStart, rowEnd i
 		if r.offset == p.end {
 			return 0, nil, fmt.Errorf("the piece at offset %d does not end with a whole row", p.start)
 		}
-		slice, _, err := r.next(ctx, false)
+		slice, err := r.next(ctx, false)
 		if err == nil {
 			err = f.service.pace(ctx, inspecting, len(slice))
 		}

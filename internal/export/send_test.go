@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/meta"
 )
@@ -287,33 +286,6 @@ func TestStalledClientsGiveUpWhatTheyReadAhead(t *testing.T) {
 	if err := <-result; err != nil || !bytes.Equal(stalled.Bytes(), c.File(e.Format)) {
 		t.Errorf("after its stall, a client got %d bytes and the error %v", stalled.Len(), err)
 	}
-}
-
-// lendingClient stalls before it is asked to lend.
-type lendingClient struct{ *stalledClient }
-
-func (lendingClient) CanLend() bool { return true }
-func (lendingClient) Lend(func(export.Socket, bool) (int64, error)) error {
-	return errors.ErrUnsupported
-}
-
-func TestStalledClientsOfTheWorkerGiveUpWhatTheyReadAhead(t *testing.T) {
-	t.Parallel()
-	o := standard
-	o.Nodes, o.Replicas, o.WorkerShare = 1, 1, 1
-	c := exporttest.Start(t, o)
-	e, n := c.Export(base.NDJSON, 1), c.Nodes[0]
-	wantWholeFile(t, c, n, e)
-	n.SetAheadPieces(1)
-	n.Worker.Flaky.Store(true) // so a client may leave one piece in the cache, and take the next into memory
-	f := open(t, n, e)
-	for held := false; !held; held = !n.CanReadAhead() {
-		client := newStalledClient()
-		go func() { _ = f.Send(t.Context(), lendingClient{client}, 0, f.Size(), false) }()
-		<-client.stalled
-		time.Sleep(20 * time.Millisecond)
-	}
-	eventually(t, "others can read ahead", n.CanReadAhead)
 }
 
 func TestActivity(t *testing.T) {

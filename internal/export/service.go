@@ -6,9 +6,6 @@
 // and cached on one node, its home, for every export of that instant. Other instants
 // are made by editing it: see edit.go.
 //
-// While live requests are quick, a worker process at idle priority does the rendering and sending that
-// it can. The node decides what is to be done, and does it itself whenever the worker cannot.
-//
 // Invariants:
 //   - No byte of a piece is sent before the whole piece has matched its totals.
 //   - Rows of another instant go only to a key that could have exported that instant.
@@ -41,18 +38,15 @@ import (
 
 // Config is what a [Service] is built from.
 type Config struct {
-	Source       Source
-	Governor     Governor       // nil for no limit
-	Worker       Worker         // nil to do all work in this process
-	AlwaysWorker bool           // use it beside any live traffic, however slow
-	Checkpoints  Checkpoints    // for the worker
-	Peers        *http.Client   // reaches the other nodes' Mux
-	Mux          *http.ServeMux // only peers may reach it
-	Disk         *ration.Disk   // nil if the cache has it to itself
-	CacheDir     string         // emptied at the start
-	CacheBytes   int64
-	Logger       *slog.Logger
-	Metrics      prometheus.Registerer
+	Source     Source
+	Governor   Governor       // nil for no limit
+	Peers      *http.Client   // reaches the other nodes' Mux
+	Mux        *http.ServeMux // only peers may reach it
+	Disk       *ration.Disk   // nil if the cache has it to itself
+	CacheDir   string         // emptied at the start
+	CacheBytes int64
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 // How many pieces a node holds in memory, by purpose. A holder only ever waits for a
@@ -83,20 +77,17 @@ const (
 
 // Service is one node's part in serving exports.
 type Service struct {
-	source       Source
-	worker       Worker
-	alwaysWorker bool
-	checkpoints  Checkpoints
-	tabs         tabs
-	pacer        pacer
-	disk         *disk
-	log          *slog.Logger
-	metrics      *metrics
-	codec        *codec
-	unpacker     unpacker
-	cache        *cache // of the pieces whose home this is
-	borrowed     *cache // of other homes' pieces, while clients pass through them
-	peers        *peers
+	source   Source
+	tabs     tabs
+	pacer    pacer
+	disk     *disk
+	log      *slog.Logger
+	metrics  *metrics
+	codec    *codec
+	unpacker unpacker
+	cache    *cache // of the pieces whose home this is
+	borrowed *cache // of other homes' pieces, while clients pass through them
+	peers    *peers
 
 	layouts  layouts
 	entitled entitlements
@@ -104,7 +95,7 @@ type Service struct {
 	vanguard vanguard
 	awaited  awaited
 
-	scans, workerScans, workerSends *semaphore.Weighted
+	scans                           *semaphore.Weighted
 	reading, ahead, homing, renders *pool
 
 	// maxWait is how long a client is left without a byte before it is told to come back.
@@ -135,27 +126,22 @@ func New(cfg Config) (*Service, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Service{
-		source:       cfg.Source,
-		worker:       cfg.Worker,
-		alwaysWorker: cfg.AlwaysWorker,
-		checkpoints:  cfg.Checkpoints,
-		workerScans:  semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
-		workerSends:  semaphore.NewWeighted(maxSendJobs),
-		pacer:        pacer{governor: cfg.Governor},
-		log:          cfg.Logger,
-		codec:        codec,
-		unpacker:     unpacker{codec: codec},
-		cache:        cache,
-		borrowed:     borrowed,
-		peers:        &peers{client: cfg.Peers},
-		scans:        semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
-		reading:      newPool(readingPieces),
-		ahead:        newPool(aheadPieces),
-		homing:       newPool(homePieces),
-		renders:      newPool(renderPieces),
-		maxWait:      24 * time.Second,
-		views:        make(chan *meta.View, 1),
-		stop:         stop,
+		source:   cfg.Source,
+		pacer:    pacer{governor: cfg.Governor},
+		log:      cfg.Logger,
+		codec:    codec,
+		unpacker: unpacker{codec: codec},
+		cache:    cache,
+		borrowed: borrowed,
+		peers:    &peers{client: cfg.Peers},
+		scans:    semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+		reading:  newPool(readingPieces),
+		ahead:    newPool(aheadPieces),
+		homing:   newPool(homePieces),
+		renders:  newPool(renderPieces),
+		maxWait:  24 * time.Second,
+		views:    make(chan *meta.View, 1),
+		stop:     stop,
 	}
 	s.disk = newDisk(cfg.Governor, cmp.Or(cfg.Disk, ration.NewDisk()), s.paceLater)
 	cache.disk, borrowed.disk = s.disk, s.disk

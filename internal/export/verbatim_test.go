@@ -2,12 +2,10 @@ package export_test
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"testing"
-	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -16,9 +14,9 @@ import (
 )
 
 // stackedTable has one piece, with a stack of several patches in the cache. It returns the export of that.
-func stackedTable(t *testing.T, workers bool) (l *liveTable, p *partner, e client.Export, want []byte) {
+func stackedTable(t *testing.T) (l *liveTable, p *partner, e client.Export, want []byte) {
 	o := narrowRows(12_000)
-	o.workers, o.segmentBytes = workers, 8<<20
+	o.segmentBytes = 8 << 20
 	l = newLiveTable(t, o)
 	p = l.newPartner()
 	for i := range int64(4) {
@@ -45,35 +43,25 @@ func wantStackOf(t *testing.T, resp *http.Response, want []byte) {
 	must.Equal(t, "right bytes", bytes.Equal(got, want), true)
 }
 
-func eitherSender(t *testing.T, test func(t *testing.T, workers bool)) {
-	for _, workers := range []bool{false, true} {
-		t.Run(fmt.Sprint("workers ", workers), func(t *testing.T) {
-			t.Parallel()
-			test(t, workers)
-		})
-	}
-}
-
 func TestOnlyWhatWasCheckedLatelyIsSentVerbatim(t *testing.T) {
-	eitherSender(t, func(t *testing.T, workers bool) {
-		l, p, e, want := stackedTable(t, workers)
-		check := func(e client.Export, want []byte, verbatim bool) {
-			t.Helper()
-			resp := p.askForStack(e, http.DefaultTransport)
-			defer resp.Body.Close()
-			must.Equal(t, "verbatim", resp.ContentLength > 0, verbatim)
-			wantStackOf(t, resp, want)
-		}
-		check(e, want, true)
-		for _, n := range l.nodes {
-			n.service.CoolCache()
-		}
-		l.put(l.ledger.Row(5000, 1)) // a new patch says nothing for what it is put on
-		at := l.pin(nil)
-		e, want = p.export(at, base.NDJSON), l.want(at, base.NDJSON)
-		check(e, want, false)
-		check(e, want, true)
-	})
+	t.Parallel()
+	l, p, e, want := stackedTable(t)
+	check := func(e client.Export, want []byte, verbatim bool) {
+		t.Helper()
+		resp := p.askForStack(e, http.DefaultTransport)
+		defer resp.Body.Close()
+		must.Equal(t, "verbatim", resp.ContentLength > 0, verbatim)
+		wantStackOf(t, resp, want)
+	}
+	check(e, want, true)
+	for _, n := range l.nodes {
+		n.service.CoolCache()
+	}
+	l.put(l.ledger.Row(5000, 1)) // a new patch says nothing for what it is put on
+	at := l.pin(nil)
+	e, want = p.export(at, base.NDJSON), l.want(at, base.NDJSON)
+	check(e, want, false)
+	check(e, want, true)
 }
 
 func TestDamageSinceTheLastCheckCostsOnlyTime(t *testing.T) {
@@ -83,79 +71,61 @@ func TestDamageSinceTheLastCheckCostsOnlyTime(t *testing.T) {
 			return os.WriteFile(path, content, 0o600)
 		}
 	}
-	eitherSender(t, func(t *testing.T, workers bool) {
-		l, p, e, want := stackedTable(t, workers)
-		direct := must.Get(client.New(client.Config{URLs: []string{l.view.Load().Nodes[0].URL}, Key: p.key.Name}))
-		defer direct.Close()
-		for name, damage := range map[string]func(path string, content []byte) error{
-			"a header's mark":   flip(func(int) int { return 3 }),
-			"a header's length": flip(func(int) int { return 6 }),
-			"a frame":           flip(func(size int) int { return size / 2 }),
-			"cut short":         func(path string, content []byte) error { return os.Truncate(path, int64(len(content)/2)) },
-			"emptied":           func(path string, _ []byte) error { return os.Truncate(path, 0) },
-			"removed":           func(path string, _ []byte) error { return os.Remove(path) },
-		} {
-			for _, patched := range []bool{true, false} {
-				l.dropCaches()
-				if p.download(e, want); patched {
-					l.put(l.ledger.Row(100, uint32(l.now)))
-					at := l.pin(nil)
-					e, want = p.export(at, base.NDJSON), l.want(at, base.NDJSON)
-					p.download(e, want)
-				}
-				for _, n := range l.nodes {
-					for _, path := range n.cacheFiles() {
-						must.Do(damage(path, must.Get(os.ReadFile(path))))
-					}
-				}
-				var got bytes.Buffer
-				if err := direct.Download(t.Context(), e, &got, client.DownloadOptions{}); err != nil || !bytes.Equal(got.Bytes(), want) {
-					t.Errorf("%s, patched %v: got %d of %d bytes, and %v", name, patched, got.Len(), len(want), err)
+	t.Parallel()
+	l, p, e, want := stackedTable(t)
+	direct := must.Get(client.New(client.Config{URLs: []string{l.view.Load().Nodes[0].URL}, Key: p.key.Name}))
+	defer direct.Close()
+	for name, damage := range map[string]func(path string, content []byte) error{
+		"a header's mark":   flip(func(int) int { return 3 }),
+		"a header's length": flip(func(int) int { return 6 }),
+		"a frame":           flip(func(size int) int { return size / 2 }),
+		"cut short":         func(path string, content []byte) error { return os.Truncate(path, int64(len(content)/2)) },
+		"emptied":           func(path string, _ []byte) error { return os.Truncate(path, 0) },
+		"removed":           func(path string, _ []byte) error { return os.Remove(path) },
+	} {
+		for _, patched := range []bool{true, false} {
+			l.dropCaches()
+			if p.download(e, want); patched {
+				l.put(l.ledger.Row(100, uint32(l.now)))
+				at := l.pin(nil)
+				e, want = p.export(at, base.NDJSON), l.want(at, base.NDJSON)
+				p.download(e, want)
+			}
+			for _, n := range l.nodes {
+				for _, path := range n.cacheFiles() {
+					must.Do(damage(path, must.Get(os.ReadFile(path))))
 				}
 			}
+			var got bytes.Buffer
+			if err := direct.Download(t.Context(), e, &got, client.DownloadOptions{}); err != nil || !bytes.Equal(got.Bytes(), want) {
+				t.Errorf("%s, patched %v: got %d of %d bytes, and %v", name, patched, got.Len(), len(want), err)
+			}
 		}
-	})
+	}
 }
 
 func TestVerbatimPieceGoesOnWhenTheLinkTurnsNarrow(t *testing.T) {
 	t.Parallel()
-	l, p, e, want := stackedTable(t, true)
+	l, p, e, want := stackedTable(t)
 	for _, narrow := range []bool{true, false} {
 		resp := p.askForStack(e, &http.Transport{DisableKeepAlives: true})
 		for _, n := range l.nodes {
-			n.worker.NarrowLink.Store(narrow)
+			n.governor.NarrowLink.Store(narrow)
 		}
 		wantStackOf(t, resp, want)
 		must.Do(resp.Body.Close())
 	}
 }
 
-func TestVerbatimPieceOutlastsItsWorkerItsFileAndAStall(t *testing.T) {
+func TestVerbatimPieceOutlastsItsFile(t *testing.T) {
 	t.Parallel()
-	l, p, e, want := stackedTable(t, true)
-	for _, n := range l.nodes {
-		n.worker.Flaky.Store(true)
-	}
-	for range 20 {
-		resp := p.askForStack(e, http.DefaultTransport)
-		wantStackOf(t, resp, want)
-		must.Do(resp.Body.Close())
-	}
-	if l.counted("worker_fallbacks") == 0 {
-		t.Error("the worker never faltered")
-	}
-
+	l, p, e, want := stackedTable(t)
 	for _, n := range l.nodes {
 		n.service.RenewChecks()
 	}
 	resp := p.askForStack(e, &http.Transport{DisableKeepAlives: true}) // an old connection's buffers would hold the piece
 	defer resp.Body.Close()
 	must.Equal(t, "verbatim", resp.ContentLength > 0, true)
-	eventually(t, "the workers were left alone", func() bool {
-		jobs := l.nodes[0].worker.Jobs.Load() + l.nodes[1].worker.Jobs.Load()
-		time.Sleep(300 * time.Millisecond)
-		return l.nodes[0].worker.Open.Load()+l.nodes[1].worker.Open.Load() == 0 && l.nodes[0].worker.Jobs.Load()+l.nodes[1].worker.Jobs.Load() == jobs
-	})
 	l.dropCaches()
 	wantStackOf(t, resp, want)
 }

@@ -113,7 +113,7 @@ func mountSmallDisk(dir string) (unmount func() error, err error) {
 	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=1g,mode=700", "tmpfs", dir).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("mount: %w: %s", err, out)
 	}
-	return exec.Command("umount", "--lazy", dir).Run, nil // the worker of a killed node may take a moment to go
+	return exec.Command("umount", "--lazy", dir).Run, nil
 }
 
 // fill appends to a file until its disk is full.

@@ -53,9 +53,6 @@ var kinds = []kind{
 	{name: "dead-for-good", strike: (*nemesis).deadForGood, removes: true},
 	{name: "clock-ahead", strike: wrongClock(1), thorough: true},
 	{name: "clock-behind", strike: wrongClock(-1), thorough: true},
-	{name: "kill-worker", strike: harmWorker(killWorker)},
-	{name: "pause-worker", strike: harmWorker(pauseWorker)},
-	{name: "starve-worker", strike: harmWorker(starveWorker)},
 }
 
 // Kinds returns the names of the kinds of fault.
@@ -90,9 +87,9 @@ func (n *nemesis) other(b *blow) *localcluster.Node {
 }
 
 func (n *nemesis) kill(ctx context.Context, b *blow) error {
-	err := killWithWorker(ctx, b.node)
+	b.node.Kill()
 	b.hold(ctx)
-	return errors.Join(err, b.node.Start())
+	return b.node.Start()
 }
 
 // killTwice kills a node again while it recovers, and a second node with it.

@@ -66,9 +66,6 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 		}
 	}
 	flags := []string{"--split-bytes", "131072", "--dead-after", deadAfter.String(), "--memory-bytes", strconv.Itoa(64 << 20)}
-	if slices.ContainsFunc(deck, func(k kind) bool { return strings.HasSuffix(k.name, "-worker") }) {
-		flags = append(flags, "--always-worker") // on a busy machine there would be none to harm
-	}
 	n.cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: local.Binary, Dir: dir, Nodes: local.Nodes, Port: local.Port, Advertise: relayHost,
 		OnNew:     func(node *localcluster.Node) error { return errors.Join(giveClock(node), n.network.attach(node)) },

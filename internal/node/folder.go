@@ -45,7 +45,6 @@ type identity struct {
 //	LOCK
 //	data/          one store: identity.json, birthmark, log/, store/
 //	cache/         rendered pieces; disposable
-//	checkpoints/   views of the store, for the worker; disposable
 //	set-aside-*/   an earlier data/, kept until the cluster has rebuilt what it held
 type folder struct {
 	dir  string

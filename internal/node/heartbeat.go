@@ -141,7 +141,7 @@ func (n *Node) load(m *member) meta.Load {
 	}
 	var usage unix.Rusage
 	if unix.Getrusage(unix.RUSAGE_SELF, &usage) == nil {
-		load.CPU = time.Duration(usage.Utime.Nano()+usage.Stime.Nano()) + n.worker.CPU()
+		load.CPU = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	}
 	return load
 }

@@ -40,7 +40,7 @@ func RelaxCollector(headroom int64) {
 
 // LimitGarbage has the collector work harder once the process outgrows its rows and what the requests
 // that it admits can hold. By default a flood's garbage would double that.
-// On a small machine it does so sooner, to leave room for the worker and the kernel's cache. It never returns.
+// On a small machine it does so sooner, to leave room for the kernel's cache. It never returns.
 func LimitGarbage(rowBytes int64) {
 	const requestBytes = 768 << 20
 	if os.Getenv("GOMEMLIMIT") != "" {

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -30,7 +31,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/control"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/governor"
-	"github.com/quarrytide/tidemark/internal/idle"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/raftlog"
@@ -62,10 +62,6 @@ type Config struct {
 	CacheBytes  int64 // of rendered pieces on disk; zero for a share of the disk
 	MemoryBytes int64 // of rows in memory
 
-	// WorkerArgs make this program call [RunWorker].
-	WorkerArgs []string
-	// AlwaysWorker has exports use the worker even where the node would be gentler.
-	AlwaysWorker bool
 	// Die ends the process at once, or starts it again. It is for faults that nothing can unwind from.
 	Die func(restart bool)
 }
@@ -73,20 +69,18 @@ type Config struct {
 // Node is one process. It is the [api.Cluster] and the [export.Source].
 type Node struct {
 	Config
-	started     time.Time
-	folder      *folder
-	transport   *transport.Transport
-	book        *peer.Book
-	meta        *control.Client
-	ranges      route.Map
-	exports     *export.Service
-	worker      *idle.Process
-	checkpoints *checkpoints
-	metrics     *prometheus.Registry
-	clock       clock
-	briefing    briefing
-	governor    *governor.Governor
-	ration      *ration.Disk
+	started   time.Time
+	folder    *folder
+	transport *transport.Transport
+	book      *peer.Book
+	meta      *control.Client
+	ranges    route.Map
+	exports   *export.Service
+	metrics   *prometheus.Registry
+	clock     clock
+	briefing  briefing
+	governor  *governor.Governor
+	ration    *ration.Disk
 
 	log       atomic.Pointer[raftlog.Log]
 	member    atomic.Pointer[member] // once it has joined
@@ -101,7 +95,6 @@ var errStarting = base.Errorf(base.Unavailable, "the node has not joined a clust
 const (
 	handOverTime = 3 * time.Second
 	drainTime    = 2 * time.Second
-	reapTime     = 250 * time.Millisecond
 )
 
 // Run runs a node until ctx ends, and then hands its work to others.
@@ -122,7 +115,6 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer n.transport.Close()
-	defer n.worker.Close()
 	defer n.exports.Close()
 	go n.ration.WriteBehind(ctx)
 
@@ -198,13 +190,12 @@ func (n *Node) assemble() (err error) {
 			n.CacheBytes = int64(disk.AvailBytes / 3 * 2)
 		}
 	}
-	n.worker = idle.New(n.Logger, n.WorkerArgs...)
-	if n.checkpoints, err = newCheckpoints(filepath.Join(n.Dir, "checkpoints"), n.link, n.Logger); err != nil {
+	// Disk format 1 may have left hard links here, which would keep deleted files on the disk.
+	if err := os.RemoveAll(filepath.Join(n.Dir, "checkpoints")); err != nil {
 		return err
 	}
 	n.exports, err = export.New(export.Config{
-		Source: n, Governor: n.governor, Worker: n.worker, AlwaysWorker: n.AlwaysWorker, Checkpoints: n,
-		Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
+		Source: n, Governor: n.governor, Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
 		Disk: n.ration, CacheDir: filepath.Join(n.Dir, "cache"), CacheBytes: n.CacheBytes, Logger: n.Logger, Metrics: n.metrics,
 	})
 	return err
@@ -283,9 +274,5 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 func (n *Node) fail(err error) {
 	n.failing.Lock()
 	n.Logger.Error("the node cannot go on", "error", err)
-	restart := n.curedByRebuilding(err) && n.folder.condemn() == nil
-	if restart {
-		withoutWaitingPast(reapTime, n.worker.Close) // the next program would not know of the child, and leave a zombie
-	}
-	n.Die(restart)
+	n.Die(n.curedByRebuilding(err) && n.folder.condemn() == nil)
 }

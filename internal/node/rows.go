@@ -108,22 +108,3 @@ func (n *Node) Scan(ts base.Timestamp, span base.Span, read func(export.Rows) er
 	}
 	return err
 }
-
-// UseCheckpoint implements [export.Checkpoints].
-func (n *Node) UseCheckpoint(ctx context.Context, ts base.Timestamp, key base.Key, read func(export.Checkpoint) error) error {
-	var id base.RangeID
-	m := n.member.Load()
-	if m == nil || !m.router.ReadAt(ts, key, func(instant ranges.Instant, _ machine.Scanner) { id = instant.Range }) {
-		return export.ErrNotHere
-	}
-	return n.checkpoints.use(ctx, func(dir string) error { return read(export.Checkpoint{Dir: dir, Range: id}) })
-}
-
-// link is a [linkFunc].
-func (n *Node) link(dir string, follow bool) (stop func(), err error) {
-	db := n.member.Load().host.Store
-	if follow {
-		return db.Follow(dir)
-	}
-	return func() {}, db.Link(dir)
-}

@@ -66,8 +66,7 @@ func (k *keeper) takeSurvey(view *meta.View) *control.Survey {
 // not enough, it returns the pins that take room here, by how much their end would free.
 func (k *keeper) guardDisk(view *meta.View) (evict []base.Timestamp) {
 	pressure := func() control.Pressure { return control.PressureOf(k.node.load(k.member)) }
-	now := pressure()
-	if k.node.checkpoints.shunned.Store(now > control.Roomy); now < control.NoCache {
+	if pressure() < control.NoCache {
 		return nil
 	}
 	if k.node.exports.DropCache(); pressure() < control.EvictingPins {

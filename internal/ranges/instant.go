@@ -38,16 +38,6 @@ func (r *Range) At(ts base.Timestamp) (Instant, bool) {
 	return in, true
 }
 
-// SavedAt is [Range.At] for a range that is not running, given what [Range.AppendState] wrote.
-func SavedAt(encoded []byte, ts base.Timestamp) (in Instant, ready bool, err error) {
-	var r Range
-	if _, err := r.state.UnmarshalMsg(encoded); err != nil {
-		return Instant{}, false, fmt.Errorf("decode range state: %w", err)
-	}
-	in, ready = r.At(ts)
-	return in, ready, nil
-}
-
 // Pieces returns the pieces that start in span, which must lie within the instant's.
 func (in Instant) Pieces(view machine.Scanner, span base.Span) []base.Extent {
 	var pieces []base.Extent

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/quarrytide/tidemark/internal/machine"
 )
 
@@ -167,7 +168,7 @@ func (b *Buffer) Commit() {
 			s.check(batch.Set([]byte(w.key), w.value, nil))
 		}
 	}
-	s.commit(batch)
+	s.check(batch.Commit(pebble.NoSync))
 	s.committed(b.cleared, writes)
 	s.written.Add(int64(b.bytes))
 	s.reclaimer.note(b.cleared)

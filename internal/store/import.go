@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -101,4 +102,14 @@ func (im *Import) Discard() {
 	if err != nil {
 		im.store.cfg.Logger.Warn("could not discard an import", "error", err)
 	}
+}
+
+// ingest adds files to the store. Those that overlap a memtable only queue behind it, and are not durable until the next flush.
+func (s *Store) ingest(paths []string) (durable bool) {
+	s.pacer.hurrying(func() { // it may wait for a flush
+		stats, err := s.db.IngestWithStats(context.Background(), paths)
+		s.check(err)
+		durable = stats.MemtableOverlappingFiles == 0
+	})
+	return durable
 }

@@ -44,7 +44,6 @@ type Store struct {
 	repeats   *repeatFilter
 	reclaimer *reclaimer
 	pacer     pacer
-	tail      tail
 	written   atomic.Int64
 
 	running    context.Context // ends on Close
@@ -59,7 +58,7 @@ func IsCorrupt(err error) bool { return pebble.IsCorruptionError(err) }
 func Open(cfg Config) (*Store, error) {
 	unit := unitBytes(cfg)
 	disk := cmp.Or(cfg.Disk, ration.NewDisk())
-	s := &Store{cfg: cfg, repeats: newRepeatFilter(), pacer: pacer{disk: disk}, tail: tail{disk: disk}}
+	s := &Store{cfg: cfg, repeats: newRepeatFilter(), pacer: pacer{disk: disk}}
 	s.options = options(cfg, unit, &s.pacer)
 	s.rows, s.reclaimer = newRowCache(cfg.CacheBytes-s.options.CacheSize), newReclaimer(s, unit)
 	s.fresh = newFreshness(s.options.MemTableSize)

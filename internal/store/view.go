@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -11,14 +10,13 @@ import (
 type View struct {
 	store *Store
 	iter  *pebble.Iterator
-	get   func(key []byte) ([]byte, io.Closer, error)
 }
 
 // View opens a view. It keeps files from being deleted, so close it soon.
 func (s *Store) View() *View {
 	iter, err := s.db.NewIter(nil)
 	s.check(err)
-	return &View{s, iter, s.db.Get}
+	return &View{s, iter}
 }
 
 // Scan implements [machine.Scanner].
@@ -36,7 +34,7 @@ func (v *View) Scan(start, end string, yield func(key, value []byte) bool) {
 
 // Peek implements [machine.Peeker]. A scan would read a block at every level, but this stops at the first that has the key.
 func (v *View) Peek(key string, yield func(value []byte)) {
-	value, closer, err := v.get([]byte(key))
+	value, closer, err := v.store.db.Get([]byte(key))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return
 	}

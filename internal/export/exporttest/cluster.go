@@ -4,7 +4,6 @@ package exporttest
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -46,9 +45,6 @@ type Options struct {
 	Nodes, Replicas    int
 	Rows, RowsPerPiece int
 	CacheBytes         int64
-	WorkerShare        float64 // if not zero, each node has a [Worker] with this share
-	// Process, if set, gets the jobs in place of that worker.
-	Process export.Worker
 }
 
 // Cluster is some nodes that share a catalog.
@@ -70,7 +66,7 @@ type Cluster struct {
 type Node struct {
 	*export.Service
 	CacheDir string
-	Worker   *Worker // nil unless the options ask for one
+	Governor Governor
 
 	Scanned atomic.Int64 // rows
 	Asked   atomic.Int64 // requests from peers
@@ -109,12 +105,8 @@ func Start(t testing.TB, o Options) *Cluster {
 	c.view.Store(meta.NewView(catalog))
 	for i, n := range c.Nodes {
 		cfg := export.Config{
-			Source: n, Peers: n.server.Client(), Mux: muxes[i],
+			Source: n, Governor: &n.Governor, Peers: n.server.Client(), Mux: muxes[i],
 			CacheDir: n.CacheDir, CacheBytes: o.CacheBytes, Logger: slog.New(slog.DiscardHandler),
-		}
-		if o.WorkerShare != 0 {
-			n.Worker = NewWorker(n, o.WorkerShare)
-			cfg.Governor, cfg.Worker, cfg.Checkpoints = n.Worker, cmp.Or[export.Worker](o.Process, n.Worker), n.Worker
 		}
 		n.Service = must.Get(export.New(cfg))
 		t.Cleanup(n.Close)

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -19,9 +18,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/must"
 )
 
-func startWithWorker(t *testing.T, share float64) *node {
+func startMedium(t *testing.T) *node {
 	o := largeTable
-	o.Rows, o.WorkerShare = 8000, share
+	o.Rows = 8000
 	return startNode(t, o)
 }
 
@@ -48,34 +47,19 @@ func fetchParts(n *node, url string, file []byte, seed uint64) {
 
 func TestANarrowLinkGetsTheSameBytesInSmallWrites(t *testing.T) {
 	t.Parallel()
-	n := startWithWorker(t, 4)
-	n.cluster.Worker.NarrowLink.Store(true)
+	n := startMedium(t)
+	n.cluster.Governor.NarrowLink.Store(true)
 	e, file := n.export("csv"), n.data.File(base.CSV)
 	n.do("GET", e.URL, "").want(200).wantBody(file)
-	if sends := int(n.cluster.Worker.Sends.Load()); sends < len(file)/(8<<10) {
+	if sends := int(n.cluster.Governor.Sends.Load()); sends < len(file)/(8<<10) {
 		t.Errorf("%d bytes went in %d writes", len(file), sends)
 	}
 	fetchParts(n, e.URL, file, 1)
 }
 
-func TestTheWorkerSendsTheSameBytes(t *testing.T) {
+func TestADownloadsConnectionIsUsedAgain(t *testing.T) {
 	t.Parallel()
-	for _, share := range []float64{0.01, 4} { // a job for each slice, and for each piece
-		for _, flaky := range []bool{false, true} {
-			n := startWithWorker(t, share)
-			n.cluster.Worker.Flaky.Store(flaky)
-			e, file := n.export("csv"), n.data.File(base.CSV)
-			fetchParts(n, e.URL, file, 1)
-			if jobs := n.cluster.Worker.Jobs.Load(); jobs < 40 {
-				t.Errorf("share %v: the worker did %d jobs for 40 downloads", share, jobs)
-			}
-		}
-	}
-}
-
-func TestAConnectionThatWasLentIsUsedAgain(t *testing.T) {
-	t.Parallel()
-	n := startWithWorker(t, 1)
+	n := startMedium(t)
 	e := n.export("ndjson")
 	for _, encoding := range []string{"identity", "zstd", "identity"} {
 		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
@@ -89,9 +73,9 @@ func TestAConnectionThatWasLentIsUsedAgain(t *testing.T) {
 	}
 }
 
-func TestTheNodeTakesOverFromADamagedCache(t *testing.T) {
+func TestADamagedCacheIsRenderedAgain(t *testing.T) {
 	t.Parallel()
-	n := startWithWorker(t, 4)
+	n := startMedium(t)
 	e, file := n.export("ndjson"), n.data.File(base.NDJSON)
 	for name, damage := range map[string]func(path string, content []byte) error{
 		"flipped": func(path string, content []byte) error {
@@ -117,10 +101,10 @@ func TestTheNodeTakesOverFromADamagedCache(t *testing.T) {
 	}
 }
 
-// Each frame is sound in itself, and the worker does not read a whole piece before it sends some.
+// Each frame is sound in itself.
 func TestFramesOfAnotherPieceAreNotSent(t *testing.T) {
 	t.Parallel()
-	n := startWithWorker(t, 4)
+	n := startMedium(t)
 	e, file := n.export("ndjson"), n.data.File(base.NDJSON)
 	n.do("GET", e.URL, "").want(200).wantBody(file)
 	paths := must.Get(filepath.Glob(filepath.Join(n.cluster.CacheDir, "*")))
@@ -134,76 +118,14 @@ func TestFramesOfAnotherPieceAreNotSent(t *testing.T) {
 	n.do("GET", e.URL, "").want(200).wantBody(file)
 }
 
-func TestAWorkerThatDiesInMidWriteBreaksTheDownloadOff(t *testing.T) {
+func TestAnExportsEndBreaksOffAStalledDownload(t *testing.T) {
 	t.Parallel()
-	n := startWithWorker(t, 4)
-	e, file := n.export("ndjson"), n.data.File(base.NDJSON)
-	n.cluster.Worker.Dying.Store(true)
-	got, err := io.ReadAll(n.open(t.Context(), e.URL, "identity"))
-	if err == nil || len(got) == 0 || !bytes.HasPrefix(file, got) {
-		t.Fatalf("got %d bytes and %v; want a right prefix and an error", len(got), err)
-	}
-}
-
-func TestAnExportsEndTakesTheSocketFromTheWorker(t *testing.T) {
-	t.Parallel()
-	o := largeTable
-	o.WorkerShare = 4
-	n := startNode(t, o)
+	n := startNode(t, largeTable)
 	e, file := n.export("ndjson"), n.data.File(base.NDJSON)
 	body := n.open(t.Context(), e.URL, "identity")
 	n.data.ChangeExport(meta.ExportID(e.ID), func(e *meta.Export) { e.Ended = base.EndReleased })
 	eventually(t, "the stalled download was ended", func() bool { return n.server.downloads.used.Load() == 0 })
 	if got, err := io.ReadAll(body); err == nil || !bytes.HasPrefix(file, got) {
 		t.Fatalf("got %d of %d bytes and %v; want a right prefix and an error", len(got), len(file), err)
-	}
-}
-
-func TestAStalledClientHoldsNothingInTheWorker(t *testing.T) {
-	t.Parallel()
-	o := largeTable
-	o.WorkerShare = 4
-	n := startNode(t, o)
-	e, file, worker := n.export("ndjson"), n.data.File(base.NDJSON), n.cluster.Worker
-	for _, encoding := range []string{"identity", "zstd"} {
-		n.do("GET", e.URL, "").want(200)      // so that no rendering is left to do
-		n.web.Client().CloseIdleConnections() // whose buffers have grown to hold the file
-		body := n.open(t.Context(), e.URL, encoding)
-		eventually(t, "the worker was left alone", func() bool {
-			jobs := worker.Jobs.Load()
-			time.Sleep(300 * time.Millisecond)
-			return worker.Open.Load() == 0 && worker.Jobs.Load() == jobs
-		})
-		if n.server.downloads.used.Load() == 0 {
-			t.Fatalf("the %s download never stalled", encoding)
-		}
-		if encoding == "zstd" {
-			decoder, err := zstd.NewReader(body)
-			if err != nil {
-				t.Fatal(err)
-			}
-			t.Cleanup(decoder.Close)
-			body = decoder
-		}
-		if got, err := io.ReadAll(body); err != nil || !bytes.Equal(got, file) {
-			t.Errorf("after its stall, the %s download had %d of %d bytes and %v", encoding, len(got), len(file), err)
-		}
-	}
-}
-
-func TestWaitingForTheWorkerIsNotIdle(t *testing.T) {
-	t.Parallel()
-	n := startWithWorker(t, 4)
-	e, file := n.export("ndjson"), n.data.File(base.NDJSON)
-	n.do("GET", e.URL, "").want(200)
-	n.cluster.Worker.Frozen.Lock()
-	body := n.open(t.Context(), e.URL, "identity")
-	for range 4 { // acknowledging the headers could account for the first ones
-		n.cluster.TakeActivity()
-		eventually(t, "the export counted as in use", func() bool { return len(n.cluster.TakeActivity()) > 0 })
-	}
-	n.cluster.Worker.Frozen.Unlock()
-	if got, err := io.ReadAll(body); err != nil || !bytes.Equal(got, file) {
-		t.Errorf("got %d of %d bytes and %v", len(got), len(file), err)
 	}
 }
