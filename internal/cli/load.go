@@ -42,6 +42,7 @@ A file is checked first: if a line is bad, nothing is loaded. From a pipe, the r
 	flags := cmd.Flags()
 	flags.BoolVar(&own.create, "create", false, "create the table from the file, unless it exists")
 	flags.BoolVar(&opts.KeepLast, "keep-last", false, "with --create, let a key repeat, and keep its last row")
+	flags.BoolVar(&opts.Verbatim, "verbatim", false, "load lines that look like no data as rows, and keep doubtful values as text")
 	flags.BoolVar(&opts.DryRun, "dry-run", false, "check the file and change nothing; with --create, print the table")
 	flags.StringVar(&opts.Format, "format", "", "`ndjson` or csv (default: by the content)")
 	flags.IntVar(&opts.SkipLines, "skip-lines", 0, "ignore the first `N` lines")

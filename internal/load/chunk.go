@@ -125,6 +125,11 @@ func (l *layout) wholeRecords(text []byte) (n int) {
 
 func (l *layout) countLines(text []byte) int64 { return int64(bytes.Count(text, []byte{l.newline})) }
 
+// lineOf returns the line on which a record starts. The record must be a slice of the chunk's text.
+func (l *layout) lineOf(c chunk, record []byte) int64 {
+	return c.line + l.countLines(c.text[:cap(c.text)-cap(record)])
+}
+
 // eachRecord calls visit with the records of c, less their line ends and empty lines, until it fails.
 func (l *layout) eachRecord(c chunk, visit func(record []byte) error) error {
 	for at := 0; at < len(c.text); {
@@ -134,7 +139,7 @@ func (l *layout) eachRecord(c chunk, visit func(record []byte) error) error {
 		}
 		if text := trimLineEnd(record); len(text) > 0 {
 			if err := visit(text); err != nil {
-				return &LineError{c.line + l.countLines(c.text[:at]), err}
+				return &LineError{l.lineOf(c, record), err}
 			}
 		}
 		at += len(record)

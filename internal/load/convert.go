@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -45,7 +46,7 @@ func (r *reading) convert(text chunk) (block, error) {
 	err := r.layout.eachRecord(text, func(record []byte) error {
 		asItIs, err := c.parse(record)
 		if err != nil {
-			if r.layout.filler(record) {
+			if !errors.Is(err, errStray) && r.layout.filler(record) {
 				return nil
 			}
 			return err
@@ -84,13 +85,14 @@ func (r *reading) blame(text chunk, i int, err error) error {
 // the two agree wherever both succeed.
 type converter struct {
 	*reading
-	splitter splitter
+	splitter *splitter
 	builder  *schema.Builder
 	row      schema.Row
 	scratch  []byte
 
 	exactJSON bool
 	exact     []bool   // by column
+	textKey   []bool   // by column: it is a string in the key
 	lastNames [][]byte // by field, with the columns that they meant
 	lastFound []int
 }
@@ -98,13 +100,14 @@ type converter struct {
 func (r *reading) newConverter() *converter {
 	c := &converter{
 		reading:   r,
-		splitter:  splitter{layout: r.layout, null: r.opts.Null},
+		splitter:  r.layout.newSplitter(r.opts),
 		builder:   r.table.NewBuilder(),
-		exactJSON: r.layout.csv == nil && !r.habits.doubtPoint,
+		exactJSON: r.layout.csv == nil,
 	}
-	for _, column := range r.def.Columns {
-		fractional := column.Type == schema.Decimal || column.Type == schema.Float64
-		c.exact = append(c.exact, !fractional || !r.habits.doubtPoint)
+	for i, column := range r.def.Columns {
+		inDoubt := r.habits[i].doubtPoint && (column.Type == schema.Decimal || column.Type == schema.Float64)
+		c.exact, c.exactJSON = append(c.exact, !inDoubt), c.exactJSON && !inDoubt
+		c.textKey = append(c.textKey, column.Type == schema.String && slices.Contains(r.def.PrimaryKey, column.Name))
 	}
 	return c
 }
@@ -135,7 +138,7 @@ func (c *converter) parse(record []byte) (asItIs bool, err error) {
 	if c.row, err = c.builder.AppendRow(c.row[:0]); err != nil {
 		return false, err
 	}
-	return false, c.table.CheckWritable(c.row)
+	return false, cmp.Or(c.table.CheckWritable(c.row), c.refuseStray(record, fields))
 }
 
 // find returns the column for the name of field i, which is mostly what it was in the last record.
@@ -164,7 +167,7 @@ func (c *converter) set(i int, f field) error {
 		return nil
 	}
 	c.exact[i] = false
-	text, err := c.respell(column.Type, f)
+	text, err := c.respell(column.Type, c.habits[i].of(f), f)
 	if err == nil {
 		return c.builder.Set(i, text)
 	}
@@ -176,15 +179,15 @@ func (c *converter) set(i int, f field) error {
 
 func (c *converter) setString(i int, f field) error {
 	column := &c.def.Columns[i]
-	// Many programs write the empty string as nothing, so that is taken where null cannot be meant.
-	// In a key it is more likely a line of totals.
+	// Many programs write the empty string as nothing, so that is taken where null cannot be meant,
+	// or has a spelling of its own. In a key it is more likely a line of totals.
 	switch {
 	case len(f.text) > 0:
 	case f.form == csvNothing && c.quotesAll:
 		return fmt.Errorf(`column %q is empty without quotes, in a file that seemed to write null as "": pass --keep-empty`, column.Name)
-	case column.Nullable && (f.form == csvNothing || c.quotesAll):
+	case column.Nullable && (f.form == csvNothing && c.opts.Null == "" || c.quotesAll):
 		return c.builder.SetNull(i)
-	case f.form == csvNothing && slices.Contains(c.def.PrimaryKey, column.Name):
+	case f.form == csvNothing && c.textKey[i]:
 		return fmt.Errorf(`key column %q is empty (write "" for the empty string)`, column.Name)
 	}
 	err := c.builder.Set(i, f.text)
@@ -195,7 +198,7 @@ func (c *converter) setString(i int, f field) error {
 }
 
 // respell writes a value that is not a string as an export would.
-func (c *converter) respell(kind schema.Type, f field) (text []byte, err error) {
+func (c *converter) respell(kind schema.Type, h habits, f field) (text []byte, err error) {
 	switch kind {
 	case schema.Bool:
 		word, ok := booleans[string(bytes.ToLower(bytes.TrimSpace(f.text)))]
@@ -205,10 +208,12 @@ func (c *converter) respell(kind schema.Type, f field) (text []byte, err error) 
 		c.scratch = append(c.scratch[:0], word...)
 	case schema.Timestamp:
 		var t time.Time
-		t, err = c.habits.instant(string(f.text))
+		if t, err = h.instant(string(f.text)); err == nil && !schema.WritableTime(t) {
+			err = schema.ErrTimeRange
+		}
 		c.scratch = t.AppendFormat(c.scratch[:0], time.RFC3339Nano)
 	default:
-		n, err := c.habits.of(f).numeral(string(f.text), kind == schema.Int64)
+		n, err := h.numeral(string(f.text), kind == schema.Int64)
 		switch {
 		case err != nil:
 			return nil, err

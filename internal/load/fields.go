@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -34,17 +35,36 @@ var (
 	errNotObject   = errors.New("the line is not a JSON object")
 	errAfterObject = errors.New("more follows the JSON object: a line holds one object, and no comma after it")
 	errOpenObject  = errors.New("the JSON object does not end on its line (jq -c puts each on one)")
+
+	errNullOrText   = errors.New(`\N could be text or null: pass --null '\N' for null, or --verbatim for text`)
+	errEscapeOrText = errors.New("could be text, or have the escapes of PostgreSQL's and MySQL's text format: " +
+		"export the table as CSV instead, or pass --verbatim to keep the backslashes")
+
+	// onlyEscapes matches text in which every backslash starts an escape of that format.
+	onlyEscapes = regexp.MustCompile(`^([^\\]|\\[\\bfnrtv0]|\\$)*$`)
 )
 
 // splitter divides records into fields, which last until the next call.
 type splitter struct {
 	*layout
 	null string
+	// doubtNull and doubtEscapes say that backslashes may mean what they do in the text format of PostgreSQL and MySQL.
+	doubtNull, doubtEscapes bool
 
 	fields    []field
 	csvFields []schema.Field
 	json      bytes.Buffer
 	decoder   jsontext.Decoder
+}
+
+func (l *layout) newSplitter(opts Options) *splitter {
+	s := &splitter{layout: l, null: opts.Null}
+	if l.csv != nil && !opts.Verbatim {
+		// An export writes the string \N as it is, and must load back.
+		mayBeExport := l.csv.Delimiter == ',' && l.headerLine != nil && !opts.creating()
+		s.doubtNull, s.doubtEscapes = !mayBeExport, l.csv.Delimiter == '\t'
+	}
+	return s
 }
 
 func (s *splitter) split(record []byte) ([]field, error) {
@@ -78,10 +98,16 @@ func (s *splitter) splitCSV(record []byte) (err error) {
 	}
 	for i, f := range s.csvFields {
 		kind := csvText
-		if !f.Quoted && len(f.Text) == 0 {
+		switch {
+		case f.Quoted:
+		case len(f.Text) == 0:
 			kind = csvNothing
-		} else if !f.Quoted && string(f.Text) == s.null {
+		case string(f.Text) == s.null:
 			kind = null
+		case s.doubtNull && string(f.Text) == `\N`:
+			return fmt.Errorf("column %s: %w", schema.Excerpt(s.header[i]), errNullOrText)
+		case s.doubtEscapes && bytes.IndexByte(f.Text, '\\') >= 0 && onlyEscapes.Match(f.Text):
+			return fmt.Errorf("column %s: %s %w", schema.Excerpt(s.header[i]), schema.Excerpt(f.Text), errEscapeOrText)
 		}
 		s.fields = append(s.fields, field{s.header[i], f.Text, kind})
 	}

@@ -3,7 +3,6 @@ package load
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"strings"
@@ -128,6 +127,11 @@ func TestDoubtfulInputNamesLineColumnAndCause(t *testing.T) {
 		{text: edit("1234.50", `"1,234"`, "-20.00", "20"), want: `line 2: column "amount": "1,234" could have a decimal mark`},
 		{text: edit("1234.50", "1.230", "-20.00", "20", ",", ";"), want: "could have a decimal mark"},
 		{text: edit("1234.50", "1", "-20.00", "2", "\n2,", "\n2.000,"), want: `column "id": "2.000" could have a decimal mark`},
+		{text: edit("1234.50", "1.230", "-20.00", "20", "\n2,", "\n\"2,0\","), want: `column "amount": "1.230" could have a decimal mark`},
+		{text: edit(day2, "0001-01-01T00:00:00+01:00"), want: "outside the years 0001 to 9999"},
+		{text: edit(day2, "9999-12-31 23:30-01"), want: "outside the years 0001 to 9999"},
+		{text: strings.Replace(good, "2027-01-01", "0000-12-31T00:00:00Z", 1), want: "outside the years 0001 to 9999"},
+		{text: edit("false,", "false\t\\N", ",", "\t"), want: `line 3: column "memo": \N could be text or null`},
 		{text: edit("\n2,", "\n1.23457E+15,"), want: "lost digits"},
 		{text: edit("\n2,", "\n2.5,"), want: `column "id": "2.5" is not an integer`},
 		{text: edit("-20.00", "0.125"), want: "more than 2 decimal places"},
@@ -212,44 +216,6 @@ func TestAnExportLoadsBackUnchanged(t *testing.T) {
 				if _, err := Load(t.Context(), to, "t", file(t, from.export(f)), Options{}); err != nil || !reflect.DeepEqual(to.rows, from.rows) {
 					t.Errorf("%q as %v: %d of %d rows, error %v", columns, f, len(to.rows), len(from.rows), err)
 				}
-			}
-		}
-	}
-}
-
-func TestARowMayEqualTheHeader(t *testing.T) {
-	const words = "word\nverb\nword\n"
-	c := new(fakeCluster)
-	if must.Get(Load(t.Context(), c, "t", file(t, words), Options{CreateKey: []string{"word"}})); c.export(base.CSV) != words {
-		t.Errorf("got %q", c.export(base.CSV))
-	}
-}
-
-func TestCreateProposesTypesThatLoseNothing(t *testing.T) {
-	for text, want := range map[string]string{
-		"Accounts\nID,zip,phone,price,rate,ok,day,big,none,code\n" +
-			"1,01234,+4930123,1.5,1.5e-9,t,31/01/2027,99999999999999999999,,12E4\n" +
-			",,,,,,,,,\n" +
-			"2,99999,+4930124,-10.125,2,FALSE,,1,,1\n": "ID int64, zip string, phone string, price decimal(3), rate float64, " +
-			"ok bool, day timestamp?, big decimal(0), none string?, code string",
-		"id,ok\n1,true\n\ufeffid,ok\n2,false\n": "id int64, ok bool",
-		"id;price\n1.0;1,5\n1;1.000,25\n":       "id string, price decimal(2)",
-		`{"id":"1","fee":"1.50","v":"1.10","f":0.5,"at":"2027-01-05T09:30:00.000000Z"}` + "\n" +
-			`{"id":"2","fee":"2.00","v":"1.1","f":2,"at":null,"late":true}`: "id string, fee decimal(2), v string, f float64, at timestamp?, late bool?",
-	} {
-		c := new(fakeCluster)
-		for _, created := range []bool{true, false} {
-			report, err := Load(t.Context(), c, "t", file(t, text), Options{CreateKey: []string{"id"}})
-			var got []string
-			for _, column := range report.Table.Columns {
-				part := column.Name + " " + string(column.Type)
-				if column.Scale != nil {
-					part += fmt.Sprintf("(%d)", *column.Scale)
-				}
-				got = append(got, part+map[bool]string{true: "?"}[column.Nullable])
-			}
-			if err != nil || strings.Join(got, ", ") != want || report.Created != created || len(c.rows) != 2 {
-				t.Errorf("got %q with %d rows (%v), want %s", got, len(c.rows), err, want)
 			}
 		}
 	}

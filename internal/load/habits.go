@@ -3,12 +3,16 @@ package load
 import (
 	"cmp"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/schema"
 )
 
-// habits are the ways in which a file writes numbers and dates.
+// habits are the ways in which a column of a file writes numbers and dates.
 type habits struct {
-	// mark is the decimal mark, or 0 if the file does not show it.
+	// mark is the decimal mark, or 0 if neither the options nor the column show it.
 	mark byte
+	// markElsewhere is the decimal mark that the file's numbers show as a whole, or 0.
+	markElsewhere byte
 	// doubtPoint says that even 1.234 could mean a thousand or so, because the file may well
 	// come from where a comma is the decimal mark.
 	doubtPoint bool
@@ -16,29 +20,60 @@ type habits struct {
 	zone       *time.Location
 }
 
-// learnHabits settles what the options leave open, from the values in the head of the input that
-// have only one reading. Values that disagree settle nothing. Only typed columns are heard.
-func learnHabits(in *input, l *layout, opts Options, typed func(name []byte) bool) habits {
-	marks, orders := map[byte]bool{}, map[DateOrder]bool{}
-	s := splitter{layout: l, null: opts.Null}
-	_ = l.eachRecord(in.headChunk(l), func(record []byte) error {
+// evidence holds the decimal marks and date orders of values that have only one reading.
+type evidence struct {
+	marks  map[byte]bool
+	orders map[DateOrder]bool
+}
+
+func newEvidence() evidence { return evidence{map[byte]bool{}, map[DateOrder]bool{}} }
+
+func (e evidence) mark() byte       { return onlyOne(e.marks, '.', ',') }
+func (e evidence) order() DateOrder { return onlyOne(e.orders, DayFirst, MonthFirst) }
+
+// learnHabits settles, for each column, what the options leave open. It goes by the values in the
+// head of the input that have only one reading. Values that disagree settle nothing.
+func (r *reading) learnHabits(in *input) []habits {
+	file, own := newEvidence(), make([]evidence, len(r.def.Columns))
+	for i := range own {
+		own[i] = newEvidence()
+	}
+	s := r.layout.newSplitter(r.opts)
+	_ = r.layout.eachRecord(in.headChunk(r.layout), func(record []byte) error {
 		fields, _ := s.split(record) // a bad record is reported when its turn comes
 		for _, f := range fields {
-			if f.form != csvText && f.form != jsonString || !typed(f.name) {
+			i := r.names.find(f.name)
+			if i == noColumn || f.form != csvText && f.form != jsonString {
 				continue
 			}
-			marks[provenMark(string(f.text))] = true
-			orders[provenOrder(string(f.text))] = true
+			switch r.def.Columns[i].Type {
+			case schema.Int64, schema.Decimal, schema.Float64:
+				mark := provenMark(string(f.text))
+				own[i].marks[mark], file.marks[mark] = true, true
+			case schema.Timestamp:
+				order := provenOrder(string(f.text))
+				own[i].orders[order], file.orders[order] = true, true
+			default:
+			}
 		}
 		return nil
 	})
-	h := habits{
-		mark:  cmp.Or(opts.DecimalMark, onlyOne(marks, '.', ',')),
-		order: cmp.Or(opts.DateOrder, onlyOne(orders, DayFirst, MonthFirst)),
-		zone:  cmp.Or(opts.Zone, time.UTC),
+
+	all := make([]habits, len(own))
+	for i, e := range own {
+		h := habits{
+			mark:          cmp.Or(r.opts.DecimalMark, e.mark()),
+			markElsewhere: file.mark(),
+			order:         cmp.Or(r.opts.DateOrder, e.order()),
+			zone:          r.opts.Zone,
+		}
+		if !r.opts.creating() { // otherwise, that the other columns hold dates is itself a guess
+			h.order = cmp.Or(h.order, file.order())
+		}
+		h.doubtPoint = h.mark == ',' || h.mark == 0 && (file.marks[','] || r.layout.semicolons() && !file.marks['.'])
+		all[i] = h
 	}
-	h.doubtPoint = h.mark == ',' || h.mark == 0 && (marks[','] || l.csv != nil && l.csv.Delimiter == ';')
-	return h
+	return all
 }
 
 // onlyOne returns a or b if it was seen and the other was not, or else the zero value.

@@ -109,3 +109,21 @@ func regularFile(r io.Reader) *io.SectionReader {
 	}
 	return io.NewSectionReader(f, at, info.Size()-at)
 }
+
+// spool copies r to a temporary file that has no name, and so vanishes when it is closed or the process ends.
+func spool(r io.Reader) (*os.File, error) {
+	file, err := os.CreateTemp("", "tidemark-load-")
+	if err == nil {
+		if err = os.Remove(file.Name()); err == nil {
+			_, err = io.Copy(file, r)
+		}
+		if err == nil {
+			_, err = file.Seek(0, io.SeekStart)
+		}
+		if err == nil {
+			return file, nil
+		}
+		file.Close()
+	}
+	return nil, fmt.Errorf("copying the input to a temporary file, to find its types (set TMPDIR, or create the table first): %w", err)
+}

@@ -43,6 +43,9 @@ func (l *layout) repeatsHeader(record []byte) bool {
 	return l.headerLine != nil && bytes.Equal(bytes.TrimPrefix(record, []byte(byteOrderMark)), l.headerLine)
 }
 
+// semicolons reports whether the file has the delimiter of countries that write a decimal comma.
+func (l *layout) semicolons() bool { return l.csv != nil && l.csv.Delimiter == ';' }
+
 func (l *layout) recordLen(text []byte) int {
 	if l.csv != nil {
 		return l.csv.RecordLen(text)
@@ -75,7 +78,9 @@ func findLayout(in *input, known *names, opts Options) (*layout, error) {
 		}
 		for _, delimiter := range delimiters {
 			dialect, header := splitHeader(line, schema.Dialect{Delimiter: delimiter, Newline: in.newline}, known)
-			if score := known.count(header); score > best {
+			// A title such as "Account" names as many known columns as the header below it, if only the key is known.
+			belowTitle := opts.creating() && len(l.header) == 1 && len(header) > 1
+			if score := known.count(header); score > best || score == best && belowTitle {
 				best, l.csv, l.start = score, &dialect, next
 				l.header, l.headerAt, l.headerLine = header, at, line
 			}
@@ -90,7 +95,7 @@ func findLayout(in *input, known *names, opts Options) (*layout, error) {
 		return nil, notText(first)
 	}
 	advice := "for CSV without a header pass --no-header, and for other text above the rows --skip-lines"
-	if len(opts.CreateKey) > 0 {
+	if opts.creating() {
 		advice = "the key must be among the columns of a header"
 	}
 	return nil, &LineError{in.top.line, fmt.Errorf("%s is neither a JSON object nor a CSV header with the table's columns: %s", schema.Excerpt(first), advice)}

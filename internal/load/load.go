@@ -9,6 +9,7 @@
 //     option decides. Strings are never altered.
 //   - A file that can be read twice is checked whole before anything is written. From a pipe,
 //     exactly the rows before the first bad line are written.
+//   - A table is made only from the whole input, so a pipe is first copied to a file for that.
 //   - Memory use does not follow the size of the input, but for an index entry per chunk.
 package load
 
@@ -44,6 +45,9 @@ type Options struct {
 	CreateKey []string
 	// KeepLast allows a key to repeat in spite of CreateKey. Without CreateKey it always may.
 	KeepLast bool
+	// Verbatim loads a line that looks like no data as a row, and keeps backslashes as text.
+	// With CreateKey, a column of numbers or dates that have two readings becomes text.
+	Verbatim bool
 	// DryRun checks the input and changes nothing.
 	DryRun bool
 
@@ -60,6 +64,10 @@ type Options struct {
 	// OnProgress, if set, is called often and from one goroutine at a time.
 	OnProgress func(Progress)
 }
+
+// creating reports whether the table is to be made from the input. It holds even if the table exists,
+// so that the same command reads the same file in the same way again.
+func (o *Options) creating() bool { return len(o.CreateKey) > 0 }
 
 // Progress says how far a load has come.
 type Progress struct {
@@ -98,6 +106,7 @@ func Load(ctx context.Context, cluster Cluster, table string, r io.Reader, opts 
 	if opts.OnProgress == nil {
 		opts.OnProgress = func(Progress) {}
 	}
+	opts.Zone = cmp.Or(opts.Zone, time.UTC)
 	j := &job{cluster: cluster, opts: opts}
 	err := j.run(ctx, table, r)
 	if err == nil {
@@ -132,24 +141,34 @@ type job struct {
 
 func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 	def, err := j.cluster.Table(ctx, table)
-	j.report.Proposed = client.CodeOf(err) == client.TableNotFound && len(j.opts.CreateKey) > 0
+	j.report.Proposed = client.CodeOf(err) == client.TableNotFound && j.opts.creating()
 	if err != nil && !j.report.Proposed {
 		return err
+	}
+	if j.report.Proposed && regularFile(r) == nil {
+		file, err := spool(r)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		r = file
 	}
 	if j.input, err = open(r, j.opts.SkipLines); err != nil {
 		return err
 	}
 	if j.report.Proposed {
-		if def, err = propose(ctx, j.input, table, j.opts); err != nil {
+		if def, j.report.Notes, err = propose(ctx, j.input, table, j.opts); err != nil {
 			return err
 		}
-	} else if len(j.opts.CreateKey) > 0 && !slices.EqualFunc(j.opts.CreateKey, def.PrimaryKey, sameName) {
+	} else if j.opts.creating() && !slices.EqualFunc(j.opts.CreateKey, def.PrimaryKey, sameName) {
 		return fmt.Errorf("table %q exists, and its key is %q", table, def.PrimaryKey)
 	}
 	j.report.Table = def
-	if j.reading, j.report.Notes, err = newReading(j.input, def, j.opts); err != nil {
+	var notes []string
+	if j.reading, notes, err = newReading(j.input, def, j.opts); err != nil {
 		return err
 	}
+	j.report.Notes = append(j.report.Notes, notes...)
 
 	var found survey
 	if j.input.file != nil || j.opts.DryRun {
@@ -178,7 +197,7 @@ func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 // firstPass yields the rows in the input's order, up to the first fault.
 func (j *job) firstPass(ctx context.Context) iter.Seq2[block, error] {
 	blocks := inParallel(ctx, j.input.chunks(j.reading.layout), j.reading.convert)
-	if len(j.opts.CreateKey) == 0 || j.opts.KeepLast {
+	if !j.opts.creating() || j.opts.KeepLast {
 		return blocks
 	}
 	return func(yield func(block, error) bool) {

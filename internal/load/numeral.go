@@ -99,7 +99,8 @@ func provenMark(text string) byte {
 	}
 }
 
-// numeral reads text by the file's habits. For an integer, 1.000 is always in doubt.
+// numeral reads text by its column's habits. For an integer, 1.000 is always in doubt.
+// What other columns show may confirm a decimal mark, but only in an integer does it make one a thousands separator.
 func (h habits) numeral(text string, integer bool) (numeral, error) {
 	if h.mark != 0 {
 		if n, ok := readNumeral(text, h.mark); ok {
@@ -116,7 +117,13 @@ func (h habits) numeral(text string, integer bool) (numeral, error) {
 		return point, errNotNumber
 	case !pointOK:
 		return comma, nil
-	case commaOK && point != comma && (integer || h.doubtPoint || strings.Contains(text, ",")):
+	case !commaOK || point == comma:
+		return point, nil
+	case h.markElsewhere == ',' && (integer || strings.Contains(text, ",")):
+		return comma, nil
+	case h.markElsewhere == '.' && integer:
+		return point, nil
+	case integer || h.doubtPoint || strings.Contains(text, ","):
 		return point, errWhichMark
 	default:
 		return point, nil

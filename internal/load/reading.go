@@ -16,7 +16,7 @@ type reading struct {
 	def    schema.Definition
 	names  *names
 	layout *layout
-	habits habits
+	habits []habits // by column
 	opts   Options
 	// quotesAll says that the file quotes every field, so that it has only "" for null.
 	quotesAll bool
@@ -37,10 +37,7 @@ func newReading(in *input, def schema.Definition, opts Options) (_ *reading, not
 	if r.layout, err = findLayout(in, r.names, opts); err != nil {
 		return nil, nil, err
 	}
-	r.habits = learnHabits(in, r.layout, opts, func(name []byte) bool {
-		i := r.names.find(name)
-		return i != noColumn && r.def.Columns[i].Type != schema.String
-	})
+	r.habits = r.learnHabits(in)
 	if r.layout.csv == nil {
 		return r, nil, nil
 	}

@@ -12,15 +12,16 @@ func TestCreateRefusesAKeyThatRepeats(t *testing.T) {
 	opts := Options{CreateKey: []string{"tenant", "id"}}
 
 	c := new(fakeCluster)
-	_, err := Load(t.Context(), c, "t", file(t, keyed), opts)
-	if wantError(t, err, "line 8", `{"tenant":"","id":1}`, "--keep-last", "Nothing was loaded"); c.table != nil {
-		t.Error("the table was created")
-	}
-	for range 2 { // the second time, the table exists
-		_, err = Load(t.Context(), c, "t", pipe(t, keyed), opts)
-		if wantError(t, err, "Every row before line 8 was loaded (3 in all)"); len(c.rows) != 3 {
-			t.Errorf("the table has %d rows", len(c.rows))
+	for _, source := range sources {
+		_, err := Load(t.Context(), c, "t", source(t, keyed), opts)
+		if wantError(t, err, "line 8", `{"tenant":"","id":1}`, "--keep-last", "Nothing was loaded"); c.table != nil {
+			t.Error("the table was created")
 		}
+	}
+	c = newCluster("*tenant string", "*id int64", "memo string")
+	_, err := Load(t.Context(), c, "t", pipe(t, keyed), opts)
+	if wantError(t, err, "Every row before line 8 was loaded (3 in all)"); len(c.rows) != 3 {
+		t.Errorf("the table has %d rows", len(c.rows))
 	}
 	opts.KeepLast = true
 	if _, err := Load(t.Context(), c, "t", file(t, keyed), opts); err != nil || len(c.rows) != 4 {

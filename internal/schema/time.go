@@ -18,8 +18,13 @@ const (
 var (
 	errNotTime       = errors.New("is not an RFC 3339 time such as 2027-01-05T09:30:00Z")
 	errTimePrecision = errors.New("is finer than a microsecond")
-	errTimeRange     = errors.New("is outside the years 0001 to 9999 in UTC")
+
+	// ErrTimeRange completes a sentence about a time that no new row may hold.
+	ErrTimeRange = errors.New("is outside the years 0001 to 9999 in UTC")
 )
+
+// WritableTime reports whether a new row may hold t.
+func WritableTime(t time.Time) bool { return yearOne <= t.UnixMicro() && t.UnixMicro() <= maxMicros }
 
 // CheckWritable refuses a new row that has a time in the year 0000, which PostgreSQL and Python cannot read
 // from an export. Parsing admits that year, because rows that are already stored may have it,
@@ -29,7 +34,7 @@ func (t *Table) CheckWritable(row Row) error {
 		c := &t.columns[i]
 		if value, ok := c.present(t.seek(row, i)); ok {
 			if micros, _ := readInt(value); micros < yearOne {
-				return badRequest("column %q: the time %s %v", c.name, appendTimestamp(nil, micros), errTimeRange)
+				return badRequest("column %q: the time %s %v", c.name, appendTimestamp(nil, micros), ErrTimeRange)
 			}
 		}
 	}
@@ -69,7 +74,7 @@ func parseTimestamp(text []byte) (int64, error) {
 		return 0, errNotTime
 	}
 	if micros -= offset.Microseconds(); micros < minMicros || micros > maxMicros {
-		return 0, errTimeRange
+		return 0, ErrTimeRange
 	}
 	return micros, nil
 }
