@@ -22,7 +22,7 @@ var pureImports = map[string]string{
 	"bytes": "", "cmp": "", "encoding/binary": "", "encoding/hex": "", "errors": "", "hash/crc32": "", "io": "", "iter": "",
 	"maps": "", "math": "", "math/bits": "", "net/url": "", "reflect": "", "regexp": "", "slices": "",
 	"sort": "", "strconv": "", "strings": "", "sync": "", "sync/atomic": "", "unicode": "", "unicode/utf8": "",
-	"github.com/go-json-experiment/json/jsontext": "", "github.com/tinylib/msgp/msgp": "", "github.com/zeebo/xxh3": "",
+	"github.com/go-json-experiment/json/jsontext": "", "github.com/tinylib/msgp/msgp": "", "github.com/HdrHistogram/hdrhistogram-go": "", "github.com/zeebo/xxh3": "",
 
 	"context": "With(Timeout|Deadline).*|AfterFunc",
 	"fmt":     "(Print|Scan).*",

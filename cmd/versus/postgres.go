@@ -52,7 +52,7 @@ type postgres struct {
 }
 
 func startPostgres(ctx context.Context, cfg *config, table *ledger.Ledger) (*postgres, error) {
-	port := strconv.Itoa(cfg.port + 10)
+	port := strconv.Itoa(cfg.port + 10*(1+cfg.exportNodes))
 	p := &postgres{
 		cfg: cfg, table: table, exports: semaphore.NewWeighted(postgresExports),
 		dir: filepath.Join(cfg.dir, fmt.Sprint("postgres-", cfg.rows)),
@@ -124,7 +124,10 @@ func (p *postgres) pool(ctx context.Context) (*pgxpool.Pool, error) {
 }
 
 func (p *postgres) String() string { return "PostgreSQL" }
-func (p *postgres) pid() int       { return p.server.Process.Pid }
+func (p *postgres) pids() []int    { return []int{p.server.Process.Pid} }
+
+// clean is always true: a copy leaves nothing behind but dead rows, which autovacuum removes in its own time.
+func (p *postgres) clean(context.Context) (bool, error) { return true, nil }
 
 func (p *postgres) stop() error {
 	p.reads.Close()

@@ -9,25 +9,21 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strconv"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
-)
 
-// confine moves this process, and so those that it starts from now on, to some cores.
-func confine(ctx context.Context, cpus string) error {
-	_, err := output(exec.CommandContext(ctx, "taskset", "--all-tasks", "--cpu-list", "--pid", cpus, strconv.Itoa(os.Getpid())), (*exec.Cmd).Start)
-	return err
-}
+	"github.com/quarrytide/tidemark/internal/host"
+)
 
 // launcher starts programs on the partners' cores, from a thread that lives there. Were they to begin
 // on the live load's cores, forty at once would hold it up, and that would pass for the server's latency.
 type launcher chan<- func()
 
-func newLauncher(ctx context.Context, cpus string) (launcher, error) {
+func newLauncher(ctx context.Context, cpus host.Cores) (launcher, error) {
 	jobs, thread := make(chan func()), make(chan int)
 	go func() {
 		runtime.LockOSThread()
@@ -36,8 +32,7 @@ func newLauncher(ctx context.Context, cpus string) (launcher, error) {
 			job()
 		}
 	}()
-	_, err := output(exec.CommandContext(ctx, "taskset", "--cpu-list", "--pid", cpus, strconv.Itoa(<-thread)), (*exec.Cmd).Start)
-	return jobs, err
+	return jobs, cpus.ConfineThread(ctx, <-thread)
 }
 
 func (l launcher) start(cmd *exec.Cmd) error {
@@ -63,13 +58,13 @@ func output(cmd *exec.Cmd, start func(*exec.Cmd) error) (string, error) {
 	return out.String(), nil
 }
 
-// cpuTime returns what a process and its children, living or not, have used.
-func cpuTime(pid int) (time.Duration, error) {
+// cpuTime returns what some processes and their children, living or not, have used.
+func cpuTime(pids []int) (time.Duration, error) {
 	const tick = 10 * time.Millisecond
 	all, err := procfs.AllProcs()
 	var used time.Duration
 	for _, p := range all {
-		if stat, err := p.Stat(); err == nil && (stat.PID == pid || stat.PPID == pid) { // an error means that it has ended
+		if stat, err := p.Stat(); err == nil && (slices.Contains(pids, stat.PID) || slices.Contains(pids, stat.PPID)) { // an error means that it has ended
 			used += time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime) * tick
 		}
 	}

@@ -25,7 +25,7 @@ import (
 
 const tableName = "ledger"
 
-// tidemark is one node, with one replica of each range and every setting at its default.
+// tidemark is one storage node, with one replica of each range, and any export nodes, with every setting at its default.
 type tidemark struct {
 	cfg     *config
 	table   *ledger.Ledger
@@ -39,8 +39,15 @@ func startTidemark(ctx context.Context, cfg *config, table *ledger.Ledger) (*tid
 		return nil, err
 	}
 	cfg.tidemark = program
+	name := fmt.Sprintf("tidemark-%d-%d", cfg.rows, cfg.exportNodes)
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
-		Binary: program, Dir: filepath.Join(cfg.dir, fmt.Sprint("tidemark-", cfg.rows)), Nodes: 1, Port: cfg.port,
+		Binary: program, Dir: filepath.Join(cfg.dir, name), Nodes: 1, ExportNodes: cfg.exportNodes, Port: cfg.port,
+		OnNew: func(n *localcluster.Node) error {
+			if n.Export {
+				n.Command = cfg.exportCPUs.Command(n.Command...)
+			}
+			return nil
+		},
 	})
 	if err != nil {
 		return nil, err
@@ -52,8 +59,20 @@ func startTidemark(ctx context.Context, cfg *config, table *ledger.Ledger) (*tid
 	return &tidemark{cfg, table, cluster, c}, nil
 }
 
-func (t *tidemark) String() string { return "Tidemark" }
-func (t *tidemark) pid() int       { return t.cluster.Nodes()[0].PID() }
+// String gives the counts of storage and export nodes too.
+func (t *tidemark) String() string { return fmt.Sprintf("Tidemark 1+%d", t.cfg.exportNodes) }
+
+func (t *tidemark) pids() (all []int) {
+	for _, n := range t.cluster.AllNodes() {
+		all = append(all, n.PID())
+	}
+	return all
+}
+
+func (t *tidemark) clean(ctx context.Context) (bool, error) {
+	status, err := t.client.Status(ctx)
+	return status.Snapshots == 0 && status.HistoryBytes == 0 && status.CacheBytes == 0, err
+}
 
 func (t *tidemark) stop() error {
 	t.client.Close()
@@ -137,9 +156,9 @@ func (t *tidemark) withExport(ctx context.Context, format string, use func(clien
 	return errors.Join(err, t.client.DeleteExport(context.WithoutCancel(ctx), e.ID))
 }
 
-// firstByte deletes the node's cache, which is disposable, so that it times a piece's whole rendering.
+// firstByte deletes the nodes' caches, which are disposable, so that it times a piece's whole rendering.
 func (t *tidemark) firstByte(ctx context.Context, from float64) (instant, first time.Duration, err error) {
-	cached, err := filepath.Glob(filepath.Join(t.cluster.Nodes()[0].Dir, "cache", "*"))
+	cached, err := filepath.Glob(filepath.Join(t.cluster.Dir(), "*", "cache", "*"))
 	for _, file := range cached {
 		err = errors.Join(err, os.RemoveAll(file))
 	}

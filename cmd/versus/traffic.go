@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrytide/tidemark/internal/latency"
 	"github.com/quarrytide/tidemark/internal/ledger"
 )
 
@@ -49,17 +50,12 @@ func (a *accounts) draw() int64 {
 
 // stream is one kind of live request, sent at even gaps whatever became of earlier ones.
 type stream struct {
-	mu      sync.Mutex
-	samples []sample
-}
-
-type sample struct {
-	due     time.Time
-	latency time.Duration // from then
+	mu     sync.Mutex
+	series latency.Series // it may be read once the stream has ended
 }
 
 // run returns when every request that fell due before until ended has been answered.
-func (s *stream) run(ctx, until context.Context, rate float64, send func(context.Context) error) error {
+func (s *stream) run(ctx, until context.Context, start time.Time, rate float64, send func(context.Context) error) error {
 	// time.Sleep can be a millisecond late, which would pad the baseline and flatter every ratio to it.
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
@@ -77,13 +73,13 @@ func (s *stream) run(ctx, until context.Context, rate float64, send func(context
 		var elapsed uint64
 		for err = binary.Read(ticks, binary.NativeEndian, &elapsed); elapsed > 0; elapsed-- {
 			due = due.Add(gap)
-			sample := sample{due: due}
+			due := due
 			g.Go(func() error {
 				err := send(ctx)
-				sample.latency = time.Since(sample.due)
+				took := time.Since(due)
 				s.mu.Lock()
 				defer s.mu.Unlock()
-				s.samples = append(s.samples, sample)
+				s.series.At(due.Sub(start)).Add(took)
 				return err
 			})
 		}
@@ -91,37 +87,24 @@ func (s *stream) run(ctx, until context.Context, rate float64, send func(context
 	return errors.Join(err, g.Wait())
 }
 
-// p99 covers the requests that fell due in a period. The stream must have ended.
-func (s *stream) p99(from, to time.Time) time.Duration {
-	var latencies []time.Duration
-	for _, sample := range s.samples {
-		if !sample.due.Before(from) && sample.due.Before(to) {
-			latencies = append(latencies, sample.latency)
-		}
-	}
-	return quantile(latencies, 0.99)
-}
-
-func quantile(samples []time.Duration, q float64) time.Duration {
-	if len(samples) == 0 {
-		return 0
-	}
-	slices.Sort(samples)
-	return samples[int(math.Ceil(q*float64(len(samples))))-1]
-}
-
 // traffic is the live load.
-type traffic struct{ reads, transfers stream }
+type traffic struct {
+	start            time.Time
+	reads, transfers stream
+}
+
+func (t *traffic) now() time.Duration { return time.Since(t.start) }
 
 // during keeps the load on a system while f runs. Any request that fails ends it.
 func (t *traffic) during(ctx context.Context, cfg *config, s system, keys *accounts, f func(context.Context) error) error {
 	g, ctx := errgroup.WithContext(ctx)
+	t.start, t.reads.series, t.transfers.series = time.Now(), latency.NewSeries(window), latency.NewSeries(window)
 	until, stop := context.WithCancel(ctx)
 	g.Go(func() error {
-		return t.reads.run(ctx, until, cfg.reads, func(ctx context.Context) error { return s.read(ctx, keys.draw()) })
+		return t.reads.run(ctx, until, t.start, cfg.reads, func(ctx context.Context) error { return s.read(ctx, keys.draw()) })
 	})
 	g.Go(func() error {
-		return t.transfers.run(ctx, until, cfg.transfers, func(ctx context.Context) error {
+		return t.transfers.run(ctx, until, t.start, cfg.transfers, func(ctx context.Context) error {
 			a, b := keys.draw(), keys.draw()
 			return s.transfer(ctx, min(a, b), max(a, b), rand.Int64N(2001)-1000) // in key order, so no two deadlock
 		})

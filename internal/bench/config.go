@@ -1,12 +1,15 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/latency"
 	"github.com/quarrytide/tidemark/internal/ledger"
 )
 
@@ -19,11 +22,16 @@ type Config struct {
 
 	Load     Load     `json:"load"`
 	Partners Partners `json:"partners"`
+	Faults   Faults   `json:"faults"`
 
 	Warmup   time.Duration `json:"warmup_ns"`   // rounded up to whole windows
 	Baseline time.Duration `json:"baseline_ns"` // likewise
+	After    time.Duration `json:"after_ns"`    // the second baseline, likewise; 0 is 60 s, or the first one's length if that is less
 	Duration time.Duration `json:"duration_ns"` // the least length of the night
 	Window   time.Duration `json:"window_ns"`
+
+	Control      time.Duration `json:"control_ns"`    // if not 0, there are no partners, and the night lasts this long
+	ControlDrift float64       `json:"control_drift"` // the read drift of a control night beside this one, or 0
 
 	Workers     int `json:"workers"`
 	LoadWorkers int `json:"load_workers"` // the first ones; the others, if any, are the partners. 0 means half
@@ -32,6 +40,7 @@ type Config struct {
 // Load describes the live traffic.
 type Load struct {
 	Reads      float64       `json:"reads_per_s"`
+	PlainReads float64       `json:"plain_read_share"` // the part of them, from 0 to 1, that goes to random nodes over plain HTTP
 	Writes     float64       `json:"row_writes_per_s"`
 	TxnRows    int           `json:"txn_rows"` // a transaction writes from 1 to this many
 	Skew       float64       `json:"skew"`     // Zipf's exponent; 0 is uniform
@@ -58,6 +67,12 @@ type Partners struct {
 	Compare    bool          `json:"compare"` // download each copy once more, unbroken
 }
 
+// Faults announces what is planted from outside the bench. One window after each fault is exempt from the latency gates.
+type Faults struct {
+	At     []time.Duration `json:"at_ns,omitempty"` // into the night
+	Losses int             `json:"node_losses"`     // how often a node will be killed, paused or cut off; the bench sees when
+}
+
 const (
 	rush      = "rush"
 	staggered = "staggered"
@@ -76,7 +91,7 @@ func DefaultConfig() Config {
 			Mix: Mix{Transfer: 90, Insert: 5, Delete: 5},
 		},
 		Partners: Partners{Count: 40, Start: rush, Format: base.NDJSON.String(), Drops: 10},
-		Warmup:   10 * time.Second, Baseline: 30 * time.Second, Window: 5 * time.Second,
+		Warmup:   10 * time.Second, Baseline: latency.ShortestBaseline, Window: latency.StandardWindow,
 		Workers: 1,
 	}
 }
@@ -100,6 +115,7 @@ func (c Config) Validate() error {
 	opsLimit := float64(min(maxOps, l.Accounts()))
 	between("the number of ranges", float64(c.Ranges), 0, float64(l.Rows))
 	between("the read rate", load.Reads, 0, 1e7)
+	between("the share of plain reads", load.PlainReads, 0, 1)
 	between("the write rate", load.Writes, 0, 1e7)
 	between("the hot account's rate", load.Hot, 0, 1e7)
 	between("the rows in a transaction", float64(load.TxnRows), 1, opsLimit)
@@ -117,9 +133,12 @@ func (c Config) Validate() error {
 	require(p.Start == rush || p.Spread > 0 || load.Writes > 0, "staggered starts need a spread if there are no writes")
 	_, err = base.ParseFormat(p.Format)
 	require(err == nil || p.Format == mixed, "unknown format %q: use ndjson, csv or mixed", p.Format)
-	require(c.Window >= 100*time.Millisecond, "a window must last at least 100ms")
+	require(c.Window >= 100*time.Millisecond && c.Window%time.Millisecond == 0, "a window must last at least 100ms, in whole milliseconds")
 	require(c.Baseline > 0 && load.Timeout > 0, "the baseline and the timeout must be positive")
-	require(min(c.Warmup, c.Duration, load.LargeEvery, load.SurgeAfter, p.Spread, p.Slow, p.Hold) >= 0, "a duration cannot be negative")
+	require(min(c.Warmup, c.After, c.Duration, c.Control, load.LargeEvery, load.SurgeAfter, p.Spread, p.Slow, p.Hold) >= 0, "a duration cannot be negative")
+	require(len(c.Faults.At) == 0 || slices.Min(c.Faults.At) >= 0, "a fault cannot come before the night")
+	between("the number of expected node losses", float64(c.Faults.Losses), 0, 1000)
+	between("a control night's drift", c.ControlDrift, 0, 1000)
 	between("the number of workers", float64(c.Workers), 1, math.MaxUint16)
 	between("the number of load workers", float64(c.LoadWorkers), 0, float64(c.Workers))
 	return errors.Join(errs...)
@@ -128,6 +147,10 @@ func (c Config) Validate() error {
 // withDefaults fills in what follows from other settings.
 func (c Config) withDefaults() Config {
 	c.Warmup, c.Baseline = c.wholeWindows(c.Warmup), c.wholeWindows(c.Baseline)
+	c.After = c.wholeWindows(cmp.Or(c.After, min(c.Baseline, latency.SecondBaseline)))
+	if c.Control > 0 {
+		c.Partners.Count, c.Partners.Plain, c.Partners.Slow, c.Duration = 0, 0, 0, c.Control
+	}
 	if c.LoadWorkers == 0 {
 		c.LoadWorkers = (c.Workers + 1) / 2
 	}
@@ -135,15 +158,26 @@ func (c Config) withDefaults() Config {
 	if p.Spread == 0 && p.Start != rush {
 		p.Spread = time.Duration(float64(c.Ledger.Rows) / 5 / c.Load.Writes * float64(time.Second))
 	}
-	if c.Duration == 0 && p.Count == 0 && p.Slow == 0 {
+	if c.Duration == 0 && c.isControl() {
 		c.Duration = c.Baseline
 	}
 	return c
 }
 
-func (c Config) wholeWindows(d time.Duration) time.Duration {
-	return (d + c.Window - 1) / c.Window * c.Window
+// isControl reports whether the night has no exports.
+func (c Config) isControl() bool { return c.Partners.Count == 0 && c.Partners.Slow == 0 }
+
+func (c Config) workerRole(index int) string {
+	switch {
+	case index >= c.LoadWorkers:
+		return partnerRole
+	case c.LoadWorkers == c.Workers:
+		return bothRole
+	}
+	return loadRole
 }
+
+func (c Config) wholeWindows(d time.Duration) time.Duration { return latency.RoundUp(d, c.Window) }
 
 // dusk is when the night begins, counted from the start of the load.
 func (c Config) dusk() time.Duration { return c.Warmup + c.Baseline }

@@ -18,7 +18,8 @@ var errDropped = errors.New("the link dropped")
 // link is one partner's network. It counts what arrives, may limit its speed,
 // and breaks all of its connections at once at chosen byte counts.
 type link struct {
-	limiter *rate.Limiter // nil if unlimited
+	limiter *rate.Limiter   // nil if unlimited
+	meter   func(bytes int) // is told of all that arrives
 
 	mu       sync.Mutex
 	conns    map[*linkConn]struct{}
@@ -28,8 +29,8 @@ type link struct {
 	drops    int
 }
 
-func newLink(megabytesPerSecond float64) *link {
-	l := &link{conns: map[*linkConn]struct{}{}, byAddr: map[string]int64{}}
+func newLink(megabytesPerSecond float64, meter func(bytes int)) *link {
+	l := &link{meter: meter, conns: map[*linkConn]struct{}{}, byAddr: map[string]int64{}}
 	if megabytesPerSecond > 0 {
 		l.limiter = rate.NewLimiter(rate.Limit(megabytesPerSecond*1e6), linkBurst)
 	}
@@ -92,6 +93,7 @@ func (l *link) arrive(addr string, n int) (int, error) {
 	}
 	l.received += int64(n)
 	l.byAddr[addr] += int64(n)
+	l.meter(n)
 	return n, err
 }
 

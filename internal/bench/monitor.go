@@ -2,11 +2,13 @@ package bench
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/latency"
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
@@ -26,6 +28,8 @@ type Sample struct {
 	CacheBytes      int64  `json:"cache_bytes"`
 	HeldBytes       int64  `json:"held_bytes"` // by the export of the table that holds most
 	UnderReplicated int    `json:"under_replicated"`
+
+	nodeCPU map[uint32]Number // each node's part of CPU
 }
 
 // monitor polls the cluster's status.
@@ -48,7 +52,7 @@ func (m *monitor) run(ctx context.Context) {
 		total := cpu.add(status.Nodes)
 		m.mu.Lock()
 		m.samples = append(m.samples, Sample{
-			seconds(m.now()), total, status.Snapshots, status.HistoryBytes, status.CacheBytes, held, status.UnderReplicated,
+			seconds(m.now()), total, status.Snapshots, status.HistoryBytes, status.CacheBytes, held, status.UnderReplicated, maps.Clone(cpu.byNode),
 		})
 		m.mu.Unlock()
 	}
@@ -58,13 +62,14 @@ func (m *monitor) run(ctx context.Context) {
 // an older report overtakes a newer one, so the meter keeps the highest of each process.
 type cpuMeter struct {
 	total   Number
+	byNode  map[uint32]Number
 	highest map[uint32]map[int64]float64 // by node, and by when its process started
 }
 
 // add takes reports, and returns what all nodes have used since their first.
 func (m *cpuMeter) add(nodes []client.Node) Number {
 	if m.highest == nil {
-		m.highest = map[uint32]map[int64]float64{}
+		m.highest, m.byNode = map[uint32]map[int64]float64{}, map[uint32]Number{}
 	}
 	for _, n := range nodes {
 		processes, started := m.highest[n.ID], n.StartedAt.UnixMicro()
@@ -73,7 +78,9 @@ func (m *cpuMeter) add(nodes []client.Node) Number {
 		case processes == nil:
 			m.highest[n.ID] = map[int64]float64{started: n.CPUSeconds}
 		default:
-			m.total += Number(n.CPUSeconds - processes[started])
+			used := Number(n.CPUSeconds - processes[started])
+			m.total += used
+			m.byNode[n.ID] += used
 			processes[started] = n.CPUSeconds
 		}
 	}
@@ -109,12 +116,12 @@ func (m *monitor) awaitCleanup(ctx context.Context, dusk time.Duration) (Number,
 		if err := wait.For(ctx, sampleEvery/4); err != nil {
 			return 0, err
 		}
-		s := sampleAt(m.series(), infinite)
+		s := sampleAt(m.series(), latency.Infinite)
 		if s.At > seconds(began) && s.Snapshots <= before.Snapshots && s.HistoryBytes <= before.HistoryBytes && s.CacheBytes <= before.CacheBytes {
 			return s.At - seconds(began), nil
 		}
 	}
-	return infinite, nil
+	return latency.Infinite, nil
 }
 
 // sampleAt returns the last sample that is not after t, or a zero one.

@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +23,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/ledger"
-	"github.com/quarrytide/tidemark/internal/wait"
+	"github.com/quarrytide/tidemark/internal/schema"
 )
 
 // Env is what differs between the workers of one run.
@@ -38,7 +37,9 @@ type Env struct {
 	// Logf, if set, is told of each step.
 	Logf func(format string, args ...any)
 	// Disturb, if set, is run from dusk on. The night lasts at least until it returns.
-	Disturb func(context.Context) error
+	Disturb Disturbance
+	// Hog, if set, is run from dusk on, until its context ends with the exports. The gates make no allowance for it.
+	Hog func(context.Context) error
 	// Midway, if set, is called as each of this worker's partners passes the middle of its copy,
 	// with the HOST:PORT that has sent it the most.
 	Midway func(addr string, offset int64)
@@ -50,11 +51,14 @@ type worker struct {
 	env    Env
 	index  int
 	ledger *ledger.Ledger
-	client *client.Client
+	client *client.Client // of the storage nodes
+	direct *direct
+	plain  *plainReader
+	seen   observed
 	team   *team
 	rec    *recorder
 	nextID int64        // above every id in the table when the load starts
-	dawn   atomic.Int64 // when the load ends, as a Duration from its start
+	dawn   atomic.Int64 // when the second baseline and the load end, as a Duration from its start
 }
 
 // Run plays one worker's part in a night. Only worker 0 gets a report.
@@ -67,14 +71,11 @@ func Run(ctx context.Context, cfg Config, env Env) (_ *Report, err error) {
 		env.Logf = func(string, ...any) {}
 	}
 	cfg = cfg.withDefaults()
-	w := &worker{cfg: cfg, env: env, index: env.Worker, rec: &recorder{length: cfg.Window}}
+	w := &worker{cfg: cfg, env: env, index: env.Worker, rec: newRecorder(cfg.Window), direct: newDirect(env.Cluster)}
+	defer w.direct.transport.CloseIdleConnections()
 	if w.ledger, err = ledger.New(cfg.Ledger); err != nil {
 		return nil, err
 	}
-	if w.client, err = client.New(env.Cluster); err != nil {
-		return nil, err
-	}
-	defer w.client.Close()
 
 	if w.index == 0 {
 		w.team, err = gatherTeam(ctx, env.Listener, cfg, env.Cluster.Key, env.Logf)
@@ -87,11 +88,39 @@ func Run(ctx context.Context, cfg Config, env Env) (_ *Report, err error) {
 	defer w.team.close()
 	defer context.AfterFunc(ctx, w.team.close)()
 
+	if err := w.connect(ctx); err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	defer w.client.Close()
+
 	report, err := w.run(ctx)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	return report, nil
+}
+
+// connect learns the cluster's nodes, and makes clients that send live traffic to its storage nodes only.
+func (w *worker) connect(ctx context.Context) error {
+	cfg := w.env.Cluster
+	first, err := client.New(cfg)
+	if err != nil {
+		return err
+	}
+	defer first.Close()
+	status, err := first.Status(ctx)
+	if err != nil {
+		return err
+	}
+	w.seen.nodes, w.plain = status.Nodes, &plainReader{direct: w.direct}
+	if w.plain.schema, err = schema.Compile(w.ledger.Table(w.cfg.Table)); err != nil {
+		return err
+	}
+	if cfg.URLs, w.plain.nodes, err = liveURLs(cfg.URLs, status.Nodes); err != nil {
+		return err
+	}
+	w.client, err = client.New(cfg)
+	return err
 }
 
 func (w *worker) run(ctx context.Context) (*Report, error) {
@@ -112,7 +141,7 @@ func (w *worker) run(ctx context.Context) (*Report, error) {
 	w.dawn.Store(math.MaxInt64)
 	g, night := errgroup.WithContext(ctx)
 	g.Go(func() error { return w.runTraffic(night, w.nextID) })
-	g.Go(func() error { return w.runNight(night, partners, r) })
+	g.Go(func() error { return w.runPhases(night, partners, r) })
 	if err := g.Wait(); err != nil {
 		return nil, err
 	}
@@ -123,13 +152,15 @@ func (w *worker) run(ctx context.Context) (*Report, error) {
 }
 
 // setUp returns once the table is ready.
-func (w *worker) setUp(ctx context.Context, r *Report) error {
-	status, err := w.client.Status(ctx)
-	if err != nil {
-		return err
+func (w *worker) setUp(ctx context.Context, r *Report) (err error) {
+	r.Nodes = len(w.seen.nodes)
+	for _, n := range w.seen.nodes {
+		if roleOf(n) == exportRole {
+			r.ExportNodes++
+		}
 	}
-	r.Nodes = len(status.Nodes)
-	nodes, began := int64(max(r.Nodes, 1)), time.Now()
+	r.StorageNodes = r.Nodes - r.ExportNodes
+	nodes, began := int64(max(r.StorageNodes, 1)), time.Now()
 	var ranges int64
 	if w.index == 0 {
 		if ranges, err = w.prepareTable(ctx, nodes); err != nil {
@@ -180,56 +211,6 @@ func tidyContext(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
 }
 
-// runNight runs the partners, waits for the cleanup, and sets dawn.
-func (w *worker) runNight(ctx context.Context, partners []*partner, r *Report) error {
-	m := &monitor{client: w.client, table: w.cfg.Table, now: w.rec.now}
-	if w.index == 0 {
-		defer background(ctx, m.run)()
-	}
-	w.env.Logf("Running the live load alone for %v", w.cfg.dusk())
-	if err := wait.For(ctx, w.cfg.dusk()-w.rec.now()); err != nil {
-		return err
-	}
-	if w.cfg.Partners.Count > 0 {
-		w.env.Logf("Exporting while the load goes on")
-	}
-
-	var rest errgroup.Group
-	rest.Go(func() error { return wait.For(ctx, w.cfg.Duration) })
-	if w.env.Disturb != nil {
-		rest.Go(func() error { return w.env.Disturb(ctx) })
-	}
-	var wg sync.WaitGroup
-	for _, p := range partners {
-		wg.Go(func() { p.run(ctx) })
-	}
-	wg.Wait()
-	if _, err := w.team.barrier(0); err != nil {
-		return err
-	}
-
-	var dawn time.Duration
-	if w.index == 0 {
-		w.env.Logf("Waiting for the cleanup")
-		var err error
-		if r.Cleanup, err = m.awaitCleanup(ctx, w.cfg.dusk()); err != nil {
-			return err
-		}
-		if err := rest.Wait(); err != nil {
-			return err
-		}
-		dawn = w.cfg.wholeWindows(w.rec.now())
-	}
-	agreed, err := w.team.barrier(int64(dawn))
-	if err != nil {
-		return err
-	}
-	w.dawn.Store(agreed)
-	err = wait.For(ctx, time.Duration(agreed)-w.rec.now())
-	r.Samples = m.series()
-	return err
-}
-
 // judge takes the final export, replays the record, and completes the report.
 func (w *worker) judge(ctx context.Context, r *Report) error {
 	w.env.Logf("Checking every copy and read against a replay")
@@ -243,6 +224,6 @@ func (w *worker) judge(ctx context.Context, r *Report) error {
 	began := time.Now()
 	r.check(w.ledger, rec)
 	r.CheckTime = seconds(time.Since(began))
-	r.measure(rec, time.Duration(w.dawn.Load()))
+	r.measure(rec, &w.seen)
 	return context.Cause(ctx)
 }

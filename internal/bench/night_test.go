@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/latency"
 	"github.com/quarrytide/tidemark/internal/ledger"
 	"github.com/quarrytide/tidemark/internal/must"
 )
@@ -49,7 +50,7 @@ func TestEveryKindOfPartnerGetsARightCopy(t *testing.T) {
 		t.Run(string(shape), func(t *testing.T) {
 			t.Parallel()
 			cfg := shortNight()
-			cfg.Ledger.Key = shape
+			cfg.Ledger.Key, cfg.Load.PlainReads = shape, 0.5
 			cfg.Load.Hot, cfg.Load.LargeEvery, cfg.Load.LargeRows = 20, 300*time.Millisecond, 200
 			cfg.Partners = Partners{
 				Count: 4, Start: staggered, Spread: 200 * time.Millisecond, Format: mixed, Plain: 1,
@@ -102,7 +103,7 @@ func TestUnknownOutcomeIsSettledAndCountsAsFailed(t *testing.T) {
 	cfg.Load.Timeout = time.Second
 	r := runNight(t, cfg, startFake(t, bugs{slowAnswer: true}))
 	requireCorrect(t, r)
-	if r.Errors["writes: outcome_unknown"] == 0 || r.Traffic["writes"].Baseline.Max != infinite {
+	if r.Errors["writes: outcome_unknown"] == 0 || r.Traffic["writes"].Baseline.Max != latency.Infinite {
 		t.Fatalf("errors %v, latency %+v", r.Errors, r.Traffic["writes"])
 	}
 }
@@ -159,5 +160,16 @@ func TestWorkersShareANight(t *testing.T) {
 	requireCorrect(t, r)
 	if len(r.Copies) != 3 {
 		t.Errorf("%d copies", len(r.Copies))
+	}
+	// Each of the two load workers sends half of the requests, so these figures need both workers' histograms.
+	var timed int64
+	for _, f := range r.Traffic {
+		timed += f.Baseline.Requests + f.Night.Requests + f.After.Requests
+	}
+	if timed != r.Lateness.Requests || r.Traffic["reads"].After.Requests == 0 {
+		t.Errorf("%d requests were sent, but the report has %+v", r.Lateness.Requests, r.Traffic)
+	}
+	if r.Cores[loadRole].Count != 2 || r.Cores[partnerRole].Count != 2 {
+		t.Errorf("the workers are %+v", r.Cores)
 	}
 }

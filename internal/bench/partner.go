@@ -104,8 +104,9 @@ func planPartner(cfg Partners, i int) (c Copy, start time.Duration) {
 }
 
 func (w *worker) newPartner(ctx context.Context, i int) (*partner, error) {
+	meter := func(bytes int) { w.rec.received(delivery{WireBytes: int64(bytes)}) }
 	p := &partner{
-		worker: w, link: newLink(w.cfg.Partners.LinkMBps), keyName: "bench-" + rand.Text()[:12],
+		worker: w, link: newLink(w.cfg.Partners.LinkMBps, meter), keyName: "bench-" + rand.Text()[:12],
 		rng: mathrand.New(mathrand.NewPCG(^w.cfg.Ledger.Seed, uint64(i))),
 	}
 	p.Copy, p.start = planPartner(w.cfg.Partners, i)
@@ -192,7 +193,7 @@ func (p *partner) download(ctx context.Context, export client.Export) error {
 			return 0, err
 		}
 		n, now := int64(len(b)), rec.now()
-		rec.update(func() { rec.windowAt(now).ExportBytes += n })
+		rec.received(delivery{ExportBytes: n})
 		done := stored.Add(n)
 		if done == n {
 			p.FirstByte = seconds(now)

@@ -9,6 +9,8 @@ import (
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/quarrytide/tidemark/internal/latency"
 )
 
 // Print writes the report for people.
@@ -17,17 +19,21 @@ func (r *Report) Print(out io.Writer) error {
 	line := func(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
 	cfg, p := r.Config, r.Config.Partners
 
-	line("%d nodes, %s rows of %d bytes, %s reads/s, %s row writes/s, skew %v, %d partners (%s, %s)", r.Nodes,
-		grouped(cfg.Ledger.Rows), cfg.Ledger.Width, grouped(int64(cfg.Load.Reads)), grouped(int64(cfg.Load.Writes)),
-		cfg.Load.Skew, p.Count, p.Start, p.Format)
+	partners := fmt.Sprintf("%d partners (%s, %s)", p.Count, p.Start, p.Format)
+	if cfg.isControl() {
+		partners = fmt.Sprintf("a control night of %v", cfg.Duration)
+	}
+	line("%s, %s rows of %d bytes, %s reads/s, %s row writes/s, skew %v, %s", r.topology(),
+		grouped(cfg.Ledger.Rows), cfg.Ledger.Width, grouped(int64(cfg.Load.Reads)), grouped(int64(cfg.Load.Writes)), cfg.Load.Skew, partners)
 
-	line("\nLatency, ms\tbaseline p50\tp99\tworst window\tnight p50\tp99\tworst window")
+	line("\nLatency, ms\tbaseline p50\tp99\tworst window\tnight p50\tp99\tworst window\tafter p99\tworst window")
 	for s := range streams {
 		if t, ok := r.Traffic[s.String()]; ok {
-			line("  %v\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f", s,
-				t.Baseline.P50, t.Baseline.P99, t.BaselineWorst, t.Night.P50, t.Night.P99, t.NightWorst)
+			line("  %v\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f", s,
+				t.Baseline.P50, t.Baseline.P99, t.BaselineWorst, t.Night.P50, t.NightP99, t.NightWorst, t.After.P99, t.AfterWorst)
 		}
 	}
+	r.printMachines(line)
 
 	line("\nFigures")
 	if r.LongestWait > 0 {
@@ -48,7 +54,18 @@ func (r *Report) Print(out io.Writer) error {
 		line("  Peak held\t%s by one export; in all nodes %s of history and %s of cache",
 			inBytes(r.PeakHeldBytes), inBytes(r.PeakHistoryBytes), inBytes(r.PeakCacheBytes))
 	}
-	line("  Server cores busy\t%.2f in the baseline, %.2f in the night", r.BaselineCores, r.NightCores)
+	if d := r.Disk; d != nil {
+		line("  Files\t%s before; at the peak %s more (stores %s, cache and checkpoints %s; on export nodes %s)",
+			inBytes(d.Before), inBytes(d.Peak), inBytes(d.PeakStore), inBytes(d.PeakOther), inBytes(d.PeakByRole[exportRole]))
+		line("  Files left\tstores %s more, where the table's own churn can explain %s; cache and checkpoints %s more",
+			inBytes(max(d.LeftStore, 0)), inBytes(d.StoreChurn), inBytes(max(d.LeftOther, 0)))
+	}
+	if r.PartnerCPUPerGB.Known() {
+		line("  The partners\t%.2f s of CPU for each GB delivered", r.PartnerCPUPerGB)
+	}
+	if len(r.Faults) > 0 {
+		line("  Planted faults\tat %.1f s; %v after each are exempt", r.Faults, cfg.Window)
+	}
 	if r.LoadTime > 0 {
 		line("  Loading\t%s, %s rows/s", inSeconds(r.LoadTime), grouped(int64(Number(cfg.Ledger.Rows)/r.LoadTime)))
 	}
@@ -60,28 +77,103 @@ func (r *Report) Print(out io.Writer) error {
 	line("\nGates")
 	var failed []string
 	for _, g := range r.Gates {
-		verdict := "pass"
-		if !g.Passed {
-			verdict, failed = "FAIL", append(failed, g.Name)
+		if g.Fails() {
+			failed = append(failed, g.Name)
 		}
-		line("  %s\t%s\t%s", verdict, g.Name, g.Detail)
+		line("  %s\t%s\t%s", g.Mark(), g.Name, g.Detail)
 	}
+	line("")
+	if len(r.Shortcuts) > 0 {
+		line("This run is shorter than the method asks. It has %s.", strings.Join(r.Shortcuts, "; and "))
+	}
+	if len(r.VoidBecause) > 0 {
+		line("Latency cannot be judged: %s.", strings.Join(r.VoidBecause, "; "))
+	}
+	verdict := fmt.Sprintf("Verdict: %s, with %s.", r.Verdict, r.topology())
 	switch {
-	case !r.Passed:
-		line("\nThe night does not count. It failed: %s.", strings.Join(failed, ", "))
+	case len(failed) > 0:
+		line("%s It failed: %s.", verdict, strings.Join(failed, "; "))
 	case r.LongestWait > 0:
-		line("\nThe night counts. The longest wait for a verified copy was %s.", inSeconds(r.LongestWait))
+		line("%s The longest wait for a verified copy was %s.", verdict, inSeconds(r.LongestWait))
 	default:
-		line("\nEvery gate passed.")
+		line("%s", verdict)
 	}
 	return w.Flush()
+}
+
+func (r *Report) topology() string {
+	return fmt.Sprintf("%d storage and %d export nodes", r.StorageNodes, r.ExportNodes)
+}
+
+// printMachines gives each role one line, so that the report of a large cluster stays short. The JSON has every machine.
+func (r *Report) printMachines(line func(string, ...any)) {
+	line("\nCPU in baseline/night/after\tcores busy\tbusiest machine, %%\tmost stolen, %%")
+	var robbed []string
+	for _, role := range []string{storageRole, exportRole, loadRole, partnerRole, bothRole} {
+		var busy, stolen [3]Number
+		for _, m := range r.Machines {
+			if m.Role != role {
+				continue
+			}
+			var own [3]Number
+			for phase, use := range []Use{m.Baseline, m.Night, m.After} {
+				own[phase] = 100 * use.Stolen
+				busy[phase], stolen[phase] = max(busy[phase], 100*use.Busy), max(stolen[phase], own[phase])
+			}
+			if slices.Max(own[:]) >= 1 {
+				robbed = append(robbed, m.Name+" "+byPhase("%.0f", own))
+			}
+		}
+		if sum, ok := r.Cores[role]; ok {
+			line("  %s (%d)\t%s\t%s\t%s", role, sum.Count,
+				byPhase("%.2f", [3]Number{sum.Baseline, sum.Night, sum.After}), byPhase("%.0f", busy), byPhase("%.1f", stolen))
+		}
+	}
+	if len(robbed) > 0 {
+		line("  Stolen, %%, where 1 or more: %s", strings.Join(robbed, ", "))
+	}
+}
+
+func byPhase(format string, values [3]Number) string {
+	texts := []string{"?", "?", "?"}
+	for i, v := range values {
+		if v.Known() {
+			texts[i] = fmt.Sprintf(format, v)
+		}
+	}
+	return strings.Join(texts, "/")
+}
+
+// PrintSeries writes each window's figures after the warm-up, several to a line.
+func (r *Report) PrintSeries(out io.Writer) error {
+	const perLine = 6
+	var text strings.Builder
+	reads := readStream
+	if r.Config.Load.PlainReads == 1 {
+		reads = plainStream
+	}
+	fmt.Fprintf(&text, "Each %v: read p99 in ms/write p99 in ms/MB a second on the wire", r.Config.Window)
+	phase, onLine := "warmup", 0
+	for _, w := range r.Windows {
+		if w.Phase == "warmup" {
+			continue
+		}
+		if w.Phase != phase || onLine == perLine {
+			fmt.Fprintf(&text, "\n  %-8s %4.0f s", w.Phase, w.Start)
+			phase, onLine = w.Phase, 0
+		}
+		onLine++
+		fmt.Fprintf(&text, "  %.2f/%.1f/%.0f", w.Latency[reads.String()].P99, w.Latency[writeStream.String()].P99, w.WireRate/1e6)
+	}
+	_, err := io.WriteString(out, text.String()+"\n\n")
+	return err
 }
 
 func grouped(n int64) string { return humanize.Comma(n) }
 func inBytes(n int64) string { return humanize.Bytes(uint64(n)) }
 
 func inSeconds(s Number) string {
-	if s == infinite {
+	if s == latency.Infinite {
 		return "never"
 	}
 	return fmt.Sprintf("%.1f s", s)

@@ -1,11 +1,13 @@
 package bench
 
 import (
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/latency"
 )
 
 // The fields of the types in this file are exported for encoding/gob. Their times count from
@@ -52,30 +54,35 @@ func (c *chunks[T]) append(v T) {
 	*last = append(*last, v)
 }
 
-// window is what happened to the requests that were due in one window of time.
-type window struct {
-	Latency     [streams]histogram
-	ExportBytes int64
+// delivery is what the partners received in one window of time.
+type delivery struct {
+	ExportBytes int64 // uncompressed
+	WireBytes   int64
 }
 
 // record is everything that a worker saw.
 type record struct {
-	Writes   chunks[write]
-	Reads    chunks[read]
-	Windows  []*window
-	Copies   []Copy
-	Lateness histogram        // of the load generator itself
-	Errors   map[string]int64 // how many requests failed, by cause
+	Writes    chunks[write]
+	Reads     chunks[read]
+	Latency   [streams]latency.Series
+	Delivered []delivery       // by window
+	Readings  map[int]readings // by worker
+	Copies    []Copy
+	Lateness  latency.Histogram // of the load generator itself
+	Errors    map[string]int64  // how many requests failed, by cause
 
 	Unsettled  int64 // transactions whose outcome was never learnt
 	Misordered int64 // transactions whose timestamp is not above all acknowledged before they were sent
 }
 
-func (r *record) window(i int) *window {
-	for len(r.Windows) <= i {
-		r.Windows = append(r.Windows, new(window))
+// deliver adds to a window's delivery, and returns the sum.
+func (r *record) deliver(window int, d delivery) delivery {
+	for len(r.Delivered) <= window {
+		r.Delivered = append(r.Delivered, delivery{})
 	}
-	return r.Windows[i]
+	sum := &r.Delivered[window]
+	sum.ExportBytes, sum.WireBytes = sum.ExportBytes+d.ExportBytes, sum.WireBytes+d.WireBytes
+	return *sum
 }
 
 func (r *record) countError(cause string, n int64) {
@@ -89,14 +96,14 @@ func (r *record) merge(o *record) {
 	r.Writes = append(r.Writes, o.Writes...)
 	r.Reads = append(r.Reads, o.Reads...)
 	r.Copies = append(r.Copies, o.Copies...)
-	for i, theirs := range o.Windows {
-		ours := r.window(i)
-		ours.ExportBytes += theirs.ExportBytes
-		for s := range ours.Latency {
-			ours.Latency[s].merge(&theirs.Latency[s])
-		}
+	for i, d := range o.Delivered {
+		r.deliver(i, d)
 	}
-	r.Lateness.merge(&o.Lateness)
+	for s := range r.Latency {
+		r.Latency[s].Merge(&o.Latency[s])
+	}
+	maps.Copy(r.Readings, o.Readings)
+	r.Lateness.Merge(&o.Lateness)
 	for cause, n := range o.Errors {
 		r.countError(cause, n)
 	}
@@ -107,16 +114,30 @@ func (r *record) merge(o *record) {
 // recorder fills in a record from many goroutines.
 type recorder struct {
 	start  time.Time // of the load
-	length time.Duration
+	window time.Duration
 	newest atomic.Uint64 // the highest timestamp acknowledged so far
 
 	mu sync.Mutex
 	record
 }
 
+func newRecorder(window time.Duration) *recorder {
+	r := &recorder{window: window, record: record{Readings: map[int]readings{}}}
+	for s := range r.Latency {
+		r.Latency[s] = latency.NewSeries(window)
+	}
+	return r
+}
+
 func (r *recorder) now() time.Duration { return time.Since(r.start) }
 
-func (r *recorder) windowAt(t time.Duration) *window { return r.window(int(t / r.length)) }
+func (r *recorder) step() time.Duration { return r.window / latency.StepsPerWindow }
+
+// received records bytes that a partner has just been given.
+func (r *recorder) received(d delivery) {
+	i := int(r.now() / r.window)
+	r.update(func() { r.deliver(i, d) })
+}
 
 func (r *recorder) newestAcked() base.Timestamp { return base.Timestamp(r.newest.Load()) }
 
@@ -144,13 +165,13 @@ func (r *recorder) committed(writes []write, ts, floor base.Timestamp) {
 
 // succeeded records the latency of a request that has just been answered.
 func (r *recorder) succeeded(s stream, due time.Duration) {
-	latency := r.now() - due
-	r.update(func() { r.windowAt(due).Latency[s].add(latency) })
+	took := r.now() - due
+	r.update(func() { r.Latency[s].At(due).Add(took) })
 }
 
 func (r *recorder) failed(s stream, due time.Duration, cause string) {
 	r.update(func() {
-		r.windowAt(due).Latency[s].fail()
+		r.Latency[s].At(due).Fail()
 		r.countError(s.String()+": "+cause, 1)
 	})
 }

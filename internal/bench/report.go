@@ -4,22 +4,34 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/latency"
 	"github.com/quarrytide/tidemark/internal/ledger"
 )
 
-// The limits within which a night counts.
-const (
-	maxReadRatio, maxWriteRatio = 1.5, 2
-	minCommitPercent            = 99
+const minCommitPercent = 99
+
+// The report shares these types with the latency gates.
+type (
+	// Number is a measurement that may be infinite or unknown.
+	Number = latency.Number
+	// Gate is one condition for a night to count.
+	Gate = latency.Gate
 )
+
+func seconds(d time.Duration) Number { return latency.Seconds(d) }
 
 // Report is the outcome of a night. Times count from the start of the load.
 type Report struct {
-	Correct bool   `json:"correct"` // every gate on answers passed
-	Passed  bool   `json:"passed"`  // every gate passed, so the night counts
-	Gates   []Gate `json:"gates"`
+	Correct     bool            `json:"correct"` // every gate on answers passed
+	Passed      bool            `json:"passed"`  // the verdict is "passed", so the night counts
+	Verdict     latency.Verdict `json:"verdict"`
+	Gates       []Gate          `json:"gates"`
+	VoidBecause []string        `json:"void_because,omitempty"` // why the baselines cannot be trusted
+	Shortcuts   []string        `json:"shortcuts,omitempty"`    // how the run was shorter than the method asks
+	Faults      []Number        `json:"faults_at_s,omitempty"`  // the planted ones
 
 	LongestWait      Number `json:"longest_wait_s"` // from a scored partner's request to its verified copy
 	MedianWait       Number `json:"median_wait_s"`
@@ -35,50 +47,38 @@ type Report struct {
 	PeakHistoryBytes int64  `json:"peak_history_bytes"`
 	PeakCacheBytes   int64  `json:"peak_cache_bytes"`
 	Cleanup          Number `json:"cleanup_s"`
-	LoadTime         Number `json:"load_s"` // 0 if the table was there
+	Disk             *Disk  `json:"disk"`                 // by the sizes of files; nil if a node did not give them
+	PartnerCPUPerGB  Number `json:"partner_cpu_s_per_gb"` // uncompressed; unknown unless partners have workers of their own
+	LoadTime         Number `json:"load_s"`               // 0 if the table was there
 	CheckTime        Number `json:"check_s"`
 
-	Traffic  map[string]Traffic `json:"traffic"` // by stream
-	Lateness Latency            `json:"generator_lateness"`
-	Errors   map[string]int64   `json:"errors,omitempty"`
+	Traffic  map[string]latency.Figures `json:"traffic"` // by stream
+	Lateness latency.Summary            `json:"generator_lateness"`
+	Errors   map[string]int64           `json:"errors,omitempty"`
+	Cores    map[string]RoleCores       `json:"cores"` // by role
+	Machines []Machine                  `json:"machines"`
 
-	Config  Config   `json:"config"`
-	Nodes   int      `json:"nodes"`
-	Copies  []Copy   `json:"copies"`
-	Final   Copy     `json:"final_export"`
-	Windows []Window `json:"windows"`
-	Samples []Sample `json:"samples"`
+	Config       Config   `json:"config"`
+	Nodes        int      `json:"nodes"`
+	StorageNodes int      `json:"storage_nodes"`
+	ExportNodes  int      `json:"export_nodes"`
+	Copies       []Copy   `json:"copies"`
+	Final        Copy     `json:"final_export"`
+	Windows      []Window `json:"windows"`
+	Samples      []Sample `json:"samples"`
 }
-
-// Gate is one condition for a night to count.
-type Gate struct {
-	Name   string `json:"name"`
-	Passed bool   `json:"passed"`
-	Detail string `json:"detail"`
-}
-
-// Traffic compares one stream's latency with and without exports.
-type Traffic struct {
-	Baseline      Latency `json:"baseline"`
-	Night         Latency `json:"night"`
-	BaselineWorst Number  `json:"baseline_worst_window_p99_ms"` // shows how noisy windows are anyway
-	NightWorst    Number  `json:"night_worst_window_p99_ms"`
-	NightWorstAt  Number  `json:"night_worst_window_at_s"`
-}
-
-// Ratio is the p99 of the night's worst window, as a multiple of the baseline's.
-func (t Traffic) Ratio() Number { return t.NightWorst / t.Baseline.P99 }
 
 // Window is one step of the time series.
 type Window struct {
-	Start      Number             `json:"start_s"`
-	Phase      string             `json:"phase"` // warmup, baseline or night
-	Latency    map[string]Latency `json:"latency"`
-	ExportRate Number             `json:"export_bytes_per_s"`
+	Start      Number                     `json:"start_s"`
+	Phase      string                     `json:"phase"` // warmup, baseline, night or after
+	Latency    map[string]latency.Summary `json:"latency"`
+	ExportRate Number                     `json:"export_bytes_per_s"`
+	WireRate   Number                     `json:"wire_bytes_per_s"`
 }
 
 func (r *Report) gate(name string, passed bool, format string, args ...any) {
-	r.Gates = append(r.Gates, Gate{name, passed, fmt.Sprintf(format, args...)})
+	r.Gates = append(r.Gates, Gate{Name: name, Passed: passed, Detail: fmt.Sprintf(format, args...)})
 }
 
 // Gate returns the gate with a name. One that the night did not have has not passed.
@@ -87,10 +87,6 @@ func (r *Report) Gate(name string) Gate {
 		return r.Gates[i]
 	}
 	return Gate{Name: name}
-}
-
-func (r *Report) allPassed() bool {
-	return !slices.ContainsFunc(r.Gates, func(g Gate) bool { return !g.Passed })
 }
 
 // check applies the gates on answers.
@@ -135,71 +131,72 @@ func (r *Report) check(l *ledger.Ledger, rec *record) {
 		r.gate("reads", true, "all %s are right and fresh", grouped(t.reads))
 	}
 	r.gate("order", rec.Misordered == 0, "%d transactions have a timestamp below one acknowledged earlier", rec.Misordered)
-	r.Correct = r.allPassed()
+	r.Correct = !slices.ContainsFunc(r.Gates, Gate.Fails)
 }
 
 // measure works out the figures, and applies the gates on them.
-func (r *Report) measure(rec *record, dawn time.Duration) {
-	r.Lateness, r.Errors = rec.Lateness.summary(), rec.Errors
-	r.measureTraffic(rec, dawn)
+func (r *Report) measure(rec *record, seen *observed) {
+	r.Lateness, r.Errors, r.Disk = rec.Lateness.Summary(), rec.Errors, measureDisk(r.Config, seen)
 	r.measureCopies()
-	r.measureServers()
+	r.measureServers(seen.night)
+	r.measureMachines(seen, rec.Readings)
+	night := seen.night
+	night.Machines = r.steals()
+	r.measureTraffic(rec, night)
 
 	for _, s := range []stream{writeStream, hotStream, largeStream} {
 		if t, ok := r.Traffic[s.String()]; ok {
-			offered, failed := t.Baseline.Requests+t.Night.Requests, t.Baseline.Failed+t.Night.Failed
-			r.gate("commits: "+s.String(), t.Baseline.committed() && t.Night.committed(),
+			offered, failed := t.Baseline.Requests+t.Night.Requests+t.After.Requests, t.Baseline.Failed+t.Night.Failed+t.After.Failed
+			r.gate("commits: "+s.String(), committed(t.Baseline) && committed(t.Night) && committed(t.After),
 				"%s of %s transactions", grouped(offered-failed), grouped(offered))
 		}
 	}
-	r.gateLatency("read p99", readStream, maxReadRatio)
-	r.gateLatency("write p99", writeStream, maxWriteRatio)
 	r.gate("cleanup", r.Cleanup <= seconds(cleanupPromise), "%s (limit %.0f s)", inSeconds(r.Cleanup), cleanupPromise.Seconds())
-	r.Passed = r.allPassed()
-}
-
-func (l Latency) committed() bool { return (l.Requests-l.Failed)*100 >= l.Requests*minCommitPercent }
-
-func (r *Report) gateLatency(name string, s stream, limit Number) {
-	if t, ok := r.Traffic[s.String()]; ok {
-		// An infinite baseline would let anything pass.
-		r.gate(name, t.Baseline.P99 < infinite && t.Ratio() <= limit,
-			"%.2fx the baseline in the worst window, at %.0f s (limit %vx)", t.Ratio(), t.NightWorstAt, limit)
+	r.gateDisk()
+	for _, at := range night.Faults {
+		r.Faults = append(r.Faults, seconds(at))
 	}
+	if announced := len(r.Config.Faults.At) + r.Config.Faults.Losses; announced > 0 {
+		r.gate("faults", seen.missingFaults == 0, "%d of the %d announced came in the night", announced-seen.missingFaults, announced)
+	}
+
+	judgment := night.Judge(r.promisedStreams()...)
+	r.Verdict, r.VoidBecause, r.Shortcuts = judgment.Verdict(r.Gates...), judgment.Void, night.Shortcuts()
+	r.Gates, r.Passed = append(r.Gates, judgment.Gates...), r.Verdict == latency.Passed
 }
 
-func (r *Report) measureTraffic(rec *record, dawn time.Duration) {
-	cfg := r.Config
-	var baseline, night [streams]histogram
-	var traffic [streams]Traffic
-	for i := range int(dawn / cfg.Window) {
-		start, w := time.Duration(i)*cfg.Window, rec.window(i)
-		out := Window{Start: seconds(start), Phase: "warmup", Latency: map[string]Latency{}, ExportRate: Number(w.ExportBytes) / seconds(cfg.Window)}
+func committed(s latency.Summary) bool {
+	return (s.Requests-s.Failed)*100 >= s.Requests*minCommitPercent
+}
+
+// promisedStreams returns those of the night's streams that the latency gates cover.
+func (r *Report) promisedStreams() (all []latency.Stream) {
+	for _, s := range []stream{readStream, plainStream, writeStream} {
+		if figures, ok := r.Traffic[s.String()]; ok {
+			all = append(all, latency.Stream{Name: strings.TrimSuffix(s.String(), "s"), Writes: s == writeStream, Figures: figures})
+		}
+	}
+	return all
+}
+
+func (r *Report) measureTraffic(rec *record, night latency.Night) {
+	for start := time.Duration(0); start < night.After.End; start += night.Window {
+		span, delivered := latency.Span{Start: start, End: min(start+night.Window, night.After.End)}, rec.deliver(int(start/night.Window), delivery{})
+		w := Window{
+			Start: seconds(start), Phase: night.PhaseAt(start), Latency: map[string]latency.Summary{},
+			ExportRate: Number(delivered.ExportBytes) / seconds(span.Length()), WireRate: Number(delivered.WireBytes) / seconds(span.Length()),
+		}
 		for s := range streams {
-			latency, t := w.Latency[s].summary(), &traffic[s]
-			if latency.Requests > 0 {
-				out.Latency[s.String()] = latency
-			}
-			switch {
-			case start >= cfg.dusk():
-				out.Phase = "night"
-				night[s].merge(&w.Latency[s])
-				if latency.P99 > t.NightWorst {
-					t.NightWorst, t.NightWorstAt = latency.P99, out.Start
-				}
-			case start >= cfg.Warmup:
-				out.Phase = "baseline"
-				baseline[s].merge(&w.Latency[s])
-				t.BaselineWorst = max(t.BaselineWorst, latency.P99)
+			if summary := rec.Latency[s].Over(span); summary.Requests > 0 {
+				w.Latency[s.String()] = summary
 			}
 		}
-		r.Windows = append(r.Windows, out)
+		r.Windows = append(r.Windows, w)
 	}
-	r.Traffic = map[string]Traffic{}
+	r.Traffic = map[string]latency.Figures{}
 	for s := range streams {
-		if t := traffic[s]; baseline[s].Total+night[s].Total > 0 {
-			t.Baseline, t.Night = baseline[s].summary(), night[s].summary()
-			r.Traffic[s.String()] = t
+		if f := night.Measure(&rec.Latency[s]); f.Baseline.Requests+f.Night.Requests+f.After.Requests > 0 {
+			r.Traffic[s.String()] = f
 		}
 	}
 }
@@ -218,7 +215,7 @@ func (r *Report) measureCopies() {
 			continue
 		}
 		if c.Problem != "" {
-			waits = append(waits, infinite)
+			waits = append(waits, latency.Infinite)
 			continue
 		}
 		waits = append(waits, c.Done-c.Asked)
@@ -229,26 +226,5 @@ func (r *Report) measureCopies() {
 		r.LongestWait, r.MedianWait = waits[len(waits)-1], waits[len(waits)/2]
 		r.BytesPerCopy, r.WireBytesPerCopy = bytes/int64(len(waits)), wireBytes/int64(len(waits))
 		r.ExportRate = Number(bytes) / max(lastDone-seconds(r.Config.dusk()), 1e-3)
-	}
-}
-
-func (r *Report) measureServers() {
-	if len(r.Samples) == 0 {
-		return
-	}
-	for _, s := range r.Samples {
-		r.PeakHeldBytes = max(r.PeakHeldBytes, s.HeldBytes)
-		r.PeakHistoryBytes = max(r.PeakHistoryBytes, s.HistoryBytes)
-		r.PeakCacheBytes = max(r.PeakCacheBytes, s.CacheBytes)
-	}
-	warm, dusk, dawn := sampleAt(r.Samples, seconds(r.Config.Warmup)), sampleAt(r.Samples, seconds(r.Config.dusk())), r.Samples[len(r.Samples)-1]
-	r.BaselineCores = (dusk.CPU - warm.CPU) / (dusk.At - warm.At)
-	r.NightCores = (dawn.CPU - dusk.CPU) / (dawn.At - dusk.At)
-	switch extraCores := r.NightCores - r.BaselineCores; {
-	case len(r.Copies) == 0:
-	case extraCores > 0:
-		r.CPUPerCopy = extraCores * (dawn.At - dusk.At) / Number(len(r.Copies))
-	default: // the live load cost less than in the baseline, as when a node is down or compactions have ended
-		r.CPUPerCopy = unknown
 	}
 }

@@ -22,10 +22,13 @@ const (
 	writeStream
 	hotStream
 	largeStream
+	plainStream // reads over plain HTTP
 	streams
 )
 
-func (s stream) String() string { return [streams]string{"reads", "writes", "hot", "large"}[s] }
+func (s stream) String() string {
+	return [streams]string{"reads", "writes", "hot", "large", "plain reads"}[s]
+}
 
 const (
 	// maxInFlight bounds a stream's connections. More requests queue, and their wait counts as latency.
@@ -46,7 +49,8 @@ type request struct {
 func (w *worker) runTraffic(ctx context.Context, nextID int64) error {
 	load, share := w.cfg.Load, float64(w.cfg.LoadWorkers)
 	rates := [streams]float64{
-		readStream:  load.Reads / share,
+		readStream:  load.Reads * (1 - load.PlainReads) / share,
+		plainStream: load.Reads * load.PlainReads / share,
 		writeStream: load.Writes / (float64(1+load.TxnRows) / 2) / share,
 		hotStream:   load.Hot / share,
 	}
@@ -103,7 +107,7 @@ func (w *worker) runStream(ctx context.Context, s stream, rate float64, source *
 			}
 			early := due - w.rec.now()
 			if early <= 0 {
-				w.rec.update(func() { w.rec.Lateness.add(-early) })
+				w.rec.update(func() { w.rec.Lateness.Add(-early) })
 				break
 			}
 			alarm.Sleep(min(early, 100*time.Millisecond))
@@ -122,7 +126,7 @@ func (w *worker) runStream(ctx context.Context, s stream, rate float64, source *
 
 func (w *workload) request(s stream, due time.Duration) request {
 	switch s {
-	case readStream:
+	case readStream, plainStream:
 		return request{due: due, id: w.read()}
 	case writeStream:
 		return request{due: due, writes: w.transaction()}
@@ -140,8 +144,8 @@ func (w *worker) send(ctx context.Context, s stream, req request) {
 		w.rec.failed(s, req.due, "not sent")
 		return
 	}
-	if s == readStream {
-		w.finish(s, req, w.read(limited, req.id))
+	if s == readStream || s == plainStream {
+		w.finish(s, req, w.read(limited, s, req.id))
 		return
 	}
 
@@ -171,9 +175,13 @@ func (w *worker) finish(s stream, req request, err error) {
 	}
 }
 
-func (w *worker) read(ctx context.Context, id int64) error {
+func (w *worker) read(ctx context.Context, s stream, id int64) error {
+	get := w.client.Get
+	if s == plainStream {
+		get = w.plain.Get
+	}
 	r := read{ID: id, Sent: w.rec.now(), Worker: uint16(w.index)}
-	row, err := w.client.Get(ctx, w.cfg.Table, keyOf(w.ledger, id))
+	row, err := get(ctx, w.cfg.Table, keyOf(w.ledger, id))
 	if err == nil {
 		r.Found, r.Version, r.Hash = true, row.Version, xxhash.Sum64(row.Row)
 	} else if client.CodeOf(err) != client.RowNotFound {

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/latency"
 )
 
 const (
@@ -93,6 +94,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	}
 	if base.CodeOf(err) == base.SnapshotExpired {
 		return exitExpired
+	}
+	if errors.Is(err, latency.ErrVoid) {
+		return latency.VoidExitCode
 	}
 	return exitFailure
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"log/slog"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -56,7 +57,9 @@ func (s *nodeSettings) check() error {
 // changedArgs returns the flags that were set, as arguments.
 func changedArgs(flags *pflag.FlagSet) (args []string) {
 	flags.VisitAll(func(f *pflag.Flag) {
-		if f.Changed {
+		if list, ok := f.Value.(pflag.SliceValue); ok && f.Changed {
+			args = append(args, "--"+f.Name+"="+strings.Join(list.GetSlice(), ","))
+		} else if f.Changed {
 			args = append(args, "--"+f.Name+"="+f.Value.String())
 		}
 	})

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/bench"
+	"github.com/quarrytide/tidemark/internal/latency"
 	"github.com/quarrytide/tidemark/internal/must"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 // The nights here are held to the gates on answers only: a shared machine says nothing about latency.
@@ -21,7 +24,7 @@ func TestNightWithACrash(t *testing.T) {
 	c := startCluster(t, 3, "--split-bytes=262144")
 	cfg := bench.DefaultConfig()
 	cfg.Ledger.Rows, cfg.Ranges = 20_000, 6
-	cfg.Load.Reads, cfg.Load.Writes = 300, 1000
+	cfg.Load.Reads, cfg.Load.PlainReads, cfg.Load.Writes = 300, 0.5, 1000
 	cfg.Load.Mix = bench.Mix{Transfer: 6, Update: 1, Insert: 1, Delete: 1, Append: 1}
 	cfg.Partners = bench.Partners{
 		Count: 8, Start: "mixed", Spread: 4 * time.Second, Format: "mixed", Plain: 2,
@@ -41,6 +44,12 @@ func TestNightWithACrash(t *testing.T) {
 	if !r.Correct || !r.Gate("cleanup").Passed || len(r.Copies) != 9 {
 		t.Error("the night went wrong")
 	}
+	if len(r.Faults) != 1 || r.Disk == nil || r.Disk.Before == 0 {
+		t.Errorf("faults at %v, files %+v", r.Faults, r.Disk)
+	}
+	if reads := r.Traffic["plain reads"].Night; reads.Failed*2 >= reads.Requests {
+		t.Error("most plain reads failed")
+	}
 	if writes := r.Traffic["writes"].Night; writes.Failed*2 >= writes.Requests {
 		t.Error("most writes failed, so the copies prove little")
 	}
@@ -54,6 +63,30 @@ func TestNightWithACrash(t *testing.T) {
 	})
 }
 
+func TestBenchSeesTheLossOfAnExportNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	lost := must.Get(c.AddExportNode(t.Context()))
+	cfg := bench.DefaultConfig()
+	cfg.Ledger.Rows, cfg.Load.Reads, cfg.Load.Writes, cfg.Faults.Losses = 5000, 200, 200, 1
+	cfg.Partners.Count, cfg.Partners.Hold = 2, 2*time.Second
+	cfg.Warmup, cfg.Baseline, cfg.Window = 0, time.Second, time.Second
+	r, err := bench.Run(t.Context(), cfg, bench.Env{
+		Cluster: client.Config{URLs: c.URLs(), Key: c.AdminKey()},
+		Disturb: func(ctx context.Context, _ func()) error { // the bench is not told when, as on several machines
+			defer lost.Kill()
+			return wait.For(ctx, time.Second)
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = r.Print(t.Output())
+	if !r.Correct || !r.Gate("faults").Passed || len(r.Faults) != 1 || r.StorageNodes != 1 || r.ExportNodes != 1 || r.Cores["export"].Count != 1 {
+		t.Error("the night went wrong")
+	}
+}
+
 func TestBenchCommandGoesOnWithItsTable(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
@@ -61,10 +94,13 @@ func TestBenchCommandGoesOnWithItsTable(t *testing.T) {
 		cmd := command(t, c, strings.Fields(`bench --json --rows 5000 --key-shape composite --reads 200 --writes 500
 			--partners 3 --warmup 0 --baseline 1s --window 500ms`)...)
 		cmd.Stderr = t.Output()
-		out, _ := cmd.Output() // it also fails for a missed latency gate
+		out, _ := cmd.Output() // it also fails for a missed latency gate, or a void night
 		var r bench.Report
 		if err := json.Unmarshal(out, &r); err != nil {
 			t.Fatal(err)
+		}
+		if want := map[latency.Verdict]int{"passed": 0, "failed": 1, "void": 4}[r.Verdict]; r.Verdict == "" || cmd.ProcessState.ExitCode() != want {
+			t.Errorf("the verdict %q gave the exit code %d", r.Verdict, cmd.ProcessState.ExitCode())
 		}
 		if !r.Correct || len(r.Copies) != 3 || (r.LoadTime > 0) != (run == 0) {
 			t.Fatalf("run %d: %d copies, loading took %v s, gates %+v", run, len(r.Copies), r.LoadTime, r.Gates)

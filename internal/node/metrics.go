@@ -9,6 +9,7 @@ import (
 
 // registerMetrics adds the figures of the layers below the HTTP interface.
 func (n *Node) registerMetrics(m *member) {
+	n.metrics.MustRegister(hostCollector{n.folder})
 	with := promauto.With(n.metrics)
 	counter := func(name, help string, value func() uint64) {
 		with.NewCounterFunc(prometheus.CounterOpts{Namespace: "tidemark", Name: name, Help: help}, func() float64 { return float64(value()) })
