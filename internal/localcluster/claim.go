@@ -25,7 +25,7 @@ const (
 // A process that holds a node's folder may have been started by hand, but it may also be left from the last run and
 // about to end. So it is left alone only once it serves, and the node is started as soon as that process has gone.
 func (c *Cluster) startMissing(ctx context.Context) error {
-	began, waiting := time.Now(), c.Nodes()
+	began, waiting := time.Now(), c.AllNodes()
 	lastLocked := map[*Node]time.Time{}
 	for {
 		for _, n := range slices.Clone(waiting) {
