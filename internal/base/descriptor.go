@@ -15,6 +15,9 @@ func NewReplicaID(generation uint32, node NodeID) ReplicaID {
 // Node returns the node that holds the replica.
 func (r ReplicaID) Node() NodeID { return NodeID(r & (1<<32 - 1)) }
 
+// Generation returns the generation that added the replica.
+func (r ReplicaID) Generation() uint32 { return uint32(r >> 32) }
+
 // Replica is one member of a range's Raft group.
 type Replica struct {
 	ID      ReplicaID

@@ -28,7 +28,9 @@ type group struct {
 
 	// invitation to take over, held until all that is committed has been applied.
 	// Raft would drop it if a change of members were among those entries.
+	// It lapses when the leader gives the handover up, since an election after that would only unseat it.
 	invitation *raftpb.Message
+	invitedAt  time.Duration
 
 	held    held
 	lease   lease
@@ -73,6 +75,7 @@ func (g *group) receive(m *message) {
 		g.store.passed(g.Progress()) // a heartbeat may have brought the commit first
 		return
 	}
+	g.found(base.ReplicaID(m.From))
 	g.held.streaming = m.Type == raftpb.MsgApp && len(m.Entries) > 0
 	switch m.Type {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
@@ -87,7 +90,7 @@ func (g *group) receive(m *message) {
 		}
 	case raftpb.MsgTimeoutNow:
 		if !g.host.leaving.Load() {
-			g.invitation = new(m.Message)
+			g.invitation, g.invitedAt = new(m.Message), g.stepper.now
 			g.wake()
 		}
 		return
@@ -150,7 +153,9 @@ func (g *group) process() {
 		g.askForLease()
 	}
 	if g.invitation != nil && g.appliedIndex >= g.raft.BasicStatus().Commit {
-		_ = g.raft.Step(*g.invitation) // ignored if its term has passed
+		if g.stepper.now-g.invitedAt < electionTicks*tick {
+			_ = g.raft.Step(*g.invitation) // ignored if its term has passed
+		}
 		g.invitation = nil
 	}
 	if g.raft.HasReady() {

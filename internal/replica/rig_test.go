@@ -75,9 +75,11 @@ type rig struct {
 	t     *testing.T
 	disks map[base.NodeID]*vfs.MemFS
 
-	mu        sync.Mutex
-	hosts     map[base.NodeID]*Host // those that are running
-	loses     func(from, to base.NodeID, m *message) bool
+	mu    sync.Mutex
+	hosts map[base.NodeID]*Host // those that are running
+	loses func(from, to base.NodeID, m *message) bool
+	// shipping, if set, is called while a snapshot is on its way.
+	shipping  func()
 	installed int // snapshots
 }
 
@@ -257,11 +259,18 @@ func (p port) Send(to base.NodeID, frame []byte) bool {
 
 func (p port) Post(_ context.Context, to base.NodeID, body io.Reader) error {
 	whole, err := io.ReadAll(body)
+	p.mu.Lock()
+	shipping := p.shipping
+	p.mu.Unlock()
+	if shipping != nil {
+		shipping()
+	}
 	h := p.host(to)
 	if err != nil || h == nil {
 		return errors.Join(err, io.ErrClosedPipe)
 	}
-	if err := h.receiveSnapshot(bytes.NewReader(whole)); err != nil {
+	before := h.Replicas()
+	if err := h.receiveSnapshot(bytes.NewReader(whole)); err != nil || slices.Equal(before, h.Replicas()) {
 		return err
 	}
 	p.mu.Lock()

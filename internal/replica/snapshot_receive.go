@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/iofunc"
 	"github.com/quarrytide/tidemark/internal/machine"
+	"github.com/quarrytide/tidemark/internal/raftlog"
 	"github.com/quarrytide/tidemark/internal/store"
 )
 
@@ -36,7 +37,18 @@ func (h *Host) ServeSnapshot(w http.ResponseWriter, req *http.Request) {
 	}
 }
 
+// errHasIt means that the replica here can reach a snapshot's state without it.
+var errHasIt = errors.New("the replica here has come that far")
+
+// receiveSnapshot returns nil if the addressee's log now durably reaches the snapshot's index, whether or not it took the snapshot.
 func (h *Host) receiveSnapshot(body io.Reader) error {
+	if err := h.importSnapshot(body); !errors.Is(err, errHasIt) {
+		return err
+	}
+	return nil
+}
+
+func (h *Host) importSnapshot(body io.Reader) error {
 	in := fieldReader{Reader: bufio.NewReaderSize(body, snapshotSlice)}
 	descriptor, encoded := in.next(nil), in.next(nil)
 	if in.err != nil || len(encoded) < recordHeaderLen {
@@ -82,16 +94,24 @@ func (h *Host) admit(d base.Descriptor, rec record) error {
 		return errors.New("that replica has been removed")
 	}
 	old := h.Replica(d.ID)
-	if old != nil && (old.id > rec.id || old.id == rec.id && old.appliedAtLeast(rec.applied.Index)) || !h.logReaches(d.ID, rec) {
+	switch {
+	case old != nil && old.id == rec.id && old.reaches(rec.applied):
+		return errHasIt
+	case old != nil && old.id > rec.id || !h.logReaches(d.ID, rec):
 		return errors.New("the replica here is further on")
 	}
 	return nil
 }
 
-func (r *Replica) appliedAtLeast(index uint64) bool {
+// reaches reports whether a running replica has applied a committed entry, or has it in its log.
+func (r *Replica) reaches(p raftlog.Position) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.applied.Index >= index
+	if r.log == nil {
+		return false
+	}
+	term, err := r.log.Term(p.Index)
+	return r.applied.Index >= p.Index || err == nil && term == p.Term
 }
 
 // install replaces whatever this node has of a range. If the node crashes halfway, the replica

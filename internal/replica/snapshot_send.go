@@ -2,15 +2,19 @@ package replica
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/iofunc"
@@ -26,16 +30,19 @@ const (
 	snapshotSlice = 64 << 10
 	// snapshotStall is how long either end waits for the other to make any progress.
 	snapshotStall = 15 * time.Second
-	// splitGrace is how long a missing voter gets to create itself by applying a split.
-	splitGrace    = time.Second
+	// splitGrace is how long a missing member gets to create itself by applying a split.
+	splitGrace = time.Second
+	// noticeTime is how long a member counts as missing after its node has said so. It outlasts the pause between a candidate's tries.
+	noticeTime    = (2*electionTicks + 1) * tick
 	snapshotRetry = 300 * time.Millisecond
 )
 
 // shipment tracks a member that needs a snapshot.
 type shipment struct {
 	sending      bool
+	from         uint64 // once it has a slot, an index that the snapshot includes
 	notBefore    time.Duration
-	lastNoticeAt time.Duration // when its node last said that it has no such replica
+	lastNoticeAt time.Duration // when its node last said that it has no such replica; zero if it has answered since
 }
 
 func (g *group) shipmentTo(to base.ReplicaID) *shipment {
@@ -47,18 +54,27 @@ func (g *group) shipmentTo(to base.ReplicaID) *shipment {
 
 func (g *group) isMissing(id base.ReplicaID) bool {
 	s := g.snapshots[id]
-	return s != nil && s.lastNoticeAt != 0 && g.stepper.now-s.lastNoticeAt < 3*tick
+	return s != nil && s.lastNoticeAt != 0 && g.stepper.now-s.lastNoticeAt < noticeTime
 }
 
-// missing handles the news that a member's node does not have it.
+// found notes that a member has spoken, so its node has it.
+func (g *group) found(id base.ReplicaID) {
+	if s := g.snapshots[id]; s != nil {
+		s.lastNoticeAt = 0
+	}
+}
+
+// missing handles the news that a member's node does not have it. A candidate acts on that too:
+// if most members have skipped the split that made the range, it can have no leader until they exist.
 func (g *group) missing(id base.ReplicaID) {
-	member, ok := g.Descriptor().On(id.Node())
-	if !g.leading || !ok || member.ID != id {
+	d := g.Descriptor()
+	member, ok := d.On(id.Node())
+	if !ok || member.ID != id || !g.leading && g.Leadership().Node != 0 {
 		return
 	}
 	g.wake()
 	s := g.shipmentTo(id)
-	if !member.Learner && !g.isMissing(id) {
+	if justAdded := member.Learner && id.Generation() == d.Generation; !justAdded && !g.isMissing(id) {
 		s.notBefore = g.stepper.now + splitGrace
 	}
 	s.lastNoticeAt = g.stepper.now
@@ -75,29 +91,61 @@ func (g *group) sendSnapshot(to base.ReplicaID) {
 	s.sending = true
 	h := g.host
 	h.running.Go(func() {
-		status := raft.SnapshotFinish
-		if err := g.ship(to); err != nil {
+		index, err := g.shipInTurn(to)
+		if err != nil {
 			h.Logger.Debug("could not send a snapshot", "range", g.rangeID, "node", to.Node(), "error", err)
-			status = raft.SnapshotFailure
 			time.Sleep(snapshotRetry)
 		}
 		h.steps.push(func() {
 			*s = shipment{notBefore: h.raft.now + snapshotRetry}
-			g.raft.ReportSnapshot(uint64(to), status)
-			g.touch()
+			g.shipped(to, index, err)
 		})
 	})
 }
 
-// ship sends the replica's present state.
-func (r *Replica) ship(to base.ReplicaID) error {
-	h := r.host
+// shipped tells Raft how a snapshot ended. Raft never sees a snapshot arrive, so this acknowledges it for the member.
+// Otherwise Raft would go on from where the member stood before, which the log may no longer reach, and ask for another.
+func (g *group) shipped(to base.ReplicaID, index uint64, err error) {
+	if g.halted() {
+		return
+	}
+	status := raft.SnapshotFailure
+	if err == nil && g.leading {
+		status = raft.SnapshotFinish
+		g.step(raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(to), To: uint64(g.id), Term: g.raft.BasicStatus().Term, Index: index})
+	}
+	g.raft.ReportSnapshot(uint64(to), status)
+	g.wake()
+}
+
+var errNotNeeded = errors.New("the member no longer needs it")
+
+// shipInTurn waits for a slot, and then sends a snapshot if the member still needs one.
+// Meanwhile it may have created itself by a split, and a snapshot would replace a working replica.
+func (g *group) shipInTurn(to base.ReplicaID) (index uint64, err error) {
+	h := g.host
 	select {
 	case h.sendSlots <- struct{}{}:
 		defer func() { <-h.sendSlots }()
 	case <-h.ctx.Done():
-		return h.ctx.Err()
+		return 0, h.ctx.Err()
 	}
+	var needed atomic.Bool
+	err = h.inRaft(func() {
+		if !g.halted() && (g.isMissing(to) || g.raft.Status().Progress[uint64(to)].State == tracker.StateSnapshot) {
+			needed.Store(true)
+			g.shipmentTo(to).from = g.appliedIndex
+		}
+	})
+	if !needed.Load() {
+		return 0, cmp.Or(err, errNotNeeded)
+	}
+	return g.ship(to)
+}
+
+// ship sends the replica's present state, and returns the index that the member has then reached.
+func (r *Replica) ship(to base.ReplicaID) (index uint64, err error) {
+	h := r.host
 	var s snapshot
 	r.Inspect(func(m machine.Machine) {
 		if member, ok := m.Descriptor().On(to.Node()); ok && member.ID == to {
@@ -106,7 +154,7 @@ func (r *Replica) ship(to base.ReplicaID) error {
 		}
 	})
 	if s.view == nil {
-		return errChanged
+		return 0, errChanged
 	}
 	defer s.view.Close()
 
@@ -129,7 +177,7 @@ func (r *Replica) ship(to base.ReplicaID) error {
 		}
 		return sink.Write(p)
 	})))
-	return <-posted
+	return s.record.applied.Index, <-posted
 }
 
 type snapshot struct {

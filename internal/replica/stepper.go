@@ -87,6 +87,7 @@ func (s *stepper) deliver(m *message) {
 	switch m.Type {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		s.early[m.rangeID] = *m
+		fallthrough
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		s.out.add(m.rangeID, noReplica, &raftpb.Message{From: m.To, To: m.From, Term: m.Term})
 	}
