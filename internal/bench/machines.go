@@ -52,6 +52,9 @@ func (r *Report) measureMachines(seen *observed, workers map[int]readings) {
 	}
 	for _, i := range slices.Sorted(maps.Keys(workers)) {
 		add(fmt.Sprint("worker ", i), r.Config.workerRole(i), workers[i].use)
+		if m := r.Machines[len(r.Machines)-1]; m.Role == partnerRole {
+			r.PartnerLoad = max(r.PartnerLoad, m.Night.Cores/Number(workers[i].nearest(night.Exports.End).Allowed))
+		}
 	}
 
 	var delivered int64

@@ -13,6 +13,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/latency"
 )
 
+// busyPartners is the PartnerLoad above which the longest wait may be the partners' own doing.
+const busyPartners = 0.7
+
 // Print writes the report for people.
 func (r *Report) Print(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
@@ -61,7 +64,10 @@ func (r *Report) Print(out io.Writer) error {
 			inBytes(max(d.LeftStore, 0)), inBytes(d.StoreChurn), inBytes(max(d.LeftOther, 0)))
 	}
 	if r.PartnerCPUPerGB.Known() {
-		line("  The partners\t%.2f s of CPU for each GB delivered", r.PartnerCPUPerGB)
+		line("  The partners\t%.2f s of CPU for each GB delivered; their busiest worker used %.0f%% of its cores", r.PartnerCPUPerGB, 100*r.PartnerLoad)
+		if r.PartnerLoad > busyPartners {
+			line("  \tThe partners may have been the bottleneck. Give them more cores or machines.")
+		}
 	}
 	if len(r.Faults) > 0 {
 		line("  Planted faults\tat %.1f s; %v after each are exempt", r.Faults, cfg.Window)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"runtime"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
@@ -20,6 +21,7 @@ type reading struct {
 	At      time.Duration
 	Machine host.CPU      // zero if the system does not tell
 	Process time.Duration // the CPU time of a worker
+	Allowed int           // how many cores the worker may use
 	Files   *files        // of a node, if its metrics have them
 }
 
@@ -52,7 +54,7 @@ func (all readings) use(span latency.Span) Use {
 func (w *worker) readSelf(ctx context.Context) (all readings) {
 	for more := true; ; more = wait.For(ctx, w.rec.step()) == nil {
 		machine, _ := host.ReadCPU() // without it, the machine's figures are unknown
-		all = append(all, reading{At: w.rec.now(), Machine: machine, Process: host.ProcessCPU()})
+		all = append(all, reading{At: w.rec.now(), Machine: machine, Process: host.ProcessCPU(), Allowed: runtime.GOMAXPROCS(0)})
 		if !more {
 			return all
 		}

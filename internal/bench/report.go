@@ -49,6 +49,7 @@ type Report struct {
 	Cleanup          Number `json:"cleanup_s"`
 	Disk             *Disk  `json:"disk"`                 // by the sizes of files; nil if a node did not give them
 	PartnerCPUPerGB  Number `json:"partner_cpu_s_per_gb"` // uncompressed; unknown unless partners have workers of their own
+	PartnerLoad      Number `json:"partner_load"`         // the part of its cores that the busiest partners' worker used until the last export ended
 	LoadTime         Number `json:"load_s"`               // 0 if the table was there
 	CheckTime        Number `json:"check_s"`
 

@@ -138,12 +138,13 @@ func TestCPUIsSummedByRoleAndStealIsFoundByMachine(t *testing.T) {
 		r.Samples = append(r.Samples, Sample{At: seconds(at), nodeCPU: map[uint32]Number{1: used, 2: used, 3: used / 2}})
 		stolen := float64(max(0, i-2)) * 10
 		seen.readings[1] = append(seen.readings[1], reading{At: at, Machine: host.CPU{Idle: 40*float64(i) - stolen, Stolen: stolen}})
-		rec.Readings[1] = append(rec.Readings[1], reading{At: at, Process: time.Duration(used) * time.Second})
+		rec.Readings[1] = append(rec.Readings[1], reading{At: at, Process: time.Duration(used) * time.Second, Allowed: 8})
 	}
 	r.measureMachines(seen, rec.Readings)
 	must.Equal(t, "storage", r.Cores[storageRole], RoleCores{2, 2, 4, 2})
 	must.Equal(t, "export", r.Cores[exportRole], RoleCores{1, 0.5, 1, 0.5})
 	must.Equal(t, "the partners' CPU", r.PartnerCPUPerGB, 5)
+	must.Equal(t, "the partners' load", r.PartnerLoad, 0.25)
 	must.Equal(t, "steal", r.steals()[1], latency.Steal{Machine: "node 2", After: 0.25})
 	must.Equal(t, "steal is known without metrics", r.steals()[0].After.Known(), false)
 }
