@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/boottime"
 )
 
 const (
@@ -47,8 +49,9 @@ type call struct {
 	body           []byte
 	effect         effect
 	idempotencyKey string
-	authorization  []string // nil: the client's key
-	table          *routes  // set for calls that are routed by key
+	repeatFor      time.Duration // if set, how long after an attempt the cluster is sure to know a repeat of it
+	authorization  []string      // nil: the client's key
+	table          *routes       // set for calls that are routed by key
 	key            []byte
 	usable         func(prefix []byte) bool // if set, accepts an answer that was cut short
 }
@@ -60,11 +63,15 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 	}
 	retry := c.newRetrier()
 	uncertain := false
+	var repeatUntil time.Duration // on a clock that goes on while this machine is suspended
 	for {
 		leader := call.table.leader(call.key)
 		n := retry.pick(leader)
 		if n != leader {
 			call.table.refreshSoon()
+		}
+		if call.repeatFor > 0 && !uncertain {
+			repeatUntil = boottime.Now() + call.repeatFor
 		}
 		body, f := c.attempt(ctx, n, call, &retry)
 		if f == nil {
@@ -80,6 +87,9 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		err := f.err
 		if !uncertain || call.effect != once {
 			err = retry.next(ctx, n, f)
+		}
+		if err == nil && uncertain && call.repeatFor > 0 && boottime.Now() > repeatUntil {
+			err = fmt.Errorf("a repeat after more than %v could be applied twice: %w", call.repeatFor, f.err)
 		}
 		if err != nil && uncertain {
 			return nil, &UnknownOutcomeError{IdempotencyKey: call.idempotencyKey, Last: err}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/tidwall/gjson"
 	"golang.org/x/net/http/httpguts"
@@ -73,6 +74,9 @@ func (c *Client) get(ctx context.Context, table string, key json.RawMessage) (Ro
 	return Row{Row: body[row.Index : row.Index+len(row.Raw)], Version: version}, nil
 }
 
+// commitRepeatLimit leaves a last repeat a minute to arrive within the ten for which the cluster keeps an outcome.
+const commitRepeatLimit = 9 * time.Minute
+
 // Commit applies the operations atomically, at most once, and returns their timestamp.
 // After an error nothing was written, unless it is an [UnknownOutcomeError].
 func (c *Client) Commit(ctx context.Context, ops ...Op) (Timestamp, error) {
@@ -90,7 +94,7 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 	if err != nil {
 		return 0, err
 	}
-	commit := call{method: http.MethodPost, path: "/v1/txn", body: body, effect: idempotent, idempotencyKey: idempotencyKey}
+	commit := call{method: http.MethodPost, path: "/v1/txn", body: body, effect: idempotent, idempotencyKey: idempotencyKey, repeatFor: commitRepeatLimit}
 	leader, err := c.coordinate(ctx, &commit, ops)
 	if err != nil {
 		return 0, err

@@ -64,7 +64,32 @@ Rounds were first granted strictly in order, on the belief that Raft answers eve
 when the leader becomes the only voter, and that leader then served no read for the rest of its term. An answer now
 counts for all earlier rounds. `internal/replica/lease_test.go` has this case.
 
+## Suspended machines
+
+Go's monotonic clock stops while a machine is suspended. At `1dd3f3f` a leader that was suspended, and resumed after the others had
+moved on, answered stale reads for what was left of its 450 ms. We showed that on real processes, by stopping one and holding
+back its `time.Now` with an overlay on the standard library: 3 runs of 3 read an old balance. A lone node also served an export 5 s after its lease had ended.
+
+| Option | Cost of a reading | Against |
+|---|--:|---|
+| The monotonic clock | 31 ns | It is wrong after a suspension. |
+| **`CLOCK_BOOTTIME`, by a system call** | 285 ns | Go offers no way to this clock through the vDSO. |
+| The monotonic clock, corrected whenever the wall clock moves against it | Two vDSO calls; not built | A wall clock that is set back can hide a suspension, and a careless correction shortens a follower's promise. |
+| A majority for every read | A round trip; see above | It is the only one that also survives a freeze which the hypervisor hides. |
+
+The times are from `go test ./internal/boottime -bench .` on a busy 32-core AMD EPYC guest. A point read takes two readings, or three if it is forwarded.
+
+The same clock now times the catalog's 4 s and the cluster's time, and so exports' leases. Two more faults came to light on the way:
+
+- A meta leader that wakes has the right time, but has not yet logged it, so its catalog still shows ended exports as active. It now
+  withholds the time from its briefings until the log has caught up, as a new leader does, whenever 2 s have passed since its last briefing.
+- The Go client repeated a commit for as long as its monotonic clock and `RetryFor` allowed. After a suspension, or with a
+  `RetryFor` of over ten minutes, the cluster may have forgotten the first outcome. The client now reports an unknown outcome after nine.
+
+The meta leader still measures other nodes' silence and exports' idleness on the monotonic clock. Otherwise a laptop that wakes would give
+up every node of its `dev` cluster for dead.
+
 ## Limit
 
-Go's monotonic clock stops while a machine is suspended. A leader that is suspended, and resumed after the others have
-moved on, could answer stale reads for what was left of its 450 ms. A paused or starved process is safe.
+A hypervisor that freezes a guest together with all of its clocks defeats any lease, since nothing in the guest shows that time has passed. The wall clock
+is no help, because it is corrected only some time after the guest has resumed. [Operations](../docs/operations.md#suspended-machines) says what can then go wrong.

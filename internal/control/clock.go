@@ -11,7 +11,7 @@ import (
 // settleTime is how long a new leader waits for a second opinion on the time.
 const settleTime = 2 * time.Second
 
-// clock is the cluster's time during one term: an offset from the leader's monotonic clock.
+// clock is the cluster's time during one term: an offset from the clock of the leader's host.
 //
 // It starts at the last time in the log, which misses the gap between leaders. Every node has gone
 // on counting through that gap, or across its own restart by its wall clock. The leader moves
@@ -49,5 +49,8 @@ func (c *clock) at(elapsed time.Duration) base.Time {
 func (l *Leader) now() base.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.clock.at(time.Since(l.began))
+	return l.clock.at(l.elapsed())
 }
+
+// elapsed returns how long the term has lasted, with any time for which this machine was suspended.
+func (l *Leader) elapsed() time.Duration { return l.Host.Clock() - l.beganOnHost }

@@ -96,7 +96,7 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	l.record(hb)
 	l.news = append(l.news, news...)
 	if !l.clock.settled {
-		l.clock.hear(hb.Node, hb.Clock, time.Since(l.began), len(meta.StorageNode.Among(catalog.Nodes)))
+		l.clock.hear(hb.Node, hb.Clock, l.elapsed(), len(meta.StorageNode.Among(catalog.Nodes)))
 	}
 	b.Clock = l.timeToServe(logged)
 	for _, n := range catalog.Nodes {
@@ -133,11 +133,12 @@ func (s *Survey) newsTo(known meta.RangeMap) (news []meta.Range) {
 
 // timeToServe returns the time for a briefing, given the last one in the log. The caller holds l.mu.
 //
-// Leases may have run out since the last term. The time lets a node serve,
-// so it gets none until the catalog that goes with it has caught up.
+// Leases may have run out since the last term, or while this process was paused or its machine suspended.
+// The time lets a node serve, so it gets none until the catalog that goes with it has caught up.
 func (l *Leader) timeToServe(logged base.Time) base.Time {
-	now := l.clock.at(time.Since(l.began))
-	if l.firstTime == 0 && now != 0 {
+	now := l.clock.at(l.elapsed())
+	woke := now > l.lastTime.Add(downAfter)
+	if l.lastTime = now; now != 0 && (l.firstTime == 0 || woke) {
 		l.firstTime = now
 		go func() { _, _ = l.propose(l.ctx, &meta.Command{}) }() // or else the next round of supervise does it
 	}

@@ -40,9 +40,11 @@ type Leader struct {
 	ctx     context.Context // ends with the term
 	replica *replica.Replica
 	machine *meta.Machine // only for Window; see inspect
-	began   time.Time
+	began   time.Time     // for judging others' silence, which a suspension of this machine must not lengthen
 	stopped atomic.Bool   // the replica was, so what was read from it may be missing
 	catalog *meta.Catalog // the last copy, which briefings share; only within inspect
+
+	beganOnHost time.Duration // the same moment as began, on the host's clock
 
 	oracleMu sync.Mutex
 	oracle   meta.Oracle
@@ -51,7 +53,8 @@ type Leader struct {
 
 	mu        sync.Mutex
 	clock     clock
-	firstTime base.Time // at which the clock was settled
+	firstTime base.Time // at which the clock was settled, or the leader woke from a long stop
+	lastTime  base.Time // of the last briefing
 	nodes     map[base.NodeID]*nodeReport
 	ranges    map[base.RangeID]*rangeReport
 	exports   map[meta.ExportID]*exportReport
@@ -81,7 +84,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := &Leader{
-		Config: cfg, ctx: ctx, replica: r, began: time.Now(), oracle: meta.Oracle{Term: r.Leadership().Term},
+		Config: cfg, ctx: ctx, replica: r, began: time.Now(), beganOnHost: cfg.Host.Clock(), oracle: meta.Oracle{Term: r.Leadership().Term},
 		nodes: map[base.NodeID]*nodeReport{}, ranges: map[base.RangeID]*rangeReport{}, exports: map[meta.ExportID]*exportReport{},
 	}
 	l.pinner.wake = make(chan struct{}, 1)

@@ -61,7 +61,10 @@ func startCluster(t testing.TB, nodes int, nodeFlags ...string) *localcluster.Cl
 // A failed test shows the end of each node's log.
 func startWatched(t testing.TB, cfg localcluster.Config) *localcluster.Cluster {
 	t.Helper()
-	if cfg.Binary = binary(t); cfg.Dir == "" {
+	if cfg.Binary == "" {
+		cfg.Binary = binary(t)
+	}
+	if cfg.Dir == "" {
 		cfg.Dir = t.TempDir()
 	}
 	cfg.OnExit = func(n *localcluster.Node, err error) { t.Errorf("node %d exited by itself: %v", n.Number, err) }

@@ -11,11 +11,15 @@ import (
 	"path/filepath"
 )
 
-// offsetVariable names the file that says how many seconds a process's wall clock is ahead.
+// offsetVariable names the file that holds a process's [clockOffsets].
 const offsetVariable = "TIDEMARK_FAULTS_CLOCK"
 
-// readsClock is the line of package time by which every reading of the wall clock passes.
-const readsClock = "\tsec, nsec, mono := runtimeNow()\n"
+// clockEdits are the pieces of package time by which every reading of a clock passes, with their replacements.
+var clockEdits = map[string]string{
+	"\tsec, nsec, mono := runtimeNow()\n":     "\tsec, nsec, mono := runtimeNow()\n\tsec += offsets.wall.Load()\n\tmono -= offsets.suspended.Load()\n",
+	"subMono(runtimeNano()-startNano, t.ext)": "subMono(runtimeNano()-startNano-offsets.suspended.Load(), t.ext)",
+	"subMono(t.ext, runtimeNano()-startNano)": "subMono(t.ext, runtimeNano()-startNano-offsets.suspended.Load())",
+}
 
 // offsetSource joins package time. It maps the file, so that a step reaches all goroutines at once.
 const offsetSource = `package time
@@ -26,27 +30,29 @@ import (
 	"unsafe"
 )
 
-var wallOffset = func() *atomic.Int64 {
+type clockOffsets struct{ wall, suspended atomic.Int64 }
+
+var offsets = func() *clockOffsets {
 	path, set := syscall.Getenv("` + offsetVariable + `")
 	if !set {
-		return new(atomic.Int64)
+		return new(clockOffsets)
 	}
 	fd, err := syscall.Open(path, syscall.O_RDONLY, 0)
 	if err != nil {
 		panic(path + ": " + err.Error())
 	}
 	defer syscall.Close(fd)
-	page, err := syscall.Mmap(fd, 0, 8, syscall.PROT_READ, syscall.MAP_SHARED)
+	page, err := syscall.Mmap(fd, 0, 16, syscall.PROT_READ, syscall.MAP_SHARED)
 	if err != nil {
 		panic(path + ": " + err.Error())
 	}
-	return (*atomic.Int64)(unsafe.Pointer(&page[0]))
+	return (*clockOffsets)(unsafe.Pointer(&page[0]))
 }()
 `
 
-// Build compiles a tidemark executable into dir, whose wall clock the suite can step.
-// The product has no hook for that: the change is an overlay on the standard library,
-// so it also holds for every dependency. The monotonic clock is left alone.
+// Build compiles a tidemark executable into dir, whose wall clock the suite can step, and whose monotonic
+// clock it can hold back. The product has no hook for that: the change is an overlay on the standard library,
+// so it also holds for every dependency. Timers are left alone.
 func Build(ctx context.Context, dir string) (string, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
@@ -71,15 +77,18 @@ func writeOverlay(ctx context.Context, dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if n := bytes.Count(source, []byte(readsClock)); n != 1 {
-		return "", fmt.Errorf("%s/time.go has the line %q %d times, not once", library, readsClock, n)
+	for text, replacement := range clockEdits {
+		if n := bytes.Count(source, []byte(text)); n != 1 {
+			return "", fmt.Errorf("%s/time.go has %q %d times, not once", library, text, n)
+		}
+		source = bytes.Replace(source, []byte(text), []byte(replacement), 1)
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", err
 	}
 	replace := map[string]string{}
 	for name, content := range map[string][]byte{
-		"time.go":   bytes.Replace(source, []byte(readsClock), []byte(readsClock+"\tsec += wallOffset.Load()\n"), 1),
+		"time.go":   source,
 		"offset.go": []byte(offsetSource),
 	} {
 		path := filepath.Join(dir, name+".txt")

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"time"
@@ -15,19 +16,56 @@ import (
 // offsetFile lies outside the node's folder, so that no disk fault sets its clock.
 func offsetFile(node *localcluster.Node) string { return node.Dir + ".clock" }
 
-// giveClock gives a node a wall clock of its own, which shows the right time.
-func giveClock(node *localcluster.Node) error {
-	node.Env = append(node.Env, offsetVariable+"="+offsetFile(node))
-	return setClock(node, 0)
+// clockOffsets say how a node's clocks differ from the machine's.
+type clockOffsets struct {
+	WallSeconds int64         // by which the wall clock is ahead
+	Suspended   time.Duration // which the monotonic clock has not counted
 }
 
-// setClock writes in place, since a running node has the file mapped.
-func setClock(node *localcluster.Node, offset time.Duration) error {
-	file, err := os.OpenFile(offsetFile(node), os.O_WRONLY|os.O_CREATE, 0o600)
+// GiveClock gives a node clocks of its own from its next start, which show the right time. Its binary must come from [Build].
+func GiveClock(node *localcluster.Node) error {
+	node.Env = append(node.Env, offsetVariable+"="+offsetFile(node))
+	return os.WriteFile(offsetFile(node), make([]byte, binary.Size(clockOffsets{})), 0o600)
+}
+
+// changeClock writes in place, since a running node has the file mapped.
+func changeClock(node *localcluster.Node, change func(*clockOffsets)) error {
+	file, err := os.OpenFile(offsetFile(node), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
-	return errors.Join(binary.Write(file, binary.NativeEndian, int64(offset/time.Second)), file.Close())
+	var offsets clockOffsets
+	if err = binary.Read(file, binary.NativeEndian, &offsets); err == nil {
+		change(&offsets)
+		err = binary.Write(io.NewOffsetWriter(file, 0), binary.NativeEndian, offsets)
+	}
+	return errors.Join(err, file.Close())
+}
+
+func setClock(node *localcluster.Node, offset time.Duration) error {
+	return changeClock(node, func(o *clockOffsets) { o.WallSeconds = int64(offset / time.Second) })
+}
+
+// Suspend stops a node as if its machine had gone to sleep: after resume, Go's monotonic clock
+// goes on from where it was. The node must have been given a clock by [GiveClock].
+func Suspend(node *localcluster.Node) (resume func() error, err error) {
+	if err := node.Pause(); err != nil {
+		return nil, err
+	}
+	time.Sleep(10 * time.Millisecond) // for all of its threads to stop, or its clock would go back
+	began := time.Now()
+	return func() error {
+		return errors.Join(changeClock(node, func(o *clockOffsets) { o.Suspended += time.Since(began) }), node.Resume())
+	}, nil
+}
+
+func (n *nemesis) suspend(ctx context.Context, b *blow) error {
+	resume, err := Suspend(b.node)
+	if err != nil {
+		return err
+	}
+	b.hold(ctx)
+	return resume()
 }
 
 // stepClock sets a node's wall clock, and makes sure by its Date header that the node sees that.

@@ -31,6 +31,7 @@ var kinds = []kind{
 	{name: "rolling-restart", strike: (*nemesis).rollingRestart},
 	{name: "pause", strike: (*nemesis).pause},
 	{name: "long-pause", strike: (*nemesis).longPause},
+	{name: "suspend", strike: (*nemesis).suspend},
 	{name: "isolate", strike: partition(func(node, _, from, to int) bool { return (from == node) != (to == node) })},
 	{name: "mute", strike: partition(func(node, _, from, _ int) bool { return from == node })},
 	{name: "deafen", strike: partition(func(node, _, _, to int) bool { return to == node })},

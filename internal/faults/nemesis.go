@@ -68,7 +68,7 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 	flags := []string{"--split-bytes", "131072", "--dead-after", deadAfter.String(), "--memory-bytes", strconv.Itoa(64 << 20)}
 	n.cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: local.Binary, Dir: dir, Nodes: local.Nodes, Port: local.Port, Advertise: relayHost,
-		OnNew:     func(node *localcluster.Node) error { return errors.Join(giveClock(node), n.network.attach(node)) },
+		OnNew:     func(node *localcluster.Node) error { return errors.Join(GiveClock(node), n.network.attach(node)) },
 		NodeFlags: flags,
 		OnExit: func(node *localcluster.Node, exit error) {
 			if exit != nil { // a drained node ends by itself, without an error

@@ -5,19 +5,21 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/boottime"
 )
 
 // processStart anchors the monotonic clock.
 var processStart = time.Now()
 
+// uptime paces chores. It stands still while the machine is suspended, so no lease may use it.
 func uptime() time.Duration { return time.Since(processStart) }
 
-// clock is a node's copy of the cluster's time. It runs on the monotonic clock between heartbeats.
+// clock is a node's copy of the cluster's time. It runs on [boottime.Now] between heartbeats.
 type clock struct{ offset atomic.Int64 }
 
-func (c *clock) now() base.Time { return base.Time(c.offset.Load()).Add(uptime()) }
+func (c *clock) now() base.Time { return base.Time(c.offset.Load()).Add(boottime.Now()) }
 
-func (c *clock) set(now base.Time) { c.offset.Store(int64(now.Add(-uptime()))) }
+func (c *clock) set(now base.Time) { c.offset.Store(int64(now.Add(-boottime.Now()))) }
 
 // resume guesses the time after a restart. Only here does the wall clock count,
 // and the guess is only ever one opinion among those that a new meta leader hears.

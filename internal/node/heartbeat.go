@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/boottime"
 	"github.com/quarrytide/tidemark/internal/control"
 	"github.com/quarrytide/tidemark/internal/meta"
 )
@@ -51,7 +52,7 @@ func (n *Node) heartbeatLoop(m *member) {
 
 // heartbeat reports to the meta leader, and says whether that heard, and whether the node is now up to date.
 func (n *Node) heartbeat(m *member, activity []meta.Activity) (heard, current bool) {
-	id, sent := n.folder.id(), uptime()
+	id, sent := n.folder.id(), boottime.Now()
 	hb := &control.Heartbeat{
 		Cluster: id.Cluster, Node: id.Node, Seq: m.host.Log.Seq(), Clock: n.clock.now(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
 		Load: n.load(m), Survey: m.keeper.survey.Swap(nil), Activity: activity,

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/boottime"
 	"github.com/quarrytide/tidemark/internal/control"
 	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/machine"
@@ -40,7 +41,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	m := &member{node: n, steps: newStepTimes(n.metrics)}
 	m.keeper.init(m)
 	m.host, err = replica.Start(replica.Config{
-		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger,
+		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger, Clock: boottime.Now,
 		LogBytes: int64(min(disk.TotalBytes/32, 512<<20)),
 		Open:     openMachine, Changed: m.keeper.nudge, Fail: n.fail,
 		Synced: func(d time.Duration) { n.governor.Observe(governor.Sync, d) },

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/boottime"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/wait"
 )
@@ -16,7 +17,7 @@ const refreshTime = 3 * time.Second
 // briefing is what the meta leader last told this node.
 type briefing struct {
 	view    atomic.Pointer[meta.View]
-	goodTo  atomic.Int64                  // the uptime until which the view may be acted on
+	goodTo  atomic.Int64                  // the [boottime.Now] until which the view may be acted on
 	full    atomic.Pointer[[]base.NodeID] // nodes with no disk left
 	wanted  chan struct{}                 // has a token if a heartbeat should go now
 	mapSeen atomic.Uint64                 // a [meta.MapVersion]
@@ -37,7 +38,7 @@ var errCutOff = base.Errorf(base.Unavailable, "the node has not heard from the m
 
 // View implements [api.Cluster].
 func (n *Node) View() (*meta.View, error) {
-	if int64(uptime()) < n.briefing.goodTo.Load() {
+	if int64(boottime.Now()) < n.briefing.goodTo.Load() {
 		return n.briefing.view.Load(), nil
 	}
 	if n.member.Load() == nil {

@@ -58,6 +58,8 @@ type Config struct {
 	Store   *store.Store
 	Network Network
 	Logger  *slog.Logger
+	// Clock is what leases are timed on. It must never go back, and must go on while the machine is suspended.
+	Clock func() time.Duration
 	// LogBytes is how much log to keep for replicas that fall behind.
 	LogBytes int64
 	// Open restores a state machine.
@@ -73,7 +75,7 @@ type Config struct {
 // Host holds a node's replicas.
 type Host struct {
 	Config
-	started time.Time
+	started time.Duration
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -102,7 +104,7 @@ const (
 func Start(cfg Config) (*Host, error) {
 	h := &Host{
 		Config:    cfg,
-		started:   time.Now(),
+		started:   cfg.Clock(),
 		steps:     newQueue[func()](),
 		toApply:   make(chan *Replica, maxReplicas),
 		sendSlots: make(chan struct{}, snapshotSlots),
@@ -132,8 +134,8 @@ func (h *Host) Close() {
 	h.running.Wait()
 }
 
-// now is the time on the monotonic clock, which is the only one that leases trust.
-func (h *Host) now() time.Duration { return time.Since(h.started) }
+// now is the time since the host started.
+func (h *Host) now() time.Duration { return h.Clock() - h.started }
 
 // Replica returns this node's replica of a range, or nil.
 func (h *Host) Replica(id base.RangeID) *Replica {

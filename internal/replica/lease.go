@@ -13,7 +13,7 @@ import (
 // A leader may answer reads by itself for leaseTime after it sent a heartbeat that a majority
 // acknowledged. That is safe because a follower that has heard from a leader votes for nobody
 // else for promiseTime, and does not stand itself any sooner. The gap between the two allows
-// for monotonic clocks that run a fifth apart.
+// for clocks that run a fifth apart.
 const (
 	tick          = 100 * time.Millisecond
 	electionTicks = 7

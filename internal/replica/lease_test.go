@@ -49,6 +49,18 @@ func TestALeaseNeedsNoMessagesAndRunsOut(t *testing.T) {
 	})
 }
 
+func TestALeaseRunsOutWhileTheMachineIsSuspended(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.reads(leader, "k", "")
+		r.isolate(1)
+		r.suspended.Add(int64(leaseTime))
+		if err := confirm(leader); !errors.Is(err, ErrNotLeader) {
+			t.Fatalf("a read after the suspension got %v", err)
+		}
+	})
+}
+
 func TestACutOffLeaderServesNoStaleRead(t *testing.T) {
 	for name, idle := range map[string]time.Duration{"awake": 0, "asleep": 2 * keepLease} {
 		t.Run(name, func(t *testing.T) {

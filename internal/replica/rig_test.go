@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,6 +75,9 @@ func (n *notebook) Apply(_ uint64, command []byte) machine.Outcome {
 type rig struct {
 	t     *testing.T
 	disks map[base.NodeID]*vfs.MemFS
+	began time.Time
+
+	suspended atomic.Int64 // time that the hosts' clock has counted, and their timers have not
 
 	mu    sync.Mutex
 	hosts map[base.NodeID]*Host // those that are running
@@ -86,7 +90,7 @@ type rig struct {
 // withRig starts nodes 1 to n. The first few hold firstRange, and node 1 leads it.
 func withRig(t *testing.T, nodes, members base.NodeID, test func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{t: t, disks: map[base.NodeID]*vfs.MemFS{}, hosts: map[base.NodeID]*Host{}}
+		r := &rig{t: t, began: time.Now(), disks: map[base.NodeID]*vfs.MemFS{}, hosts: map[base.NodeID]*Host{}}
 		r.heal()
 		defer func() {
 			for id := range r.disks {
@@ -108,6 +112,8 @@ func withRig(t *testing.T, nodes, members base.NodeID, test func(*testing.T, *ri
 	})
 }
 
+func (r *rig) clock() time.Duration { return time.Since(r.began) + time.Duration(r.suspended.Load()) }
+
 func (r *rig) check(err error) {
 	r.t.Helper()
 	if err != nil {
@@ -123,7 +129,7 @@ func (r *rig) start(id base.NodeID) {
 	db, err := store.Open(store.Config{FS: disk, Dir: "/store", CacheBytes: 1 << 20, Logger: logger, Fail: fail})
 	r.check(err)
 	h, err := Start(Config{
-		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: logger,
+		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: logger, Clock: r.clock,
 		LogBytes: 32 << 10, Open: openNotebook, Changed: func() {}, Fail: fail,
 	})
 	r.check(err)

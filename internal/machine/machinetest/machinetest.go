@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/boottime"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/raftlog"
@@ -53,7 +54,7 @@ func LoneHost(t testing.TB, open func(base.RangeID, []byte, machine.Store) (mach
 	log := must.Get(raftlog.Open(vfs.NewMem(), "log", 1<<20))
 	host := must.Get(replica.Start(replica.Config{
 		Node: 1, Log: log, Store: NewStore(t), Network: nobody{}, Logger: slog.New(slog.DiscardHandler), LogBytes: 1 << 20,
-		Open: open, Changed: func() {}, Fail: func(err error) { panic(err) },
+		Clock: boottime.Now, Open: open, Changed: func() {}, Fail: func(err error) { panic(err) },
 	}))
 	t.Cleanup(func() {
 		host.Close()
