@@ -240,11 +240,11 @@ func syncDir(fs vfs.FS, dir string) error {
 	return errors.Join(d.Sync(), d.Close())
 }
 
-// makeDir creates dir and its missing parents, durably.
-func makeDir(fs vfs.FS, dir string) error {
+// MakeDir creates dir and its missing parents, durably.
+func MakeDir(fs vfs.FS, dir string) error {
 	parent := fs.PathDir(dir)
 	if _, err := fs.Stat(parent); errors.Is(err, os.ErrNotExist) && parent != dir {
-		if err := makeDir(fs, parent); err != nil {
+		if err := MakeDir(fs, parent); err != nil {
 			return err
 		}
 	}

@@ -74,7 +74,7 @@ type Log struct {
 	fresh   [][]raftpb.Entry
 }
 
-// Open opens the log in dir, or creates one. It drops a torn tail and syncs the rest. Damage
+// Open opens the log in dir, or creates one. It drops a torn tail and makes the rest durable. Damage
 // anywhere else, or a missing segment, is [ErrCorrupt]. segmentSize applies to segments from now on.
 func Open(fs vfs.FS, dir string, segmentSize int64) (*Log, error) {
 	if segmentSize <= segmentHeaderSize || segmentSize > maxRecordSize {

@@ -10,7 +10,7 @@ import (
 // log sound, so that a corrupt one stays as it is for inspection.
 func (l *Log) recover() error {
 	f := l.files
-	if err := makeDir(f.fs, f.dir); err != nil {
+	if err := MakeDir(f.fs, f.dir); err != nil {
 		return err
 	}
 	names, err := f.fs.List(f.dir)
@@ -37,7 +37,8 @@ func (l *Log) recover() error {
 	f.hasSpare.Store(hasSpare)
 
 	var tail image
-	if err := l.replay(ids, &tail); err != nil {
+	doubtful, err := l.replay(ids, &tail)
+	if err != nil {
 		return err
 	}
 	for id, g := range l.groups {
@@ -50,8 +51,12 @@ func (l *Log) recover() error {
 	if err := f.dropTornTail(tail.data); err != nil {
 		return err
 	}
-	// What a killed process wrote may be in the page cache only. It is about to be relied on.
-	if err := errors.Join(f.active.file.Sync(), syncDir(f.fs, f.dir)); err != nil {
+	for _, u := range doubtful {
+		if err := u.persist(); err != nil {
+			return err
+		}
+	}
+	if err := syncDir(f.fs, f.dir); err != nil {
 		return err
 	}
 	for _, id := range ids {
@@ -64,42 +69,63 @@ func (l *Log) recover() error {
 	return syncDir(f.fs, f.dir)
 }
 
-// replay applies the records from the floor on, and leaves the active segment's bytes in img.
-func (l *Log) replay(ids []segmentID, img *image) error {
+// unvouched is the end of a segment: the records that no later one says were durable.
+type unvouched struct {
+	segment *segment
+	offset  int64
+	data    []byte
+}
+
+// persist makes the records durable, since they are about to be relied on and may be in the page cache only.
+// A sync alone would not do. After a failed one, Linux keeps the pages that it could not write, but marks them clean.
+func (u unvouched) persist() error {
+	if _, err := u.segment.file.WriteAt(u.data, u.offset); err != nil {
+		return err
+	}
+	return u.segment.file.Sync()
+}
+
+// replay applies the records from the floor on, and leaves the active segment's bytes in img. It returns
+// the end of that segment, after the end of the one before if no record shows that its seal was synced.
+func (l *Log) replay(ids []segmentID, img *image) (doubtful []unvouched, _ error) {
 	// The newest segment knows the floor. Files below it may be in any state.
 	f := l.files
 	newest := slices.Max(ids)
 	s, err := img.load(f, newest)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	floor := s.floor
 	_, err = img.scan(s, &l.record, func() { floor = l.record.floor })
 	newestIsEmpty := s.end == segmentHeaderSize
 	if err := errors.Join(err, s.close()); err != nil {
-		return err
+		return nil, err
 	}
 
 	for id := floor; ; id++ {
 		if !slices.Contains(ids, id) {
-			return fmt.Errorf("%w: segment %d is missing", ErrCorrupt, id)
+			return nil, fmt.Errorf("%w: segment %d is missing", ErrCorrupt, id)
 		}
 		s, err := img.load(f, id)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		f.floor = s.floor
 		l.seq.Store(s.seq)
 		sealed, err := img.scan(s, &l.record, func() { l.apply(&l.record, nil) })
 		f.add(s)
+		lastWritten := id == newest || id == newest-1 && newestIsEmpty
+		if lastWritten {
+			doubtful = append(doubtful, unvouched{s, img.synced, slices.Clone(img.data[img.synced:s.end])})
+		}
 		switch {
 		case err != nil:
-			return err
+			return nil, err
 		case sealed:
-		case id == newest, id == newest-1 && newestIsEmpty: // the latter: a crash before the seal
-			return nil
+		case lastWritten: // if it is not the newest, a crash came before the seal
+			return doubtful, nil
 		default:
-			return errDamaged(s)
+			return nil, errDamaged(s)
 		}
 	}
 }
@@ -112,6 +138,8 @@ func errDamaged(s *segment) error {
 // reach the disk in any order, so good ones may follow a torn one; they are erased, lest they come
 // back to life behind new records. But if one says that the bad record had been synced, that was
 // not torn but damaged.
+//
+// An erased header keeps its salt, so that the next start erases it again in case this one's sync fails.
 func (f *files) dropTornTail(data []byte) error {
 	s := f.active
 	var strays []int64
@@ -122,7 +150,7 @@ func (f *files) dropTornTail(data []byte) error {
 		strays = append(strays, offset)
 	}
 	for _, offset := range strays {
-		if _, err := s.file.WriteAt(make([]byte, recordHeaderSize), offset); err != nil {
+		if _, err := s.file.WriteAt(make([]byte, recordHeaderSize-len(s.salt)), offset+int64(len(s.salt))); err != nil {
 			return err
 		}
 	}
@@ -130,7 +158,10 @@ func (f *files) dropTornTail(data []byte) error {
 }
 
 // image holds the bytes of one segment file at a time.
-type image struct{ data []byte }
+type image struct {
+	data   []byte
+	synced int64 // how much of it was durable, according to the last record scanned
+}
 
 func (img *image) load(f *files, id segmentID) (_ *segment, err error) {
 	file, err := f.fs.OpenReadWrite(f.path(id.fileName()), diskCategory)
@@ -148,6 +179,7 @@ func (img *image) load(f *files, id segmentID) (_ *segment, err error) {
 	}
 	s := &segment{segmentHeader: segmentHeader{id: id}, end: segmentHeaderSize, file: file}
 	img.data = slices.Grow(img.data[:0], int(info.Size()))[:info.Size()]
+	img.synced = segmentHeaderSize
 	if err := s.readAt(img.data, 0); err != nil {
 		return nil, err
 	}
@@ -165,6 +197,7 @@ func (img *image) scan(s *segment, r *record, visit func()) (sealed bool, err er
 		if !ok {
 			return false, nil
 		}
+		img.synced = min(syncedIn(img.data[s.end:]), s.end)
 		at := place{s.id, uint32(s.end + recordHeaderSize)}
 		s.end += int64(recordHeaderSize + len(payload))
 		if len(payload) == 0 {

@@ -101,8 +101,11 @@ func (s salt) payload(b []byte) ([]byte, bool) {
 	return payload, checksum(payload) == le.Uint32(b[16:])
 }
 
-// headersFrom finds the intact record headers at or after an offset, wherever they lie. It yields
-// the offset of each, and how much of the segment was durable when it was written.
+// syncedIn returns how much of the segment was durable when the record that starts b was written.
+func syncedIn(b []byte) int64 { return int64(le.Uint32(b[12:])) }
+
+// headersFrom finds the record headers at or after an offset, wherever they lie. It yields the offset of
+// each, and how much of the segment was durable when it was written, or zero if only its salt is intact.
 func (s salt) headersFrom(data []byte, from int64) iter.Seq2[int64, int64] {
 	return func(yield func(offset, synced int64) bool) {
 		for at := from; ; at++ {
@@ -111,7 +114,11 @@ func (s salt) headersFrom(data []byte, from int64) iter.Seq2[int64, int64] {
 				return
 			}
 			at += int64(skip)
-			if s.startsRecord(data[at:]) && !yield(at, int64(le.Uint32(data[at+12:]))) {
+			var synced int64
+			if s.startsRecord(data[at:]) {
+				synced = syncedIn(data[at:])
+			}
+			if !yield(at, synced) {
 				return
 			}
 		}
