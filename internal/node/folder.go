@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/raftlog"
 )
 
 // diskFormat is the version of everything in a node's folder.
@@ -58,8 +59,10 @@ type folder struct {
 var errDamaged = errors.New("the node's data is damaged")
 
 func openFolder(dir string) (*folder, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
+	if !exists(dir) {
+		if err := raftlog.MakeDir(vfs.Default, filepath.Clean(dir)); err != nil {
+			return nil, err
+		}
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(dir, "LOCK"))
 	if err != nil {
@@ -114,13 +117,15 @@ func (f *folder) load() error {
 	if f.identity.Format != diskFormat {
 		return fmt.Errorf("%s has disk format %d, and this release reads format %d", f.dir, f.identity.Format, diskFormat)
 	}
-	if f.identity.Node != 0 && !exists(f.data("log")) {
-		return fmt.Errorf("%w: its log is missing", errDamaged)
+	for _, part := range []string{"log", "store"} {
+		if _, err := os.Stat(f.data(part)); f.identity.Node != 0 && errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: its %s is missing", errDamaged, part)
+		}
 	}
 	if exists(f.data("condemned")) {
 		return fmt.Errorf("%w: it was found so while running", errDamaged)
 	}
-	return nil
+	return syncPath(f.data()) // the last process may have been killed between renaming the identity and syncing that
 }
 
 func exists(path string) bool {

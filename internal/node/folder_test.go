@@ -15,7 +15,7 @@ func memberFolder(t *testing.T) *folder {
 	f, err := openFolder(t.TempDir())
 	must.Do(err)
 	t.Cleanup(func() { f.lock.Close() })
-	must.Do(f.load(), os.Mkdir(f.data("log"), 0o700), f.update(func(id *identity) {
+	must.Do(f.load(), os.Mkdir(f.data("log"), 0o700), os.Mkdir(f.data("store"), 0o700), f.update(func(id *identity) {
 		id.Node, id.Members = 2, []meta.Node{{ID: 1, Addr: "one:1"}, {ID: 2, Addr: "two:2"}}
 	}))
 	return f
@@ -25,6 +25,8 @@ func TestADamagedFolderIsNeverTakenForANewOne(t *testing.T) {
 	for name, damage := range map[string]func(*folder) error{
 		"no identity":      func(f *folder) error { return os.Remove(f.data("identity.json")) },
 		"half an identity": func(f *folder) error { return os.Truncate(f.data("identity.json"), 20) },
+		"no log":           func(f *folder) error { return os.Remove(f.data("log")) },
+		"no store":         func(f *folder) error { return os.Remove(f.data("store")) },
 		"condemned":        (*folder).condemn,
 	} {
 		t.Run(name, func(t *testing.T) {

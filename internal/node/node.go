@@ -99,6 +99,7 @@ const (
 
 // Run runs a node until ctx ends, and then hands its work to others.
 func Run(ctx context.Context, cfg Config) error {
+	cfg.Logger = limitLog(cfg.Logger)
 	n := &Node{Config: cfg, started: time.Now(), metrics: prometheus.NewRegistry(), foundings: make(chan founding), joined: make(chan struct{})}
 	ctx, n.quit = context.WithCancel(ctx)
 	defer n.quit()
@@ -261,7 +262,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	}
 	var db *store.Store
 	if err == nil {
-		db, err = store.Open(store.Config{FS: vfs.Default, Dir: n.folder.data("store"), CacheBytes: n.MemoryBytes, Disk: n.ration, Logger: n.Logger, Fail: n.fail})
+		db, err = store.Open(store.Config{FS: vfs.Default, Dir: n.folder.data("store"), MustExist: id.Node != 0, CacheBytes: n.MemoryBytes, Disk: n.ration, Logger: n.Logger, Fail: n.fail})
 	}
 	if err != nil {
 		n.log.Store(nil)

@@ -14,9 +14,11 @@ const fullDiskPause = 200 * time.Millisecond
 // flush, and end the process on a failed write to its manifest.
 type patientFS struct{ vfs.FS }
 
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
 func untilRoom(op func() error) error {
 	for {
-		if err := op(); !errors.Is(err, syscall.ENOSPC) {
+		if err := op(); !isFull(err) {
 			return err
 		}
 		time.Sleep(fullDiskPause)
@@ -50,4 +52,21 @@ func (f patientFile) Write(p []byte) (written int, err error) {
 		return err
 	})
 	return written, err
+}
+
+// Some file systems find that they are full only in a sync. That cannot be repeated, since the
+// kernel may have dropped the pages. Pebble starts the file afresh, and the pause keeps it from spinning.
+func pauseIfFull(err error) error {
+	if isFull(err) {
+		time.Sleep(fullDiskPause)
+	}
+	return err
+}
+
+func (f patientFile) Sync() error     { return pauseIfFull(f.File.Sync()) }
+func (f patientFile) SyncData() error { return pauseIfFull(f.File.SyncData()) }
+
+func (f patientFile) SyncTo(length int64) (fullSync bool, err error) {
+	fullSync, err = f.File.SyncTo(length)
+	return fullSync, pauseIfFull(err)
 }

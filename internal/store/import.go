@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -41,7 +42,17 @@ func (s *Store) clearImports() error {
 }
 
 // Set adds a record. Keys must rise.
-func (im *Import) Set(key, value []byte) error {
+func (im *Import) Set(key, value []byte) error { return im.checkDisk(im.set(key, value)) }
+
+// checkDisk fails the store if err shows that its disk is broken. A full disk, or a bad record, fails only the import.
+func (im *Import) checkDisk(err error) error {
+	if _, fromSystem := errors.AsType[syscall.Errno](err); fromSystem && !isFull(err) {
+		im.store.cfg.Fail(fmt.Errorf("write a replica's files: %w", err))
+	}
+	return err
+}
+
+func (im *Import) set(key, value []byte) error {
 	if im.writer != nil && (key[0] != im.space || im.writer.Raw().EstimatedSize() > importFileBytes) {
 		if err := im.closeFile(); err != nil {
 			return err
@@ -78,7 +89,7 @@ func (im *Import) closeFile() error {
 }
 
 // Finish writes out the last file.
-func (im *Import) Finish() error { return im.closeFile() }
+func (im *Import) Finish() error { return im.checkDisk(im.closeFile()) }
 
 // Commit adds the finished records, atomically and durably. They become durable ahead of any
 // batch that is not yet flushed, so flush first if one of those must not be replayed over them.

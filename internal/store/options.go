@@ -30,6 +30,7 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 		FS:                          yieldingFS{steppingFS{patientFS{cfg.FS}}, pacer},
 		Logger:                      logger{cfg},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		ErrorIfNotExists:            cfg.MustExist,
 		DisableWAL:                  true,
 		CacheSize:                   cfg.CacheBytes/8 + 2*memTable, // memtables count against it
 		MemTableSize:                uint64(memTable),
@@ -41,7 +42,8 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 		FlushDelayDeleteRange:       10 * time.Minute, // the reclaimer flushes sooner, if anything is to be gained
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { cfg.Fail(info.Details) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { cfg.Fail(info.Details) },
+			BackgroundError: cfg.backgroundError,
 		},
 	}
 	o.TargetFileSizes[0] = unit / 8
@@ -64,6 +66,15 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 	}
 	o.EnsureDefaults()
 	return o
+}
+
+// backgroundError takes the error of a flush or a compaction, which Pebble would repeat at once, and for ever.
+// Meanwhile the node would go on leading ranges whose writes it cannot store.
+func (cfg Config) backgroundError(err error) {
+	if !isFull(err) {
+		cfg.Fail(fmt.Errorf("flush or compact the store in %s: %w", cfg.Dir, err))
+	}
+	cfg.Logger.Error("the disk is full: the store will try again", "error", err)
 }
 
 type logger struct{ cfg Config }

@@ -11,8 +11,11 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -27,10 +30,11 @@ import (
 type Config struct {
 	FS         vfs.FS
 	Dir        string
+	MustExist  bool         // an empty folder is damage, and not a new store
 	CacheBytes int64        // for memtables, blocks and rows together
 	Disk       *ration.Disk // nil if the store has it to itself
 	Logger     *slog.Logger
-	// Fail is called when the store cannot be read or written. It must not return.
+	// Fail is called when the store cannot be read or written, other than for want of room. It must not return.
 	Fail func(error)
 }
 
@@ -52,7 +56,17 @@ type Store struct {
 }
 
 // IsCorrupt reports whether err means that stored data is damaged.
-func IsCorrupt(err error) bool { return pebble.IsCorruptionError(err) }
+func IsCorrupt(err error) bool { return pebble.IsCorruptionError(err) || errors.Is(err, errIncomplete) }
+
+var errIncomplete = errors.New("a file is missing or cut short")
+
+// markIncomplete marks the errors with which Pebble refuses to open a damaged store without calling it corrupt.
+func markIncomplete(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) || strings.Contains(err.Error(), "object size mismatch") {
+		return fmt.Errorf("%w: %w", errIncomplete, err)
+	}
+	return err
+}
 
 // Open opens or creates a store.
 func Open(cfg Config) (*Store, error) {
@@ -70,7 +84,7 @@ func Open(cfg Config) (*Store, error) {
 	defer s.options.Cache.Unref() // the database has its own reference
 	var err error
 	if s.db, err = pebble.Open(cfg.Dir, s.options); err != nil {
-		return nil, fmt.Errorf("open the store: %w", err)
+		return nil, fmt.Errorf("open the store: %w", markIncomplete(err))
 	}
 	if err := s.clearImports(); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
