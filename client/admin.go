@@ -26,7 +26,7 @@ func (c *Client) Init(ctx context.Context, secret []byte) (adminKey string, err 
 
 // Healthy returns nil once some node can serve.
 func (c *Client) Healthy(ctx context.Context) error {
-	_, err := c.do(ctx, &call{method: http.MethodGet, path: "/healthz"})
+	_, err := c.do(ctx, &call{method: http.MethodGet, path: "/healthz", accept: isHealthy})
 	return err
 }
 
@@ -42,7 +42,8 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 
 // Metrics returns one node's metrics in Prometheus's text format.
 func (c *Client) Metrics(ctx context.Context) ([]byte, error) {
-	return c.do(ctx, &call{method: http.MethodGet, path: "/metrics"})
+	isMetrics := func(body []byte) bool { return bytes.Contains(body, []byte("# TYPE tidemark_")) }
+	return c.do(ctx, &call{method: http.MethodGet, path: "/metrics", accept: isMetrics})
 }
 
 // CreateKey creates an API key and returns it with its secret, which cannot be had again.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"reflect"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/boottime"
@@ -53,7 +54,9 @@ type call struct {
 	authorization  []string      // nil: the client's key
 	table          *routes       // set for calls that are routed by key
 	key            []byte
-	usable         func(prefix []byte) bool // if set, accepts an answer that was cut short
+	// accept reports whether the body of a 2xx is a node's answer to this call. If it is nil, the answer must be 204.
+	accept func(body []byte) bool
+	usable func(prefix []byte) bool // if set, accepts an answer that was cut short
 }
 
 // do makes attempts until one settles the call, and returns the answer's body.
@@ -85,7 +88,8 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		}
 		uncertain = uncertain || (f.uncertain && call.effect >= idempotent)
 		err := f.err
-		if !uncertain || call.effect != once {
+		// If a node did run the call behind a foreign answer, the repeat fails, and the outcome is reported as unknown.
+		if call.effect != once || !f.uncertain || f.foreign {
 			err = retry.next(ctx, n, f)
 		}
 		if err == nil && uncertain && call.repeatFor > 0 && boottime.Now() > repeatUntil {
@@ -116,7 +120,7 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 	}
 	defer watchdog.Stop()
 
-	resp, err := c.nodes.roundTrip(transport, c.request(ctx, n, call))
+	resp, err := transport.RoundTrip(c.request(ctx, n, call))
 	if err != nil {
 		return nil, linkFailure(n, err)
 	}
@@ -127,12 +131,15 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 	if resp.StatusCode/100 != 2 {
 		return nil, refusal(n, resp)
 	}
-	if call.effect == idempotent {
-		n.committed.Add(1)
-	}
 	body, err := readAnswer(resp)
 	if err != nil && (call.usable == nil || !call.usable(body)) {
 		return nil, linkFailure(n, err)
+	}
+	if call.accept == nil && resp.StatusCode != http.StatusNoContent || call.accept != nil && !call.accept(body) {
+		return nil, foreignAnswer(n, resp, body)
+	}
+	if n.noteAnswer(); call.effect == idempotent {
+		n.committed.Add(1)
 	}
 	return body, nil
 }
@@ -194,24 +201,27 @@ func readAnswer(resp *http.Response) ([]byte, error) {
 // exchange makes a call with in, unless nil, as its body, and decodes the answer.
 func exchange[T any](ctx context.Context, c *Client, call call, in any) (T, error) {
 	var out T
-	body, err := c.send(ctx, call, in)
-	if err != nil {
-		return out, err
+	call.accept = func(body []byte) bool {
+		var decoded T
+		if json.Unmarshal(body, &decoded) != nil || reflect.ValueOf(decoded).IsZero() { // another's JSON has none of the fields
+			return false
+		}
+		out = decoded
+		return true
 	}
-	if err := json.Unmarshal(body, &out); err != nil {
-		return out, fmt.Errorf("reading the answer to %s %s: %w", call.method, call.path, err)
-	}
-	return out, nil
+	err := c.send(ctx, call, in)
+	return out, err
 }
 
-func (c *Client) send(ctx context.Context, call call, in any) ([]byte, error) {
+func (c *Client) send(ctx context.Context, call call, in any) error {
 	if in != nil {
 		var err error
 		if call.body, err = json.Marshal(in); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return c.do(ctx, &call)
+	_, err := c.do(ctx, &call)
+	return err
 }
 
 func get[T any](ctx context.Context, c *Client, path, query string) (T, error) {

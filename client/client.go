@@ -41,8 +41,8 @@ type Config struct {
 	// Key is the API key.
 	Key string
 	// RetryFor is how long a call goes on trying, or a download goes on without gaining a byte.
-	// No attempt starts later than that; use the context to cut one short. Until something has
-	// answered at one of the URLs, the limit is 15 seconds at most: they are probably wrong.
+	// No attempt starts later than that; use the context to cut one short.
+	// It also covers a link that is down from the start, and answers that come from a proxy and not from a node.
 	RetryFor time.Duration
 	// OnRetry, if set, is told of each failed attempt and of the wait before the next.
 	// It may be called from several goroutines at once.

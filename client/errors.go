@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -9,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -61,15 +61,23 @@ func (e *UnknownOutcomeError) Unwrap() []error {
 	return []error{&Error{Code: OutcomeUnknown, Message: e.Error()}, e.Last}
 }
 
-const maxErrorBytes = 64 << 10
+// ErrNoContact is part of the error of an attempt, or of a call, if no node has answered this client yet.
+// Either the link has been down from the start, or the URLs are wrong.
+var ErrNoContact = errors.New("no Tidemark node has answered yet, so check the URL and the network")
+
+const (
+	errorHeader   = "Tidemark-Error" // every error of a node has it
+	maxErrorBytes = 64 << 10
+)
 
 // failure is what went wrong with one attempt.
 type failure struct {
 	err        error
-	code       Code // empty unless a node answered
+	code       Code // empty unless a node answered, or a proxy found the request too large
 	transient  bool // another attempt may succeed
 	uncertain  bool // the request may have taken effect
-	disowned   bool // the node does not know our key or signature
+	foreign    bool // something other than a node answered
+	disowned   bool // whatever answered does not know our key, signature or paths
 	retryAfter time.Duration
 }
 
@@ -82,40 +90,68 @@ func linkFailure(n *node, err error) *failure {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, notTLS := errors.AsType[tls.RecordHeaderError](err)
 	if untrusted || notTLS {
-		f.transient, f.uncertain = false, false
+		// Where a node has answered before, the settings are right, and something else has taken its place for now.
+		f.transient, f.uncertain = n.answered.Load(), false
 	}
 	return f
 }
 
-// refusal describes an answer other than success.
+// refusal describes an answer that is not the one that was asked for. It reads the body.
 func refusal(n *node, resp *http.Response) *failure {
-	f := &failure{code: Code(resp.Header.Get("Tidemark-Error"))}
-	if seconds, err := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16); err == nil {
-		f.retryAfter = time.Duration(seconds) * time.Second
-	}
-	var body struct{ Error *Error }
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes)) // the status says enough without it
-	switch {
-	case json.Unmarshal(text, &body) == nil && body.Error != nil && body.Error.Code != "":
-		f.err, f.code = body.Error, body.Error.Code
-	case f.code != "":
-		f.err = base.Errorf(f.code, "%s answered %s (%s)", n.url, resp.Status, f.code)
-	case bytes.Contains(text, []byte("HTTP request to an HTTPS server")):
-		f.err = fmt.Errorf("%s takes only TLS: use https://", n.url)
-	default:
-		f.err = fmt.Errorf("%s answered %s, and not as a Tidemark node does", n.url, resp.Status)
+	code := Code(resp.Header.Get(errorHeader))
+	if code == "" {
+		return foreignAnswer(n, resp, text)
 	}
-
-	switch f.code {
+	n.noteAnswer()
+	f := &failure{code: code, retryAfter: retryAfter(resp)}
+	var body struct{ Error *Error }
+	if json.Unmarshal(text, &body) == nil && body.Error != nil && body.Error.Code == code {
+		f.err = body.Error
+	} else {
+		f.err = base.Errorf(code, "%s answered %s (%s)", n.url, resp.Status, code)
+	}
+	switch code {
 	case Busy, Unavailable, Conflict:
 		f.transient = true
 	case Unauthorized:
 		f.disowned = true
-	default: // outcome_unknown, or a proxy's own error
+	default:
 		f.uncertain = resp.StatusCode >= http.StatusInternalServerError
-		f.transient = f.uncertain || resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode == http.StatusRequestTimeout
+		f.transient = f.uncertain
 	}
 	return f
+}
+
+// foreignAnswer describes an answer that no node gave, such as a proxy's 404, a redirect or a maintenance page.
+// Its status proves nothing, since a proxy may show any page in place of an answer that it has lost.
+func foreignAnswer(n *node, resp *http.Response, body []byte) *failure {
+	switch {
+	case resp.StatusCode == http.StatusRequestEntityTooLarge, resp.StatusCode == http.StatusRequestURITooLong,
+		resp.StatusCode == http.StatusRequestHeaderFieldsTooLarge:
+		return &failure{code: TooLarge, err: base.Errorf(TooLarge, "%s answered %s: if a proxy stands there, raise its limit", n.url, resp.Status)}
+	case resp.StatusCode == http.StatusBadRequest && wantsTLS.Match(body):
+		return &failure{err: fmt.Errorf("%s takes only TLS: use https://", n.url)}
+	}
+	status := resp.Status
+	if to, err := resp.Location(); err == nil {
+		status += fmt.Sprintf(" (to %s://%s)", to.Scheme, to.Host) // the rest could hold a download's signature
+	}
+	return &failure{
+		err:       fmt.Errorf("%s answered %s, and not as a Tidemark node does", n.url, status),
+		transient: true, uncertain: true, foreign: true,
+		disowned: resp.StatusCode < http.StatusInternalServerError,
+		// A maintenance page may name an hour, and be gone in seconds.
+		retryAfter: min(retryAfter(resp), longBackoff),
+	}
+}
+
+// wantsTLS matches what a node, and nginx, say to plain HTTP on a port for TLS.
+var wantsTLS = regexp.MustCompile(`HTTP request to an HTTPS server|HTTP request was sent to HTTPS port`)
+
+func retryAfter(resp *http.Response) time.Duration {
+	seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16) // zero if it is absent or a date
+	return time.Duration(seconds) * time.Second
 }
 
 func isNotFound(code Code) bool {

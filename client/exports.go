@@ -48,8 +48,7 @@ func (c *Client) DeleteExport(ctx context.Context, id string) error {
 // ConfirmProgress says that the bytes below offset are safely stored and will not be asked for again.
 func (c *Client) ConfirmProgress(ctx context.Context, id string, offset int64) error {
 	confirm := call{method: http.MethodPost, path: exportPath(id) + "/progress"}
-	_, err := c.send(ctx, confirm, map[string]int64{"offset": offset})
-	return err
+	return c.send(ctx, confirm, map[string]int64{"offset": offset})
 }
 
 // ResumeToken returns the token for an offset of an export.
@@ -62,6 +61,7 @@ func (c *Client) ResumeToken(ctx context.Context, id string, offset int64) (Toke
 func (c *Client) Pieces(ctx context.Context, id string, offset int64) ([]Piece, error) {
 	body, err := c.do(ctx, &call{
 		method: http.MethodGet, path: exportPath(id) + "/pieces", query: offsetQuery(offset),
+		accept: func(body []byte) bool { return gjson.GetBytes(body, "pieces").Exists() },
 		// The list may be longer than a bad link ever carries at once.
 		usable: func(prefix []byte) bool { return len(wholePieces(prefix)) > 0 },
 	})

@@ -126,7 +126,7 @@ func (f *fetch) run(ctx context.Context) error {
 
 // linkDropped reports whether an attempt's connection broke, though the node had not refused and the client had not given up.
 func linkDropped(ctx context.Context, fail *failure) bool {
-	if fail == nil || fail.code != "" || !fail.uncertain {
+	if fail == nil || fail.code != "" || fail.foreign || !fail.uncertain {
 		return false
 	}
 	return ctx.Err() == nil && !errors.Is(fail.err, errMoved) && !errors.Is(fail.err, errSlow) && !errors.Is(fail.err, errSilent)
@@ -177,15 +177,16 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 	req := f.request(ctx, n)
 	start := time.Now()
 	f.asked.Store(true)
-	resp, err := f.client.nodes.roundTrip(f.client.transport, req)
+	resp, err := f.client.transport.RoundTrip(req)
 	if err == nil {
 		defer resp.Body.Close()
-		if resp.StatusCode != http.StatusOK {
+		if resp.StatusCode != http.StatusOK || resp.Header.Get("Tidemark-Checksum") == "" { // a proxy's own page has no checksum
 			fail := refusal(n, resp)
-			fail.disowned = fail.code == Forbidden
+			fail.disowned = fail.disowned || fail.code == Forbidden
 			return fail
 		}
 		f.digest = cmp.Or(resp.Header.Get(digest.Header), f.digest)
+		n.noteAnswer()
 		if body.Reader, err = resp.Body, f.expect(resp.Header.Get(patch.ShapeHeader)); err == nil {
 			err = f.receive(body, resp.Header.Get("Content-Encoding") == "zstd")
 		}

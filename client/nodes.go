@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
@@ -29,6 +31,7 @@ type node struct {
 	learned time.Time
 
 	up        atomic.Bool
+	answered  atomic.Bool  // a node has answered here at some time, if only a probe
 	foreign   atomic.Bool  // its address leads, from here, to something other than this cluster
 	roundTrip atomic.Int64 // of the last probe, in nanoseconds
 	commits   atomic.Int32 // under way, of those that were meant for it
@@ -47,6 +50,13 @@ func (n *node) shun() {
 	}
 }
 
+// noteAnswer writes only once, since every call on every core comes here.
+func (n *node) noteAnswer() {
+	if !n.answered.Load() {
+		n.answered.Store(true)
+	}
+}
+
 // patience stretches a wait that suits a nearby node to this node's distance.
 func (n *node) patience(nearby time.Duration) time.Duration {
 	return nearby + 2*time.Duration(n.roundTrip.Load())
@@ -57,8 +67,7 @@ func (n *node) patience(nearby time.Duration) time.Duration {
 type nodeSet struct {
 	ctx       context.Context
 	transport http.RoundTripper
-	plaintext bool        // some given URL is http, so learned ones may be too
-	contacted atomic.Bool // something has answered, if only a probe
+	plaintext bool // some given URL is http, so learned ones may be too
 
 	mu  sync.RWMutex
 	all []*node // append only; the given nodes come first
@@ -217,12 +226,11 @@ func (s *nodeSet) runProbe(n *node) {
 	n.probe = nil
 }
 
-func (s *nodeSet) roundTrip(transport http.RoundTripper, req *http.Request) (*http.Response, error) {
-	resp, err := transport.RoundTrip(req)
-	if err == nil && !s.contacted.Load() {
-		s.contacted.Store(true)
-	}
-	return resp, err
+// contacted reports whether a node has ever answered.
+func (s *nodeSet) contacted() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.ContainsFunc(s.all, func(n *node) bool { return n.answered.Load() })
 }
 
 func (s *nodeSet) healthy(n *node) bool {
@@ -232,11 +240,18 @@ func (s *nodeSet) healthy(n *node) bool {
 	if err != nil {
 		return false
 	}
-	resp, err := s.roundTrip(s.transport, req)
+	resp, err := s.transport.RoundTrip(req)
 	if err != nil {
 		return false
 	}
 	defer resp.Body.Close()
-	_, _ = io.CopyN(io.Discard, resp.Body, maxErrorBytes) // so that the connection is kept
-	return resp.StatusCode == http.StatusOK
+	body, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes)) // a part of it is not healthy
+	healthy := resp.StatusCode == http.StatusOK && isHealthy(body)
+	if healthy {
+		n.noteAnswer()
+	}
+	return healthy
 }
+
+// isHealthy reports whether a body is a node's answer to /healthz.
+func isHealthy(body []byte) bool { return gjson.GetBytes(body, "status").Str == "ok" }

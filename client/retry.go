@@ -15,8 +15,6 @@ const (
 	lastBackoff   = 250 * time.Millisecond
 	// Once an outage outlasts any election, the waits grow with it, up to longBackoff.
 	longBackoff = 5 * time.Second
-
-	firstContactLimit = 15 * time.Second
 )
 
 // retrier paces the attempts of one call and moves them between nodes.
@@ -45,7 +43,7 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	}
 	// Seen from behind a proxy, a node's own address may belong to something else. Only a
 	// node that the caller named can say that the key, or a signed URL, is no good.
-	stranger := !n.given && !f.transient && (f.code == "" || f.disowned)
+	stranger := !n.given && (f.disowned || f.code == "" && !f.transient)
 	if stranger {
 		n.shun()
 	} else if !f.transient {
@@ -55,22 +53,21 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	if errors.Is(f.err, errSilent) {
 		r.silences++
 	}
-	wait := r.wait(n, f)
-	limit := r.client.retryFor
-	if !r.client.nodes.contacted.Load() {
-		limit = min(limit, firstContactLimit)
+	wait, err := r.wait(n, f), f.err
+	if !r.client.nodes.contacted() {
+		err = fmt.Errorf("%w; %w", err, ErrNoContact)
 	}
-	if elapsed := time.Since(r.since); elapsed+wait > limit && !stranger {
-		return fmt.Errorf("gave up after %s: %w", elapsed.Round(time.Millisecond), f.err)
+	if elapsed := time.Since(r.since); elapsed+wait > r.client.retryFor && !stranger {
+		return fmt.Errorf("gave up after %s: %w", elapsed.Round(time.Millisecond), err)
 	}
 	if r.client.onRetry != nil {
-		r.client.onRetry(f.err, wait)
+		r.client.onRetry(err, wait)
 	}
 	select {
 	case <-time.After(wait):
 		return nil
 	case <-ctx.Done():
-		return fmt.Errorf("%w, after: %w", context.Cause(ctx), f.err)
+		return fmt.Errorf("%w, after: %w", context.Cause(ctx), err)
 	}
 }
 

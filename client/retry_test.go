@@ -11,19 +11,15 @@ import (
 	"github.com/quarrytide/tidemark/internal/must"
 )
 
-func TestANodeThatHasAnsweredOnlyProbesIsGivenTheWholeTime(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	defer server.Close()
-	c := must.Get(New(Config{URLs: []string{server.URL}, RetryFor: time.Hour}))
+func TestALinkThatIsDownFromTheStartIsGivenTheWholeTime(t *testing.T) {
+	c := must.Get(New(Config{URLs: []string{"http://127.0.0.1:7400"}, RetryFor: time.Hour}))
 	defer c.Close()
-	n := c.nodes.all[0]
-	goesOn := func() bool {
-		retry := retrier{client: c, since: time.Now().Add(-firstContactLimit)}
-		return retry.next(t.Context(), n, &failure{err: errSilent, code: Unavailable, transient: true}) == nil
+	after := func(elapsed time.Duration) error {
+		retry := retrier{client: c, since: time.Now().Add(-elapsed)}
+		return retry.next(t.Context(), c.nodes.all[0], &failure{err: errSilent, code: Unavailable, transient: true})
 	}
-	must.Equal(t, "it goes on before any answer", goesOn(), false)
-	must.Equal(t, "the probe's result", c.nodes.healthy(n), true)
-	must.Equal(t, "it goes on afterwards", goesOn(), true)
+	must.Equal(t, "the error after 59 minutes", after(59*time.Minute), nil)
+	must.Equal(t, "after an hour, the error names the cause", errors.Is(after(time.Hour), ErrNoContact), true)
 }
 
 func TestACallIsNotRepeatedOnceTheClusterMayHaveForgottenIt(t *testing.T) {

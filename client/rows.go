@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"strconv"
 	"time"
@@ -62,16 +61,17 @@ func (c *Client) get(ctx context.Context, table string, key json.RawMessage) (Ro
 	if read.key, err = routes.schema.RoutingKey(key); err != nil {
 		return Row{}, err
 	}
-	body, err := c.do(ctx, &read)
-	if err != nil {
-		return Row{}, err
+	var row Row
+	read.accept = func(body []byte) bool {
+		object := gjson.GetBytes(body, "row")
+		version, ok := timestampIn(body, "version")
+		if ok = ok && object.IsObject(); ok {
+			row = Row{Row: body[object.Index : object.Index+len(object.Raw)], Version: version}
+		}
+		return ok
 	}
-	row := gjson.GetBytes(body, "row")
-	version, ok := timestampIn(body, "version")
-	if !ok || !row.IsObject() {
-		return Row{}, fmt.Errorf("the answer to a read is not a row: %.100q", body)
-	}
-	return Row{Row: body[row.Index : row.Index+len(row.Raw)], Version: version}, nil
+	_, err = c.do(ctx, &read)
+	return row, err
 }
 
 // commitRepeatLimit leaves a last repeat a minute to arrive within the ten for which the cluster keeps an outcome.
@@ -103,13 +103,13 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 		leader.commits.Add(1)
 		defer leader.commits.Add(-1)
 	}
-	answer, err := c.do(ctx, &commit)
-	if err != nil {
-		return 0, err
+	var ts Timestamp
+	commit.accept = func(answer []byte) (ok bool) {
+		ts, ok = timestampIn(answer, "ts")
+		return ok
 	}
-	ts, ok := timestampIn(answer, "ts")
-	if !ok {
-		return 0, &UnknownOutcomeError{idempotencyKey, fmt.Errorf("the answer has no timestamp: %.100q", answer)}
+	if _, err := c.do(ctx, &commit); err != nil {
+		return 0, err
 	}
 	return ts, nil
 }

@@ -11,7 +11,7 @@ func tablePath(name string) string { return "/v1/tables/" + url.PathEscape(name)
 
 // CreateTable creates a table. It succeeds if the same table exists already.
 func (c *Client) CreateTable(ctx context.Context, table Table) error {
-	_, err := c.send(ctx, call{method: http.MethodPost, path: "/v1/tables", effect: idempotent}, table)
+	_, err := exchange[Table](ctx, c, call{method: http.MethodPost, path: "/v1/tables", effect: idempotent}, table)
 	c.routes.Delete(table.Name)
 	return err
 }
@@ -42,7 +42,7 @@ func (c *Client) Ranges(ctx context.Context, table string) ([]Range, error) {
 // SplitTable makes each key, a JSON object, the start of a range, so that a load is spread from the start.
 func (c *Client) SplitTable(ctx context.Context, table string, keys []json.RawMessage) error {
 	split := call{method: http.MethodPost, path: tablePath(table) + "/split"}
-	_, err := c.send(ctx, split, map[string]any{"keys": keys})
+	err := c.send(ctx, split, map[string]any{"keys": keys})
 	c.routes.Delete(table)
 	return err
 }

@@ -59,15 +59,17 @@ func startFake(t *testing.T, b bugs) client.Config {
 		return func(*http.Request) (any, error) { return v, nil }
 	}
 	for pattern, h := range map[string]func(*http.Request) (any, error){
-		"/":                           answer(struct{}{}),
-		"GET /v1/status":              answer(client.Status{Nodes: []client.Node{{}}}),
-		"POST /v1/keys":               answer(client.Key{Key: "partner"}),
-		"POST /v1/tables":             f.createTable,
-		"GET /v1/tables/{table}":      f.getTable,
-		"GET /v1/tables/{table}/row":  f.get,
-		"POST /v1/txn":                f.commit,
-		"POST /v1/exports":            f.export,
-		"GET /v1/exports/{id}/pieces": f.pieces,
+		"GET /healthz":                  answer(map[string]string{"status": "ok"}),
+		"GET /v1/tables/{table}/ranges": answer(map[string][]client.Range{"ranges": {}}),
+		"GET /v1/exports":               answer(map[string][]client.Export{"exports": {}}),
+		"GET /v1/status":                answer(client.Status{Nodes: []client.Node{{}}}),
+		"POST /v1/keys":                 answer(client.Key{Key: "partner"}),
+		"POST /v1/tables":               f.createTable,
+		"GET /v1/tables/{table}":        f.getTable,
+		"GET /v1/tables/{table}/row":    f.get,
+		"POST /v1/txn":                  f.commit,
+		"POST /v1/exports":              f.export,
+		"GET /v1/exports/{id}/pieces":   f.pieces,
 	} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			f.mu.Lock()
@@ -84,6 +86,7 @@ func startFake(t *testing.T, b bugs) client.Config {
 			_ = json.NewEncoder(w).Encode(v)
 		})
 	}
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	mux.HandleFunc("GET /download/{id}", f.download)
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -201,5 +204,6 @@ func (f *fake) download(w http.ResponseWriter, r *http.Request) {
 	if strings.Contains(r.URL.RawQuery, "length=") {
 		file = file[must.Get(strconv.Atoi(r.FormValue("offset"))):][:must.Get(strconv.Atoi(r.FormValue("length")))]
 	}
+	w.Header().Set("Tidemark-Checksum", "0000000000000000") // clients only look whether it is there
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(file))
 }

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,12 +25,13 @@ type clientFlags struct {
 	retryFor time.Duration
 	json     bool
 
+	stderr  func() io.Writer
 	onRetry func(err error, wait time.Duration) // optional
 }
 
 // addClientFlags gives the flags to cmd and its subcommands.
 func addClientFlags(cmd *cobra.Command) *clientFlags {
-	f := new(clientFlags)
+	f := &clientFlags{stderr: cmd.ErrOrStderr}
 	// The environment is read later, so that --help never prints a key as a default.
 	flags := cmd.PersistentFlags()
 	flags.StringVar(&f.url, "url", "", "comma-separated node `URLs` (or $TIDEMARK_URL)")
@@ -75,12 +79,35 @@ func newClient(cfg client.Config) (*client.Client, error) {
 	return c, nil
 }
 
+// noContactNotice is how long a command tries to reach its first node before it says that it cannot.
+const noContactNotice = time.Second
+
+// retryReporter passes failed attempts on to onRetry. It also says, once, if no node has answered at all,
+// since a wrong URL would otherwise look like a hang for the whole of --retry-for.
+func (f *clientFlags) retryReporter() func(error, time.Duration) {
+	began, onRetry := time.Now(), f.onRetry
+	var notice sync.Once
+	return func(err error, wait time.Duration) {
+		if errors.Is(err, client.ErrNoContact) && time.Since(began) > noContactNotice {
+			notice.Do(func() {
+				if _, isTerminal := terminalOf(f.stderr()); isTerminal {
+					fmt.Fprint(f.stderr(), clearLine) // a progress bar may be there
+				}
+				fmt.Fprintf(f.stderr(), "tidemark: %v. Trying for up to %s.\n", err, f.retryFor)
+			})
+		}
+		if onRetry != nil {
+			onRetry(err, wait)
+		}
+	}
+}
+
 // config returns what the flags and the environment say. The key may be empty.
 func (f *clientFlags) config() (client.Config, error) {
 	cfg := client.Config{
 		Key:      strings.TrimSpace(cmp.Or(f.key, os.Getenv("TIDEMARK_KEY"))),
 		RetryFor: f.retryFor,
-		OnRetry:  f.onRetry,
+		OnRetry:  f.retryReporter(),
 	}
 	for u := range strings.SplitSeq(cmp.Or(f.url, os.Getenv("TIDEMARK_URL")), ",") {
 		if u = strings.TrimSpace(u); u != "" {

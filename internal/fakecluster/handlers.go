@@ -36,7 +36,7 @@ func (c *Cluster) routes(node int) *http.ServeMux {
 			reply(w, r, result)
 		})
 	}
-	handle("GET /healthz", false, func(http.ResponseWriter, *http.Request) any { return "ok" })
+	handle("GET /healthz", false, func(http.ResponseWriter, *http.Request) any { return map[string]string{"status": "ok"} })
 	handle("GET /v1/tables/ledger", true, func(http.ResponseWriter, *http.Request) any { return c.table })
 	handle("GET /v1/tables/ledger/ranges", true, c.ranges)
 	handle("GET /v1/tables/ledger/row", true, func(w http.ResponseWriter, r *http.Request) any {
