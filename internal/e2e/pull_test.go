@@ -224,7 +224,7 @@ func TestOperatorCommands(t *testing.T) {
 	}
 
 	says(1, "already", "init")
-	says(0, f.cluster.URLs()[0]+" up", "status")
+	says(0, f.cluster.URLs()[0]+" storage up", "status")
 	says(0, `"state": "up"`, "nodes", "--json")
 	says(0, "table fees is ready", "tables", "create", definition)
 	says(0, "fees id 2", "tables")
