@@ -37,8 +37,8 @@ func (z Code) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
@@ -53,6 +53,7 @@ func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Replicas[za0001].ID))
 		o = msgp.AppendBool(o, z.Replicas[za0001].Learner)
 	}
+	o = msgp.AppendUint32(o, uint32(z.Observer))
 	return
 }
 
@@ -144,6 +145,18 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Observer")
+				return
+			}
+			z.Observer = NodeID(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -158,7 +171,7 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Descriptor) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Span.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Replicas) * (12 + msgp.Uint64Size + msgp.BoolSize))
+	s = 1 + msgp.Uint64Size + z.Span.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Replicas) * (12 + msgp.Uint64Size + msgp.BoolSize)) + msgp.Uint32Size
 	return
 }
 

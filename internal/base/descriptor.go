@@ -33,6 +33,8 @@ type Descriptor struct {
 	// inherit it. Of two descriptors that share a key, the higher generation is the newer.
 	Generation uint32
 	Replicas   []Replica
+	// Observer is the export node that should keep a copy, or zero. It is no member of the Raft group.
+	Observer NodeID
 }
 
 // FirstGeneration is the generation of a range that has never split or moved.

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -78,12 +79,6 @@ func (l *Leader) leaving(n meta.Node) bool { return !n.Staying() || l.silence(n.
 func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []placement.Range, busy bool) {
 	now := time.Now()
 	ranges = make([]placement.Range, 0, len(s.ranges))
-	for _, n := range s.storage {
-		r := l.nodes[n.ID]
-		nodes = append(nodes, placement.Node{
-			ID: n.ID, Up: r != nil && l.up(n), Leaving: l.leaving(n), Full: r != nil && PressureOf(r.load) >= NoNewPins,
-		})
-	}
 	for _, r := range s.ranges {
 		if r.Remnant {
 			busy = true
@@ -100,8 +95,23 @@ func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []place
 		}
 		ranges = append(ranges, planned)
 	}
-	return nodes, ranges, busy
+	return l.plannerNodes(s.storage), ranges, busy
 }
+
+// plannerNodes describes some members to the planner. The caller holds l.mu.
+func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
+	for _, n := range members {
+		r := l.nodes[n.ID]
+		nodes = append(nodes, placement.Node{
+			ID: n.ID, Up: r != nil && l.up(n), Leaving: l.leaving(n), Full: r != nil && PressureOf(r.load) >= NoNewPins,
+		})
+	}
+	return nodes
+}
+
+// MEASUREMENT SWITCH: with TIDEMARK_NO_OBSERVERS set on the storage nodes, no range has an observer, and export nodes
+// are only caches. It is for comparing the two designs (journal/learners.md), and is to be removed with the loser.
+var noObservers = os.Getenv("TIDEMARK_NO_OBSERVERS") != ""
 
 // place enters what leaders have reported in the range map, and starts the moves that follow from it.
 func (l *Leader) place() {
@@ -125,8 +135,13 @@ func (l *Leader) place() {
 	s := l.situation()
 	l.mu.Lock()
 	nodes, ranges, busy := l.forPlanner(s)
+	exportNodes := l.plannerNodes(meta.ExportNode.Among(s.members))
 	l.mu.Unlock()
+	if noObservers {
+		exportNodes = nil
+	}
 	moves := placement.Plan(nodes, ranges) // without the lock, which heartbeats need
+	moves = append(moves, placement.PlanObservers(nodes, exportNodes, ranges, moves)...)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -149,7 +164,7 @@ func (l *Leader) carryOut(move placement.Move, report *rangeReport) {
 	var err error
 	var leader base.NodeID
 	for _, step := range move.Steps() {
-		after, err = l.Router.ChangeMembers(l.ctx, move.Range, route.Members{Add: step.Add, Remove: step.Remove, Lead: step.Lead})
+		after, err = l.Router.ChangeMembers(l.ctx, move.Range, route.Members{Add: step.Add, Remove: step.Remove, Lead: step.Lead, Observer: step.Observer})
 		if err != nil {
 			break
 		}

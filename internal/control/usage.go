@@ -31,6 +31,9 @@ func (l *Leader) usage() *meta.Usage {
 		}
 		node := l.describe(n)
 		node.Replicas, node.Leaders = replicas[n.ID], leaders[n.ID]
+		if n.Role == meta.ExportNode {
+			node.Replicas = node.Load.Replicas // those that it has, which may be fewer than it should
+		}
 		u.HistoryBytes += node.Load.HistoryBytes
 		u.CacheBytes += node.Load.CacheBytes
 		u.Nodes = append(u.Nodes, node)

@@ -41,7 +41,9 @@ func (s *Service) renderers(req request) []meta.Node {
 	if v, err := s.source.View(); err == nil {
 		live := s.source.LiveNodes()
 		located, _ := s.source.Locate(req.From)
-		for _, replica := range located.Descriptor.Replicas {
+		// An observer gets only the first round: if that goes wrong, the voters are more likely to be right.
+		observer := base.Replica{ID: base.NewReplicaID(0, located.Descriptor.Observer), Learner: true}
+		for _, replica := range append(slices.Clip(located.Descriptor.Replicas), observer) {
 			node := v.Node(replica.ID.Node())
 			if node == nil {
 				continue

@@ -44,8 +44,8 @@ type Interval struct{ Start, End string }
 // Machine is the replicated state of one Raft group.
 type Machine interface {
 	Descriptor() base.Descriptor
-	// SetReplicas changes the members, and raises the generation.
-	SetReplicas([]base.Replica)
+	// SetMembers changes the replicas and the observer, and raises the generation.
+	SetMembers(replicas []base.Replica, observer base.NodeID)
 	// Apply carries out one committed command, proposed in the given Raft term.
 	Apply(term uint64, command []byte) Outcome
 	// AppendState encodes everything that the machine does not keep in its Store.

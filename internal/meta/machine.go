@@ -74,9 +74,9 @@ func Open(encoded []byte, store machine.Store) (*Machine, error) {
 // Descriptor implements [machine.Machine].
 func (m *Machine) Descriptor() base.Descriptor { return m.State.Descriptor }
 
-// SetReplicas implements [machine.Machine].
-func (m *Machine) SetReplicas(replicas []base.Replica) {
-	m.State.Descriptor.Replicas = replicas
+// SetMembers implements [machine.Machine].
+func (m *Machine) SetMembers(replicas []base.Replica, observer base.NodeID) {
+	m.State.Descriptor.Replicas, m.State.Descriptor.Observer = replicas, observer
 	m.State.Descriptor.Generation++
 }
 

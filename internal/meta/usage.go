@@ -53,6 +53,7 @@ type Load struct {
 	BaselineP99  time.Duration // the same, when no export was running
 	ExportRate   int64         // wire bytes a second
 	Crowded      bool          // live traffic leaves no room for exports
+	Replicas     int           // on the node, observers included
 }
 
 // ExportUsage describes one active export.

@@ -136,6 +136,7 @@ func (n *Node) load(m *member) meta.Load {
 	room := n.governor.Report()
 	load := meta.Load{ReadP99: room.ReadP99, BaselineP99: room.BaselineP99, Crowded: room.Crowded, ExportRate: n.exports.WireRate()}
 	load.HistoryBytes, load.CacheBytes = m.keeper.historyBytes.Load(), n.exports.CacheBytes()
+	load.Replicas = len(m.host.Replicas())
 	load.Started, load.DiskFilling = n.started.UnixMicro(), m.keeper.filling.rate.Load()
 	if disk, err := vfs.Default.GetDiskUsage(n.Dir); err == nil {
 		load.DiskBytes, load.DiskFree = int64(disk.TotalBytes), int64(disk.AvailBytes)

@@ -41,6 +41,7 @@ type keeper struct {
 	comparedAt time.Duration
 	surveyedAt time.Duration
 	hurriedAt  time.Duration
+	shedAt     time.Duration
 
 	survey       atomic.Pointer[control.Survey] // waiting for the next heartbeat
 	historyBytes atomic.Int64
@@ -178,8 +179,13 @@ func (k *keeper) unwanted(view *meta.View, r *replica.Replica, d base.Descriptor
 		return true
 	}
 	known, ok := k.node.ranges.Find(d.Span.Start)
-	return ok && known.Descriptor.ID == d.ID && known.Descriptor.Generation >= d.Generation &&
-		!slices.ContainsFunc(known.Descriptor.Replicas, func(m base.Replica) bool { return m.ID == r.ID() })
+	switch {
+	case !ok || known.Descriptor.ID != d.ID || known.Descriptor.Generation < d.Generation:
+		return false
+	case r.Observes():
+		return known.Descriptor.Observer != k.host.Node
+	}
+	return !slices.ContainsFunc(known.Descriptor.Replicas, func(m base.Replica) bool { return m.ID == r.ID() })
 }
 
 // tend has a range that this node leads drop the pins that have ended, or split.

@@ -23,6 +23,7 @@ import (
 type member struct {
 	node        *Node
 	host        *replica.Host
+	feed        *replica.Feed // nil on a storage node
 	router      *route.Router
 	coordinator *txn.Coordinator
 	keeper      keeper
@@ -48,6 +49,9 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	})
 	if err != nil {
 		n.fail(err)
+	}
+	if n.folder.role == meta.ExportNode {
+		m.feed = m.host.StartFeed(directory{m})
 	}
 	m.router = route.New(&n.ranges, m.host, n.book)
 	m.coordinator = txn.NewCoordinator(id.Node, m)

@@ -28,5 +28,10 @@ func (n *Node) registerMetrics(m *member) {
 	gauge("store_read_amplification", "Files that a point read may have to look in.", func() int64 { return int64(m.host.Store.Metrics().ReadAmp()) })
 	gauge("governor_share_millicores", "What exports and repair may use; negative for no limit.", func() int64 { return int64(1000 * n.governor.Report().Share) })
 	gauge("governor_used_millicores", "What exports and repair use.", func() int64 { return int64(1000 * n.governor.Report().Used) })
+	if m.feed != nil {
+		gauge("observers_missing", "Ranges that this export node should hold, and does not.", m.feed.Missing)
+		gauge("observer_lag_milliseconds", "How far its furthest observer may be behind.", func() int64 { return m.feed.Lag().Milliseconds() })
+		counter("observer_seeds_total", "Snapshots that it has received.", func() uint64 { return uint64(m.feed.Seeded()) })
+	}
 	gauge("disk_free_bytes", "Room left on the node's disk.", func() int64 { return n.load(m).DiskFree })
 }

@@ -19,6 +19,8 @@ const (
 	repairCost = 3 * time.Nanosecond
 )
 
+var errNoAddress = errors.New("the node has no address")
+
 // network adapts a node to [replica.Network].
 type network struct{ *Node }
 
@@ -33,10 +35,18 @@ func (n network) Pace(ctx context.Context, bytes int) error {
 	return n.governor.Wait(ctx, governor.Everyone, time.Duration(bytes)*repairCost)
 }
 
+func (n network) Ask(ctx context.Context, to base.NodeID, frame []byte) ([]byte, error) {
+	addr := n.book.Addr(to)
+	if addr == "" {
+		return nil, errNoAddress
+	}
+	return n.transport.Call(ctx, addr, peer.Observe, frame)
+}
+
 func (n network) Post(ctx context.Context, to base.NodeID, body io.Reader) error {
 	addr := n.book.Addr(to)
 	if addr == "" {
-		return errors.New("the node has no address")
+		return errNoAddress
 	}
 	return n.postBulk(ctx, addr+snapshotPath, body)
 }

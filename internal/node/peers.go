@@ -28,6 +28,13 @@ func (n *Node) handlePeers() {
 			route.Decline(reply)
 		}
 	})
+	t.Handle(peer.Observe, func(frame []byte, reply func([]byte, error)) {
+		if m := n.member.Load(); m != nil {
+			go func() { reply(m.host.Answer(frame)) }()
+		} else {
+			reply(nil, errStarting)
+		}
+	})
 	t.Handle(peer.Running, func(body []byte, reply func([]byte, error)) {
 		if m := n.member.Load(); m != nil {
 			reply(m.serveRunning(body))

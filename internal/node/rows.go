@@ -100,11 +100,12 @@ func (n *Node) Pieces(ctx context.Context, ts base.Timestamp, section base.Span)
 // Scan implements [export.Source].
 func (n *Node) Scan(ts base.Timestamp, span base.Span, read func(export.Rows) error) error {
 	err := export.ErrNotHere
-	if m := n.member.Load(); m != nil {
-		m.router.ReadAt(ts, span.Start, func(instant ranges.Instant, view machine.Scanner) {
-			span.End = min(span.End, instant.Span.End)
-			err = read(instant.Read(view, span))
-		})
+	scan := func(instant ranges.Instant, view machine.Scanner) {
+		span.End = min(span.End, instant.Span.End)
+		err = read(instant.Read(view, span))
+	}
+	if m := n.member.Load(); m != nil && !m.router.ReadAt(ts, span.Start, scan) && m.catchUp(span.Start) {
+		m.router.ReadAt(ts, span.Start, scan)
 	}
 	return err
 }

@@ -72,6 +72,10 @@ func (k *keeper) guardDisk(view *meta.View) (evict []base.Timestamp) {
 	if k.node.exports.DropCache(); pressure() < control.EvictingPins {
 		return nil
 	}
+	if k.feed != nil {
+		k.shedObserver(pressure())
+		return nil
+	}
 	sums := map[base.Timestamp]ranges.PinReport{}
 	for r, w := range k.wards {
 		span := r.Descriptor().Span

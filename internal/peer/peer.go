@@ -20,6 +20,7 @@ const (
 	Running transport.Method = 5 // which of these attempts is the coordinator still running?
 	Vouch   transport.Method = 6 // what do you remember of me?
 	Init    transport.Method = 7 // create the cluster
+	Observe transport.Method = 8 // an export node asks for new entries, or for a snapshot
 )
 
 // Book is a node's address book, with its best guess at who is alive.

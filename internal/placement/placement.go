@@ -19,6 +19,9 @@ type Node struct {
 	Full    bool // too short of disk to take more
 }
 
+// takes reports whether the node may be given more.
+func (n Node) takes() bool { return n.Up && !n.Leaving && !n.Full }
+
 // Range is what the planner knows of a range.
 type Range struct {
 	Descriptor base.Descriptor
@@ -30,19 +33,23 @@ type Range struct {
 }
 
 // Move is a change for one range: add a replica, then remove one; hand over
-// leadership; or go to another set of nodes, of which the first will lead.
+// leadership; go to another set of nodes, of which the first will lead; or change its observer.
 type Move struct {
 	Range             base.Descriptor
 	Add, Remove, Lead base.NodeID
 	Set               []base.NodeID
+	Observer          *base.NodeID // the new one, or zero for none
 }
 
-// Step is a part of a move. Exactly one of the nodes is set.
-type Step struct{ Add, Remove, Lead base.NodeID }
+// Step is a part of a move. Exactly one field is set.
+type Step struct {
+	Add, Remove, Lead base.NodeID
+	Observer          *base.NodeID
+}
 
 // Steps returns what to do, in order. The range is never short of a replica, nor has two too many.
 func (m Move) Steps() []Step {
-	steps := []Step{{Add: m.Add}, {Remove: m.Remove}, {Lead: m.Lead}}
+	steps := []Step{{Add: m.Add}, {Remove: m.Remove}, {Lead: m.Lead}, {Observer: m.Observer}}
 	leavers := slices.DeleteFunc(slices.Clone(m.Range.Replicas), func(r base.Replica) bool { return slices.Contains(m.Set, r.ID.Node()) })
 	for i, node := range m.Set {
 		_, present := m.Range.On(node)

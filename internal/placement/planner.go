@@ -32,7 +32,7 @@ func newPlanner(nodes []Node, ranges []Range) *planner {
 	}
 	p.sets = sets{all: make([]int, len(p.ring.nodes)), byTable: map[base.TableID]*tableSets{}}
 	for _, n := range nodes {
-		if p.nodes[n.ID] = n; n.Up && !n.Leaving && !n.Full {
+		if p.nodes[n.ID] = n; n.takes() {
 			p.takers = append(p.takers, n.ID)
 		}
 	}

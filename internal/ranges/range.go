@@ -59,9 +59,9 @@ func Open(encoded []byte, store machine.Store) (*Range, error) {
 // Descriptor implements [machine.Machine].
 func (r *Range) Descriptor() base.Descriptor { return r.state.Descriptor }
 
-// SetReplicas implements [machine.Machine].
-func (r *Range) SetReplicas(replicas []base.Replica) {
-	r.state.Descriptor.Replicas = replicas
+// SetMembers implements [machine.Machine].
+func (r *Range) SetMembers(replicas []base.Replica, observer base.NodeID) {
+	r.state.Descriptor.Replicas, r.state.Descriptor.Observer = replicas, observer
 	r.state.Descriptor.Generation++
 }
 

@@ -53,19 +53,12 @@ func (r *Replica) apply(committed []raftpb.Message) {
 	var changed []func()
 	for i := range committed {
 		for j := range committed[i].Entries {
-			e := &committed[i].Entries[j]
-			r.reach(raftlog.Position{Index: e.Index, Term: e.Term})
-			if e.Type == raftpb.EntryConfChange {
-				change, announce := r.applyChange(e.Data)
+			if change, announce := r.applyEntry(&committed[i].Entries[j]); announce != nil {
 				changes, changed = append(changes, change), append(changed, announce)
-			} else if len(e.Data) > 0 {
-				r.applyCommand(e)
 			}
 		}
 	}
-	if r.buffer.Bytes() >= saveBytes {
-		r.save()
-	}
+	r.saveIfLarge()
 	r.pollWaiters()
 	r.log.Applied(r.applied.Index)
 
@@ -87,6 +80,18 @@ func (r *Replica) apply(committed []raftpb.Message) {
 			announce()
 		}
 	})
+}
+
+// applyEntry applies the next entry. For a change of members, it returns what [Replica.applyChange] does.
+func (r *Replica) applyEntry(e *raftpb.Entry) (change raftpb.ConfChange, announce func()) {
+	r.reach(raftlog.Position{Index: e.Index, Term: e.Term})
+	if e.Type == raftpb.EntryConfChange {
+		return r.applyChange(e.Data)
+	}
+	if len(e.Data) > 0 {
+		r.applyCommand(e)
+	}
+	return change, nil
 }
 
 // reach moves to the next entry. The first of a new term proves that the proposals of older

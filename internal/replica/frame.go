@@ -30,6 +30,9 @@ const (
 	noReplica             // the addressee of the last message is not on this node
 	lagging               // the answer to a heartbeat, from a follower that would be slow to lead
 	hints                 // records that the leader has read, in place of entries; Raft never sees it
+	tail                  // an observer's last entry; or, in answer, the entries that follow and the last that is applied
+	tooOld                // in answer to that: the log no longer has the entries that follow
+	seed                  // asks for a snapshot for an observer
 )
 
 type message struct {
@@ -59,18 +62,27 @@ func (o *outbox) addQuietly(id base.RangeID, k kind, m *raftpb.Message) {
 	to := base.ReplicaID(m.To).Node()
 	frame := o.frames[to]
 	if len(frame) == 0 {
-		frame = binary.BigEndian.AppendUint32(frame, uint32(o.host.Node))
-		frame = binary.BigEndian.AppendUint64(frame, o.host.Log.Seq())
+		frame = o.host.newFrame(frame)
 	}
+	frame = appendMessage(frame, id, k, m)
+	if o.frames[to] = frame; len(frame) >= fullFrameBytes {
+		o.host.Network.Send(to, frame)
+		o.frames[to] = nil
+	}
+}
+
+// newFrame appends a frame's header to an empty slice.
+func (h *Host) newFrame(empty []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(empty, uint32(h.Node)), h.Log.Seq())
+}
+
+func appendMessage(frame []byte, id base.RangeID, k kind, m *raftpb.Message) []byte {
 	size := m.Size()
 	frame = append(binary.BigEndian.AppendUint64(frame, uint64(id)), byte(k))
 	frame = binary.BigEndian.AppendUint32(frame, uint32(size))
 	frame = slices.Grow(frame, size)[:len(frame)+size]
 	_, _ = m.MarshalToSizedBuffer(frame[len(frame)-size:]) // cannot fail with enough room
-	if o.frames[to] = frame; len(frame) >= fullFrameBytes {
-		o.host.Network.Send(to, frame)
-		o.frames[to] = nil
-	}
+	return frame
 }
 
 // flush sends the frames. Raft copes with any that are lost.

@@ -9,6 +9,7 @@
 //     leader that has applied the start of its term has applied all that was ever answered.
 //   - No two replicas on a node overlap.
 //   - The log is cut only below what the store has flushed.
+//   - Nothing that a voter does waits for an observer, and an observer applies only committed entries.
 package replica
 
 import (
@@ -47,6 +48,8 @@ type Network interface {
 	Alive(base.NodeID) bool
 	// Post streams a body to a peer's [Host.ServeSnapshot].
 	Post(ctx context.Context, to base.NodeID, body io.Reader) error
+	// Ask passes a frame to a peer's [Host.Answer], and returns what that does.
+	Ask(ctx context.Context, to base.NodeID, frame []byte) ([]byte, error)
 	// Pace waits until some more bytes of a snapshot may be sent or stored.
 	Pace(ctx context.Context, bytes int) error
 }
@@ -86,6 +89,8 @@ type Host struct {
 	toApply   chan *Replica
 	proposals atomic.Uint64 // the last proposal id
 	sendSlots chan struct{} // for snapshots
+	receiving atomic.Int32  // snapshots
+	seeding   sync.Mutex    // held while sending an observer its snapshot
 	leaving   atomic.Bool   // the node is shutting down, and wants no leadership
 
 	lifecycle sync.Mutex // held to add or remove a replica, other than by a split

@@ -61,6 +61,7 @@ func (h *Host) open(id base.RangeID, rec record) *Replica {
 		h.Fail(err)
 	}
 	r.leadership.Store(&Leadership{})
+	r.progress.Store(rec.applied.Index)
 	r.publish()
 	return r
 }
@@ -84,7 +85,7 @@ func (r *Replica) start(heir base.NodeID) {
 	h := r.host
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.stopped || h.writer.exclusively(func() { heir = r.alignLog(heir) }) != nil {
+	if r.stopped || r.Observes() || h.writer.exclusively(func() { heir = r.alignLog(heir) }) != nil {
 		return
 	}
 	node, err := raft.NewRawNode(&raft.Config{
@@ -181,6 +182,10 @@ func (h *Host) Remove(r *Replica) {
 	h.lifecycle.Lock()
 	defer h.lifecycle.Unlock()
 	if h.Replica(r.rangeID) != r || r.halt() != nil {
+		return
+	}
+	if r.Observes() { // it has no log, and may come back under the same id
+		r.erase()
 		return
 	}
 	r.buffer.Set(rangeKey(machine.TombstoneSpace, r.rangeID), binary.BigEndian.AppendUint64(nil, uint64(r.id)))

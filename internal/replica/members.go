@@ -81,8 +81,17 @@ func (r *Replica) RemoveMember(ctx context.Context, node base.NodeID) error {
 
 // change makes one change of members, provided that the range is still as d describes it.
 func (r *Replica) change(ctx context.Context, d base.Descriptor, kind raftpb.ConfChangeType, id base.ReplicaID) error {
+	return r.propose(ctx, raftpb.ConfChange{Type: kind, NodeID: uint64(id), Context: changeContext(d, d.Observer)})
+}
+
+// changeContext holds the generation that a change applies to (4 bytes), and the range's observer afterwards (4).
+func changeContext(d base.Descriptor, observer base.NodeID) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, d.Generation), uint32(observer))
+}
+
+func (r *Replica) propose(ctx context.Context, change raftpb.ConfChange) error {
 	proposal := r.host.proposals.Add(1)
-	change := raftpb.ConfChange{Type: kind, NodeID: uint64(id), ID: proposal, Context: binary.BigEndian.AppendUint32(nil, d.Generation)}
+	change.ID = proposal
 	result := make(chan error, 1)
 	r.submit(proposal, true, func(_ []byte, err error) { result <- err },
 		func(g *group) error { return g.raft.ProposeConfChange(change) })
@@ -105,7 +114,9 @@ func (r *Replica) applyChange(data []byte) (change raftpb.ConfChange, announce f
 	if err := change.Unmarshal(data); err != nil {
 		r.host.Fail(fmt.Errorf("range %d: undecodable change of members: %w", r.rangeID, err))
 	}
-	r.recordCommit()
+	if !r.Observes() {
+		r.recordCommit()
+	}
 	var outcome error
 	if d := r.machine.Descriptor(); d.Generation != binary.BigEndian.Uint32(change.Context) {
 		change.NodeID, outcome = raft.None, errChanged
@@ -115,7 +126,10 @@ func (r *Replica) applyChange(data []byte) (change raftpb.ConfChange, announce f
 		if change.Type != raftpb.ConfChangeRemoveNode {
 			replicas = append(replicas, base.Replica{ID: id, Learner: change.Type == raftpb.ConfChangeAddLearnerNode})
 		}
-		r.machine.SetReplicas(replicas)
+		if len(change.Context) >= 8 { // the first release wrote only the generation
+			d.Observer = base.NodeID(binary.BigEndian.Uint32(change.Context[4:]))
+		}
+		r.machine.SetMembers(replicas, d.Observer)
 		r.publish()
 	}
 	done := r.claim(change.ID)

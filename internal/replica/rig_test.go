@@ -47,8 +47,8 @@ func openNotebook(_ base.RangeID, state []byte, s machine.Store) (machine.Machin
 func (n *notebook) Descriptor() base.Descriptor   { return n.descriptor }
 func (n *notebook) AppendState(dst []byte) []byte { return machine.Encode(dst, &n.descriptor) }
 
-func (n *notebook) SetReplicas(replicas []base.Replica) {
-	n.descriptor.Replicas = replicas
+func (n *notebook) SetMembers(replicas []base.Replica, observer base.NodeID) {
+	n.descriptor.Replicas, n.descriptor.Observer = replicas, observer
 	n.descriptor.Generation++
 }
 
@@ -261,6 +261,20 @@ func (p port) Send(to base.NodeID, frame []byte) bool {
 	messages = slices.DeleteFunc(messages, func(m message) bool { return p.loses(p.from, to, &m) })
 	p.hosts[to].Receive(frameOf(p.t, frame, messages))
 	return true
+}
+
+func (p port) Ask(ctx context.Context, to base.NodeID, frame []byte) ([]byte, error) {
+	_, _, questions, err := decodeFrame(nil, frame)
+	p.mu.Lock()
+	h, lost := p.hosts[to], slices.ContainsFunc(questions, func(m message) bool { return p.loses(p.from, to, &m) })
+	p.mu.Unlock()
+	if lost {
+		<-ctx.Done()
+	}
+	if err != nil || h == nil || lost {
+		return nil, errors.Join(err, io.ErrClosedPipe)
+	}
+	return h.Answer(frame)
 }
 
 func (p port) Post(_ context.Context, to base.NodeID, body io.Reader) error {

@@ -20,6 +20,13 @@ func (r *Replica) save() {
 	r.saved, r.savedAt = r.applied.Index, r.host.now()
 }
 
+// saveIfLarge saves a buffer that has reached saveBytes. The caller holds r.mu.
+func (r *Replica) saveIfLarge() {
+	if r.buffer.Bytes() >= saveBytes {
+		r.save()
+	}
+}
+
 // saveIfOlder saves what has waited for longer than age, and returns the index that is saved.
 func (r *Replica) saveIfOlder(age time.Duration) uint64 {
 	r.mu.Lock()

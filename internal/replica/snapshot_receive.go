@@ -42,6 +42,8 @@ var errHasIt = errors.New("the replica here has come that far")
 
 // receiveSnapshot returns nil if the addressee's log now durably reaches the snapshot's index, whether or not it took the snapshot.
 func (h *Host) receiveSnapshot(body io.Reader) error {
+	h.receiving.Add(1)
+	defer h.receiving.Add(-1)
 	if err := h.importSnapshot(body); !errors.Is(err, errHasIt) {
 		return err
 	}
@@ -107,8 +109,8 @@ func (h *Host) admit(d base.Descriptor, rec record) error {
 func (r *Replica) reaches(p raftlog.Position) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.log == nil {
-		return false
+	if r.log == nil { // an observer has none, and a member has none until it starts
+		return r.Observes() && r.applied.Index >= p.Index
 	}
 	term, err := r.log.Term(p.Index)
 	return r.applied.Index >= p.Index || err == nil && term == p.Term

@@ -140,15 +140,15 @@ func (g *group) shipInTurn(to base.ReplicaID) (index uint64, err error) {
 	if !needed.Load() {
 		return 0, cmp.Or(err, errNotNeeded)
 	}
-	return g.ship(to)
+	return g.ship(to, h.Network.Pace)
 }
 
-// ship sends the replica's present state, and returns the index that the member has then reached.
-func (r *Replica) ship(to base.ReplicaID) (index uint64, err error) {
+// ship sends the replica's present state, and returns the index that the addressee has then reached.
+func (r *Replica) ship(to base.ReplicaID, pace func(ctx context.Context, bytes int) error) (index uint64, err error) {
 	h := r.host
 	var s snapshot
 	r.Inspect(func(m machine.Machine) {
-		if member, ok := m.Descriptor().On(to.Node()); ok && member.ID == to {
+		if member, ok := m.Descriptor().On(to.Node()); ok && member.ID == to || isObserver(to) {
 			r.save()
 			s = snapshot{m.Descriptor(), record{to, r.applied, m.AppendState(nil)}, m.Intervals(), h.Store.View()}
 		}
@@ -171,7 +171,7 @@ func (r *Replica) ship(to base.ReplicaID) (index uint64, err error) {
 	}()
 	sink.CloseWithError(s.writeTo(iofunc.Writer(func(p []byte) (int, error) {
 		watchdog.Stop()
-		err := h.Network.Pace(ctx, len(p))
+		err := pace(ctx, len(p))
 		if watchdog.Reset(snapshotStall); err != nil {
 			return 0, err
 		}

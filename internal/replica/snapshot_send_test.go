@@ -94,7 +94,7 @@ func TestOneSnapshotIsEnough(t *testing.T) {
 			r.outrun(leader, "b")
 			r.start(3)
 			r.awaitWhole(leader, 1)
-			index, err := leader.ship(r.host(3).Replica(firstRange).ID())
+			index, err := leader.ship(r.host(3).Replica(firstRange).ID(), leader.host.Network.Pace)
 			if err != nil || index != leader.Progress() {
 				t.Fatalf("a snapshot that the member has already gave %d, %v", index, err)
 			}

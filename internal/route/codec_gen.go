@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Members) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -32,6 +32,15 @@ func (z *Members) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Lead")
 		return
+	}
+	if z.Observer == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Observer.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Observer")
+			return
+		}
 	}
 	return
 }
@@ -77,6 +86,25 @@ func (z *Members) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Observer = nil
+		} else {
+			if z.Observer == nil {
+				z.Observer = new(base.NodeID)
+			}
+			bts, err = z.Observer.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Observer")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -92,6 +120,11 @@ func (z *Members) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Members) Msgsize() (s int) {
 	s = 1 + z.Range.Msgsize() + z.Add.Msgsize() + z.Remove.Msgsize() + z.Lead.Msgsize()
+	if z.Observer == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Observer.Msgsize()
+	}
 	return
 }
 

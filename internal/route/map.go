@@ -39,6 +39,18 @@ func (m *Map) Count(id base.TableID) int {
 	return len(m.ranges.Overlapping(base.TableSpan(id)))
 }
 
+// ObservedBy returns the ranges that name a node as their observer.
+func (m *Map) ObservedBy(node base.NodeID) (observed []base.Descriptor) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, r := range m.ranges {
+		if r.Descriptor.Observer == node && !r.Remnant {
+			observed = append(observed, r.Descriptor)
+		}
+	}
+	return observed
+}
+
 // Update enters whatever is news.
 func (m *Map) Update(news ...meta.Range) {
 	m.mu.Lock()

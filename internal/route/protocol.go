@@ -44,10 +44,11 @@ type response struct {
 	Hint   *meta.Range
 }
 
-// Members asks a range's leader for one change. Exactly one of the nodes is set.
+// Members asks a range's leader for one change. Exactly one field besides Range is set.
 type Members struct {
 	Range             base.RangeID
 	Add, Remove, Lead base.NodeID
+	Observer          *base.NodeID // the new one, or zero for none
 }
 
 // pieces asks for the pieces of an instant from a key up to End,

@@ -175,6 +175,8 @@ func serveMembers(rep *replica.Replica, body []byte) error {
 		return rep.AddVoter(ctx, m.Add)
 	case m.Remove != 0:
 		return rep.RemoveMember(ctx, m.Remove)
+	case m.Observer != nil:
+		return rep.SetObserver(ctx, *m.Observer)
 	case !rep.Leads():
 		return replica.ErrNotLeader
 	case rep.Leadership().Node == m.Lead:
