@@ -87,7 +87,7 @@ func (c *Client) CreateSnapshot(ctx context.Context, req SnapshotRequest) (Snaps
 	return exchange[Snapshot](ctx, c, call{method: http.MethodPost, path: "/v1/snapshots", effect: idempotent}, req)
 }
 
-// Snapshots lists the named snapshots.
+// Snapshots lists the live snapshots. A partner sees only its own tables in them.
 func (c *Client) Snapshots(ctx context.Context) ([]Snapshot, error) {
 	list, err := get[struct{ Snapshots []Snapshot }](ctx, c, "/v1/snapshots", "")
 	return list.Snapshots, err

@@ -57,21 +57,22 @@ type ExportRequest struct {
 
 // Export describes one download of a table at one instant.
 type Export struct {
-	ID         string    `json:"id"`
-	Table      string    `json:"table"`
-	Format     string    `json:"format"`
-	State      string    `json:"state"`            // active, released or expired
-	Reason     string    `json:"reason,omitempty"` // why it ended
-	SnapshotTS Timestamp `json:"snapshot_ts,string"`
-	Snapshot   string    `json:"snapshot,omitempty"`
-	Owner      string    `json:"owner"`
-	ExpiresAt  time.Time `json:"expires_at"`
-	Rows       int64     `json:"rows"`
-	Bytes      int64     `json:"bytes"`
-	Checksum   string    `json:"checksum"`
-	HeldBytes  int64     `json:"held_bytes"`
-	URL        string    `json:"url"`
-	URLs       []string  `json:"urls"`
+	ID           string    `json:"id"`
+	Table        string    `json:"table"`
+	Format       string    `json:"format"`
+	State        string    `json:"state"`            // active, released or expired
+	Reason       string    `json:"reason,omitempty"` // why it ended
+	SnapshotTS   Timestamp `json:"snapshot_ts,string"`
+	SnapshotTime time.Time `json:"snapshot_time,omitzero"` // the instant by the wall clock, for people
+	Snapshot     string    `json:"snapshot,omitempty"`     // the snapshot's own name, even if a schedule's was asked for
+	Owner        string    `json:"owner"`
+	ExpiresAt    time.Time `json:"expires_at"`
+	Rows         int64     `json:"rows"`
+	Bytes        int64     `json:"bytes"`
+	Checksum     string    `json:"checksum"`
+	HeldBytes    int64     `json:"held_bytes"`
+	URL          string    `json:"url"`
+	URLs         []string  `json:"urls"`
 
 	StorageBudgetBytes int64   `json:"storage_budget_bytes,omitempty"`
 	LeaseLeftSeconds   float64 `json:"lease_left_s"`
@@ -79,7 +80,7 @@ type Export struct {
 	SentBytes          int64   `json:"sent_bytes"`
 	BytesPerSecond     int64   `json:"bytes_per_s"`
 
-	// Schema describes the table, which a partner cannot look up. Lists and ended exports leave it out.
+	// Schema describes the table. Lists and ended exports leave it out.
 	Schema *Table `json:"schema,omitempty"`
 }
 
@@ -109,10 +110,12 @@ type SnapshotRequest struct {
 
 // Snapshot describes a named instant.
 type Snapshot struct {
-	Name       string    `json:"name"`
-	Tables     []string  `json:"tables"`
-	SnapshotTS Timestamp `json:"snapshot_ts,string"`
-	ExpiresAt  time.Time `json:"expires_at"`
+	Name         string    `json:"name"`
+	Tables       []string  `json:"tables"`
+	SnapshotTS   Timestamp `json:"snapshot_ts,string"`
+	SnapshotTime time.Time `json:"snapshot_time,omitzero"` // the instant by the wall clock, for people
+	ExpiresAt    time.Time `json:"expires_at"`
+	Schedule     string    `json:"schedule,omitempty"` // the schedule that took it
 }
 
 // Key describes an API key. Its secret, Key, is given only when it is created.

@@ -44,6 +44,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "An export is too slow to finish within its lease. The status page names it."}
 
+      - alert: TidemarkScheduleOverdue
+        expr: min by (job) (tidemark_cluster_overdue_schedules) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "A scheduled snapshot has not been taken, so partners cannot pull it."}
+
       - alert: TidemarkRequestsFailing
         expr: sum by (job) (rate(tidemark_http_errors_total{code=~"unavailable|outcome_unknown"}[1m])) > 1
         for: 5m

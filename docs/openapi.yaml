@@ -44,7 +44,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: listTables
-      summary: List tables (admin, writer)
+      summary: List the tables that the key may use (admin, writer, partner)
       responses:
         "200":
           description: The tables that the key may use.
@@ -60,7 +60,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Table"}]
     get:
       operationId: getTable
-      summary: Describe a table (admin, writer)
+      summary: Describe a table (admin, writer, partner)
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
@@ -178,7 +178,7 @@ paths:
                 lease_s: {type: number, minimum: 1, default: 28800}
                 idle_s: {type: number, minimum: 1, default: 1800}
                 storage_budget_bytes: {type: integer, format: int64, minimum: 0}
-                snapshot: {type: string, description: A named snapshot whose instant to take.}
+                snapshot: {type: string, description: "A named snapshot whose instant to take, or a schedule for its newest live one."}
       responses:
         "201": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}
@@ -329,7 +329,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: listSnapshots
-      summary: List live snapshots (admin)
+      summary: List live snapshots, with the tables that the key may use (admin, partner)
       responses:
         "200":
           description: The snapshots.
@@ -346,6 +346,51 @@ paths:
     delete:
       operationId: deleteSnapshot
       summary: End a snapshot; its exports run on (admin)
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/schedules:
+    post:
+      operationId: createSchedule
+      summary: Take a snapshot at set times (admin)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, tables, cron]
+              properties:
+                name: {type: string}
+                tables: {type: array, minItems: 1, items: {type: string}}
+                cron: {type: string, example: "0 2 * * *"}
+                time_zone: {type: string, default: UTC, description: An IANA name.}
+                lease_s: {type: number, minimum: 1, default: 28800, description: Of each snapshot.}
+      responses:
+        "200": {$ref: "#/components/responses/Schedule"}
+        "201": {$ref: "#/components/responses/Schedule"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listSchedules
+      summary: List schedules (admin)
+      responses:
+        "200":
+          description: The schedules.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [schedules]
+                properties: {schedules: {type: array, items: {$ref: "#/components/schemas/Schedule"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/schedules/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    delete:
+      operationId: deleteSchedule
+      summary: Stop a schedule; its snapshots live on (admin)
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -437,6 +482,9 @@ components:
     Snapshot:
       description: The snapshot.
       content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}
+    Schedule:
+      description: The schedule.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}
     NewKey:
       description: The key, with the only copy of its secret.
       content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Key"}, {required: [key]}]}}}
@@ -527,7 +575,8 @@ components:
         state: {type: string, enum: [active, released, expired]}
         reason: {$ref: "#/components/schemas/Reason"}
         snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
-        snapshot: {type: string}
+        snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
+        snapshot: {type: string, description: "The snapshot's own name, even if a schedule's was given."}
         owner: {type: string, description: The name of the key that created it.}
         expires_at: {type: string, format: date-time}
         rows: {$ref: "#/components/schemas/Count"}
@@ -550,7 +599,25 @@ components:
         name: {type: string}
         tables: {type: array, items: {type: string}}
         snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
+        snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
         expires_at: {type: string, format: date-time}
+        schedule: {type: string, description: The schedule that took it.}
+    SnapshotTime:
+      type: string
+      format: date-time
+      description: The instant by the wall clock, for people. It is missing only if the first release pinned the instant.
+    Schedule:
+      type: object
+      additionalProperties: false
+      required: [name, tables, cron, time_zone, lease_s, next_at]
+      properties:
+        name: {type: string}
+        tables: {type: array, items: {type: string}}
+        cron: {type: string}
+        time_zone: {type: string}
+        lease_s: {type: number}
+        next_at: {type: string, format: date-time, description: The first time that has no snapshot yet. It is in the past while the schedule is overdue.}
+        last_snapshot: {type: string, description: "The latest snapshot that it took, which may have ended."}
     Key:
       type: object
       additionalProperties: false

@@ -43,7 +43,7 @@ type Rows interface {
 	Commit(ctx context.Context, req txn.Request) (base.Timestamp, error)
 }
 
-// Exports manages exports and named snapshots. The caller has checked the key's rights.
+// Exports manages exports, named snapshots and their schedules. The caller has checked the key's rights.
 type Exports interface {
 	CreateExport(ctx context.Context, spec meta.ExportSpec) (meta.Export, error)
 	// LookupExport finds any export that ever existed, or fails with ExportNotFound.
@@ -52,6 +52,8 @@ type Exports interface {
 	ConfirmExport(ctx context.Context, id meta.ExportID, offset int64) error
 	CreateSnapshot(ctx context.Context, name string, tables []string, lease time.Duration) (s meta.Snapshot, created bool, err error)
 	DeleteSnapshot(ctx context.Context, name string) error
+	CreateSchedule(ctx context.Context, wanted meta.Schedule) (s meta.Schedule, created bool, err error)
+	DeleteSchedule(ctx context.Context, name string) error
 }
 
 // Administration changes the catalog and the membership.

@@ -119,7 +119,7 @@ func (s *server) describeExport(v *meta.View, e *meta.Export, usage *meta.Usage)
 	d := client.Export{
 		ID: string(e.ID), Table: e.TableName, Format: e.Format.String(), Owner: e.OwnerName,
 		State: stateOf(e), Reason: string(e.Ended),
-		SnapshotTS: e.TS, Snapshot: e.Snapshot, ExpiresAt: e.ExpiresAt.UTC(),
+		SnapshotTS: e.TS, SnapshotTime: snapshotTime(e.TakenAt), Snapshot: e.Snapshot, ExpiresAt: e.ExpiresAt.UTC(),
 		Rows: e.Rows, Bytes: e.Size.Bytes, Checksum: checksumText(e.Size),
 		URL: urls[0], URLs: urls,
 		StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed, SentBytes: e.Confirmed,

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -50,6 +51,7 @@ var (
 	reachableDesc = clusterDesc("reachable", "1 if the meta group gave its figures; if not, the other cluster gauges are left out.")
 	nodesDesc     = prometheus.NewDesc("tidemark_cluster_nodes", "Nodes, by state.", []string{"state"}, nil)
 	lateDesc      = clusterDesc("late_exports", "Exports that at their present rate will not finish within their leases.")
+	overdueDesc   = clusterDesc("overdue_schedules", "Schedules whose snapshot is over a minute late.")
 	slowdownDesc  = clusterDesc("read_slowdown_ratio", "Point-read p99 over its baseline, on the node where that is highest; 0 without reads.")
 	pressureDesc  = clusterDesc("disk_pressure", "On the fullest node: 0 none, 1 no new instants, 2 no cache, 3 ending instants one by one, 4 ending all, 5 refusing writes.")
 	clusterGauges = []clusterGauge{
@@ -63,7 +65,7 @@ var (
 )
 
 func (clusterCollector) Describe(descs chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{reachableDesc, nodesDesc, lateDesc, slowdownDesc, pressureDesc} {
+	for _, desc := range []*prometheus.Desc{reachableDesc, nodesDesc, lateDesc, overdueDesc, slowdownDesc, pressureDesc} {
 		descs <- desc
 	}
 	for _, g := range clusterGauges {
@@ -100,6 +102,7 @@ func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
 	gauge(pressureDesc, int64(pressure))
 	if view, err := c.cluster.View(); err == nil {
 		gauge(lateDesc, lateExports(view, &usage))
+		gauge(overdueDesc, overdueSchedules(view, time.Now()))
 	}
 	for state, count := range nodes {
 		gauge(nodesDesc, count, string(state))

@@ -27,10 +27,11 @@ type route struct {
 
 func (s *server) routes() []route {
 	var (
-		admins   = []meta.Role{meta.Admin}
-		monitors = []meta.Role{meta.Admin, meta.Monitor}
-		writers  = []meta.Role{meta.Admin, meta.Writer}
-		partners = []meta.Role{meta.Admin, meta.Partner}
+		admins     = []meta.Role{meta.Admin}
+		monitors   = []meta.Role{meta.Admin, meta.Monitor}
+		writers    = []meta.Role{meta.Admin, meta.Writer}
+		partners   = []meta.Role{meta.Admin, meta.Partner}
+		tableUsers = []meta.Role{meta.Admin, meta.Writer, meta.Partner}
 	)
 	commit := s.commit
 	if s.Forward != nil {
@@ -44,8 +45,8 @@ func (s *server) routes() []route {
 		{pattern: "POST /v1/init", handle: s.initCluster},
 
 		{pattern: "POST /v1/tables", roles: admins, handle: s.createTable},
-		{pattern: "GET /v1/tables", roles: writers, handle: s.listTables},
-		{pattern: "GET /v1/tables/{table}", roles: writers, handle: s.getTable},
+		{pattern: "GET /v1/tables", roles: tableUsers, handle: s.listTables},
+		{pattern: "GET /v1/tables/{table}", roles: tableUsers, handle: s.getTable},
 		{pattern: "DELETE /v1/tables/{table}", roles: admins, handle: s.deleteTable},
 		{pattern: "GET /v1/tables/{table}/ranges", roles: writers, handle: s.listRanges},
 		{pattern: "POST /v1/tables/{table}/split", roles: writers, handle: s.splitTable},
@@ -63,8 +64,11 @@ func (s *server) routes() []route {
 		{pattern: "DELETE " + downloadPattern, handle: s.deleteByURL, signed: true},
 
 		{pattern: "POST /v1/snapshots", roles: admins, handle: s.createSnapshot},
-		{pattern: "GET /v1/snapshots", roles: admins, handle: s.listSnapshots},
+		{pattern: "GET /v1/snapshots", roles: partners, handle: s.listSnapshots},
 		{pattern: "DELETE /v1/snapshots/{name}", roles: admins, handle: s.deleteSnapshot},
+		{pattern: "POST /v1/schedules", roles: admins, handle: s.createSchedule},
+		{pattern: "GET /v1/schedules", roles: admins, handle: s.listSchedules},
+		{pattern: "DELETE /v1/schedules/{name}", roles: admins, handle: s.deleteSchedule},
 
 		{pattern: "POST /v1/keys", roles: admins, handle: s.createKey},
 		{pattern: "GET /v1/keys", roles: admins, handle: s.listKeys},

@@ -40,7 +40,7 @@ func TestRoles(t *testing.T) {
 	allowed := map[string]*regexp.Regexp{
 		"monitor": regexp.MustCompile(`^GET (/v1/status|/metrics)$`),
 		"writer":  regexp.MustCompile(`^(GET /v1/tables.*|POST /v1/txn|POST .*/split)$`),
-		"partner": regexp.MustCompile(`^\w+ /v1/exports.*$`),
+		"partner": regexp.MustCompile(`^(\w+ /v1/exports.*|GET /v1/(snapshots|tables|tables/ledger))$`),
 	}
 	public := []string{"GET /", "GET /status.css", "GET /status.js", "GET /healthz", "POST /v1/init"}
 	for role, mayCall := range allowed {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -33,7 +34,7 @@ func (s *server) createSnapshot(c *call) error {
 	if created {
 		s.audit(c, "snapshot created", "snapshot", snapshot.Name, "snapshot_ts", snapshot.TS.String(), "tables", req.Tables)
 	}
-	return c.reply(createdOrOK(created), describeSnapshot(c.view, snapshot))
+	return c.reply(createdOrOK(created), describeSnapshot(c, snapshot))
 }
 
 func distinct(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
@@ -44,7 +45,9 @@ func (s *server) listSnapshots(c *call) error {
 	}
 	var list []client.Snapshot
 	for _, snapshot := range c.view.Snapshots {
-		list = append(list, describeSnapshot(c.view, snapshot))
+		if d := describeSnapshot(c, snapshot); len(d.Tables) > 0 {
+			list = append(list, d)
+		}
 	}
 	return replyList(s, c, "snapshots", list)
 }
@@ -58,12 +61,16 @@ func (s *server) deleteSnapshot(c *call) error {
 	return c.replyDone(nil)
 }
 
-func describeSnapshot(v *meta.View, s meta.Snapshot) client.Snapshot {
-	d := client.Snapshot{Name: s.Name, Tables: []string{}, SnapshotTS: s.TS, ExpiresAt: s.ExpiresAt.UTC()}
+// describeSnapshot leaves out the tables that the caller may not use.
+func describeSnapshot(c *call, s meta.Snapshot) client.Snapshot {
+	d := client.Snapshot{Name: s.Name, Tables: []string{}, SnapshotTS: s.TS, SnapshotTime: snapshotTime(s.TakenAt), ExpiresAt: s.ExpiresAt.UTC(), Schedule: s.Schedule}
 	for _, id := range s.Tables {
-		if t := v.TableByID(id); t != nil {
+		if t := c.view.TableByID(id); t != nil && mayUse(c.key, t.Schema.Definition().Name) {
 			d.Tables = append(d.Tables, t.Schema.Definition().Name)
 		}
 	}
 	return d
 }
+
+// snapshotTime keeps no more digits than Python and PostgreSQL can read.
+func snapshotTime(takenAt time.Time) time.Time { return takenAt.UTC().Truncate(time.Microsecond) }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -90,7 +89,8 @@ func printExport(cmd *cobra.Command, flags *clientFlags, e client.Export) error 
 		{"Format", e.Format},
 		{"State", exportState(e)},
 		{"Snapshot", e.SnapshotTS.String()},
-		{"Expires", e.ExpiresAt.Format(time.RFC3339)},
+		{"Taken", wallTime(e.SnapshotTime)},
+		{"Expires", wallTime(e.ExpiresAt)},
 		{"Rows", count(e.Rows)},
 		{"Bytes", count(e.Bytes)},
 		{"Checksum", e.Checksum},

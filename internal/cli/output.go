@@ -70,3 +70,11 @@ func count(n int64) string { return humanize.Comma(n) }
 func wholeSeconds(seconds float64) string {
 	return time.Duration(max(seconds, 0) * float64(time.Second)).Round(time.Second).String()
 }
+
+// wallTime writes a time of day, or a dash for one that is not known.
+func wallTime(t time.Time) string {
+	if t.IsZero() {
+		return "-"
+	}
+	return t.Format(time.RFC3339)
+}

@@ -25,9 +25,9 @@ func newSnapshotsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		header := []string{"NAME", "TABLES", "TIMESTAMP", "EXPIRES"}
+		header := []string{"NAME", "TABLES", "TIMESTAMP", "EXPIRES", "TAKEN"}
 		return printList(cmd, flags, "snapshots", snapshots, header, func(s client.Snapshot) []string {
-			return []string{s.Name, strings.Join(s.Tables, ","), s.SnapshotTS.String(), s.ExpiresAt.Format(time.RFC3339)}
+			return []string{s.Name, strings.Join(s.Tables, ","), s.SnapshotTS.String(), wallTime(s.ExpiresAt), wallTime(s.SnapshotTime)}
 		})
 	})
 
@@ -57,7 +57,7 @@ func newSnapshotsCommand() *cobra.Command {
 					return fmt.Errorf("snapshot %s exists already, without the table %s", s.Name, table)
 				}
 			}
-			return printDone(cmd, flags, s, "snapshot %s holds timestamp %s until %s", s.Name, s.SnapshotTS, s.ExpiresAt.Format(time.RFC3339))
+			return printDone(cmd, flags, s, "snapshot %s holds timestamp %s until %s", s.Name, s.SnapshotTS, wallTime(s.ExpiresAt))
 		}),
 	}
 	create.Flags().StringSliceVar(&tables, "tables", nil, "the `tables` to pin")

@@ -285,12 +285,12 @@ func (z *Briefing) Msgsize() (s int) {
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Survey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -317,6 +317,9 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Clock")
 			return
 		}
+		// string "Wall"
+		o = append(o, 0xa4, 0x57, 0x61, 0x6c, 0x6c)
+		o = msgp.AppendTime(o, z.Wall)
 		// string "Catalog"
 		o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x61, 0x6c, 0x6f, 0x67)
 		o, err = z.Catalog.MarshalMsg(o)
@@ -338,7 +341,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Load")
 			return
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Survey"
 			o = append(o, 0xa6, 0x53, 0x75, 0x72, 0x76, 0x65, 0x79)
 			if z.Survey == nil {
@@ -405,6 +408,12 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Clock.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Clock")
+				return
+			}
+		case "Wall":
+			z.Wall, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wall")
 				return
 			}
 		case "Catalog":
@@ -475,7 +484,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 4 + msgp.Uint64Size + 6 + z.Clock.Msgsize() + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 5 + z.Load.Msgsize() + 7
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 4 + msgp.Uint64Size + 6 + z.Clock.Msgsize() + 5 + msgp.TimeSize + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 5 + z.Load.Msgsize() + 7
 	if z.Survey == nil {
 		s += msgp.NilSize
 	} else {
@@ -672,8 +681,8 @@ func (z *Mark) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -695,17 +704,21 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Sections == nil {
+	if z.CreateSchedule == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x20
 	}
-	if z.Usage == false {
+	if z.Sections == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Balance == false {
+	if z.Usage == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Balance == false {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -769,6 +782,19 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "CreateSchedule"
+			o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
+			if z.CreateSchedule == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.CreateSchedule.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateSchedule")
+					return
+				}
+			}
+		}
 		// string "Export"
 		o = append(o, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 		o, err = z.Export.MarshalMsg(o)
@@ -776,7 +802,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Export")
 			return
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Sections"
 			o = append(o, 0xa8, 0x53, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			if z.Sections == nil {
@@ -799,12 +825,12 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			o = msgp.AppendBool(o, z.Usage)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Balance"
 			o = append(o, 0xa7, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65)
 			o = msgp.AppendBool(o, z.Balance)
@@ -902,6 +928,23 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.CreateTable.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CreateTable")
+					return
+				}
+			}
+		case "CreateSchedule":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CreateSchedule = nil
+			} else {
+				if z.CreateSchedule == nil {
+					z.CreateSchedule = new(meta.Schedule)
+				}
+				bts, err = z.CreateSchedule.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateSchedule")
 					return
 				}
 			}
@@ -1006,6 +1049,12 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.CreateTable.Msgsize()
+	}
+	s += 15
+	if z.CreateSchedule == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.CreateSchedule.Msgsize()
 	}
 	s += 7 + z.Export.Msgsize() + 9
 	if z.Sections == nil {

@@ -25,6 +25,7 @@ const (
 // nodeReport is the latest word from a node. The zero value is one that was down when the term began.
 type nodeReport struct {
 	heard   time.Time
+	wall    time.Time // its time of day then
 	catalog meta.CatalogVersion
 	load    meta.Load
 	survey  Survey
@@ -152,7 +153,7 @@ func (l *Leader) timeToServe(logged base.Time) base.Time {
 func (l *Leader) record(hb *Heartbeat) {
 	now := time.Now()
 	n := lookup(l.nodes, hb.Node)
-	n.heard, n.catalog, n.load = now, hb.Catalog, hb.Load
+	n.heard, n.wall, n.catalog, n.load = now, hb.Wall, hb.Catalog, hb.Load
 	for _, a := range hb.Activity {
 		e := lookup(l.exports, a.Export)
 		e.active = now

@@ -1,6 +1,6 @@
 // Package control is what the meta group's leader does, and how other nodes ask it to.
 //
-// The leader issues timestamps, pins instants, ends exports, purges tables and moves replicas.
+// The leader issues timestamps, pins instants, runs schedules, ends exports, purges tables and moves replicas.
 // All that it keeps in memory can be lost: it comes from heartbeats, and the next leader gathers it again.
 package control
 
@@ -104,6 +104,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 
 	var loops sync.WaitGroup
 	loops.Go(l.pinLoop)
+	loops.Go(l.runSchedules)
 	loops.Go(func() { every(ctx, placeEvery, l.place) })
 	loops.Go(func() { every(ctx, superviseEvery, l.supervise) })
 	loops.Go(func() { every(ctx, purgeEvery, newPurger(l).round) })

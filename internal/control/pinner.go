@@ -41,6 +41,9 @@ type wish struct {
 // claim grants an export or a named snapshot, pinning a new instant if it needs one.
 func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	c.MaxExports = l.MaxExports
+	if c.Export != nil && c.Export.Snapshot != "" {
+		c.WallTime = c.WallTime.Add(l.awaitFiring(ctx, c.Export.Snapshot))
+	}
 	w := &wish{claim: c, came: time.Now(), answer: make(chan meta.Result, 1)}
 	var answer *meta.Result
 	l.inspect(func(m *meta.Machine) { w.tables, answer = m.Vet(c) })
@@ -193,6 +196,10 @@ func (l *Leader) complete(ctx context.Context, ts base.Timestamp, tables []base.
 	if _, err := l.mustApply(ctx, &meta.Command{Cut: ts}); err != nil {
 		return nil, err
 	}
+	takenAt, agreed := l.wallClock()
+	if !agreed {
+		takenAt = time.Now()
+	}
 	sections, err := txn.Seal(ctx, l.Cluster, ts, tables)
 	if err != nil {
 		return nil, err
@@ -202,7 +209,7 @@ func (l *Leader) complete(ctx context.Context, ts base.Timestamp, tables []base.
 		finish.Sections = append(finish.Sections, s)
 	}
 	for _, w := range wishes {
-		w.claim.WallTime = w.claim.WallTime.Add(time.Since(w.came))
+		w.claim.WallTime, w.claim.TakenAt = w.claim.WallTime.Add(time.Since(w.came)), takenAt
 		finish.Claims = append(finish.Claims, w.claim)
 	}
 	// From here on the exports may exist, so the attempt's deadline no longer counts.

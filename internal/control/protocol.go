@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/schema"
@@ -11,14 +13,15 @@ import (
 
 // Request is a question for the meta leader. Exactly one field is set. All are safe to repeat.
 type Request struct {
-	Timestamps  int                `msg:",omitempty"`
-	Heartbeat   *Heartbeat         `msg:",omitempty"`
-	Command     *meta.Command      `msg:",omitempty"`
-	Claim       *meta.Claim        `msg:",omitempty"`
-	CreateTable *schema.Definition `msg:",omitempty"`
-	Export      meta.ExportID      `msg:",omitempty"`
-	Sections    *SectionsOf        `msg:",omitempty"`
-	Usage       bool               `msg:",omitempty"`
+	Timestamps     int                `msg:",omitempty"`
+	Heartbeat      *Heartbeat         `msg:",omitempty"`
+	Command        *meta.Command      `msg:",omitempty"`
+	Claim          *meta.Claim        `msg:",omitempty"`
+	CreateTable    *schema.Definition `msg:",omitempty"`
+	CreateSchedule *meta.Schedule     `msg:",omitempty"`
+	Export         meta.ExportID      `msg:",omitempty"`
+	Sections       *SectionsOf        `msg:",omitempty"`
+	Usage          bool               `msg:",omitempty"`
 	// Balance is answered once the planner has nothing left to move, or has had long enough.
 	Balance bool `msg:",omitempty"`
 }
@@ -47,6 +50,7 @@ type Heartbeat struct {
 	Node    base.NodeID
 	Seq     uint64    // of its log
 	Clock   base.Time // its own reckoning, which carries the cluster's time over a failover
+	Wall    time.Time // its time of day, for schedules
 
 	// The versions that it has.
 	Catalog meta.CatalogVersion

@@ -43,6 +43,8 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Result, err = l.claim(ctx, *req.Claim)
 	case req.CreateTable != nil:
 		resp.Result, err = l.createTable(ctx, *req.CreateTable)
+	case req.CreateSchedule != nil:
+		resp.Result, err = l.createSchedule(ctx, *req.CreateSchedule)
 	case req.Export != "":
 		resp.Result = l.export(req.Export)
 	case req.Sections != nil:

@@ -27,6 +27,7 @@ type Catalog struct {
 	Keys      []Key
 	Pins      []Pin      // oldest first
 	Snapshots []Snapshot // the live ones
+	Schedules []Schedule `msg:",omitempty"`
 	Exports   []Export   // the active ones, and the last few to end
 }
 
@@ -106,6 +107,9 @@ type Snapshot struct {
 	Tables    []base.TableID
 	Deadline  base.Time
 	ExpiresAt time.Time // Deadline by the creator's wall clock, for display only
+
+	TakenAt  time.Time `msg:",omitempty"` // the instant by the wall clock, for display only
+	Schedule string    `msg:",omitempty"` // the schedule that took it, while that exists
 }
 
 // ExportID names an export.
@@ -120,7 +124,8 @@ type Export struct {
 	TableName string
 	Format    base.Format
 	TS        base.Timestamp
-	Snapshot  string // the named snapshot that it was taken from, if any
+	Snapshot  string    // the named snapshot that it was taken from, if any
+	TakenAt   time.Time `msg:",omitempty"` // the instant by the wall clock, for display only
 
 	Rows int64
 	Size base.Size // of the whole file, a CSV header included

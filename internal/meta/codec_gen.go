@@ -3,6 +3,8 @@
 package meta
 
 import (
+	"time"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -75,121 +77,146 @@ func (z Activity) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
-	// string "Version"
-	o = append(o, 0x8d, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.Version))
-	// string "Ceiling"
-	o = append(o, 0xa7, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
-	o, err = z.Ceiling.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Ceiling")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
+	_ = zb0001Mask
+	if z.Schedules == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
-	// string "Replicas"
-	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
-	o = msgp.AppendInt(o, z.Replicas)
-	// string "Cluster"
-	o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
-	o = msgp.AppendString(o, z.Cluster)
-	// string "SegmentBytes"
-	o = append(o, 0xac, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.SegmentBytes)
-	// string "LastTable"
-	o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x54, 0x61, 0x62, 0x6c, 0x65)
-	o, err = z.LastTable.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "LastTable")
-		return
-	}
-	// string "Nodes"
-	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-	for za0001 := range z.Nodes {
-		o, err = z.Nodes[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Version))
+		// string "Ceiling"
+		o = append(o, 0xa7, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
+		o, err = z.Ceiling.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Nodes", za0001)
+			err = msgp.WrapError(err, "Ceiling")
 			return
 		}
-	}
-	// string "Tables"
-	o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
-	for za0002 := range z.Tables {
-		// map header, size 2
-		// string "ID"
-		o = append(o, 0x82, 0xa2, 0x49, 0x44)
-		o, err = z.Tables[za0002].ID.MarshalMsg(o)
+		// string "Replicas"
+		o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
+		o = msgp.AppendInt(o, z.Replicas)
+		// string "Cluster"
+		o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+		o = msgp.AppendString(o, z.Cluster)
+		// string "SegmentBytes"
+		o = append(o, 0xac, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.SegmentBytes)
+		// string "LastTable"
+		o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x54, 0x61, 0x62, 0x6c, 0x65)
+		o, err = z.LastTable.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Tables", za0002, "ID")
+			err = msgp.WrapError(err, "LastTable")
 			return
 		}
-		// string "Definition"
-		o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-		o, err = z.Tables[za0002].Definition.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Tables", za0002, "Definition")
-			return
+		// string "Nodes"
+		o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+		for za0001 := range z.Nodes {
+			o, err = z.Nodes[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Nodes", za0001)
+				return
+			}
 		}
-	}
-	// string "Closing"
-	o = append(o, 0xa7, 0x43, 0x6c, 0x6f, 0x73, 0x69, 0x6e, 0x67)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Closing)))
-	for za0003 := range z.Closing {
-		// map header, size 2
-		// string "ID"
-		o = append(o, 0x82, 0xa2, 0x49, 0x44)
-		o, err = z.Closing[za0003].ID.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Closing", za0003, "ID")
-			return
+		// string "Tables"
+		o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+		for za0002 := range z.Tables {
+			// map header, size 2
+			// string "ID"
+			o = append(o, 0x82, 0xa2, 0x49, 0x44)
+			o, err = z.Tables[za0002].ID.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables", za0002, "ID")
+				return
+			}
+			// string "Definition"
+			o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+			o, err = z.Tables[za0002].Definition.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables", za0002, "Definition")
+				return
+			}
 		}
-		// string "Definition"
-		o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-		o, err = z.Closing[za0003].Definition.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Closing", za0003, "Definition")
-			return
+		// string "Closing"
+		o = append(o, 0xa7, 0x43, 0x6c, 0x6f, 0x73, 0x69, 0x6e, 0x67)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Closing)))
+		for za0003 := range z.Closing {
+			// map header, size 2
+			// string "ID"
+			o = append(o, 0x82, 0xa2, 0x49, 0x44)
+			o, err = z.Closing[za0003].ID.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Closing", za0003, "ID")
+				return
+			}
+			// string "Definition"
+			o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+			o, err = z.Closing[za0003].Definition.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Closing", za0003, "Definition")
+				return
+			}
 		}
-	}
-	// string "Keys"
-	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0004 := range z.Keys {
-		o, err = z.Keys[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0004)
-			return
+		// string "Keys"
+		o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+		for za0004 := range z.Keys {
+			o, err = z.Keys[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0004)
+				return
+			}
 		}
-	}
-	// string "Pins"
-	o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
-	for za0005 := range z.Pins {
-		o, err = z.Pins[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Pins", za0005)
-			return
+		// string "Pins"
+		o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
+		for za0005 := range z.Pins {
+			o, err = z.Pins[za0005].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Pins", za0005)
+				return
+			}
 		}
-	}
-	// string "Snapshots"
-	o = append(o, 0xa9, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Snapshots)))
-	for za0006 := range z.Snapshots {
-		o, err = z.Snapshots[za0006].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Snapshots", za0006)
-			return
+		// string "Snapshots"
+		o = append(o, 0xa9, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Snapshots)))
+		for za0006 := range z.Snapshots {
+			o, err = z.Snapshots[za0006].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshots", za0006)
+				return
+			}
 		}
-	}
-	// string "Exports"
-	o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
-	for za0007 := range z.Exports {
-		o, err = z.Exports[za0007].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Exports", za0007)
-			return
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Schedules"
+			o = append(o, 0xa9, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Schedules)))
+			for za0007 := range z.Schedules {
+				o, err = z.Schedules[za0007].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Schedules", za0007)
+					return
+				}
+			}
+		}
+		// string "Exports"
+		o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
+		for za0008 := range z.Exports {
+			o, err = z.Exports[za0008].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Exports", za0008)
+				return
+			}
 		}
 	}
 	return
@@ -425,22 +452,41 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Exports":
+		case "Schedules":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Schedules")
+				return
+			}
+			if cap(z.Schedules) >= int(zb0011) {
+				z.Schedules = (z.Schedules)[:zb0011]
+			} else {
+				z.Schedules = make([]Schedule, zb0011)
+			}
+			for za0007 := range z.Schedules {
+				bts, err = z.Schedules[za0007].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Schedules", za0007)
+					return
+				}
+			}
+		case "Exports":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Exports")
 				return
 			}
-			if cap(z.Exports) >= int(zb0011) {
-				z.Exports = (z.Exports)[:zb0011]
+			if cap(z.Exports) >= int(zb0012) {
+				z.Exports = (z.Exports)[:zb0012]
 			} else {
-				z.Exports = make([]Export, zb0011)
+				z.Exports = make([]Export, zb0012)
 			}
-			for za0007 := range z.Exports {
-				bts, err = z.Exports[za0007].UnmarshalMsg(bts)
+			for za0008 := range z.Exports {
+				bts, err = z.Exports[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Exports", za0007)
+					err = msgp.WrapError(err, "Exports", za0008)
 					return
 				}
 			}
@@ -482,9 +528,13 @@ func (z *Catalog) Msgsize() (s int) {
 	for za0006 := range z.Snapshots {
 		s += z.Snapshots[za0006].Msgsize()
 	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0007 := range z.Schedules {
+		s += z.Schedules[za0007].Msgsize()
+	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0007 := range z.Exports {
-		s += z.Exports[za0007].Msgsize()
+	for za0008 := range z.Exports {
+		s += z.Exports[za0008].Msgsize()
 	}
 	return
 }
@@ -520,35 +570,53 @@ func (z CatalogVersion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Export"
-	o = append(o, 0x84, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
-	if z.Export == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Export.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Export")
-			return
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.TakenAt == (time.Time{}) {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Export"
+		o = append(o, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
+		if z.Export == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Export.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Export")
+				return
+			}
+		}
+		// string "Snapshot"
+		o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+		if z.Snapshot == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Snapshot.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshot")
+				return
+			}
+		}
+		// string "MaxExports"
+		o = append(o, 0xaa, 0x4d, 0x61, 0x78, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
+		o = msgp.AppendInt(o, z.MaxExports)
+		// string "WallTime"
+		o = append(o, 0xa8, 0x57, 0x61, 0x6c, 0x6c, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendTime(o, z.WallTime)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "TakenAt"
+			o = append(o, 0xa7, 0x54, 0x61, 0x6b, 0x65, 0x6e, 0x41, 0x74)
+			o = msgp.AppendTime(o, z.TakenAt)
 		}
 	}
-	// string "Snapshot"
-	o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
-	if z.Snapshot == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Snapshot.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Snapshot")
-			return
-		}
-	}
-	// string "MaxExports"
-	o = append(o, 0xaa, 0x4d, 0x61, 0x78, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
-	o = msgp.AppendInt(o, z.MaxExports)
-	// string "WallTime"
-	o = append(o, 0xa8, 0x57, 0x61, 0x6c, 0x6c, 0x54, 0x69, 0x6d, 0x65)
-	o = msgp.AppendTime(o, z.WallTime)
 	return
 }
 
@@ -616,6 +684,12 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "WallTime")
 				return
 			}
+		case "TakenAt":
+			z.TakenAt, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TakenAt")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -642,7 +716,7 @@ func (z *Claim) Msgsize() (s int) {
 	} else {
 		s += z.Snapshot.Msgsize()
 	}
-	s += 11 + msgp.IntSize + 9 + msgp.TimeSize
+	s += 11 + msgp.IntSize + 9 + msgp.TimeSize + 8 + msgp.TimeSize
 	return
 }
 
@@ -650,8 +724,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.RaiseCeiling == false {
 		zb0001Len--
@@ -681,33 +755,41 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.CreateTable == nil {
+	if z.CreateSchedule == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.DeleteTable == "" {
+	if z.DeleteSchedule == "" {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.CloseFirst == false {
+	if z.CreateTable == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.CreateKey == nil {
+	if z.DeleteTable == "" {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
+	if z.CloseFirst == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.DeleteKey == "" {
-		zb0001Len--
-		zb0001Mask |= 0x8000
-	}
-	if z.Join == nil {
+	if z.CreateKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
+	if z.DeleteKey == "" {
+		zb0001Len--
+		zb0001Mask |= 0x20000
+	}
+	if z.Join == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
+	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -818,6 +900,24 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.DeleteSnapshot)
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "CreateSchedule"
+			o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
+			if z.CreateSchedule == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.CreateSchedule.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateSchedule")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "DeleteSchedule"
+			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
+			o = msgp.AppendString(o, z.DeleteSchedule)
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "CreateTable"
 			o = append(o, 0xab, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			if z.CreateTable == nil {
@@ -830,12 +930,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "DeleteTable"
 			o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteTable)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "CloseFirst"
 			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.CloseFirst)
@@ -847,7 +947,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PurgeTable")
 			return
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "CreateKey"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.CreateKey == nil {
@@ -860,12 +960,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "DeleteKey"
 			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -892,7 +992,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -1109,6 +1209,29 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DeleteSnapshot")
 				return
 			}
+		case "CreateSchedule":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CreateSchedule = nil
+			} else {
+				if z.CreateSchedule == nil {
+					z.CreateSchedule = new(Schedule)
+				}
+				bts, err = z.CreateSchedule.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateSchedule")
+					return
+				}
+			}
+		case "DeleteSchedule":
+			z.DeleteSchedule, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeleteSchedule")
+				return
+			}
 		case "CreateTable":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1257,7 +1380,13 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 3 + msgp.StringPrefixSize + len(string(z.Confirm.ID)) + 7 + msgp.Int64Size
 	}
-	s += 15 + msgp.StringPrefixSize + len(z.DeleteSnapshot) + 12
+	s += 15 + msgp.StringPrefixSize + len(z.DeleteSnapshot) + 15
+	if z.CreateSchedule == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.CreateSchedule.Msgsize()
+	}
+	s += 15 + msgp.StringPrefixSize + len(z.DeleteSchedule) + 12
 	if z.CreateTable == nil {
 		s += msgp.NilSize
 	} else {
@@ -1520,92 +1649,110 @@ func (z *EndExport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 18
-	// string "ID"
-	o = append(o, 0xde, 0x0, 0x12, 0xa2, 0x49, 0x44)
-	o = msgp.AppendString(o, string(z.ID))
-	// string "Owner"
-	o = append(o, 0xa5, 0x4f, 0x77, 0x6e, 0x65, 0x72)
-	o = msgp.AppendUint64(o, uint64(z.Owner))
-	// string "OwnerName"
-	o = append(o, 0xa9, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.OwnerName)
-	// string "Table"
-	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-	o, err = z.Table.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Table")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
+	_ = zb0001Mask
+	if z.TakenAt == (time.Time{}) {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
-	// string "TableName"
-	o = append(o, 0xa9, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.TableName)
-	// string "Format"
-	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
-	o, err = z.Format.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Format")
-		return
-	}
-	// string "TS"
-	o = append(o, 0xa2, 0x54, 0x53)
-	o, err = z.TS.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "TS")
-		return
-	}
-	// string "Snapshot"
-	o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
-	o = msgp.AppendString(o, z.Snapshot)
-	// string "Rows"
-	o = append(o, 0xa4, 0x52, 0x6f, 0x77, 0x73)
-	o = msgp.AppendInt64(o, z.Rows)
-	// string "Size"
-	o = append(o, 0xa4, 0x53, 0x69, 0x7a, 0x65)
-	o, err = z.Size.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Size")
-		return
-	}
-	// string "Created"
-	o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
-	o, err = z.Created.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Created")
-		return
-	}
-	// string "Deadline"
-	o = append(o, 0xa8, 0x44, 0x65, 0x61, 0x64, 0x6c, 0x69, 0x6e, 0x65)
-	o, err = z.Deadline.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Deadline")
-		return
-	}
-	// string "ExpiresAt"
-	o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
-	o = msgp.AppendTime(o, z.ExpiresAt)
-	// string "Idle"
-	o = append(o, 0xa4, 0x49, 0x64, 0x6c, 0x65)
-	o = msgp.AppendDuration(o, z.Idle)
-	// string "Budget"
-	o = append(o, 0xa6, 0x42, 0x75, 0x64, 0x67, 0x65, 0x74)
-	o = msgp.AppendInt64(o, z.Budget)
-	// string "Confirmed"
-	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
-	o = msgp.AppendInt64(o, z.Confirmed)
-	// string "Needs"
-	o = append(o, 0xa5, 0x4e, 0x65, 0x65, 0x64, 0x73)
-	o, err = z.Needs.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Needs")
-		return
-	}
-	// string "Ended"
-	o = append(o, 0xa5, 0x45, 0x6e, 0x64, 0x65, 0x64)
-	o, err = z.Ended.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Ended")
-		return
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendString(o, string(z.ID))
+		// string "Owner"
+		o = append(o, 0xa5, 0x4f, 0x77, 0x6e, 0x65, 0x72)
+		o = msgp.AppendUint64(o, uint64(z.Owner))
+		// string "OwnerName"
+		o = append(o, 0xa9, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.OwnerName)
+		// string "Table"
+		o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+		o, err = z.Table.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Table")
+			return
+		}
+		// string "TableName"
+		o = append(o, 0xa9, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.TableName)
+		// string "Format"
+		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+		o, err = z.Format.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
+		}
+		// string "TS"
+		o = append(o, 0xa2, 0x54, 0x53)
+		o, err = z.TS.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TS")
+			return
+		}
+		// string "Snapshot"
+		o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+		o = msgp.AppendString(o, z.Snapshot)
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "TakenAt"
+			o = append(o, 0xa7, 0x54, 0x61, 0x6b, 0x65, 0x6e, 0x41, 0x74)
+			o = msgp.AppendTime(o, z.TakenAt)
+		}
+		// string "Rows"
+		o = append(o, 0xa4, 0x52, 0x6f, 0x77, 0x73)
+		o = msgp.AppendInt64(o, z.Rows)
+		// string "Size"
+		o = append(o, 0xa4, 0x53, 0x69, 0x7a, 0x65)
+		o, err = z.Size.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		// string "Created"
+		o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
+		o, err = z.Created.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Created")
+			return
+		}
+		// string "Deadline"
+		o = append(o, 0xa8, 0x44, 0x65, 0x61, 0x64, 0x6c, 0x69, 0x6e, 0x65)
+		o, err = z.Deadline.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Deadline")
+			return
+		}
+		// string "ExpiresAt"
+		o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+		o = msgp.AppendTime(o, z.ExpiresAt)
+		// string "Idle"
+		o = append(o, 0xa4, 0x49, 0x64, 0x6c, 0x65)
+		o = msgp.AppendDuration(o, z.Idle)
+		// string "Budget"
+		o = append(o, 0xa6, 0x42, 0x75, 0x64, 0x67, 0x65, 0x74)
+		o = msgp.AppendInt64(o, z.Budget)
+		// string "Confirmed"
+		o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
+		o = msgp.AppendInt64(o, z.Confirmed)
+		// string "Needs"
+		o = append(o, 0xa5, 0x4e, 0x65, 0x65, 0x64, 0x73)
+		o, err = z.Needs.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Needs")
+			return
+		}
+		// string "Ended"
+		o = append(o, 0xa5, 0x45, 0x6e, 0x64, 0x65, 0x64)
+		o, err = z.Ended.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ended")
+			return
+		}
 	}
 	return
 }
@@ -1684,6 +1831,12 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Snapshot")
 				return
 			}
+		case "TakenAt":
+			z.TakenAt, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TakenAt")
+				return
+			}
 		case "Rows":
 			z.Rows, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -1758,7 +1911,7 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Export) Msgsize() (s int) {
-	s = 3 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 10 + msgp.StringPrefixSize + len(z.OwnerName) + 6 + z.Table.Msgsize() + 10 + msgp.StringPrefixSize + len(z.TableName) + 7 + z.Format.Msgsize() + 3 + z.TS.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize()
+	s = 3 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 10 + msgp.StringPrefixSize + len(z.OwnerName) + 6 + z.Table.Msgsize() + 10 + msgp.StringPrefixSize + len(z.TableName) + 7 + z.Format.Msgsize() + 3 + z.TS.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 8 + msgp.TimeSize + 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize()
 	return
 }
 
@@ -2146,6 +2299,76 @@ func (z *FinishPin) Msgsize() (s int) {
 	for za0003 := range z.Claims {
 		s += z.Claims[za0003].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Firing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Schedule"
+	o = append(o, 0x83, 0xa8, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
+	o = msgp.AppendString(o, z.Schedule)
+	// string "Last"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+	o = msgp.AppendTime(o, z.Last)
+	// string "Due"
+	o = append(o, 0xa3, 0x44, 0x75, 0x65)
+	o = msgp.AppendTime(o, z.Due)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Firing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Schedule":
+			z.Schedule, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Schedule")
+				return
+			}
+		case "Last":
+			z.Last, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Last")
+				return
+			}
+		case "Due":
+			z.Due, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Due")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Firing) Msgsize() (s int) {
+	s = 1 + 9 + msgp.StringPrefixSize + len(z.Schedule) + 5 + msgp.TimeSize + 4 + msgp.TimeSize
 	return
 }
 
@@ -3186,8 +3409,8 @@ func (z RangeMap) Msgsize() (s int) {
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Err == nil {
 		zb0001Len--
@@ -3205,9 +3428,13 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Claims == nil {
+	if z.Schedule == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Claims == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3273,6 +3500,19 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Schedule"
+			o = append(o, 0xa8, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
+			if z.Schedule == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Schedule.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Schedule")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Claims"
 			o = append(o, 0xa6, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
@@ -3375,6 +3615,23 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Schedule":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Schedule = nil
+			} else {
+				if z.Schedule == nil {
+					z.Schedule = new(Schedule)
+				}
+				bts, err = z.Schedule.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Schedule")
+					return
+				}
+			}
 		case "Claims":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -3426,6 +3683,12 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Snapshot.Msgsize()
 	}
+	s += 9
+	if z.Schedule == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Schedule.Msgsize()
+	}
 	s += 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Claims {
 		s += z.Claims[za0001].Msgsize()
@@ -3458,6 +3721,132 @@ func (z *Role) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Role) Msgsize() (s int) {
 	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Schedule) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "Name"
+	o = append(o, 0x87, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Tables"
+	o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+	for za0001 := range z.Tables {
+		o = msgp.AppendString(o, z.Tables[za0001])
+	}
+	// string "Cron"
+	o = append(o, 0xa4, 0x43, 0x72, 0x6f, 0x6e)
+	o = msgp.AppendString(o, z.Cron)
+	// string "TimeZone"
+	o = append(o, 0xa8, 0x54, 0x69, 0x6d, 0x65, 0x5a, 0x6f, 0x6e, 0x65)
+	o = msgp.AppendString(o, z.TimeZone)
+	// string "Lease"
+	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+	o = msgp.AppendDuration(o, z.Lease)
+	// string "Created"
+	o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
+	o = msgp.AppendTime(o, z.Created)
+	// string "Last"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+	o = msgp.AppendTime(o, z.Last)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Schedule) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Tables":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables")
+				return
+			}
+			if cap(z.Tables) >= int(zb0002) {
+				z.Tables = (z.Tables)[:zb0002]
+			} else {
+				z.Tables = make([]string, zb0002)
+			}
+			for za0001 := range z.Tables {
+				z.Tables[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tables", za0001)
+					return
+				}
+			}
+		case "Cron":
+			z.Cron, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cron")
+				return
+			}
+		case "TimeZone":
+			z.TimeZone, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TimeZone")
+				return
+			}
+		case "Lease":
+			z.Lease, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lease")
+				return
+			}
+		case "Created":
+			z.Created, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Created")
+				return
+			}
+		case "Last":
+			z.Last, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Last")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Schedule) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Tables {
+		s += msgp.StringPrefixSize + len(z.Tables[za0001])
+	}
+	s += 5 + msgp.StringPrefixSize + len(z.Cron) + 9 + msgp.StringPrefixSize + len(z.TimeZone) + 6 + msgp.DurationSize + 8 + msgp.TimeSize + 5 + msgp.TimeSize
 	return
 }
 
@@ -3511,37 +3900,64 @@ func (z Sections) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Name"
-	o = append(o, 0x85, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "TS"
-	o = append(o, 0xa2, 0x54, 0x53)
-	o, err = z.TS.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "TS")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.TakenAt == (time.Time{}) {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "Tables"
-	o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
-	for za0001 := range z.Tables {
-		o, err = z.Tables[za0001].MarshalMsg(o)
+	if z.Schedule == "" {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "TS"
+		o = append(o, 0xa2, 0x54, 0x53)
+		o, err = z.TS.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Tables", za0001)
+			err = msgp.WrapError(err, "TS")
 			return
 		}
+		// string "Tables"
+		o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+		for za0001 := range z.Tables {
+			o, err = z.Tables[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables", za0001)
+				return
+			}
+		}
+		// string "Deadline"
+		o = append(o, 0xa8, 0x44, 0x65, 0x61, 0x64, 0x6c, 0x69, 0x6e, 0x65)
+		o, err = z.Deadline.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Deadline")
+			return
+		}
+		// string "ExpiresAt"
+		o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+		o = msgp.AppendTime(o, z.ExpiresAt)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "TakenAt"
+			o = append(o, 0xa7, 0x54, 0x61, 0x6b, 0x65, 0x6e, 0x41, 0x74)
+			o = msgp.AppendTime(o, z.TakenAt)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Schedule"
+			o = append(o, 0xa8, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
+			o = msgp.AppendString(o, z.Schedule)
+		}
 	}
-	// string "Deadline"
-	o = append(o, 0xa8, 0x44, 0x65, 0x61, 0x64, 0x6c, 0x69, 0x6e, 0x65)
-	o, err = z.Deadline.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Deadline")
-		return
-	}
-	// string "ExpiresAt"
-	o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
-	o = msgp.AppendTime(o, z.ExpiresAt)
 	return
 }
 
@@ -3606,6 +4022,18 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ExpiresAt")
 				return
 			}
+		case "TakenAt":
+			z.TakenAt, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TakenAt")
+				return
+			}
+		case "Schedule":
+			z.Schedule, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Schedule")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3624,26 +4052,57 @@ func (z *Snapshot) Msgsize() (s int) {
 	for za0001 := range z.Tables {
 		s += z.Tables[za0001].Msgsize()
 	}
-	s += 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize
+	s += 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 8 + msgp.TimeSize + 9 + msgp.StringPrefixSize + len(z.Schedule)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SnapshotSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Name"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Tables"
-	o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
-	for za0001 := range z.Tables {
-		o = msgp.AppendString(o, z.Tables[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Firing == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Lease"
-	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
-	o = msgp.AppendDuration(o, z.Lease)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Tables"
+		o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+		for za0001 := range z.Tables {
+			o = msgp.AppendString(o, z.Tables[za0001])
+		}
+		// string "Lease"
+		o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+		o = msgp.AppendDuration(o, z.Lease)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Firing"
+			o = append(o, 0xa6, 0x46, 0x69, 0x72, 0x69, 0x6e, 0x67)
+			if z.Firing == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "Schedule"
+				o = append(o, 0x83, 0xa8, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
+				o = msgp.AppendString(o, z.Firing.Schedule)
+				// string "Last"
+				o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+				o = msgp.AppendTime(o, z.Firing.Last)
+				// string "Due"
+				o = append(o, 0xa3, 0x44, 0x75, 0x65)
+				o = msgp.AppendTime(o, z.Firing.Due)
+			}
+		}
+	}
 	return
 }
 
@@ -3696,6 +4155,58 @@ func (z *SnapshotSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lease")
 				return
 			}
+		case "Firing":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Firing = nil
+			} else {
+				if z.Firing == nil {
+					z.Firing = new(Firing)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Firing")
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Firing")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Schedule":
+						z.Firing.Schedule, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Firing", "Schedule")
+							return
+						}
+					case "Last":
+						z.Firing.Last, bts, err = msgp.ReadTimeBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Firing", "Last")
+							return
+						}
+					case "Due":
+						z.Firing.Due, bts, err = msgp.ReadTimeBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Firing", "Due")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Firing")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3714,7 +4225,12 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 	for za0001 := range z.Tables {
 		s += msgp.StringPrefixSize + len(z.Tables[za0001])
 	}
-	s += 6 + msgp.DurationSize
+	s += 6 + msgp.DurationSize + 7
+	if z.Firing == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 9 + msgp.StringPrefixSize + len(z.Firing.Schedule) + 5 + msgp.TimeSize + 4 + msgp.TimeSize
+	}
 	return
 }
 

@@ -26,6 +26,9 @@ type Command struct {
 	Confirm        *Confirm   `msg:",omitempty"`
 	DeleteSnapshot string     `msg:",omitempty"`
 
+	CreateSchedule *Schedule `msg:",omitempty"`
+	DeleteSchedule string    `msg:",omitempty"`
+
 	CreateTable *CreateTable `msg:",omitempty"`
 	DeleteTable string       `msg:",omitempty"`
 	CloseFirst  bool         `msg:",omitempty"` // goes with DeleteTable, which otherwise purges at once, as older logs expect
@@ -56,6 +59,7 @@ type Claim struct {
 	Snapshot   *SnapshotSpec
 	MaxExports int       // in the whole cluster
 	WallTime   time.Time // now, for display
+	TakenAt    time.Time `msg:",omitempty"` // when its new instant was cut, for display
 }
 
 // SnapshotSpec asks for a named snapshot.
@@ -63,6 +67,7 @@ type SnapshotSpec struct {
 	Name   string
 	Tables []string
 	Lease  time.Duration
+	Firing *Firing `msg:",omitempty"` // nil for a user's snapshot
 }
 
 // EndExport ends an export, if it has not ended.
@@ -92,6 +97,7 @@ type Result struct {
 	Node     base.NodeID    `msg:",omitempty"`
 	Export   *Export        `msg:",omitempty"`
 	Snapshot *Snapshot      `msg:",omitempty"`
+	Schedule *Schedule      `msg:",omitempty"`
 	Claims   []Result       `msg:",omitempty"`
 }
 

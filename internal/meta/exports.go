@@ -44,7 +44,7 @@ func (m *Machine) Vet(c Claim) ([]base.TableID, *Result) {
 		return nil, refusal
 	}
 	if spec.Snapshot != "" {
-		s, refusal := m.snapshot(spec.Snapshot)
+		s, refusal := m.snapshotToExport(spec.Snapshot)
 		if refusal != nil {
 			return nil, refusal
 		}
@@ -85,7 +85,7 @@ func (m *Machine) claim(c Claim, ts base.Timestamp) Result {
 	}
 	var named *Snapshot
 	if c.Export != nil && c.Export.Snapshot != "" {
-		named, _ = m.snapshot(c.Export.Snapshot)
+		named, _ = m.snapshotToExport(c.Export.Snapshot)
 		ts = named.TS
 	}
 	if slices.ContainsFunc(tables, func(id base.TableID) bool { return m.Catalog.Pinned(ts, id) == nil }) {
@@ -102,10 +102,13 @@ func (m *Machine) createExport(c Claim, ts base.Timestamp, table base.TableID, n
 	spec, totals := c.Export, m.Catalog.Pinned(ts, table).Totals
 	e := Export{
 		ID: spec.ID, Owner: spec.Owner, OwnerName: m.key(spec.Owner).Name,
-		Table: table, TableName: spec.Table, Format: spec.Format, TS: ts, Snapshot: spec.Snapshot,
+		Table: table, TableName: spec.Table, Format: spec.Format, TS: ts, TakenAt: c.TakenAt,
 		Rows: totals.Rows, Size: totals.In[spec.Format],
 		Created: m.Now, Deadline: m.Now.Add(spec.Lease), ExpiresAt: c.WallTime.Add(spec.Lease),
 		Idle: spec.Idle, Budget: spec.Budget, Needs: base.TableSpan(table).Start,
+	}
+	if named != nil {
+		e.Snapshot, e.TakenAt = named.Name, named.TakenAt
 	}
 	if named != nil && named.Deadline < e.Deadline {
 		e.Deadline, e.ExpiresAt = named.Deadline, named.ExpiresAt

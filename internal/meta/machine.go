@@ -5,6 +5,7 @@
 //   - A pin's timestamp is a ceiling, which the oracle never issues.
 //   - A ready pin lives exactly as long as an active export or a live snapshot uses it.
 //   - An export or a snapshot that has ended stays ended, and its reason is kept for ever.
+//   - A schedule takes at most one snapshot for each of its times.
 package meta
 
 import (
@@ -121,6 +122,10 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.confirm(c.Confirm)
 	case c.DeleteSnapshot != "":
 		return m.deleteSnapshot(c.DeleteSnapshot)
+	case c.CreateSchedule != nil:
+		return m.createSchedule(*c.CreateSchedule)
+	case c.DeleteSchedule != "":
+		return m.deleteSchedule(c.DeleteSchedule)
 	case c.CreateTable != nil:
 		return m.createTable(c.CreateTable)
 	case c.DeleteTable != "":

@@ -92,6 +92,7 @@ func (m *Machine) finishPin(c *FinishPin) Result {
 	for _, claim := range c.Claims {
 		result.Claims = append(result.Claims, m.claim(claim, c.TS))
 	}
+	m.endSurplusSnapshots() // only now, since trimming would drop tables that later claims need
 	m.trimPins()
 	return result
 }

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -9,24 +10,40 @@ import (
 // maxSnapshots bounds the named snapshots, as a flag bounds the exports.
 const maxSnapshots = 1024
 
+func (m *Machine) liveSnapshot(name string) *Snapshot {
+	return find(m.Catalog.Snapshots, func(s Snapshot) bool { return s.Name == name })
+}
+
 // snapshot returns a live snapshot, or why there is none.
 func (m *Machine) snapshot(name string) (*Snapshot, *Result) {
-	if s := find(m.Catalog.Snapshots, func(s Snapshot) bool { return s.Name == name }); s != nil {
+	if s := m.liveSnapshot(name); s != nil {
 		return s, nil
 	}
-	if reason := m.store.Get(endedSnapshotSpace + name); reason != nil {
-		return nil, &Result{Err: base.Expired(base.EndReason(reason))}
+	if reason := m.endOfSnapshot(name); reason != "" {
+		return nil, &Result{Err: base.Expired(reason)}
 	}
 	return nil, new(failure(base.SnapshotNotFound, "there is no snapshot %q", name))
 }
 
+// endOfSnapshot returns why a snapshot that is not live has ended, or "" if there never was one.
+// A schedule's snapshot that runs out leaves no record, or a schedule would fill the store with them.
+func (m *Machine) endOfSnapshot(name string) base.EndReason {
+	if reason := m.store.Get(endedSnapshotSpace + name); reason != nil {
+		return base.EndReason(reason)
+	}
+	if s, due := m.scheduleOwning(name); s != nil && name == s.SnapshotName(due) && due.After(s.Created) && !due.After(s.Last) {
+		return base.EndLease
+	}
+	return ""
+}
+
 func (m *Machine) vetSnapshot(spec *SnapshotSpec) ([]base.TableID, *Result) {
-	existing, refusal := m.snapshot(spec.Name)
-	if existing == nil && refusal.Err.Code != base.SnapshotNotFound {
+	refusal := m.vetSnapshotName(spec)
+	if refusal != nil {
 		return nil, refusal
 	}
 	tables, refusal := m.tableIDs(spec.Tables...)
-	switch {
+	switch existing := m.liveSnapshot(spec.Name); {
 	case refusal != nil:
 		return nil, refusal
 	case existing != nil:
@@ -37,16 +54,37 @@ func (m *Machine) vetSnapshot(spec *SnapshotSpec) ([]base.TableID, *Result) {
 	return tables, nil
 }
 
+func (m *Machine) vetSnapshotName(spec *SnapshotSpec) *Result {
+	if spec.Firing != nil {
+		return m.vetFiring(spec)
+	}
+	owner, _ := m.scheduleOwning(spec.Name)
+	if owner = cmp.Or(owner, m.Catalog.Schedule(spec.Name)); owner != nil {
+		return new(failure(base.AlreadyExists, "the name %q belongs to schedule %q", spec.Name, owner.Name))
+	}
+	if _, refusal := m.snapshot(spec.Name); refusal != nil && refusal.Err.Code != base.SnapshotNotFound {
+		return refusal
+	}
+	return nil
+}
+
 func (m *Machine) createSnapshot(c Claim, ts base.Timestamp, tables []base.TableID) Result {
 	s := Snapshot{
-		Name: c.Snapshot.Name, TS: ts, Tables: tables,
+		Name: c.Snapshot.Name, TS: ts, Tables: tables, TakenAt: c.TakenAt,
 		Deadline: m.Now.Add(c.Snapshot.Lease), ExpiresAt: c.WallTime.Add(c.Snapshot.Lease),
+	}
+	if firing := c.Snapshot.Firing; firing != nil {
+		s.Schedule = firing.Schedule
+		m.Catalog.Schedule(s.Schedule).Last = firing.Due
 	}
 	m.Catalog.Snapshots = append(m.Catalog.Snapshots, s)
 	return Result{Snapshot: &s, Created: true}
 }
 
 func (m *Machine) deleteSnapshot(name string) Result {
+	if m.Catalog.Schedule(name) != nil { // were it taken for the newest, a repeat would delete another
+		return failure(base.InUse, "%q is a schedule: delete the schedule, or one of its snapshots by its full name", name)
+	}
 	if _, refusal := m.snapshot(name); refusal != nil && refusal.Err.Code == base.SnapshotNotFound {
 		return *refusal
 	}
@@ -59,7 +97,7 @@ func (m *Machine) endSnapshots(reason base.EndReason, match func(Snapshot) bool)
 		return
 	}
 	for _, s := range m.Catalog.Snapshots {
-		if match(s) {
+		if match(s) && (s.Schedule == "" || reason != base.EndLease) {
 			m.store.Set(endedSnapshotSpace+s.Name, []byte(reason))
 		}
 	}

@@ -58,6 +58,9 @@ func (m *Machine) deleteTable(name string, closeFirst bool) Result {
 	if refusal != nil {
 		return *refusal
 	}
+	if s := find(m.Catalog.Schedules, func(s Schedule) bool { return slices.Contains(s.Tables, name) }); s != nil {
+		return failure(base.InUse, "table %q is in schedule %q: delete that first", name, s.Name)
+	}
 	if slices.ContainsFunc(m.Catalog.Pins, func(p Pin) bool { return m.Catalog.Pinned(p.TS, ids[0]) != nil }) {
 		return failure(base.InUse, "table %q has live exports or snapshots", name)
 	}

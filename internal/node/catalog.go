@@ -92,6 +92,20 @@ func (n *Node) DeleteSnapshot(ctx context.Context, name string) error {
 	return n.command(ctx, meta.Command{DeleteSnapshot: name})
 }
 
+// CreateSchedule implements [api.Cluster].
+func (n *Node) CreateSchedule(ctx context.Context, s meta.Schedule) (meta.Schedule, bool, error) {
+	result, err := n.change(ctx, &control.Request{CreateSchedule: &s})
+	if err != nil {
+		return meta.Schedule{}, false, err
+	}
+	return *result.Schedule, result.Created, nil
+}
+
+// DeleteSchedule implements [api.Cluster].
+func (n *Node) DeleteSchedule(ctx context.Context, name string) error {
+	return n.command(ctx, meta.Command{DeleteSchedule: name})
+}
+
 // CreateTable implements [api.Cluster].
 func (n *Node) CreateTable(ctx context.Context, def schema.Definition) (bool, error) {
 	table, err := schema.Compile(def)

@@ -54,7 +54,7 @@ func (n *Node) heartbeatLoop(m *member) {
 func (n *Node) heartbeat(m *member, activity []meta.Activity) (heard, current bool) {
 	id, sent := n.folder.id(), boottime.Now()
 	hb := &control.Heartbeat{
-		Cluster: id.Cluster, Node: id.Node, Seq: m.host.Log.Seq(), Clock: n.clock.now(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
+		Cluster: id.Cluster, Node: id.Node, Seq: m.host.Log.Seq(), Wall: time.Now(), Clock: n.clock.now(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
 		Load: n.load(m), Survey: m.keeper.survey.Swap(nil), Activity: activity,
 	}
 	old := n.briefing.view.Load()
