@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -54,6 +55,8 @@ type call struct {
 	authorization  []string      // nil: the client's key
 	table          *routes       // set for calls that are routed by key
 	key            []byte
+	prefer         *node       // set for a call that one node answers best
+	header         http.Header // of the last 2xx answer
 	// accept reports whether the body of a 2xx is a node's answer to this call. If it is nil, the answer must be 204.
 	accept func(body []byte) bool
 	usable func(prefix []byte) bool // if set, accepts an answer that was cut short
@@ -69,7 +72,7 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 	var repeatUntil time.Duration // on a clock that goes on while this machine is suspended
 	for {
 		leader := call.table.leader(call.key)
-		n := retry.pick(leader)
+		n := retry.pick(cmp.Or(call.prefer, leader))
 		if n != leader {
 			call.table.refreshSoon()
 		}
@@ -131,6 +134,7 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 	if resp.StatusCode/100 != 2 {
 		return nil, refusal(n, resp)
 	}
+	call.header = resp.Header
 	body, err := readAnswer(resp)
 	if err != nil && (call.usable == nil || !call.usable(body)) {
 		return nil, linkFailure(n, err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,8 @@ type DownloadOptions struct {
 	BytesPerSecond int64
 	// Idle is the export's idle limit, if known. It only saves requests while the writer is slow.
 	Idle time.Duration
+	// WireBytes, if set, has the bytes of the answers for pieces added to it as they arrive, repeats included.
+	WireBytes *atomic.Int64
 }
 
 // Download writes an export's bytes to w, in order. Each write is one piece, so whole rows, that
@@ -54,15 +57,12 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 	if err != nil {
 		return err
 	}
-	format, err := base.ParseFormat(cmp.Or(export.Format, "ndjson"))
-	if err != nil {
-		return err
-	}
 	_, path := splitDownloadURL(export.URL)
 	if path == "" {
 		return fmt.Errorf("export %s has no valid download URL", export.ID) // the URL would show the signature
 	}
-	d := &download{client: c, export: export, format: format, path: path, pace: newPace(), window: newWindow(opts)}
+	d := &download{client: c, export: export, format: formatOf(export), pace: newPace(), window: newWindow(opts), wire: cmp.Or(opts.WireBytes, new(atomic.Int64))}
+	d.path.Store(&path)
 	if opts.BytesPerSecond > 0 {
 		burst := min(max(opts.BytesPerSecond/50, 1), 1<<20)
 		d.limiter = rate.NewLimiter(rate.Limit(opts.BytesPerSecond), int(burst))
@@ -113,10 +113,11 @@ type download struct {
 	client  *Client
 	export  Export
 	format  base.Format
-	path    string        // signed: it must stay out of errors
-	limiter *rate.Limiter // nil for no limit
+	path    atomic.Pointer[string] // signed: it must stay out of errors
+	limiter *rate.Limiter          // nil for no limit
 	pace    *pace
 	window  *window
+	wire    *atomic.Int64
 	asked   atomic.Bool // a request for bytes has started since keepAlive last looked
 }
 
@@ -124,15 +125,13 @@ type download struct {
 // Its own failure is queued too, so that the pieces before it are still written.
 func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64, queue chan<- *fetch) {
 	defer close(queue)
-	var pieces []Piece
-	for offset < d.export.Bytes {
-		f := &fetch{download: d, done: make(chan error, 1)}
-		var err error
-		if len(pieces) == 0 {
-			pieces, err = d.client.Pieces(ctx, d.export.ID, offset)
+	for p, err := range d.client.allPieces(ctx, d.export, offset) {
+		f := &fetch{download: d, Piece: p.Piece, second: p.nextNode, done: make(chan error, 1)}
+		if err == nil && p.Offset != offset {
+			err = fmt.Errorf("export %s has no piece that starts at byte %d", d.export.ID, offset)
 		}
 		if err == nil {
-			err = f.assign(pieces, offset)
+			f.checksum, err = ParseChecksum(p.Checksum)
 		}
 		if err == nil {
 			err = d.window.enter(ctx, f.Piece)
@@ -142,8 +141,63 @@ func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64
 			return
 		}
 		group.Go(func() { f.done <- f.run(ctx) })
-		offset, pieces = offset+f.Bytes, pieces[1:]
+		offset += f.Bytes
 	}
+}
+
+// listed is a piece, with the home of the next one in the same list.
+type listed struct {
+	Piece
+	nextNode string
+}
+
+// allPieces yields an export's pieces, from the one that holds offset to the end or to the first error.
+func (c *Client) allPieces(ctx context.Context, export Export, offset int64) iter.Seq2[listed, error] {
+	return func(yield func(listed, error) bool) {
+		for pieces := []Piece(nil); offset < export.Bytes; pieces = pieces[1:] {
+			var err error
+			if len(pieces) == 0 {
+				pieces, err = c.Pieces(ctx, export.ID, offset)
+			}
+			if err == nil && (len(pieces) == 0 || !pieces[0].holds(offset, export.Bytes)) {
+				err = fmt.Errorf("export %s lists no valid piece at byte %d", export.ID, offset)
+			}
+			if err != nil {
+				yield(listed{}, err)
+				return
+			}
+			if !yield(listed{pieces[0], pieces[min(1, len(pieces)-1)].Node}, nil) {
+				return
+			}
+			offset = pieces[0].Offset + pieces[0].Bytes
+		}
+	}
+}
+
+// holds reports whether p is a possible piece of a file of some size, and has the byte at an offset.
+func (p Piece) holds(offset, size int64) bool {
+	return 0 <= p.Offset && p.Offset <= offset && offset-p.Offset < p.Bytes && p.Bytes <= min(maxPieceBytes, size-p.Offset)
+}
+
+// renewPath asks for the export's URL again after a path was refused, and reports whether there is now another.
+// The signature changes with the cluster's secret.
+func (d *download) renewPath(ctx context.Context, refused *string) bool {
+	if d.path.Load() != refused {
+		return true
+	}
+	export, err := d.client.Export(ctx, d.export.ID)
+	_, path := splitDownloadURL(export.URL)
+	if err != nil || path == "" || path == *refused {
+		return false
+	}
+	d.path.CompareAndSwap(refused, &path)
+	return true
+}
+
+// formatOf takes an export for NDJSON unless it says otherwise, as the cluster does with a request.
+func formatOf(export Export) base.Format {
+	format, _ := base.ParseFormat(export.Format)
+	return format
 }
 
 // keepAlive shows the server that the client is still there while it asks for no bytes.

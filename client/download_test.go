@@ -149,6 +149,36 @@ func TestDownloadOverALinkThatKeepsDropping(t *testing.T) {
 	}
 }
 
+func TestADropEarlyInAnAnswerDoesNotEndCompression(t *testing.T) {
+	t.Parallel()
+	for name, tc := range map[string]struct {
+		cuts []int // of the first answers
+		want string
+	}{
+		"a few":                 {[]int{10, 3000, 500}, "zzzz"},
+		"between whole blocks":  {[]int{10, 10, 10, 100_000, 10, 10, 10}, "zzzzzzzz"},
+		"until the link is fit": {[]int{10, 10, 10, 10, 10, 100_000}, "zzzzppz"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDownload(t, 1, 2_000_000)
+			var mu sync.Mutex
+			var asked string // z for zstd, p for plain
+			d.onDownloads(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+				mu.Lock()
+				if len(asked) < len(tc.cuts) {
+					w = fake.CutAfter(w, tc.cuts[len(asked)])
+				}
+				asked += cmp.Or(r.Header.Get("Accept-Encoding"), "plain")[:1]
+				mu.Unlock()
+				serve(w, r)
+			})
+			d.mustRun(client.DownloadOptions{})
+			must.Equal(t, "the requests", asked, tc.want)
+		})
+	}
+}
+
 func TestDownloadAsksTheSameNodeAfterOneDrop(t *testing.T) {
 	t.Parallel()
 	d := newDownload(t, 12, 5000)

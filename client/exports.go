@@ -42,7 +42,18 @@ func (c *Client) Export(ctx context.Context, id string) (Export, error) {
 
 // DeleteExport finishes an export, so that the cluster can let go of its instant.
 func (c *Client) DeleteExport(ctx context.Context, id string) error {
-	return c.remove(ctx, exportPath(id))
+	return c.FinishExport(ctx, id, "")
+}
+
+// FinishExport is [Client.DeleteExport] for a client that has checked all of the export's bytes. The cluster keeps
+// their SHA-256, given in hexadecimal, so that a copy can be checked after the export has ended. It may be empty.
+func (c *Client) FinishExport(ctx context.Context, id, sha256 string) error {
+	finish := &call{method: http.MethodDelete, path: exportPath(id), effect: deletion}
+	if sha256 != "" {
+		finish.query = "sha256=" + url.QueryEscape(sha256)
+	}
+	_, err := c.do(ctx, finish)
+	return err
 }
 
 // ConfirmProgress says that the bytes below offset are safely stored and will not be asked for again.

@@ -25,6 +25,10 @@ const (
 	watchEvery = 50 * time.Millisecond
 	// maxBadCopies is how often a piece may arrive whole but wrong before the download fails.
 	maxBadCopies = 3
+	// maxFruitless is how many compressed answers in a row may bring nothing usable before plain bytes are asked for.
+	maxFruitless = 4
+	// maxBlockBytes is about the longest zstd block that a node sends.
+	maxBlockBytes = 64 << 10
 	// maxStackFactor is how many times as long as its piece a stack of patches may be.
 	maxStackFactor = 2
 	// bufferSlack lets the zstd decoder use its fast path, which writes a little past the end.
@@ -62,22 +66,9 @@ type fetch struct {
 	// unpatched is set once a stack has been given up, or a copy was bad. The piece is then asked for
 	// as it is, which also makes the node check its cache.
 	unpatched bool
-	// plain is set once the link has dropped within one zstd block, of which nothing can be kept.
-	plain   bool
-	detours int // how often a node was left for being slow
-}
-
-// assign gives the fetch the first of pieces, which must start at offset.
-func (f *fetch) assign(pieces []Piece, offset int64) (err error) {
-	if len(pieces) == 0 || pieces[0].Offset != offset {
-		return fmt.Errorf("export %s has no piece that starts at byte %d", f.export.ID, offset)
-	}
-	if f.Piece = pieces[0]; f.Bytes <= 0 || f.Bytes > min(maxPieceBytes, f.export.Bytes-offset) {
-		return fmt.Errorf("export %s lists a piece of %d bytes at byte %d", f.export.ID, f.Bytes, offset)
-	}
-	f.second = pieces[min(1, len(pieces)-1)].Node
-	f.checksum, err = ParseChecksum(f.Checksum)
-	return err
+	// fruitless counts the compressed answers in a row that were cut within their first zstd block, of which nothing can be kept.
+	fruitless int
+	detours   int // how often a node was left for being slow
 }
 
 // run fills f.data with the verified piece.
@@ -93,7 +84,7 @@ func (f *fetch) run(ctx context.Context) error {
 		if f.shape.Patched() && !f.takesPatches() {
 			f.restart()
 		}
-		n, had := retry.pick(f.errand.node()), len(*f.data)
+		n, had, path := retry.pick(f.errand.node()), len(*f.data), f.path.Load()
 		fail := f.attempt(ctx, n, &retry)
 		// A dropped link says nothing against the node, and any other would have to get the piece from that one.
 		dropped := linkDropped(ctx, fail)
@@ -108,7 +99,7 @@ func (f *fetch) run(ctx context.Context) error {
 			}
 			f.restart()
 			f.unpatched, fail = true, &failure{err: err, transient: true}
-		case errors.Is(fail.err, errMoved):
+		case errors.Is(fail.err, errMoved), fail.code == Forbidden && f.renewPath(ctx, path):
 			continue
 		case got > int64(had):
 			if retry, excused = f.client.newRetrier(), false; dropped {
@@ -135,9 +126,13 @@ func linkDropped(ctx context.Context, fail *failure) bool {
 // length returns how long f.data is to be.
 func (f *fetch) length() int64 { return cmp.Or(f.shape.Total, f.Bytes) }
 
+// compresses reports whether the next request asks for zstd. Plain bytes are three times as many,
+// so they are only for a link that cannot carry one block.
+func (f *fetch) compresses() bool { return f.fruitless < maxFruitless }
+
 // takesPatches reports whether the next request may be answered with a stack.
 func (f *fetch) takesPatches() bool {
-	return !f.unpatched && !f.plain && (f.shape.Patched() || len(*f.data) == 0)
+	return !f.unpatched && f.compresses() && (f.shape.Patched() || len(*f.data) == 0)
 }
 
 // restart forgets what has arrived.
@@ -180,7 +175,7 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 	resp, err := f.client.transport.RoundTrip(req)
 	if err == nil {
 		defer resp.Body.Close()
-		if resp.StatusCode != http.StatusOK || resp.Header.Get("Tidemark-Checksum") == "" { // a proxy's own page has no checksum
+		if resp.StatusCode != http.StatusOK || !hasExportBytes(resp.Header) {
 			fail := refusal(n, resp)
 			fail.disowned = fail.disowned || fail.code == Forbidden
 			return fail
@@ -203,6 +198,9 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 	return linkFailure(n, err)
 }
 
+// hasExportBytes tells a node's answer to a download from a proxy's own page.
+func hasExportBytes(answer http.Header) bool { return answer.Get("Tidemark-Checksum") != "" }
+
 func (f *fetch) request(ctx context.Context, n *node) *http.Request {
 	skip := int64(len(*f.data))
 	has := patch.Progress{Bytes: skip, Of: f.shape}
@@ -210,7 +208,7 @@ func (f *fetch) request(ctx context.Context, n *node) *http.Request {
 		skip = 0
 	}
 	req := f.client.request(ctx, n, &call{
-		method: http.MethodGet, path: f.path,
+		method: http.MethodGet, path: *f.path.Load(),
 		query: fmt.Sprintf("offset=%d&length=%d", f.Offset+skip, f.Bytes-skip),
 	})
 	if f.takesPatches() {
@@ -218,7 +216,7 @@ func (f *fetch) request(ctx context.Context, n *node) *http.Request {
 	} else {
 		delete(req.Header, "Authorization") // the URL is signed, and only patches need more
 	}
-	if !f.plain {
+	if f.compresses() {
 		req.Header["Accept-Encoding"] = acceptZstd
 	}
 	return req
@@ -245,7 +243,10 @@ func (f *fetch) expect(announced string) (err error) {
 // receive appends a body to f.data, as much of it as can be used even if it is cut short.
 func (f *fetch) receive(body io.Reader, compressed bool) (err error) {
 	if !compressed {
-		*f.data, err = fill(*f.data, body)
+		had := len(*f.data)
+		if *f.data, err = fill(*f.data, body); len(*f.data)-had >= maxBlockBytes {
+			f.fruitless = 0
+		}
 		return err
 	}
 	// Decoding in one go, straight into place, spares the copy that a streaming decoder makes.
@@ -257,9 +258,9 @@ func (f *fetch) receive(body io.Reader, compressed bool) (err error) {
 	// Given a cut stream, DecodeAll returns the whole blocks along with its error.
 	data, decodeErr := decoder().DecodeAll(*wire, *f.data)
 	if len(data) > len(*f.data) {
-		*f.data = data
+		*f.data, f.fruitless = data, 0
 	} else if len(*wire) > 0 {
-		f.plain = true
+		f.fruitless++
 	}
 	if err == nil {
 		err = decodeErr

@@ -80,6 +80,9 @@ type Export struct {
 	SentBytes          int64   `json:"sent_bytes"`
 	BytesPerSecond     int64   `json:"bytes_per_s"`
 
+	// SHA256 is the hash of the export's bytes, if the client that finished it gave one. See [Client.FinishExport].
+	SHA256 string `json:"sha256,omitempty"`
+
 	// Schema describes the table. Lists and ended exports leave it out.
 	Schema *Table `json:"schema,omitempty"`
 }

@@ -54,6 +54,7 @@ func (b *watchedBody) Read(p []byte) (int, error) {
 		p = p[:min(len(p), limiter.Burst())]
 	}
 	n, err := b.Reader.Read(p)
+	b.download.wire.Add(int64(n))
 	if limiter != nil {
 		b.throttled.Store(true)
 		defer b.throttled.Store(false)

@@ -207,6 +207,8 @@ paths:
     delete:
       operationId: deleteExport
       summary: Finish an export (admin, partner)
+      parameters:
+        - {name: sha256, in: query, description: "The hash of the export's bytes, for the cluster to keep.", schema: {type: string, pattern: "^[0-9a-fA-F]{64}$"}}
       responses:
         "204": {description: "It has ended, now or before."}
         default: {$ref: "#/components/responses/Error"}
@@ -587,6 +589,7 @@ components:
         urls: {type: array, minItems: 1, maxItems: 16, items: {type: string}}
         storage_budget_bytes: {$ref: "#/components/schemas/Count"}
         lease_left_s: {type: number}
+        sha256: {type: string, description: "Of the export's bytes, if the DELETE that finished it gave one."}
         confirmed_bytes: {$ref: "#/components/schemas/Count"}
         sent_bytes: {$ref: "#/components/schemas/Count"}
         bytes_per_s: {$ref: "#/components/schemas/Count"}

@@ -48,7 +48,8 @@ type Exports interface {
 	CreateExport(ctx context.Context, spec meta.ExportSpec) (meta.Export, error)
 	// LookupExport finds any export that ever existed, or fails with ExportNotFound.
 	LookupExport(ctx context.Context, id meta.ExportID) (meta.Export, error)
-	ReleaseExport(ctx context.Context, id meta.ExportID) error
+	// ReleaseExport ends an export, and keeps the hash of its file if the client has given one.
+	ReleaseExport(ctx context.Context, id meta.ExportID, sha256 string) error
 	ConfirmExport(ctx context.Context, id meta.ExportID, offset int64) error
 	CreateSnapshot(ctx context.Context, name string, tables []string, lease time.Duration) (s meta.Snapshot, created bool, err error)
 	DeleteSnapshot(ctx context.Context, name string) error

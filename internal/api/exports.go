@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/http"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
@@ -120,7 +122,7 @@ func (s *server) describeExport(v *meta.View, e *meta.Export, usage *meta.Usage)
 		ID: string(e.ID), Table: e.TableName, Format: e.Format.String(), Owner: e.OwnerName,
 		State: stateOf(e), Reason: string(e.Ended),
 		SnapshotTS: e.TS, SnapshotTime: snapshotTime(e.TakenAt), Snapshot: e.Snapshot, ExpiresAt: e.ExpiresAt.UTC(),
-		Rows: e.Rows, Bytes: e.Size.Bytes, Checksum: checksumText(e.Size),
+		Rows: e.Rows, Bytes: e.Size.Bytes, Checksum: checksumText(e.Size), SHA256: e.SHA256,
 		URL: urls[0], URLs: urls,
 		StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed, SentBytes: e.Confirmed,
 	}
@@ -200,12 +202,22 @@ func (s *server) deleteExport(c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.release(c, &e)
+	query, err := c.query()
+	if err != nil {
+		return err
+	}
+	sum := query.Get("sha256")
+	if query.Has("sha256") && !sha256Pattern.MatchString(sum) {
+		return base.Errorf(base.BadRequest, "sha256 must be 64 hexadecimal digits, not %.100q", sum)
+	}
+	return s.release(c, &e, strings.ToLower(sum))
 }
 
-func (s *server) release(c *call, e *meta.Export) error {
+var sha256Pattern = regexp.MustCompile(`^[[:xdigit:]]{64}$`)
+
+func (s *server) release(c *call, e *meta.Export, sha256 string) error {
 	if e.Ended == "" {
-		if err := s.Cluster.ReleaseExport(c.ctx(), e.ID); err != nil {
+		if err := s.Cluster.ReleaseExport(c.ctx(), e.ID, sha256); err != nil {
 			return err
 		}
 		s.audit(c, "export deleted", "export", e.ID)

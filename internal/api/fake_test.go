@@ -89,8 +89,8 @@ func (f *fakeCluster) LookupExport(_ context.Context, id meta.ExportID) (meta.Ex
 
 var longGone = meta.Export{ID: "gone", TableName: "ledger", Ended: base.EndIdle}
 
-func (f *fakeCluster) ReleaseExport(_ context.Context, id meta.ExportID) error {
-	f.data.ChangeExport(id, func(e *meta.Export) { e.Ended = base.EndReleased })
+func (f *fakeCluster) ReleaseExport(_ context.Context, id meta.ExportID, sha256 string) error {
+	f.data.ChangeExport(id, func(e *meta.Export) { e.Ended, e.SHA256 = base.EndReleased, sha256 })
 	return nil
 }
 

@@ -2,16 +2,10 @@ package cli
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
-	"io"
-	"os"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,8 +41,11 @@ FILE appears only when it is whole and verified. After any interruption, the sam
 command goes on with the same export. The name of FILE sets the format, unless
 --format does: .csv, .parquet or else NDJSON, and .zst after it compresses.
 
-Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired (the next run
-starts a new export).`,
+With -o -, a stream that fails ends with bytes that a CSV, JSON or zstd reader
+refuses, so a part of a table cannot pass for all of it.
+
+Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the snapshot expired during this
+run (the next run starts a new export).`,
 		Example: `  tidemark pull ledger -o ledger.ndjson
   tidemark pull ledger -o ledger.csv.zst --snapshot nightly-0105 --limit-rate 20MB
   tidemark pull ledger -o ledger.parquet --json
@@ -73,6 +70,10 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
+	to, err := findTarget(p.output)
+	if err != nil {
+		return err
+	}
 	bar := newProgressBar(cmd.ErrOrStderr())
 	defer bar.close()
 	if ending := strings.ToLower(filepath.Ext(p.output)); slices.Contains(foreignEndings, ending) {
@@ -86,7 +87,7 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 	defer job.Client.Close()
 
 	start := time.Now()
-	result, err := p.pull(cmd.Context(), job, cmd.OutOrStdout())
+	result, err := to.receive(cmd.Context(), job, cmd.OutOrStdout())
 	bar.close()
 	if err != nil {
 		return err
@@ -94,7 +95,7 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 	took := time.Since(start)
 	if p.json {
 		report := cmd.OutOrStdout()
-		if p.output == "-" {
+		if to.fd == stdoutFD {
 			report = cmd.ErrOrStderr()
 		}
 		return printJSON(report, struct {
@@ -136,39 +137,4 @@ func (p *pullCommand) job(cmd *cobra.Command, table string) (pull.Job, error) {
 		job.Request.Format, job.Container = "ndjson", pull.Parquet
 	}
 	return job, nil
-}
-
-func (p *pullCommand) pull(ctx context.Context, job pull.Job, stdout io.Writer) (pull.Result, error) {
-	if p.output == "-" {
-		signal.Ignore(syscall.SIGPIPE) // a closed pipe becomes an error, and the export is deleted
-		return stream(ctx, job, stdout)
-	}
-	info, err := os.Stat(p.output)
-	switch {
-	case strings.HasSuffix(p.output, "/") || (err == nil && info.IsDir()):
-		return pull.Result{}, usageErrorf("%s is a folder; -o takes the name of a file", p.output)
-	case err != nil:
-		return job.ToFile(ctx, p.output)
-	case info.Mode().IsRegular():
-		target, err := filepath.EvalSymlinks(p.output) // a rename would replace the link itself
-		if err != nil {
-			return pull.Result{}, err
-		}
-		return job.ToFile(ctx, target)
-	}
-	device, err := os.OpenFile(p.output, os.O_WRONLY, 0) // such as a named pipe or /dev/null
-	if err != nil {
-		return pull.Result{}, err
-	}
-	result, err := stream(ctx, job, device)
-	return result, errors.Join(err, device.Close())
-}
-
-// stream pulls into w. If that is a redirect to a file, it syncs it: some disks report errors no sooner.
-func stream(ctx context.Context, job pull.Job, w io.Writer) (pull.Result, error) {
-	result, err := job.ToWriter(ctx, w)
-	if file := regularFile(w); file != nil && err == nil {
-		err = file.Sync()
-	}
-	return result, err
 }

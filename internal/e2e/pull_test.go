@@ -9,12 +9,17 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -29,10 +34,10 @@ type pullFixture struct {
 	rows    [][]byte // as an NDJSON export has them
 }
 
-func newPullFixture(t *testing.T) *pullFixture {
+func newPullFixture(t *testing.T, nodeFlags ...string) *pullFixture {
 	t.Helper()
 	const rows, rowsPerRange = 12_000, 1000
-	f := &pullFixture{cluster: startCluster(t, 3)}
+	f := &pullFixture{cluster: startCluster(t, 3, nodeFlags...)}
 	f.client = newClient(t, f.cluster, client.Config{})
 	noError(t, f.client.CreateTable(t.Context(), client.Table{
 		Name: "ledger", PrimaryKey: []string{"id"},
@@ -164,19 +169,24 @@ func TestPull(t *testing.T) {
 		f.run(t, 1, "verify", file, "--export", result.ExportID)
 	})
 
-	t.Run("exits with 3 once the snapshot has expired", func(t *testing.T) {
+	t.Run("starts again if the last run's export has expired", func(t *testing.T) {
 		file := filepath.Join(t.TempDir(), "ledger.ndjson")
 		cmd, state := f.startSlowPull(t, file, 0, "--idle", "1s")
 		killPull(t, cmd, file)
 		await(t, "the export to expire", func() bool { return f.exportState(t, state.Export.ID) == "expired" })
 		f.change(t)
-		if _, stderr := f.run(t, 3, "pull", "ledger", "-o", file); !strings.Contains(stderr, "snapshot expired") {
+		if _, stderr := f.run(t, 0, "pull", "ledger", "-o", file); !strings.Contains(stderr, "snapshot expired") || !strings.Contains(stderr, "new export from byte 0") {
 			t.Errorf("it said %q", stderr)
 		}
-		if _, stderr := f.run(t, 0, "pull", "ledger", "-o", file); !strings.Contains(stderr, "new export from byte 0") {
-			t.Errorf("the next run said %q", stderr)
-		}
 		wantFile(t, file, f.content())
+	})
+
+	t.Run("exits with 3 if its export ends under it", func(t *testing.T) {
+		cmd, state := f.startSlowPull(t, filepath.Join(t.TempDir(), "ledger.ndjson"), 0)
+		noError(t, f.client.DeleteExport(t.Context(), state.Export.ID))
+		if err := cmd.Wait(); cmd.ProcessState.ExitCode() != 3 {
+			t.Errorf("it gave %v", err)
+		}
 	})
 
 	t.Run("is not idle while its reader is", func(t *testing.T) {
@@ -206,6 +216,80 @@ func TestPull(t *testing.T) {
 		noError(t, cmd.Wait())
 		wantFile(t, file, f.content())
 	})
+}
+
+func TestPullGoesOnAfterTheSecretIsChanged(t *testing.T) {
+	t.Parallel()
+	f := newPullFixture(t)
+	killed, running := filepath.Join(t.TempDir(), "killed"), filepath.Join(t.TempDir(), "running")
+	cmd, state := f.startSlowPull(t, killed, 0)
+	killPull(t, cmd, killed)
+	cmd, _ = f.startSlowPull(t, running, 0)
+
+	for _, node := range f.cluster.AllNodes() {
+		node.Kill()
+	}
+	noError(t, os.WriteFile(f.cluster.SecretFile(), []byte(strings.Repeat("another secret ", 4)), 0o600))
+	for _, node := range f.cluster.AllNodes() {
+		noError(t, node.Start())
+	}
+	noError(t, f.cluster.WaitReady(t.Context()))
+	want := f.content()
+	f.change(t)
+
+	if stdout, _ := f.run(t, 0, "pull", "ledger", "-o", killed, "--json"); !strings.Contains(stdout, state.Export.ID) {
+		t.Errorf("it did not go on with export %s: %s", state.Export.ID, stdout)
+	}
+	noError(t, cmd.Wait())
+	wantFile(t, killed, want)
+	wantFile(t, running, want)
+}
+
+func TestPullOutlastsAProxysOwnPages(t *testing.T) {
+	t.Parallel()
+	proxy := httptest.NewUnstartedServer(nil)
+	defer proxy.Close()
+	public := "http://" + proxy.Listener.Addr().String()
+	f := newPullFixture(t, "--public-url", public)
+	node, err := url.Parse(f.cluster.URLs()[0])
+	noError(t, err)
+
+	// Each outage lasts 2 s, from a request of some kind.
+	outages := []struct {
+		from   string
+		status int
+	}{{"/v1/exports", http.StatusNotFound}, {"/pieces", http.StatusOK}, {"/download/", http.StatusOK}, {"/download/", http.StatusNotFound}}
+	var mu sync.Mutex
+	var status int
+	var until time.Time
+	passed := true // the last outage's request has got through since
+	page := func(path string) (int, bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		if passed && len(outages) > 0 && strings.Contains(path, outages[0].from) {
+			status, until, outages, passed = outages[0].status, time.Now().Add(2*time.Second), outages[1:], false
+		}
+		down := time.Now().Before(until)
+		passed = passed || !down && path != "/healthz"
+		return status, down
+	}
+	forward := httputil.NewSingleHostReverseProxy(node)
+	proxy.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if status, down := page(r.URL.Path); down {
+			w.WriteHeader(status)
+			_, _ = io.WriteString(w, "<html>Back soon.</html>")
+			return
+		}
+		forward.ServeHTTP(w, r)
+	})
+	proxy.Start()
+
+	file := filepath.Join(t.TempDir(), "ledger.ndjson")
+	f.run(t, 0, "pull", "ledger", "-o", file, "--url", public, "--parallel", "1")
+	wantFile(t, file, f.content())
+	if proxy.Close(); len(outages) > 0 {
+		t.Errorf("the pull never met the outages %v", outages)
+	}
 }
 
 func TestOperatorCommands(t *testing.T) {

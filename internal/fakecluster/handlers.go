@@ -136,9 +136,9 @@ func (c *Cluster) onExport(mustBeActive bool, h func(*export, *http.Request) any
 	}
 }
 
-func (e *export) release(*http.Request) any {
+func (e *export) release(r *http.Request) any {
 	if e.State == "active" {
-		e.State, e.Reason = "released", "released"
+		e.State, e.Reason, e.SHA256 = "released", "released", r.URL.Query().Get("sha256")
 	}
 	return nil
 }

@@ -139,6 +139,7 @@ type Export struct {
 	Confirmed int64          // the client has stored the bytes below this offset
 	Needs     base.Key       // the start of the first section that it may still read
 	Ended     base.EndReason // empty while it is active
+	SHA256    string         `msg:",omitempty"` // of the whole file, if the client that deleted the export gave it
 }
 
 // ExportSpec asks for an export.

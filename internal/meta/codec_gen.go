@@ -866,15 +866,9 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.EndExport == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 2
-				// string "ID"
-				o = append(o, 0x82, 0xa2, 0x49, 0x44)
-				o = msgp.AppendString(o, string(z.EndExport.ID))
-				// string "Reason"
-				o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
-				o, err = z.EndExport.Reason.MarshalMsg(o)
+				o, err = z.EndExport.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "EndExport", "Reason")
+					err = msgp.WrapError(err, "EndExport")
 					return
 				}
 			}
@@ -1114,43 +1108,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.EndExport == nil {
 					z.EndExport = new(EndExport)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.EndExport.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "EndExport")
 					return
-				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "EndExport")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "ID":
-						{
-							var zb0004 string
-							zb0004, bts, err = msgp.ReadStringBytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "EndExport", "ID")
-								return
-							}
-							z.EndExport.ID = ExportID(zb0004)
-						}
-					case "Reason":
-						bts, err = z.EndExport.Reason.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "EndExport", "Reason")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "EndExport")
-							return
-						}
-					}
 				}
 			}
 		case "Confirm":
@@ -1164,14 +1125,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Confirm == nil {
 					z.Confirm = new(Confirm)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Confirm")
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0003 > 0 {
+					zb0003--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Confirm")
@@ -1180,13 +1141,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "ID":
 						{
-							var zb0006 string
-							zb0006, bts, err = msgp.ReadStringBytes(bts)
+							var zb0004 string
+							zb0004, bts, err = msgp.ReadStringBytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Confirm", "ID")
 								return
 							}
-							z.Confirm.ID = ExportID(zb0006)
+							z.Confirm.ID = ExportID(zb0004)
 						}
 					case "Offset":
 						z.Confirm.Offset, bts, err = msgp.ReadInt64Bytes(bts)
@@ -1320,16 +1281,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0007) {
-				z.Ranges = (z.Ranges)[:zb0007]
+			if cap(z.Ranges) >= int(zb0005) {
+				z.Ranges = (z.Ranges)[:zb0005]
 			} else {
-				z.Ranges = make([]Range, zb0007)
+				z.Ranges = make([]Range, zb0005)
 			}
 			for za0002 := range z.Ranges {
 				bts, err = z.Ranges[za0002].UnmarshalMsg(bts)
@@ -1372,7 +1333,7 @@ func (z *Command) Msgsize() (s int) {
 	if z.EndExport == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 3 + msgp.StringPrefixSize + len(string(z.EndExport.ID)) + 7 + z.EndExport.Reason.Msgsize()
+		s += z.EndExport.Msgsize()
 	}
 	s += 8
 	if z.Confirm == nil {
@@ -1580,16 +1541,34 @@ func (z *CreateTable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EndExport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "ID"
-	o = append(o, 0x82, 0xa2, 0x49, 0x44)
-	o = msgp.AppendString(o, string(z.ID))
-	// string "Reason"
-	o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
-	o, err = z.Reason.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Reason")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.SHA256 == "" {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendString(o, string(z.ID))
+		// string "Reason"
+		o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
+		o, err = z.Reason.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reason")
+			return
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "SHA256"
+			o = append(o, 0xa6, 0x53, 0x48, 0x41, 0x32, 0x35, 0x36)
+			o = msgp.AppendString(o, z.SHA256)
+		}
 	}
 	return
 }
@@ -1628,6 +1607,12 @@ func (z *EndExport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Reason")
 				return
 			}
+		case "SHA256":
+			z.SHA256, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SHA256")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1642,7 +1627,7 @@ func (z *EndExport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EndExport) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 7 + z.Reason.Msgsize()
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 7 + z.Reason.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256)
 	return
 }
 
@@ -1650,12 +1635,16 @@ func (z *EndExport) Msgsize() (s int) {
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.SHA256 == "" {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1752,6 +1741,11 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Ended")
 			return
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "SHA256"
+			o = append(o, 0xa6, 0x53, 0x48, 0x41, 0x32, 0x35, 0x36)
+			o = msgp.AppendString(o, z.SHA256)
 		}
 	}
 	return
@@ -1897,6 +1891,12 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Ended")
 				return
 			}
+		case "SHA256":
+			z.SHA256, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SHA256")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1911,7 +1911,7 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Export) Msgsize() (s int) {
-	s = 3 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 10 + msgp.StringPrefixSize + len(z.OwnerName) + 6 + z.Table.Msgsize() + 10 + msgp.StringPrefixSize + len(z.TableName) + 7 + z.Format.Msgsize() + 3 + z.TS.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 8 + msgp.TimeSize + 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize()
+	s = 3 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 10 + msgp.StringPrefixSize + len(z.OwnerName) + 6 + z.Table.Msgsize() + 10 + msgp.StringPrefixSize + len(z.TableName) + 7 + z.Format.Msgsize() + 3 + z.TS.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 8 + msgp.TimeSize + 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256)
 	return
 }
 

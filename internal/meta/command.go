@@ -74,6 +74,7 @@ type SnapshotSpec struct {
 type EndExport struct {
 	ID     ExportID
 	Reason base.EndReason
+	SHA256 string `msg:",omitempty"` // see [Export]
 }
 
 // Confirm says that a client has stored the bytes below Offset.

@@ -161,6 +161,14 @@ func (m *Machine) expireLeases() {
 	m.endExports(base.EndLease, func(e Export) bool { return e.Deadline <= m.Now })
 }
 
+func (m *Machine) endExport(c *EndExport) {
+	active := func(e Export) bool { return e.ID == c.ID && e.Ended == "" }
+	if e := find(m.Catalog.Exports, active); e != nil {
+		e.SHA256 = c.SHA256
+	}
+	m.endExports(c.Reason, active)
+}
+
 func (m *Machine) endExports(reason base.EndReason, match func(Export) bool) {
 	ending := func(e Export) bool { return e.Ended == "" && match(e) }
 	if !slices.ContainsFunc(m.Catalog.Exports, ending) {

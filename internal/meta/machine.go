@@ -117,7 +117,7 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 	case c.Claim != nil:
 		return m.claim(*c.Claim, 0)
 	case c.EndExport != nil:
-		m.endExports(c.EndExport.Reason, func(e Export) bool { return e.ID == c.EndExport.ID })
+		m.endExport(c.EndExport)
 	case c.Confirm != nil:
 		return m.confirm(c.Confirm)
 	case c.DeleteSnapshot != "":

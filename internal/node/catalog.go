@@ -68,8 +68,8 @@ func (n *Node) LookupExport(ctx context.Context, id meta.ExportID) (meta.Export,
 }
 
 // ReleaseExport implements [api.Cluster].
-func (n *Node) ReleaseExport(ctx context.Context, id meta.ExportID) error {
-	return n.command(ctx, meta.Command{EndExport: &meta.EndExport{ID: id, Reason: base.EndReleased}})
+func (n *Node) ReleaseExport(ctx context.Context, id meta.ExportID, sha256 string) error {
+	return n.command(ctx, meta.Command{EndExport: &meta.EndExport{ID: id, Reason: base.EndReleased, SHA256: sha256}})
 }
 
 // ConfirmExport implements [api.Cluster].

@@ -3,75 +3,70 @@ package pull
 import (
 	"context"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
-	"time"
-
-	"github.com/gofrs/flock"
+	"syscall"
 )
 
-const (
-	copyBufferBytes = 1 << 20
-	// lockGrace is for a run that has just been killed: it holds its lock until its last sync returns.
-	lockGrace = 2 * time.Second
-)
+const copyBufferBytes = 1 << 20
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // file is the part of [os.File] that is written through.
 type file interface {
 	io.WriteCloser
+	io.Seeker
+	Stat() (fs.FileInfo, error)
 	Sync() error
 	Truncate(size int64) error
 }
 
-// open opens a file that may become the target. It is no more readable than the one that it replaces.
+// open opens a file that may become the target. If it is to replace a file, it is private until it gets that one's permissions.
 func (r *run) open(path string, flag int) (file, error) {
 	if r.openFile != nil {
 		return r.openFile(path, flag)
 	}
 	mode := os.FileMode(0o666)
-	if old, err := os.Stat(r.paths.target); err == nil {
-		mode = old.Mode().Perm() | 0o600
+	if _, err := os.Stat(r.paths.target); err == nil {
+		mode = 0o600
 	}
 	return os.OpenFile(path, flag, mode)
 }
 
-// digest identifies the bytes of a local file. Unlike an export's checksum it depends on their
+// fingerprint identifies the bytes of a local file. Unlike an export's checksum it depends on their
 // order, and it can be carried on from one run to the next.
-type digest struct {
+type fingerprint struct {
 	Size int64  `json:"size"`
 	CRC  uint32 `json:"crc32c"`
 }
 
-func (d *digest) Write(p []byte) (int, error) {
+func (d *fingerprint) Write(p []byte) (int, error) {
 	d.Size += int64(len(p))
 	d.CRC = crc32.Update(d.CRC, castagnoli, p)
 	return len(p), nil
 }
 
-// digestOf reads at most the first size bytes of a file.
-func digestOf(ctx context.Context, path string, size int64) (digest, error) {
+// fingerprintOf reads at most the first size bytes of a file.
+func fingerprintOf(ctx context.Context, path string, size int64) (fingerprint, error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return digest{}, err
+		return fingerprint{}, err
 	}
 	defer f.Close()
-	var d digest
+	var d fingerprint
 	_, err = io.CopyBuffer(&d, contextReader{ctx, io.LimitReader(f, size)}, make([]byte, copyBufferBytes))
 	return d, err
 }
 
 // matches reports whether path is a file with just these bytes.
-func (d *digest) matches(ctx context.Context, path string) (bool, error) {
+func (d *fingerprint) matches(ctx context.Context, path string) (bool, error) {
 	if info, err := os.Stat(path); errors.Is(err, os.ErrNotExist) || (err == nil && info.Size() != d.Size) {
 		return false, nil
 	}
-	got, err := digestOf(ctx, path, d.Size)
+	got, err := fingerprintOf(ctx, path, d.Size)
 	return got == *d, err
 }
 
@@ -89,37 +84,24 @@ func (r contextReader) Read(p []byte) (int, error) {
 }
 
 func renameDurably(from, to string) error {
-	if err := os.Rename(from, to); err != nil || runtime.GOOS == "windows" { // which cannot sync a folder
+	if err := os.Rename(from, to); err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(to))
-	if err != nil {
+	dir, _ := filepath.Split(to)
+	folder, err := os.Open(dir + ".")
+	if errors.Is(err, fs.ErrPermission) { // a drop box can be written, and not read
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(syncFile(folder), folder.Close())
 }
 
-// lock keeps other runs away from a target. The system drops it if the process dies.
-func lock(p paths) (unlock func(), err error) {
-	l := flock.New(p.lock)
-	ctx, cancel := context.WithTimeout(context.Background(), lockGrace)
-	defer cancel()
-	locked, err := l.TryLockContext(ctx, lockGrace/100)
-	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
-		return nil, fmt.Errorf("cannot write beside %s: %w", p.target, err)
+// syncFile syncs whatever can be synced. Pipes cannot, nor can folders or even files on some network mounts.
+func syncFile(f interface{ Sync() error }) error {
+	err := f.Sync()
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
 	}
-	// The last holder removes the file, and a lock on a removed file keeps nobody out.
-	if locked {
-		held, _ := l.Stat()
-		named, _ := os.Stat(p.lock)
-		locked = os.SameFile(held, named)
-	}
-	if !locked {
-		_ = l.Unlock()
-		return nil, fmt.Errorf("another tidemark pull is writing %s", p.target)
-	}
-	return func() {
-		_ = os.Remove(p.lock) // if it stays, the next run uses it again
-		_ = l.Unlock()
-	}, nil
+	return err
 }

@@ -1,11 +1,13 @@
 package pull
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/big"
+	"os"
 	"strconv"
 	"time"
 
@@ -16,16 +18,26 @@ import (
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
-// IsParquet reports whether a file ends as Parquet does. An export ends with a line feed.
-func IsParquet(file io.ReaderAt, size int64) bool {
+// asParquet returns a stream as a file with its size, if it is a file that ends as Parquet does. An export ends with a line feed.
+func asParquet(stream io.Reader) (_ io.ReaderAt, size int64) {
+	file, ok := stream.(*os.File)
+	if !ok {
+		return nil, 0
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0
+	}
 	var end [4]byte
-	n, _ := file.ReadAt(end[:], size-int64(len(end)))
-	return string(end[:n]) == "PAR1"
+	if n, _ := file.ReadAt(end[:], info.Size()-int64(len(end))); string(end[:n]) != "PAR1" {
+		return nil, 0
+	}
+	return file, info.Size()
 }
 
-// MeasureParquet returns the length and checksum of the NDJSON export that a Parquet file was made from.
+// unpackParquet writes the NDJSON export that a Parquet file was made from.
 // It goes by the names, types and values that any reader of the file would see.
-func MeasureParquet(ctx context.Context, file io.ReaderAt, size int64) (total base.Size, err error) {
+func unpackParquet(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // the library panics on some damaged footers
 			err = fmt.Errorf("the Parquet file is damaged: %v", cause)
@@ -33,39 +45,41 @@ func MeasureParquet(ctx context.Context, file io.ReaderAt, size int64) (total ba
 	}()
 	opened, err := parquet.OpenFile(file, size)
 	if err != nil {
-		return base.Size{}, err
+		return err
 	}
 	for _, group := range opened.Metadata().RowGroups {
 		for _, chunk := range group.Columns {
 			// One wrong bit can name LZ4, whose decoder answers bad input by taking ever more memory.
 			if codec := chunk.MetaData.Codec; codec != format.Zstd {
-				return base.Size{}, fmt.Errorf("the file is compressed with %v, which pull does not write", codec)
+				return fmt.Errorf("the file is compressed with %v, which pull does not write", codec)
 			}
 		}
 	}
 	lines, err := newRenderer(opened.Schema().Fields())
 	if err != nil {
-		return base.Size{}, err
+		return err
 	}
 	reader := parquet.NewReader(opened)
 	defer reader.Close()
+	text := bufio.NewWriterSize(w, copyBufferBytes)
 	for rows := make([]parquet.Row, 64); ctx.Err() == nil; {
 		n, readErr := reader.ReadRows(rows)
 		for _, row := range rows[:n] {
 			line, err := lines.render(row)
 			if err != nil {
-				return base.Size{}, err
+				return err
 			}
-			total.Bytes += int64(len(line))
-			total.Checksum += schema.Checksum(line)
+			if _, err := text.Write(line); err != nil {
+				return err
+			}
 		}
 		if errors.Is(readErr, io.EOF) {
-			return total, nil
+			return text.Flush()
 		} else if readErr != nil {
-			return base.Size{}, readErr
+			return readErr
 		}
 	}
-	return base.Size{}, context.Cause(ctx)
+	return context.Cause(ctx)
 }
 
 // renderer turns Parquet rows into an export's lines, with the code that the cluster uses.

@@ -10,11 +10,10 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
-func asParquet(t *testing.T, table client.Table, lines string) []byte {
+func parquetOf(t *testing.T, table client.Table, lines string) []byte {
 	t.Helper()
 	var file bytes.Buffer
 	w, err := newParquetWriter(&file, client.Export{Rows: int64(strings.Count(lines, "\n")), Schema: &table})
@@ -30,8 +29,10 @@ func asParquet(t *testing.T, table client.Table, lines string) []byte {
 	return file.Bytes()
 }
 
-func sizeOf(lines string) base.Size {
-	return base.Size{Bytes: int64(len(lines)), Checksum: schema.Checksum([]byte(lines))}
+func unpacked(t *testing.T, file []byte) (string, error) {
+	var text strings.Builder
+	err := unpackParquet(t.Context(), &text, bytes.NewReader(file), int64(len(file)))
+	return text.String(), err
 }
 
 func TestParquetMeasuresAsItsExport(t *testing.T) {
@@ -51,18 +52,15 @@ func TestParquetMeasuresAsItsExport(t *testing.T) {
 		"a first column that is too long for a key": {texts,
 			`{"essay":"","id":"a"}` + "\n" + `{"essay":"` + strings.Repeat("x", 5000) + `","id":"b"}` + "\n"},
 	} {
-		file := bytes.NewReader(asParquet(t, tc.table, tc.lines))
-		if got, err := MeasureParquet(t.Context(), file, file.Size()); err != nil || got != sizeOf(tc.lines) {
-			t.Errorf("%s: got %v, %v; want %v", name, got, err, sizeOf(tc.lines))
-		}
-		if !IsParquet(file, file.Size()) || IsParquet(strings.NewReader(tc.lines), int64(len(tc.lines))) {
-			t.Errorf("%s: Parquet and NDJSON are confused", name)
-		}
+		t.Run(name, func(t *testing.T) {
+			wantMeasured(t, parquetOf(t, tc.table, tc.lines), []byte(tc.lines))
+			wantMeasured(t, []byte(tc.lines), []byte(tc.lines))
+		})
 	}
 }
 
 func TestDamagedParquetPassesOnlyWithTheSameValues(t *testing.T) {
-	whole := asParquet(t, everyType, everyValue)
+	whole := parquetOf(t, everyType, everyValue)
 	values := func(file []byte) []parquet.Row {
 		rows := make([]parquet.Row, 4)
 		n, _ := parquet.NewReader(bytes.NewReader(file)).ReadRows(rows)
@@ -71,8 +69,8 @@ func TestDamagedParquetPassesOnlyWithTheSameValues(t *testing.T) {
 	for bit := range 8 * len(whole) {
 		file := slices.Clone(whole)
 		file[bit/8] ^= 1 << (bit % 8)
-		got, err := MeasureParquet(t.Context(), bytes.NewReader(file), int64(len(file)))
-		if err == nil && got == sizeOf(everyValue) && !slices.EqualFunc(values(file), values(whole), parquet.Row.Equal) {
+		got, err := unpacked(t, file)
+		if err == nil && got == everyValue && !slices.EqualFunc(values(file), values(whole), parquet.Row.Equal) {
 			t.Errorf("a change of bit %d went unnoticed", bit)
 		}
 	}
@@ -83,7 +81,7 @@ func TestParquetOfOtherTypesIsRefused(t *testing.T) {
 	if err := parquet.Write(&file, []struct{ Small int32 }{{1}}, parquet.Compression(&parquet.Zstd)); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := MeasureParquet(t.Context(), bytes.NewReader(file.Bytes()), int64(file.Len())); err == nil || !strings.Contains(err.Error(), `"Small"`) {
+	if _, err := unpacked(t, file.Bytes()); err == nil || !strings.Contains(err.Error(), `"Small"`) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -3,6 +3,7 @@ package pull
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +14,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/parquet-go/parquet-go"
 	"github.com/tidwall/gjson"
 
@@ -29,34 +29,34 @@ const (
 
 // convert makes a Parquet file of the finished part. Parquet cannot be continued after a crash,
 // which is why the download does not go straight into it.
-func (r *run) convert(ctx context.Context) (written digest, err error) {
+func (r *run) convert(ctx context.Context) (converted finished, sum string, err error) {
 	part, err := os.Open(r.paths.part)
 	if err != nil {
-		return digest{}, err
+		return converted, "", err
 	}
 	defer part.Close()
-	lines, err := zstd.NewReader(contextReader{ctx, part})
+	converted.path = r.paths.converted(r.claim.token)
+	out, err := r.open(converted.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
-		return digest{}, err
-	}
-	defer lines.Close()
-
-	out, err := r.open(r.paths.converted, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-	if err != nil {
-		return digest{}, err
+		return converted, "", err
 	}
 	defer func() { err = errors.Join(err, out.Close()) }()
-	rows, err := newParquetWriter(io.MultiWriter(out, &written), *r.state.Export)
+	hash, source := sha256.New(), fingerprint{}
+	rows, err := newParquetWriter(io.MultiWriter(out, &converted.content, hash), *r.state.Export)
 	if err != nil {
-		return digest{}, err
+		return converted, "", err
 	}
-	if _, err := io.Copy(rows, lines); err != nil {
-		return digest{}, err
+	if err := unpackZstd(rows, io.TeeReader(contextReader{ctx, part}, &source)); err != nil {
+		return converted, "", err
+	}
+	if source != r.state.Mark.File {
+		return converted, "", errChanged(r.paths.part)
 	}
 	if err := rows.Close(); err != nil {
-		return digest{}, err
+		return converted, "", err
 	}
-	return written, out.Sync()
+	converted.info, err = out.Stat()
+	return converted, hexSum(hash), errors.Join(err, syncFile(out))
 }
 
 // parquetWriter takes an NDJSON export, cut anywhere, and writes it as Parquet.

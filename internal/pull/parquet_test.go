@@ -32,7 +32,7 @@ const everyValue = `{"id":-9223372036854775808,"balance":"-0.01","rate":1e-7,"op
 func TestParquetKeepsTypesOrderAndValues(t *testing.T) {
 	p := newPullTest(t)
 	p.cluster.SetTable(everyType)
-	p.cluster.SetPieces([][]byte{[]byte(everyValue)})
+	p.want = p.cluster.SetPieces([][]byte{[]byte(everyValue)})
 	p.job.Container = Parquet
 	p.finish(1, "")
 	written := p.read(p.paths.target)

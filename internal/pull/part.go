@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"sync/atomic"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/client"
@@ -17,47 +19,46 @@ import (
 const checkpointEvery = 200 * time.Millisecond
 
 // download makes the part file hold the whole export, synced and counted in the state.
-func (r *run) download(ctx context.Context) (err error) {
+func (r *run) download(ctx context.Context) (_ finished, _ Sums, err error) {
 	start := r.state.Mark
 	damaged := unusable(r.paths.part + " is not as the last run left it")
-	if info, err := os.Stat(r.paths.part); start.File.Size > 0 && (errors.Is(err, os.ErrNotExist) || (err == nil && info.Size() < start.File.Size)) {
-		return damaged
+	if info, err := os.Stat(r.paths.part); start.File.Size > 0 && (errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size() < start.File.Size)) {
+		return finished{}, Sums{}, damaged
 	}
-	f, err := r.open(r.paths.part, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	f, err := r.open(r.paths.part, os.O_WRONLY|os.O_CREATE)
 	if err != nil {
-		return err
+		return finished{}, Sums{}, err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
-	if err := f.Truncate(start.File.Size); err != nil {
-		return err
+	// The file is this export's only if no other run had begun when it was opened.
+	if err := r.claim.check(); err != nil {
+		return finished{}, Sums{}, err
+	}
+	if _, err := f.Seek(start.File.Size, io.SeekStart); err != nil {
+		return finished{}, Sums{}, err
 	}
 
-	p := &part{run: r, file: f, digest: start.File}
+	p := &part{run: r, file: f, content: start.File, hashes: newHashes(r.Container), saved: &start}
+	p.hashed = start.File.Size == 0 || p.hashes.restore(start.Hashes)
 	p.latest.Store(&start)
 	p.transfer = &transfer{Job: r.Job, export: *r.state.Export, from: start.Position, written: p.advance}
 	p.transfer.Request = r.state.Request
 	p.transfer.safe.Store(start.Offset)
 
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return p.fill(ctx) })
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return p.fill(groupCtx) })
 	// Reading back terabytes takes long enough for the export to go idle, so it does not come first.
 	group.Go(func() error {
-		got, err := digestOf(ctx, r.paths.part, start.File.Size)
+		got, err := fingerprintOf(groupCtx, r.paths.part, start.File.Size)
 		if err == nil && got != start.File {
 			return damaged
 		}
 		return err
 	})
 	if err := group.Wait(); err != nil {
-		return err
+		return finished{}, Sums{}, err
 	}
-	// Bytes written to a file that has been removed or replaced meanwhile are not at this path.
-	if info, err := os.Stat(r.paths.part); err != nil {
-		return err
-	} else if info.Size() != r.state.Mark.File.Size {
-		return errors.New(r.paths.part + " was changed by another program")
-	}
-	return nil
+	return p.finish(ctx)
 }
 
 // part is the part file while it is being filled.
@@ -65,11 +66,31 @@ type part struct {
 	run      *run
 	transfer *transfer
 	file     file
-	digest   digest               // of all that has been written
+	content  fingerprint // of all that has been written
+	hashes   *hashes
+	hashed   bool                 // the hashes cover what earlier runs wrote
 	latest   atomic.Pointer[mark] // written, but perhaps not synced
+	saved    *mark
 }
 
-func (p *part) advance(at client.Position) { p.latest.Store(&mark{Position: at, File: p.digest}) }
+// Write overwrites any bytes that an earlier run wrote and did not count. It does not cut them off, because
+// a run that is being taken over may rely on them.
+func (p *part) Write(b []byte) (int, error) {
+	if info, err := p.file.Stat(); err != nil {
+		return 0, err
+	} else if info.Size() < p.content.Size { // the write would leave a hole
+		return 0, errChanged(p.run.paths.part)
+	}
+	return io.MultiWriter(p.file, &p.content).Write(b)
+}
+
+func (p *part) advance(at client.Position) {
+	reached := &mark{Position: at, File: p.content}
+	if p.hashed {
+		reached.Hashes = p.hashes.save()
+	}
+	p.latest.Store(reached)
+}
 
 func (p *part) fill(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
@@ -80,7 +101,7 @@ func (p *part) fill(ctx context.Context) error {
 			fail(syncErr)
 		}
 	})
-	err := p.transfer.run(ctx, io.MultiWriter(p.file, &p.digest))
+	err := p.receive(ctx)
 	stop()
 	if syncErr != nil {
 		return syncErr // a second sync could succeed although the bytes are gone
@@ -88,18 +109,71 @@ func (p *part) fill(ctx context.Context) error {
 	return errors.Join(err, p.checkpoint())
 }
 
+func (p *part) receive(ctx context.Context) error {
+	w := p.hashes.ofFile(p)
+	if p.run.Container != Plain {
+		frames, err := newFrameWriter(w)
+		if err != nil {
+			return err
+		}
+		if w = frames; p.transfer.export.Bytes == 0 && p.content.Size == 0 {
+			if _, err := w.Write(nil); err != nil { // an empty file is not a zstd file
+				return err
+			}
+			p.advance(client.Position{})
+		}
+	}
+	return p.transfer.run(ctx, p.hashes.ofExport(w))
+}
+
 func (p *part) checkpoint() error {
-	latest := *p.latest.Load()
-	if latest == p.run.state.Mark {
+	latest := p.latest.Load()
+	if latest == p.saved {
 		return nil
 	}
-	if err := p.file.Sync(); err != nil {
+	if err := syncFile(p.file); err != nil {
 		return err
 	}
-	p.run.state.Mark = latest
+	p.run.state.Mark = *latest
 	if err := p.run.save(); err != nil {
 		return err
 	}
+	p.saved = latest
 	p.transfer.safe.Store(latest.Offset)
 	return nil
+}
+
+// finish cuts off anything that follows the export's last byte.
+func (p *part) finish(ctx context.Context) (f finished, sums Sums, err error) {
+	f = finished{path: p.run.paths.part, content: p.content}
+	if f.info, err = p.file.Stat(); err == nil && f.info.Size() > p.content.Size {
+		err = errors.Join(p.file.Truncate(p.content.Size), syncFile(p.file))
+	}
+	if err == nil {
+		err = f.mustBeAt(ctx, f.path)
+	}
+	if sums = p.hashes.sums(); err == nil && !p.hashed {
+		sums, err = sumsOf(ctx, f.path)
+	}
+	return f, sums, err
+}
+
+// frameWriter makes each write a zstd frame, so that the output can be cut and continued after any.
+type frameWriter struct {
+	w       io.Writer
+	encoder *zstd.Encoder
+	frame   []byte
+}
+
+func newFrameWriter(w io.Writer) (*frameWriter, error) {
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithZeroFrames(true))
+	return &frameWriter{w: w, encoder: encoder}, err
+}
+
+func (f *frameWriter) Write(p []byte) (int, error) {
+	f.frame = f.encoder.EncodeAll(p, f.frame[:0])
+	if _, err := f.w.Write(f.frame); err != nil {
+		return 0, err
+	}
+	return len(p), nil
 }

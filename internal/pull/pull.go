@@ -1,12 +1,12 @@
 // Package pull turns an export into a local copy that is whole and verified, or absent.
 //
-// Beside the target FILE it keeps FILE.part (the bytes so far), FILE.part.json (the state) and
-// FILE.part.lock. The process may be killed at any moment, because of the order of its steps:
+// Beside the target FILE it keeps FILE.part (the bytes so far), FILE.part.json (the state), and FILE.part.lock
+// and FILE.part.owner (see claim.go). The process may be killed at any moment, because of the order of its steps:
 //
 //  1. The state holds the idempotency key before the export is asked for.
 //  2. Bytes are synced before the state counts them, and the state is synced before the server
-//     is told that it may let them go. Bytes that the state does not count are cut off.
-//  3. The state holds the finished file's digest before the rename, so that a later run can
+//     is told that it may let them go. Bytes that the state does not count are written again.
+//  3. The state holds the finished file's fingerprint before the rename, so that a later run can
 //     tell that file from an older one.
 //  4. The export is deleted after the rename, and the state after that.
 //
@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
@@ -51,45 +52,58 @@ type Job struct {
 	// Progress is told how many of the export's bytes have arrived.
 	Progress func(done, total int64)
 
+	wire     *atomic.Int64                             // counts for one run
 	openFile func(path string, flag int) (file, error) // nil but in tests
 }
 
 // Result describes a finished pull. Bytes and Checksum are the export's, whatever the container.
 type Result struct {
-	ExportID    string           `json:"export_id"`
-	Table       string           `json:"table"`
-	Format      string           `json:"format"`
-	SnapshotTS  client.Timestamp `json:"snapshot_ts,string"`
-	Rows        int64            `json:"rows"`
-	Bytes       int64            `json:"bytes"`
-	Checksum    string           `json:"checksum"`
-	ResumedFrom int64            `json:"resumed_from"`
+	ExportID     string           `json:"export_id"`
+	Table        string           `json:"table"`
+	Format       string           `json:"format"`
+	SnapshotTS   client.Timestamp `json:"snapshot_ts,string"`
+	SnapshotTime time.Time        `json:"snapshot_time,omitzero"`
+	Snapshot     string           `json:"snapshot,omitempty"`
+	Rows         int64            `json:"rows"`
+	Bytes        int64            `json:"bytes"`
+	Checksum     string           `json:"checksum"`
+	SHA256       string           `json:"sha256"` // of the file as it is stored
+	ResumedFrom  int64            `json:"resumed_from"`
+	WireBytes    int64            `json:"wire_bytes"` // of the pieces, as this run received them
 }
 
-func resultOf(e client.Export, resumedFrom int64) Result {
-	return Result{e.ID, e.Table, e.Format, e.SnapshotTS, e.Rows, e.Bytes, e.Checksum, resumedFrom}
+func (j Job) resultOf(e client.Export, resumedFrom int64, sums Sums) Result {
+	return Result{e.ID, e.Table, e.Format, e.SnapshotTS, e.SnapshotTime, e.Snapshot, e.Rows, e.Bytes, e.Checksum, sums.File, resumedFrom, j.wire.Load()}
 }
 
-// ToFile pulls into the file at path, going on from wherever an earlier run stopped.
-func (j Job) ToFile(ctx context.Context, path string) (Result, error) {
-	r := &run{Job: j, paths: pathsFor(path)}
-	unlock, err := lock(r.paths)
-	if err != nil {
+// ToFile pulls into the file at path, which is not a symbolic link. It goes on from wherever an earlier run stopped.
+func (j Job) ToFile(ctx context.Context, path string) (_ Result, err error) {
+	j.wire = new(atomic.Int64)
+	r := &run{Job: j}
+	if r.paths, err = pathsFor(path); err != nil {
 		return Result{}, err
 	}
-	defer unlock()
+	if r.claim, err = newClaim(r.paths); err != nil {
+		return Result{}, err
+	}
+	defer r.claim.release()
 
 	result, err := r.resume(ctx)
-	if why, ok := errors.AsType[unusable](err); ok {
+	if why, ok := errors.AsType[unusable](err); ok && r.claim.check() == nil {
 		j.Notify(fmt.Sprintf("%s; starting a new export from byte 0", why))
-		r.release(ctx, r.state.Export)
+		r.release(ctx, r.state.Export, "")
 		result, err = r.begin(ctx)
 	}
-	if client.CodeOf(err) == client.SnapshotExpired {
-		r.state = state{Expired: true}
-		err = errors.Join(err, r.save(), r.paths.removeData())
+	if err == nil {
+		return result, nil
 	}
-	return result, err
+	if lost := r.claim.check(); lost != nil {
+		return Result{}, lost // whatever else went wrong followed from that
+	}
+	if client.CodeOf(err) == client.SnapshotExpired {
+		err = errors.Join(err, r.reset(state{Expired: true}))
+	}
+	return Result{}, err
 }
 
 // unusable says why what an earlier run left cannot be continued.
@@ -101,6 +115,7 @@ func (u unusable) Error() string { return string(u) }
 type run struct {
 	Job
 	paths paths
+	claim *claim
 	state state
 }
 
@@ -116,7 +131,19 @@ func (r *run) resume(ctx context.Context) (Result, error) {
 		return Result{}, unusable("the last run's snapshot expired")
 	case !r.state.serves(r.Request, r.Container):
 		return Result{}, unusable("the unfinished download is of another table, format or snapshot")
-	case r.state.Export == nil:
+	}
+	start := r.state.Mark.Offset
+	result, err := r.continueExport(ctx)
+	// A node may learn a few seconds late that an export has ended, so only new bytes show that this run has used it.
+	if client.CodeOf(err) == client.SnapshotExpired && r.state.Mark.Offset == start {
+		return Result{}, unusable(fmt.Sprintf("the last run's export has ended (%v)", err))
+	}
+	return result, err
+}
+
+// continueExport completes the export that the state names, or that its idempotency key finds.
+func (r *run) continueExport(ctx context.Context) (Result, error) {
+	if r.state.Export == nil {
 		if err := r.create(ctx); err != nil {
 			return Result{}, err
 		}
@@ -135,40 +162,45 @@ func (r *run) resume(ctx context.Context) (Result, error) {
 	// A run that had every byte needs no live export. But once the lease is over, its instant
 	// is too old to pass for the answer to this run.
 	recent := current.State == "active" || time.Now().Before(saved.ExpiresAt)
-	delivered := false
-	if r.state.Finished != nil {
-		if delivered, err = r.state.Finished.matches(ctx, r.paths.target); err != nil {
-			return Result{}, err
-		}
-	}
-	if delivered {
-		if !recent {
-			return Result{}, unusable("the last run's copy is from a snapshot that has expired")
-		}
-		return resultOf(saved, saved.Bytes), r.finish(ctx)
-	}
 	if current.State != "active" && (!recent || r.state.Mark.Offset < saved.Bytes) {
 		return Result{}, base.Expired(base.EndReason(current.Reason))
 	}
-	if len(current.URLs) > 0 {
-		r.state.Export.URLs = current.URLs
+	if r.state.Finished != nil {
+		if delivered, err := r.state.Finished.matches(ctx, r.paths.target); err != nil {
+			return Result{}, err
+		} else if delivered {
+			return r.finish(ctx, saved.Bytes)
+		}
 	}
+	// The nodes' addresses may have changed, and so may the secret that signs the URL.
+	r.state.Export.URL, r.state.Export.URLs = current.URL, current.URLs
 	return r.complete(ctx)
 }
 
 // begin starts from nothing.
 func (r *run) begin(ctx context.Context) (Result, error) {
-	r.state = state{Request: r.Request, Container: r.Container, IdempotencyKey: client.NewIdempotencyKey()}
-	if err := errors.Join(r.save(), r.paths.removeData()); err != nil {
+	if err := r.reset(state{Request: r.Request, Container: r.Container, IdempotencyKey: client.NewIdempotencyKey()}); err != nil {
 		return Result{}, err
 	}
 	if err := r.create(ctx); err != nil {
-		if r.state.Export == nil && client.CodeOf(err) != client.OutcomeUnknown {
+		if r.state.Export == nil && client.CodeOf(err) != client.OutcomeUnknown && r.claim.check() == nil {
 			err = errors.Join(err, os.Remove(r.paths.state)) // no export exists, so leave nothing behind
 		}
 		return Result{}, err
 	}
 	return r.complete(ctx)
+}
+
+// reset saves a state that counts no bytes. The part file goes first, so that no run can take it for the next export's.
+func (r *run) reset(empty state) error {
+	if err := r.claim.check(); err != nil {
+		return err
+	}
+	if err := removeIfThere(r.paths.part); err != nil {
+		return err
+	}
+	r.state = empty
+	return r.save()
 }
 
 func (r *run) create(ctx context.Context) error {
@@ -185,43 +217,51 @@ func (r *run) create(ctx context.Context) error {
 
 // complete downloads what is missing and puts the file in place.
 func (r *run) complete(ctx context.Context) (Result, error) {
-	export := *r.state.Export
-	result := resultOf(export, r.state.Mark.Offset)
-	if err := r.download(ctx); err != nil {
+	resumedFrom := r.state.Mark.Offset
+	file, sums, err := r.download(ctx)
+	if err == nil && r.Container == Parquet {
+		file, sums.File, err = r.convert(ctx)
+	}
+	if err != nil {
 		return Result{}, err
 	}
-	source, finished := r.paths.part, r.state.Mark.File
-	if r.Container == Parquet {
-		var err error
-		if finished, err = r.convert(ctx); err != nil {
-			return Result{}, err
-		}
-		source = r.paths.converted
-	}
-	r.state.Finished = &finished
+	r.state.Finished, r.state.SHA256 = &file.content, &sums
 	if err := r.save(); err != nil {
 		return Result{}, err
 	}
-	if err := renameDurably(source, r.paths.target); err != nil {
+	if err := file.publish(ctx, r.paths.target); err != nil {
 		return Result{}, err
 	}
-	return result, r.finish(ctx)
+	return r.finish(ctx, resumedFrom)
 }
 
-func (r *run) finish(ctx context.Context) error {
-	r.release(ctx, r.state.Export)
-	return errors.Join(r.paths.removeData(), os.Remove(r.paths.state))
+// finish ends a run whose target is in place.
+func (r *run) finish(ctx context.Context, resumedFrom int64) (Result, error) {
+	if r.state.SHA256 == nil { // the first release saved none
+		sums, err := sumsOf(ctx, r.paths.target)
+		if err != nil {
+			return Result{}, err
+		}
+		r.state.SHA256 = &sums
+	}
+	r.release(ctx, r.state.Export, r.state.SHA256.Export)
+	result := r.resultOf(*r.state.Export, resumedFrom, *r.state.SHA256)
+	var err error
+	if r.claim.check() == nil { // otherwise the working files are another run's now
+		err = errors.Join(removeIfThere(r.paths.part), removeIfThere(r.paths.state))
+	}
+	return result, err
 }
 
-// release deletes an export, if there is one, even after an interrupt.
+// release deletes an export, if there is one, even after an interrupt. sha256 is its hash, if all of it arrived.
 // Failing to costs the cluster some storage for a while, and the copy nothing.
-func (j Job) release(ctx context.Context, export *client.Export) {
+func (j Job) release(ctx context.Context, export *client.Export, sha256 string) {
 	if export == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
-	err := j.Client.DeleteExport(ctx, export.ID)
+	err := j.Client.FinishExport(ctx, export.ID, sha256)
 	if err != nil && client.CodeOf(err) != client.ExportNotFound {
 		j.Notify(fmt.Sprintf("export %s could not be deleted, and will end when idle: %v", export.ID, err))
 	}

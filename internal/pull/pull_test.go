@@ -3,7 +3,11 @@ package pull
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -19,6 +23,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	fake "github.com/quarrytide/tidemark/internal/fakecluster"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
@@ -37,7 +42,7 @@ type pullTest struct {
 
 func newPullTest(t *testing.T) *pullTest {
 	t.Parallel()
-	p := &pullTest{T: t, paths: pathsFor(filepath.Join(t.TempDir(), "copy"))}
+	p := &pullTest{T: t, paths: must.Get(pathsFor(filepath.Join(t.TempDir(), "copy")))}
 	p.job = Job{
 		Request: client.ExportRequest{Table: "ledger", Format: "ndjson"}, Container: Plain,
 		Notify: func(message string) { p.notes = append(p.notes, message) }, Progress: func(int64, int64) {},
@@ -87,6 +92,7 @@ func (p *pullTest) finish(wantExports int, wantNote string) Result {
 	result, err := p.job.ToFile(p.Context(), p.paths.target)
 	p.must(err)
 	got := p.read(p.paths.target)
+	must.Equal(p.T, "the file's SHA-256", result.SHA256, sha256Of(got))
 	if p.job.Container == Zstd {
 		got, err = zstd.DecodeTo(nil, got)
 		p.must(err)
@@ -101,6 +107,7 @@ func (p *pullTest) finish(wantExports int, wantNote string) Result {
 	if len(exports) != wantExports || slices.ContainsFunc(exports, func(e client.Export) bool { return e.State == "active" }) {
 		p.Errorf("want %d exports, all ended; got %+v", wantExports, exports)
 	}
+	must.Equal(p.T, "the SHA-256 that the cluster was left", exports[len(exports)-1].SHA256, sha256Of(p.want))
 	if notes := strings.Join(p.notes, "\n"); !strings.Contains(notes, wantNote) || (wantNote == "") != (notes == "") {
 		p.Errorf("it said %q, want %q", notes, wantNote)
 	}
@@ -162,10 +169,12 @@ func TestAnInterruptedPullGoesOnWithTheSameExport(t *testing.T) {
 				t.Errorf("the state holds a signed URL, but is %v (%v)", info.Mode(), err)
 			}
 			// A kill leaves bytes that the state does not count, and the table moves on.
-			p.must(os.WriteFile(p.paths.part, append(p.read(p.paths.part), "torn"...), 0o666))
+			p.must(os.WriteFile(p.paths.part, append(p.read(p.paths.part), bytes.Repeat([]byte("torn"), len(p.want))...), 0o666))
 			p.cluster.SetPieces(fake.Pieces(2, testPieces, 3000))
 			if result := p.finish(1, ""); result.ResumedFrom < result.Bytes/2 {
 				t.Errorf("it went on from byte %d of %d", result.ResumedFrom, result.Bytes)
+			} else if rest := result.Bytes - result.ResumedFrom; result.WireBytes < rest/10 || result.WireBytes > rest/2 {
+				t.Errorf("%d bytes on the wire brought %d that compress about four to one", result.WireBytes, rest)
 			}
 		})
 	}
@@ -263,25 +272,90 @@ func TestAPartIsNeverMixedWithOtherBytes(t *testing.T) {
 	})
 }
 
-func TestExpiryFailsOneRunAndTheNextStartsAgain(t *testing.T) {
-	for name, expire := range map[string]func(p *pullTest, job *Job){
-		"between runs": func(p *pullTest, _ *Job) { p.interrupt(); p.cluster.Expire(base.EndIdle) },
-		"in a run":     func(p *pullTest, job *Job) { job.Progress = func(int64, int64) { p.cluster.Expire(base.EndBudget) } },
-		"before the export was recorded": func(p *pullTest, _ *Job) {
-			p.crashAt(http.MethodPost, true)
-			p.cluster.Expire(base.EndLease)
-		},
-	} {
+func TestExpiryDuringARunFailsItAndTheNextStartsAgain(t *testing.T) {
+	for name, before := range map[string]func(p *pullTest){"a new export": func(*pullTest) {}, "a resumed export": (*pullTest).interrupt} {
 		t.Run(name, func(t *testing.T) {
 			p := newPullTest(t)
-			job := p.job
-			expire(p, &job)
+			before(p)
+			job, pieces := p.job, 0
+			job.Parallel, job.Progress = 1, func(int64, int64) {
+				if pieces++; pieces == 3 {
+					p.cluster.Expire(base.EndBudget)
+				}
+			}
 			if _, err := job.ToFile(t.Context(), p.paths.target); client.CodeOf(err) != client.SnapshotExpired {
 				t.Fatalf("got %v", err)
 			}
 			p.wantNoTarget()
 			p.changeTable(2)
 			p.finish(2, "snapshot expired; starting a new export from byte 0")
+		})
+	}
+}
+
+func TestAnEarlierRunsEndedExportIsReplacedInTheSameRun(t *testing.T) {
+	for name, leave := range map[string]func(p *pullTest){
+		"half downloaded": func(p *pullTest) { p.interrupt(); p.cluster.Expire(base.EndIdle) },
+		"before it was recorded": func(p *pullTest) {
+			p.crashAt(http.MethodPost, true)
+			p.cluster.Expire(base.EndLease)
+		},
+		"while one node still calls it active": func(p *pullTest) {
+			p.interrupt()
+			p.cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+				if strings.HasSuffix(r.URL.Path, "/pieces") && len(p.cluster.Exports()) == 1 {
+					p.cluster.Expire(base.EndIdle)
+				}
+				serve(w, r)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPullTest(t)
+			leave(p)
+			p.changeTable(2)
+			p.finish(2, "the last run's export has ended")
+		})
+	}
+}
+
+func TestAPartFromTheFirstReleaseIsContinued(t *testing.T) {
+	for name, leave := range map[string]func(p *pullTest){
+		"half downloaded": (*pullTest).interrupt,
+		"renamed":         func(p *pullTest) { p.crashAt(http.MethodDelete, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPullTest(t)
+			p.job.Container = Zstd
+			leave(p)
+			saved := must.Get(loadState(p.paths.state))
+			saved.Mark.Hashes, saved.SHA256 = nil, nil
+			p.must(os.WriteFile(p.paths.state, must.Get(json.Marshal(saved)), 0o600))
+			p.finish(1, "")
+		})
+	}
+}
+
+func TestAPartThatIsChangedDuringTheRunIsNotPublished(t *testing.T) {
+	for name, change := range map[string]func(part string) error{
+		"emptied": func(part string) error { return os.Truncate(part, 0) },
+		"removed": os.Remove,
+		"replaced": func(part string) error {
+			return errors.Join(os.Remove(part), os.WriteFile(part, []byte("other\n"), 0o666))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPullTest(t)
+			pieces := 0
+			p.job.Progress = func(int64, int64) {
+				if pieces++; pieces == testPieces/2 {
+					p.must(change(p.paths.part))
+				}
+			}
+			if _, err := p.job.ToFile(t.Context(), p.paths.target); err == nil || !strings.Contains(err.Error(), "changed by another program") {
+				t.Errorf("got %v", err)
+			}
+			p.wantNoTarget()
 		})
 	}
 }
@@ -361,16 +435,6 @@ func TestOnlySavedProgressIsConfirmed(t *testing.T) {
 	p.finish(1, "")
 }
 
-func TestAPrivateFileStaysPrivate(t *testing.T) {
-	p := newPullTest(t)
-	p.must(os.WriteFile(p.paths.target, []byte("yesterday\n"), 0o600))
-	p.finish(1, "")
-	info, err := os.Stat(p.paths.target)
-	if p.must(err); info.Mode().Perm() != 0o600 {
-		t.Errorf("its mode is %v", info.Mode())
-	}
-}
-
 func TestASecondRunIsLockedOut(t *testing.T) {
 	p := newPullTest(t)
 	second := p.job
@@ -383,6 +447,43 @@ func TestASecondRunIsLockedOut(t *testing.T) {
 		}
 	}
 	p.finish(1, "")
+}
+
+// A lock file that is removed keeps nobody out, like a mount that grants flock to every machine.
+func TestWithoutAWorkingLockTheNewestRunTakesOver(t *testing.T) {
+	for name, tc := range map[string]struct {
+		first, second Container
+		exports       int
+		note          string
+	}{
+		"the same request": {Plain, Plain, 1, ""},
+		"compressed":       {Zstd, Zstd, 1, ""},
+		"as Parquet":       {Parquet, Parquet, 1, ""},
+		"another request":  {Zstd, Plain, 2, "new export from byte 0"},
+	} {
+		for _, pause := range []int{1, testPieces / 2, testPieces + 1} {
+			t.Run(fmt.Sprint(name, "/paused at ", pause), func(t *testing.T) {
+				p := newPullTest(t)
+				first, calls := p.job, 0
+				first.Container, p.job.Container = tc.first, tc.second
+				var published []byte
+				first.Progress = func(int64, int64) {
+					if calls++; calls == pause {
+						p.must(os.Remove(p.paths.lock))
+						p.finish(tc.exports, tc.note)
+						published = p.read(p.paths.target)
+					}
+				}
+				// The first run wakes with pieces in hand, and with the published file still open.
+				if _, err := first.ToFile(t.Context(), p.paths.target); err == nil || !strings.Contains(err.Error(), "taken over") {
+					t.Errorf("the first run gave %v", err)
+				}
+				if left, _ := filepath.Glob(p.paths.target + "?*"); len(left) > 0 || !bytes.Equal(p.read(p.paths.target), published) {
+					t.Errorf("the first run changed the file, or left %v behind", left)
+				}
+			})
+		}
+	}
 }
 
 func TestARunWaitsForADyingOne(t *testing.T) {
@@ -402,20 +503,19 @@ func TestARefusedExportLeavesNothingBehind(t *testing.T) {
 	}
 }
 
-func TestStreamingEndsItsExportEitherWay(t *testing.T) {
-	p := newPullTest(t)
-	var got bytes.Buffer
-	if _, err := p.job.ToWriter(t.Context(), &got); err != nil || !bytes.Equal(got.Bytes(), p.want) {
-		t.Errorf("got %d of %d bytes: %v", got.Len(), len(p.want), err)
-	}
-	f, err := os.Create(p.paths.target)
-	p.must(err)
-	defer f.Close()
-	if _, err := p.job.ToWriter(t.Context(), &faultyFile{File: f, fails: "write"}); !errors.Is(err, errDisk) {
-		t.Errorf("a failing writer gave %v", err)
-	}
-	if exports := p.cluster.Exports(); exports[0].State != "released" || exports[1].State != "released" {
-		t.Errorf("the exports are %+v", exports)
+func sha256Of(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+
+// wantMeasured checks all that Measure says of a file.
+func wantMeasured(t *testing.T, stored, content []byte) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "copy")
+	must.Do(os.WriteFile(path, stored, 0o600))
+	file := must.Get(os.Open(path))
+	defer file.Close()
+	want := Measurement{base.Size{Bytes: int64(len(content)), Checksum: schema.Checksum(content)}, Sums{File: sha256Of(stored), Export: sha256Of(content)}}
+	var text bytes.Buffer
+	if got, err := Measure(t.Context(), file, &text); err != nil || got != want || !bytes.Equal(text.Bytes(), content) {
+		t.Errorf("got %+v and %d bytes of text (%v), want %+v", got, text.Len(), err, want)
 	}
 }
 
@@ -423,12 +523,9 @@ func TestMeasure(t *testing.T) {
 	plain := bytes.Join(fake.Pieces(1, 2, 3000), nil)
 	frames := zstd.EncodeTo(zstd.EncodeTo(nil, plain[:1000]), plain[1000:])
 	for _, tc := range []struct{ stored, content []byte }{{plain, plain}, {frames, plain}, {nil, nil}, {[]byte("a\n"), []byte("a\n")}} {
-		want := base.Size{Bytes: int64(len(tc.content)), Checksum: schema.Checksum(tc.content)}
-		if got, err := Measure(t.Context(), bytes.NewReader(tc.stored)); err != nil || got != want {
-			t.Errorf("got %+v (%v), want %+v", got, err, want)
-		}
+		wantMeasured(t, tc.stored, tc.content)
 	}
-	if _, err := Measure(t.Context(), bytes.NewReader(frames[:len(frames)-9])); err == nil {
+	if _, err := Measure(t.Context(), bytes.NewReader(frames[:len(frames)-9]), io.Discard); err == nil {
 		t.Error("a cut zstd file was measured")
 	}
 }

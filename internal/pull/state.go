@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 
 	"github.com/quarrytide/tidemark/client"
@@ -23,13 +22,16 @@ type state struct {
 	IdempotencyKey string               `json:"idempotency_key"`
 	Export         *client.Export       `json:"export,omitempty"`
 	Mark           mark                 `json:"mark"`
-	Finished       *digest              `json:"finished,omitempty"` // of the file that becomes the target
+	// These describe the file that becomes the target, once it is complete.
+	Finished *fingerprint `json:"finished,omitempty"`
+	SHA256   *Sums        `json:"sha256,omitempty"`
 }
 
 // mark says that a prefix of the part file holds the export up to a position.
 type mark struct {
 	client.Position
-	File digest `json:"file"`
+	File   fingerprint `json:"file"`
+	Hashes *hashState  `json:"hashes,omitempty"` // the first release saved none
 }
 
 // serves reports whether the saved run was after the same bytes. Limits such as the lease may differ.
@@ -54,42 +56,24 @@ func loadState(path string) (state, error) {
 }
 
 // save replaces the state durably. Only its owner may read it: it holds the signed URL.
+// If it succeeds, any run that takes over later will find this state.
 func (r *run) save() error {
 	r.state.Version = stateVersion
 	data, err := json.Marshal(r.state)
 	if err != nil {
 		return err
 	}
-	f, err := os.OpenFile(r.paths.newState, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	temporary := r.paths.newState(r.claim.token)
+	f, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
 	_, err = f.Write(data)
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+	if err = errors.Join(err, syncFile(f), f.Close(), r.claim.check()); err != nil {
 		return err
 	}
-	return renameDurably(r.paths.newState, r.paths.state)
-}
-
-// paths are the files of one pull. The names are fixed, so a crash leaves nothing that the next
-// run does not clear away.
-type paths struct {
-	target, part, converted, state, newState, lock string
-}
-
-func pathsFor(target string) paths {
-	part := target + ".part"
-	return paths{
-		target: target, part: part, converted: part + ".out",
-		state: part + ".json", newState: part + ".json.new", lock: part + ".lock",
+	if err := renameDurably(temporary, r.paths.state); err != nil {
+		return err
 	}
-}
-
-func (p paths) removeData() error {
-	for _, path := range []string{p.part, p.converted} {
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
+	return r.claim.check()
 }

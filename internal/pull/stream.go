@@ -2,32 +2,129 @@ package pull
 
 import (
 	"context"
+	"errors"
 	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/quarrytide/tidemark/client"
 )
 
-// ToWriter pulls into w. It rides out dropped links and dead nodes like [Job.ToFile], but keeps
-// no state: after an error w has a right prefix, and the export is deleted.
-func (j Job) ToWriter(ctx context.Context, w io.Writer) (Result, error) {
-	export, err := j.Client.CreateExport(ctx, j.Request)
-	if err != nil {
-		return Result{}, err
-	}
-	defer j.release(ctx, &export)
+// readerGrace is how long an interrupted stream waits for a reader that is not reading.
+const readerGrace = 2 * time.Second
 
-	t := &transfer{Job: j, export: export}
-	t.written = func(at client.Position) { t.safe.Store(at.Offset) }
-	if j.Container != Parquet {
-		return resultOf(export, 0), t.run(ctx, w)
+// ToWriter pulls into w. It rides out dropped links and dead nodes like [Job.ToFile], but keeps no state, and deletes the
+// export however it ends. If it fails, w has a right prefix and then bytes that its reader refuses: see marker.go.
+// After an interrupt, it may return while a write to w is still blocked.
+func (j Job) ToWriter(ctx context.Context, w io.Writer) (Result, error) {
+	j.wire = new(atomic.Int64)
+	marker := j.markerFor(w)
+	guard := startGuard(w, marker.stored)
+	s := &stream{Job: j, hashes: newHashes(j.Container), marker: marker}
+
+	export, err := j.Client.CreateExport(ctx, j.Request)
+	done := make(chan error, 1)
+	go func() { done <- s.write(ctx, w, export, err) }()
+	var sums Sums
+	if err == nil {
+		defer func() { j.release(ctx, &export, sums.Export) }()
 	}
+
+	var outcome error
+	select {
+	case outcome = <-done:
+	case <-ctx.Done():
+		select {
+		case outcome = <-done:
+		case <-time.After(readerGrace):
+			return Result{}, context.Cause(ctx) // the guard stays, and writes the marker once the process has ended
+		}
+	}
+	if guard.dismiss(); outcome != nil {
+		return Result{}, outcome
+	}
+	sums = s.hashes.sums()
+	return j.resultOf(export, 0, sums), nil
+}
+
+// stream is one call of [Job.ToWriter].
+type stream struct {
+	Job
+	hashes *hashes
+	marker marker
+}
+
+// write writes the export, or as much as it can and then the marker. failure is why there is no export, if there is none.
+func (s *stream) write(ctx context.Context, w io.Writer, export client.Export, failure error) error {
+	if failure != nil {
+		_, _ = io.WriteString(w, s.marker.stored) // if the reader has gone, nobody is misled
+		return failure
+	}
+	var err error
+	switch stored := s.hashes.ofFile(w); s.Container {
+	case Parquet:
+		err = s.writeParquet(ctx, stored, export)
+	case Zstd:
+		err = s.writeZstd(ctx, stored, export)
+	default:
+		err = s.writeText(ctx, stored, export)
+	}
+	if file, ok := w.(interface{ Sync() error }); ok && err == nil {
+		err = syncFile(file) // some disks report errors no sooner
+	}
+	if err != nil {
+		_, _ = io.WriteString(w, s.marker.stored)
+	}
+	return err
+}
+
+func (s *stream) download(ctx context.Context, w io.Writer, export client.Export) error {
+	t := &transfer{Job: s.Job, export: export}
+	t.written = func(at client.Position) { t.safe.Store(at.Offset) }
+	return t.run(ctx, s.hashes.ofExport(w))
+}
+
+func (s *stream) writeText(ctx context.Context, w io.Writer, export client.Export) error {
+	rows := &withholder{w: w, format: s.format()}
+	err := s.download(ctx, rows, export)
+	return errors.Join(err, rows.flush())
+}
+
+// writeZstd writes one frame, so that a stream that is cut anywhere is not valid zstd. After a failure the frame
+// ends with the text's marker, for whatever reads the decompressor's output.
+func (s *stream) writeZstd(ctx context.Context, w io.Writer, export client.Export) error {
+	encoder, err := zstd.NewWriter(w, zstd.WithZeroFrames(true))
+	if err != nil {
+		return err
+	}
+	if err = s.writeText(ctx, flushingWriter{encoder}, export); err != nil {
+		_, _ = io.WriteString(encoder, s.marker.text)
+		_ = encoder.Close()
+		return err
+	}
+	return encoder.Close()
+}
+
+type flushingWriter struct{ *zstd.Encoder }
+
+func (f flushingWriter) Write(p []byte) (int, error) {
+	n, err := f.Encoder.Write(p)
+	if err != nil {
+		return n, err
+	}
+	return n, f.Flush()
+}
+
+// writeParquet leaves out the footer after a failure, and nothing takes such a file for a table.
+func (s *stream) writeParquet(ctx context.Context, w io.Writer, export client.Export) error {
 	rows, err := newParquetWriter(w, export)
 	if err != nil {
-		return Result{}, err
+		return err
 	}
-	t.Container = Plain
-	if err := t.run(ctx, rows); err != nil {
-		return Result{}, err // without its footer, nothing will take the output for a table
+	if err := s.download(ctx, rows, export); err != nil {
+		return err
 	}
-	return resultOf(export, 0), rows.Close()
+	return rows.Close()
 }

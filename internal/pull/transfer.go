@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/quarrytide/tidemark/client"
 )
 
@@ -30,18 +28,6 @@ type transfer struct {
 }
 
 func (t *transfer) run(ctx context.Context, w io.Writer) error {
-	if t.Container != Plain {
-		frames, err := newFrameWriter(w)
-		if err != nil {
-			return err
-		}
-		if w = frames; t.export.Bytes == 0 {
-			if _, err := w.Write(nil); err != nil { // an empty file is not a zstd file
-				return err
-			}
-			t.written(t.from)
-		}
-	}
 	idle := assumedIdle
 	if seconds := t.Request.IdleSeconds; seconds != nil {
 		idle = min(idle, time.Duration(*seconds*float64(time.Second)))
@@ -58,7 +44,7 @@ func (t *transfer) run(ctx context.Context, w io.Writer) error {
 
 	t.Progress(t.from.Offset, t.export.Bytes)
 	return t.Client.Download(ctx, t.export, w, client.DownloadOptions{
-		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idle,
+		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idle, WireBytes: t.wire,
 		OnPiece: func(at client.Position) error {
 			t.written(at)
 			t.Progress(at.Offset, t.export.Bytes)
@@ -84,24 +70,4 @@ func every(ctx context.Context, interval time.Duration, f func(context.Context))
 		cancel()
 		running.Wait()
 	}
-}
-
-// frameWriter makes each write a zstd frame, so that the output can be cut and continued after any.
-type frameWriter struct {
-	w       io.Writer
-	encoder *zstd.Encoder
-	frame   []byte
-}
-
-func newFrameWriter(w io.Writer) (*frameWriter, error) {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithZeroFrames(true))
-	return &frameWriter{w: w, encoder: encoder}, err
-}
-
-func (f *frameWriter) Write(p []byte) (int, error) {
-	f.frame = f.encoder.EncodeAll(p, f.frame[:0])
-	if _, err := f.w.Write(f.frame); err != nil {
-		return 0, err
-	}
-	return len(p), nil
 }

@@ -1,0 +1,94 @@
+package pull
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"regexp"
+	"time"
+
+	"github.com/gofrs/flock"
+)
+
+// lockGrace is for a run that has just been killed: it holds its lock until its last sync returns.
+const lockGrace = 2 * time.Second
+
+var tokenPattern = regexp.MustCompile(`^[A-Z2-7]{8}$`)
+
+// claim is a run's right to the files of a target.
+//
+// Where flock works, it keeps a second run out. Some shared mounts have no flock, and others grant it to every machine.
+// So each run also writes a random token to the owner file, and reads it back around every step that another run could
+// be harmed by. Without a working lock the newest run takes the download over, and the older one stops at its next check.
+// No run has to judge whether another is alive, and so a run that was killed delays nobody.
+//
+// Between checks an older run may still write to the part file. That is harmless: a part file only ever holds one export,
+// and both runs write the same bytes at the same offsets.
+type claim struct {
+	paths paths
+	token string
+	lock  *flock.Flock
+}
+
+func newClaim(p paths) (*claim, error) {
+	c := &claim{paths: p, token: rand.Text()[:8], lock: flock.New(p.lock)}
+	if c.lockedOut() {
+		return nil, fmt.Errorf("another tidemark pull is writing %s", p.target)
+	}
+	last, _ := os.ReadFile(p.owner) // if it cannot be read, the write says why
+	if err := os.WriteFile(p.owner, []byte(c.token), 0o666); err != nil {
+		c.unlock()
+		return nil, fmt.Errorf("cannot write beside %s: %w", p.target, err)
+	}
+	if tokenPattern.Match(last) {
+		p.removeOwn(string(last))
+	}
+	return c, nil
+}
+
+// lockedOut takes the lock, unless another run is known to hold it. A file system without locks keeps nobody out.
+func (c *claim) lockedOut() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), lockGrace)
+	defer cancel()
+	for ctx.Err() == nil {
+		if _, err := c.lock.TryLockContext(ctx, lockGrace/100); err != nil {
+			return errors.Is(err, context.DeadlineExceeded)
+		}
+		// The last holder removes the file, and a lock on a removed file keeps nobody out.
+		held, _ := c.lock.Stat()
+		if named, _ := os.Stat(c.paths.lock); os.SameFile(held, named) {
+			return false
+		}
+		_ = c.lock.Unlock()
+	}
+	return false
+}
+
+// check fails once another run has claimed the target, even if that run has finished since.
+func (c *claim) check() error {
+	owner, err := os.ReadFile(c.paths.owner)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if string(owner) != c.token {
+		return fmt.Errorf("another tidemark pull has taken over writing %s", c.paths.target)
+	}
+	return nil
+}
+
+// release leaves the files of a run that has taken over as they are. The next run replaces any that it fails to remove.
+func (c *claim) release() {
+	c.paths.removeOwn(c.token)
+	if c.check() == nil {
+		_ = os.Remove(c.paths.owner)
+	}
+	c.unlock()
+}
+
+func (c *claim) unlock() {
+	_ = os.Remove(c.paths.lock)
+	_ = c.lock.Unlock()
+}
