@@ -20,7 +20,8 @@ Run again on the same folder, it brings the same cluster back.
 
 Once the cluster takes writes, DIR/cluster.json holds the admin key and each node's URL,
 process id and command. A node that dies is not restarted: run its command to do that.
-One that was removed from the cluster stays out until you empty its folder.`,
+One that was removed from the cluster stays out until you empty its folder.
+SIGHUP is passed on to the nodes, which reload their TLS certificate.`,
 		Example: "  tidemark dev --nodes 5 --dir /tmp/cluster --port 7400",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -43,6 +44,7 @@ One that was removed from the cluster stays out until you empty its folder.`,
 					fmt.Fprintf(stderr, "Node %d ended (%s). Its log is %s\n", n.Number, exitReason(err), n.Log)
 				}
 			}
+			hangups := catchHangups()
 			c, err := localcluster.Start(cmd.Context(), cfg)
 			if err != nil {
 				return err
@@ -52,7 +54,7 @@ One that was removed from the cluster stays out until you empty its folder.`,
 			if cfg.TLS {
 				fmt.Fprintf(cmd.OutOrStdout(), "export TIDEMARK_CA_FILE=%s\n", shellQuote(c.CAFile()))
 			}
-			<-cmd.Context().Done()
+			hangups.each(cmd.Context(), c.Reload)
 			return c.Stop()
 		},
 	}

@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +29,7 @@ const (
 // nodeFlags are the flags that do not go into a [node.Config] as they are.
 type nodeFlags struct {
 	listen, advertise, secretFile string
-	certFile, keyFile             string
+	cert                          certificate
 	role                          string
 	plaintext                     bool
 	settings                      *nodeSettings
@@ -42,16 +44,18 @@ func newNodeCommand() *cobra.Command {
 		Long: `Node runs one member of a cluster, on one port for both clients and peers.
 It never creates a cluster: start the first nodes, then run init once.
 
-SIGTERM hands its work to other nodes and stops it.`,
+SIGTERM hands its work to other nodes and stops it. SIGHUP reloads its TLS certificate.`,
 		Example: `  tidemark node --dir /var/lib/tidemark --listen 0.0.0.0:7400 --advertise db1 \
     --join db1:7400,db2:7400,db3:7400 --secret-file /etc/tidemark/secret \
     --tls-cert /etc/tidemark/cert.pem --tls-key /etc/tidemark/key.pem`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			hangups := catchHangups()
 			cfg.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: f.settings.level}))
 			if err := f.complete(&cfg); err != nil {
 				return err
 			}
+			go hangups.each(cmd.Context(), func() { f.cert.reload(cfg.Logger) })
 			runtime.MemProfileRate = 8 << 20 // the default's stack traces cost a busy node 1% of its CPU
 			go node.RelaxCollector(min(cfg.MemoryBytes/2, maxGCHeadroom))
 			go node.LimitGarbage(cfg.MemoryBytes)
@@ -65,8 +69,8 @@ SIGTERM hands its work to other nodes and stops it.`,
 	flags.StringVar(&f.advertise, "advertise", "", "`host`, or host:port, at which others reach this node (default as --listen)")
 	flags.StringSliceVar(&cfg.Join, "join", nil, "`host:port` of the cluster's first nodes, separated by commas")
 	flags.StringVar(&f.secretFile, "secret-file", "", "`file` with the secret that all nodes share")
-	flags.StringVar(&f.certFile, "tls-cert", "", "PEM `file` with the certificate for clients")
-	flags.StringVar(&f.keyFile, "tls-key", "", "PEM `file` with that certificate's key")
+	flags.StringVar(&f.cert.certFile, "tls-cert", "", "PEM `file` with the certificate for clients")
+	flags.StringVar(&f.cert.keyFile, "tls-key", "", "PEM `file` with that certificate's key")
 	flags.BoolVar(&f.plaintext, "plaintext", false, "serve clients without TLS, even beyond loopback")
 	flags.AddFlagSet(f.settings.flags)
 	return cmd
@@ -128,24 +132,24 @@ func withPort(addr string, port int) string {
 }
 
 func (f *nodeFlags) clientTLS(ip net.IP) (*tls.Config, error) {
-	switch wanted := f.certFile != "" || f.keyFile != ""; {
+	switch wanted := f.cert.certFile != "" || f.cert.keyFile != ""; {
 	case wanted && f.plaintext:
 		return nil, usageErrorf("--plaintext contradicts --tls-cert")
 	case !wanted && (f.plaintext || ip.IsLoopback()):
 		return nil, nil
-	case f.certFile == "" || f.keyFile == "":
+	case f.cert.certFile == "" || f.cert.keyFile == "":
 		return nil, usageErrorf("listening on %s needs --tls-cert and --tls-key, or --plaintext to send keys and rows unencrypted", f.listen)
 	}
-	cert, err := tls.LoadX509KeyPair(f.certFile, f.keyFile)
-	if err != nil {
-		return nil, fmt.Errorf("load the TLS certificate: %w", err)
+	if err := f.cert.load(time.Now()); err != nil {
+		return nil, err
 	}
-	return &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12}, nil
+	return f.cert.config(), nil
 }
 
 // die ends the process, or replaces it with a fresh one that has the same id and arguments.
 func die(restart bool) {
 	if path, err := os.Executable(); restart && err == nil {
+		signal.Ignore(syscall.SIGHUP) // which lasts until the next program catches it
 		fmt.Fprintln(os.Stderr, "tidemark: could not start again:", syscall.Exec(path, os.Args, os.Environ()))
 	}
 	os.Exit(exitFailure)

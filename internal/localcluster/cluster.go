@@ -24,6 +24,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/gofrs/flock"
 
@@ -252,6 +253,13 @@ func (c *Cluster) NodeAt(url string) *Node {
 		}
 	}
 	return nil
+}
+
+// Reload has the running nodes read their TLS certificate again.
+func (c *Cluster) Reload() {
+	for _, n := range c.AllNodes() {
+		_ = n.signal(syscall.SIGHUP) // one that is not running reads it when it starts
+	}
 }
 
 // Stop shuts the nodes down in good order and frees the folder for another run.
