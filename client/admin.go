@@ -48,9 +48,7 @@ func (c *Client) Metrics(ctx context.Context) ([]byte, error) {
 
 // CreateKey creates an API key and returns it with its secret, which cannot be had again.
 func (c *Client) CreateKey(ctx context.Context, key Key) (Key, error) {
-	created, err := exchange[Key](ctx, c, call{method: http.MethodPost, path: "/v1/keys", effect: once}, key)
-	key.Key = created.Key
-	return key, err
+	return exchange[Key](ctx, c, call{method: http.MethodPost, path: "/v1/keys", effect: once}, key)
 }
 
 // Keys lists the API keys, without their secrets.

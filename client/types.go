@@ -128,6 +128,9 @@ type Key struct {
 	Tables     []string `json:"tables,omitempty"`
 	MaxExports int      `json:"max_exports,omitempty"`
 	Key        string   `json:"key,omitempty"`
+
+	// MaxLeaseSeconds is the longest lease or idle limit that a partner may ask for. The default is 8 hours.
+	MaxLeaseSeconds *float64 `json:"max_lease_s,omitempty"`
 }
 
 // Status describes the cluster.

@@ -493,7 +493,7 @@ components:
     Bytes:
       description: Bytes of the export. A failure after this aborts the connection.
       headers:
-        ETag: {required: true, schema: {type: string}}
+        ETag: {required: true, description: "Strong for plain bytes. A zstd or patched body has a weak one of its own, which a Range request cannot name.", schema: {type: string}}
         Accept-Ranges: {required: true, schema: {type: string, enum: [bytes]}}
         Content-Disposition: {required: true, schema: {type: string}}
         Tidemark-Checksum: {required: true, description: Of the whole file., schema: {$ref: "#/components/schemas/Checksum"}}
@@ -630,6 +630,7 @@ components:
         role: {type: string, enum: [admin, monitor, writer, partner]}
         tables: {type: array, items: {type: string}}
         max_exports: {type: integer, minimum: 0, description: Active at once; 64 for a partner if left out.}
+        max_lease_s: {type: number, minimum: 1, description: "The longest lease_s or idle_s that a partner may ask for; 28800 if left out. Other roles have none."}
         key: {type: string, readOnly: true}
     Status:
       type: object

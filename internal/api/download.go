@@ -60,7 +60,7 @@ func (s *server) download(c *call) error {
 		return err
 	}
 	as := plain
-	if !part.ranged && c.r.ProtoAtLeast(1, 1) && accepts(c.r.Header, "Accept-Encoding", "zstd") {
+	if !part.ranged && takesZstd(c.r) {
 		as = compressed
 	}
 	if c.r.Method == http.MethodHead {
@@ -74,7 +74,17 @@ func (s *server) download(c *call) error {
 		return base.Errorf(base.Busy, "this export already has %d downloads on this node", maxDownloadsPerExport)
 	}
 	defer s.perExport.give(e.ID)
+	if !s.perOwner.take(e.Owner) {
+		return base.Errorf(base.Busy, "the exports of this export's key already have %d downloads on this node", maxDownloadsPerKey)
+	}
+	defer s.perOwner.give(e.Owner)
 	return s.send(c, &e, file, part, as)
+}
+
+// takesZstd reports whether a body may be compressed. In HTTP/1.0, which nginx speaks to nodes by default, an aborted
+// body of unknown length looks whole. So there it goes only to a client that takes patches, and so checks each piece.
+func takesZstd(r *http.Request) bool {
+	return accepts(r.Header, "Accept-Encoding", "zstd") && (r.ProtoAtLeast(1, 1) || r.Header.Get(patch.AcceptHeader) != "")
 }
 
 func (s *server) send(c *call, e *meta.Export, file *export.File, part selection, as encoding) error {
@@ -203,6 +213,7 @@ func writeHead(w http.ResponseWriter, e *meta.Export, part selection, as encodin
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("Cache-Control", "no-store, no-transform")
 	h.Set("Vary", "Accept-Encoding, Authorization, "+patch.AcceptHeader)
+	h.Set("X-Accel-Buffering", "no") // nginx would spool a gigabyte, and the export would look idle while a partner reads that
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Tidemark-Checksum", checksumText(e.Size))
 	h.Set("ETag", etag(e, as))

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export"
@@ -30,7 +32,7 @@ func (s *server) createExport(c *call) error {
 	if err := s.decode(c, &req); err != nil {
 		return err
 	}
-	spec, err := exportSpec(req)
+	spec, err := exportSpec(req, c.key)
 	if err != nil {
 		return err
 	}
@@ -49,7 +51,7 @@ func (s *server) createExport(c *call) error {
 	return s.replyExport(c, http.StatusCreated, &e)
 }
 
-func exportSpec(req client.ExportRequest) (spec meta.ExportSpec, err error) {
+func exportSpec(req client.ExportRequest, key *meta.Key) (spec meta.ExportSpec, err error) {
 	spec = meta.ExportSpec{Table: req.Table, Snapshot: req.Snapshot}
 	if req.Table == "" {
 		return spec, base.Errorf(base.BadRequest, `an export needs a "table"`)
@@ -57,10 +59,10 @@ func exportSpec(req client.ExportRequest) (spec meta.ExportSpec, err error) {
 	if spec.Format, err = base.ParseFormat(cmp.Or(req.Format, base.NDJSON.String())); err != nil {
 		return spec, err
 	}
-	if spec.Lease, err = seconds("lease_s", req.LeaseSeconds, defaultLease); err != nil {
+	if spec.Lease, err = leaseFor(key, "lease_s", req.LeaseSeconds, defaultLease); err != nil {
 		return spec, err
 	}
-	if spec.Idle, err = seconds("idle_s", req.IdleSeconds, defaultIdle); err != nil {
+	if spec.Idle, err = leaseFor(key, "idle_s", req.IdleSeconds, defaultIdle); err != nil {
 		return spec, err
 	}
 	if budget := req.StorageBudgetBytes; budget != nil {
@@ -70,6 +72,19 @@ func exportSpec(req client.ExportRequest) (spec meta.ExportSpec, err error) {
 		spec.Budget = max(*budget, 1) // zero would mean no limit, and no row fits in one byte either
 	}
 	return spec, nil
+}
+
+// leaseFor converts an optional lease or idle limit. A key's limit shortens the default, and refuses a longer request.
+func leaseFor(key *meta.Key, field string, given *float64, fallback time.Duration) (time.Duration, error) {
+	longest := key.LongestLease()
+	if longest == 0 {
+		return seconds(field, given, fallback)
+	}
+	if given != nil && *given > longest.Seconds() {
+		return 0, base.Errorf(base.BadRequest, "%s is %s, but the key %q may ask for at most %s seconds (its max_lease_s)",
+			field, humanize.Ftoa(*given), key.Name, humanize.Ftoa(longest.Seconds()))
+	}
+	return seconds(field, given, min(fallback, longest))
 }
 
 func (s *server) listExports(c *call) error {

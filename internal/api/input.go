@@ -16,6 +16,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/dustin/go-humanize"
 	"github.com/go-json-experiment/json"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -77,12 +78,16 @@ func drain(c *call) {
 }
 
 func bodyTooLarge(limit int) error {
-	return base.Errorf(base.TooLarge, "the request's body is over %d MiB", limit>>20)
+	return base.Errorf(base.TooLarge, "the request's body is over %s", humanize.IBytes(uint64(limit)))
 }
 
 // decode reads a JSON body. It refuses unknown and repeated members, and invalid UTF-8.
 func (s *server) decode(c *call, into any) error {
-	return s.withBody(c, maxControlBytes, func(body []byte) error {
+	limit := maxControlBytes
+	if c.byPartner() {
+		limit = maxPartnerBodyBytes
+	}
+	return s.withBody(c, limit, func(body []byte) error {
 		if err := json.Unmarshal(body, into, json.RejectUnknownMembers(true)); err != nil {
 			return badJSON(err)
 		}

@@ -61,6 +61,12 @@ func (s *server) createKey(c *call) error {
 		return base.Errorf(base.BadRequest, `an admin's key cannot be limited to "tables"`)
 	case key.MaxExports < 0:
 		return base.Errorf(base.BadRequest, "max_exports must not be negative, but is %d", key.MaxExports)
+	case key.Role != meta.Partner && req.MaxLeaseSeconds != nil:
+		return base.Errorf(base.BadRequest, `only a partner's key can have a "max_lease_s"`)
+	}
+	var err error
+	if key.MaxLease, err = seconds("max_lease_s", req.MaxLeaseSeconds, 0); err != nil {
+		return err
 	}
 	if key.Role == meta.Partner && key.MaxExports == 0 {
 		key.MaxExports = defaultPartnerExports
@@ -94,5 +100,9 @@ func (s *server) deleteKey(c *call) error {
 }
 
 func describeKey(key meta.Key, secret string) client.Key {
-	return client.Key{Name: key.Name, Role: string(key.Role), Tables: key.Tables, MaxExports: key.MaxExports, Key: secret}
+	described := client.Key{Name: key.Name, Role: string(key.Role), Tables: key.Tables, MaxExports: key.MaxExports, Key: secret}
+	if longest := key.LongestLease(); longest > 0 {
+		described.MaxLeaseSeconds = new(longest.Seconds())
+	}
+	return described
 }

@@ -3,8 +3,6 @@ package api
 import (
 	"sync"
 	"sync/atomic"
-
-	"github.com/quarrytide/tidemark/internal/meta"
 )
 
 // What one request may hold.
@@ -30,6 +28,14 @@ const (
 	maxDownloadsPerExport = 128 // far above what download tools open; it keeps one export from taking all
 )
 
+// What one key may take of that, so that a runaway job leaves room for live traffic and for other partners.
+const (
+	maxDownloadsPerKey = maxDownloads / 2
+	maxCallsPerPartner = maxCalls / 8
+	// maxPartnerBodyBytes is ample for a partner's calls, and keeps them out of the room for large transactions.
+	maxPartnerBodyBytes = 8 << 10
+)
+
 // quota counts something up to a limit, and never waits.
 type quota struct {
 	limit int64
@@ -46,26 +52,28 @@ func (q *quota) take(n int64) bool {
 
 func (q *quota) give(n int64) { q.used.Add(-n) }
 
-// quotas counts each export's downloads.
-type quotas struct {
+// quotas counts something up to the same limit for each export or key.
+type quotas[ID comparable] struct {
+	limit int
+
 	mu   sync.Mutex
-	used map[meta.ExportID]int
+	used map[ID]int
 }
 
-func (q *quotas) take(id meta.ExportID) bool {
+func (q *quotas[ID]) take(id ID) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.used[id] >= maxDownloadsPerExport {
+	if q.used[id] >= q.limit {
 		return false
 	}
 	if q.used == nil {
-		q.used = map[meta.ExportID]int{}
+		q.used = map[ID]int{}
 	}
 	q.used[id]++
 	return true
 }
 
-func (q *quotas) give(id meta.ExportID) {
+func (q *quotas[ID]) give(id ID) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.used[id]--; q.used[id] == 0 {

@@ -52,7 +52,9 @@ type server struct {
 	entry   http.Handler // takes off the public path, and dispatches
 
 	calls, downloads, bodyBytes quota
-	perExport                   quotas
+	perExport                   quotas[meta.ExportID] // of downloads
+	perOwner                    quotas[meta.KeyID]    // of downloads
+	perPartner                  quotas[meta.KeyID]    // of calls
 
 	longBodies, writing, reading *semaphore.Weighted
 	widths                       widths
@@ -69,6 +71,8 @@ type call struct {
 
 func (c *call) ctx() context.Context { return c.r.Context() }
 
+func (c *call) byPartner() bool { return c.key != nil && c.key.Role == meta.Partner }
+
 // New returns the handler of every path. Serve it with [NewServer].
 func New(cfg Config) http.Handler {
 	s := &server{
@@ -78,6 +82,9 @@ func New(cfg Config) http.Handler {
 		mux:        http.NewServeMux(),
 		calls:      quota{limit: maxCalls},
 		downloads:  quota{limit: maxDownloads},
+		perExport:  quotas[meta.ExportID]{limit: maxDownloadsPerExport},
+		perOwner:   quotas[meta.KeyID]{limit: maxDownloadsPerKey},
+		perPartner: quotas[meta.KeyID]{limit: maxCallsPerPartner},
 		bodyBytes:  quota{limit: maxBodyBytesInFlight},
 		writing:    semaphore.NewWeighted(maxWeightInFlight),
 		reading:    semaphore.NewWeighted(maxWeightInFlight),
@@ -178,6 +185,12 @@ func (s *server) serve(c *call, route *route) error {
 	}
 	if route.download {
 		limit = &s.downloads
+	}
+	if c.byPartner() {
+		if !s.perPartner.take(c.key.ID) {
+			return base.Errorf(base.Busy, "the key %q already has %d calls in progress on this node", c.key.Name, maxCallsPerPartner)
+		}
+		defer s.perPartner.give(c.key.ID)
 	}
 	if !limit.take(1) {
 		return base.Errorf(base.Busy, "this node has too many requests in progress")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,13 +24,16 @@ func newKeysCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printList(cmd, flags, "keys", keys, []string{"NAME", "ROLE", "TABLES", "MAX EXPORTS"}, func(k client.Key) []string {
-			row := []string{k.Name, k.Role, "-", "-"}
+		return printList(cmd, flags, "keys", keys, []string{"NAME", "ROLE", "TABLES", "MAX EXPORTS", "MAX LEASE"}, func(k client.Key) []string {
+			row := []string{k.Name, k.Role, "-", "-", "-"}
 			if len(k.Tables) > 0 {
 				row[2] = strings.Join(k.Tables, ",")
 			}
 			if k.MaxExports > 0 {
 				row[3] = strconv.Itoa(k.MaxExports)
+			}
+			if k.MaxLeaseSeconds != nil {
+				row[4] = wholeSeconds(*k.MaxLeaseSeconds)
 			}
 			return row
 		})
@@ -44,6 +48,7 @@ func newKeysCommand() *cobra.Command {
 
 func newKeysCreateCommand(flags *clientFlags) *cobra.Command {
 	var key client.Key
+	var maxLease time.Duration
 	cmd := &cobra.Command{
 		Use:   "create NAME --role ROLE",
 		Short: "Create a key and print it, this once",
@@ -53,7 +58,7 @@ func newKeysCreateCommand(flags *clientFlags) *cobra.Command {
   monitor  status and metrics
   writer   reads and transactions
   partner  its own exports of the tables in --tables`,
-		Example: `  tidemark keys create acme --role partner --tables ledger --max-exports 2
+		Example: `  tidemark keys create acme --role partner --tables ledger --max-exports 2 --max-lease 12h
   tidemark keys create prometheus --role monitor`,
 		Args: exactArgs("NAME"),
 		RunE: flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
@@ -62,6 +67,10 @@ func newKeysCreateCommand(flags *clientFlags) *cobra.Command {
 			}
 			if cmd.Flags().Changed("tables") && len(key.Tables) == 0 {
 				return usageErrorf("--tables is empty") // an unset variable must not mean every table
+			}
+			var err error
+			if key.MaxLeaseSeconds, err = optionalSeconds(cmd, "max-lease", maxLease); err != nil {
+				return err
 			}
 			created, err := c.CreateKey(cmd.Context(), key)
 			if client.CodeOf(err) == client.OutcomeUnknown {
@@ -79,6 +88,7 @@ func newKeysCreateCommand(flags *clientFlags) *cobra.Command {
 	cmd.Flags().StringVar(&key.Role, "role", "", "admin, monitor, writer or partner")
 	cmd.Flags().StringSliceVar(&key.Tables, "tables", nil, "the `tables` that a partner may export, or that a writer is confined to")
 	cmd.Flags().IntVar(&key.MaxExports, "max-exports", 0, "the most exports that the key may have at once (default 64 for a partner)")
+	cmd.Flags().DurationVar(&maxLease, "max-lease", 0, "the longest lease or idle limit that a partner may ask for (default 8h)")
 	roles := []string{"admin", "monitor", "writer", "partner"}
 	_ = cmd.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(roles, cobra.ShellCompDirectiveNoFileComp))
 	return cmd

@@ -83,6 +83,8 @@ type Key struct {
 	Role       Role
 	Tables     []string // what a partner may export
 	MaxExports int      // active at once; zero means no limit of its own
+
+	MaxLease time.Duration `msg:",omitempty"` // see [Key.LongestLease]
 }
 
 // Pin holds some tables as they stood at one timestamp.

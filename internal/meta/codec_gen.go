@@ -2375,28 +2375,46 @@ func (z Firing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
-	o = msgp.AppendUint64(o, uint64(z.ID))
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Hash"
-	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
-	o = msgp.AppendBytes(o, (z.Hash)[:])
-	// string "Role"
-	o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
-	o = msgp.AppendString(o, string(z.Role))
-	// string "Tables"
-	o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
-	for za0002 := range z.Tables {
-		o = msgp.AppendString(o, z.Tables[za0002])
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.MaxLease == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
-	// string "MaxExports"
-	o = append(o, 0xaa, 0x4d, 0x61, 0x78, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
-	o = msgp.AppendInt(o, z.MaxExports)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint64(o, uint64(z.ID))
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Hash"
+		o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
+		o = msgp.AppendBytes(o, (z.Hash)[:])
+		// string "Role"
+		o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
+		o = msgp.AppendString(o, string(z.Role))
+		// string "Tables"
+		o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+		for za0002 := range z.Tables {
+			o = msgp.AppendString(o, z.Tables[za0002])
+		}
+		// string "MaxExports"
+		o = append(o, 0xaa, 0x4d, 0x61, 0x78, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
+		o = msgp.AppendInt(o, z.MaxExports)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "MaxLease"
+			o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x4c, 0x65, 0x61, 0x73, 0x65)
+			o = msgp.AppendDuration(o, z.MaxLease)
+		}
+	}
 	return
 }
 
@@ -2475,6 +2493,12 @@ func (z *Key) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MaxExports")
 				return
 			}
+		case "MaxLease":
+			z.MaxLease, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxLease")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2493,7 +2517,7 @@ func (z *Key) Msgsize() (s int) {
 	for za0002 := range z.Tables {
 		s += msgp.StringPrefixSize + len(z.Tables[za0002])
 	}
-	s += 11 + msgp.IntSize
+	s += 11 + msgp.IntSize + 9 + msgp.DurationSize
 	return
 }
 

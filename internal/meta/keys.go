@@ -1,10 +1,23 @@
 package meta
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 )
+
+// defaultMaxLease holds for a partner's key that has no limit of its own, as those of the first release have none.
+const defaultMaxLease = 8 * time.Hour
+
+// LongestLease returns the longest lease or idle limit that a key may ask for, or zero if there is no limit.
+func (k *Key) LongestLease() time.Duration {
+	if k.Role != Partner {
+		return 0
+	}
+	return cmp.Or(k.MaxLease, defaultMaxLease)
+}
 
 func (m *Machine) key(id KeyID) *Key {
 	return find(m.Catalog.Keys, func(k Key) bool { return k.ID == id })
