@@ -103,6 +103,9 @@ func (cs *connections) evict(chosen func(*connection) bool) {
 }
 
 func underTLS(conn net.Conn) net.Conn {
+	if returned, ok := conn.(*returnedConn); ok {
+		conn = returned.Conn
+	}
 	if secure, ok := conn.(*tls.Conn); ok {
 		return secure.NetConn()
 	}

@@ -12,12 +12,10 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
-
-	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// readsOnly is the connection option by which a client promises to send nothing but point reads.
-// Like any such option, it does not pass through an HTTP proxy.
+// readsOnly is the connection option by which a client says that it will send nothing but point reads.
+// It is only a hint, because HAProxy passes it on and then uses the connection for other clients' requests.
 const readsOnly = "tidemark-reads"
 
 // serveReadConnections has a server answer such connections in a loop of our own, with the same parser and
@@ -28,7 +26,7 @@ func serveReadConnections(server *http.Server) {
 	server.RegisterOnShutdown(stop)
 	handler := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !httpguts.HeaderValuesContainsToken(r.Header["Connection"], readsOnly) || !isPointRead(r) {
+		if !httpguts.HeaderValuesContainsToken(r.Header["Connection"], readsOnly) || !isPointRead(r) || wasReturned(r) {
 			handler.ServeHTTP(w, r)
 			return
 		}
@@ -37,19 +35,35 @@ func serveReadConnections(server *http.Server) {
 			handler.ServeHTTP(w, r)
 			return
 		}
-		defer server.ConnState(conn, http.StateClosed)
-		defer conn.Close()
-		defer context.AfterFunc(running, func() { _ = conn.Close() })() // a read that is cut off is safely repeated
-
+		stopClosing := context.AfterFunc(running, func() { _ = conn.Close() }) // a read that is cut off is safely repeated
 		c := &readConn{Conn: conn, server: server, out: buffered.Writer, header: http.Header{}}
-		c.limit.R, c.in = buffered.Reader, bufio.NewReader(&c.limit)
-		c.serve(handler, r)
+		early, _ := buffered.Peek(buffered.Reader.Buffered()) // these bytes are there already
+		c.limit.R = io.MultiReader(bytes.NewReader(early), conn)
+		c.in = bufio.NewReader(io.TeeReader(&c.limit, &c.taken))
+
+		metOther := false
+		defer func() { // also if the handler panics
+			stopClosing()
+			server.ConnState(conn, http.StateClosed)
+			if metOther {
+				handBack(server, conn, io.MultiReader(&c.taken, c.limit.R))
+			} else {
+				_ = conn.Close()
+			}
+		}()
+		metOther = c.serve(handler, r)
 	})
+}
+
+// wasReturned reports whether a request's connection has already turned out to carry other calls too.
+func wasReturned(r *http.Request) bool {
+	_, returned := connectionOf(r).Conn.(*returnedConn)
+	return returned
 }
 
 func isPointRead(r *http.Request) bool {
 	return r.Method == http.MethodGet && r.ContentLength == 0 && r.ProtoAtLeast(1, 1) &&
-		strings.HasPrefix(r.URL.Path, "/v1/tables/") && strings.HasSuffix(r.URL.Path, "/row")
+		strings.Contains(r.URL.Path, "/v1/tables/") && strings.HasSuffix(r.URL.Path, "/row") // a public path may come first
 }
 
 // readConn is a connection for point reads, and the [http.ResponseWriter] of each in turn.
@@ -57,6 +71,7 @@ type readConn struct {
 	net.Conn
 	server *http.Server
 	limit  io.LimitedReader // what is left for the request that is being read
+	taken  bytes.Buffer     // what has been read, from the start of the latest request
 	in     *bufio.Reader
 	out    *bufio.Writer
 
@@ -65,23 +80,23 @@ type readConn struct {
 	body   bytes.Buffer
 }
 
-func (c *readConn) serve(handler http.Handler, r *http.Request) {
+// serve answers point reads until the connection ends, or until it meets another request, which it leaves unanswered.
+func (c *readConn) serve(handler http.Handler, r *http.Request) (metOther bool) {
 	ctx := r.Context()
 	for isPointRead(r) {
 		handler.ServeHTTP(c, r)
 		if c.send(r.Close) != nil || r.Close {
-			return
+			return false
 		}
 		c.limit.N = int64(c.server.MaxHeaderBytes)
+		c.taken.Next(c.taken.Len() - c.in.Buffered())
 		next, err := http.ReadRequest(c.in)
 		if err != nil {
-			return
+			return false
 		}
 		r = next.WithContext(ctx)
 	}
-	refusal := base.Errorf(base.BadRequest, "a connection with the option %s takes only point reads", readsOnly)
-	(&call{w: c, r: r}).replyError(refusal)
-	_ = c.send(true) // it is closed either way
+	return true
 }
 
 func (c *readConn) Header() http.Header         { return c.header }

@@ -30,7 +30,7 @@ func (n *node) dialPlain() *rawConn {
 	return &rawConn{conn, n, bufio.NewReader(conn)}
 }
 
-// dialForReads returns a connection that has promised to send only reads.
+// dialForReads returns a connection that has said that it will send only reads.
 func (n *node) dialForReads() *rawConn {
 	c := n.dialPlain()
 	c.send("GET /v1/tables/ledger/row?id=1", n.key, "Connection: "+readsOnly+"\r\n").answer().want(200)
@@ -86,18 +86,30 @@ func TestAReadConnectionAnswersAsAnyOther(t *testing.T) {
 	}
 }
 
-func TestAReadConnectionTakesNothingElse(t *testing.T) {
+// A proxy may use a connection for any request, whatever the first one said.
+func TestAReadConnectionTakesOtherRequestsToo(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
-	for line, headers := range map[string]string{
-		"DELETE /v1/tables/ledger":       "",
-		"GET /v1/status":                 "",
-		"GET /v1/tables/ledger/row?id=1": "Content-Length: 5\r\n",
-		"GET /v1/tables/ledger/row?id=2": "Transfer-Encoding: chunked\r\n",
+	const read, txn = "GET /v1/tables/ledger/row?id=1", `{"ops":[{"op":"delete","table":"ledger","key":{"id":1}}]}`
+	long := txn + strings.Repeat(" ", 100_000)
+	download := "GET " + strings.TrimPrefix(n.export("csv").URL, n.web.URL)
+	for _, other := range []struct{ line, headers, body, want string }{
+		{"POST /v1/txn", fmt.Sprintf("Content-Length: %d\r\n", len(txn)), txn, `{"ts":`},
+		{"POST /v1/txn", fmt.Sprintf("Content-Length: %d\r\n", len(long)), long, `{"ts":`},
+		{"POST /v1/txn", "Transfer-Encoding: chunked\r\n", fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(txn), txn), `{"ts":`},
+		{read, "Content-Length: 5\r\n", "12345", `{"row":`},
+		{download, "", "", string(n.data.File(base.CSV))},
 	} {
 		conn := n.dialForReads()
-		conn.send(line, n.key, headers).answer().wantError(400, base.BadRequest, "only point reads")
-		conn.wantClosed()
+		for range 2 { // all three requests go out before the first answer
+			fmt.Fprint(conn.send(read, n.key, "Connection: "+readsOnly+"\r\n").send(other.line, n.key, other.headers), other.body)
+			conn.send(read, n.key, "")
+			for _, want := range []string{`{"row":`, other.want, `{"row":`} {
+				if got := conn.answer().want(200).body; !strings.HasPrefix(string(got), want) {
+					t.Errorf("around %s, got %.50q, want %.50q", other.line, got, want)
+				}
+			}
+		}
 	}
 	n.dialForReads().send("GET /v1/tables/ledger/row?id=1", n.key, "Padding: "+strings.Repeat("x", 64<<10)+"\r\n").wantClosed()
 }

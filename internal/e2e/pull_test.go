@@ -36,8 +36,13 @@ type pullFixture struct {
 
 func newPullFixture(t *testing.T, nodeFlags ...string) *pullFixture {
 	t.Helper()
+	return fillPullFixture(t, startCluster(t, 3, nodeFlags...))
+}
+
+func fillPullFixture(t *testing.T, cluster *localcluster.Cluster) *pullFixture {
+	t.Helper()
 	const rows, rowsPerRange = 12_000, 1000
-	f := &pullFixture{cluster: startCluster(t, 3, nodeFlags...)}
+	f := &pullFixture{cluster: cluster}
 	f.client = newClient(t, f.cluster, client.Config{})
 	noError(t, f.client.CreateTable(t.Context(), client.Table{
 		Name: "ledger", PrimaryKey: []string{"id"},

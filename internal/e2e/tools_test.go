@@ -30,7 +30,13 @@ import (
 // recipe returns the first code block under a heading of the partners' page.
 func recipe(t *testing.T, heading string) string {
 	t.Helper()
-	page, err := os.ReadFile("../../docs/partners.md")
+	return codeUnder(t, "partners.md", heading)
+}
+
+// codeUnder returns the first code block under a heading of a page of the manual.
+func codeUnder(t *testing.T, name, heading string) string {
+	t.Helper()
+	page, err := os.ReadFile("../../docs/" + name)
 	noError(t, err)
 	match := regexp.MustCompile("(?s)# " + regexp.QuoteMeta(heading) + "\n.*?```\\w+\n(.*?)```").FindSubmatch(page)
 	if match == nil {
@@ -39,8 +45,8 @@ func recipe(t *testing.T, heading string) string {
 	return string(match[1])
 }
 
-// flakyProxy is a forward proxy to one cluster. It refuses the second download with 503, and cuts
-// the others short until it has done so twice.
+// flakyProxy is a forward proxy to one cluster. It refuses the second download with 503 and the fourth
+// with 502, and cuts the first and the third short.
 type flakyProxy struct {
 	*httptest.Server
 	downloads, resumes atomic.Int32
@@ -63,6 +69,9 @@ func newFlakyProxy(t *testing.T, cluster *localcluster.Cluster) *flakyProxy {
 				w.Header().Set("Retry-After", "1")
 				http.Error(w, `{"error": {"code": "unavailable"}}`, http.StatusServiceUnavailable)
 				return
+			case 4:
+				http.Error(w, "<h1>Bad Gateway</h1>", http.StatusBadGateway)
+				return
 			case 1, 3:
 				forward.ModifyResponse = cutBody
 			}
@@ -81,16 +90,21 @@ func cutBody(resp *http.Response) error {
 	return nil
 }
 
-func TestPartnersRecipesResume(t *testing.T) {
-	t.Parallel()
-	f := newPullFixture(t)
+// partnersRecipes returns the command that runs each tool's whole recipe.
+func partnersRecipes(t *testing.T) map[string][]string {
 	shell := func(tool string) []string {
 		return []string{"sh", "-c", recipe(t, "Create the export") + recipe(t, "Download with "+tool) + recipe(t, "Check and finish")}
 	}
-	for tool, args := range map[string][]string{
+	return map[string][]string{
 		"curl": shell("curl"), "wget": shell("wget"), "aria2c": shell("aria2c"),
 		"python3": {"python3", "-c", recipe(t, "With Python's standard library")},
-	} {
+	}
+}
+
+func TestPartnersRecipesResume(t *testing.T) {
+	t.Parallel()
+	f := newPullFixture(t)
+	for tool, args := range partnersRecipes(t) {
 		t.Run(tool, func(t *testing.T) {
 			t.Parallel()
 			for _, name := range []string{tool, "curl", "jq", "python3"} {

@@ -16,7 +16,7 @@ import (
 
 const (
 	batchRows  = 2000
-	batchBytes = 512 << 10 // and one row more, which stays far below a transaction's limit
+	batchBytes = 512 << 10 // or one larger row; with its framing, a batch passes a proxy that takes 1 MiB, as nginx does
 
 	maxOpenBytes   = 96 << 20 // in batches that are still filling
 	maxQueuedBytes = 96 << 20 // in batches that are waiting or on their way
@@ -104,6 +104,9 @@ func (w *writer) put(rows []row) error {
 		next := sort.Search(len(w.lanes), func(i int) bool { return bytes.Compare(w.lanes[i].start, r.key) > 0 })
 		l := &w.lanes[max(next-1, 0)]
 		b := &l.batch
+		if b.json.Len()+len(r.json) > batchBytes {
+			w.queue(l)
+		}
 		b.json.Write(r.json)
 		b.ends = append(b.ends, b.json.Len())
 		b.keys.include(r.key)
