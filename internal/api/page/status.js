@@ -90,6 +90,9 @@ async function call(method, path) {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(keyItem)}` },
     signal: AbortSignal.timeout(10_000),
   });
+  if (response.status !== 204 && response.headers.get("Content-Type") !== "application/json") {
+    throw new Error(`A proxy answered with status ${response.status}, in place of a node.`);
+  }
   const body = response.status === 204 ? null : await response.json();
   if (!response.ok) throw new Refusal(response.status, body.error.message);
   return body;
