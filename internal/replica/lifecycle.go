@@ -36,10 +36,22 @@ func (h *Host) load() error {
 		}
 		h.add(id, rec)
 	}
+	for _, id := range h.Log.Groups() {
+		// A crash in the middle of Remove leaves a log that nothing would ever cut.
+		if _, stored := records[id]; !stored && h.wasRemoved(id, h.Log.Group(id).Replica()) {
+			h.dropLog(id, h.Log.Group(id).Replica())
+		}
+	}
 	for _, r := range h.Replicas() {
 		r.start(0)
 	}
 	return nil
+}
+
+// wasRemoved reports whether this node has removed a replica, or a later one of its range.
+func (h *Host) wasRemoved(id base.RangeID, replica base.ReplicaID) bool {
+	tombstone := h.Store.NewBuffer().Get(rangeKey(machine.TombstoneSpace, id))
+	return tombstone != nil && base.ReplicaID(binary.BigEndian.Uint64(tombstone)) >= replica
 }
 
 // logReaches reports whether the log has not been cut beyond where a record would resume.
@@ -190,8 +202,12 @@ func (h *Host) Remove(r *Replica) {
 	}
 	r.buffer.Set(rangeKey(machine.TombstoneSpace, r.rangeID), binary.BigEndian.AppendUint64(nil, uint64(r.id)))
 	r.erase()
+	h.dropLog(r.rangeID, r.id)
+}
+
+func (h *Host) dropLog(id base.RangeID, replica base.ReplicaID) {
 	_ = h.writer.exclusively(func() { // fails only when the host stops
-		h.writer.append([]raftlog.Write{{Range: r.rangeID, Replica: r.id, Drop: true}})
+		h.writer.append([]raftlog.Write{{Range: id, Replica: replica, Drop: true}})
 	})
 }
 

@@ -91,8 +91,7 @@ func (h *Host) admit(d base.Descriptor, rec record) error {
 	if h.overlapsOther(d) {
 		return errors.New("it overlaps a replica that has yet to split or be removed")
 	}
-	tombstone := h.Store.NewBuffer().Get(rangeKey(machine.TombstoneSpace, d.ID))
-	if tombstone != nil && base.ReplicaID(binary.BigEndian.Uint64(tombstone)) >= rec.id {
+	if h.wasRemoved(d.ID, rec.id) {
 		return errors.New("that replica has been removed")
 	}
 	old := h.Replica(d.ID)
