@@ -68,6 +68,8 @@ were right; the latency gates failed, on a machine that other jobs were using.
 - **That only the number of ranges limits what progress frees.** Four pieces that share a slow link finish together, so
   confirmations lagged by four pieces: 0.45 of a 51 MB table was held, against 0.30 with one piece at a time.
 
+[A later entry](freeing-files.md) puts the bucket first again while a range has few pins.
+
 ## More sections for small tables
 
 A steady `pull` held 0.23 to 0.30 of a 256 MB table (18 to 26 ranges), and 0.30 to 0.45 of a 51 MB one (7 ranges). Small tables now

@@ -3,6 +3,8 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -140,4 +142,41 @@ func testFilesGo(_ *testing.T, c *churn) {
 	}
 	c.end(instants...)
 	c.until("the files of history to go", func() bool { return c.historyFileBytes() < 1<<20 })
+}
+
+// Each kill comes when a release has been flushed, so that the log does not replay it, and before it is compacted.
+func TestFilesGoThoughARestartInterruptsTheCleanup(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, "--memory-bytes", "32MiB")
+	c, node := newChurn(t, cluster, 8000, 1667, 8, 0), cluster.Nodes()[0]
+	tables := 0
+	restart := func() {
+		tables++ // a new replica flushes the store
+		name := fmt.Sprint("flush", tables)
+		noError(t, c.client.CreateTable(t.Context(), c.ledger.Table(name)))
+		_, err := c.client.Commit(t.Context(), client.Put(name, c.ledger.AppendJSON(nil, c.row(0, 0))))
+		noError(t, err)
+		node.Kill()
+		noError(t, node.Restart(t.Context()))
+	}
+	first := c.export(client.ExportRequest{})
+	c.write(3)
+	second := c.export(client.ExportRequest{})
+	c.write(3)
+	noError(t, errors.Join(node.Stop(), node.Restart(t.Context())))
+	both, history := c.storeBytes(), int64(c.historyFileBytes())
+
+	c.end(first)
+	c.untilKept(second)
+	restart()
+	c.until("the first instant's half of the history to leave the disk", func() bool {
+		return c.storeBytes() < both-history*4/10 && c.historyFileBytes() < 0.6*float64(history)
+	})
+	c.wantFile(second)
+
+	c.end(second)
+	noError(t, c.client.DeleteTable(t.Context(), churnTable))
+	c.until("the table's replicas to be removed", func() bool { return c.status().Nodes[0].Replicas == 1+tables })
+	restart()
+	c.until("the table to leave the disk", func() bool { return c.storeBytes() < 1<<20 })
 }

@@ -12,13 +12,30 @@ import (
 
 //msgp:vartuple Bucket
 
-// Shelf is the part of the history space where one range files its new buckets, until it splits.
+// Shelf is a part of the history space that holds buckets. A range has one of its own until it splits.
 // No other range has records there, so one deletion can take many neighbouring buckets.
 // After a split the buckets stay where they are, and each half has its own keys in them.
 type Shelf string
 
-func (s *State) shelf() Shelf {
-	return Shelf(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(s.Descriptor.ID)), s.Splits))
+func shelfOf(id base.RangeID, splits uint32) Shelf {
+	return Shelf(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(id)), splits))
+}
+
+func (s *State) shelf() Shelf { return shelfOf(s.Descriptor.ID, s.Splits) }
+
+// commonShelf is shared by all ranges, under the id of the meta group, which keeps no history. There the versions that
+// the same pins see lie together on a node whatever their range, so they fill whole files, which go without being read.
+var commonShelf = shelfOf(base.MetaRange, 0)
+
+// fewPins is the most with which a range files a new bucket on the common shelf.
+// Each bucket there needs a deletion of its own, and their number grows with the square of the pins.
+const fewPins = 8
+
+func (s *State) shelfForNewBucket() Shelf {
+	if len(s.Pins) <= fewPins {
+		return commonShelf
+	}
+	return s.shelf()
 }
 
 func (s Shelf) whole() machine.Interval {
@@ -63,7 +80,7 @@ func (r *Range) keep(key base.Key, old Version, ts base.Timestamp, bytes int64) 
 	bucket := Bucket{Oldest: seers[0].TS, Newest: seers[len(seers)-1].TS}
 	i, found := slices.BinarySearchFunc(r.state.Buckets, bucket, compareBuckets)
 	if !found {
-		bucket.Shelf = r.state.shelf()
+		bucket.Shelf = r.state.shelfForNewBucket()
 		r.state.Buckets = slices.Insert(r.state.Buckets, i, bucket)
 	}
 	r.state.Buckets[i].Bytes += bytes

@@ -1,6 +1,8 @@
 package ranges
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -84,6 +86,55 @@ func TestHistoryHoldsOnlyWhatPinsSee(t *testing.T) {
 	r.wantInstant(300, "1,1", "2,4")
 	r.release(300)
 	must.Equal(t, "records left", r.stored(machine.HistorySpace)+r.stored(machine.PieceSpace), 0)
+}
+
+// The first buckets go on the common shelf, and later ones on each range's own, before and after a split.
+func TestBucketsOnEveryShelfStayJustAsLongAsTheirPins(t *testing.T) {
+	const pins, rows, splitAfter = 2*fewPins + 4, 8, fewPins + 4
+	type version struct{ id, value int }
+	for seed := range uint64(10) {
+		random, halves := rand.New(rand.NewPCG(seed, 0)), []*rig{newRig(t)}
+		half := func(id int) *rig { return halves[min(id/(rows/2), len(halves)-1)] }
+		var current [rows]int
+		for id := range rows {
+			halves[0].write(1, put(id, 0))
+		}
+		seen := map[base.Timestamp][rows]int{}
+		for n := 1; n <= pins; n++ {
+			ts := base.Timestamp(100 * n)
+			for _, r := range halves {
+				r.pinAt(ts)
+			}
+			seen[ts] = current
+			for _, id := range random.Perm(rows)[:3] {
+				half(id).write(ts+1, put(id, int64(n)))
+				current[id] = n
+			}
+			if n == splitAfter {
+				halves = append(halves, halves[0].splitAt(rows/2))
+			}
+		}
+
+		for _, n := range random.Perm(pins) {
+			delete(seen, base.Timestamp(100*(n+1)))
+			for _, r := range halves {
+				r.release(base.Timestamp(100 * (n + 1)))
+				r.buffer.Commit()
+			}
+			needed := map[version]bool{}
+			for ts, values := range seen {
+				var want []string
+				for id, value := range values {
+					if want = append(want, fmt.Sprint(id, ",", value)); value != current[id] {
+						needed[version{id, value}] = true
+					}
+				}
+				halves[0].wantInstant(ts, want[:rows/2]...)
+				halves[1].wantInstant(ts, want[rows/2:]...)
+			}
+			must.Equal(t, fmt.Sprint("versions kept with seed ", seed), halves[0].stored(machine.HistorySpace), len(needed))
+		}
+	}
 }
 
 func TestCleanupStopsAtASplit(t *testing.T) {

@@ -168,7 +168,7 @@ func (b *Buffer) Commit() {
 			s.check(batch.Set([]byte(w.key), w.value, nil))
 		}
 	}
-	s.check(batch.Commit(pebble.NoSync))
+	s.watch.commit(writes, func() { s.check(batch.Commit(pebble.NoSync)) })
 	s.committed(b.cleared, writes)
 	s.written.Add(int64(b.bytes))
 	s.reclaimer.note(b.cleared)

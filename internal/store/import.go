@@ -117,6 +117,8 @@ func (im *Import) Discard() {
 
 // ingest adds files to the store. Those that overlap a memtable only queue behind it, and are not durable until the next flush.
 func (s *Store) ingest(paths []string) (durable bool) {
+	s.watch.importing.Lock()
+	defer s.watch.importing.Unlock()
 	s.pacer.hurrying(func() { // it may wait for a flush
 		stats, err := s.db.IngestWithStats(context.Background(), paths)
 		s.check(err)

@@ -17,6 +17,8 @@ const (
 	// Giving space back takes a flush, and every few flushes the store rewrites a whole level, however small
 	// they were. So deletions that cover little gather for longer: under traffic, even if they stop coming.
 	quietAfter, gatherLimit = 3 * time.Second, 30 * time.Second
+	// burstTime is how long a node's replicas may take to apply one release. Deletions that are taken together can be bridged.
+	burstTime = 2 * time.Second
 	// hurryAfter is how long a round's compactions may take rests.
 	hurryAfter = 10 * time.Second
 	// A stretch is compacted if that frees minGainBytes, and a byte for every rewriteRatio that it reads.
@@ -28,6 +30,8 @@ const (
 
 // reclaimer gives the disk back after range deletions. Left alone, the database frees only the
 // files that lie wholly under one, in a lower level; the rest waits for writes that may never come.
+//
+// It keeps its work in memory, and finds it again in the store's files after a restart.
 type reclaimer struct {
 	store *Store
 	wake  chan struct{}
@@ -52,6 +56,7 @@ func newReclaimer(s *Store, unit int64) *reclaimer {
 }
 
 func (r *reclaimer) run(ctx context.Context) {
+	r.note(r.store.leftovers(ctx))
 	for ctx.Err() == nil {
 		select {
 		case <-r.wake:
@@ -79,24 +84,38 @@ func (r *reclaimer) round(ctx context.Context) {
 	if r.gather(ctx) != nil {
 		return
 	}
+	slices.SortFunc(r.waiting, func(a, b machine.Interval) int { return strings.Compare(a.Start, b.Start) })
+	r.waiting = r.store.bridge(r.waiting, r.edgeBytes)
 	stretches := r.stretches()
 	if !slices.ContainsFunc(stretches, r.worthwhile) {
 		return
 	}
-	if _, err := r.store.db.AsyncFlush(); err != nil || wait.For(ctx, reclaimPause) != nil {
-		return
-	}
-	r.waiting = nil
 	ended := make(chan struct{})
 	defer close(ended)
 	defer time.AfterFunc(hurryAfter, func() { r.store.pacer.hurrying(func() { <-ended }) }).Stop()
+	if r.dropCoveredFiles(ctx) != nil {
+		return
+	}
+	r.waiting = nil
 	for _, s := range stretches {
 		if !r.worthwhile(s) {
 			r.waiting = append(r.waiting, s.deleted...)
-		} else if err := r.store.db.Compact(ctx, []byte(s.Start), []byte(s.End), false); err != nil && ctx.Err() == nil {
-			r.store.cfg.Logger.Warn("could not compact deleted records", "error", err)
+		} else if r.store.db.Compact(ctx, []byte(s.Start), []byte(s.End), false) != nil {
+			r.note(s.deleted) // the disk is full, or the store is closing; any other error fails the store
 		}
 	}
+}
+
+// dropCoveredFiles flushes the deletions, and gives the database time to drop the files that they cover whole.
+// A compaction that came sooner would read those files.
+func (r *reclaimer) dropCoveredFiles(ctx context.Context) error {
+	flushed, err := r.store.db.AsyncFlush()
+	r.store.check(err)
+	select {
+	case <-flushed:
+	case <-ctx.Done():
+	}
+	return wait.For(ctx, reclaimPause)
 }
 
 // gather moves deletions to waiting until they stop coming, cover much, or have waited long.
@@ -115,14 +134,14 @@ func (r *reclaimer) gather(ctx context.Context) error {
 			r.waiting, covered, last = append(r.waiting, in), covered+r.store.estimate(in), time.Now()
 		}
 		quiet := time.Since(last) >= quietAfter && (last.IsZero() || r.store.pacer.restNow() == 0)
-		if covered >= r.edgeBytes || quiet || time.Since(began) >= gatherLimit {
+		much := covered >= r.edgeBytes && (len(fresh) == 0 || time.Since(began) >= burstTime)
+		if much || quiet || time.Since(began) >= gatherLimit {
 			return nil
 		}
 	}
 }
 
 func (r *reclaimer) stretches() (all []stretch) {
-	slices.SortFunc(r.waiting, func(a, b machine.Interval) int { return strings.Compare(a.Start, b.Start) })
 	for _, in := range r.waiting {
 		if len(all) == 0 || !r.reaches(all[len(all)-1].Start, in.End) {
 			all = append(all, stretch{Interval: in})

@@ -48,6 +48,7 @@ type Store struct {
 	repeats   *repeatFilter
 	reclaimer *reclaimer
 	pacer     pacer
+	watch     watch
 	written   atomic.Int64
 
 	running    context.Context // ends on Close

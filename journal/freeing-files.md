@@ -1,0 +1,50 @@
+# Freeing the files of deleted records
+
+## Cleanup that a restart forgot
+
+At `1dd3f3f` the store kept its list of deletions to compact only in memory. We held two instants on three nodes, ended one, and killed all nodes 1.5 s later.
+A minute after the restart a node's history still took all of its 545 MB, while the status looked clean. Now the same steps take it from 609 MB to 313 MB within 6 s of the restart.
+
+| Option | Against |
+|---|---|
+| Store the list as records | It is a second copy of what Pebble has, it must be cleaned up in turn, and it misses what earlier releases left. |
+| Compact all history at start | It rewrites everything after every restart. |
+| **Read the range deletions from the store's files at start** | It opens every file once, which Pebble does anyway for its statistics. |
+
+Deletions that were not yet flushed need nothing, since the log replays them. Our first test stopped the node gracefully, and passed without the fix.
+It now flushes the store and kills the node. A crash between erasing a replica and dropping its log also left that log for good, and the next start now drops it.
+
+## A cost that grew with the history
+
+A release compacted every file that it touched. Pebble can drop a file unread, but only if one deletion covers it whole, and that almost never happened, for two reasons.
+Keys began with the range, so each file mixed released buckets with live ones. And each replica deletes only its own keys, with other nodes' ranges in between.
+So even the last instant's files were all read, though our docs said that they were deleted whole.
+
+`BenchmarkRelease` in `internal/store` fills three buckets of 3.4 MB in each range, and releases one, and then the rest. These are single runs with 5.3 GB of history,
+on an idle store and a busy 32-core AMD EPYC guest, so the bytes say more than the times.
+
+| Keys begin with | Deletions joined | One of three: read, written, time | Freed, of 1,753 MB | The rest: read, time |
+|---|---|---|--:|---|
+| The range (`1dd3f3f`) | no | 5,706 MB, 4,147 MB, 24 s | 1,559 MB | 3,700 MB, 3.5 s |
+| The range | yes | 5,589 MB, 3,910 MB, 18 s | 1,679 MB | 0 MB, 3.3 s |
+| The bucket | no | 2,278 MB, 525 MB, 3.9 s | 1,753 MB | 3,583 MB, 5.0 s |
+| **The bucket** | **yes** | 399 MB, 350 MB, 3.4 s | 1,753 MB | 391 MB, 4.4 s |
+
+With 15.8 GB, two runs of the last row read 549 and 974 MB, and took 5 and 8 s. What is still read should be the files at a deletion's two ends on each level, which grow
+to a fixed size, and level 0. The time goes on growing, at about a second for each gigabyte freed; we take that to be the file system's work of unlinking, but have not profiled it.
+
+- **The bucket comes first only while a range has up to eight pins.** Each such bucket needs its own deletion, and [that was too many](history-buckets.md#wrong-guesses) with 160 pins.
+  Eight is a guess that allows 36 buckets. A bucket already recorded its shelf, so the format is the same, and old buckets stay where they are.
+- **The store joins deletions by writing one more,** over a stretch in which it has found no record. Commits go on during the search, and one that writes into the stretch cancels the deletion.
+
+We read Pebble's source for two other ways, and built neither.
+
+| Option | Against |
+|---|---|
+| `Excise` | It frees only the files that lie wholly inside its span, as a deletion does. The others become virtual tables that keep the whole file on disk, and no deletion is left from which to find them again. |
+| End each file at a bucket's end, by a span policy | The policy applies to flushes too, so each flush would write a file for every bucket of every range. |
+
+## Limit
+
+With more than eight instants, ending one while others remain still costs up to four bytes read for each byte freed. Instants that are close
+together share most of their versions, so each such release frees little.
