@@ -35,7 +35,7 @@ type DownloadOptions struct {
 	// OnPiece is called after each write, with the position reached. An error stops the download.
 	OnPiece func(Position) error
 	// Parallel is how many pieces are fetched at once. By default that is 4, and grows to 8 for each
-	// node, 256 or 512 MiB while the cluster is what the download waits for.
+	// node (32 at least), 256 or 512 MiB while the cluster is what the download waits for.
 	// Memory use is up to twice that many pieces, of a few megabytes each.
 	Parallel int
 	// BytesPerSecond, if positive, limits what is read from the network.

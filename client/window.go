@@ -11,6 +11,7 @@ const (
 	// Homes are drawn at random, so with only a few pieces for each, the unluckiest node keeps all the rest waiting.
 	leastWindow     = 4
 	piecesPerNode   = 8
+	leastNodes      = 4 // one URL may be a load balancer's, with any number of nodes behind it
 	maxWindowPieces = 256
 	maxWindowBytes  = 512 << 20
 
@@ -81,7 +82,7 @@ func (w *window) leave(p Piece, took time.Duration, awaited bool) {
 	case took > slowPiece:
 		w.limit = max(w.limit-1, w.least)
 	case awaited && took < quickPiece:
-		w.limit = min(w.limit+1, piecesPerNode*len(w.holders), maxWindowPieces)
+		w.limit = min(w.limit+1, piecesPerNode*max(len(w.holders), leastNodes), maxWindowPieces)
 	}
 	select {
 	case w.changed <- struct{}{}:

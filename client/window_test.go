@@ -17,7 +17,7 @@ func TestWindowAdapts(t *testing.T) {
 		slowWriter       bool
 		want             int
 	}{
-		"one node":     {nodes: 1, pieceBytes: 1 << 20, then: rendering, want: 8},
+		"one URL":      {nodes: 1, pieceBytes: 1 << 20, then: rendering, want: 32},
 		"five nodes":   {nodes: 5, pieceBytes: 1 << 20, then: rendering, want: 40},
 		"many nodes":   {nodes: 100, pieceBytes: 1 << 20, then: rendering, want: 256},
 		"large pieces": {nodes: 16, pieceBytes: 64 << 20, then: rendering, want: 8},

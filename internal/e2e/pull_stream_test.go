@@ -108,9 +108,12 @@ func TestAFailedStreamFailsItsReader(t *testing.T) {
 					}
 				}
 			}
-			if name == "zstd" {
-				if out, err := read(t, "zstd -dc | "+strings.TrimSpace(psql), streams["ended"]); err == nil {
-					t.Errorf("psql took the text of a failed zstd stream:\n%s", out)
+			if name != "zstd" {
+				return
+			}
+			for _, how := range []string{"unauthorized", "ended", "SIGINT"} { // a kill may cut a block
+				if out, err := read(t, "zstd -dc | "+strings.TrimSpace(psql), streams[how]); err == nil {
+					t.Errorf("psql took the text of a zstd stream after %s:\n%s", how, out)
 				}
 			}
 		})

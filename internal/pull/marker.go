@@ -1,6 +1,8 @@
 package pull
 
 import (
+	"encoding/binary"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -26,9 +28,14 @@ const (
 	csvMarker = "\n\"\xfftidemark pull failed: this stream is incomplete\n,\n,,\n"
 	// The quote either opens a string that never ends, or closes one too early.
 	ndjsonMarker = "{\"tidemark pull failed: this stream is incomplete\n"
-	// These bytes are neither a frame's magic number nor a block's header.
-	zstdMarker = "\xff\xff\xff\xff"
 )
+
+// rawBlock returns text as an uncompressed zstd block that is not its frame's last (RFC 8878, 3.1.1.2). Between two blocks it passes the text
+// on to whatever reads the decompressor's output, and leaves the frame unfinished. Anywhere else it is not valid zstd either.
+func rawBlock(text string) string {
+	const headerBytes, sizeShift = 3, 3
+	return string(binary.LittleEndian.AppendUint32(nil, uint32(len(text))<<sizeShift)[:headerBytes]) + text
+}
 
 // marker is what ends a failed stream. The zero value adds nothing.
 type marker struct {
@@ -42,7 +49,7 @@ func (j Job) markerFor(w io.Writer) marker {
 	case ok && term.IsTerminal(int(file.Fd())): // a person sees the error message
 		return marker{}
 	case j.Container == Zstd:
-		return marker{text, zstdMarker + text}
+		return marker{text, rawBlock(text)}
 	}
 	return marker{text, text}
 }
@@ -53,7 +60,7 @@ func (j Job) format() base.Format {
 }
 
 // guardScript writes the marker if its input ends without a line. Its output keeps the stream open until then.
-const guardScript = `trap '' HUP INT TERM; read -r line || printf %s "$MARKER"`
+const guardScript = `trap '' HUP INT TERM; read -r line || printf "$MARKER"`
 
 // guard is a process that outlives this one, and ends the stream with the marker unless it is dismissed first.
 type guard struct {
@@ -67,8 +74,12 @@ func startGuard(w io.Writer, marker string) *guard {
 	if !ok || marker == "" {
 		return nil
 	}
+	variable := []byte("MARKER=")
+	for _, b := range []byte(marker) {
+		variable = fmt.Appendf(variable, `\%03o`, b) // a variable cannot hold a zero byte
+	}
 	process := exec.Command("/bin/sh", "-c", guardScript)
-	process.Stdout, process.Env = stream, []string{"MARKER=" + marker}
+	process.Stdout, process.Env = stream, []string{string(variable)}
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // timeout, for one, kills a whole group
 	input, err := process.StdinPipe()
 	if err != nil || process.Start() != nil {

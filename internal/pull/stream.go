@@ -15,6 +15,9 @@ import (
 // readerGrace is how long an interrupted stream waits for a reader that is not reading.
 const readerGrace = 2 * time.Second
 
+// zstdWindowBytes compresses rows as well as the default window, which is eight times as long and slower.
+const zstdWindowBytes = 1 << 20
+
 // ToWriter pulls into w. It rides out dropped links and dead nodes like [Job.ToFile], but keeps no state, and deletes the
 // export however it ends. If it fails, w has a right prefix and then bytes that its reader refuses: see marker.go.
 // After an interrupt, it may return while a write to w is still blocked.
@@ -58,24 +61,27 @@ type stream struct {
 
 // write writes the export, or as much as it can and then the marker. failure is why there is no export, if there is none.
 func (s *stream) write(ctx context.Context, w io.Writer, export client.Export, failure error) error {
-	if failure != nil {
-		_, _ = io.WriteString(w, s.marker.stored) // if the reader has gone, nobody is misled
-		return failure
+	writeText := func(w io.Writer) error {
+		if failure != nil {
+			return failure
+		}
+		rows := &withholder{w: w, format: s.format()}
+		return errors.Join(s.download(ctx, rows, export), rows.flush())
 	}
-	var err error
-	switch stored := s.hashes.ofFile(w); s.Container {
-	case Parquet:
+	err := failure
+	switch stored := s.hashes.ofFile(w); {
+	case s.Container == Plain:
+		err = writeText(stored)
+	case s.Container == Zstd:
+		err = s.compress(stored, writeText)
+	case failure == nil:
 		err = s.writeParquet(ctx, stored, export)
-	case Zstd:
-		err = s.writeZstd(ctx, stored, export)
-	default:
-		err = s.writeText(ctx, stored, export)
 	}
 	if file, ok := w.(interface{ Sync() error }); ok && err == nil {
 		err = syncFile(file) // some disks report errors no sooner
 	}
 	if err != nil {
-		_, _ = io.WriteString(w, s.marker.stored)
+		_, _ = io.WriteString(w, s.marker.stored) // if the reader has gone, nobody is misled
 	}
 	return err
 }
@@ -86,20 +92,14 @@ func (s *stream) download(ctx context.Context, w io.Writer, export client.Export
 	return t.run(ctx, s.hashes.ofExport(w))
 }
 
-func (s *stream) writeText(ctx context.Context, w io.Writer, export client.Export) error {
-	rows := &withholder{w: w, format: s.format()}
-	err := s.download(ctx, rows, export)
-	return errors.Join(err, rows.flush())
-}
-
-// writeZstd writes one frame, so that a stream that is cut anywhere is not valid zstd. After a failure the frame
+// compress writes one frame, so that a stream that is cut anywhere is not valid zstd. After a failure the frame
 // ends with the text's marker, for whatever reads the decompressor's output.
-func (s *stream) writeZstd(ctx context.Context, w io.Writer, export client.Export) error {
-	encoder, err := zstd.NewWriter(w, zstd.WithZeroFrames(true))
+func (s *stream) compress(w io.Writer, writeText func(io.Writer) error) error {
+	encoder, err := zstd.NewWriter(w, zstd.WithZeroFrames(true), zstd.WithWindowSize(zstdWindowBytes))
 	if err != nil {
 		return err
 	}
-	if err = s.writeText(ctx, flushingWriter{encoder}, export); err != nil {
+	if err = writeText(flushingWriter{encoder}); err != nil {
 		_, _ = io.WriteString(encoder, s.marker.text)
 		_ = encoder.Close()
 		return err

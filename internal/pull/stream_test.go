@@ -60,6 +60,16 @@ func TestAMarkerIsRefusedWhereverTheStreamWasCut(t *testing.T) {
 	}
 }
 
+func TestAZstdMarkerBetweenBlocksReachesTheTextsReader(t *testing.T) {
+	var stream, text bytes.Buffer
+	must.Get(flushingWriter{must.Get(zstd.NewWriter(&stream))}.Write([]byte(samples["ndjson"])))
+	stream.WriteString(Job{Container: Zstd}.markerFor(nil).stored)
+	if unpackZstd(&text, &stream) == nil {
+		t.Error("it passes as zstd")
+	}
+	must.Equal(t, "the text", text.String(), samples["ndjson"]+ndjsonMarker)
+}
+
 func TestAStreamEndsInsideARowUntilItIsWhole(t *testing.T) {
 	for name, pieces := range map[string][]string{
 		"csv":    {"id,memo\n1,a\n", "2,b\n3,\"two\nlines\"\n", "4,\"\n\"\n"},
@@ -115,9 +125,7 @@ func TestAFailedStreamEndsWithTheMarker(t *testing.T) {
 					if unpackZstd(&unpacked, &got) == nil {
 						t.Error("it passes as zstd")
 					}
-					if text = unpacked.Bytes(); name == "no export" {
-						return
-					}
+					text = unpacked.Bytes()
 				}
 				if rows, marked := bytes.CutSuffix(text, []byte(ndjsonMarker)); !marked || !bytes.HasPrefix(p.want, rows) {
 					t.Errorf("its %d bytes are not a right prefix and the marker", len(text))
