@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrytide/tidemark/internal/pull"
 )
 
@@ -95,6 +97,10 @@ func (t target) receive(ctx context.Context, job pull.Job, stdout io.Writer) (pu
 // A named pipe is waited for until it has a reader, or until an interrupt.
 func (t target) open(ctx context.Context) (*os.File, error) {
 	if t.fd != noFD {
+		// Only the descriptors that this process opened for itself are closed on exec.
+		if flags, err := unix.FcntlInt(uintptr(t.fd), unix.F_GETFD, 0); err != nil || flags&unix.FD_CLOEXEC != 0 {
+			return nil, fmt.Errorf("cannot write %s: descriptor %d was not passed to tidemark", t.path, t.fd)
+		}
 		fd, err := syscall.Dup(t.fd)
 		if err != nil {
 			return nil, fmt.Errorf("cannot write %s: %w", t.path, err)

@@ -33,6 +33,7 @@ func TestPullTreatsItsTargetAsCpWould(t *testing.T) {
 	for name, script := range map[string]string{
 		"appended to stdout": `echo old > all; tidemark pull ledger -o /dev/stdout --json >> all; { echo old; cat want; } | cmp - all`,
 		"amid other output":  `{ echo a; tidemark pull ledger -o /dev/fd/3; echo z; } > all 3>&1; { echo a; cat want; echo z; } | cmp - all`,
+		"no such descriptor": `for n in 3 4 5 6 99; do tidemark pull ledger -o /dev/fd/$n 2>&1 | grep -q "not passed"; done`,
 		"a link to stdout":   `ln -s /dev/stdout link; echo old > all; tidemark pull ledger -o link >> all; { echo old; cat want; } | cmp - all`,
 		"a named pipe":       `mkfifo pipe; tidemark pull ledger -o pipe & cmp pipe want; wait $!; test -p pipe`,
 		"the null device":    `tidemark pull ledger -o /dev/null; test -c /dev/null`,
