@@ -146,6 +146,16 @@ func (l *Log) readEntries(locs []location, visit func(i int, encoded []byte) err
 	return nil
 }
 
+// BytesAfter returns the size of the entries that follow an index.
+func (g *Group) BytesAfter(index uint64) (bytes int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, loc := range g.index[g.slot(min(max(index, g.compacted.Index), g.last())+1):] {
+		bytes += int64(loc.size)
+	}
+	return bytes
+}
+
 // Applied lets the cache drop the entries up to index. They can still be read, from disk.
 func (g *Group) Applied(index uint64) {
 	g.mu.Lock()

@@ -32,11 +32,12 @@ type group struct {
 	invitation *raftpb.Message
 	invitedAt  time.Duration
 
-	held    held
-	lease   lease
-	promise promise
-	sleep   sleep
-	backlog backlog
+	held      held
+	lease     lease
+	promise   promise
+	sleep     sleep
+	backlog   backlog
+	throttled []throttled // oldest first
 	// ready says which followers could lead at once. One that has just restarted
 	// has the whole log well before it has applied it, and writes would wait for that.
 	ready     map[base.ReplicaID]bool
@@ -121,6 +122,7 @@ func (g *group) checkLog(m *message) {
 }
 
 func (g *group) tick(diskStalled bool) {
+	g.unthrottle()
 	if g.sleep.asleep {
 		g.stir()
 		return

@@ -221,6 +221,7 @@ func (r *Replica) halt() error {
 		if g := r.group; g != nil {
 			g.dropLease()
 			r.group = nil
+			g.unthrottle()
 			delete(r.host.raft.groups, r.rangeID)
 		}
 		r.leadership.Store(&Leadership{})

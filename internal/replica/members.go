@@ -93,8 +93,10 @@ func (r *Replica) propose(ctx context.Context, change raftpb.ConfChange) error {
 	proposal := r.host.proposals.Add(1)
 	change.ID = proposal
 	result := make(chan error, 1)
-	r.submit(proposal, true, func(_ []byte, err error) { result <- err },
-		func(g *group) error { return g.raft.ProposeConfChange(change) })
+	r.host.steps.push(func() {
+		r.submit(proposal, true, func(_ []byte, err error) { result <- err },
+			func(g *group) error { return g.raft.ProposeConfChange(change) })
+	})
 
 	// Raft drops a change without a word if another is under way.
 	ctx, cancel := context.WithTimeout(ctx, changeTime)

@@ -107,26 +107,33 @@ func (r *Replica) Inspect(f func(machine.Machine)) {
 func (r *Replica) Propose(command []byte, structural bool, done Done) {
 	id := r.host.proposals.Add(1)
 	data := append(binary.BigEndian.AppendUint64(make([]byte, 0, proposalIDLen+len(command)), id), command...)
-	r.submit(id, structural, done, func(g *group) error { return g.raft.Propose(data) })
+	propose := func(g *group) error { return g.raft.Propose(data) }
+	r.host.steps.push(func() {
+		if g := r.group; g != nil && len(data) >= bulkBytes && g.outrunsFollowers() {
+			g.wake()
+			g.throttled = append(g.throttled, throttled{g.stepper.now, func() { r.submit(id, structural, done, propose) }})
+		} else {
+			r.submit(id, structural, done, propose)
+		}
+	})
 }
 
+// submit makes a proposal. It runs on the Raft goroutine.
 func (r *Replica) submit(id uint64, structural bool, done Done, propose func(*group) error) {
-	r.host.steps.push(func() {
-		g := r.group
-		if g == nil {
-			done(nil, ErrNotLeader)
-			return
-		}
-		g.rouse()
-		if !g.leading || propose(g) != nil {
-			done(nil, ErrNotLeader)
-			return
-		}
-		g.structural = g.structural || structural
-		r.inboxMu.Lock()
-		defer r.inboxMu.Unlock()
-		r.pending[id] = proposal{g.raft.BasicStatus().Term, done}
-	})
+	g := r.group
+	if g == nil {
+		done(nil, ErrNotLeader)
+		return
+	}
+	g.rouse()
+	if !g.leading || propose(g) != nil {
+		done(nil, ErrNotLeader)
+		return
+	}
+	g.structural = g.structural || structural
+	r.inboxMu.Lock()
+	defer r.inboxMu.Unlock()
+	r.pending[id] = proposal{g.raft.BasicStatus().Term, done}
 }
 
 // claim returns whoever waits for a proposal, or nil.

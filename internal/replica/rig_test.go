@@ -164,7 +164,7 @@ func (r *rig) host(id base.NodeID) *Host {
 	return r.hosts[id]
 }
 
-// lose has the network drop the messages that f picks. Calls of f take turns.
+// lose has the network drop the messages that f picks. It may change the others. Calls of f take turns.
 func (r *rig) lose(f func(from, to base.NodeID, m *message) bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -258,8 +258,13 @@ func (p port) Send(to base.NodeID, frame []byte) bool {
 	if p.hosts[p.from] == nil || p.hosts[to] == nil {
 		return false
 	}
-	messages = slices.DeleteFunc(messages, func(m message) bool { return p.loses(p.from, to, &m) })
-	p.hosts[to].Receive(frameOf(p.t, frame, messages))
+	var kept []message
+	for _, m := range messages {
+		if !p.loses(p.from, to, &m) {
+			kept = append(kept, m)
+		}
+	}
+	p.hosts[to].Receive(frameOf(p.t, frame, kept))
 	return true
 }
 

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -76,12 +76,16 @@ func TestOneSnapshotIsEnough(t *testing.T) {
 			r.check(propose(left, "split m"))
 			right := r.leader("x", 1)
 			r.awaitWhole(right, 0)
+			r.host(3).Checkpoint() // so that it starts with both ranges, and only the left one is behind
 			r.crash(3)
 			r.outrun(left, "b")
-			r.shipping = sync.OnceFunc(func() {
-				r.check(propose(left, "c 1"))
-				r.outrun(right, "x")
-			})
+			var begun atomic.Bool
+			r.shipping = func() {
+				if !begun.Swap(true) {
+					r.check(propose(left, "c 1"))
+					r.outrun(right, "x")
+				}
+			}
 			r.start(3)
 			r.awaitValue(3, "c", "1")
 			r.awaitWhole(left, 1)

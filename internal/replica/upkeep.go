@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -48,45 +51,66 @@ func (h *Host) upkeep() {
 func (h *Host) logIsLong() bool { return h.Log.Size() > 2*h.LogBytes }
 
 func (h *Host) shedLog(durable indexes) bool {
-	spent := h.spent(durable)
+	spent := durable.without(h.holds(durable))
 	return h.cutLog(func() error { return h.Log.Shed(spent.of) })
 }
 
-// trimLog keeps what followers still need, unless the log would then stay too long.
+// trimLog keeps what members still need. If that is so much that the log cannot be cut, it gives up those furthest behind.
 func (h *Host) trimLog() bool {
-	trim := func(upTo indexes) bool { return h.cutLog(func() error { return h.Log.Trim(h.LogBytes, upTo.of) }) }
 	durable := h.checkpoint()
-	shorter := trim(h.spent(durable))
-	return h.logIsLong() && trim(durable) || shorter
+	for holds := h.holds(durable); ; holds = holds[:len(holds)/2] {
+		spent := durable.without(holds)
+		if shorter := h.cutLog(func() error { return h.Log.Trim(h.LogBytes, spent.of) }); shorter || len(holds) == 0 {
+			return shorter
+		}
+	}
 }
 
-// spent returns how far each range's log is of no more use: neither to this node's store, nor to a live member
-// that is catching up. Under a heavy load, the log would otherwise move on while each snapshot is on its way.
-func (h *Host) spent(durable indexes) indexes {
-	spent := maps.Clone(durable)
+// logHold is the part of a range's log that a live member has yet to get. Without it, a heavy load would
+// move the log on while each snapshot is on its way, and the member would need another.
+type logHold struct {
+	rangeID base.RangeID
+	after   uint64
+	bytes   int64
+}
+
+// holds returns those that begin before what is durable, the smallest first.
+func (h *Host) holds(durable indexes) []logHold {
+	var holds []logHold
 	err := h.inRaft(func() {
 		for id, g := range h.raft.groups {
-			if g.leading {
-				spent[id] = min(spent[id], g.neededAfter())
+			if g.leading && g.neededAfter() < durable[id] {
+				holds = append(holds, logHold{rangeID: id, after: g.neededAfter()})
 			}
 		}
 	})
 	if err != nil {
 		return nil
 	}
-	return spent
+	for i, hold := range holds {
+		holds[i].bytes = h.Log.Group(hold.rangeID).BytesAfter(hold.after)
+	}
+	slices.SortFunc(holds, func(a, b logHold) int { return cmp.Compare(a.bytes, b.bytes) })
+	return holds
+}
+
+// without returns indexes that stop short of some holds.
+func (x indexes) without(holds []logHold) indexes {
+	short := maps.Clone(x)
+	for _, hold := range holds {
+		short[hold.rangeID] = hold.after
+	}
+	return short
 }
 
 // neededAfter returns the index after which the leader's log serves the live member that is furthest behind.
 func (g *group) neededAfter() uint64 {
-	index := g.appliedIndex
+	index := uint64(math.MaxUint64)
 	first, _ := g.log.FirstIndex()
 	g.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, p tracker.Progress) {
 		id, has := base.ReplicaID(raftID), p.Next-1
 		if s := g.snapshots[id]; s != nil && s.from != 0 {
 			has = s.from
-		} else if p.State == tracker.StateReplicate {
-			has = p.Match
 		} else if p.State == tracker.StateSnapshot {
 			return // its snapshot has yet to be taken
 		}

@@ -1,0 +1,47 @@
+package replica
+
+import "time"
+
+// A commit waits for the followers' logs, not for them to apply, so in a bulk load they can fall half a minute behind.
+// A range that then splits has no majority, and takes no writes, until they come to the split. So while no majority
+// applies promptly, a leader keeps each command of bulkBytes or more waiting, for throttleTime at most.
+const (
+	bulkBytes    = 64 << 10
+	throttleTime = 2 * time.Second
+)
+
+// throttled is a command that waits for the followers.
+type throttled struct {
+	since  time.Duration
+	submit func() // proposes it, or fails it if the replica no longer leads
+}
+
+// outrunsFollowers reports whether the group's majority includes a voter that is slow to apply.
+func (g *group) outrunsFollowers() bool {
+	var voters, prompt, slow int
+	for _, member := range g.Descriptor().Replicas {
+		if member.Learner {
+			continue
+		}
+		voters++
+		switch ready, heard := g.ready[member.ID]; {
+		case member.ID == g.id:
+			prompt++
+		case !g.host.Network.Alive(member.ID.Node()) || g.isMissing(member.ID):
+		case heard && !ready:
+			slow++
+		default:
+			prompt++
+		}
+	}
+	return g.leading && slow > 0 && prompt <= voters/2
+}
+
+// unthrottle submits the commands that need wait no longer.
+func (g *group) unthrottle() {
+	for len(g.throttled) > 0 && (g.halted() || g.stepper.now-g.throttled[0].since >= throttleTime || !g.outrunsFollowers()) {
+		next := g.throttled[0]
+		g.throttled[0], g.throttled = throttled{}, g.throttled[1:]
+		next.submit()
+	}
+}
