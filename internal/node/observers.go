@@ -37,7 +37,15 @@ func (d directory) Voters(key base.Key) (voters []base.NodeID) {
 
 func (d directory) Assigned() []base.Descriptor { return d.node.ranges.ObservedBy(d.host.Node) }
 
-func (d directory) HasRoom() bool { return control.PressureOf(d.node.load(d.member)) == control.Roomy }
+func (d directory) Room() replica.Room {
+	switch pressure := control.PressureOf(d.node.load(d.member)); {
+	case pressure == control.Roomy:
+		return replica.RoomForSeeds
+	case pressure < control.NoPins:
+		return replica.RoomForEntries
+	}
+	return replica.NoRoom
+}
 
 // catchUp tries to bring this node's observer of a key up to date, and reports whether it is worth another look.
 func (m *member) catchUp(key base.Key) (fetched bool) {

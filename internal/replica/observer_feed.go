@@ -27,17 +27,29 @@ type Directory interface {
 	Voters(base.Key) []base.NodeID
 	// Assigned returns the ranges that this node should observe.
 	Assigned() []base.Descriptor
-	// HasRoom reports whether the node's disk can take another observer.
-	HasRoom() bool
+	// Room says what the node's disk can take.
+	Room() Room
 }
+
+// Room is what a disk can take.
+type Room int
+
+// The kinds of room.
+const (
+	// NoRoom stops the observers where they are. If they wrote on, the store would block them, and the scans that wait for them.
+	NoRoom Room = iota
+	RoomForEntries
+	RoomForSeeds
+)
 
 // Feed seeds a node's observers and keeps them up to date. Removing those that are not wanted is up to the node.
 // One goroutine makes its decisions, and others ask the sources, so that a slow source delays only its own ranges.
 type Feed struct {
 	host      *Host
 	directory Directory
-	steps     *queue[func()] // run by that goroutine, which owns the next three fields
+	steps     *queue[func()] // run by that goroutine, which owns the next four fields
 
+	room      Room
 	observers map[*Replica]*tracked
 	sources   map[base.NodeID]*source
 	seeder    seeder
@@ -48,7 +60,7 @@ type Feed struct {
 // tracked is what a feed knows of one observer.
 type tracked struct {
 	*Replica
-	source    base.NodeID // zero if no voter is alive
+	source    base.NodeID // zero if no voter is alive, or there is no room
 	fetching  bool
 	currentAt time.Duration // it has all that its source had applied by then
 	misses    int           // answers that were of no use; each moves it on to the next voter, for detourTime
@@ -119,6 +131,7 @@ func (f *Feed) run() {
 		case <-f.host.ctx.Done():
 			return
 		case <-ticker.C:
+			f.room = f.directory.Room()
 			f.enrol()
 			f.seeder.look()
 		case <-f.steps.ready:
@@ -170,7 +183,7 @@ func (f *Feed) chooseSource(o *tracked, now time.Duration) {
 	if now-o.missedAt > detourTime {
 		o.misses = 0
 	}
-	if voters := f.liveVoters(o.Descriptor().Span.Start); len(voters) > 0 {
+	if voters := f.liveVoters(o.Descriptor().Span.Start); len(voters) > 0 && f.room != NoRoom {
 		o.source = voters[o.misses%len(voters)]
 	} else {
 		o.source = 0

@@ -57,7 +57,7 @@ func (s *seeder) look() {
 }
 
 func (s *seeder) startSeeds() {
-	if len(s.lacking) == 0 || !s.feed.directory.HasRoom() {
+	if len(s.lacking) == 0 || s.feed.room != RoomForSeeds {
 		return
 	}
 	now := s.feed.host.now()

@@ -19,7 +19,7 @@ const exportNode base.NodeID = 4
 // rigDirectory is a [Directory] that is always up to date.
 type rigDirectory struct {
 	*rig
-	full atomic.Bool
+	room atomic.Int32
 }
 
 func (d *rigDirectory) leaders() (leaders []*Replica) {
@@ -49,9 +49,15 @@ func (d *rigDirectory) Assigned() (assigned []base.Descriptor) {
 	return assigned
 }
 
-func (d *rigDirectory) HasRoom() bool { return !d.full.Load() }
+func (d *rigDirectory) Room() Room { return Room(d.room.Load()) }
 
-func (r *rig) startFeed() *Feed { return r.host(exportNode).StartFeed(&rigDirectory{rig: r}) }
+func setRoom(f *Feed, room Room) { f.directory.(*rigDirectory).room.Store(int32(room)) }
+
+func (r *rig) startFeed() *Feed {
+	feed := r.host(exportNode).StartFeed(&rigDirectory{rig: r})
+	setRoom(feed, RoomForSeeds)
+	return feed
+}
 
 // withObserver is [withRig] with an observer of firstRange, in which the key b is "0".
 func withObserver(t *testing.T, test func(t *testing.T, r *rig, leader *Replica, feed *Feed)) {
@@ -198,24 +204,38 @@ func TestAnObserverThatCannotReachTheLeaderFollowsAnotherVoter(t *testing.T) {
 
 func TestSeedsWaitForRepairsAndForRoom(t *testing.T) {
 	withRig(t, exportNode, 3, func(t *testing.T, r *rig) {
-		leader, directory := r.leader("b", 1), &rigDirectory{rig: r}
+		leader := r.leader("b", 1)
 		r.check(errors.Join(propose(leader, "b 0"), leader.SetObserver(t.Context(), exportNode)))
 		var releases []func()
 		for id := range base.NodeID(3) {
 			releases = append(releases, takeSlots(r.host(id+1)))
 		}
-		feed := r.host(exportNode).StartFeed(directory)
+		feed := r.startFeed()
 		r.wantSnapshots(0)
-		directory.full.Store(true)
+		setRoom(feed, RoomForEntries)
+		time.Sleep(2 * feedEvery)
 		for _, release := range releases {
 			release()
 		}
 		r.wantSnapshots(0)
 		must.Equal(t, "missing", feed.Missing(), 1)
-		directory.full.Store(false)
+		setRoom(feed, RoomForSeeds)
 		r.awaitValue(exportNode, "b", "0")
 		r.wantSnapshots(1)
 		must.Equal(t, "missing afterwards", feed.Missing(), 0)
+	})
+}
+
+func TestAnObserverStandsStillOnAFullDisk(t *testing.T) {
+	withObserver(t, func(t *testing.T, r *rig, leader *Replica, feed *Feed) {
+		setRoom(feed, NoRoom)
+		time.Sleep(2 * feedEvery)
+		r.check(propose(leader, "b 1"))
+		time.Sleep(time.Second)
+		feed.CatchUp(t.Context(), "b")
+		must.Equal(t, "its value", value(r.host(exportNode).Holding("b"), "b"), "0")
+		setRoom(feed, RoomForEntries)
+		r.awaitValue(exportNode, "b", "01")
 	})
 }
 

@@ -18,7 +18,7 @@ import (
 // audit looks at everything that is pinned now, for comparison with the model at the end.
 func (w *world) audit() {
 	for _, g := range w.groups {
-		for _, r := range g.replicas {
+		for _, r := range g.copies() {
 			if r.machine == nil {
 				continue
 			}
@@ -78,7 +78,9 @@ func (w *world) auditInstants(r *replica) {
 		var got string
 		must.Do(instant.Scan(r.buffer.disk, instant.Span, func(row schema.Row) error { got += ndjson(row); return nil }))
 		pieces := instant.Pieces(r.buffer.disk, instant.Span)
-		w.mark("an instant is read from a replica")
+		if w.mark("an instant is read from a replica"); r == r.observer {
+			w.mark("an instant is read from an observer")
+		}
 		w.history.later(func(m model) {
 			if want := m.render(instant.Span, pin.TS); got != want {
 				failf("at %s, a replica of range %d reads\n%sand not\n%s", pin.TS, r.id, got, want)
@@ -230,7 +232,7 @@ func (w *world) checkNothingLeft() {
 	}
 	owned := map[*disk]int{}
 	for _, g := range w.groups {
-		for _, r := range g.replicas {
+		for _, r := range g.copies() {
 			r.save()
 			owned[r.buffer.disk] += len(r.records()) + 1 // and its state
 		}

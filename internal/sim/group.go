@@ -35,6 +35,7 @@ type group struct {
 	log      []entry // committed
 	pending  []entry
 	replicas [3]*replica
+	observer *replica // on the export node's disk; nil while it has none
 	// witness applies each entry as it commits, and never fails. The checks and the
 	// workload look at it to learn what is true; the protocol never does.
 	witness *replica
@@ -171,12 +172,7 @@ func (g *group) move(slot int) {
 	fresh.buffer.writes, fresh.applied = source.records(), source.applied
 	fresh.install(source.machine.AppendState(nil))
 
-	for key := range old.records() {
-		old.buffer.Delete(key)
-	}
-	old.buffer.Delete(g.stateKey())
-	old.buffer.commit()
-	old.buffer.disk.flush()
+	old.erase()
 	g.replace(slot, fresh)
 	g.mark("a replica moves")
 }
@@ -199,6 +195,9 @@ func (w *world) crash(d *disk) {
 		w.mark("a crash loses saved batches")
 	}
 	d.crash(survivors)
+	if d == w.exportDisk {
+		w.restoreObservers()
+	}
 	for _, g := range w.groups {
 		for slot, old := range g.replicas {
 			if old.buffer.disk != d {

@@ -49,6 +49,16 @@ func (r *replica) install(state []byte) {
 	r.buffer.disk.flush()
 }
 
+// erase deletes a replica's records durably.
+func (r *replica) erase() {
+	for key := range r.records() {
+		r.buffer.Delete(key)
+	}
+	r.buffer.Delete(r.stateKey())
+	r.buffer.commit()
+	r.buffer.disk.flush()
+}
+
 func (r *replica) asRange() *ranges.Range { return r.machine.(*ranges.Range) }
 
 func savedAt(applied int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(applied)) }
@@ -123,6 +133,8 @@ func (r *replica) apply(e entry) {
 		failf("replicas of range %d differ after entry %d", r.id, r.applied)
 	}
 	switch {
+	case out.Child != nil && r == r.observer:
+		r.splitObserver(out.Child)
 	case out.Child != nil:
 		child := r.world.group(out.Child.Descriptor.ID).replicas[slices.Index(r.replicas[:], r)]
 		r.buffer.Set(child.stateKey(), append(savedAt(0), out.Child.State...))

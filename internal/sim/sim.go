@@ -3,7 +3,7 @@
 //
 // The real code is the state machines of ranges and of the meta group, the oracle, the
 // coordinator, arming and sealing, and the range map. Raft, the store, the network, and the
-// loops of the keeper and the pinner are models of what those promise.
+// loops of the keeper, the pinner and the observers are models of what those promise.
 //
 // A run is a storm, then fair weather in which all must make progress, then quiet
 // in which all must be cleaned up.
@@ -51,6 +51,9 @@ type world struct {
 	lastRange  base.RangeID
 	metaLeader *metaLeader
 
+	exportDisk *disk   // the observers'
+	backup     records // an old copy of that
+
 	truth   *disk // the witnesses'
 	history *history
 	marks   map[string]int
@@ -63,7 +66,7 @@ type world struct {
 func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	w := &world{
 		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace,
-		truth: newDisk(), history: newHistory(), marks: map[string]int{},
+		truth: newDisk(), exportDisk: newDisk(), history: newHistory(), marks: map[string]int{},
 	}
 	defer func() {
 		if p := recover(); p != nil {
@@ -112,6 +115,7 @@ func (w *world) storm() {
 	w.stormy, w.pinning = true, true
 	w.startClients()
 	w.startFaults()
+	w.startObservers()
 	w.every(auditEvery, w.audit)
 	w.runFor(stormTime, nil)
 }
@@ -184,6 +188,7 @@ func (w *world) quieten() {
 			r.catchUp()
 		}
 	}
+	w.settleObservers()
 	w.audit()
 }
 
