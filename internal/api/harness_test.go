@@ -19,7 +19,6 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
-	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/meta"
 )
 
@@ -64,10 +63,7 @@ func startNode(t testing.TB, o exporttest.Options) *node {
 	n.server = New(Config{
 		Cluster: n.cluster, Exports: n.cluster.Service, Secret: testSecret, Logger: logger,
 		Metrics: prometheus.NewRegistry(), ObserveRead: func(time.Duration) { n.reads.Add(1) },
-		Trickle: func(_ context.Context, _ governor.Party, to io.Writer, p []byte) error {
-			_, err := to.Write(p)
-			return err
-		},
+		Governor: &n.cluster.Governor,
 	}).(*server)
 	n.web = httptest.NewUnstartedServer(nil)
 	n.web.Config = NewServer(n.server, logger)

@@ -127,22 +127,28 @@ func (c *call) replyDone(err error) error {
 	return err
 }
 
+// shortListBytes take a third of a millisecond at 200 Mbit/s, so they need not wait for the governor.
+const shortListBytes = 8 << 10
+
 // replyList answers {"name": [...]}.
 func replyList[T any](s *server, c *call, name string, items []T) error {
 	if items == nil {
 		items = []T{}
 	}
-	list := map[string][]T{name: items}
-	if s.Trickle == nil {
-		return c.reply(http.StatusOK, list)
-	}
-	body, err := encode(list)
+	body, err := encode(map[string][]T{name: items})
 	if err != nil {
 		return err
 	}
-	c.w.Header()["Content-Type"] = jsonType
 	c.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	_ = s.Trickle(c.r.Context(), export.PartyOf(c.key), c.w, body) // it fails only if the client has gone
+	if len(body) <= shortListBytes {
+		c.replyEncoded(http.StatusOK, body)
+		return nil
+	}
+	c.w.Header()["Content-Type"] = jsonType
+	_ = s.Governor.Send(c.ctx(), export.PartyOf(c.key), int64(len(body)), func(from, to int64) error {
+		_, err := c.w.Write(body[from:to])
+		return err
+	}) // it fails only if the client has gone
 	return nil
 }
 

@@ -10,7 +10,6 @@ package api
 
 import (
 	"context"
-	"io"
 	stdlog "log"
 	"log/slog"
 	"net/http"
@@ -23,7 +22,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export"
-	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/meta"
 )
 
@@ -40,8 +38,8 @@ type Config struct {
 	PublicPath string
 	// ObserveRead, if set, is told how long each point read took.
 	ObserveRead func(time.Duration)
-	// Trickle, if set, writes each list. With many exports or nodes, one would hold up live requests on the link.
-	Trickle func(context.Context, governor.Party, io.Writer, []byte) error
+	// Governor paces long lists. With many exports or nodes, one would hold up live requests on the link.
+	Governor export.Governor
 }
 
 type server struct {

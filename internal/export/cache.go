@@ -118,12 +118,6 @@ func (c *cache) share(ctx context.Context, e *entry, b *buffer) bool {
 	return true
 }
 
-// warm reports whether a rendering may be sent from its file. On a slow disk it first reads it into b,
-// which brings it back into the kernel's memory more gently than sending it would.
-func (c *cache) warm(ctx context.Context, e *entry, b *buffer) bool {
-	return !c.disk.slow() || e.checkedWithin(warmFor) || c.read(ctx, e, b)
-}
-
 // read puts a rendering into b, and reports whether it was there and sound. If not, it is forgotten.
 func (c *cache) read(ctx context.Context, e *entry, b *buffer) bool {
 	var err error
@@ -176,7 +170,7 @@ func (c *cache) add(ctx context.Context, req request, res result, b *buffer, old
 		e, err = newEntry(req, res, b, old, end)
 	}
 	if err == nil {
-		e.file, err = file, file.write(ctx, end, b, c.disk, old != nil)
+		e.file, err = file, file.write(ctx, end, b, c.disk)
 	}
 	c.mu.Lock()
 	added := err == nil && c.limit > 0

@@ -71,12 +71,12 @@ func (c *cacheFile) read(ctx context.Context, dst []byte, layout patch.Layout, d
 }
 
 // write puts b's frames at an offset, and its index after them. Nobody else may read b meanwhile.
-func (c *cacheFile) write(ctx context.Context, at int64, b *buffer, d *disk, isPatch bool) error {
+func (c *cacheFile) write(ctx context.Context, at int64, b *buffer, d *disk) error {
 	f, err := os.OpenFile(c.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	b.frames.bind(c.path, at)
 	defer b.frames.bind(c.path, at)
-	return errors.Join(d.write(ctx, f, b.frames, at, isPatch), d.write(ctx, f, b.index, at+int64(len(b.frames)), isPatch), f.Close())
+	return errors.Join(d.write(ctx, f, b.frames, at), d.write(ctx, f, b.index, at+int64(len(b.frames))), f.Close())
 }

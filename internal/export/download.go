@@ -133,9 +133,9 @@ func (d *download) advance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.send(ctx, toClient, slice, func(p []byte) error {
+	return s.send(ctx, toClient, int64(len(slice)), func(from, to int64) error {
 		return d.onClientTime(ctx, func() error {
-			_, err := d.client.Write(p)
+			_, err := d.client.Write(slice[from:to])
 			return err
 		})
 	})

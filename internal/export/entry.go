@@ -19,8 +19,6 @@ const (
 	// soundFor is how long frames that have been written or checked may be sent without another check.
 	// For about that long they are still in the kernel's memory.
 	soundFor = 30 * time.Second
-	// warmFor is how long that is relied on if the disk is slow.
-	warmFor = 2 * time.Second
 )
 
 // entry is a piece's rendering at one instant, as it lies in a file. Only checked changes once it is cached.

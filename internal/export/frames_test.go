@@ -11,20 +11,21 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/digest"
+	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/patch"
 )
 
 func TestFramesOfAnEarlierRunAreNotTakenForThisOnes(t *testing.T) {
 	codec, prefix := must.Get(newCodec()), filepath.Join(t.TempDir(), "home-")
-	disk := newDisk(nil, nil, func(context.Context, work, int) error { return nil })
+	disk := &disk{governor.Start(t.Context(), governor.Config{Dedicated: true}), func(context.Context, work, int) error { return nil }}
 	b := &buffer{frames: codec.appendFrame(nil, []byte("1,old\n"))}
 	layout := patch.Layout{{End: int64(len(b.frames))}}
 	firstFile := func() *cacheFile { return newCacheFile(must.Get(newCache(prefix, 1<<20, nil)).prefix, 1) }
 	check := func(f *cacheFile) error { return must.Get(f.readFrames(t.Context(), nil, layout, disk)).check(6) }
 
 	earlier, current := firstFile(), firstFile()
-	must.Do(earlier.write(t.Context(), 0, b, disk, false))
+	must.Do(earlier.write(t.Context(), 0, b, disk))
 	must.Equal(t, "checking frames in their own file", check(earlier), nil)
 	must.Do(os.Rename(earlier.path, current.path))
 	must.Equal(t, "checking them in this run's", check(current), errDamaged)

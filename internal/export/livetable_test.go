@@ -97,7 +97,7 @@ func newLiveTable(t testing.TB, o liveOptions) *liveTable {
 		cfg := export.Config{Source: n, Governor: &n.governor, Peers: peers.Client(), Mux: mux, CacheDir: n.cacheDir, CacheBytes: o.cacheBytes, Logger: quiet, Metrics: n.metrics}
 		n.service = must.Get(export.New(cfg))
 		n.service.StopSweeping()
-		web.Config = api.NewServer(api.New(api.Config{Cluster: n, Exports: n.service, Secret: []byte("secret"), Logger: quiet, Metrics: n.metrics}), quiet)
+		web.Config = api.NewServer(api.New(api.Config{Cluster: n, Exports: n.service, Governor: &n.governor, Secret: []byte("secret"), Logger: quiet, Metrics: n.metrics}), quiet)
 		web.Start()
 		t.Cleanup(func() { web.Close(); peers.Close(); n.service.Close() })
 		l.nodes[i], catalog.Nodes = n, append(catalog.Nodes, meta.Node{ID: n.id, Addr: peers.Listener.Addr().String(), URL: web.URL})

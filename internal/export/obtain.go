@@ -76,9 +76,9 @@ func (s *Service) obtain(ctx context.Context, c *cache, fill fillFunc, req reque
 	for ctx.Err() == nil {
 		switch {
 		case e == nil:
-		case leaveCached && c.warm(ctx, e, b):
+		case leaveCached:
 			return obtained{e.holds, e, c}, nil
-		case !leaveCached && c.share(ctx, e, b):
+		case c.share(ctx, e, b):
 			return obtained{holds: e.holds}, nil
 		}
 		inBuffer, err := c.fillInTurn(ctx, fill, req, b)
@@ -107,19 +107,12 @@ func (s *Service) borrow(ctx context.Context, home meta.Node, req request, b *bu
 	if err != nil {
 		return nil, err
 	}
-	if !s.disk.slow() { // otherwise another transfer costs less than keeping it
-		s.borrowed.add(ctx, req, got, b, nil)
-	}
+	s.borrowed.add(ctx, req, got, b, nil)
 	return &got.Holds, nil
 }
 
 // fill is a [fillFunc] that asks the replicas, for no more than edits if it can.
 func (s *Service) fill(ctx context.Context, req request, b *buffer) (*contents, error) {
-	ctx, done, err := s.disk.admit(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer done()
 	s.metrics.assembled.Inc()
 	var old *entry
 	// A retry starts from nothing, in case the old rendering is what was wrong.

@@ -13,13 +13,9 @@ import (
 // Governor says when background work may go on.
 type Governor interface {
 	Wait(ctx context.Context, party governor.Party, cost time.Duration) error
-	WaitToSend(ctx context.Context, party governor.Party, bytes int64) error
-	// Share returns the cores' worth of cost that WaitToSend lets through, or a negative number if there is no limit.
-	Share() float64
-	// WriteBytes returns the longest write that live requests would not notice ahead of them on the network.
-	WriteBytes() int
-	SlowDisk() bool
-	WaitForDisk(ctx context.Context, bytes int64) error
+	Send(ctx context.Context, party governor.Party, bytes int64, write func(from, to int64) error) error
+	// Limited reports whether there is live traffic to make way for.
+	Limited() bool
 }
 
 // paceFunc is told of each slice of work, and returns when there is room for the next.
@@ -44,9 +40,11 @@ const (
 	workKinds
 )
 
-// nanosPerByte is about what each kind of work costs a core, but for sending. Only the ratios matter much,
-// since the governor finds its rate by watching latency.
-var nanosPerByte = [workKinds]float64{rendering: 6, surveying: 2, inspecting: 1, unpacking: 1.5, fromCache: 0.3, toCache: 0.7}
+// nanosPerByte is about what each kind of work costs a core.
+var nanosPerByte = [workKinds]float64{
+	rendering: 6, surveying: 2, inspecting: 1, unpacking: 1.5, fromCache: 0.3, toCache: 0.7,
+	toPeer: float64(governor.SendCost), toClient: float64(governor.SendCost),
+}
 
 type pacer struct {
 	governor Governor
@@ -82,37 +80,17 @@ func (f *File) withParty(ctx context.Context) context.Context {
 	return context.WithValue(ctx, partyKey{}, party)
 }
 
-// writeBytes returns the most to put on the network at once.
-func (s *Service) writeBytes() int {
-	if s.pacer.governor == nil {
-		return sendBytes
-	}
-	return min(s.pacer.governor.WriteBytes(), sendBytes)
-}
-
-// send writes p to a client or a peer, as fast as there is room.
-func (s *Service) send(ctx context.Context, to work, p []byte, write func([]byte) error) error {
-	for len(p) > 0 {
-		n := min(len(p), s.writeBytes())
-		if err := s.pace(ctx, to, n); err != nil {
-			return err
-		}
-		if err := write(p[:n]); err != nil {
-			return err
-		}
-		p = p[n:]
-	}
-	return nil
+// send calls write for consecutive parts of so many bytes, for a client or a peer, as fast as there is room.
+func (s *Service) send(ctx context.Context, w work, bytes int64, write func(from, to int64) error) error {
+	return s.pacer.governor.Send(ctx, w.party(ctx), bytes, func(from, to int64) error {
+		s.count(w, to-from)
+		return write(from, to)
+	})
 }
 
 // pace accounts for one slice of work, and waits until there is room for it.
 func (s *Service) pace(ctx context.Context, w work, bytes int) error {
 	s.count(w, int64(bytes))
-	if w == rendering || w == surveying {
-		if err := s.disk.payForReading(ctx, int64(bytes)); err != nil {
-			return err
-		}
-	}
 	return s.charge(ctx, w, int64(bytes))
 }
 
@@ -123,24 +101,20 @@ func (s *Service) count(w work, bytes int64) {
 	}
 }
 
-// charge waits for the governor. All of an export's work passes through here, with no lock held.
+// charge waits for the governor. No lock may be held.
 func (s *Service) charge(ctx context.Context, w work, bytes int64) error {
-	if err := context.Cause(ctx); err != nil || s.pacer.governor == nil || bytes == 0 {
+	if err := context.Cause(ctx); err != nil || bytes == 0 {
 		return err
 	}
-	party := governor.Everyone
-	if w == toClient || w == inspecting || w == unpacking {
-		party = partyOf(ctx)
-	}
-	if w == toClient || w == toPeer {
-		return s.pacer.governor.WaitToSend(ctx, party, bytes)
-	}
-	return s.pacer.governor.Wait(ctx, party, time.Duration(nanosPerByte[w]*float64(bytes)))
+	return s.pacer.governor.Wait(ctx, w.party(ctx), time.Duration(nanosPerByte[w]*float64(bytes)))
 }
 
-func partyOf(ctx context.Context) governor.Party {
-	party, _ := ctx.Value(partyKey{}).(governor.Party)
-	return party
+// party returns whose turns the work takes: the client's, unless it serves all clients.
+func (w work) party(ctx context.Context) governor.Party {
+	if party, known := ctx.Value(partyKey{}).(governor.Party); known && (w == toClient || w == inspecting || w == unpacking) {
+		return party
+	}
+	return governor.Everyone
 }
 
 // WireRate returns the bytes a second that this node has lately sent to clients.

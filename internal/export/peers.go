@@ -175,8 +175,8 @@ func keepAlive(w http.ResponseWriter) (stop func()) {
 }
 
 func (s *Service) sendToPeer(ctx context.Context, w io.Writer, payload []byte) error {
-	return s.send(ctx, toPeer, payload, func(p []byte) error {
-		_, err := w.Write(p)
+	return s.send(ctx, toPeer, int64(len(payload)), func(from, to int64) error {
+		_, err := w.Write(payload[from:to])
 		return err
 	})
 }

@@ -16,7 +16,6 @@
 package export
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,16 +32,14 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/meta"
-	"github.com/quarrytide/tidemark/internal/ration"
 )
 
 // Config is what a [Service] is built from.
 type Config struct {
 	Source     Source
-	Governor   Governor       // nil for no limit
+	Governor   Governor
 	Peers      *http.Client   // reaches the other nodes' Mux
 	Mux        *http.ServeMux // only peers may reach it
-	Disk       *ration.Disk   // nil if the cache has it to itself
 	CacheDir   string         // emptied at the start
 	CacheBytes int64
 	Logger     *slog.Logger
@@ -143,7 +140,7 @@ func New(cfg Config) (*Service, error) {
 		views:    make(chan *meta.View, 1),
 		stop:     stop,
 	}
-	s.disk = newDisk(cfg.Governor, cmp.Or(cfg.Disk, ration.NewDisk()), s.paceLater)
+	s.disk = &disk{cfg.Governor, s.paceLater}
 	cache.disk, borrowed.disk = s.disk, s.disk
 	cache.turns.rouse, borrowed.turns.rouse = s.rouse, s.rouse
 	s.metrics = newMetrics(cfg.Metrics, s.CacheBytes)

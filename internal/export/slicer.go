@@ -3,11 +3,12 @@ package export
 import (
 	"sync"
 
+	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/patch"
 )
 
-// sendBytes is the most that goes to a client in one write. Each write costs up to three system calls.
-const sendBytes = 128 << 10
+// sendBytes is the most that goes to a client in one write.
+const sendBytes = governor.MaxWrite
 
 // slicer turns frames into what a client is sent: the bytes from offset up to end, a slice at a time.
 type slicer struct {

@@ -29,23 +29,19 @@ type verbatim struct {
 
 // sendVerbatim sends a piece whose text is so many bytes long.
 func (d *download) sendVerbatim(ctx context.Context, piece *verbatim, textBytes int64) error {
-	s, layout := d.file.service, piece.entry.layout
-	for sent, total := int64(0), layout.Len(); sent < total; {
-		end := min(sent+int64(s.writeBytes()), total)
-		if err := s.pace(ctx, toClient, int(end-sent)); err != nil {
-			return err
+	layout := piece.entry.layout
+	total := layout.Len()
+	err := d.file.service.send(ctx, toClient, total, func(from, to int64) error {
+		err := d.onClientTime(ctx, func() error { return copyLayout(d.client, piece.file, layout.Cut(from, to)) })
+		if err == nil {
+			d.countSent(textBytes*to/total - textBytes*from/total)
 		}
-		err := d.onClientTime(ctx, func() error { return copyLayout(d.client, piece.file, layout.Cut(sent, end)) })
-		if errors.Is(err, errDamaged) {
-			piece.cache.dropUnreadable(ctx, piece.entry, err)
-		}
-		if err != nil {
-			return err
-		}
-		d.countSent(textBytes*end/total - textBytes*sent/total)
-		sent = end
+		return err
+	})
+	if errors.Is(err, errDamaged) {
+		piece.cache.dropUnreadable(ctx, piece.entry, err)
 	}
-	return nil
+	return err
 }
 
 // copyLayout writes up to sendBytes of a file, and moves its position. The error is errDamaged if the file lacks some of them.

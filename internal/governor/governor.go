@@ -1,70 +1,59 @@
-// Package governor gives exports and replica repair whatever room live traffic leaves on a node.
+// Package governor sets the pace of background work, which is exports and replica repair, beside live traffic.
 //
-// CPU, disk and network all show up as the latency of live requests, so it watches that, compares it with
-// its level when no background work runs, and moves one rate up or down. Background work asks for leave
-// in slices of under a millisecond. A slow disk or link fills before latency can warn of it, so each has a limit of its own.
+// There is one pace, in cores' worth of work, and it is the lower of two limits. The CPU limit keeps most of the
+// machine's idle time idle. The I/O limit rises slowly, and falls when a queue builds up at the node's link or disk.
+// Background work asks for leave in slices of under a millisecond, and parties that wait take fair turns.
+// With no live traffic there is no limit. The reasons are in journal/one-pace.md.
 package governor
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/ration"
 	"github.com/quarrytide/tidemark/internal/recent"
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
+	// SendCost is about what sending a byte costs the machine, its network stack included.
+	SendCost = 2 * time.Nanosecond
+
+	// MaxWrite is the most that goes onto the network at once. Each write costs up to three system calls.
+	MaxWrite = 128 << 10
+	// A write is writeTime's worth of the I/O limit, since live traffic may have to wait behind it. minWrite takes 0.3 ms at 200 Mbit/s.
+	minWrite, writeTime = 8 << 10, 2 * time.Millisecond
+
+	// Unused leave gathers for burstTime, so that a timer that rings late costs nothing, and at least up to one slice.
+	burstTime, minBurst = 2 * time.Millisecond, 200 * time.Microsecond
+
 	// maxSamples bounds one signal's samples in a period.
 	maxSamples = 1024
-	probeEvery = time.Millisecond
+	probeEvery = 5 * time.Millisecond
 	// liveFor is how long after the last live request the node still counts as having live traffic.
-	liveFor       = 2 * time.Second
-	reportPeriods = 20
-
-	// SendCost is about what sending a byte costs a core.
-	SendCost = time.Nanosecond
+	liveFor = 2 * time.Second
 )
+
+// Config says what a governor has to protect.
+type Config struct {
+	// Dedicated says that the node exists for background work, so nothing is held back.
+	Dedicated bool
+	// Loopback says that the node is reached without a link, so the I/O limit need not start low.
+	Loopback bool
+}
 
 // Governor is safe for concurrent use.
 type Governor struct {
-	queue   queue
-	link    link
-	disk    disk
-	samples [signals]samples
-	stirred atomic.Bool // there has been live traffic in this period
-	refused atomic.Bool // and some of it was turned away
-	live    atomic.Bool
-	terms   atomic.Pointer[terms]
-	report  atomic.Pointer[Report]
-}
-
-// terms are what the steering has decided for a period.
-type terms struct {
-	share            float64
-	wirePrice        float64
-	margin           time.Duration
-	delicate, narrow bool
-	peers            bool
-}
-
-// noTerms hold while there is no live traffic.
-var noTerms = terms{share: unlimited, wirePrice: 1}
-
-// guardsLink reports whether there is live traffic, and a peer to show when the link is full.
-func (t terms) guardsLink() bool { return t.share != unlimited && t.peers }
-
-// Report describes the last two seconds.
-type Report struct {
-	// ReadP99 is the tail of a point read as the node can see it: waking up, and then the handler.
-	ReadP99     time.Duration
-	BaselineP99 time.Duration // the same, when no background work last ran
-	Share       float64       // of one core, that background work may use; negative for no limit
-	Used        float64
-	Crowded     bool // live traffic leaves next to nothing
+	queue      queue
+	samples    [signals]samples
+	sawTraffic atomic.Bool // in this period
+	refused    atomic.Bool // some of it was turned away
+	limited    atomic.Bool
+	writeBytes atomic.Int64
+	report     atomic.Pointer[Report]
 }
 
 type samples struct {
@@ -73,21 +62,17 @@ type samples struct {
 	seen int
 }
 
-// Start runs a governor until ctx ends. clock is one that all nodes share.
-// pickEcho returns a way to time round trips to some peer.
-func Start(ctx context.Context, clock func() time.Duration, pickEcho func() Echo, d *ration.Disk) *Governor {
-	g := &Governor{disk: disk{Disk: d}}
+// Start runs a governor until ctx ends.
+func Start(ctx context.Context, cfg Config) *Governor {
+	g := new(Governor)
 	g.queue.init()
-	g.disk.queue.init()
-	g.link.init()
-	g.terms.Store(&noTerms)
+	g.writeBytes.Store(MaxWrite)
 	g.report.Store(&Report{Share: unlimited})
-	go g.queue.run(ctx)
-	go g.disk.queue.run(ctx)
-	go g.link.queue.run(ctx)
-	go g.link.run(ctx, pickEcho)
-	go g.steer(ctx, clock)
-	go g.probe(ctx)
+	if !cfg.Dedicated {
+		go g.queue.run(ctx)
+		go g.steer(ctx, newSteering(cfg.Loopback))
+		go g.probe(ctx)
+	}
 	return g
 }
 
@@ -96,22 +81,28 @@ func (g *Governor) Wait(ctx context.Context, party Party, cost time.Duration) er
 	return g.queue.wait(ctx, party, cost)
 }
 
-// WaitToSend is Wait for putting bytes on the network. That may be all that is scarce.
-func (g *Governor) WaitToSend(ctx context.Context, party Party, bytes int64) error {
-	cost := time.Duration(bytes) * SendCost
-	if err := g.queue.wait(ctx, party, time.Duration(float64(cost)*g.terms.Load().wirePrice)); err != nil {
-		return err
+// Send calls write for consecutive parts of so many bytes, each when there is room for it on the network.
+func (g *Governor) Send(ctx context.Context, party Party, bytes int64, write func(from, to int64) error) error {
+	for from := int64(0); from < bytes; {
+		to := min(from+g.writeBytes.Load(), bytes)
+		if err := g.Wait(ctx, party, time.Duration(to-from)*SendCost); err != nil {
+			return err
+		}
+		if err := write(from, to); err != nil {
+			return err
+		}
+		from = to
 	}
-	return g.link.queue.pass(ctx, party, cost)
+	return nil
 }
 
-// Delicate reports whether live requests are so quick that they would notice one slice of work ahead of them.
-func (g *Governor) Delicate() bool { return g.terms.Load().delicate }
+// Limited reports whether there is live traffic to make way for.
+func (g *Governor) Limited() bool { return g.limited.Load() }
 
 // Observe records one latency.
 func (g *Governor) Observe(signal Signal, latency time.Duration) {
-	if signal == Read || signal == Commit {
-		g.Stir()
+	if signal == Read {
+		g.NoteTraffic()
 	}
 	s := &g.samples[signal]
 	s.mu.Lock()
@@ -123,15 +114,18 @@ func (g *Governor) Observe(signal Signal, latency time.Duration) {
 	}
 }
 
-// Stir says that the node is working for live requests, if only those that other nodes took.
-func (g *Governor) Stir() {
-	if !g.stirred.Load() {
-		g.stirred.Store(true)
+// NoteTraffic says that the node is working for live requests, if only those that other nodes took.
+func (g *Governor) NoteTraffic() {
+	if !g.sawTraffic.Load() {
+		g.sawTraffic.Store(true)
 	}
 }
 
 // Refused says that a write was turned away because its leader cannot keep up.
-func (g *Governor) Refused() { g.refused.Store(true) }
+func (g *Governor) Refused() {
+	g.NoteTraffic()
+	g.refused.Store(true)
+}
 
 // Report returns the latest figures.
 func (g *Governor) Report() Report { return *g.report.Load() }
@@ -144,41 +138,36 @@ func (s *samples) take(reuse []time.Duration) []time.Duration {
 	return taken
 }
 
-func (g *Governor) steer(ctx context.Context, clock func() time.Duration) {
-	var steering steering
+func (g *Governor) steer(ctx context.Context, steering *steering) {
 	var reporter reporter
+	var meter idleMeter
 	var taken [signals][]time.Duration
-	var lastLive time.Time
-	for last := time.Now(); ctx.Err() == nil; {
-		at := max(clock(), 0)
-		serial := (at + period/2) / period // rounded, since the clock is adjusted at every heartbeat
-		time.Sleep((serial+1)*period - at)
+	var lastTraffic time.Time
+	for last, serial := time.Now(), 0; wait.For(ctx, period) == nil; serial++ {
 		now := time.Now()
-		if g.stirred.Swap(false) {
-			lastLive = now
+		if g.sawTraffic.Swap(false) {
+			lastTraffic = now
 		}
-		used, throttled := g.queue.account()
 		o := observation{
-			serial: int64(serial), live: now.Sub(lastLive) < liveFor, refusing: g.refused.Swap(false),
-			used: float64(used) / float64(now.Sub(last)), throttled: throttled,
+			live: now.Sub(lastTraffic) < liveFor, refusing: g.refused.Swap(false), used: float64(g.queue.account()) / float64(now.Sub(last)),
 		}
 		for i := range taken {
 			taken[i] = g.samples[i].take(taken[i])
 			o.latency[i] = recent.Quantile(taken[i], quantiles[i])
 		}
-		g.disk.NoteLate(recent.Quantile(taken[Wake], 1))
-		share := steering.step(o)
-		t := terms{
-			share: share, wirePrice: steering.wirePrice(), margin: steering.margin(),
-			delicate: o.live && steering.delicate(), narrow: steering.narrow(), peers: steering.base[Peer] > 0,
+		if !o.live {
+			meter = idleMeter{}
+		} else if serial%cpuPeriods == 0 {
+			o.idle, o.idleKnown = meter.read()
 		}
-		g.terms.Store(&t)
-		g.queue.setShare(share, t.margin)
-		g.disk.limit(share, t.margin)
-		g.link.begin(t)
-		g.live.Store(o.live)
-		if report, ready := reporter.add(taken, o.used, steering.idle >= reportPeriods); ready {
-			report.Share, report.Crowded = share, steering.crowded()
+		pace := steering.step(o)
+		g.queue.setShare(pace, max(minBurst, time.Duration(pace*float64(burstTime))))
+		g.limited.Store(o.live)
+		if g.writeBytes.Store(MaxWrite); o.live {
+			g.writeBytes.Store(int64(math.Min(max(steering.io.limit*float64(writeTime/SendCost), minWrite), MaxWrite)))
+		}
+		if report, ready := reporter.add(taken, o.used); ready {
+			report.Share, report.Crowded = pace, steering.crowded()
 			g.report.Store(&report)
 		}
 		last = now
@@ -191,7 +180,7 @@ func (g *Governor) probe(ctx context.Context) {
 	alarm, _ := wait.NewAlarm() // a late alarm is better than none
 	defer alarm.Close()
 	for ctx.Err() == nil {
-		if !g.live.Load() {
+		if !g.Limited() {
 			time.Sleep(period)
 			continue
 		}
@@ -199,36 +188,8 @@ func (g *Governor) probe(ctx context.Context) {
 		began := time.Now()
 		alarm.Sleep(pause)
 		// Requests would have kept coming during a stall, and each would have waited for the rest of it.
-		late := min(max(time.Since(began)-pause, 1), period)
-		g.link.late.Store(max(g.link.late.Load(), int64(late)))
-		for ; late > 0; late -= probeEvery {
+		for late := min(max(time.Since(began)-pause, 1), period); late > 0; late -= probeEvery {
 			g.Observe(Wake, late)
 		}
 	}
-}
-
-// reporter gathers periods into reports.
-type reporter struct {
-	wakes, reads []time.Duration
-	used         float64
-	periods      int
-	baselines    []time.Duration // of the last quiet reports
-}
-
-// add is told if no background work at all has run for as long as a report covers.
-func (r *reporter) add(taken [signals][]time.Duration, used float64, quiet bool) (report Report, ready bool) {
-	r.wakes, r.reads = append(r.wakes, taken[Wake]...), append(r.reads, taken[Read]...)
-	r.used += used / reportPeriods
-	if r.periods++; r.periods < reportPeriods {
-		return report, false
-	}
-	if report.Used = r.used; len(r.reads) > 0 {
-		report.ReadP99 = recent.Quantile(r.wakes, 0.99) + recent.Quantile(r.reads, 0.99)
-		if quiet {
-			r.baselines = recent.Add(r.baselines, baselinePeriods/reportPeriods, report.ReadP99)
-		}
-	}
-	report.BaselineP99 = recent.Quantile(r.baselines, 0.5)
-	r.wakes, r.reads, r.used, r.periods = r.wakes[:0], r.reads[:0], 0, 0
-	return report, true
 }

@@ -25,13 +25,12 @@ type queue struct {
 	share float64 // time handed out for each unit of time that passes
 	// burst is the most work that is let go at once. A request that
 	// arrives just after it may have to wait for about that long.
-	burst     time.Duration
-	credit    time.Duration // negative after a grant that it did not cover
-	filledAt  time.Time
-	lines     map[Party]*line // of the parties that wait
-	turn      time.Duration   // where a party that starts to wait joins in
-	used      time.Duration
-	throttled bool
+	burst    time.Duration
+	credit   time.Duration // negative after a grant that it did not cover
+	filledAt time.Time
+	lines    map[Party]*line // of the parties that wait
+	turn     time.Duration   // where a party that starts to wait joins in
+	used     time.Duration
 }
 
 type line struct {
@@ -61,7 +60,7 @@ func (q *queue) wait(ctx context.Context, party Party, cost time.Duration) error
 		q.lines[party] = l
 	}
 	w := &waiter{cost, make(chan struct{})}
-	l.waiters, q.throttled = append(l.waiters, w), true
+	l.waiters = append(l.waiters, w)
 	first := len(q.lines) == 1 && len(l.waiters) == 1
 	q.mu.Unlock()
 	if first {
@@ -80,19 +79,6 @@ func (q *queue) wait(ctx context.Context, party Party, cost time.Duration) error
 	}
 }
 
-// pass is wait for work that has just had its turn in another queue. If there is credit, it need not give way again.
-func (q *queue) pass(ctx context.Context, party Party, cost time.Duration) error {
-	q.mu.Lock()
-	free := len(q.lines) == 0 && q.refill()
-	if free {
-		q.spend(cost)
-	}
-	if q.mu.Unlock(); free {
-		return nil
-	}
-	return q.wait(ctx, party, cost)
-}
-
 func (q *queue) wake() {
 	wait.Signal(q.nudge)
 }
@@ -107,11 +93,6 @@ func (q *queue) refill() bool {
 	q.credit = min(q.credit+time.Duration(q.share*float64(min(now.Sub(q.filledAt), time.Second))), q.burst)
 	q.filledAt = now
 	return q.credit > 0
-}
-
-func (q *queue) spend(cost time.Duration) {
-	q.credit -= cost
-	q.used += cost
 }
 
 // grant lets waiters go while there is credit, and returns how long
@@ -134,7 +115,7 @@ func (q *queue) grant() time.Duration {
 			weight = len(q.lines)
 		}
 		q.turn, l.served, l.waiters = l.served, l.served+w.cost/time.Duration(weight), l.waiters[1:]
-		q.spend(w.cost)
+		q.credit, q.used = q.credit-w.cost, q.used+w.cost
 		close(w.granted)
 	}
 	return 0
@@ -166,13 +147,12 @@ func (q *queue) run(ctx context.Context) {
 	}
 }
 
-// account returns what has been used since the last call, and whether any of it had to wait.
-func (q *queue) account() (used time.Duration, throttled bool) {
+// account returns what has been used since the last call.
+func (q *queue) account() (used time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	used, throttled = q.used, q.throttled
-	q.used, q.throttled = 0, len(q.lines) > 0
-	return used, throttled
+	used, q.used = q.used, 0
+	return used
 }
 
 func (q *queue) setShare(share float64, burst time.Duration) {

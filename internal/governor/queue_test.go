@@ -8,8 +8,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/quarrytide/tidemark/internal/must"
 )
 
 // crowd is a party's goroutines, which ask for one slice after another.
@@ -50,7 +48,7 @@ func serve(ctx context.Context, share float64, crowds []crowd) []time.Duration {
 	ctx, stop := context.WithCancel(ctx)
 	var q queue
 	q.init()
-	q.setShare(share, leastMargin)
+	q.setShare(share, minBurst)
 	began, got := time.Now(), make([]time.Duration, len(crowds))
 	var mu sync.Mutex
 	var working sync.WaitGroup
@@ -79,25 +77,13 @@ func TestAWaiterThatGivesUpCostsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var q queue
 		q.init()
-		q.setShare(1, leastMargin)
+		q.setShare(1, minBurst)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		err := q.wait(ctx, "a", time.Millisecond)
 		pause := q.grant()
-		if used, _ := q.account(); !errors.Is(err, context.DeadlineExceeded) || used != 0 || pause != 0 || len(q.lines) > 0 {
+		if used := q.account(); !errors.Is(err, context.DeadlineExceeded) || used != 0 || pause != 0 || len(q.lines) > 0 {
 			t.Errorf("it got %v and used %v, and the queue has %d lines", err, used, len(q.lines))
 		}
 	})
-}
-
-func TestWorkPassesWithoutATurnOnlyWhileThereIsCredit(t *testing.T) {
-	var q queue // nothing grants turns, so one that is waited for never comes
-	q.init()
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	must.Equal(t, "with no limit", q.pass(ended, "a", time.Hour), nil)
-	q.refill()
-	q.setShare(1, time.Millisecond)
-	must.Equal(t, "with credit", q.pass(ended, "a", time.Hour), nil)
-	must.Equal(t, "in debt", q.pass(ended, "a", time.Nanosecond), context.Canceled)
 }

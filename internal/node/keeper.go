@@ -146,7 +146,7 @@ func (k *keeper) enrol(view *meta.View) {
 // visit does one replica's chores, and returns the attempts in it that may be orphans.
 func (k *keeper) visit(view *meta.View, r *replica.Replica, w *ward) []suspect {
 	if w.update(r); w.load > liveLoad {
-		k.node.governor.Stir()
+		k.node.governor.NoteTraffic()
 	}
 	d := r.Descriptor()
 	if d.ID == base.MetaRange || d.Generation == 0 || !r.Leads() {

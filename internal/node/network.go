@@ -15,8 +15,9 @@ import (
 
 const (
 	snapshotPath = "/snapshot"
-	// repairCost is about what either end spends on a byte of a snapshot.
-	repairCost = 3 * time.Nanosecond
+	// repairCost is what either end is charged for a byte of a snapshot. That is a third of its true cost,
+	// because a range that lacks a replica is more urgent than any export.
+	repairCost = time.Nanosecond
 )
 
 var errNoAddress = errors.New("the node has no address")

@@ -34,7 +34,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/peer"
 	"github.com/quarrytide/tidemark/internal/raftlog"
-	"github.com/quarrytide/tidemark/internal/ration"
 	"github.com/quarrytide/tidemark/internal/replica"
 	"github.com/quarrytide/tidemark/internal/route"
 	"github.com/quarrytide/tidemark/internal/store"
@@ -80,7 +79,6 @@ type Node struct {
 	clock     clock
 	briefing  briefing
 	governor  *governor.Governor
-	ration    *ration.Disk
 
 	log       atomic.Pointer[raftlog.Log]
 	member    atomic.Pointer[member] // once it has joined
@@ -117,7 +115,6 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer n.transport.Close()
 	defer n.exports.Close()
-	go n.ration.WriteBehind(ctx)
 
 	public := n.transport.Listen(cfg.Listener)
 	if cfg.TLS != nil {
@@ -125,7 +122,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	handler := api.New(api.Config{
 		Cluster: n, Exports: n.exports, Secret: cfg.Secret, Logger: cfg.Logger, Metrics: n.metrics,
-		ObserveRead: func(d time.Duration) { n.governor.Observe(governor.Read, d) }, Trickle: n.governor.Trickle,
+		ObserveRead: func(d time.Duration) { n.governor.Observe(governor.Read, d) }, Governor: n.governor,
 		Forward: n.forwarder(), PublicPath: cfg.PublicURL.Path,
 	})
 	n.acceptForwarded(handler)
@@ -176,9 +173,10 @@ func (n *Node) assemble() (err error) {
 	n.book = peer.NewBook(n.transport)
 	n.meta = control.NewClient(n.transport, n.metaCandidates)
 	n.briefing.init()
-	n.ration = ration.NewDisk()
-	n.governor = governor.Start(context.Background(), func() time.Duration { return time.Duration(n.clock.now()) }, n.pickEcho, n.ration)
-	n.transport.BulkMux().HandleFunc("POST "+echoPath, serveEcho)
+	local, _ := n.Listener.Addr().(*net.TCPAddr)
+	n.governor = governor.Start(context.Background(), governor.Config{
+		Dedicated: n.folder.role == meta.ExportNode, Loopback: local != nil && local.IP.IsLoopback(),
+	})
 	n.transport.OnRoundTrip(func(_ string, rtt time.Duration) { n.governor.Observe(governor.Peer, rtt) })
 	n.handlePeers()
 
@@ -197,7 +195,7 @@ func (n *Node) assemble() (err error) {
 	}
 	n.exports, err = export.New(export.Config{
 		Source: n, Governor: n.governor, Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
-		Disk: n.ration, CacheDir: filepath.Join(n.Dir, "cache"), CacheBytes: n.CacheBytes, Logger: n.Logger, Metrics: n.metrics,
+		CacheDir: filepath.Join(n.Dir, "cache"), CacheBytes: n.CacheBytes, Logger: n.Logger, Metrics: n.metrics,
 	})
 	return err
 }
@@ -262,7 +260,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	}
 	var db *store.Store
 	if err == nil {
-		db, err = store.Open(store.Config{FS: vfs.Default, Dir: n.folder.data("store"), MustExist: id.Node != 0, CacheBytes: n.MemoryBytes, Disk: n.ration, Logger: n.Logger, Fail: n.fail})
+		db, err = store.Open(store.Config{FS: vfs.Default, Dir: n.folder.data("store"), MustExist: id.Node != 0, CacheBytes: n.MemoryBytes, Logger: n.Logger, Fail: n.fail})
 	}
 	if err != nil {
 		n.log.Store(nil)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export"
-	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/ranges"
@@ -58,10 +57,8 @@ func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, 
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), commitTime)
 	defer cancel()
-	began := time.Now()
-	ts, err := n.member.Load().coordinator.Commit(ctx, req)
-	n.governor.Observe(governor.Commit, time.Since(began))
-	return ts, err
+	n.governor.NoteTraffic()
+	return n.member.Load().coordinator.Commit(ctx, req)
 }
 
 // checkBacklogs refuses a transaction that would only queue at a leader that cannot keep up.

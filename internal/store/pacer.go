@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/ration"
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
@@ -13,7 +12,7 @@ const (
 	paceEvery = 250 * time.Millisecond
 	// A rest follows each turn. The long one leaves a flush or a compaction about a fifth of a core.
 	longRest, shortRest = 4 * turnLength, turnLength
-	// Up to these many sublevels in L0, the rests are long, and short. Up to the last, writes keep to the disk's ration.
+	// Up to these many sublevels in L0, the rests are long, and short. Up to the last, writes go to the disk in steps.
 	calmSublevels, busySublevels, urgentSublevels = 4, 6, 12
 	// One memtable fills while another is flushed. With the most, the next to fill stops all writes.
 	calmMemTables, mostMemTables = 2, 4
@@ -30,7 +29,6 @@ type pacer struct {
 	waiters atomic.Int32 // for a flush or a compaction to end
 	rest    atomic.Int64 // a time.Duration
 	careful atomic.Bool  // with the disk
-	disk    *ration.Disk
 }
 
 // pressure is what decides the pace.
@@ -40,10 +38,9 @@ type pressure struct {
 	memTables int  // how many full ones' worth of memory they have
 	diskShort bool
 	sublevels int
-	stalling  bool // the disk
 }
 
-// careful reports whether work keeps to the disk's ration. That leaves it most of the disk, so even work in a hurry can.
+// careful reports whether work hands the disk one step at a time. That leaves it most of the disk, so even work in a hurry can.
 func (p pressure) careful() bool {
 	// A flush that somebody asks for adds a memtable too, and that is no sign of falling behind.
 	backedUp := p.memTables >= mostMemTables || p.filling && p.memTables > calmMemTables
@@ -51,17 +48,13 @@ func (p pressure) careful() bool {
 }
 
 func (p pressure) rest() time.Duration {
-	rest := longRest
 	switch {
 	case !p.careful() || p.filling || p.memTables > calmMemTables || p.sublevels > busySublevels:
 		return 0
 	case p.sublevels > calmSublevels:
-		rest = shortRest
+		return shortRest
 	}
-	if p.stalling {
-		return 2 * rest // with more, the work falls behind and has to rush
-	}
-	return rest
+	return longRest
 }
 
 func (p *pacer) noteRequest() {
@@ -85,7 +78,7 @@ func (p *pacer) restNow() time.Duration {
 	return time.Duration(p.rest.Load())
 }
 
-func (p *pacer) rationed() bool { return p != nil && p.careful.Load() }
+func (p *pacer) stepping() bool { return p != nil && p.careful.Load() }
 
 func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 	defer p.set(pressure{})
@@ -99,7 +92,7 @@ func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 			size := s.options.MemTableSize
 			now.filling, now.memTables = total-written[i] > int64(size), int((m.MemTable.Size+size-1)/size)
 			now.diskShort = err != nil || disk.AvailBytes < max(uint64(roomyUnits*unit), disk.TotalBytes/roomyShare)
-			now.sublevels, now.stalling = int(m.Levels[0].Sublevels), p.disk.Stalling()
+			now.sublevels = int(m.Levels[0].Sublevels)
 		}
 		written[i] = total
 		p.set(now)

@@ -10,15 +10,13 @@ import (
 
 func TestBackgroundWorkRestsOnlyWhileItCanAffordTo(t *testing.T) {
 	for p, want := range map[pressure]time.Duration{
-		{}:                            0,
-		{asked: true}:                 longRest,
-		{asked: true, sublevels: 5}:   shortRest,
-		{asked: true, sublevels: 7}:   0,
-		{asked: true, stalling: true}: 2 * longRest,
-		{asked: true, stalling: true, filling: true}: 0,
-		{asked: true, filling: true}:                 0,
-		{asked: true, memTables: 3}:                  0,
-		{asked: true, diskShort: true}:               0,
+		{}:                             0,
+		{asked: true}:                  longRest,
+		{asked: true, sublevels: 5}:    shortRest,
+		{asked: true, sublevels: 7}:    0,
+		{asked: true, filling: true}:   0,
+		{asked: true, memTables: 3}:    0,
+		{asked: true, diskShort: true}: 0,
 	} {
 		must.Equal(t, fmt.Sprintf("the rest under %+v", p), p.rest(), want)
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/quarrytide/tidemark/internal/ration"
 	"github.com/quarrytide/tidemark/internal/recent"
 )
 
@@ -50,7 +49,7 @@ type steppingFile struct {
 func (f *steppingFile) Prefetch(offset, length int64) error {
 	next := stepAfter(offset)
 	f.mu.Lock()
-	for at := next; at < offset+length; at += ration.Step {
+	for at := next; at < offset+length; at += diskStep {
 		f.planned = recent.Add(f.planned, maxPlannedSteps, at)
 	}
 	f.mu.Unlock()
@@ -58,9 +57,9 @@ func (f *steppingFile) Prefetch(offset, length int64) error {
 }
 
 func (f *steppingFile) ReadAt(p []byte, offset int64) (int, error) {
-	for at := stepAfter(offset - 1); at < offset+int64(len(p)); at += ration.Step {
+	for at := stepAfter(offset - 1); at < offset+int64(len(p)); at += diskStep {
 		if f.reach(at) {
-			_ = f.File.Prefetch(at, ration.Step) // it is only a hint
+			_ = f.File.Prefetch(at, diskStep) // it is only a hint
 		}
 	}
 	return f.File.ReadAt(p, offset)
@@ -76,4 +75,4 @@ func (f *steppingFile) reach(at int64) bool {
 }
 
 // stepAfter returns the offset of the first step that starts after an offset.
-func stepAfter(offset int64) int64 { return (offset + ration.Step) / ration.Step * ration.Step }
+func stepAfter(offset int64) int64 { return (offset + diskStep) / diskStep * diskStep }

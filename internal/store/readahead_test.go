@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/must"
-	"github.com/quarrytide/tidemark/internal/ration"
 )
 
 // watchedFS notes what its tables ask of the disk.
@@ -65,29 +64,29 @@ func TestAScanReadsAheadInSteps(t *testing.T) {
 
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if fs.sequential || fs.longest > ration.Step || fs.fetched < 0.9*records*size {
+	if fs.sequential || fs.longest > diskStep || fs.fetched < 0.9*records*size {
 		t.Errorf("it read %d bytes ahead, up to %d at once, and left that to the kernel: %t", fs.fetched, fs.longest, fs.sequential)
 	}
 }
 
 func TestWorkIsHandedToTheDiskInStepsWhileThereAreRequests(t *testing.T) {
-	p := pacer{disk: ration.NewDisk()}
+	var p pacer
 	fs := &watchedFS{FS: vfs.NewMem()}
 	file := &yieldingFile{File: watchedFile{must.Get(fs.Create("table", "")), fs}, pacer: &p, turn: turn{pacer: &p}}
 	write := func(bytes int) { must.Equal(t, "bytes written", must.Get(file.Write(make([]byte, bytes))), bytes) }
 	p.set(pressure{asked: true})
-	write(5 * ration.Step / 2)
-	p.hurrying(func() { write(ration.Step) })
+	write(5 * diskStep / 2)
+	p.hurrying(func() { write(diskStep) })
 	p.set(pressure{asked: true, filling: true, memTables: 2})
-	write(ration.Step)
+	write(diskStep)
 	p.set(pressure{asked: true, memTables: 3})
-	write(ration.Step)
+	write(diskStep)
 	for _, now := range []pressure{
 		{}, {asked: true, memTables: 4}, {asked: true, filling: true, memTables: 3},
 		{asked: true, diskShort: true}, {asked: true, sublevels: urgentSublevels + 1},
 	} {
 		p.set(now)
-		write(3 * ration.Step)
+		write(3 * diskStep)
 	}
-	must.Equal(t, "handed up to", fmt.Sprint(fs.handed), fmt.Sprint([]int64{ration.Step, 2 * ration.Step, 3 * ration.Step, 4 * ration.Step, 5 * ration.Step}))
+	must.Equal(t, "handed up to", fmt.Sprint(fs.handed), fmt.Sprint([]int64{diskStep, 2 * diskStep, 3 * diskStep, 4 * diskStep, 5 * diskStep}))
 }

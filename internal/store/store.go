@@ -9,7 +9,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,16 +22,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/machine"
-	"github.com/quarrytide/tidemark/internal/ration"
 )
 
 // Config says where a store lives.
 type Config struct {
 	FS         vfs.FS
 	Dir        string
-	MustExist  bool         // an empty folder is damage, and not a new store
-	CacheBytes int64        // for memtables, blocks and rows together
-	Disk       *ration.Disk // nil if the store has it to itself
+	MustExist  bool  // an empty folder is damage, and not a new store
+	CacheBytes int64 // for memtables, blocks and rows together
 	Logger     *slog.Logger
 	// Fail is called when the store cannot be read or written, other than for want of room. It must not return.
 	Fail func(error)
@@ -72,8 +69,7 @@ func markIncomplete(err error) error {
 // Open opens or creates a store.
 func Open(cfg Config) (*Store, error) {
 	unit := unitBytes(cfg)
-	disk := cmp.Or(cfg.Disk, ration.NewDisk())
-	s := &Store{cfg: cfg, repeats: newRepeatFilter(), pacer: pacer{disk: disk}}
+	s := &Store{cfg: cfg, repeats: newRepeatFilter()}
 	s.options = options(cfg, unit, &s.pacer)
 	s.rows, s.reclaimer = newRowCache(cfg.CacheBytes-s.options.CacheSize), newReclaimer(s, unit)
 	s.fresh = newFreshness(s.options.MemTableSize)

@@ -1,19 +1,21 @@
 package store
 
 import (
-	"context"
 	"runtime"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/quarrytide/tidemark/internal/ration"
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 // turnLength is how long background work keeps a core. The kernel would leave it for 3 ms, and Go for 10.
 const turnLength = 200 * time.Microsecond
+
+// diskStep is the most that background work asks of the disk at once.
+// A request that needs the disk may have to wait for that: 2 ms at 30 MB/s.
+const diskStep = 64 << 10
 
 const (
 	// A turn that waits for the disk lasts longer, and so does its rest, up to this many times.
@@ -69,10 +71,10 @@ type yieldingFile struct {
 }
 
 func (f *yieldingFile) Write(p []byte) (total int, _ error) {
-	for step := range slices.Chunk(p, ration.Step) { // a block may hold a row of many steps
+	for step := range slices.Chunk(p, diskStep) { // a block may hold a row of many steps
 		f.turn.endIfDue()
 		n, err := f.File.Write(step)
-		if f.written += int64(n); err == nil && f.written-f.handed >= ration.Step && !f.onlySyncs {
+		if f.written += int64(n); err == nil && f.written-f.handed >= diskStep && !f.onlySyncs {
 			err = f.handOver()
 		}
 		if total += n; err != nil {
@@ -84,16 +86,14 @@ func (f *yieldingFile) Write(p []byte) (total int, _ error) {
 
 // handOver gives the disk a step, once it has taken the last. Pebble would give it up to 1.5 MiB at once.
 func (f *yieldingFile) handOver() (err error) {
-	if !f.pacer.rationed() {
+	if !f.pacer.stepping() {
 		return nil
 	}
 	worked := time.Since(f.turn.began)
 	time.Sleep(restsPerStep*f.turn.pacer.restNow() - time.Since(f.handedAt))
-	f.handed = f.written / ration.Step * ration.Step
-	_, _ = f.pacer.disk.Write(context.Background(), ration.Step, func() { // that context does not end
-		f.handedAt = time.Now()
-		f.onlySyncs, err = f.SyncTo(f.handed)
-	})
+	f.handed = f.written / diskStep * diskStep
+	f.handedAt = time.Now()
+	f.onlySyncs, err = f.SyncTo(f.handed)
 	f.turn.began = f.handedAt.Add(-worked) // waiting for room was no part of the turn
 	return err
 }

@@ -2,7 +2,6 @@ package exporttest
 
 import (
 	"context"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -11,34 +10,26 @@ import (
 
 // Governor is an [export.Governor] that makes nothing wait.
 type Governor struct {
-	// Sends counts the times that leave was asked to send.
+	// Sends counts the writes that it has allowed.
 	Sends atomic.Int64
-	// NarrowLink has it ask for small writes.
+	// NarrowLink makes those writes small.
 	NarrowLink atomic.Bool
 }
 
 // Wait implements [export.Governor].
 func (*Governor) Wait(context.Context, governor.Party, time.Duration) error { return nil }
 
-// WaitToSend implements [export.Governor].
-func (g *Governor) WaitToSend(context.Context, governor.Party, int64) error {
-	g.Sends.Add(1)
-	return nil
-}
-
-// Share implements [export.Governor].
-func (*Governor) Share() float64 { return 1 }
-
-// WriteBytes implements [export.Governor].
-func (g *Governor) WriteBytes() int {
-	if g.NarrowLink.Load() {
-		return 8 << 10
+// Send implements [export.Governor].
+func (g *Governor) Send(_ context.Context, _ governor.Party, bytes int64, write func(from, to int64) error) (err error) {
+	for from, to := int64(0), int64(0); from < bytes && err == nil; from = to {
+		if to = min(from+governor.MaxWrite, bytes); g.NarrowLink.Load() {
+			to = min(from+8<<10, bytes)
+		}
+		g.Sends.Add(1)
+		err = write(from, to)
 	}
-	return math.MaxInt
+	return err
 }
 
-// SlowDisk implements [export.Governor].
-func (*Governor) SlowDisk() bool { return false }
-
-// WaitForDisk implements [export.Governor].
-func (*Governor) WaitForDisk(context.Context, int64) error { return nil }
+// Limited implements [export.Governor].
+func (*Governor) Limited() bool { return true }
