@@ -39,7 +39,7 @@ const (
 
 // Config says what a governor has to protect.
 type Config struct {
-	// Dedicated says that the node exists for background work, so nothing is held back.
+	// Dedicated says that the node exists for background work, so there is no pace. Parties still share its link fairly.
 	Dedicated bool
 	// Loopback says that the node is reached without a link, so the I/O limit need not start low.
 	Loopback bool
@@ -48,6 +48,7 @@ type Config struct {
 // Governor is safe for concurrent use.
 type Governor struct {
 	queue      queue
+	streams    *streams // nil unless the node is dedicated
 	samples    [signals]samples
 	sawTraffic atomic.Bool // in this period
 	refused    atomic.Bool // some of it was turned away
@@ -68,7 +69,9 @@ func Start(ctx context.Context, cfg Config) *Governor {
 	g.queue.init()
 	g.writeBytes.Store(MaxWrite)
 	g.report.Store(&Report{Share: unlimited})
-	if !cfg.Dedicated {
+	if cfg.Dedicated {
+		g.streams = &streams{parties: map[Party]*partyStreams{}}
+	} else {
 		go g.queue.run(ctx)
 		go g.steer(ctx, newSteering(cfg.Loopback))
 		go g.probe(ctx)
@@ -83,6 +86,13 @@ func (g *Governor) Wait(ctx context.Context, party Party, cost time.Duration) er
 
 // Send calls write for consecutive parts of so many bytes, each when there is room for it on the network.
 func (g *Governor) Send(ctx context.Context, party Party, bytes int64, write func(from, to int64) error) error {
+	if g.streams != nil && party != Everyone {
+		leave, err := g.streams.enter(ctx, party)
+		if err != nil {
+			return err
+		}
+		defer leave()
+	}
 	for from := int64(0); from < bytes; {
 		to := min(from+g.writeBytes.Load(), bytes)
 		if err := g.Wait(ctx, party, time.Duration(to-from)*SendCost); err != nil {
