@@ -352,48 +352,24 @@ func TestInstantsAskedForTogetherShareOneRendering(t *testing.T) {
 	}
 }
 
-func TestSecondHomeSparesTheFirstUnlessTheInstantIsShared(t *testing.T) {
-	for exports := 1; exports <= 2; exports++ {
-		t.Run(fmt.Sprint(exports, " exports"), func(t *testing.T) {
-			t.Parallel()
-			o := narrowRows(4000)
-			o.segmentBytes = 100 << 10
-			l := newLiveTable(t, o)
-			p := l.newPartner()
-			for range 2 {
-				l.put(l.ledger.Row(100, uint32(l.now)))
-				at := l.pin(nil)
-				var e client.Export
-				for range exports {
-					e = p.export(at, base.NDJSON)
-				}
-				pieces := must.Get(p.client.Pieces(t.Context(), e.ID, 0))
-				p.diverted = pieces
-				p.download(e, l.want(at, base.NDJSON))
+func TestANodeThatIsNotAPiecesHomeBorrowsIt(t *testing.T) {
+	t.Parallel()
+	o := narrowRows(4000)
+	o.segmentBytes = 100 << 10
+	l := newLiveTable(t, o)
+	p, at := l.newPartner(), l.pin(nil)
+	e, want := p.export(at, base.NDJSON), l.want(at, base.NDJSON)
+	p.diverted = must.Get(p.client.Pieces(t.Context(), e.ID, 0))
+	p.download(e, want)
 
-				var second, borrowed int
-				for i := range pieces[1:] {
-					if exports == 1 && pieces[i].Node != pieces[i+1].Node {
-						second++
-					}
-				}
-				for _, n := range l.nodes {
-					for _, name := range n.cacheFiles() {
-						borrowed += strings.Count(filepath.Base(name), "borrowed")
-					}
-				}
-				must.Equal(t, "has second homes", second > 0, exports == 1)
-				must.Equal(t, "the pieces that were borrowed", borrowed, len(pieces)-second)
-				l.unpin(at.ts)
-				for _, n := range l.nodes {
-					n.service.PruneAfter(0)
-				}
-			}
-			if got, most := l.counted("rendered_bytes"), len(l.want(l.pin(nil), base.NDJSON))+1000; got > most {
-				t.Errorf("rendered %d bytes, want %d at most", got, most)
-			}
-		})
+	var borrowed int
+	for _, n := range l.nodes {
+		for _, name := range n.cacheFiles() {
+			borrowed += strings.Count(filepath.Base(name), "borrowed")
+		}
 	}
+	must.Equal(t, "the pieces that were borrowed", borrowed, len(p.diverted))
+	must.Equal(t, "the bytes that were rendered", l.counted("rendered_bytes"), len(want))
 }
 
 func TestIndexStaysOffTheNetwork(t *testing.T) {

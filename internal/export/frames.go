@@ -46,24 +46,18 @@ func (f frames) cut() (frame []byte, plainLen int64, rest frames) {
 
 // check verifies frames from a disk or a peer, which should hold plainLen bytes.
 func (f frames) check(plainLen int64) error {
-	if sound, n, err := f.whole(); err != nil || len(sound) < len(f) || n != plainLen {
+	for len(f) >= frameHeaderLen && frameHeaderLen+f.word(packedLenAt) <= int64(len(f)) {
+		_, n, next := f.cut()
+		sum := crc32.Checksum(f[plainLenAt:len(f)-len(next)], castagnoli)
+		if string(f[:crcAt]) != headerMark || f.word(crcAt) != int64(sum) {
+			return errDamaged
+		}
+		f, plainLen = next, plainLen-n
+	}
+	if len(f) > 0 || plainLen != 0 {
 		return errDamaged
 	}
 	return nil
-}
-
-// whole verifies the frames that f holds in full. It returns them, and how many bytes they hold.
-func (f frames) whole() (sound frames, plainLen int64, err error) {
-	rest := f
-	for len(rest) >= frameHeaderLen && frameHeaderLen+rest.word(packedLenAt) <= int64(len(rest)) {
-		_, n, next := rest.cut()
-		sum := crc32.Checksum(rest[plainLenAt:len(rest)-len(next)], castagnoli)
-		if string(rest[:crcAt]) != headerMark || rest.word(crcAt) != int64(sum) {
-			return nil, 0, errDamaged
-		}
-		rest, plainLen = next, plainLen+n
-	}
-	return f[:len(f)-len(rest)], plainLen, nil
 }
 
 // recycle gives up f's memory.

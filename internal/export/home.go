@@ -1,7 +1,6 @@
 package export
 
 import (
-	"context"
 	"encoding/binary"
 	"slices"
 
@@ -31,22 +30,4 @@ func affinity(piece uint64, node base.NodeID) uint64 {
 	binary.BigEndian.PutUint64(b[:], piece)
 	binary.BigEndian.PutUint32(b[8:], uint32(node))
 	return xxhash.Sum64(b[:])
-}
-
-// isSecondHome reports whether this node should keep its own renderings of a piece whose home is another.
-//
-// Our client turns to the next piece's home when a piece's own lags. If no other export shares its instant, borrowing would
-// cost the lagging node just what sending would have. A second rendering costs that node nothing, and later instants patch it.
-func (f *File) isSecondHome(ctx context.Context, p piece, client entitlement) bool {
-	v, err := f.service.source.View()
-	if err != nil || client == 0 || p.end == f.Size() {
-		return false
-	}
-	for i := range v.Exports {
-		if e := &v.Exports[i]; e.Ended == "" && e.ID != f.export.ID && fileOf(e) == f.id {
-			return false
-		}
-	}
-	next, err := f.pieceAt(ctx, p.end)
-	return err == nil && f.service.home(pieceID{f.id.format, next.Span}).ID == f.service.source.Self()
 }

@@ -32,7 +32,7 @@ func (f *File) load(ctx context.Context, p piece, client entitlement, round int,
 	}
 	req := f.request(p, client)
 	req.Round = round
-	if home := s.home(req.piece()); home.ID != s.source.Self() && !f.isSecondHome(ctx, p, client) {
+	if home := s.home(req.piece()); home.ID != s.source.Self() {
 		borrow := func(ctx context.Context, req request, b *buffer) (*contents, error) {
 			return s.borrow(ctx, home, req, b)
 		}
