@@ -35,9 +35,11 @@ said that it was healthy, failed writes with 504, and logged 2.3 GB. Failed impo
 |---|---|
 | Hand over leaderships, fail `/healthz`, and keep trying | The node still counts as a replica, so nothing is repaired. Every part of it would need a half-working state. |
 | Set the data aside, and rejoin empty | An outage of shared storage would make every node give up sound data. |
-| **Exit, as for a failed write to the log or a failed read** | One passing error costs a restart. A block that can never be read stops the node each time, until the disk is replaced. |
+| **Exit, as for a failed write to the log or a failed read** | One passing error in a write costs a restart. |
 
 Peers notice an exit at once, and it is the failure that is tested most. A full disk, or a full quota, is still waited out.
+Exiting is not enough for a block that can never be read: the node would rejoin, come to that block, and exit again, too often ever to count as dead.
+So a read that fails is tried three more times over a second, with a synced write to the same disk after each failure. If only the reads fail, the node is rebuilt as for a wrong checksum.
 A file that is found missing or cut short at start now counts as damage, so the node is rebuilt. Before, it either refused to start, or began with an empty store under its old name.
 
 Apart from that, each place in the code may log 100 warnings or errors, and then one every 5 s. The limit goes by the place and not by the text,

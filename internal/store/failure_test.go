@@ -96,11 +96,37 @@ func TestAStoreThatCannotUseItsFilesFails(t *testing.T) {
 			flushRound(s.Store, 1)
 			flushRound(s.Store, 2)
 			failures.Store(1 << 60)
-			if err := s.failsDuring(t, func() { tc.work(t, s.Store) }); !errors.Is(err, syscall.EIO) {
-				t.Fatalf("the store failed with %v", err)
+			err := s.failsDuring(t, func() { tc.work(t, s.Store) })
+			if !errors.Is(err, syscall.EIO) || IsCorrupt(err) != (tc.broken == errorfs.OpFileReadAt) {
+				t.Fatalf("the store failed with %v, and IsCorrupt says %v", err, IsCorrupt(err))
 			}
 		})
 	}
+}
+
+func TestADiskThatIsOutOfReachIsNotDamage(t *testing.T) {
+	var gone atomic.Bool
+	s := openDoomed(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if gone.Load() && (op.Kind == errorfs.OpFileReadAt || op.Kind == errorfs.OpFileSync) {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	flushRound(s.Store, 1)
+	gone.Store(true)
+	if err := s.failsDuring(t, func() { s.load("ca") }); !errors.Is(err, syscall.EIO) || IsCorrupt(err) {
+		t.Fatalf("the store failed with %v", err)
+	}
+}
+
+func TestAReadOutlastsAPassingError(t *testing.T) {
+	t.Parallel()
+	fs, failures := breakable(errorfs.OpFileReadAt, syscall.EIO)
+	s := open(t, fs)
+	flushRound(s, 1)
+	failures.Store(rereads)
+	must.Equal(t, "records", len(scanStore(s)), 2)
+	must.Equal(t, "errors to come", failures.Load(), 0)
 }
 
 func TestAFlushOutlastsAFullDisk(t *testing.T) {

@@ -32,13 +32,14 @@ type Import struct {
 // NewImport starts an import. The caller must Discard it in the end.
 func (s *Store) NewImport() *Import { return &Import{store: s} }
 
-func (s *Store) importDir() string { return s.cfg.FS.PathJoin(s.cfg.Dir, "import") }
+// importDir is emptied at each start.
+func (cfg Config) importDir() string { return cfg.FS.PathJoin(cfg.Dir, "import") }
 
 func (s *Store) clearImports() error {
-	if err := s.cfg.FS.RemoveAll(s.importDir()); err != nil {
+	if err := s.cfg.FS.RemoveAll(s.cfg.importDir()); err != nil {
 		return err
 	}
-	return s.cfg.FS.MkdirAll(s.importDir(), 0o700)
+	return s.cfg.FS.MkdirAll(s.cfg.importDir(), 0o700)
 }
 
 // Set adds a record. Keys must rise.
@@ -60,7 +61,7 @@ func (im *Import) set(key, value []byte) error {
 	}
 	if im.writer == nil {
 		s := im.store
-		path := s.cfg.FS.PathJoin(s.importDir(), fmt.Sprintf("%016x.sst", rand.Uint64()))
+		path := s.cfg.FS.PathJoin(s.cfg.importDir(), fmt.Sprintf("%016x.sst", rand.Uint64()))
 		file, err := s.cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err

@@ -27,7 +27,7 @@ func unitBytes(cfg Config) int64 {
 func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 	memTable := min(max(cfg.CacheBytes/8, 2*minMemTableBytes), unit)
 	o := &pebble.Options{
-		FS:                          yieldingFS{steppingFS{patientFS{cfg.FS}}, pacer},
+		FS:                          yieldingFS{steppingFS{patientFS{rereadingFS{cfg.FS, cfg.importDir()}}}, pacer},
 		Logger:                      logger{cfg},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		ErrorIfNotExists:            cfg.MustExist,

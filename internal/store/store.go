@@ -54,7 +54,9 @@ type Store struct {
 }
 
 // IsCorrupt reports whether err means that stored data is damaged.
-func IsCorrupt(err error) bool { return pebble.IsCorruptionError(err) || errors.Is(err, errIncomplete) }
+func IsCorrupt(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, errIncomplete) || errors.Is(err, errBadBlock)
+}
 
 var errIncomplete = errors.New("a file is missing or cut short")
 
