@@ -71,7 +71,7 @@ func TestAuditLogHasEveryExportAndNoLogHasASecret(t *testing.T) {
 			createAccounts(admin, "ledger")
 			created := admin.post("/v1/keys", `{"name":"acme","role":"partner","tables":["ledger"]}`).is(201).has("max_exports", "64")
 			acme := admin.withKey(created.text("key"))
-			acme.get("/v1/tables/ledger").fails(403, "forbidden")
+			acme.get("/v1/tables/ledger/row?id=1").fails(403, "forbidden")
 			secrets := []string{admin.key, acme.key, strings.TrimSpace(readText(t, cluster.SecretFile()))}
 
 			for _, ending := range []struct {
