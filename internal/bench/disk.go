@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/latency"
 )
 
@@ -46,9 +47,13 @@ func measureDisk(cfg Config, seen *observed) *Disk {
 		all, _ := seen.filesAt(t)
 		lowest, highest = min(lowest, all.Store), max(highest, all.Store)
 	}
+	copies := min(nodes, replicas)
+	if slices.ContainsFunc(seen.nodes, func(n client.Node) bool { return roleOf(n) == exportRole }) {
+		copies = min(nodes, replicas+1) // an export node may keep one too
+	}
 	// The table's own churn is at most its swing in the baseline, and a new version of every row that was written since.
 	churn := func(t time.Duration) int64 {
-		return highest - lowest + nodes*storeSlack + int64(cfg.rowsWritten(t-dusk)*float64(cfg.Ledger.Width)*float64(min(nodes, replicas)))
+		return highest - lowest + nodes*storeSlack + int64(cfg.rowsWritten(t-dusk)*float64(cfg.Ledger.Width)*float64(copies))
 	}
 
 	d := &Disk{Before: before.total(), PeakByRole: map[string]int64{}, Cleanup: latency.Infinite, WatchedTime: seconds(night.After.End - ended)}

@@ -116,7 +116,8 @@ func (r *Report) printMachines(line func(string, ...any)) {
 	line("\nCPU in baseline/night/after\tcores busy\tbusiest machine, %%\tmost stolen, %%")
 	var robbed []string
 	for _, role := range []string{storageRole, exportRole, loadRole, partnerRole, bothRole} {
-		var busy, stolen [3]Number
+		busy := [3]Number{latency.Unknown, latency.Unknown, latency.Unknown}
+		stolen := busy
 		for _, m := range r.Machines {
 			if m.Role != role {
 				continue
@@ -124,9 +125,9 @@ func (r *Report) printMachines(line func(string, ...any)) {
 			var own [3]Number
 			for phase, use := range []Use{m.Baseline, m.Night, m.After} {
 				own[phase] = 100 * use.Stolen
-				busy[phase], stolen[phase] = max(busy[phase], 100*use.Busy), max(stolen[phase], own[phase])
+				busy[phase], stolen[phase] = maxKnown(busy[phase], 100*use.Busy), maxKnown(stolen[phase], own[phase])
 			}
-			if slices.Max(own[:]) >= 1 {
+			if slices.ContainsFunc(own[:], func(percent Number) bool { return percent >= 1 }) {
 				robbed = append(robbed, m.Name+" "+byPhase("%.0f", own))
 			}
 		}
@@ -138,6 +139,14 @@ func (r *Report) printMachines(line func(string, ...any)) {
 	if len(robbed) > 0 {
 		line("  Stolen, %%, where 1 or more: %s", strings.Join(robbed, ", "))
 	}
+}
+
+// maxKnown keeps a node that was down from hiding the others' figures.
+func maxKnown(a, b Number) Number {
+	if !a.Known() || b > a {
+		return b
+	}
+	return a
 }
 
 func byPhase(format string, values [3]Number) string {

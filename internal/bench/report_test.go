@@ -147,6 +147,10 @@ func TestCPUIsSummedByRoleAndStealIsFoundByMachine(t *testing.T) {
 	must.Equal(t, "the partners' load", r.PartnerLoad, 0.25)
 	must.Equal(t, "steal", r.steals()[1], latency.Steal{Machine: "node 2", After: 0.25})
 	must.Equal(t, "steal is known without metrics", r.steals()[0].After.Known(), false)
+	var text strings.Builder
+	if must.Do(r.Print(&text)); !strings.Contains(text.String(), " 0.0/0.0/25.0\n") || !strings.Contains(text.String(), "node 2 0/0/25") {
+		t.Errorf("the report lacks the stolen CPU of node 2:\n%s", &text)
+	}
 }
 
 func TestLiveLoadAvoidsExportNodes(t *testing.T) {
