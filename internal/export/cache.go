@@ -212,6 +212,14 @@ func (c *cache) reserve(file *cacheFile, bytes int64) (unused []*cacheFile, err 
 	return unused, nil
 }
 
+func (c *cache) setLimit(bytes int64) {
+	c.mu.Lock()
+	c.limit = bytes
+	unused, _ := c.reserve(new(cacheFile), 0) // what is being written cannot go yet
+	c.mu.Unlock()
+	c.remove(unused)
+}
+
 // standing is what there is to know about an entry, in deciding whether to keep it.
 type standing struct {
 	until base.Timestamp // from here on another is better to build on; forever if there is none

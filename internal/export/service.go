@@ -112,7 +112,7 @@ func New(cfg Config) (*Service, error) {
 	if err := errors.Join(os.RemoveAll(cfg.CacheDir), os.MkdirAll(cfg.CacheDir, 0o700)); err != nil {
 		return nil, fmt.Errorf("emptying the export cache: %w", err)
 	}
-	borrowedBytes := min(cfg.CacheBytes/8, maxBorrowedBytes)
+	borrowedBytes := borrowedPart(cfg.CacheBytes)
 	cache, err := newCache(filepath.Join(cfg.CacheDir, "home-"), cfg.CacheBytes-borrowedBytes, cfg.Logger)
 	if err != nil {
 		return nil, err
@@ -165,6 +165,14 @@ func (s *Service) Prune(v *meta.View) {
 
 // CacheBytes returns the size of the cached pieces on disk.
 func (s *Service) CacheBytes() int64 { return s.cache.size() + s.borrowed.size() }
+
+func borrowedPart(cacheBytes int64) int64 { return min(cacheBytes/8, maxBorrowedBytes) }
+
+// SetCacheLimit replaces [Config.CacheBytes], and drops the least recently used pieces until the rest fit.
+func (s *Service) SetCacheLimit(bytes int64) {
+	s.cache.setLimit(bytes - borrowedPart(bytes))
+	s.borrowed.setLimit(borrowedPart(bytes))
+}
 
 // DropCache empties the cache.
 func (s *Service) DropCache() {
