@@ -115,6 +115,11 @@ func collectDebts(t *testing.T, archive string) {
 		if id := r.storeID(n); id > goldenNodes {
 			t.Errorf("node %d gave up its data, and joined again as %d:\n%s", n.Number, id, n.LogTail(30))
 		}
+		var identity struct{ Format int }
+		noError(t, json.Unmarshal([]byte(readText(t, filepath.Join(n.Dir, "data", "identity.json"))), &identity))
+		if identity.Format == 1 {
+			t.Errorf("node %d's folder still has format 1, so the first release would open it", n.Number)
+		}
 	}
 }
 

@@ -20,8 +20,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/raftlog"
 )
 
-// diskFormat is the version of everything in a node's folder.
-const diskFormat = 1
+// diskFormat is the version of everything in a node's folder. Format 2 only adds to format 1: node roles,
+// observers, schedules and keys' lease limits, which the first release would ignore, and so apply the log differently.
+const diskFormat, oldestDiskFormat = 2, 1
 
 // identity is who a store is, and what it needs to find its cluster again.
 type identity struct {
@@ -114,8 +115,8 @@ func (f *folder) load() error {
 	if err := json.Unmarshal(text, &f.identity); err != nil {
 		return fmt.Errorf("%w: identity.json: %w", errDamaged, err)
 	}
-	if f.identity.Format != diskFormat {
-		return fmt.Errorf("%s has disk format %d, and this release reads format %d", f.dir, f.identity.Format, diskFormat)
+	if format := f.identity.Format; format < oldestDiskFormat || format > diskFormat {
+		return fmt.Errorf("%s has disk format %d, and this release reads formats %d to %d", f.dir, format, oldestDiskFormat, diskFormat)
 	}
 	for _, part := range []string{"log", "store"} {
 		if _, err := os.Stat(f.data(part)); f.identity.Node != 0 && errors.Is(err, fs.ErrNotExist) {
@@ -126,6 +127,15 @@ func (f *folder) load() error {
 		return fmt.Errorf("%w: it was found so while running", errDamaged)
 	}
 	return syncPath(f.data()) // the last process may have been killed between renaming the identity and syncing that
+}
+
+// migrate raises the folder to the present format, after which earlier releases refuse it.
+// It must be durable before the node logs or stores anything.
+func (f *folder) migrate() error {
+	if f.id().Format == diskFormat {
+		return nil
+	}
+	return f.update(func(id *identity) { id.Format = diskFormat })
 }
 
 func exists(path string) bool {

@@ -47,6 +47,16 @@ func TestAnotherFormatIsRefusedAndNotSetAside(t *testing.T) {
 	}
 }
 
+func TestTheFirstFormatIsRaisedOnlyByMigrating(t *testing.T) {
+	f := memberFolder(t)
+	must.Do(f.update(func(id *identity) { id.Format = 1 }), f.load(), f.update(func(*identity) {}), f.load())
+	want := f.id()
+	must.Equal(t, "the format after loading and saving", want.Format, 1)
+	must.Do(f.migrate(), f.load())
+	want.Format = 2
+	must.Equal(t, "the identity after migrating", f.id(), want)
+}
+
 func TestACopyIsNoticed(t *testing.T) {
 	f := memberFolder(t)
 	if must.Do(f.load()); f.isCopy() {

@@ -258,6 +258,10 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	if id.Node != 0 {
 		err = n.proveCurrent(ctx)
 	}
+	if err == nil {
+		// Only peers of this release can have vouched, so a node that was upgraded alone can still go back.
+		err = n.folder.migrate()
+	}
 	var db *store.Store
 	if err == nil {
 		db, err = store.Open(store.Config{FS: vfs.Default, Dir: n.folder.data("store"), MustExist: id.Node != 0, CacheBytes: n.MemoryBytes, Logger: n.Logger, Fail: n.fail})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -65,7 +66,7 @@ func (t *Transport) dialLive(addr string) (*link, error) {
 		c := t.secure(raw, tls.Client)
 		ours := hello{t.incarnation, t.addr, addr}
 		if _, err := c.stream.Write(ours.encode()); err != nil {
-			return err
+			return explainHangUp(err)
 		}
 		theirs, err := readHello(c.stream)
 		if err != nil {
@@ -80,6 +81,15 @@ func (t *Transport) dialLive(addr string) (*link, error) {
 		return err
 	})
 	return l, err
+}
+
+// explainHangUp adds the likely cause to an error of the TLS handshake. A node hangs up without a word on
+// another wire version, whereas it answers a wrong secret with a TLS alert.
+func explainHangUp(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
+		return fmt.Errorf("the peer hung up, as it does if it is stopping or runs a release whose wire version is not %d: %w", wireVersion, err)
+	}
+	return err
 }
 
 // acceptLive is the other end of dialLive.

@@ -92,6 +92,8 @@ func (t *Transport) acceptPeer(raw net.Conn, first []byte) {
 		return err
 	})
 	switch {
+	case errors.Is(err, errOtherRelease):
+		t.log.Error("refused a peer", "remote", raw.RemoteAddr().String(), "cause", err) // the peer sees only a hang-up
 	case err != nil:
 		// Anyone can cause this, so it must not fill the log. A real peer reports it at its end.
 		t.log.Debug("dropped a peer connection", "remote", raw.RemoteAddr(), "cause", err)

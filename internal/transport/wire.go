@@ -14,7 +14,7 @@ import (
 const (
 	// magic starts with a byte that starts neither an HTTP request nor a TLS record.
 	magic       = "\xd7TMARK"
-	wireVersion = 1
+	wireVersion = 2
 	maxAddr     = 512
 )
 
@@ -25,6 +25,8 @@ const (
 	connLive connKind = 'L'
 	connBulk connKind = 'B'
 )
+
+var errOtherRelease = errors.New("the peer runs another release, and all nodes of a cluster must run the same")
 
 func preamble(kind connKind) []byte { return append([]byte(magic), wireVersion, byte(kind)) }
 
@@ -38,7 +40,7 @@ func readPreamble(r io.Reader) (connKind, error) {
 	case string(b[:len(magic)]) != magic:
 		return 0, errors.New("not a Tidemark peer")
 	case version != wireVersion:
-		return 0, fmt.Errorf("the peer speaks wire version %d, and this node %d", version, wireVersion)
+		return 0, fmt.Errorf("%w: it speaks wire version %d, and this node %d", errOtherRelease, version, wireVersion)
 	case kind != connLive && kind != connBulk:
 		return 0, fmt.Errorf("unknown kind of connection %q", kind)
 	}
