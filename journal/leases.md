@@ -77,7 +77,9 @@ back its `time.Now` with an overlay on the standard library: 3 runs of 3 read an
 | The monotonic clock, corrected whenever the wall clock moves against it | Two vDSO calls; not built | A wall clock that is set back can hide a suspension, and a careless correction shortens a follower's promise. |
 | A majority for every read | A round trip; see above | It is the only one that also survives a freeze which the hypervisor hides. |
 
-The times are from `go test ./internal/boottime -bench .` on a busy 32-core AMD EPYC guest. A point read takes two readings, or three if it is forwarded.
+The times are from `go test ./internal/boottime -bench .` on a busy 32-core AMD EPYC guest. A point read takes two readings, and more if it is forwarded.
+At `87ec9bf`, `perf` gave the clock 0.9% of three nodes' CPU at 30,000 reads a second. Three alternating pairs of runs could not tell it from the commit before:
+3.0 to 4.1 cores against 3.7 to 4.0, on a machine so busy that latencies varied several times over. So we kept the simple way.
 
 The same clock now times the catalog's 4 s and the cluster's time, and so exports' leases. Two more faults came to light on the way:
 
