@@ -15,9 +15,10 @@ import (
 
 func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	t.Parallel()
-	c := newCaller(t, startCluster(t, 1))
+	cluster := startWatched(t, localcluster.Config{Nodes: 1, ExportNodes: 1})
+	c := newCaller(t, cluster)
 	c.get("/v1/nothing").is(404) // a counter with labels appears once it has counted
-	metrics := c.get("/metrics").is(200).body
+	metrics := c.get("/metrics").is(200).body + c.get(cluster.ExportNodes()[0].URL+"/metrics").is(200).body
 	alerts, page := readText(t, "../../deploy/alerts.yml"), readText(t, "../../docs/monitoring.md")
 	names := regexp.MustCompile(`\btidemark_\w+`).FindAllString(alerts+page, -1)
 	for _, name := range names {
