@@ -54,12 +54,12 @@ var (
 type fetch struct {
 	*download
 	Piece
-	second   string // another node to ask: the home of the next piece
-	errand   *errand
-	checksum uint64
-	digest   string // as the last answer gave it; a node of the first release gives none
-	done     chan error
-	took     time.Duration // the last request for it
+	second     string // another node to ask: the home of the next piece
+	assignment *assignment
+	checksum   uint64
+	digest     string // as the last answer gave it; a node of the first release gives none
+	done       chan error
+	took       time.Duration // the last request for it
 
 	data  *[]byte     // the bytes so far; from pieceBuffers
 	shape patch.Shape // if it is not zero, those are of a stack of patches, not of the piece
@@ -74,9 +74,9 @@ type fetch struct {
 // run fills f.data with the verified piece.
 func (f *fetch) run(ctx context.Context) error {
 	f.data = pieceBuffers.get(int(f.Bytes) + bufferSlack)
-	f.errand = f.pace.choose(f.client.nodes.learn(f.Node), f.client.nodes.learn(f.second))
-	defer f.errand.end()
-	f.client.nodes.awaitFirstProbe(f.errand.node(), stallCheck)
+	f.assignment = f.pace.choose(f.client.nodes.learn(f.Node), f.client.nodes.learn(f.second))
+	defer f.assignment.end()
+	f.client.nodes.awaitFirstProbe(f.assignment.node(), stallCheck)
 
 	retry := f.client.newRetrier()
 	retry.failed = f.pace.slowNodes()
@@ -84,7 +84,7 @@ func (f *fetch) run(ctx context.Context) error {
 		if f.shape.Patched() && !f.takesPatches() {
 			f.restart()
 		}
-		n, had, path := retry.pick(f.errand.node()), len(*f.data), f.path.Load()
+		n, had, path := retry.pick(f.assignment.node()), len(*f.data), f.path.Load()
 		fail := f.attempt(ctx, n, &retry)
 		// A dropped link says nothing against the node, and any other would have to get the piece from that one.
 		dropped := linkDropped(ctx, fail)

@@ -33,8 +33,8 @@ func newPace() *pace {
 	return &pace{usual: time.Second, slow: map[*node]time.Time{}, last: map[*node]time.Duration{}, asked: map[*node]int{}, spared: map[*node]int{}}
 }
 
-// errand counts a piece at the node that is asked for it. Its fields are guarded by the pace's mu.
-type errand struct {
+// assignment counts a piece at the node that is asked for it. Its fields are guarded by the pace's mu.
+type assignment struct {
 	pace   *pace
 	at     *node
 	second *node // nil once the piece has arrived
@@ -44,10 +44,10 @@ type errand struct {
 //
 // Pieces are written in order, so with no choice the node with the least room would set every partner's pace.
 // All partners have the same second choice for a piece, so its home sends that node only one copy.
-func (p *pace) choose(home, second *node) *errand {
+func (p *pace) choose(home, second *node) *assignment {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	e := &errand{pace: p, at: home, second: second}
+	e := &assignment{pace: p, at: home, second: second}
 	// A lagging node still gets a few pieces, one at a time, which show when it has caught up.
 	if p.outpaces(second, p.last[home]) && (p.asked[home] > 0 || p.spared[home] < sparedPieces) {
 		e.at = second
@@ -63,7 +63,7 @@ func (p *pace) outpaces(n *node, took time.Duration) bool {
 	return p.last[n] > 0 && took > max(lagFactor*p.last[n], lagFloor)
 }
 
-func (e *errand) node() *node {
+func (e *assignment) node() *node {
 	e.pace.mu.Lock()
 	defer e.pace.mu.Unlock()
 	return e.at
@@ -71,7 +71,7 @@ func (e *errand) node() *node {
 
 // move hands the piece to its second choice, if that has nothing to do and would have delivered it by now.
 // Partners move through a file together, so a queue can build up at a node after they have all chosen it.
-func (e *errand) move(waited time.Duration) bool {
+func (e *assignment) move(waited time.Duration) bool {
 	p := e.pace
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -85,7 +85,7 @@ func (e *errand) move(waited time.Duration) bool {
 	return true
 }
 
-func (e *errand) end() {
+func (e *assignment) end() {
 	e.pace.mu.Lock()
 	defer e.pace.mu.Unlock()
 	e.pace.asked[e.at]--

@@ -31,7 +31,7 @@ func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *no
 		}
 		switch waited := time.Since(start); {
 		case f.limiter != nil:
-		case f.errand.move(waited):
+		case f.assignment.move(waited):
 			cancel(errMoved)
 		case waited > slow && f.client.nodes.hasOther(append(f.pace.slowNodes(), n)):
 			cancel(errSlow)

@@ -1,7 +1,7 @@
 # Serving pieces
 
 Forty partners on one instant must cost one scan, a stalled one must hurt nobody, and a dead node must pause a
-download for under two seconds. These are the choices in `internal/export`, and why.
+download for under two seconds. These are the choices in `internal/export` and its packages, and why.
 
 ## Whole pieces in memory, small frames on the wire
 

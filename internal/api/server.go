@@ -22,6 +22,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/meta"
 )
 
@@ -39,7 +40,7 @@ type Config struct {
 	// ObserveRead, if set, is told how long each point read took.
 	ObserveRead func(time.Duration)
 	// Governor paces long lists. With many exports or nodes, one would hold up live requests on the link.
-	Governor export.Governor
+	Governor pace.Governor
 }
 
 type server struct {

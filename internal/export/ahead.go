@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/meta"
 )
 
@@ -12,15 +13,15 @@ const (
 	// maxSectionsAhead bounds the sections, and so the pieces in memory, that a node renders ahead.
 	maxSectionsAhead = 32
 	aheadTimeout     = time.Minute
-	// rememberedFiles bounds what a vanguard knows. Forgetting only repeats a look at the cache.
+	// rememberedFiles bounds what a prefetcher knows. Forgetting only repeats a look at the cache.
 	rememberedFiles = 1024
 )
 
-// vanguard renders pieces before anyone asks for them.
+// prefetcher renders pieces before anyone asks for them.
 //
 // Partners on one instant move through the file together, and one section has only three replicas.
 // So by themselves they would keep three nodes rendering, and the rest waiting for those.
-type vanguard struct {
+type prefetcher struct {
 	mu      sync.Mutex
 	reached map[fileID]int // the last section that has been started
 	running int
@@ -28,7 +29,7 @@ type vanguard struct {
 
 // renderAhead has this node fill its cache with its own pieces from the sections after an offset:
 // about as many sections as there are other nodes to render them.
-func (f *File) renderAhead(ctx context.Context, offset int64, client entitlement) {
+func (f *File) renderAhead(ctx context.Context, offset int64, client piece.Entitlement) {
 	s := f.service
 	reach := min(len(meta.StorageNode.Among(s.source.LiveNodes()))-1, maxSectionsAhead)
 	if reach < 3 || offset < int64(len(f.header)) {
@@ -38,18 +39,18 @@ func (f *File) renderAhead(ctx context.Context, offset int64, client entitlement
 	if err != nil {
 		return
 	}
-	v := &s.vanguard
+	v := &s.prefetcher
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.reached == nil || len(v.reached) > rememberedFiles {
 		v.reached = map[fileID]int{}
 	}
-	ends, header := sections.ends[f.id.format], int64(len(f.header))
-	for i := max(at, v.reached[f.id]) + 1; i <= at+reach && i < len(ends) && v.running < maxSectionsAhead; i++ {
+	header := int64(len(f.header))
+	for i := max(at, v.reached[f.id]) + 1; i <= at+reach && i < sections.Len() && v.running < maxSectionsAhead; i++ {
 		v.reached[f.id] = i
 		v.running++
 		go func() {
-			f.fillOwnPieces(header+ends[i-1], header+ends[i], client)
+			f.fillOwnPieces(header+sections.End(f.id.format, i-1), header+sections.End(f.id.format, i), client)
 			v.mu.Lock()
 			defer v.mu.Unlock()
 			v.running--
@@ -58,7 +59,7 @@ func (f *File) renderAhead(ctx context.Context, offset int64, client entitlement
 }
 
 // fillOwnPieces stops at the first failure: whoever needs the piece will meet it, and try again.
-func (f *File) fillOwnPieces(start, end int64, client entitlement) {
+func (f *File) fillOwnPieces(start, end int64, client piece.Entitlement) {
 	s := f.service
 	ctx, cancel := context.WithTimeout(context.Background(), aheadTimeout)
 	defer cancel()
@@ -68,15 +69,15 @@ func (f *File) fillOwnPieces(start, end int64, client entitlement) {
 			return
 		}
 		req := f.request(p, client)
-		if start = p.end; s.home(req.piece()).ID != s.source.Self() {
+		if start = p.end; s.supplier.Home(req.Piece()).ID != s.source.Self() {
 			continue
 		}
-		b := s.ahead.tryGet()
+		b := s.ahead.TryGet()
 		if b == nil {
 			return
 		}
-		_, err = s.cache.fillInTurn(ctx, s.fill, req, b)
-		if b.release(); err != nil {
+		err = s.supplier.Prefetch(ctx, req, b)
+		if b.Release(); err != nil {
 			return
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/quarrytide/tidemark/internal/digest"
+	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/patch"
 )
@@ -48,8 +49,8 @@ func (f *File) SendPatched(ctx context.Context, client Client, start, end int64,
 
 func (f *File) send(ctx context.Context, client Client, start, end int64, compress bool, patches *Patches) (err error) {
 	s := f.service
-	s.metrics.downloads.Inc()
-	defer s.metrics.downloads.Dec()
+	s.metrics.Downloads.Inc()
+	defer s.metrics.Downloads.Dec()
 
 	r := f.newReader(start, end)
 	defer r.close()
@@ -63,7 +64,7 @@ func (f *File) send(ctx context.Context, client Client, start, end int64, compre
 		defer s.unpacker.join()()
 		err = d.sendSlices(w.ctx, end)
 	case start == end:
-		_, err = client.Write(s.codec.appendPacked(nil, nil))
+		_, err = client.Write(s.codec.AppendPacked(nil, nil))
 	case patches != nil:
 		err = d.sendPatched(w.ctx, patches)
 	default:
@@ -95,14 +96,14 @@ func (d *download) sendPatched(ctx context.Context, patches *Patches) error {
 		return err
 	}
 	if r.shape.Patched() {
-		s.metrics.patched.Inc()
+		s.metrics.Patched.Inc()
 	}
 	if whole == nil {
 		patches.Announce(r.shape, 0)
 		return d.sendSlices(ctx, end)
 	}
-	defer whole.file.Close()
-	patches.Announce(r.shape, whole.entry.layout.Len())
+	defer whole.Close()
+	patches.Announce(r.shape, whole.Len())
 	return d.sendVerbatim(ctx, whole, end-start)
 }
 
@@ -120,7 +121,7 @@ func (d *download) sendSlices(ctx context.Context, end int64) error {
 
 func (d *download) countSent(bytes int64) {
 	d.file.service.activity.note(d.file.export.ID, bytes)
-	d.file.service.metrics.sent.Add(float64(bytes))
+	d.file.service.metrics.Sent.Add(float64(bytes))
 }
 
 // advance sends the next slice.
@@ -128,12 +129,12 @@ func (d *download) advance(ctx context.Context) error {
 	s := d.file.service
 	slice, err := d.reader.next(ctx, d.compress)
 	if err == nil && d.reader.unpacked > 0 {
-		err = s.pace(ctx, unpacking, d.reader.unpacked)
+		err = s.pacer.Wait(ctx, pace.Unpacking, d.reader.unpacked)
 	}
 	if err != nil {
 		return err
 	}
-	return s.send(ctx, toClient, int64(len(slice)), func(from, to int64) error {
+	return s.pacer.Send(ctx, pace.ToClient, int64(len(slice)), func(from, to int64) error {
 		return d.onClientTime(ctx, func() error {
 			_, err := d.client.Write(slice[from:to])
 			return err

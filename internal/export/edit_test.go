@@ -17,7 +17,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/ledger"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/must"
@@ -184,7 +184,7 @@ func TestOneChangeCostsOneRowOrOneBlock(t *testing.T) {
 		"delete": func(l *liveTable) { l.delete(1000) },
 	} {
 		for _, way := range []string{"forward", "backward", "restarted"} {
-			for grain, most := range map[string]int{"row": 400, "block": export.BlockBytes + 1000} {
+			for grain, most := range map[string]int{"row": 400, "block": render.BlockBytes + 1000} {
 				t.Run(name+", "+way+", "+grain, func(t *testing.T) {
 					t.Parallel()
 					l := newLiveTable(t, narrowRows(1500))
@@ -209,7 +209,7 @@ func TestOneChangeCostsOneRowOrOneBlock(t *testing.T) {
 }
 
 // A row's version cannot show that it has been replaced since.
-func TestLaterInstantIsNoBaseForASurvey(t *testing.T) {
+func TestLaterInstantIsNoBaseForAComparison(t *testing.T) {
 	t.Parallel()
 	l := newLiveTable(t, narrowRows(1000))
 	p, early := l.newPartner(), l.pin(nil)
@@ -243,7 +243,7 @@ func TestWritesUpToAnInstantAreUnknownUntilItIsReady(t *testing.T) {
 	l := newLiveTable(t, narrowRows(100))
 	early := l.pin(nil)
 	check := func(wantKnown bool) {
-		must.Do(l.nodes[0].Scan(early.ts, base.TableSpan(liveTableID), func(rows export.Rows) error {
+		must.Do(l.nodes[0].Scan(early.ts, base.TableSpan(liveTableID), func(rows render.Rows) error {
 			_, known := rows.Written(early.ts + 1)
 			must.Equal(t, "known", known, wantKnown)
 			return nil
@@ -497,7 +497,7 @@ func BenchmarkNextInstant(b *testing.B) {
 	}
 	for _, writes := range []int{rows / 5000, rows / 1000, rows / 200} {
 		for _, skew := range []string{"uniform", "zipf"} {
-			for _, way := range []string{"afresh", "blocks-survey", "blocks-log", "rows-survey", "rows-log"} {
+			for _, way := range []string{"afresh", "blocks-scan", "blocks-log", "rows-scan", "rows-log"} {
 				b.Run(fmt.Sprintf("%d writes/%s/%s", writes, skew, way), func(b *testing.B) {
 					grain, source, _ := strings.Cut(way, "-")
 					key := map[string]meta.KeyID{"rows": p.key.ID}[grain]

@@ -3,15 +3,9 @@ package export
 import (
 	"sync"
 
-	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/meta"
 )
-
-// entitlement is the earliest instant whose rows a client may be sent, besides those of its export.
-// The zero value allows none, so that client is never sent patches.
-type entitlement base.Timestamp
-
-func (e entitlement) covers(ts base.Timestamp) bool { return e != 0 && ts >= base.Timestamp(e) }
 
 // entitlements knows since when each key has existed, at the latest.
 //
@@ -20,7 +14,7 @@ func (e entitlement) covers(ts base.Timestamp) bool { return e != 0 && ts >= bas
 type entitlements struct {
 	mu      sync.Mutex
 	version meta.CatalogVersion
-	keys    map[meta.KeyID]entitlement
+	keys    map[meta.KeyID]piece.Entitlement
 }
 
 func (e *entitlements) learn(v *meta.View) {
@@ -29,16 +23,16 @@ func (e *entitlements) learn(v *meta.View) {
 	if e.keys != nil && v.Version <= e.version {
 		return
 	}
-	keys := make(map[meta.KeyID]entitlement, len(v.Keys))
+	keys := make(map[meta.KeyID]piece.Entitlement, len(v.Keys))
 	for _, key := range v.Keys {
 		if keys[key.ID] = e.keys[key.ID]; keys[key.ID] == 0 {
-			keys[key.ID] = entitlement(v.Ceiling)
+			keys[key.ID] = piece.Entitlement(v.Ceiling)
 		}
 	}
 	e.keys, e.version = keys, v.Version
 }
 
-func (e *entitlements) of(key meta.KeyID) entitlement {
+func (e *entitlements) of(key meta.KeyID) piece.Entitlement {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.keys[key]

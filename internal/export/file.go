@@ -3,22 +3,34 @@ package export
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/digest"
+	"github.com/quarrytide/tidemark/internal/export/cache"
+	"github.com/quarrytide/tidemark/internal/export/layout"
+	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/schema"
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
-	// layoutTimeout bounds one request for sections or pieces.
-	layoutTimeout = 10 * time.Second
 	// A listing ends after this many pieces or sections. Each section may cost a round trip.
 	listedPieces, listedSections = 256, 16
 	// piecesPerSlice can be listed for about the cost of inspecting a slice.
 	piecesPerSlice = 16
 )
+
+// fileID is everything that an export's bytes depend on.
+type fileID struct {
+	layout.Instant
+	format base.Format
+}
+
+func fileOf(e *meta.Export) fileID { return fileID{layout.Instant{TS: e.TS, Table: e.Table}, e.Format} }
 
 // File is an active export, seen as a run of bytes. It holds no resources.
 type File struct {
@@ -37,13 +49,13 @@ type Piece struct {
 	Home   meta.Node // serves it without a second hop
 }
 
-// piece is an extent with its place in a file. The header is a piece with no rows.
-type piece struct {
+// filePiece is an extent with its place in a file. The header is a piece with no rows.
+type filePiece struct {
 	base.Extent
 	start, end int64
 }
 
-func (p piece) isHeader() bool { return p.Totals.Rows == 0 }
+func (p filePiece) isHeader() bool { return p.Totals.Rows == 0 }
 
 // Open returns the file of an export that the node's view shows as active. It does no I/O.
 func (s *Service) Open(id meta.ExportID) (*File, error) {
@@ -99,11 +111,11 @@ func (f *File) Pieces(ctx context.Context, offset int64) ([]Piece, error) {
 	var list []Piece
 	for sections := 0; offset < f.Size() && len(list) < listedPieces && sections < listedSections; {
 		if len(list)%piecesPerSlice == 0 {
-			if err := f.service.pace(w.ctx, inspecting, sliceBytes); err != nil {
+			if err := f.service.pacer.Wait(w.ctx, pace.Inspecting, piece.SliceBytes); err != nil {
 				return nil, err
 			}
 		}
-		var p piece
+		var p filePiece
 		locate := func(int) (err error) {
 			p, err = f.pieceAt(w.ctx, offset)
 			return err
@@ -128,57 +140,36 @@ func (f *File) startsSection(ctx context.Context, offset int64) bool {
 	return err == nil && start == offset
 }
 
-func (f *File) describe(p piece) Piece {
+func (f *File) describe(p filePiece) Piece {
 	size := p.Totals.In[f.id.format]
 	if p.isHeader() {
 		size = base.Size{Bytes: p.end, Checksum: schema.Checksum(f.header)}
 	}
-	return Piece{Offset: p.start, Size: size, Home: f.service.home(pieceID{f.id.format, p.Span})}
+	return Piece{Offset: p.start, Size: size, Home: f.service.supplier.Home(piece.ID{Format: f.id.format, Span: p.Span})}
 }
 
 // pieceAt returns the piece that holds an offset below the file's size.
-func (f *File) pieceAt(ctx context.Context, offset int64) (piece, error) {
+func (f *File) pieceAt(ctx context.Context, offset int64) (filePiece, error) {
 	if offset < int64(len(f.header)) {
-		return piece{end: int64(len(f.header))}, nil
+		return filePiece{end: int64(len(f.header))}, nil
 	}
 	sections, i, sectionStart, err := f.sectionAt(ctx, offset)
 	if err != nil {
-		return piece{}, err
+		return filePiece{}, err
 	}
-	section := sections.extents[i]
-	pieces, err := sections.parts[i].get(ctx, func() (*tiling, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), layoutTimeout)
-		defer cancel()
-		extents, err := f.service.source.Pieces(ctx, f.id.ts, section.Span)
-		if err != nil {
-			return nil, err
-		}
-		return newTiling(section, extents)
-	})
+	section := sections.Extent(i)
+	pieces, err := f.service.layouts.Pieces(ctx, f.id.Instant, section)
 	if err != nil {
-		return piece{}, f.explain(err, sectionStart+section.Totals.In[f.id.format].Bytes)
+		return filePiece{}, f.explain(err, sectionStart+section.Totals.In[f.id.format].Bytes)
 	}
-	j, start := pieces.find(f.id.format, offset-sectionStart)
-	return piece{pieces.extents[j], sectionStart + start, sectionStart + pieces.ends[f.id.format][j]}, nil
+	j, start := pieces.Find(f.id.format, offset-sectionStart)
+	return filePiece{pieces.Extent(j), sectionStart + start, sectionStart + pieces.End(f.id.format, j)}, nil
 }
 
 // sectionAt returns the index and the first offset of the section that holds an offset past
 // the header. It fails if that section has been released.
-func (f *File) sectionAt(ctx context.Context, offset int64) (sections *tiling, i int, start int64, err error) {
-	sections, err = f.service.layouts.of(f.id.instant).get(ctx, func() (*tiling, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), layoutTimeout)
-		defer cancel()
-		extents, err := f.service.source.Sections(ctx, f.id.ts, f.id.table)
-		if err != nil {
-			return nil, err
-		}
-		t, err := newTiling(base.Extent{Span: base.TableSpan(f.id.table), Totals: f.totals}, extents)
-		if err != nil {
-			return nil, err
-		}
-		t.parts = make([]lazyTiling, len(extents))
-		return t, nil
-	})
+func (f *File) sectionAt(ctx context.Context, offset int64) (sections *layout.Tiling, i int, start int64, err error) {
+	sections, err = f.service.layouts.Sections(ctx, f.id.Instant, f.totals)
 	if err != nil {
 		return nil, 0, 0, f.explain(err, f.Size())
 	}
@@ -186,8 +177,8 @@ func (f *File) sectionAt(ctx context.Context, offset int64) (sections *tiling, i
 	if err != nil {
 		return nil, 0, 0, err
 	}
-	i, start = sections.find(f.id.format, offset-int64(len(f.header)))
-	if pinned := v.Pinned(f.id.ts, f.id.table); pinned != nil && sections.extents[i].Span.Start < pinned.From {
+	i, start = sections.Find(f.id.format, offset-int64(len(f.header)))
+	if pinned := v.Pinned(f.id.TS, f.id.Table); pinned != nil && sections.Extent(i).Span.Start < pinned.From {
 		return nil, 0, 0, errReleased
 	}
 	return sections, i, start + int64(len(f.header)), nil
@@ -227,11 +218,36 @@ func (f *File) retry(ctx context.Context, attempt func(round int) error) error {
 		if last = err; base.CodeOf(err) == base.SnapshotExpired {
 			return err
 		}
-		f.service.metrics.retries.Inc()
+		f.service.metrics.Retries.Inc()
 		_ = wait.For(ctx, pause) // the next attempt sees that ctx has ended
 	}
 	if last != nil {
 		f.service.log.Warn("a download stopped while waiting for a piece", "export", f.export.ID, "error", last)
 	}
 	return context.Cause(ctx)
+}
+
+// load makes one attempt to put a piece into b, as [supply.Supplier.Load] does.
+func (f *File) load(ctx context.Context, p filePiece, client piece.Entitlement, round int, b *piece.Buffer, leaveCached bool) (cache.Obtained, error) {
+	s := f.service
+	if p.isHeader() {
+		for slice := range slices.Chunk(f.header, piece.SliceBytes) {
+			b.Frames = s.codec.AppendFrame(b.Frames, slice)
+		}
+		holds := piece.PlainContents(f.id.TS, p.end)
+		holds.Digest = digest.OfPiece(f.id.format, f.header)
+		return cache.Obtained{Holds: holds}, nil
+	}
+	req := f.request(p, client)
+	req.Round = round
+	got, err := s.supplier.Load(ctx, req, b, leaveCached)
+	if err != nil {
+		return got, f.explain(err, p.end)
+	}
+	return got, nil
+}
+
+func (f *File) request(p filePiece, client piece.Entitlement) piece.Request {
+	want := piece.Tally{Rows: p.Totals.Rows, Size: p.Totals.In[f.id.format]}
+	return piece.Request{TS: f.id.TS, Format: f.id.format, Span: p.Span, Want: want, Entitled: client, From: p.Span.Start}
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
+	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/ledger"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
@@ -221,11 +222,11 @@ func (l *liveTable) read(ts base.Timestamp, read func(ranges.Instant, machine.Sc
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	if l.rng == nil {
-		return export.ErrNotHere
+		return render.ErrNotHere
 	}
 	in, ok := l.rng.At(ts)
 	if !ok {
-		return export.ErrNotHere
+		return render.ErrNotHere
 	}
 	view := l.db.View()
 	defer view.Close()
@@ -261,7 +262,7 @@ func (l *liveTable) want(p pinned, format base.Format) []byte {
 // counted returns the sum of one of the nodes' export metrics.
 func (l *liveTable) counted(name string) (sum int) {
 	for _, n := range l.nodes {
-		n.service.SettleTabs()
+		n.service.FlushMetrics()
 		for _, family := range must.Get(n.metrics.Gather()) {
 			if strings.TrimPrefix(family.GetName(), "tidemark_export_") == name+"_total" {
 				sum += int(family.GetMetric()[0].GetCounter().GetValue())
@@ -312,9 +313,9 @@ func (n *liveNode) Pieces(_ context.Context, ts base.Timestamp, _ base.Span) ([]
 	return n.table.pieces(ts), nil
 }
 
-func (n *liveNode) Scan(ts base.Timestamp, span base.Span, read func(export.Rows) error) error {
+func (n *liveNode) Scan(ts base.Timestamp, span base.Span, read func(render.Rows) error) error {
 	if n.id != 1 {
-		return export.ErrNotHere
+		return render.ErrNotHere
 	}
 	return n.table.read(ts, func(in ranges.Instant, view machine.Scanner) error {
 		if end := n.table.rangeEnd; span.Start < end {

@@ -2,22 +2,19 @@ package export
 
 import (
 	"context"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/digest"
+	"github.com/quarrytide/tidemark/internal/export/cache"
+	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/patch"
 )
 
-const (
-	// readAhead is how many pieces a reader fetches beyond the one that it is in.
-	readAhead = 2
-	// tenure is how long a reader may keep a piece while others are waiting for memory.
-	tenure = time.Second
-)
+// readAhead is how many pieces a reader fetches beyond the one that it is in.
+const readAhead = 2
 
 // reader yields part of a file, a slice at a time. A slice is a copy, so the pieces
 // behind it can be taken away while a slow client is still being sent it.
@@ -26,8 +23,8 @@ type reader struct {
 	slicer
 
 	// A reader that takes patches reads one piece. Its offsets then count through that piece's stack.
-	entitled entitlement
-	only     *piece
+	entitled piece.Entitlement
+	only     *filePiece
 	shape    patch.Shape
 	verbatim bool // it may yet be sent verbatim, for which it has to be left in the cache
 
@@ -48,9 +45,9 @@ type fetch struct {
 
 	err    error
 	since  time.Time
-	cursor         // in buffer, or else in entry
-	buffer *buffer // nil after an error, or if the piece was left in the cache
-	obtained
+	cursor               // in buffer, unless the piece was left in the cache
+	buffer *piece.Buffer // nil after an error, or if the piece was left in the cache
+	cache.Obtained
 }
 
 func (f *File) newReader(start, end int64) *reader {
@@ -61,7 +58,7 @@ func (f *File) newReader(start, end int64) *reader {
 // from what the client has, if that is of the same stack. It must come before any other call.
 //
 // If the piece can be sent verbatim, it returns that, and has no more to do. The caller closes the file.
-func (r *reader) takePatches(ctx context.Context, client entitlement, has patch.Progress) (*verbatim, error) {
+func (r *reader) takePatches(ctx context.Context, client piece.Entitlement, has patch.Progress) (*cache.Opened, error) {
 	p, err := r.file.awaitPiece(ctx, r.offset)
 	if err != nil || p.start != r.offset || p.end != r.end {
 		return nil, err
@@ -70,12 +67,10 @@ func (r *reader) takePatches(ctx context.Context, client entitlement, has patch.
 	defer r.mu.Unlock()
 	r.entitled, r.only, r.verbatim = client, &p, has.Bytes == 0
 	current, err := r.await(ctx)
-	if r.verbatim = false; err == nil && current.entry != nil {
-		if current.entry.checkedWithin(soundFor) {
-			if file, err := os.Open(current.entry.file.path); err == nil {
-				r.shape = current.holds.Shape
-				return &verbatim{current.obtained, file}, nil
-			}
+	if r.verbatim = false; err == nil && current.Left() {
+		if whole := current.Open(); whole != nil {
+			r.shape = current.Holds.Shape
+			return whole, nil
 		}
 		r.discardFrom(0)
 		current, err = r.await(ctx)
@@ -83,7 +78,7 @@ func (r *reader) takePatches(ctx context.Context, client entitlement, has patch.
 	if err != nil {
 		return nil, err
 	}
-	if r.shape, r.end = current.holds.Shape, current.end.Load(); r.shape == has.Of {
+	if r.shape, r.end = current.Holds.Shape, current.end.Load(); r.shape == has.Of {
 		r.offset += has.Bytes
 	}
 	return nil, nil
@@ -100,7 +95,7 @@ func (r *reader) next(ctx context.Context, compress bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.only != nil && current.holds.Shape != r.shape {
+	if r.only != nil && current.Holds.Shape != r.shape {
 		return nil, errStackLost
 	}
 	r.fetchAhead(ctx)
@@ -129,7 +124,7 @@ func (r *reader) await(ctx context.Context) (*fetch, error) {
 		}
 		if current.err == nil && !r.arrived {
 			if r.arrived = true; r.only != nil || r.end <= current.end.Load() {
-				r.digest = &current.holds.Digest
+				r.digest = &current.Holds.Digest
 			}
 		}
 		if current.err == nil || insisting {
@@ -141,11 +136,11 @@ func (r *reader) await(ctx context.Context) (*fetch, error) {
 
 // fetchAhead starts on the pieces to come, as far as there is memory to spare.
 func (r *reader) fetchAhead(ctx context.Context) {
-	if len(r.fetches) > readAhead || r.slow && r.file.service.ahead.crowded() {
+	if len(r.fetches) > readAhead || r.slow && r.file.service.ahead.Crowded() {
 		return
 	}
 	if next := r.fetches[len(r.fetches)-1].end.Load(); next != 0 && next < r.end {
-		if b := r.file.service.ahead.tryGet(); b != nil {
+		if b := r.file.service.ahead.TryGet(); b != nil {
 			r.fetches = append(r.fetches, r.start(ctx, next, b))
 		}
 	}
@@ -153,7 +148,7 @@ func (r *reader) fetchAhead(ctx context.Context) {
 
 // start fetches the piece that holds offset. Given a buffer, it tries once. Otherwise it
 // insists, and holds no buffer between attempts, so that a dead range starves nobody.
-func (r *reader) start(ctx context.Context, offset int64, spare *buffer) *fetch {
+func (r *reader) start(ctx context.Context, offset int64, spare *piece.Buffer) *fetch {
 	leaveCached := r.verbatim
 	ctx, cancel := context.WithCancel(ctx)
 	f, s := r.file, r.file.service
@@ -161,21 +156,21 @@ func (r *reader) start(ctx context.Context, offset int64, spare *buffer) *fetch 
 	if r.only != nil {
 		offset = r.only.start
 	}
-	attempt := func(round int, b *buffer) error {
+	attempt := func(round int, b *piece.Buffer) error {
 		p, err := f.pieceAt(ctx, offset)
 		if err == nil {
 			result.end.Store(p.end)
-			result.obtained, err = f.load(ctx, p, r.entitled, round, b, leaveCached)
+			result.Obtained, err = f.load(ctx, p, r.entitled, round, b, leaveCached)
 		}
 		if err == nil {
 			result.at = p.start
-			result.end.Store(p.start + result.holds.Shape.Total)
+			result.end.Store(p.start + result.Holds.Shape.Total)
 		}
-		if result.since = time.Now(); err != nil || result.entry != nil {
-			b.release()
+		if result.since = time.Now(); err != nil || result.Left() {
+			b.Release()
 			return err
 		}
-		result.buffer, result.unread = b, b.frames
+		result.buffer, result.unread = b, b.Frames
 		return nil
 	}
 	go func() {
@@ -185,7 +180,7 @@ func (r *reader) start(ctx context.Context, offset int64, spare *buffer) *fetch 
 			return
 		}
 		result.err = f.retry(ctx, func(round int) error {
-			b, err := s.reading.get(ctx)
+			b, err := s.reading.Get(ctx)
 			if err != nil {
 				return err
 			}
@@ -206,13 +201,13 @@ func (r *reader) makeRoom() {
 		return
 	}
 	current := r.fetches[0]
-	if !current.arrived() || time.Since(current.since) < tenure {
+	if !current.arrived() || time.Since(current.since) < piece.Tenure {
 		return
 	}
-	if current.buffer != nil && current.buffer.pool.crowded() {
+	if current.buffer != nil && current.buffer.Crowded() {
 		r.slow = true
 		r.discardFrom(0)
-	} else if r.file.service.ahead.crowded() {
+	} else if r.file.service.ahead.Crowded() {
 		r.slow = true
 		r.discardFrom(1)
 	}
@@ -250,6 +245,6 @@ func (f *fetch) discard() {
 			f.discard()
 		}()
 	} else if f.buffer != nil {
-		f.buffer.release()
+		f.buffer.Release()
 	}
 }

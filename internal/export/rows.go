@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
@@ -75,7 +76,7 @@ func (f *File) startsPiece(ctx context.Context, offset int64) bool {
 	return err == nil && p.start == offset
 }
 
-func (f *File) awaitPiece(ctx context.Context, offset int64) (p piece, err error) {
+func (f *File) awaitPiece(ctx context.Context, offset int64) (p filePiece, err error) {
 	err = f.retry(ctx, func(int) error {
 		p, err = f.pieceAt(ctx, offset)
 		return err
@@ -85,7 +86,7 @@ func (f *File) awaitPiece(ctx context.Context, offset int64) (p piece, err error
 
 // walk passes a piece's rows for as long as accept is true. It returns the end and the key
 // of the last row accepted, or the piece's start if there was none.
-func (f *File) walk(ctx context.Context, p piece, accept func(rowStart, rowEnd int64) bool) (end int64, key []byte, err error) {
+func (f *File) walk(ctx context.Context, p filePiece, accept func(rowStart, rowEnd int64) bool) (end int64, key []byte, err error) {
 	if p.isHeader() {
 		if accept(p.start, p.end) {
 			return p.end, nil, nil
@@ -111,7 +112,7 @@ func (f *File) walk(ctx context.Context, p piece, accept func(rowStart, rowEnd i
 		}
 		slice, err := r.next(ctx, false)
 		if err == nil {
-			err = f.service.pace(ctx, inspecting, len(slice))
+			err = f.service.pacer.Wait(ctx, pace.Inspecting, len(slice))
 		}
 		if err != nil {
 			return 0, nil, err

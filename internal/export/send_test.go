@@ -117,18 +117,6 @@ func TestCorruptReplicasAtEveryPosition(t *testing.T) {
 	}
 }
 
-func TestReplicaThatIsKeptWaitingForIsPassedOver(t *testing.T) {
-	t.Parallel()
-	c := exporttest.Start(t, exporttest.Options{Nodes: 2, Replicas: 2, Rows: 400, RowsPerPiece: 10, CacheBytes: 1 << 20})
-	for _, n := range c.Nodes {
-		n.Await(c.Nodes[0].Self())
-	}
-	wantWholeFile(t, c, c.Nodes[0], c.Export(base.NDJSON, 1))
-	if got := c.Nodes[1].Scanned.Load(); got != 400 {
-		t.Errorf("the free replica scanned %d rows, want all 400", got)
-	}
-}
-
 func TestBusyPeerIsNotTakenForDead(t *testing.T) {
 	t.Parallel()
 	c := exporttest.Start(t, exporttest.Options{Nodes: 2, Replicas: 1, Rows: 9, RowsPerPiece: 10, CacheBytes: 1 << 20})

@@ -4,7 +4,10 @@
 // The pieces' totals come from the write path and give every offset, length and
 // checksum without a scan. A piece's bytes are rendered beside a replica, compressed,
 // and cached on one node, its home, for every export of that instant. Other instants
-// are made by editing it: see edit.go.
+// are made by editing it.
+//
+// This package serves clients. The other jobs have packages of their own, each of which imports only those after it:
+// supply gets a piece to a node, cache keeps it, render makes it, and layout finds it. They share piece, pace and metrics.
 //
 // Invariants:
 //   - No byte of a piece is sent before the whole piece has matched its totals.
@@ -12,32 +15,31 @@
 //   - A piece that cannot be had is waited for, or fails the download. It is never skipped.
 //   - Bytes flow only while the node's view is fresh and shows the export active.
 //   - A client that stalls holds no scan slot, and gives up its pieces when others need the room.
-//   - The cache is disposable: losing or damaging it costs a scan and nothing else.
 package export
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
-	"os"
-	"path/filepath"
-	"runtime"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
-	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/layout"
+	"github.com/quarrytide/tidemark/internal/export/metrics"
+	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/export/render"
+	"github.com/quarrytide/tidemark/internal/export/supply"
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 // Config is what a [Service] is built from.
 type Config struct {
 	Source     Source
-	Governor   Governor
+	Governor   pace.Governor
 	Peers      *http.Client   // reaches the other nodes' Mux
 	Mux        *http.ServeMux // only peers may reach it
 	CacheDir   string         // emptied at the start
@@ -46,54 +48,33 @@ type Config struct {
 	Metrics    prometheus.Registerer
 }
 
-// How many pieces a node holds in memory, by purpose. A holder only ever waits for a
-// purpose further down the list, so nodes that fetch from each other cannot deadlock.
+// How many pieces a node holds in memory for its clients.
 const (
-	readingPieces = 128 // being sent to clients
+	readingPieces = 128 // being sent
 	aheadPieces   = 64  // fetched before a client needs them
-	homePieces    = 48  // being sent to peers from their home
-	renderPieces  = 16  // being rendered for peers
 )
 
 // sweepEvery bounds the life of whatever a fetch in flight adds after the last [Service.Prune].
 const sweepEvery = time.Second
 
-// A piece's newest rendering outlives its exports, so that the next instant can build on it.
-const (
-	// spareFor is how long it may lie unused while the table has other exports.
-	spareFor = 20 * time.Second
-	// lingerFor is the same when it has none. It bridges the gaps between exports that end quickly.
-	lingerFor = 3 * time.Second
-)
-
-// Borrowed pieces are few and short-lived.
-const (
-	maxBorrowedBytes = 256 << 20
-	borrowFor        = 10 * time.Second
-)
+// After a sweep the sweeper rests so many times as long as that took, so that a large cache costs a small part of a core.
+const sweepRest, maxSweepRest = 20, 3 * time.Second
 
 // Service is one node's part in serving exports.
 type Service struct {
 	source   Source
-	tabs     tabs
-	pacer    pacer
-	disk     *disk
+	pacer    *pace.Pacer
 	log      *slog.Logger
-	metrics  *metrics
-	codec    *codec
+	metrics  *metrics.Set
+	codec    *piece.Codec
 	unpacker unpacker
-	cache    *cache // of the pieces whose home this is
-	borrowed *cache // of other homes' pieces, while clients pass through them
-	peers    *peers
+	layouts  *layout.Layouts
+	supplier *supply.Supplier
 
-	layouts  layouts
-	entitled entitlements
-	activity activity
-	vanguard vanguard
-	awaited  awaited
-
-	scans                           *semaphore.Weighted
-	reading, ahead, homing, renders *pool
+	entitled       entitlements
+	activity       activity
+	prefetcher     prefetcher
+	reading, ahead *piece.Pool
 
 	// maxWait is how long a client is left without a byte before it is told to come back.
 	maxWait time.Duration
@@ -105,47 +86,32 @@ type Service struct {
 
 // New starts a service and registers its handlers for peers.
 func New(cfg Config) (*Service, error) {
-	codec, err := newCodec()
+	codec, err := piece.NewCodec()
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(os.RemoveAll(cfg.CacheDir), os.MkdirAll(cfg.CacheDir, 0o700)); err != nil {
-		return nil, fmt.Errorf("emptying the export cache: %w", err)
+	s := &Service{
+		source:   cfg.Source,
+		log:      cfg.Logger,
+		codec:    codec,
+		unpacker: unpacker{codec: codec},
+		layouts:  layout.New(cfg.Source),
+		reading:  piece.NewPool(readingPieces),
+		ahead:    piece.NewPool(aheadPieces),
+		maxWait:  24 * time.Second,
+		views:    make(chan *meta.View, 1),
 	}
-	borrowedBytes := borrowedPart(cfg.CacheBytes)
-	cache, err := newCache(filepath.Join(cfg.CacheDir, "home-"), cfg.CacheBytes-borrowedBytes, cfg.Logger)
-	if err != nil {
-		return nil, err
-	}
-	borrowed, err := newCache(filepath.Join(cfg.CacheDir, "borrowed-"), borrowedBytes, cfg.Logger)
+	s.metrics = metrics.New(cfg.Metrics, s.CacheBytes)
+	s.pacer = pace.New(cfg.Governor, s.metrics)
+	s.supplier, err = supply.New(supply.Config{
+		Source: cfg.Source, Renderer: render.New(cfg.Source, codec, s.pacer, s.metrics), Pacer: s.pacer, Metrics: s.metrics,
+		Peers: cfg.Peers, Mux: cfg.Mux, CacheDir: cfg.CacheDir, CacheBytes: cfg.CacheBytes, Logger: cfg.Logger,
+	})
 	if err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	s := &Service{
-		source:   cfg.Source,
-		pacer:    pacer{governor: cfg.Governor},
-		log:      cfg.Logger,
-		codec:    codec,
-		unpacker: unpacker{codec: codec},
-		cache:    cache,
-		borrowed: borrowed,
-		peers:    &peers{client: cfg.Peers},
-		scans:    semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
-		reading:  newPool(readingPieces),
-		ahead:    newPool(aheadPieces),
-		homing:   newPool(homePieces),
-		renders:  newPool(renderPieces),
-		maxWait:  24 * time.Second,
-		views:    make(chan *meta.View, 1),
-		stop:     stop,
-	}
-	s.disk = &disk{cfg.Governor, s.paceLater}
-	cache.disk, borrowed.disk = s.disk, s.disk
-	cache.turns.rouse, borrowed.turns.rouse = s.rouse, s.rouse
-	s.metrics = newMetrics(cfg.Metrics, s.CacheBytes)
-	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(s.homing, s.servePiece))
-	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(s.renders, s.render))
+	s.stop = stop
 	s.sweeper.Go(func() { s.sweep(ctx) })
 	return s, nil
 }
@@ -164,74 +130,56 @@ func (s *Service) Prune(v *meta.View) {
 }
 
 // CacheBytes returns the size of the cached pieces on disk.
-func (s *Service) CacheBytes() int64 { return s.cache.size() + s.borrowed.size() }
+func (s *Service) CacheBytes() (total int64) {
+	for _, c := range s.supplier.Caches() {
+		total += c.Size()
+	}
+	return total
+}
 
-func borrowedPart(cacheBytes int64) int64 { return min(cacheBytes/8, maxBorrowedBytes) }
+// WireRate returns the bytes a second that this node has lately sent to clients.
+func (s *Service) WireRate() int64 { return s.pacer.WireRate() }
 
 // SetCacheLimit replaces [Config.CacheBytes], and drops the least recently used pieces until the rest fit.
-func (s *Service) SetCacheLimit(bytes int64) {
-	s.cache.setLimit(bytes - borrowedPart(bytes))
-	s.borrowed.setLimit(borrowedPart(bytes))
-}
+func (s *Service) SetCacheLimit(bytes int64) { s.supplier.SetCacheLimit(bytes) }
 
 // DropCache empties the cache.
 func (s *Service) DropCache() {
-	s.cache.clear()
-	s.borrowed.clear()
+	for _, c := range s.supplier.Caches() {
+		c.Clear()
+	}
 }
 
 // Close stops background work and empties the cache.
 func (s *Service) Close() {
 	s.stop()
 	s.sweeper.Wait()
-	s.cache.close()
-	s.borrowed.close()
+	for _, c := range s.supplier.Caches() {
+		c.Close()
+	}
 }
 
 func (s *Service) sweep(ctx context.Context) {
 	tick := time.NewTicker(sweepEvery)
 	defer tick.Stop()
 	for {
+		var v *meta.View
 		select {
 		case <-ctx.Done():
 			return
-		case v := <-s.views:
-			s.prune(v, time.Now())
+		case v = <-s.views:
 		case <-tick.C:
 			s.unpacker.trim()
-			if v, err := s.source.View(); err == nil {
-				s.prune(v, time.Now())
-			}
+			v, _ = s.source.View() // a node that is cut off keeps what it has
+		}
+		if began := time.Now(); v != nil {
+			s.prune(v, began)
+			_ = wait.For(ctx, min(sweepRest*time.Since(began), maxSweepRest))
 		}
 	}
 }
 
 func (s *Service) prune(v *meta.View, now time.Time) {
-	firstNeeded := map[fileID]base.Key{}
-	instants := map[instant]bool{}
-	exported := map[base.TableID]bool{}
-	for i := range v.Exports {
-		e := &v.Exports[i]
-		if pinned := v.Pinned(e.TS, e.Table); e.Ended == "" && pinned != nil {
-			firstNeeded[fileOf(e)] = pinned.From
-			instants[fileOf(e).instant], exported[e.Table] = true, true
-		}
-	}
-	s.layouts.retain(instants)
-	// needed reports whether an export has yet to read e's piece, at an instant from e's up to another.
-	needed := func(e *entry, until base.Timestamp) bool {
-		start := e.piece.span.Start
-		for file, from := range firstNeeded {
-			if file.table == start.Table() && file.format == e.piece.format && e.ts <= file.ts && file.ts < until && start >= from {
-				return true
-			}
-		}
-		return false
-	}
-	s.cache.retain(func(e *entry, is standing) bool {
-		unused := now.Sub(is.used)
-		spare := unused < lingerFor || unused < spareFor && exported[e.piece.span.Start.Table()]
-		return is.until == forever && spare || needed(e, is.until)
-	})
-	s.borrowed.retain(func(e *entry, is standing) bool { return now.Sub(is.used) < borrowFor && needed(e, e.ts+1) })
+	s.layouts.Retain(v)
+	s.supplier.Prune(v, now)
 }

@@ -3,6 +3,7 @@ package export
 import (
 	"sync"
 
+	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/governor"
 	"github.com/quarrytide/tidemark/internal/patch"
 )
@@ -24,7 +25,7 @@ var spareSlices = sync.Pool{New: func() any { return new(sliceBuffers) }}
 
 // cursor is a place in a piece, between two frames.
 type cursor struct {
-	unread frames
+	unread piece.Frames
 	at     int64 // the offset of unread's first byte
 }
 
@@ -39,7 +40,7 @@ func (s *slicer) close() { spareSlices.Put(s.scratch) }
 func (s *slicer) next(c *cursor, compress bool) (out []byte, err error) {
 	out, s.unpacked = s.scratch.out[:0], 0
 	for len(c.unread) > 0 && s.offset < s.end {
-		frame, plainLen, rest := c.unread.cut()
+		frame, plainLen, rest := c.unread.Cut()
 		if from := s.offset - c.at; from < plainLen {
 			size := int(plainLen)
 			if compress {
@@ -73,11 +74,11 @@ func (s *slicer) extract(out, frame []byte, plainLen int64, part patch.Stretch, 
 		}
 		return out, err
 	}
-	if b.plain, err = codec.appendPlain(b.plain[:0], frame, plainLen); err != nil {
+	if b.plain, err = codec.AppendPlain(b.plain[:0], frame, plainLen); err != nil {
 		return nil, err
 	}
 	if compress {
-		return codec.appendPacked(out, b.plain[part.Start:part.End]), nil
+		return codec.AppendPacked(out, b.plain[part.Start:part.End]), nil
 	}
 	return append(out, b.plain[part.Start:part.End]...), nil
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
+
+	"github.com/quarrytide/tidemark/internal/export/piece"
 )
 
 // unpackedFrames is how many frames a node keeps decompressed: about 45 MiB, and 128 MiB at the very most.
@@ -13,7 +15,7 @@ const unpackedFrames = 1024
 // unpacker decompresses frames for clients that take plain bytes, and remembers the last ones.
 // Whoever is ahead pays for the others, who therefore catch up, so partners come to move together.
 type unpacker struct {
-	codec *codec
+	codec *piece.Codec
 
 	mu      sync.Mutex
 	clients int
@@ -52,7 +54,7 @@ func (u *unpacker) trim() {
 func (u *unpacker) appendPlain(dst, frame []byte, plainLen int64) (_ []byte, worked bool, err error) {
 	slots := u.slots.Load()
 	if slots == nil {
-		dst, err = u.codec.appendPlain(dst, frame, plainLen)
+		dst, err = u.codec.AppendPlain(dst, frame, plainLen)
 		return dst, true, err
 	}
 	// A frame is known by its whole content, so it is shared between instants, and never mistaken.
@@ -62,7 +64,7 @@ func (u *unpacker) appendPlain(dst, frame []byte, plainLen int64) (_ []byte, wor
 	defer slot.mu.Unlock()
 	if worked = !bytes.Equal(slot.frame, frame); worked {
 		slot.frame = slot.frame[:0]
-		if slot.plain, err = u.codec.appendPlain(slot.plain[:0], frame, plainLen); err != nil {
+		if slot.plain, err = u.codec.AppendPlain(slot.plain[:0], frame, plainLen); err != nil {
 			return nil, true, err
 		}
 		slot.frame = append(slot.frame, frame...)

@@ -6,15 +6,16 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/must"
 )
 
 func TestUnpackerSharesFramesAndConfusesNone(t *testing.T) {
 	t.Parallel()
-	u := unpacker{codec: must.Get(newCodec())}
+	u := unpacker{codec: must.Get(piece.NewCodec())}
 	unpack := func(i int) (worked bool) {
 		want := fmt.Appendf(nil, "row %8d\n", i)
-		got, worked, err := u.appendPlain([]byte("before"), u.codec.appendPacked(nil, want), int64(len(want)))
+		got, worked, err := u.appendPlain([]byte("before"), u.codec.AppendPacked(nil, want), int64(len(want)))
 		if err != nil || !bytes.Equal(got, append([]byte("before"), want...)) {
 			t.Errorf("frame %d came back as %q, with the error %v", i, got, err)
 		}
@@ -34,7 +35,7 @@ func TestUnpackerSharesFramesAndConfusesNone(t *testing.T) {
 	}
 	clients.Wait()
 
-	damaged := u.codec.appendPacked(nil, []byte("row\n"))
+	damaged := u.codec.AppendPacked(nil, []byte("row\n"))
 	damaged[len(damaged)-5] ^= 1
 	for range 2 {
 		if got, _, err := u.appendPlain(nil, damaged, 4); err == nil {

@@ -120,9 +120,10 @@ func TestVerbatimPieceGoesOnWhenTheLinkTurnsNarrow(t *testing.T) {
 func TestVerbatimPieceOutlastsItsFile(t *testing.T) {
 	t.Parallel()
 	l, p, e, want := stackedTable(t)
-	for _, n := range l.nodes {
-		n.service.RenewChecks()
-	}
+	l.dropCaches()
+	l.put(l.ledger.Row(1, 1))
+	p.check(l.pin(nil), base.NDJSON) // a fresh rendering counts as checked, and the stack is built on it
+	p.download(e, want)
 	resp := p.askForStack(e, &http.Transport{DisableKeepAlives: true}) // an old connection's buffers would hold the piece
 	defer resp.Body.Close()
 	must.Equal(t, "verbatim", resp.ContentLength > 0, true)

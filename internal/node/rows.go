@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/ranges"
@@ -95,8 +95,8 @@ func (n *Node) Pieces(ctx context.Context, ts base.Timestamp, section base.Span)
 }
 
 // Scan implements [export.Source].
-func (n *Node) Scan(ts base.Timestamp, span base.Span, read func(export.Rows) error) error {
-	err := export.ErrNotHere
+func (n *Node) Scan(ts base.Timestamp, span base.Span, read func(render.Rows) error) error {
+	err := render.ErrNotHere
 	scan := func(instant ranges.Instant, view machine.Scanner) {
 		span.End = min(span.End, instant.Span.End)
 		err = read(instant.Read(view, span))

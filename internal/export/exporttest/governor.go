@@ -8,7 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/governor"
 )
 
-// Governor is an [export.Governor] that makes nothing wait.
+// Governor is an [pace.Governor] that makes nothing wait.
 type Governor struct {
 	// Sends counts the writes that it has allowed.
 	Sends atomic.Int64
@@ -16,10 +16,10 @@ type Governor struct {
 	NarrowLink atomic.Bool
 }
 
-// Wait implements [export.Governor].
+// Wait implements [pace.Governor].
 func (*Governor) Wait(context.Context, governor.Party, time.Duration) error { return nil }
 
-// Send implements [export.Governor].
+// Send implements [pace.Governor].
 func (g *Governor) Send(_ context.Context, _ governor.Party, bytes int64, write func(from, to int64) error) (err error) {
 	for from, to := int64(0), int64(0); from < bytes && err == nil; from = to {
 		if to = min(from+governor.MaxWrite, bytes); g.NarrowLink.Load() {
@@ -31,5 +31,5 @@ func (g *Governor) Send(_ context.Context, _ governor.Party, bytes int64, write 
 	return err
 }
 
-// Limited implements [export.Governor].
+// Limited implements [pace.Governor].
 func (*Governor) Limited() bool { return true }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
@@ -65,10 +65,10 @@ func (n *Node) Pieces(_ context.Context, _ base.Timestamp, section base.Span) ([
 }
 
 // Scan implements [export.Source].
-func (n *Node) Scan(_ base.Timestamp, span base.Span, read func(export.Rows) error) error {
+func (n *Node) Scan(_ base.Timestamp, span base.Span, read func(render.Rows) error) error {
 	local, _ := n.Locate(span.Start)
 	if _, ok := local.Descriptor.On(n.id); !ok || n.Lagging.Load() {
-		return export.ErrNotHere
+		return render.ErrNotHere
 	}
 	time.Sleep(time.Duration(n.ScanDelay.Load()))
 	span.End = min(span.End, local.Descriptor.Span.End)

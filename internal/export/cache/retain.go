@@ -1,0 +1,100 @@
+package cache
+
+import (
+	"math"
+	"runtime"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+)
+
+// walkStep is how many renderings are looked at under one hold of the lock: well under a millisecond's work.
+const walkStep = 256
+
+// Standing is what there is to know about a rendering, in deciding whether to keep it.
+type Standing struct {
+	Piece piece.ID
+	TS    base.Timestamp
+	Until base.Timestamp // from here on another is better to build on; [Forever] if there is none
+	Used  time.Time
+}
+
+// Forever is later than every instant.
+const Forever = base.Timestamp(math.MaxUint64)
+
+// standingOf is called with mu held.
+func (c *Cache) standingOf(e *Entry) Standing {
+	used, _ := c.recent.Peek(e)
+	entries := c.pieces[e.piece]
+	i, _ := findInstant(entries, e.ts)
+	for _, later := range entries[i+1:] {
+		if e.holds.Shape.Patched() || !later.holds.Shape.Patched() {
+			return Standing{e.piece, e.ts, later.ts, used}
+		}
+	}
+	return Standing{e.piece, e.ts, Forever, used}
+}
+
+// Retain drops every rendering for which keep is false. It may miss those that are added meanwhile.
+func (c *Cache) Retain(keep func(Standing) bool) {
+	c.dropIf(func(e *Entry) bool { return !keep(c.standingOf(e)) })
+}
+
+// SetLimit drops the least recently used renderings until the files fit in so many bytes. What is being written cannot go yet.
+func (c *Cache) SetLimit(bytes int64) {
+	for dropped := walkStep; dropped == walkStep; runtime.Gosched() {
+		var unused []*cacheFile
+		c.mu.Lock()
+		// The limit comes down with the files, or the next rendering to be added would drop all the rest at once.
+		for dropped = 0; dropped < walkStep && c.bytes > bytes && c.recent.Len() > 0; dropped++ {
+			oldest, _, _ := c.recent.GetOldest()
+			unused = c.forget(unused, oldest)
+		}
+		if c.limit = bytes; dropped == walkStep {
+			c.limit = max(bytes, c.bytes)
+		}
+		c.mu.Unlock()
+		c.remove(unused)
+	}
+}
+
+// Cool makes the next use of each rendering read it from the disk and check it, as it would after a long time.
+func (c *Cache) Cool() {
+	c.dropIf(func(e *Entry) bool {
+		e.checked.Store(new(time.Time))
+		c.hot.drop(e)
+		return false
+	})
+}
+
+// dropIf walks over the cache, and lets others use it between its steps. It calls drop with mu held.
+func (c *Cache) dropIf(drop func(*Entry) bool) {
+	var unused []*cacheFile
+	walked := 0
+	c.mu.Lock()
+	for id, entries := range c.pieces { // a map may be changed between two turns of a loop over it
+		walked += len(entries)
+		if unused = c.forgetIf(unused, id, drop); walked >= walkStep {
+			c.mu.Unlock()
+			c.remove(unused)
+			runtime.Gosched() // or this goroutine would take the lock again before one that waits for it
+			unused, walked = unused[:0], 0
+			c.mu.Lock()
+		}
+	}
+	c.mu.Unlock()
+	c.remove(unused)
+}
+
+// forgetIf is forget for some renderings of a piece.
+func (c *Cache) forgetIf(unused []*cacheFile, id piece.ID, drop func(*Entry) bool) []*cacheFile {
+	for i := 0; i < len(c.pieces[id]); {
+		if e := c.pieces[id][i]; drop(e) {
+			unused = c.forget(unused, e)
+		} else {
+			i++
+		}
+	}
+	return unused
+}

@@ -1,0 +1,69 @@
+package cache
+
+import (
+	"context"
+	"sync"
+
+	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+)
+
+// answerBytes of cache traffic cost about as much as beginning one answer.
+const answerBytes = 256 << 10
+
+// turns orders those who fill a cache.
+type turns struct {
+	mu      sync.Mutex
+	byPiece map[piece.ID]*fillers
+}
+
+// fillers are those who want to render one piece.
+type fillers struct {
+	turn  chan struct{}
+	count int
+}
+
+// await lets one caller at a time render a piece, at whatever instant, so that each can use
+// what the last one left. They go in the order in which they came.
+func (t *turns) await(ctx context.Context, id piece.ID) (done func(), err error) {
+	t.mu.Lock()
+	if t.byPiece == nil {
+		t.byPiece = map[piece.ID]*fillers{}
+	}
+	f := t.byPiece[id]
+	if f == nil {
+		f = &fillers{turn: make(chan struct{}, 1)}
+		t.byPiece[id] = f
+	}
+	f.count++
+	t.mu.Unlock()
+	leave := func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if f.count--; f.count == 0 {
+			delete(t.byPiece, id)
+		}
+	}
+	select {
+	case f.turn <- struct{}{}:
+		return func() { <-f.turn; leave() }, nil
+	case <-ctx.Done():
+		leave()
+		return nil, context.Cause(ctx)
+	}
+}
+
+// FillInTurn calls fill, unless someone else caches the piece first.
+func (c *Cache) FillInTurn(ctx context.Context, fill FillFunc, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
+	done, err := c.turns.await(ctx, req.Piece())
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	if c.exact(req) != nil {
+		// Forty who all began their answers at once would keep live requests waiting for milliseconds.
+		return nil, c.disk.pacer.Charge(ctx, pace.FromCache, answerBytes)
+	}
+	b.Frames = b.Frames[:0]
+	return fill(ctx, req, b)
+}

@@ -1,0 +1,125 @@
+// Package layout finds the section and the piece at an offset of an instant.
+//
+// Invariants:
+//   - A list of sections or pieces is used only if it has no gap and adds up to the totals of the whole.
+//   - A node remembers the pieces of a bounded number of sections, however many instants there are.
+package layout
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+const (
+	// fetchTimeout bounds one request for sections or pieces.
+	fetchTimeout = 10 * time.Second
+	// keptSections bounds the sections whose pieces a node remembers, over all instants: about 40 MB with
+	// ranges of the default size. A partner needs only those that it is in, and those that are rendered ahead of it.
+	keptSections = 4096
+)
+
+// Source lists the parts of pinned tables.
+type Source interface {
+	// Sections returns the table's ranges as they were when it was pinned. They tile the table,
+	// and never change. It asks the meta group, so callers should keep the answer.
+	Sections(ctx context.Context, ts base.Timestamp, table base.TableID) ([]base.Extent, error)
+	// Pieces returns the extents that tile a section. Each holds a few megabytes of rows at most,
+	// or none. They never change. It asks replicas, so callers should keep the answer.
+	Pieces(ctx context.Context, ts base.Timestamp, section base.Span) ([]base.Extent, error)
+}
+
+// Instant is a table at a timestamp.
+type Instant struct {
+	TS    base.Timestamp
+	Table base.TableID
+}
+
+// part names a tiling: the sections of an instant or, if section is set, the pieces of the section that starts there.
+type part struct {
+	Instant
+	section base.Key
+}
+
+// Layouts remembers the sections of each instant that is being read, and the pieces of those that were used last.
+type Layouts struct {
+	source   Source
+	flights  singleflight.Group
+	sections sync.Map // instant to *tiling
+	pieces   *lru.Cache[part, *Tiling]
+}
+
+// New returns layouts that ask source for what they lack.
+func New(source Source) *Layouts {
+	pieces, err := lru.New[part, *Tiling](keptSections)
+	if err != nil {
+		panic(err) // the size is a constant
+	}
+	return &Layouts{source: source, pieces: pieces}
+}
+
+// Sections returns the sections of an instant whose rows have the given totals.
+func (l *Layouts) Sections(ctx context.Context, at Instant, totals base.Totals) (*Tiling, error) {
+	if t, ok := l.sections.Load(at); ok {
+		return t.(*Tiling), nil
+	}
+	list := func(ctx context.Context) ([]base.Extent, error) { return l.source.Sections(ctx, at.TS, at.Table) }
+	whole := base.Extent{Span: base.TableSpan(at.Table), Totals: totals}
+	return l.fetch(ctx, part{Instant: at}, whole, list, func(t *Tiling) { l.sections.Store(at, t) })
+}
+
+// Pieces returns the pieces of one section of an instant.
+func (l *Layouts) Pieces(ctx context.Context, at Instant, section base.Extent) (*Tiling, error) {
+	key := part{at, section.Span.Start}
+	if t, ok := l.pieces.Get(key); ok {
+		return t, nil
+	}
+	list := func(ctx context.Context) ([]base.Extent, error) { return l.source.Pieces(ctx, at.TS, section.Span) }
+	return l.fetch(ctx, key, section, list, func(t *Tiling) { l.pieces.Add(key, t) })
+}
+
+// fetch lists the parts of whole, once for all who wait. That goes on if a caller gives up.
+func (l *Layouts) fetch(ctx context.Context, key part, whole base.Extent, list func(context.Context) ([]base.Extent, error), keep func(*Tiling)) (*Tiling, error) {
+	result := l.flights.DoChan(fmt.Sprintf("%d %d %x", key.TS, key.Table, key.section), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
+		defer cancel()
+		extents, err := list(ctx)
+		if err != nil {
+			return nil, err
+		}
+		t, err := newTiling(whole, extents)
+		if err == nil {
+			keep(t)
+		}
+		return t, err
+	})
+	select {
+	case r := <-result:
+		t, _ := r.Val.(*Tiling)
+		return t, r.Err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// Retain forgets the sections of the instants that have no active export in v. Their pieces give way to others in time.
+func (l *Layouts) Retain(v *meta.View) {
+	active := map[Instant]bool{}
+	for i := range v.Exports {
+		if e := &v.Exports[i]; e.Ended == "" {
+			active[Instant{e.TS, e.Table}] = true
+		}
+	}
+	for at := range l.sections.Range {
+		if !active[at.(Instant)] {
+			l.sections.Delete(at)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+// Package metrics holds the figures that the packages of exports keep for their node.
+package metrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// Set is a node's figures for exports. [New] says what each means.
+type Set struct {
+	Rendered, Compared, Unpacked, Inspected     prometheus.Counter
+	CacheRead, CacheWritten, ToPeers, ToClients prometheus.Counter
+
+	Sent       prometheus.Counter
+	CacheHits  prometheus.Counter
+	Assembled  prometheus.Counter
+	Patched    prometheus.Counter
+	Reused     prometheus.Counter
+	Retries    prometheus.Counter
+	Mismatches prometheus.Counter
+	Downloads  prometheus.Gauge
+}
+
+// New registers the figures with r, unless that is nil.
+func New(r prometheus.Registerer, cacheBytes func() int64) *Set {
+	auto := promauto.With(r)
+	counter := func(name, help string) prometheus.Counter {
+		return auto.NewCounter(prometheus.CounterOpts{Name: "tidemark_export_" + name, Help: help})
+	}
+	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_export_cache_bytes", Help: "Size of this node's cached pieces."},
+		func() float64 { return float64(cacheBytes()) })
+	return &Set{
+		Rendered:     counter("rendered_bytes_total", "Bytes scanned and rendered, before compression."),
+		Compared:     counter("surveyed_bytes_total", "Bytes of rows scanned to find what differs between two instants."),
+		Unpacked:     counter("unpacked_bytes_total", "Bytes decompressed for clients that take them plain."),
+		CacheRead:    counter("cache_read_bytes_total", "Compressed bytes read from the cache."),
+		CacheWritten: counter("cache_written_bytes_total", "Compressed bytes written to the cache."),
+		ToPeers:      counter("peer_bytes_total", "Compressed bytes sent to other nodes."),
+		ToClients:    counter("wire_bytes_total", "Bytes sent to clients, as encoded."),
+		Inspected:    counter("inspected_bytes_total", "Bytes read to find row ends for pages and tokens, and the like amount for listing pieces."),
+
+		Sent:       counter("sent_bytes_total", "Bytes sent to clients, before compression."),
+		CacheHits:  counter("cache_hits_total", "Pieces read from the cache."),
+		Assembled:  counter("cache_misses_total", "Pieces that had to be rendered."),
+		Patched:    counter("patched_pieces_total", "Pieces sent as another instant's rendering and patches."),
+		Reused:     counter("reused_bytes_total", "Bytes taken from another instant's rendering, before compression."),
+		Retries:    counter("retries_total", "Times that a download had to wait and try again."),
+		Mismatches: counter("mismatches_total", "Renderings that did not match their totals, and were not sent."),
+		Downloads:  auto.NewGauge(prometheus.GaugeOpts{Name: "tidemark_export_downloads", Help: "Downloads in progress."}),
+	}
+}

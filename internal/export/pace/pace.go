@@ -1,0 +1,142 @@
+// Package pace counts the work that exports do, by kind, and holds it to the pace that the node's governor allows.
+package pace
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quarrytide/tidemark/internal/export/metrics"
+	"github.com/quarrytide/tidemark/internal/governor"
+)
+
+// Governor says when background work may go on.
+type Governor interface {
+	Wait(ctx context.Context, party governor.Party, cost time.Duration) error
+	Send(ctx context.Context, party governor.Party, bytes int64, write func(from, to int64) error) error
+	// Limited reports whether there is live traffic to make way for.
+	Limited() bool
+}
+
+// Work is something that exports spend a node's CPU, disk or network on.
+type Work uint8
+
+// The kinds of work.
+const (
+	Rendering Work = iota
+	Comparing
+	Inspecting
+	Unpacking
+	FromCache
+	ToCache
+	ToPeer
+	ToClient
+	workKinds
+)
+
+// nanosPerByte is about what each kind of work costs a core.
+var nanosPerByte = [workKinds]float64{
+	Rendering: 6, Comparing: 2, Inspecting: 1, Unpacking: 1.5, FromCache: 0.3, ToCache: 0.7,
+	ToPeer: float64(governor.SendCost), ToClient: float64(governor.SendCost),
+}
+
+// batchBytes of cache traffic take about as long as rendering a block.
+const batchBytes = 256 << 10
+
+// Pacer counts each kind of work, and asks the governor for room to do it.
+type Pacer struct {
+	governor Governor
+	counters [workKinds]prometheus.Counter
+	batches  [workKinds]atomic.Int64 // bytes that have not been paced yet
+	wire     atomic.Int64            // bytes sent to clients
+
+	mu       sync.Mutex
+	lastWire int64
+	lastAt   time.Time
+	rate     int64
+}
+
+// New returns a pacer that counts in m.
+func New(g Governor, m *metrics.Set) *Pacer {
+	return &Pacer{governor: g, counters: [workKinds]prometheus.Counter{
+		Rendering: m.Rendered, Comparing: m.Compared, Inspecting: m.Inspected, Unpacking: m.Unpacked,
+		FromCache: m.CacheRead, ToCache: m.CacheWritten, ToPeer: m.ToPeers, ToClient: m.ToClients,
+	}}
+}
+
+// Limited reports whether there is live traffic to make way for.
+func (p *Pacer) Limited() bool { return p.governor.Limited() }
+
+type partyKey struct{}
+
+// WithParty charges to a party what is done for its client under ctx.
+func WithParty(ctx context.Context, party governor.Party) context.Context {
+	return context.WithValue(ctx, partyKey{}, party)
+}
+
+// Send calls write for consecutive parts of so many bytes, for a client or a peer, as fast as there is room.
+func (p *Pacer) Send(ctx context.Context, w Work, bytes int64, write func(from, to int64) error) error {
+	return p.governor.Send(ctx, w.party(ctx), bytes, func(from, to int64) error {
+		p.count(w, to-from)
+		return write(from, to)
+	})
+}
+
+// Wait accounts for one slice of work, and waits until there is room for it.
+func (p *Pacer) Wait(ctx context.Context, w Work, bytes int) error {
+	p.count(w, int64(bytes))
+	return p.Charge(ctx, w, int64(bytes))
+}
+
+// WaitBatched is [Pacer.Wait] for work that is done for everyone, in bits that take
+// far less time than waiting for a turn does. Whoever fills a batch waits for all of it.
+func (p *Pacer) WaitBatched(ctx context.Context, w Work, bytes int) error {
+	if p.batches[w].Add(int64(bytes)) < batchBytes {
+		return context.Cause(ctx)
+	}
+	return p.Wait(ctx, w, int(p.batches[w].Swap(0)))
+}
+
+// Flush counts the work in unfilled batches, and does not wait for it.
+func (p *Pacer) Flush() {
+	for w := range workKinds {
+		p.count(w, p.batches[w].Swap(0))
+	}
+}
+
+func (p *Pacer) count(w Work, bytes int64) {
+	p.counters[w].Add(float64(bytes))
+	if w == ToClient {
+		p.wire.Add(bytes)
+	}
+}
+
+// Charge waits for the governor, and counts nothing. No lock may be held.
+func (p *Pacer) Charge(ctx context.Context, w Work, bytes int64) error {
+	if err := context.Cause(ctx); err != nil || bytes == 0 {
+		return err
+	}
+	return p.governor.Wait(ctx, w.party(ctx), time.Duration(nanosPerByte[w]*float64(bytes)))
+}
+
+// party returns whose turns the work takes: the client's, unless it serves all clients.
+func (w Work) party(ctx context.Context) governor.Party {
+	if party, known := ctx.Value(partyKey{}).(governor.Party); known && (w == ToClient || w == Inspecting || w == Unpacking) {
+		return party
+	}
+	return governor.Everyone
+}
+
+// WireRate returns the bytes a second that this node has lately sent to clients.
+func (p *Pacer) WireRate() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if since := time.Since(p.lastAt); since >= time.Second {
+		wire := p.wire.Load()
+		p.rate, p.lastWire, p.lastAt = int64(float64(wire-p.lastWire)/since.Seconds()), wire, time.Now()
+	}
+	return p.rate
+}

@@ -1,0 +1,31 @@
+package export
+
+import (
+	"context"
+
+	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/governor"
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+// PartyOf returns whose turns work for a key takes.
+func PartyOf(key *meta.Key) governor.Party {
+	if key.Role != meta.Partner {
+		return governor.Everyone
+	}
+	return governor.Party("key " + key.Name)
+}
+
+// withParty charges what is done under ctx to the export's partner.
+// Other keys stand for no one partner, so each of their exports counts as one.
+func (f *File) withParty(ctx context.Context) context.Context {
+	party := governor.Party(f.export.ID)
+	if v, err := f.service.source.View(); err == nil {
+		for _, key := range v.Keys {
+			if key.ID == f.export.Owner && key.Role == meta.Partner {
+				party = PartyOf(&key)
+			}
+		}
+	}
+	return pace.WithParty(ctx, party)
+}

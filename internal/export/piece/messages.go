@@ -1,0 +1,112 @@
+package piece
+
+import (
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/digest"
+	"github.com/quarrytide/tidemark/internal/patch"
+)
+
+//go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:replace digest.Hash with:digestBytes
+//msgp:shim Entitlement as:uint64 using:uint64/Entitlement
+//msgp:vartuple Request Offer Change Result Contents Tally
+
+// Entitlement is the earliest instant whose rows a client may be sent, besides those of its export.
+// The zero value allows none, so that client is never sent patches.
+type Entitlement base.Timestamp
+
+// Covers reports whether the client may be sent rows of an instant.
+func (e Entitlement) Covers(ts base.Timestamp) bool { return e != 0 && ts >= base.Timestamp(e) }
+
+// Request asks a peer for a piece, or for the rest of one. The offer's index follows it.
+type Request struct {
+	TS       base.Timestamp
+	Format   base.Format
+	Span     base.Span
+	Want     Tally
+	Round    int         // how many attempts at the piece have failed
+	Entitled Entitlement // the client's
+
+	// Only a home sets these, for a replica.
+	From  base.Key // where to begin
+	Offer Offer
+}
+
+// Piece returns what the request is for.
+func (r Request) Piece() ID { return ID{r.Format, r.Span} }
+
+// Offer describes a rendering of the same piece at another instant, which the asker has.
+// The zero value offers nothing.
+type Offer struct {
+	TS        base.Timestamp
+	Tally     Tally
+	Room      int64 // if positive, it asks for a patch of at most so many bytes, rather than for blocks
+	Index     patch.Shape
+	IndexData []byte      `msg:"-"`
+	Digest    digest.Hash `msg:"-"`
+	List      bool        // the index stays behind, and the changes are to be listed if that is quick
+
+	// The replica adds these.
+	Written []base.Key `msg:"-"` // between the two instants
+	Known   bool       `msg:"-"`
+}
+
+// Change is a row that may differ between the offered rendering and the instant that is asked for.
+type Change struct {
+	Key  []byte // as the index has it
+	Text []byte // empty if the instant has no such row
+}
+
+// Result answers a request. Some frames follow it, and then their index.
+type Result struct {
+	Failure string   // if not empty, nothing follows
+	End     base.Key // the answer has the rows up to here
+	Tally   Tally    // of those rows, including any that it leaves to the offer
+	Holds   Contents // of the frames
+
+	FrameSize, IndexSize int64
+
+	Edited bool         // the frames and the index build on the offer
+	Edits  []patch.Edit // where the frames go among the offer's, unless they are a patch
+
+	// An offer that asks for a list gets this, or edits if nothing has changed, or else the zero result.
+	Listed  bool
+	Changes []Change // in key order
+}
+
+// Contents says what some frames hold: plain text, or a stack of patches on another instant's.
+type Contents struct {
+	Shape  patch.Shape
+	Oldest base.Timestamp // the earliest instant that they have rows of
+	Digest digest.Hash    // of the piece that they stand for; its home sets this
+}
+
+// digestBytes is how a message holds a digest.
+type digestBytes [16]byte
+
+// PlainContents describes frames that hold so much text of one instant.
+func PlainContents(ts base.Timestamp, bytes int64) Contents {
+	return Contents{Shape: patch.Shape{Base: bytes, Total: bytes}, Oldest: ts}
+}
+
+// Suit reports whether the frames may be sent for the instant that they stand for.
+func (c Contents) Suit(client Entitlement) bool { return !c.Shape.Patched() || client.Covers(c.Oldest) }
+
+// Tally is the totals of some rows in one format.
+type Tally struct {
+	Rows int64
+	Size base.Size
+}
+
+// Add counts more rows.
+func (t *Tally) Add(o Tally) {
+	t.Rows += o.Rows
+	t.Size.Bytes += o.Size.Bytes
+	t.Size.Checksum += o.Size.Checksum
+}
+
+// Rest returns the keys that a replica is asked for.
+func (r Request) Rest() base.Span { return base.Span{Start: r.From, End: r.Span.End} }
+
+// Size is about how many bytes a change takes in a message.
+func (c Change) Size() int64 { return int64(len(c.Key) + len(c.Text) + 12) }

@@ -1,0 +1,32 @@
+// Package piece is what the packages of exports share: a piece's name, the frames and buffers that hold it,
+// and the requests for it and their answers.
+package piece
+
+import (
+	"hash/crc32"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// ID names the renderings of a piece at all instants. A piece's span seldom changes between them.
+type ID struct {
+	Format base.Format
+	Span   base.Span
+}
+
+// TableKeyLen is how much of a key names its table.
+var TableKeyLen = len(base.RowKey(0, nil))
+
+// Limits on what nodes keep and send each other.
+const (
+	// MaxMessageBytes bounds an encoded request or result.
+	MaxMessageBytes = 2 << 20
+	// MaxIndexBytes is more than the index of any piece, with its patches.
+	MaxIndexBytes = 32 << 20
+	// StackSurplus is the part of a piece by which its stack may be longer. More would cost each client
+	// more on the wire than rendering afresh costs once.
+	StackSurplus = 4
+)
+
+// IndexSum extends the checksum of an index over more of it.
+func IndexSum(sum uint32, index []byte) uint32 { return crc32.Update(sum, castagnoli, index) }

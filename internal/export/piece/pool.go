@@ -1,0 +1,144 @@
+package piece
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// maxSpareBytes keeps the rare huge piece from pinning its memory for ever.
+const maxSpareBytes = 8 << 20
+
+// Tenure is how long a reader may keep a piece while others are waiting for memory.
+const Tenure = time.Second
+
+// Pool lends a bounded number of buffers, first come, first served.
+type Pool struct {
+	slots   *semaphore.Weighted
+	waiters atomic.Int32
+	refused atomic.Pointer[time.Time] // when tryGet last failed
+}
+
+// Buffer holds one piece. It has one owner, who must release it.
+type Buffer struct {
+	Frames Frames
+	Index  []byte        // of the frames, until they are cached
+	shared *SharedFrames // if not nil, it owns frames
+	pool   *Pool
+}
+
+// NewPool returns a pool of so many buffers.
+func NewPool(buffers int64) *Pool { return &Pool{slots: semaphore.NewWeighted(buffers)} }
+
+// Get waits for a buffer.
+func (p *Pool) Get(ctx context.Context) (*Buffer, error) {
+	if p.slots.TryAcquire(1) {
+		return p.lend(), nil
+	}
+	p.waiters.Add(1)
+	defer p.waiters.Add(-1)
+	if err := p.slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	return p.lend(), nil
+}
+
+// TryGet returns a buffer, or nil if none is free.
+func (p *Pool) TryGet() *Buffer {
+	if !p.slots.TryAcquire(1) {
+		p.refused.Store(new(time.Now()))
+		return nil
+	}
+	return p.lend()
+}
+
+func (p *Pool) lend() *Buffer { return &Buffer{pool: p} }
+
+// Crowded reports whether someone is waiting for a buffer, or has just had to do without.
+func (p *Pool) Crowded() bool {
+	refused := p.refused.Load()
+	return p.waiters.Load() > 0 || refused != nil && time.Since(*refused) < Tenure
+}
+
+// Crowded reports whether others are short of buffers like b.
+func (b *Buffer) Crowded() bool { return b.pool.Crowded() }
+
+// Release gives b and its memory back.
+func (b *Buffer) Release() {
+	b.pool.slots.Release(1)
+	b.recycle()
+}
+
+func (b *Buffer) recycle() {
+	if SpareIndexes.Put(b.Index); b.shared != nil {
+		b.shared.LetGo()
+	} else {
+		SpareFrames.Put(b.Frames)
+	}
+}
+
+// Mark returns a function that undoes whatever is appended to b from now on.
+func (b *Buffer) Mark() (rewind func()) {
+	frames, index := len(b.Frames), len(b.Index)
+	return func() { b.Frames, b.Index = b.Frames[:frames], b.Index[:index] }
+}
+
+// Spares is memory for reuse, since each collection shows in live latency.
+type Spares struct{ pool sync.Pool }
+
+// SpareFrames is memory for frames.
+var SpareFrames Spares
+
+// SpareIndexes is memory for indexes, which are shorter.
+var SpareIndexes Spares
+
+// Grow returns b with room for so many more bytes.
+func (s *Spares) Grow(b []byte, bytes int64) []byte {
+	if b == nil {
+		if spare, ok := s.pool.Get().(*[]byte); ok {
+			b = (*spare)[:0]
+		}
+	}
+	return slices.Grow(b, int(bytes))
+}
+
+// Put gives up b's memory.
+func (s *Spares) Put(b []byte) {
+	if cap(b) > 0 && cap(b) <= maxSpareBytes {
+		s.pool.Put(&b)
+	}
+}
+
+// SharedFrames are read by several buffers, and changed by none.
+type SharedFrames struct {
+	frames Frames
+	users  atomic.Int32
+}
+
+// Share returns b's frames for other buffers to show. From then on b must not be written to. The caller must let them go.
+func (b *Buffer) Share() *SharedFrames {
+	b.shared = &SharedFrames{frames: b.Frames}
+	b.shared.users.Store(2)
+	return b.shared
+}
+
+// Show makes s the frames of b, which from then on must not be written to.
+func (b *Buffer) Show(s *SharedFrames) {
+	s.users.Add(1)
+	SpareFrames.Put(b.Frames)
+	b.Frames, b.shared = s.frames, s
+}
+
+// Bytes returns the memory that the frames take.
+func (s *SharedFrames) Bytes() int { return cap(s.frames) }
+
+// LetGo gives up the memory if nobody else uses it.
+func (s *SharedFrames) LetGo() {
+	if s.users.Add(-1) == 0 {
+		SpareFrames.Put(s.frames)
+	}
+}

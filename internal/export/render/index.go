@@ -1,0 +1,147 @@
+package render
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/digest"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/patch"
+)
+
+// An index lists a rendering's rows. With it each change can be placed, and the result totalled and digested,
+// without the rendering itself, which is several times as long.
+// It has an entry for each row, in order:
+//
+//	key length | key | hash of the text (16) | length of the text | checksum's low 32 bits (4) | its high bits | length of the block
+//
+// The other numbers are varints. Keys leave out what the whole piece has in common. The block's length, as
+// frames, is zero except on its last row. The index is patched along with the rendering, so it is a stack too.
+
+var errBadIndex = errors.New("a piece's index is damaged")
+
+// appendEntry adds a row that does not end a block.
+func appendEntry(index, key []byte, hash digest.Hash, size base.Size) []byte {
+	index = append(binary.AppendUvarint(index, uint64(len(key))), key...)
+	index = binary.AppendUvarint(append(index, hash[:]...), uint64(size.Bytes))
+	index = binary.LittleEndian.AppendUint32(index, uint32(size.Checksum))
+	return append(binary.AppendUvarint(index, size.Checksum>>32), 0)
+}
+
+// markBlockEnd says that the last row ends a block after all.
+func markBlockEnd(index []byte, blockLen int) []byte {
+	return binary.AppendUvarint(index[:len(index)-1], uint64(blockLen))
+}
+
+// indexCursor passes over an index's rows in order. It is far cheaper than listing them.
+type indexCursor struct {
+	entries []byte
+	at      int
+	err     error // why it ended early
+}
+
+// indexRun totals some consecutive rows of an index.
+type indexRun struct {
+	piece.Tally
+	entriesLen, blocksLen int64
+}
+
+// openIndex returns a cursor before the first row of an index that has been on a disk, and perhaps a network.
+func openIndex(stack []byte, shape patch.Shape) (*indexCursor, error) {
+	if piece.IndexSum(0, stack) != shape.Sum {
+		return nil, errBadIndex
+	}
+	entries, err := patch.Resolve(piece.SpareIndexes.Grow(nil, 0), stack, shape.Base)
+	return &indexCursor{entries: entries}, err
+}
+
+func (c *indexCursor) close()  { piece.SpareIndexes.Put(c.entries) }
+func (c *indexCursor) rewind() { c.at = 0 }
+
+// key returns the next row's key, if there is one. It lasts until the cursor is closed.
+func (c *indexCursor) key() (key []byte, ok bool) {
+	keyLen, at := varint(c.entries, c.at)
+	if at > len(c.entries) || keyLen > uint64(len(c.entries)-at) {
+		return nil, false
+	}
+	return c.entries[at:][:keyLen], true
+}
+
+// passKey passes the next row if it has a key.
+func (c *indexCursor) passKey(key []byte) indexRun {
+	if next, ok := c.key(); !ok || !bytes.Equal(next, key) {
+		return indexRun{}
+	}
+	return c.pass(untilRow, nil)
+}
+
+// until says how far a cursor is to go.
+type until uint8
+
+const (
+	untilEnd   until = iota
+	untilKey         // and not past it
+	untilRow         // one has been passed
+	untilBlock       // one has ended
+)
+
+// pass is the inner loop of every patch, so it decodes in place.
+func (c *indexCursor) pass(stop until, key []byte) indexRun {
+	b, at := c.entries, c.at
+	var rows, textLens, checksums, blockLens uint64
+	for at < len(b) && (stop != untilRow || rows == 0) && (stop != untilBlock || blockLens == 0) {
+		keyLen, keyAt := varint(b, at)
+		keyEnd := keyAt + int(min(keyLen, uint64(len(b))))
+		textLen, lowAt := varint(b, keyEnd+digest.Size)
+		high, blockAt := varint(b, lowAt+4)
+		blockLen, end := varint(b, blockAt)
+		if end > len(b) {
+			at, c.err = len(b), errBadIndex
+			break
+		}
+		if stop == untilKey && string(b[keyAt:keyEnd]) >= string(key) {
+			break
+		}
+		rows, textLens, blockLens, at = rows+1, textLens+textLen, blockLens+blockLen, end
+		checksums += high<<32 | uint64(binary.LittleEndian.Uint32(b[lowAt:]))
+	}
+	passed := indexRun{piece.Tally{Rows: int64(rows), Size: base.Size{Bytes: int64(textLens), Checksum: checksums}}, int64(at - c.at), int64(blockLens)}
+	c.at = at
+	return passed
+}
+
+// DigestOf returns the digest of the rendering that an index lists, given as a base and any patches on it.
+func DigestOf(stack []byte, baseLen int64) (_ digest.Hash, err error) {
+	entries := stack
+	if baseLen < int64(len(stack)) {
+		if entries, err = patch.Resolve(piece.SpareIndexes.Grow(nil, 0), stack, baseLen); err != nil {
+			return digest.Hash{}, err
+		}
+		defer piece.SpareIndexes.Put(entries)
+	}
+	var rows digest.Builder
+	for at := 0; at < len(entries); {
+		keyLen, keyAt := varint(entries, at)
+		hashAt := keyAt + int(min(keyLen, uint64(len(entries))))
+		_, lowAt := varint(entries, hashAt+digest.Size)
+		_, blockAt := varint(entries, lowAt+4)
+		if _, at = varint(entries, blockAt); at > len(entries) {
+			return digest.Hash{}, errBadIndex
+		}
+		rows.Add(digest.Hash(entries[hashAt:]))
+	}
+	return rows.Digest(), nil
+}
+
+// varint returns the number at an offset, and where it ends. That is past the end of b if the number is cut short.
+// Unlike the standard library's, it is inlined.
+func varint(b []byte, at int) (n uint64, end int) {
+	for shift := uint(0); at < len(b); at, shift = at+1, shift+7 {
+		if n |= uint64(b[at]&0x7f) << (shift & 63); b[at] < 0x80 {
+			break
+		}
+	}
+	return n, at + 1
+}

@@ -1,0 +1,217 @@
+// Package render turns a replica's rows into a piece's frames and index, or into edits of an earlier rendering.
+// It runs on the node that has the replica, and keeps nothing between requests.
+package render
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/digest"
+	"github.com/quarrytide/tidemark/internal/export/metrics"
+	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+// BlockBytes is how much text makes a block. Smaller ones compress worse, but a changed row spoils less.
+const BlockBytes = 32 << 10
+
+// errSurplus stops a scan that could otherwise fill any amount of memory.
+var errSurplus = errors.New("the replica holds more bytes than its totals say")
+
+// Renderer is a node's means of rendering. It is safe for concurrent use.
+type Renderer struct {
+	source  Source
+	codec   *piece.Codec
+	pacer   *pace.Pacer
+	metrics *metrics.Set
+	scans   *semaphore.Weighted
+}
+
+// New returns a renderer that scans on half of the processors at most.
+func New(source Source, codec *piece.Codec, pacer *pace.Pacer, metrics *metrics.Set) *Renderer {
+	return &Renderer{source, codec, pacer, metrics, semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
+}
+
+// Render scans this node's replica, and appends to b the rows from req.From up to the piece's end
+// or the range'n. If it can, it answers with edits to the offer instead, or the list that it asks for.
+// It never waits for a client or a peer while it holds a scan slot.
+func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffer) (res piece.Result, err error) {
+	table, err := n.tableOf(ctx, req)
+	if err != nil {
+		return piece.Result{}, err
+	}
+	if offer := &req.Offer; offer.TS != 0 {
+		err := n.source.Scan(req.TS, req.Span, func(rows Rows) error {
+			if rows.Span() == req.Span {
+				offer.Written, offer.Known = rows.Written(offer.TS)
+			}
+			return nil
+		})
+		if err != nil {
+			return piece.Result{}, err
+		}
+		switch {
+		case offer.Known && len(offer.Written) == 0:
+			return piece.Result{End: req.Span.End, Tally: offer.Tally, Edited: true}, nil
+		case offer.List && !quickToLookUp(offer):
+			return piece.Result{}, nil
+		}
+	}
+	if err := n.scans.Acquire(ctx, 1); err != nil {
+		return piece.Result{}, err
+	}
+	defer n.scans.Release(1)
+	r := job{codec: n.codec, pacer: n.pacer, table: table, req: req, out: b}
+	err = n.source.Scan(req.TS, req.Rest(), func(rows Rows) (err error) {
+		res, err = r.run(ctx, rows)
+		return err
+	})
+	if errors.Is(err, errSurplus) {
+		n.metrics.Mismatches.Inc()
+	}
+	return res, err
+}
+
+// job turns rows into frames and their index, for one request.
+type job struct {
+	codec *piece.Codec
+	pacer *pace.Pacer
+	table *schema.Table
+	req   piece.Request
+	out   *piece.Buffer
+
+	rows    Rows
+	prefix  base.Key // that the index leaves out of keys
+	key     []byte   // the last row's
+	unpaced int      // bytes that have been searched for changes
+
+	done       piece.Tally // of the rows so far
+	text       []byte      // those that have not been compressed
+	compressed int64       // bytes
+}
+
+func (r *job) run(ctx context.Context, rows Rows) (res piece.Result, err error) {
+	defer r.borrowText()()
+	r.rows, r.prefix, r.key = rows, r.req.Span.Prefix(), []byte(base.RowKey(r.req.Span.Start.Table(), nil))
+	if r.req.Offer.List {
+		return r.list(ctx)
+	}
+	rewind := r.out.Mark()
+	if r.req.Offer.TS != 0 && rows.Span() == r.req.Span {
+		if res, err = r.edit(ctx, r.changes); !errors.Is(err, errAfresh) {
+			return r.finish(res, rows.Span().End), err
+		}
+	}
+	rewind()
+	r.done, r.text, r.compressed = piece.Tally{}, r.text[:0], 0
+	r.out.Frames, r.out.Index = piece.SpareFrames.Grow(r.out.Frames, 0), piece.SpareIndexes.Grow(r.out.Index, 0)
+	err = r.render(ctx, rows.Span(), BlockBytes)
+	return r.finish(piece.Result{}, rows.Span().End), err
+}
+
+// Patch answers a request on a node that has no rows but the changes that a replica has listed.
+// It reports false, and leaves b as it was, if the piece has to be rendered afresh.
+func (n *Renderer) Patch(ctx context.Context, req piece.Request, changes []piece.Change, b *piece.Buffer) (_ piece.Result, ok bool, err error) {
+	r, rewind := job{codec: n.codec, pacer: n.pacer, req: req, out: b}, b.Mark()
+	defer r.borrowText()()
+	res, err := r.edit(ctx, func(context.Context, *indexCursor) ([]piece.Change, error) { return changes, nil })
+	if errors.Is(err, errAfresh) {
+		rewind()
+		return piece.Result{}, false, nil
+	}
+	return r.finish(res, req.Span.End), true, err
+}
+
+// spareText is memory for the text of a block. It keeps none that a very long row has stretched.
+var spareText = sync.Pool{New: func() any { return new(make([]byte, 0, 2*BlockBytes)) }}
+
+func (r *job) borrowText() (giveBack func()) {
+	scratch := spareText.Get().(*[]byte)
+	r.text = (*scratch)[:0]
+	return func() {
+		if cap(r.text) <= 8*BlockBytes {
+			*scratch = r.text
+		}
+		spareText.Put(scratch)
+	}
+}
+
+func (r *job) finish(res piece.Result, end base.Key) piece.Result {
+	res.End, res.Tally, res.Holds = end, r.done, piece.PlainContents(r.req.TS, r.compressed)
+	return res
+}
+
+// render adds the rows of a span. A block ends with the row that takes it to cutAt bytes.
+func (r *job) render(ctx context.Context, span base.Span, cutAt int) error {
+	err := r.rows.Scan(span, func(_ base.Timestamp, row schema.Row) error {
+		if r.addRow(row); len(r.text) < cutAt {
+			return nil
+		}
+		return r.endBlock(ctx)
+	})
+	if err != nil || len(r.text) == 0 {
+		return err
+	}
+	return r.endBlock(ctx)
+}
+
+func (r *job) addRow(row schema.Row) {
+	start := len(r.text)
+	r.text = r.table.AppendLine(r.text, r.req.Format, row)
+	r.noteRow(r.keyOf(row), r.text[start:])
+}
+
+// noteRow adds a row to the index and the totals.
+func (r *job) noteRow(key, text []byte) {
+	size := base.Size{Bytes: int64(len(text)), Checksum: schema.Checksum(text)}
+	r.out.Index = appendEntry(r.out.Index, key, digest.OfRow(text), size)
+	r.done.Add(piece.Tally{Rows: 1, Size: size})
+}
+
+// keyOf returns a row's key as the index has it. It is valid until the next call.
+func (r *job) keyOf(row schema.Row) []byte {
+	r.key = r.table.AppendKey(r.key[:piece.TableKeyLen], row)
+	return r.key[len(r.prefix):]
+}
+
+func (r *job) endBlock(ctx context.Context) error {
+	if r.done.Size.Bytes > r.req.Want.Size.Bytes {
+		return errSurplus
+	}
+	start := len(r.out.Frames)
+	err := r.compress(ctx, r.text)
+	r.out.Index, r.text = markBlockEnd(r.out.Index, len(r.out.Frames)-start), r.text[:0]
+	return err
+}
+
+func (r *job) compress(ctx context.Context, plain []byte) error {
+	for slice := range slices.Chunk(plain, piece.SliceBytes) {
+		r.out.Frames, r.compressed = r.codec.AppendFrame(r.out.Frames, slice), r.compressed+int64(len(slice))
+		if err := r.pacer.Wait(ctx, pace.Rendering, len(slice)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *Renderer) tableOf(ctx context.Context, req piece.Request) (*schema.Table, error) {
+	id := req.Span.Start.Table()
+	v, err := n.source.View()
+	if err != nil || v.TableByID(id) == nil {
+		if v, err = n.source.Refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if table := v.TableByID(id); table != nil {
+		return table.Schema, nil
+	}
+	return nil, fmt.Errorf("table %d has been deleted", id)
+}

@@ -1,0 +1,34 @@
+package supply
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+// Home returns the node that caches a piece, at every instant. Rendezvous hashing moves only the
+// pieces of a node that comes or goes, and nodes that disagree for a moment lose only a scan.
+func (s *Supplier) Home(id piece.ID) meta.Node {
+	home := meta.Node{ID: s.source.Self()}
+	hash, best := hashOf(id), uint64(0)
+	for _, node := range meta.Exporters(slices.DeleteFunc(slices.Clone(s.source.LiveNodes()), s.peers.suspects)) {
+		if a := affinity(hash, node.ID); a >= best {
+			home, best = node, a
+		}
+	}
+	return home
+}
+
+func hashOf(id piece.ID) uint64 { return xxhash.Sum64String(string(id.Span.Start)) + uint64(id.Format) }
+
+func affinity(piece uint64, node base.NodeID) uint64 {
+	var b [12]byte
+	binary.BigEndian.PutUint64(b[:], piece)
+	binary.BigEndian.PutUint32(b[8:], uint32(node))
+	return xxhash.Sum64(b[:])
+}

@@ -1,0 +1,178 @@
+package supply
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/cache"
+	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/export/render"
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+// Load makes one attempt to put a piece into b: from its home, or failing that from the replicas.
+// If leaveCached is set and the piece is in this node's cache, it may leave it there instead.
+func (s *Supplier) Load(ctx context.Context, req piece.Request, b *piece.Buffer, leaveCached bool) (cache.Obtained, error) {
+	if home := s.Home(req.Piece()); home.ID != s.source.Self() {
+		borrow := func(ctx context.Context, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
+			return s.borrow(ctx, home, req, b)
+		}
+		if got, err := s.borrowed.Obtain(ctx, borrow, req, b, leaveCached); err == nil {
+			return got, nil
+		}
+	}
+	return s.cache.Obtain(ctx, s.fill, req, b, leaveCached)
+}
+
+// Prefetch puts a piece into this node's cache, unless it is there. b is room to work in.
+func (s *Supplier) Prefetch(ctx context.Context, req piece.Request, b *piece.Buffer) error {
+	_, err := s.cache.FillInTurn(ctx, s.fill, req, b)
+	return err
+}
+
+// servePiece answers a peer that takes this node for a piece's home.
+func (s *Supplier) servePiece(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, error) {
+	// A view that has not heard of the instant would have the piece pruned at once.
+	if v, err := s.source.View(); err != nil || v.Pinned(req.TS, req.Span.Start.Table()) == nil {
+		if _, err := s.source.Refresh(ctx); err != nil {
+			return piece.Result{}, err
+		}
+	}
+	got, err := s.cache.Obtain(ctx, s.fill, req, b, false)
+	return piece.Result{End: req.Span.End, Tally: req.Want, Holds: got.Holds}, err
+}
+
+// borrow is a [cache.FillFunc] that asks the piece's home. Clients that read whole files through
+// this node then share one transfer.
+func (s *Supplier) borrow(ctx context.Context, home meta.Node, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
+	if s.peers.suspected(home.ID) {
+		return nil, errSilent // as the one before found; do not wait for it once each
+	}
+	got, err := s.peers.call(ctx, home, piecePath, req, b)
+	if err == nil && (got.Tally != req.Want || !got.Holds.Suit(req.Entitled)) {
+		err = piece.ErrDamaged
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.borrowed.Add(ctx, req, got, b, nil)
+	return &got.Holds, nil
+}
+
+// fill is a [cache.FillFunc] that asks the replicas, for no more than edits if it can.
+func (s *Supplier) fill(ctx context.Context, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
+	s.metrics.Assembled.Inc()
+	var old *cache.Entry
+	// A retry starts from nothing, in case the old rendering is what was wrong.
+	if req.Round == 0 {
+		old, req.Offer = s.cache.Offer(ctx, req)
+	}
+	defer piece.SpareIndexes.Put(req.Offer.IndexData)
+	defer func() {
+		piece.SpareIndexes.Put(b.Index)
+		b.Index = nil
+	}()
+	rewind := b.Mark()
+	got, err := s.assemble(ctx, req, b)
+	if err == nil && got.Edited {
+		added := s.cache.Add(ctx, req, got, b, old)
+		if rewind(); added {
+			s.metrics.Reused.Add(float64(max(0, req.Want.Size.Bytes-got.Holds.Shape.Total)))
+			return nil, nil
+		}
+		req.Offer = piece.Offer{} // edits are of no use outside the cache
+		got, err = s.assemble(ctx, req, b)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.cache.Add(ctx, req, got, b, nil)
+	return &got.Holds, nil
+}
+
+// assemble appends to b what the ranges that hold a piece now make of it, checks that against its totals, and adds its digest.
+func (s *Supplier) assemble(ctx context.Context, req piece.Request, b *piece.Buffer) (whole piece.Result, err error) {
+	var renderers []base.NodeID
+	offered := req.Offer
+	for req.From < req.Span.End {
+		part, node, err := s.renderAnywhere(ctx, req, b)
+		if err != nil {
+			return piece.Result{}, err
+		}
+		whole.Tally.Add(part.Tally)
+		whole.Holds = piece.PlainContents(req.TS, whole.Holds.Shape.Total+part.Holds.Shape.Total)
+		whole.Edited, whole.Edits = part.Edited, part.Edits // an edit is the only part
+		renderers = append(renderers, node)
+		req.From, req.Offer = part.End, piece.Offer{}
+	}
+	if whole.Tally != req.Want || !whole.Edited && whole.Holds.Shape.Total != req.Want.Size.Bytes {
+		s.metrics.Mismatches.Inc()
+		s.log.Error("a rendered piece does not match its totals", "ts", req.TS, "start", fmt.Sprintf("%x", req.Span.Start),
+			"nodes", renderers, "got", whole.Tally, "edited", whole.Edited, "want", req.Want)
+		return piece.Result{}, fmt.Errorf("the rows from nodes %v do not match their totals", renderers)
+	}
+	switch {
+	case !whole.Edited:
+		whole.Holds.Digest, err = render.DigestOf(b.Index, int64(len(b.Index)))
+	case len(b.Index) == 0:
+		whole.Holds.Digest = offered.Digest
+	default:
+		whole.Holds.Digest, err = render.DigestOf(append(offered.IndexData, b.Index...), offered.Index.Base)
+	}
+	return whole, err
+}
+
+// renderAnywhere appends the first part of a span to b, from the first replica that can render it.
+func (s *Supplier) renderAnywhere(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, base.NodeID, error) {
+	var failures error
+	rewind := b.Mark()
+	for _, node := range s.replicasFor(req) {
+		part, err := s.renderAt(ctx, node, req, b)
+		if err == nil && (part.End <= req.From || part.End > req.Span.End) {
+			err = fmt.Errorf("the scan of keys %x to %x ended at %x", req.From, req.Span.End, part.End)
+		}
+		if err == nil {
+			return part, node.ID, nil
+		}
+		if ctx.Err() != nil {
+			return piece.Result{}, 0, context.Cause(ctx)
+		}
+		rewind()
+		failures = errors.Join(failures, fmt.Errorf("node %d: %w", node.ID, err))
+	}
+	return piece.Result{}, 0, failures
+}
+
+// renderAt keeps the offer's index off the network, if a list of changes will do.
+func (s *Supplier) renderAt(ctx context.Context, node meta.Node, req piece.Request, b *piece.Buffer) (piece.Result, error) {
+	if req.Offer.Room > 0 && node.ID != s.source.Self() {
+		brief := req
+		brief.Offer = piece.Offer{TS: req.Offer.TS, Tally: req.Offer.Tally, List: true}
+		res, err := s.askReplica(ctx, node, brief, b)
+		if err != nil || res.Edited {
+			return res, err
+		}
+		if res.Listed {
+			if res, ok, err := s.renderer.Patch(ctx, req, res.Changes, b); ok {
+				return res, err
+			}
+			req.Offer = piece.Offer{}
+		}
+	}
+	return s.askReplica(ctx, node, req, b)
+}
+
+func (s *Supplier) askReplica(ctx context.Context, node meta.Node, req piece.Request, b *piece.Buffer) (piece.Result, error) {
+	s.awaited.add(node.ID, 1)
+	defer s.awaited.add(node.ID, -1)
+	if node.ID == s.source.Self() {
+		return s.renderer.Render(ctx, req, b)
+	}
+	if err := s.pacer.Wait(ctx, pace.ToPeer, len(req.Offer.IndexData)); err != nil {
+		return piece.Result{}, err
+	}
+	return s.peers.call(ctx, node, renderPath, req, b)
+}

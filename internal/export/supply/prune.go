@@ -1,0 +1,70 @@
+package supply
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/cache"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+// A piece's newest rendering outlives its exports, so that the next instant can build on it.
+const (
+	// spareFor is how long it may lie unused while the table has other exports.
+	spareFor = 20 * time.Second
+	// lingerFor is the same when it has none. It bridges the gaps between exports that end quickly.
+	lingerFor = 3 * time.Second
+)
+
+// borrowFor is how long a borrowed piece may lie unused.
+const borrowFor = 10 * time.Second
+
+// demand is what the active exports have yet to read, by table. Each list is in order of time.
+type demand map[base.TableID][]unread
+
+// unread is the rest of an export's file.
+type unread struct {
+	ts     base.Timestamp
+	format base.Format
+	from   base.Key
+}
+
+func demandIn(v *meta.View) demand {
+	d := demand{}
+	for i := range v.Exports {
+		e := &v.Exports[i]
+		if pinned := v.Pinned(e.TS, e.Table); e.Ended == "" && pinned != nil {
+			d[e.Table] = append(d[e.Table], unread{e.TS, e.Format, pinned.From})
+		}
+	}
+	for _, files := range d {
+		slices.SortFunc(files, func(a, b unread) int { return cmp.Compare(a.ts, b.ts) })
+	}
+	return d
+}
+
+// needs reports whether an export has yet to read a piece, at an instant from one up to another.
+func (d demand) needs(id piece.ID, from, until base.Timestamp) bool {
+	files := d[id.Span.Start.Table()]
+	for i := sort.Search(len(files), func(i int) bool { return files[i].ts >= from }); i < len(files) && files[i].ts < until; i++ {
+		if files[i].format == id.Format && id.Span.Start >= files[i].from {
+			return true
+		}
+	}
+	return false
+}
+
+// Prune drops the renderings that no active export in v can read, or is likely to build on.
+func (s *Supplier) Prune(v *meta.View, now time.Time) {
+	d := demandIn(v)
+	s.cache.Retain(func(is cache.Standing) bool {
+		unused := now.Sub(is.Used)
+		spare := unused < lingerFor || unused < spareFor && len(d[is.Piece.Span.Start.Table()]) > 0
+		return is.Until == cache.Forever && spare || d.needs(is.Piece, is.TS, is.Until)
+	})
+	s.borrowed.Retain(func(is cache.Standing) bool { return now.Sub(is.Used) < borrowFor && d.needs(is.Piece, is.TS, is.TS+1) })
+}

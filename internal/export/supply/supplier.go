@@ -1,0 +1,111 @@
+// Package supply gets a piece to the node that needs it: from that node's cache, from the piece's home, or from a replica.
+// It chooses homes and replicas, speaks the protocol between nodes, and decides what the caches keep.
+//
+// Invariants:
+//   - No piece is cached or handed on before it has matched its totals.
+//   - A stack is handed on only for a client that is entitled to every instant in it.
+package supply
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/cache"
+	"github.com/quarrytide/tidemark/internal/export/metrics"
+	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/export/render"
+	"github.com/quarrytide/tidemark/internal/meta"
+)
+
+// Source is what a [Supplier] needs to know of the cluster.
+type Source interface {
+	// Self returns this node's id.
+	Self() base.NodeID
+	// View returns the node's copy of the catalog, without I/O. It fails with Unavailable
+	// if the node has not heard from the meta group lately.
+	View() (*meta.View, error)
+	// Refresh returns a view that shows every change made before the call.
+	Refresh(ctx context.Context) (*meta.View, error)
+	// LiveNodes returns the nodes that are up, in id order. A node that dies
+	// stays listed for a second or two.
+	LiveNodes() []meta.Node
+	// Locate returns the range that holds a key, as far as this node knows. It may be out of date.
+	Locate(key base.Key) (meta.Range, bool)
+}
+
+// Config is what a [Supplier] is built from.
+type Config struct {
+	Source     Source
+	Renderer   *render.Renderer
+	Pacer      *pace.Pacer
+	Metrics    *metrics.Set
+	Peers      *http.Client   // reaches the other nodes' Mux
+	Mux        *http.ServeMux // only peers may reach it
+	CacheDir   string         // emptied at the start
+	CacheBytes int64
+	Logger     *slog.Logger
+}
+
+// How many pieces a node holds in memory for its peers. A holder only ever waits for a purpose further
+// down the list, and never for a client's buffer, so nodes that fetch from each other cannot deadlock.
+const (
+	homePieces   = 48 // being sent to peers from their home
+	renderPieces = 16 // being rendered for peers
+)
+
+// maxBorrowedBytes bounds the cache of other homes' pieces, which are few and short-lived.
+const maxBorrowedBytes = 256 << 20
+
+// Supplier gets pieces for its node's clients, and for its peers.
+type Supplier struct {
+	source   Source
+	renderer *render.Renderer
+	pacer    *pace.Pacer
+	metrics  *metrics.Set
+	log      *slog.Logger
+	cache    *cache.Cache // of the pieces whose home this is
+	borrowed *cache.Cache // of other homes' pieces, while clients pass through them
+	peers    *peers
+	awaited  awaited
+}
+
+// New returns a supplier with empty caches, and registers its handlers for peers.
+func New(cfg Config) (*Supplier, error) {
+	if err := errors.Join(os.RemoveAll(cfg.CacheDir), os.MkdirAll(cfg.CacheDir, 0o700)); err != nil {
+		return nil, fmt.Errorf("emptying the export cache: %w", err)
+	}
+	borrowedBytes := borrowedPart(cfg.CacheBytes)
+	own, err := cache.New(filepath.Join(cfg.CacheDir, "home-"), cfg.CacheBytes-borrowedBytes, cfg.Pacer, cfg.Metrics, cfg.Logger)
+	if err != nil {
+		return nil, err
+	}
+	borrowed, err := cache.New(filepath.Join(cfg.CacheDir, "borrowed-"), borrowedBytes, cfg.Pacer, cfg.Metrics, cfg.Logger)
+	if err != nil {
+		return nil, err
+	}
+	s := &Supplier{
+		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
+		cache: own, borrowed: borrowed, peers: &peers{client: cfg.Peers},
+	}
+	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(piece.NewPool(homePieces), s.servePiece))
+	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(piece.NewPool(renderPieces), s.renderer.Render))
+	return s, nil
+}
+
+// Caches returns the cache of the node's own pieces, and that of the pieces that it has borrowed.
+func (s *Supplier) Caches() []*cache.Cache { return []*cache.Cache{s.cache, s.borrowed} }
+
+// SetCacheLimit replaces [Config.CacheBytes], and drops the least recently used pieces until the rest fit.
+func (s *Supplier) SetCacheLimit(bytes int64) {
+	s.cache.SetLimit(bytes - borrowedPart(bytes))
+	s.borrowed.SetLimit(borrowedPart(bytes))
+}
+
+func borrowedPart(cacheBytes int64) int64 { return min(cacheBytes/8, maxBorrowedBytes) }

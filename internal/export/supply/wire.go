@@ -1,0 +1,103 @@
+package supply
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/quarrytide/tidemark/internal/export/piece"
+)
+
+// writeMessage writes a message after its length, a big-endian 32-bit word.
+func writeMessage(w io.Writer, message msgp.Marshaler) error {
+	encoded, err := message.MarshalMsg(make([]byte, 4))
+	if err != nil {
+		return err
+	}
+	binary.BigEndian.PutUint32(encoded, uint32(len(encoded)-4))
+	_, err = w.Write(encoded)
+	return err
+}
+
+// readMessage skips any zero words before the message.
+func readMessage(r io.Reader, message msgp.Unmarshaler) error {
+	var length uint32
+	for length == 0 {
+		if err := binary.Read(r, binary.BigEndian, &length); err != nil {
+			return err
+		}
+	}
+	if length > piece.MaxMessageBytes {
+		return fmt.Errorf("a message claims to be %d bytes long", length)
+	}
+	encoded := make([]byte, length)
+	if _, err := io.ReadFull(r, encoded); err != nil {
+		return err
+	}
+	_, err := message.UnmarshalMsg(encoded)
+	return err
+}
+
+// writeIndex writes what follows a request.
+func writeIndex(w io.Writer, req piece.Request) (err error) {
+	if len(req.Offer.IndexData) > 0 {
+		_, err = w.Write(req.Offer.IndexData)
+	}
+	return err
+}
+
+// readIndex reads what follows a request, into memory from piece.SpareIndexes.
+func readIndex(r io.Reader, req *piece.Request) (err error) {
+	req.Offer.IndexData, err = readPayload(r, &piece.SpareIndexes, nil, req.Offer.Index.Total, piece.MaxIndexBytes)
+	return err
+}
+
+// writeAnswer writes a result. Unless that is a failure, it then has write send what b holds.
+func writeAnswer(w io.Writer, res piece.Result, b *piece.Buffer, write func(payload []byte) error) error {
+	if res.Failure != "" {
+		return writeMessage(w, &res)
+	}
+	res.FrameSize, res.IndexSize = int64(len(b.Frames)), int64(len(b.Index))
+	err := writeMessage(w, &res)
+	for _, payload := range [][]byte{b.Frames, b.Index} {
+		if err == nil && len(payload) > 0 {
+			err = write(payload)
+		}
+	}
+	return err
+}
+
+// readAnswer reads a result, and appends what follows it to b.
+func readAnswer(body io.Reader, req piece.Request, b *piece.Buffer) (res piece.Result, err error) {
+	if err := readMessage(body, &res); err != nil {
+		return res, err
+	}
+	kept := len(b.Frames)
+	// Frames of bytes that do not compress are a little longer than those bytes, and so is a stack.
+	if b.Frames, err = readPayload(body, &piece.SpareFrames, b.Frames, res.FrameSize, 2*req.Want.Size.Bytes+piece.MaxMessageBytes); err != nil {
+		return res, err
+	}
+	if b.Index, err = readPayload(body, &piece.SpareIndexes, b.Index, res.IndexSize, piece.MaxIndexBytes); err != nil {
+		return res, err
+	}
+	// Reading to the end lets the connection be used again.
+	if _, err := io.Copy(io.Discard, body); err != nil {
+		return res, err
+	}
+	return res, b.Frames[kept:].Check(res.Holds.Shape.Total)
+}
+
+// readPayload appends size bytes to dst.
+func readPayload(r io.Reader, memory *piece.Spares, dst []byte, size, limit int64) ([]byte, error) {
+	if size < 0 || size > limit {
+		return dst, fmt.Errorf("a message is followed by %d bytes, where %d is the most", size, limit)
+	}
+	if size == 0 {
+		return dst, nil
+	}
+	dst = memory.Grow(dst, size)
+	n, err := io.ReadFull(r, dst[len(dst):][:size])
+	return dst[:len(dst)+n], err
+}
