@@ -30,7 +30,7 @@ We chose the observer. The name is ZooKeeper's, whose observers also get only co
 | A scan that finds the pin missing has the observer fetch at once, and waits for that. | A pin is ready only after the leader has applied it, so one round trip is enough. Pushing pins would need a second path. |
 | No hints. | They would add the replaced rows to the bytes, and make the leader keep them, to save reads on a node with no live traffic. An export node used 0.18 of a core for 5,000 row writes a second without them. |
 | The range's descriptor names the observer's node. | A split copies it, so both halves stay where they are. A hash of the key would move a half at most splits. A function of the voters would move observers whenever a storage node failed. |
-| It is changed by a change of members that removes nobody. | The first release applies that too, and raises the generation alike. A new kind of command would leave old and new nodes with different generations. |
+| It is changed by a change of members that removes nobody. | That path already raises the generation, refuses a change that has been overtaken, and tells the range map. |
 | Neighbouring ranges go to the export nodes in turn, and a node may have an eighth more than another. | Partners read in key order, so every node has work. The slack keeps most splits from moving anything. |
 | A storage node sends one seed at a time, at the pace of repairs, and none while it sends or receives a repair. | Redundancy matters more than a copy that has a fallback. |
 | An observer that no voter's log reaches is deleted, and then seeded like a new one. | It needs no second path, and no room for two copies. |
@@ -55,6 +55,7 @@ At `762868b` and `0108926`: five storage and two export nodes on a 32-core guest
 | Worst lag in that night | 138 ms | `tidemark_observer_lag_milliseconds`, 45 samples |
 | The same, with each export node held to one core, which it saturated | 595 ms | 140 samples |
 | Worst lag in a bulk load of 290,000 rows a second | 1.1 s | 20 samples |
+| A load of 9.6 million rows from 12 clients into 4 + 2 nodes on eight cores | No observer fell behind the log; 73 ranges took 13 seeds | One run |
 | An export node killed for 5 s, or paused for 6 s, in a night | Caught up within 3 s, with no seed | |
 | An emptied export node had its 17 ranges again | In about 6 s, under load | |
 

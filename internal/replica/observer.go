@@ -66,7 +66,7 @@ func (r *Replica) SetObserver(ctx context.Context, node base.NodeID) error {
 		case d.Observer == node:
 			return nil
 		}
-		// To Raft, and to a release without observers, this is the removal of no member.
+		// To Raft, this is the removal of no member.
 		err := r.propose(ctx, raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode, Context: changeContext(d, node)})
 		if err != nil && !errors.Is(err, errChanged) {
 			return err
