@@ -193,7 +193,13 @@ func (c *churn) storeBytes() (bytes int64) {
 }
 
 // historyFileBytes is the part of storeBytes that is old versions, whether they are needed or not.
-func (c *churn) historyFileBytes() (bytes float64) {
+func (c *churn) historyFileBytes() float64 {
+	c.Helper()
+	return c.sumOfMetric("tidemark_store_history_bytes")
+}
+
+// sumOfMetric adds up a metric without labels over the storage nodes.
+func (c *churn) sumOfMetric(name string) (sum float64) {
 	c.Helper()
 	for _, n := range c.cluster.Nodes() {
 		node, err := client.New(client.Config{URLs: []string{n.URL}, Key: c.cluster.AdminKey()})
@@ -201,11 +207,11 @@ func (c *churn) historyFileBytes() (bytes float64) {
 		metrics, err := node.Metrics(c.Context())
 		node.Close()
 		noError(c, err)
-		_, rest, _ := strings.Cut(string(metrics), "\ntidemark_store_history_bytes ")
+		_, rest, _ := strings.Cut(string(metrics), "\n"+name+" ")
 		var value float64
 		_, err = fmt.Sscan(rest, &value)
 		noError(c, err)
-		bytes += value
+		sum += value
 	}
-	return bytes
+	return sum
 }

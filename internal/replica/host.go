@@ -83,15 +83,16 @@ type Host struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	steps     *queue[func()] // run by the Raft goroutine
-	raft      stepper        // owned by the Raft goroutine
-	writer    logWriter
-	toApply   chan *Replica
-	proposals atomic.Uint64 // the last proposal id
-	sendSlots chan struct{} // for snapshots
-	receiving atomic.Int32  // snapshots
-	seeding   sync.Mutex    // held while sending an observer its snapshot
-	leaving   atomic.Bool   // the node is shutting down, and wants no leadership
+	steps      *queue[func()] // run by the Raft goroutine
+	raft       stepper        // owned by the Raft goroutine
+	writer     logWriter
+	toApply    chan *Replica
+	proposals  atomic.Uint64 // the last proposal id
+	sendSlots  chan struct{} // for snapshots
+	receiving  atomic.Int32  // snapshots
+	stateBytes atomic.Uint64 // saved since the start
+	seeding    sync.Mutex    // held while sending an observer its snapshot
+	leaving    atomic.Bool   // the node is shutting down, and wants no leadership
 
 	lifecycle sync.Mutex // held to add or remove a replica, other than by a split
 	mu        sync.RWMutex

@@ -15,10 +15,15 @@ const (
 
 // save writes the buffer, the state and the applied index in one batch. The caller holds r.mu.
 func (r *Replica) save() {
-	r.buffer.Set(rangeKey(machine.StateSpace, r.rangeID), record{r.id, r.applied, r.machine.AppendState(nil)}.encode())
+	encoded := record{r.id, r.applied, r.machine.AppendState(nil)}.encode()
+	r.buffer.Set(rangeKey(machine.StateSpace, r.rangeID), encoded)
+	r.host.stateBytes.Add(uint64(len(encoded)))
 	r.buffer.Commit()
 	r.saved, r.savedAt = r.applied.Index, r.host.now()
 }
+
+// SavedStateBytes returns how much of their state the replicas have written to the store since the host started.
+func (h *Host) SavedStateBytes() uint64 { return h.stateBytes.Load() }
 
 // saveIfLarge saves a buffer that has reached saveBytes. The caller holds r.mu.
 func (r *Replica) saveIfLarge() {
