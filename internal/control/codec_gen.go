@@ -12,9 +12,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "Stranger"
-	o = append(o, 0x88, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x72)
+	o = append(o, 0x89, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x72)
 	o = msgp.AppendBool(o, z.Stranger)
 	// string "Clock"
 	o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
@@ -31,6 +31,17 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Catalog.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Catalog")
+			return
+		}
+	}
+	// string "Progress"
+	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
+	if z.Progress == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Progress.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress")
 			return
 		}
 	}
@@ -131,6 +142,23 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Catalog.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Catalog")
+					return
+				}
+			}
+		case "Progress":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Progress = nil
+			} else {
+				if z.Progress == nil {
+					z.Progress = new(meta.Progress)
+				}
+				bts, err = z.Progress.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Progress")
 					return
 				}
 			}
@@ -261,6 +289,12 @@ func (z *Briefing) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Catalog.Msgsize()
+	}
+	s += 9
+	if z.Progress == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Progress.Msgsize()
 	}
 	s += 4 + z.Map.Msgsize() + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Ranges {

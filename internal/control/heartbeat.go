@@ -78,7 +78,7 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	var news []meta.Range
 	var logged base.Time
 	l.inspect(func(m *meta.Machine) {
-		catalog, logged, news = l.copyOf(&m.Catalog), m.Now, hb.Survey.newsTo(m.Ranges)
+		catalog, logged, news = l.catalogFor(m, hb.Catalog, b), m.Now, hb.Survey.newsTo(m.Ranges)
 		changed, reached := m.Ranges.Since(hb.Map, m.MapVersion, MapPage)
 		b.Ranges, b.Map = append(b.Ranges, changed...), reached
 	})
@@ -87,8 +87,6 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 		return nil, base.Errorf(base.Forbidden, "the node's data belongs to another cluster")
 	case !slices.ContainsFunc(catalog.Nodes, func(n meta.Node) bool { return n.ID == hb.Node && !n.Lost }):
 		return &Briefing{Stranger: true}, nil
-	case hb.Catalog != catalog.Version:
-		b.Catalog = catalog
 	}
 	l.Host.Log.Witness(hb.Node, hb.Seq)
 
@@ -113,11 +111,19 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	return b, nil
 }
 
-// copyOf returns a copy of the catalog that nobody may change. It makes one for each version, not for each node.
-func (l *Leader) copyOf(c *meta.Catalog) *meta.Catalog {
-	if l.catalog == nil || l.catalog.Version != c.Version {
+// catalogFor puts into a briefing what brings a node's catalog up to date: nothing, the exports' progress, or all of it.
+// It returns a copy of the catalog that nobody may change, and that may lack progress. All briefings share that copy.
+func (l *Leader) catalogFor(m *meta.Machine, has meta.CatalogVersion, b *Briefing) *meta.Catalog {
+	if has != m.Catalog.Version {
+		b.Progress = m.ProgressSince(has)
+	}
+	whole := has != m.Catalog.Version && b.Progress == nil
+	if l.catalog == nil || l.catalog.Version != m.Catalog.Version && (whole || !m.OnlyProgressSince(l.catalog.Version)) {
 		l.catalog = new(meta.Catalog)
-		_, _ = l.catalog.UnmarshalMsg(machine.Encode(nil, c)) // it has just been encoded
+		_, _ = l.catalog.UnmarshalMsg(machine.Encode(nil, &m.Catalog)) // it has just been encoded
+	}
+	if whole {
+		b.Catalog = l.catalog
 	}
 	return l.catalog
 }

@@ -88,13 +88,16 @@ type Briefing struct {
 	// Stranger says that the node is not a member, or no longer. Nothing else is set.
 	Stranger bool
 	// Clock is zero until a new leader has worked out the time.
-	Clock   base.Time
-	Catalog *meta.Catalog // nil if the node has the latest
-	Map     meta.MapVersion
-	Ranges  []meta.Range // the meta group, and the entries that are news to the node
-	Down    []base.NodeID
-	Full    []base.NodeID // too short of disk to take writes
-	Marks   []Mark
+	Clock base.Time
+	// At most one of these is set, and neither if the node has the latest catalog.
+	Catalog  *meta.Catalog
+	Progress *meta.Progress
+
+	Map    meta.MapVersion
+	Ranges []meta.Range // the meta group, and the entries that are news to the node
+	Down   []base.NodeID
+	Full   []base.NodeID // too short of disk to take writes
+	Marks  []Mark
 }
 
 // Mark is how far a node's log is known to have come.

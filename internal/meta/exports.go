@@ -10,7 +10,7 @@ import (
 )
 
 // recentlyEnded is how many ended exports stay in the catalog. Older ones are only in the store.
-// Every node is sent the whole catalog whenever it changes.
+// Every node is sent the whole catalog whenever more than progress changes.
 const recentlyEnded = 64
 
 // Export finds any export that ever existed.
@@ -133,7 +133,8 @@ func (m *Machine) confirm(c *Confirm) Result {
 	}
 	e := find(m.Catalog.Exports, func(e Export) bool { return e.ID == c.ID })
 	e.Confirmed, e.Needs = c.Offset, m.firstNeeded(e, c.Offset)
-	m.trimPins()
+	m.releaseUnneeded()
+	m.progressed(c.ID)
 	return Result{}
 }
 

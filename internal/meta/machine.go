@@ -43,6 +43,8 @@ type Machine struct {
 	store    machine.Store
 	window   atomic.Pointer[Window]
 	sections map[sectionsKey]Sections // decoded from the store
+
+	confirmations confirmations
 }
 
 // Genesis returns the state of a new cluster with one node and one key.
@@ -69,6 +71,7 @@ func Open(encoded []byte, store machine.Store) (*Machine, error) {
 		return nil, fmt.Errorf("decode the meta group's state: %w", err)
 	}
 	m.window.Store(&Window{})
+	m.forgetConfirmations()
 	return m, nil
 }
 
@@ -147,9 +150,6 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 	}
 	return Result{}
 }
-
-// changed tells the nodes that their copies of the catalog are out of date.
-func (m *Machine) changed() { m.Catalog.Version++ }
 
 func (m *Machine) updateRanges(news ...Range) {
 	m.MapVersion++

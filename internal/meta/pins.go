@@ -102,8 +102,14 @@ func (m *Machine) evictPin(ts base.Timestamp) {
 	m.endExports(base.EndBudget, func(e Export) bool { return e.TS == ts })
 }
 
-// trimPins lets go of whatever no export or snapshot needs any more.
+// trimPins follows a change to which exports and snapshots there are.
 func (m *Machine) trimPins() {
+	m.releaseUnneeded()
+	m.changed()
+}
+
+// releaseUnneeded lets go of whatever no export or snapshot needs any more.
+func (m *Machine) releaseUnneeded() {
 	needs := map[sectionsKey]base.Key{}
 	for _, e := range m.Catalog.Exports {
 		key := sectionsKey{e.TS, e.Table}
@@ -134,5 +140,4 @@ func (m *Machine) trimPins() {
 		}
 	}
 	m.Catalog.Pins = pins
-	m.changed()
 }

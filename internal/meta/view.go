@@ -13,13 +13,16 @@ import (
 type View struct {
 	Catalog
 
+	// Edition is the version of the whole catalog that the view was made from. Only [Progress] has come since.
+	Edition CatalogVersion
+
 	storageNodes int
 
 	nodes   map[base.NodeID]*Node
 	tables  map[string]*OpenTable
 	byID    map[base.TableID]*OpenTable
 	keys    map[[32]byte]*Key
-	exports map[ExportID]*Export
+	exports map[ExportID]int // into Exports
 }
 
 // OpenTable is a table that is ready to parse and render rows.
@@ -32,11 +35,15 @@ type OpenTable struct {
 func NewView(c Catalog) *View {
 	v := &View{
 		Catalog: c,
+		Edition: c.Version,
 		nodes:   index(c.Nodes, func(n *Node) base.NodeID { return n.ID }),
 		keys:    index(c.Keys, func(k *Key) [32]byte { return k.Hash }),
-		exports: index(c.Exports, func(e *Export) ExportID { return e.ID }),
+		exports: make(map[ExportID]int, len(c.Exports)),
 		tables:  map[string]*OpenTable{},
 		byID:    map[base.TableID]*OpenTable{},
+	}
+	for i := range c.Exports {
+		v.exports[c.Exports[i].ID] = i
 	}
 	v.storageNodes = len(StorageNode.Among(c.Nodes))
 	for _, t := range c.Tables {
@@ -70,15 +77,18 @@ func (v *View) TableByID(id base.TableID) *OpenTable { return v.byID[id] }
 func (v *View) Key(hash [32]byte) *Key { return v.keys[hash] }
 
 // Export returns an export that is active or ended lately, or nil.
-func (v *View) Export(id ExportID) *Export { return v.exports[id] }
+func (v *View) Export(id ExportID) *Export {
+	if i, ok := v.exports[id]; ok {
+		return &v.Exports[i]
+	}
+	return nil
+}
 
 // Pinned returns a table's part of the pin at ts, or nil.
 func (c *Catalog) Pinned(ts base.Timestamp, table base.TableID) *PinnedTable {
-	for _, p := range c.Pins {
-		for i := range p.Tables {
-			if p.TS == ts && p.Tables[i].Table == table {
-				return &p.Tables[i]
-			}
+	for i := range c.Pins {
+		if c.Pins[i].TS == ts {
+			return find(c.Pins[i].Tables, func(t PinnedTable) bool { return t.Table == table })
 		}
 	}
 	return nil

@@ -98,6 +98,9 @@ func (n *Node) absorb(m *member, b *control.Briefing) {
 	}
 	n.ranges.Update(b.Ranges...)
 	n.briefing.mapSeen.Store(uint64(b.Map))
+	if b.Progress != nil {
+		n.briefing.view.Store(n.briefing.view.Load().With(b.Progress))
+	}
 	if b.Catalog == nil {
 		return
 	}

@@ -49,6 +49,7 @@ type keeper struct {
 }
 
 // versions names one state of a node's copies of the catalog and the range map.
+// It leaves out the exports' progress, which changes all the time and can wait for the next thorough round.
 type versions struct {
 	catalog meta.CatalogVersion
 	ranges  meta.MapVersion
@@ -102,7 +103,7 @@ func (k *keeper) round(view *meta.View, urgent bool) {
 		}
 	})
 
-	now := versions{view.Version, meta.MapVersion(k.node.briefing.mapSeen.Load())}
+	now := versions{view.Edition, meta.MapVersion(k.node.briefing.mapSeen.Load())}
 	thorough := urgent || now != k.compared || uptime()-k.comparedAt >= thoroughEvery
 	if thorough {
 		k.compared, k.comparedAt = now, uptime()
@@ -208,7 +209,8 @@ func (k *keeper) tend(view *meta.View, r *replica.Replica, d base.Descriptor, w 
 	k.chore(r, func(context.Context) {
 		done := make(chan struct{})
 		r.Propose(machine.Encode(nil, &command), true, func([]byte, error) { close(done) })
-		<-done
-		k.nudge()
+		if <-done; command.Split != nil {
+			k.nudge()
+		}
 	})
 }
