@@ -189,7 +189,7 @@ func (l *Leader) arm(ctx context.Context, tables []base.TableID) (base.Timestamp
 	if err != nil {
 		return 0, err
 	}
-	return begun.TS, txn.Arm(ctx, l.Cluster, begun.TS, tables)
+	return begun.TS, txn.Arm(ctx, l.inWaves(), begun.TS, tables)
 }
 
 func (l *Leader) complete(ctx context.Context, ts base.Timestamp, tables []base.TableID, wishes []*wish) ([]meta.Result, error) {
@@ -200,7 +200,7 @@ func (l *Leader) complete(ctx context.Context, ts base.Timestamp, tables []base.
 	if !agreed {
 		takenAt = time.Now()
 	}
-	sections, err := txn.Seal(ctx, l.Cluster, ts, tables)
+	sections, err := txn.Seal(ctx, l.inWaves(), ts, tables)
 	if err != nil {
 		return nil, err
 	}
