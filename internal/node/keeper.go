@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/control"
 	"github.com/quarrytide/tidemark/internal/machine"
@@ -25,6 +27,9 @@ const (
 	choreTime     = 5 * time.Second
 	// hurriesPerSecond bounds the early heartbeats of all nodes together, for when all have news at once.
 	hurriesPerSecond = 500
+	// unpinsPerSecond spreads the end of an instant over about a second in production. Each unpin saves three replicas,
+	// and live requests would queue behind a thousand at once.
+	unpinsPerSecond = 250
 	// A range with more than liveLoad has live traffic, and not just chores.
 	liveLoad = 20
 )
@@ -35,6 +40,7 @@ type keeper struct {
 	*member
 	nudged chan struct{}
 	busy   sync.Map // the chores under way
+	unpins *rate.Limiter
 
 	wards      map[*replica.Replica]*ward
 	compared   versions // what all replicas were last compared with
@@ -55,7 +61,9 @@ type versions struct {
 	ranges  meta.MapVersion
 }
 
-func (k *keeper) init(m *member) { k.member, k.nudged = m, make(chan struct{}, 1) }
+func (k *keeper) init(m *member) {
+	k.member, k.nudged, k.unpins = m, make(chan struct{}, 1), rate.NewLimiter(unpinsPerSecond, 1)
+}
 
 // nudge asks for a round, and a survey, now.
 func (k *keeper) nudge() { wait.Signal(k.nudged) }
@@ -206,7 +214,10 @@ func (k *keeper) tend(view *meta.View, r *replica.Replica, d base.Descriptor, w 
 	}
 	// It goes to this replica and no other: another range may still need a pin that this one does not.
 	command.Now = k.Now()
-	k.chore(r, func(context.Context) {
+	k.chore(r, func(ctx context.Context) {
+		if command.Unpin != nil && k.unpins.Wait(ctx) != nil {
+			return // a later round tries again
+		}
 		done := make(chan struct{})
 		r.Propose(machine.Encode(nil, &command), true, func([]byte, error) { close(done) })
 		if <-done; command.Split != nil {
