@@ -12,7 +12,7 @@ const (
 	RepeatSpace    = "i" // outcomes of transactions that may be repeated
 	MetaSpace      = "m" // the meta group's records
 	PieceSpace     = "p" // the pieces of each pinned instant
-	StateSpace     = "s" // one record for each replica
+	StateSpace     = "s" // one record for each replica, and a second if its machine is [Layered]
 	TombstoneSpace = "x" // replicas that were removed
 )
 
@@ -54,6 +54,21 @@ type Machine interface {
 	Intervals() []Interval
 }
 
+// Layered is a [Machine] with a large part of its state that seldom changes, and so is saved apart from the rest.
+type Layered interface {
+	// Layers encodes the state for saving. settled is nil if it is the same as at the last call.
+	// The machine can be opened from changing followed by the latest settled, as from what AppendState gives.
+	Layers() (changing, settled []byte)
+}
+
+// Layers returns what to save of any machine.
+func Layers(m Machine) (changing, settled []byte) {
+	if layered, ok := m.(Layered); ok {
+		return layered.Layers()
+	}
+	return m.AppendState(nil), nil
+}
+
 // Reply is a command's answer. It is encoded only where someone waits for it.
 type Reply interface {
 	MarshalMsg(dst []byte) ([]byte, error)
@@ -67,6 +82,8 @@ type Outcome struct {
 	Poll  func() Reply
 	// Save asks for the state to be written to the store before anyone sees the result.
 	Save bool
+	// SaveBeforeScan asks for that only before the store is next read from outside the machine.
+	SaveBeforeScan bool
 	// Child is the state of a range that the command split off.
 	Child *Child
 }

@@ -2515,6 +2515,114 @@ func (z *Segment) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Settled) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Pins"
+	o = append(o, 0x82, 0xa4, 0x50, 0x69, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
+	for za0001 := range z.Pins {
+		o, err = z.Pins[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pins", za0001)
+			return
+		}
+	}
+	// string "Buckets"
+	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+	for za0002 := range z.Buckets {
+		o, err = z.Buckets[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Buckets", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Settled) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Pins":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pins")
+				return
+			}
+			if cap(z.Pins) >= int(zb0002) {
+				z.Pins = (z.Pins)[:zb0002]
+			} else {
+				z.Pins = make([]Pin, zb0002)
+			}
+			for za0001 := range z.Pins {
+				bts, err = z.Pins[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pins", za0001)
+					return
+				}
+			}
+		case "Buckets":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets")
+				return
+			}
+			if cap(z.Buckets) >= int(zb0003) {
+				z.Buckets = (z.Buckets)[:zb0003]
+			} else {
+				z.Buckets = make([]Bucket, zb0003)
+			}
+			for za0002 := range z.Buckets {
+				bts, err = z.Buckets[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Buckets", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Settled) Msgsize() (s int) {
+	s = 1 + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Pins {
+		s += z.Pins[za0001].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Buckets {
+		s += z.Buckets[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Shelf) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendString(o, string(z))
@@ -2593,151 +2701,169 @@ func (z *Split) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 19
-	// string "Descriptor"
-	o = append(o, 0xde, 0x0, 0x13, 0xaa, 0x44, 0x65, 0x73, 0x63, 0x72, 0x69, 0x70, 0x74, 0x6f, 0x72)
-	o, err = z.Descriptor.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Descriptor")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
+	_ = zb0001Mask
+	if z.Layered == false {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
-	// string "Table"
-	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-	o, err = z.Table.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Table")
-		return
-	}
-	// string "SegmentBytes"
-	o = append(o, 0xac, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.SegmentBytes)
-	// string "Now"
-	o = append(o, 0xa3, 0x4e, 0x6f, 0x77)
-	o, err = z.Now.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Now")
-		return
-	}
-	// string "Segments"
-	o = append(o, 0xa8, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
-	for za0001 := range z.Segments {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Segments[za0001].Start.MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Descriptor"
+		o = append(o, 0xaa, 0x44, 0x65, 0x73, 0x63, 0x72, 0x69, 0x70, 0x74, 0x6f, 0x72)
+		o, err = z.Descriptor.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Segments", za0001, "Start")
+			err = msgp.WrapError(err, "Descriptor")
 			return
 		}
-		o, err = z.Segments[za0001].Totals.MarshalMsg(o)
+		// string "Table"
+		o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+		o, err = z.Table.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Segments", za0001, "Totals")
+			err = msgp.WrapError(err, "Table")
 			return
 		}
-	}
-	// string "HighestWrite"
-	o = append(o, 0xac, 0x48, 0x69, 0x67, 0x68, 0x65, 0x73, 0x74, 0x57, 0x72, 0x69, 0x74, 0x65)
-	o, err = z.HighestWrite.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "HighestWrite")
-		return
-	}
-	// string "HighestDelete"
-	o = append(o, 0xad, 0x48, 0x69, 0x67, 0x68, 0x65, 0x73, 0x74, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65)
-	o, err = z.HighestDelete.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "HighestDelete")
-		return
-	}
-	// string "Prepares"
-	o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x70, 0x61, 0x72, 0x65, 0x73)
-	o = msgp.AppendUint64(o, z.Prepares)
-	// string "Prepared"
-	o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x70, 0x61, 0x72, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Prepared)))
-	for za0002 := range z.Prepared {
-		if z.Prepared[za0002] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Prepared[za0002].MarshalMsg(o)
+		// string "SegmentBytes"
+		o = append(o, 0xac, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.SegmentBytes)
+		// string "Now"
+		o = append(o, 0xa3, 0x4e, 0x6f, 0x77)
+		o, err = z.Now.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Now")
+			return
+		}
+		// string "Segments"
+		o = append(o, 0xa8, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
+		for za0001 := range z.Segments {
+			// array header, size 2
+			o = append(o, 0x92)
+			o, err = z.Segments[za0001].Start.MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Prepared", za0002)
+				err = msgp.WrapError(err, "Segments", za0001, "Start")
+				return
+			}
+			o, err = z.Segments[za0001].Totals.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Segments", za0001, "Totals")
 				return
 			}
 		}
-	}
-	// string "Decisions"
-	o = append(o, 0xa9, 0x44, 0x65, 0x63, 0x69, 0x73, 0x69, 0x6f, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Decisions)))
-	for za0003 := range z.Decisions {
-		o, err = z.Decisions[za0003].MarshalMsg(o)
+		// string "HighestWrite"
+		o = append(o, 0xac, 0x48, 0x69, 0x67, 0x68, 0x65, 0x73, 0x74, 0x57, 0x72, 0x69, 0x74, 0x65)
+		o, err = z.HighestWrite.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Decisions", za0003)
+			err = msgp.WrapError(err, "HighestWrite")
 			return
 		}
-	}
-	// string "Claims"
-	o = append(o, 0xa6, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
-	for za0004 := range z.Claims {
-		o, err = z.Claims[za0004].MarshalMsg(o)
+		// string "HighestDelete"
+		o = append(o, 0xad, 0x48, 0x69, 0x67, 0x68, 0x65, 0x73, 0x74, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65)
+		o, err = z.HighestDelete.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Claims", za0004)
+			err = msgp.WrapError(err, "HighestDelete")
 			return
 		}
-	}
-	// string "Veto"
-	o = append(o, 0xa4, 0x56, 0x65, 0x74, 0x6f)
-	o, err = z.Veto.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Veto")
-		return
-	}
-	// string "Epochs"
-	o = append(o, 0xa6, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Epochs)))
-	for za0005 := range z.Epochs {
-		o = msgp.AppendUint32(o, uint32(z.Epochs[za0005]))
-	}
-	// string "Closed"
-	o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Closed)
-	// string "Pins"
-	o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
-	for za0006 := range z.Pins {
-		o, err = z.Pins[za0006].MarshalMsg(o)
+		// string "Prepares"
+		o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x70, 0x61, 0x72, 0x65, 0x73)
+		o = msgp.AppendUint64(o, z.Prepares)
+		// string "Prepared"
+		o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x70, 0x61, 0x72, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Prepared)))
+		for za0002 := range z.Prepared {
+			if z.Prepared[za0002] == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Prepared[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Prepared", za0002)
+					return
+				}
+			}
+		}
+		// string "Decisions"
+		o = append(o, 0xa9, 0x44, 0x65, 0x63, 0x69, 0x73, 0x69, 0x6f, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Decisions)))
+		for za0003 := range z.Decisions {
+			o, err = z.Decisions[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Decisions", za0003)
+				return
+			}
+		}
+		// string "Claims"
+		o = append(o, 0xa6, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+		for za0004 := range z.Claims {
+			o, err = z.Claims[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Claims", za0004)
+				return
+			}
+		}
+		// string "Veto"
+		o = append(o, 0xa4, 0x56, 0x65, 0x74, 0x6f)
+		o, err = z.Veto.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Pins", za0006)
+			err = msgp.WrapError(err, "Veto")
 			return
 		}
-	}
-	// string "Buckets"
-	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
-	for za0007 := range z.Buckets {
-		o, err = z.Buckets[za0007].MarshalMsg(o)
+		// string "Epochs"
+		o = append(o, 0xa6, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Epochs)))
+		for za0005 := range z.Epochs {
+			o = msgp.AppendUint32(o, uint32(z.Epochs[za0005]))
+		}
+		// string "Closed"
+		o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Closed)
+		// string "Pins"
+		o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
+		for za0006 := range z.Pins {
+			o, err = z.Pins[za0006].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Pins", za0006)
+				return
+			}
+		}
+		// string "Buckets"
+		o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+		for za0007 := range z.Buckets {
+			o, err = z.Buckets[za0007].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets", za0007)
+				return
+			}
+		}
+		// string "Splits"
+		o = append(o, 0xa6, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x73)
+		o = msgp.AppendUint32(o, z.Splits)
+		// string "LastArmed"
+		o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x41, 0x72, 0x6d, 0x65, 0x64)
+		o, err = z.LastArmed.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Buckets", za0007)
+			err = msgp.WrapError(err, "LastArmed")
 			return
 		}
-	}
-	// string "Splits"
-	o = append(o, 0xa6, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x73)
-	o = msgp.AppendUint32(o, z.Splits)
-	// string "LastArmed"
-	o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x41, 0x72, 0x6d, 0x65, 0x64)
-	o, err = z.LastArmed.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "LastArmed")
-		return
-	}
-	// string "LastSeal"
-	o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x53, 0x65, 0x61, 0x6c)
-	o, err = z.LastSeal.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "LastSeal")
-		return
+		// string "LastSeal"
+		o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x53, 0x65, 0x61, 0x6c)
+		o, err = z.LastSeal.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LastSeal")
+			return
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "Layered"
+			o = append(o, 0xa7, 0x4c, 0x61, 0x79, 0x65, 0x72, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Layered)
+		}
 	}
 	return
 }
@@ -3006,6 +3132,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastSeal")
 				return
 			}
+		case "Layered":
+			z.Layered, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Layered")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3048,7 +3180,7 @@ func (z *State) Msgsize() (s int) {
 	for za0007 := range z.Buckets {
 		s += z.Buckets[za0007].Msgsize()
 	}
-	s += 7 + msgp.Uint32Size + 10 + z.LastArmed.Msgsize() + 9 + z.LastSeal.Msgsize()
+	s += 7 + msgp.Uint32Size + 10 + z.LastArmed.Msgsize() + 9 + z.LastSeal.Msgsize() + 8 + msgp.BoolSize
 	return
 }
 

@@ -73,7 +73,8 @@ func (r *Range) firstPinFrom(ts base.Timestamp) int {
 
 // keep copies a version that is replaced at ts to history, if any pin can see it.
 func (r *Range) keep(key base.Key, old Version, ts base.Timestamp, bytes int64) {
-	seers := r.state.Pins[r.firstPinFrom(old.TS):r.firstPinFrom(ts)]
+	first, end := r.firstPinFrom(old.TS), r.firstPinFrom(ts)
+	seers := r.state.Pins[first:end]
 	if len(seers) == 0 {
 		return
 	}
@@ -84,6 +85,9 @@ func (r *Range) keep(key base.Key, old Version, ts base.Timestamp, bytes int64) 
 		r.state.Buckets = slices.Insert(r.state.Buckets, i, bucket)
 	}
 	r.state.Buckets[i].Bytes += bytes
+	if r.holdings != nil {
+		r.holdings.add(first, end, bytes)
+	}
 	r.store.Set(r.state.Buckets[i].prefix()+string(key), old.encode())
 }
 

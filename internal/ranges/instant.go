@@ -2,7 +2,6 @@ package ranges
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"sort"
 
@@ -13,8 +12,8 @@ import (
 )
 
 // Instant reads a range as it stood at a pin. The scanner that its methods are given must be a
-// fixed view of the store, opened before the range applies another command. After that,
-// reading needs nothing of the range, and can run beside it.
+// fixed view of the store, opened before the range applies another command, and after any save that it has asked for.
+// After that, reading needs nothing of the range, and can run beside it.
 type Instant struct {
 	Range   base.RangeID
 	Span    base.Span
@@ -36,21 +35,6 @@ func (r *Range) At(ts base.Timestamp) (Instant, bool) {
 		}
 	}
 	return in, true
-}
-
-// Pieces returns the pieces that start in span, which must lie within the instant's.
-func (in Instant) Pieces(view machine.Scanner, span base.Span) []base.Extent {
-	var pieces []base.Extent
-	records := within(piecePrefix(in.ts), span)
-	view.Scan(records.Start, records.End, func(_, value []byte) bool {
-		var piece base.Extent
-		if _, err := piece.UnmarshalMsg(value); err != nil {
-			panic(fmt.Sprintf("undecodable piece: %v", err))
-		}
-		pieces = append(pieces, piece)
-		return true
-	})
-	return pieces
 }
 
 // Scan yields the rows of span, which must lie within the instant's, in key order.

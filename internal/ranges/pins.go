@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/machine"
 )
 
 //msgp:vartuple Pin
@@ -26,10 +25,6 @@ type Pin struct {
 	Section  base.Extent // once ready: the range's span and totals at that moment
 }
 
-func piecePrefix(ts base.Timestamp) string {
-	return string(appendTimestamp([]byte(machine.PieceSpace), ts))
-}
-
 func (r *Range) pin(ts base.Timestamp) *Pin {
 	if i := slices.IndexFunc(r.state.Pins, func(p Pin) bool { return p.TS == ts }); i >= 0 {
 		return &r.state.Pins[i]
@@ -48,6 +43,7 @@ func (r *Range) arm(ts base.Timestamp) Result {
 	r.state.LastArmed = ts
 	r.written.Begin(ts, base.Extent{Span: r.span(), Totals: sumOf(r.state.Segments)})
 	r.state.Pins = append(r.state.Pins, Pin{TS: ts, Segments: slices.Clone(r.state.Segments)})
+	r.pinsChanged()
 	return Result{}
 }
 
@@ -88,13 +84,16 @@ func (r *Range) readyPins() {
 		if p.Ready || !p.Sealed || r.awaitsPrepared(p) {
 			continue
 		}
-		for j := range p.Segments {
-			piece := extentOf(p.Segments, j, r.span().End)
-			r.store.Set(piecePrefix(p.TS)+string(piece.Span.Start), machine.Encode(nil, &piece))
+		pieces := make([]base.Extent, len(p.Segments))
+		for j := range pieces {
+			pieces[j] = extentOf(p.Segments, j, r.span().End)
 		}
+		r.storePieces(p.TS, pieces)
 		p.Section = base.Extent{Span: r.span(), Totals: sumOf(p.Segments)}
 		p.Ready, p.Segments = true, nil
-		r.save = true // scans read the store, not the write buffer
+		r.pinsChanged()
+		// Scans read the store, not the write buffer. If every range saved itself now, live requests would feel it.
+		r.saveBeforeScan = true
 	}
 }
 
@@ -116,4 +115,5 @@ func (r *Range) unpin(ended []base.Timestamp) {
 		return true
 	})
 	r.dropUnseenBuckets()
+	r.pinsChanged()
 }

@@ -22,7 +22,7 @@ import (
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
-//msgp:ignore Range Version Instant Report PinReport Orphan receipt
+//msgp:ignore Range Version Instant Report PinReport holdings Orphan receipt
 
 // Range is the state machine. It is not safe for concurrent use.
 type Range struct {
@@ -39,16 +39,20 @@ type Range struct {
 
 	nextSweep base.Time   // of claims; only saves work, so it need not agree between replicas
 	written   written.Log // likewise
-	save      bool        // the command being applied needs the state saved
+	holdings  *holdings   // follows from the buckets; nil from when the pins change until the next report
+	settled   bool        // the last settled layer that was saved still holds
+
+	// What the command being applied needs; see [machine.Outcome].
+	save, saveBeforeScan bool
 }
 
-// Open restores a range from what [Range.AppendState] wrote.
+// Open restores a range from what [Range.AppendState] or [Range.Layers] wrote.
 func Open(encoded []byte, store machine.Store) (*Range, error) {
 	r := &Range{store: store}
-	if _, err := r.state.UnmarshalMsg(encoded); err != nil {
+	var err error
+	if r.state, err = decodeState(encoded); err != nil {
 		return nil, fmt.Errorf("decode range state: %w", err)
 	}
-	var err error
 	if r.table, err = schema.Compile(r.state.Table); err != nil {
 		return nil, fmt.Errorf("range %d: %w", r.state.Descriptor.ID, err)
 	}
@@ -89,10 +93,10 @@ func (r *Range) Apply(_ uint64, encoded []byte) machine.Outcome {
 	if _, err := c.UnmarshalMsg(encoded); err != nil {
 		panic(fmt.Sprintf("range %d: undecodable command in the log: %v", r.state.Descriptor.ID, err))
 	}
-	r.save = false
+	r.save, r.saveBeforeScan = false, false
 	r.advance(c.Now)
 	out := r.dispatch(&c)
-	out.Save = r.save
+	out.Save, out.SaveBeforeScan = r.save, r.saveBeforeScan
 	return out
 }
 

@@ -25,14 +25,41 @@ type PinReport struct {
 
 // Report describes the range's size and pins.
 func (r *Range) Report() Report {
-	report := Report{
-		Bytes:    sumOf(r.state.Segments).In[base.NDJSON].Bytes,
-		Middle:   r.middle(),
-		Pins:     make([]PinReport, len(r.state.Pins)),
-		InFlight: len(r.prepared)+len(r.decisions) > 0,
+	if r.holdings == nil {
+		r.holdings = r.countHoldings()
 	}
-	steps := make([]int64, len(report.Pins)+1) // how much more each pin holds than the one before it
-	var first, end int                         // the pins that see the bucket
+	return Report{
+		Bytes:        sumOf(r.state.Segments).In[base.NDJSON].Bytes,
+		Middle:       r.middle(),
+		HistoryBytes: r.holdings.bytes,
+		Pins:         slices.Clone(r.holdings.pins),
+		InFlight:     len(r.prepared)+len(r.decisions) > 0,
+	}
+}
+
+// holdings sums up the buckets. Writes keep it current, since a busy range is asked for its report several times a second.
+type holdings struct {
+	bytes int64
+	pins  []PinReport
+}
+
+// add counts versions that the pins from first up to end can see.
+func (h *holdings) add(first, end int, bytes int64) {
+	h.bytes += bytes
+	for i := first; i < end; i++ {
+		h.pins[i].Held += bytes
+	}
+	if end == first+1 {
+		h.pins[first].Alone += bytes
+	}
+}
+
+func (r *Range) countHoldings() *holdings {
+	h := &holdings{pins: make([]PinReport, len(r.state.Pins))}
+	for i, p := range r.state.Pins {
+		h.pins[i].TS = p.TS
+	}
+	var first, end int // the pins that see the bucket
 	var newest base.Timestamp
 	for _, b := range r.state.Buckets {
 		if b.Newest != newest {
@@ -41,19 +68,9 @@ func (r *Range) Report() Report {
 		for r.state.Pins[first].TS < b.Oldest {
 			first++
 		}
-		report.HistoryBytes += b.Bytes
-		steps[first] += b.Bytes
-		steps[end] -= b.Bytes
-		if end == first+1 {
-			report.Pins[first].Alone += b.Bytes
-		}
+		h.add(first, end, b.Bytes)
 	}
-	var held int64
-	for i, p := range r.state.Pins {
-		held += steps[i]
-		report.Pins[i].TS, report.Pins[i].Held = p.TS, held
-	}
-	return report
+	return h
 }
 
 // Orphan is an attempt that may have lost its coordinator.

@@ -7,8 +7,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/machine"
 )
 
-// split gives the keys from at onwards to a new range. No record moves, since all are
-// filed by row key: only the state is divided.
+// split gives the keys from at onwards to a new range. No row or history moves, since both are
+// filed by row key: only the state and the lists of pieces are divided.
 func (r *Range) split(at base.Key, id base.RangeID) (Result, *machine.Child) {
 	if at == r.span().Start {
 		return Result{}, nil
@@ -17,6 +17,7 @@ func (r *Range) split(at base.Key, id base.RangeID) (Result, *machine.Child) {
 		return Result{Status: Refused}, nil
 	}
 	r.boundaryAt(at)
+	r.dividePieces(at)
 	whole := r.gather()
 	whole.Descriptor.Generation++
 	whole.Splits++

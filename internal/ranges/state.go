@@ -10,7 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
-// State is the part of a range that is small enough to keep in memory and save whole.
+// State is the part of a range that is small enough to keep in memory.
 type State struct {
 	Descriptor   base.Descriptor
 	Table        schema.Definition
@@ -36,6 +36,9 @@ type State struct {
 	Splits    uint32 // names the range's [Shelf], with its id
 	LastArmed base.Timestamp
 	LastSeal  base.Timestamp
+
+	// Layered says that a [Settled] follows this in its encoding, with more pins and buckets. It is never set in memory.
+	Layered bool `msg:",omitempty"`
 }
 
 // EmptyState returns the encoded state of a new table's only range.
@@ -90,6 +93,7 @@ func (r *Range) index(s State) {
 	}
 	s.Prepared, s.Decisions, s.Claims = nil, nil, nil
 	r.state = s
+	r.pinsChanged()
 }
 
 func filter[T any](items []T, keep func(T) bool) []T {

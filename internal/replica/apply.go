@@ -113,6 +113,8 @@ func (r *Replica) applyCommand(e *raftpb.Entry) {
 		r.split(out.Child)
 	case out.Save:
 		r.save()
+	case out.SaveBeforeScan:
+		r.saveBeforeScan = true
 	}
 	switch done := r.claim(binary.BigEndian.Uint64(e.Data)); {
 	case done == nil:

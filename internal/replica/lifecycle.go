@@ -24,7 +24,12 @@ func (h *Host) load() error {
 	view := h.Store.View()
 	view.Scan(rangeKey(machine.StateSpace, 0), rangeKey(machine.StateSpace, math.MaxUint64), func(key, value []byte) bool {
 		id := base.RangeID(binary.BigEndian.Uint64(key[len(machine.StateSpace):]))
-		records[id] = decodeRecord(bytes.Clone(value))
+		if rec := records[id]; string(key) == settledKey(id) {
+			rec.state = append(rec.state, value...)
+			records[id] = rec
+		} else {
+			records[id] = decodeRecord(bytes.Clone(value))
+		}
 		return true
 	})
 	view.Close()
@@ -239,6 +244,7 @@ func (r *Replica) erase() {
 		r.buffer.DeleteRange(in.Start, in.End)
 	}
 	r.buffer.Delete(rangeKey(machine.StateSpace, r.rangeID))
+	r.buffer.Delete(settledKey(r.rangeID))
 	r.buffer.Commit()
 	r.host.Store.Flush()
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/machine"
 	"github.com/quarrytide/tidemark/internal/raftlog"
 )
 
@@ -34,3 +35,6 @@ func decodeRecord(b []byte) record {
 func rangeKey(space string, id base.RangeID) string {
 	return string(binary.BigEndian.AppendUint64([]byte(space), uint64(id)))
 }
+
+// settledKey is where the settled layer of a [machine.Layered] is saved. It comes right after the replica's record.
+func settledKey(id base.RangeID) string { return rangeKey(machine.StateSpace, id) + "+" }

@@ -47,6 +47,8 @@ type Replica struct {
 	savedAt time.Duration // on the host's clock
 	waiters []waiter
 	stopped bool
+
+	saveBeforeScan bool // see [machine.Outcome]
 }
 
 // Leadership says who leads a range, as far as a replica knows.

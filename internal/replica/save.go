@@ -15,11 +15,24 @@ const (
 
 // save writes the buffer, the state and the applied index in one batch. The caller holds r.mu.
 func (r *Replica) save() {
-	encoded := record{r.id, r.applied, r.machine.AppendState(nil)}.encode()
-	r.buffer.Set(rangeKey(machine.StateSpace, r.rangeID), encoded)
-	r.host.stateBytes.Add(uint64(len(encoded)))
+	state, settled := machine.Layers(r.machine)
+	r.buffer.Set(rangeKey(machine.StateSpace, r.rangeID), record{r.id, r.applied, state}.encode())
+	if settled != nil {
+		r.buffer.Set(settledKey(r.rangeID), settled)
+	}
 	r.buffer.Commit()
-	r.saved, r.savedAt = r.applied.Index, r.host.now()
+	r.saved, r.savedAt, r.saveBeforeScan = r.applied.Index, r.host.now(), false
+	r.host.stateBytes.Add(uint64(len(state) + len(settled)))
+}
+
+// InspectForScan is [Replica.Inspect] for a caller that will read the machine's records from a view of the store.
+func (r *Replica) InspectForScan(f func(machine.Machine)) {
+	r.Inspect(func(m machine.Machine) {
+		if r.saveBeforeScan {
+			r.save()
+		}
+		f(m)
+	})
 }
 
 // SavedStateBytes returns how much of their state the replicas have written to the store since the host started.

@@ -134,7 +134,7 @@ func (r *Router) ReadAt(ts base.Timestamp, key base.Key, f func(ranges.Instant, 
 		return false
 	}
 	var read func()
-	rep.Inspect(func(m machine.Machine) {
+	rep.InspectForScan(func(m machine.Machine) {
 		if instant, ok := m.(*ranges.Range).At(ts); ok && instant.Span.Contains(key) {
 			view := r.host.Store.View()
 			read = func() { defer view.Close(); f(instant, view) }

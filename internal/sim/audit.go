@@ -69,6 +69,9 @@ func checkExtents(m model, ts base.Timestamp, extents []base.Extent) {
 
 // auditInstants reads a replica as an export does: from its disk, past its buffer.
 func (w *world) auditInstants(r *replica) {
+	if r.saveBeforeScan {
+		r.save()
+	}
 	for _, pin := range r.asRange().Report().Pins {
 		instant, ok := r.asRange().At(pin.TS)
 		// A pin that was given up may have been armed too late, but is never read.
@@ -235,6 +238,9 @@ func (w *world) checkNothingLeft() {
 		for _, r := range g.copies() {
 			r.save()
 			owned[r.buffer.disk] += len(r.records()) + 1 // and its state
+			if _, layered := r.machine.(machine.Layered); layered {
+				owned[r.buffer.disk]++
+			}
 		}
 	}
 	for d, count := range owned {

@@ -23,6 +23,8 @@ type replica struct {
 
 	following bool // it is due to apply more
 	gone      bool // crashed or moved away
+
+	saveBeforeScan bool
 }
 
 type waiter struct {
@@ -55,6 +57,7 @@ func (r *replica) erase() {
 		r.buffer.Delete(key)
 	}
 	r.buffer.Delete(r.stateKey())
+	r.buffer.Delete(r.settledKey())
 	r.buffer.commit()
 	r.buffer.disk.flush()
 }
@@ -64,14 +67,21 @@ func (r *replica) asRange() *ranges.Range { return r.machine.(*ranges.Range) }
 func savedAt(applied int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(applied)) }
 
 func (r *replica) save() {
-	r.buffer.Set(r.stateKey(), r.machine.AppendState(savedAt(r.applied)))
+	state, settled := machine.Layers(r.machine)
+	r.buffer.Set(r.stateKey(), append(savedAt(r.applied), state...))
+	if settled != nil {
+		r.buffer.Set(r.settledKey(), settled)
+	}
 	r.buffer.commit()
+	r.saveBeforeScan = false
 }
+
+func (r *replica) settledKey() string { return r.stateKey() + "+" }
 
 func (r *replica) restore() {
 	if saved := r.buffer.Get(r.stateKey()); saved != nil {
 		r.applied = int(binary.BigEndian.Uint64(saved))
-		r.open(saved[8:])
+		r.open(slices.Concat(saved[8:], r.buffer.Get(r.settledKey())))
 	}
 }
 
@@ -143,6 +153,8 @@ func (r *replica) apply(e entry) {
 		child.follow()
 	case out.Save:
 		r.save()
+	case out.SaveBeforeScan:
+		r.saveBeforeScan = true
 	}
 	switch {
 	case e.proposer != r:
