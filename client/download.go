@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/columns"
 )
 
 const (
@@ -49,7 +50,8 @@ type DownloadOptions struct {
 // Download writes an export's bytes to w, in order. Each write is one piece, so whole rows, that
 // has been checked against its length, checksum and digest; nil means that the whole was checked too.
 //
-// Pieces come compressed from the nodes that hold them, several at once. Dropped links and dead
+// Pieces come from the nodes that hold them, several at once, as compressed columns if the export has its Schema.
+// Dropped links and dead
 // or slow nodes cost only time. However slow w is, the export does not go idle.
 // Download neither confirms progress nor deletes the export.
 func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts DownloadOptions) error {
@@ -62,6 +64,7 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 		return fmt.Errorf("export %s has no valid download URL", export.ID) // the URL would show the signature
 	}
 	d := &download{client: c, export: export, format: formatOf(export), pace: newPace(), window: newWindow(opts), wire: cmp.Or(opts.WireBytes, new(atomic.Int64))}
+	d.columns = decoderOf(export)
 	d.path.Store(&path)
 	if opts.BytesPerSecond > 0 {
 		burst := min(max(opts.BytesPerSecond/50, 1), 1<<20)
@@ -113,6 +116,7 @@ type download struct {
 	client  *Client
 	export  Export
 	format  base.Format
+	columns *columns.Decoder       // nil if pieces have to come as text
 	path    atomic.Pointer[string] // signed: it must stay out of errors
 	limiter *rate.Limiter          // nil for no limit
 	pace    *pace

@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/quarrytide/tidemark/internal/digest"
+	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/patch"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
@@ -61,10 +62,11 @@ type fetch struct {
 	done       chan error
 	took       time.Duration // the last request for it
 
-	data  *[]byte     // the bytes so far; from pieceBuffers
-	shape patch.Shape // if it is not zero, those are of a stack of patches, not of the piece
+	data   *[]byte     // the bytes so far; from pieceBuffers
+	shape  patch.Shape // if it is not zero, those are of a stack of patches, not of the piece
+	packed packed      // the bytes so far, if they come as columns
 	// unpatched is set once a stack has been given up, or a copy was bad. The piece is then asked for
-	// as it is, which also makes the node check its cache.
+	// as its own text, which also makes the node check its cache.
 	unpatched bool
 	// fruitless counts the compressed answers in a row that were cut within their first zstd block, of which nothing can be kept.
 	fruitless int
@@ -76,6 +78,7 @@ func (f *fetch) run(ctx context.Context) error {
 	f.data = pieceBuffers.get(int(f.Bytes) + bufferSlack)
 	f.assignment = f.pace.choose(f.client.nodes.learn(f.Node), f.client.nodes.learn(f.second))
 	defer f.assignment.end()
+	defer f.packed.drop()
 	f.client.nodes.awaitFirstProbe(f.assignment.node(), stallCheck)
 
 	retry := f.client.newRetrier()
@@ -84,7 +87,7 @@ func (f *fetch) run(ctx context.Context) error {
 		if f.shape.Patched() && !f.takesPatches() {
 			f.restart()
 		}
-		n, had, path := retry.pick(f.assignment.node()), len(*f.data), f.path.Load()
+		n, had, path := retry.pick(f.assignment.node()), f.arrived(), f.path.Load()
 		fail := f.attempt(ctx, n, &retry)
 		// A dropped link says nothing against the node, and any other would have to get the piece from that one.
 		dropped := linkDropped(ctx, fail)
@@ -101,7 +104,7 @@ func (f *fetch) run(ctx context.Context) error {
 			f.unpatched, fail = true, &failure{err: err, transient: true}
 		case errors.Is(fail.err, errMoved), fail.code == Forbidden && f.renewPath(ctx, path):
 			continue
-		case got > int64(had):
+		case f.arrived() > had:
 			if retry, excused = f.client.newRetrier(), false; dropped {
 				continue
 			}
@@ -125,6 +128,9 @@ func linkDropped(ctx context.Context, fail *failure) bool {
 
 // length returns how long f.data is to be.
 func (f *fetch) length() int64 { return cmp.Or(f.shape.Total, f.Bytes) }
+
+// arrived returns how many bytes there are so far, as text or as columns.
+func (f *fetch) arrived() int64 { return int64(len(*f.data)) + f.packed.progress().Bytes }
 
 // compresses reports whether the next request asks for zstd. Plain bytes are three times as many,
 // so they are only for a link that cannot carry one block.
@@ -182,9 +188,8 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 		}
 		f.digest = cmp.Or(resp.Header.Get(digest.Header), f.digest)
 		n.noteAnswer()
-		if body.Reader, err = resp.Body, f.expect(resp.Header.Get(patch.ShapeHeader)); err == nil {
-			err = f.receive(body, resp.Header.Get("Content-Encoding") == "zstd")
-		}
+		body.Reader = resp.Body
+		err = f.receive(resp.Header, body)
 	}
 	if err == nil {
 		f.took = time.Since(start)
@@ -216,6 +221,9 @@ func (f *fetch) request(ctx context.Context, n *node) *http.Request {
 	} else {
 		delete(req.Header, "Authorization") // the URL is signed, and only patches need more
 	}
+	if f.takesColumns() {
+		req.Header.Set(piece.AcceptColumnsHeader, f.packed.progress().String())
+	}
 	if f.compresses() {
 		req.Header["Accept-Encoding"] = acceptZstd
 	}
@@ -241,8 +249,15 @@ func (f *fetch) expect(announced string) (err error) {
 }
 
 // receive appends a body to f.data, as much of it as can be used even if it is cut short.
-func (f *fetch) receive(body io.Reader, compressed bool) (err error) {
-	if !compressed {
+func (f *fetch) receive(answer http.Header, body io.Reader) (err error) {
+	if answer.Get(piece.ColumnsHeader) != "" {
+		return f.receiveColumns(answer, body)
+	}
+	f.packed.drop()
+	if err := f.expect(answer.Get(patch.ShapeHeader)); err != nil {
+		return err
+	}
+	if answer.Get("Content-Encoding") != "zstd" {
 		had := len(*f.data)
 		if *f.data, err = fill(*f.data, body); len(*f.data)-had >= maxBlockBytes {
 			f.fruitless = 0

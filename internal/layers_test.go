@@ -23,6 +23,7 @@ var pureImports = map[string]string{
 	"maps": "", "math": "", "math/bits": "", "net/url": "", "reflect": "", "regexp": "", "slices": "",
 	"sort": "", "strconv": "", "strings": "", "sync": "", "sync/atomic": "", "unicode": "", "unicode/utf8": "",
 	"github.com/go-json-experiment/json/jsontext": "", "github.com/tinylib/msgp/msgp": "", "github.com/HdrHistogram/hdrhistogram-go": "", "github.com/zeebo/xxh3": "",
+	"github.com/klauspost/compress/huff0": "", "github.com/klauspost/compress/zstd": "",
 
 	"context": "With(Timeout|Deadline).*|AfterFunc",
 	"fmt":     "(Print|Scan).*",

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/patch"
 )
@@ -101,29 +102,32 @@ func (s *server) send(c *call, e *meta.Export, file *export.File, part selection
 			next = [2]string{"Tidemark-Resume-Token", s.signer.token(e, end)}
 		}
 	}
-	patches, err := acceptedPatches(c, e)
+	consent, err := consentOf(c, e)
 	if err != nil {
 		return err
 	}
-	var shape patch.Shape
-	var wireBytes int64
+	var sent export.Encoding
 	body := newDownloadBody(c, func() {
 		gotBytes()
-		if shape.Patched() {
-			c.w.Header().Set(patch.ShapeHeader, shape.String())
+		if sent.Shape.Patched() {
+			c.w.Header().Set(patch.ShapeHeader, sent.Shape.String())
 			as = patched
 		}
-		if wireBytes > 0 {
-			c.w.Header().Set("Content-Length", strconv.FormatInt(wireBytes, 10))
+		if sent.Columns.Bytes > 0 {
+			c.w.Header().Set(piece.ColumnsHeader, sent.Columns.String())
+			as = columnar
+		}
+		if sent.Bytes > 0 {
+			c.w.Header().Set("Content-Length", strconv.FormatInt(sent.Bytes, 10))
 		}
 		if next[0] != "" {
 			c.w.Header().Set(next[0], next[1])
 		}
 		writeHead(c.w, e, part, as)
 	})
-	if patches != nil && as == compressed && next[0] == "" {
-		patches.Announce = func(sent patch.Shape, bytes int64) { shape, wireBytes = sent, bytes }
-		err = file.SendPatched(ctx, body, part.start, part.end, *patches)
+	if consent != nil && as == compressed && next[0] == "" {
+		consent.Announce = func(encoding export.Encoding) { sent = encoding }
+		err = file.SendPiece(ctx, body, part.start, part.end, *consent)
 	} else {
 		err = file.Send(ctx, body, part.start, part.end, as == compressed)
 	}
@@ -139,22 +143,29 @@ func (s *server) send(c *call, e *meta.Export, file *export.File, part selection
 	return err
 }
 
-// acceptedPatches returns nil unless the client asks for patches, and shows a key that could have made the export.
-// Patches show rows of other instants, and the URL by itself opens only one.
-func acceptedPatches(c *call, e *meta.Export) (*export.Patches, error) {
-	given := c.r.Header.Get(patch.AcceptHeader)
-	if given == "" {
+// consentOf returns nil unless the client takes columns or patches. It is given patches only if it shows a key
+// that could have made the export, because they show rows of other instants, and the URL by itself opens only one.
+func consentOf(c *call, e *meta.Export) (_ *export.Consent, err error) {
+	var consent export.Consent
+	if given := c.r.Header.Get(piece.AcceptColumnsHeader); given != "" {
+		has, err := piece.ParseProgress(given)
+		if err != nil {
+			return nil, base.Errorf(base.BadRequest, "%s: %v", piece.AcceptColumnsHeader, err)
+		}
+		consent.Columns = &has
+	}
+	if given := c.r.Header.Get(patch.AcceptHeader); given != "" {
+		if consent.Stack, err = patch.ParseProgress(given); err != nil {
+			return nil, base.Errorf(base.BadRequest, "%s: %v", patch.AcceptHeader, err)
+		}
+		if key := c.view.Key(sha256.Sum256([]byte(bearer(c.r)))); key != nil && maySee(key, e) && mayUse(key, e.TableName) {
+			consent.Key = key.ID
+		}
+	}
+	if consent.Key == 0 && consent.Columns == nil {
 		return nil, nil
 	}
-	has, err := patch.ParseProgress(given)
-	if err != nil {
-		return nil, base.Errorf(base.BadRequest, "%s: %v", patch.AcceptHeader, err)
-	}
-	key := c.view.Key(sha256.Sum256([]byte(bearer(c.r))))
-	if key == nil || !maySee(key, e) || !mayUse(key, e.TableName) {
-		return nil, nil
-	}
-	return &export.Patches{Key: key.ID, Has: has}, nil
+	return &consent, nil
 }
 
 func (s *server) selectPart(c *call, e *meta.Export) (part selection, err error) {
@@ -212,14 +223,17 @@ func writeHead(w http.ResponseWriter, e *meta.Export, part selection, as encodin
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fileName(e)}))
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("Cache-Control", "no-store, no-transform")
-	h.Set("Vary", "Accept-Encoding, Authorization, "+patch.AcceptHeader)
+	h.Set("Vary", "Accept-Encoding, Authorization, "+patch.AcceptHeader+", "+piece.AcceptColumnsHeader)
 	h.Set("X-Accel-Buffering", "no") // nginx would spool a gigabyte, and the export would look idle while a partner reads that
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Tidemark-Checksum", checksumText(e.Size))
 	h.Set("ETag", etag(e, as))
-	if as != plain {
+	switch {
+	case as == columnar:
+		h.Set("Content-Type", "application/octet-stream")
+	case as != plain:
 		h.Set("Content-Encoding", "zstd")
-	} else if part.pageBytes == 0 {
+	case part.pageBytes == 0:
 		h.Set("Content-Length", strconv.FormatInt(part.end-part.start, 10))
 	}
 	if part.ranged {

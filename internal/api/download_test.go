@@ -247,7 +247,7 @@ func TestPlainBytesNeverContinueACompressedBody(t *testing.T) {
 	for _, method := range []string{"GET", "HEAD"} {
 		for _, query := range []string{"", "?offset=7", "?page_bytes=500"} {
 			n.do(method, e.URL+query, "", "Accept-Encoding", "zstd").want(200).wantHeader("ETag", tag).
-				wantHeader("Vary", "Accept-Encoding, Authorization, Tidemark-Accept-Patches")
+				wantHeader("Vary", "Accept-Encoding, Authorization, Tidemark-Accept-Patches, Tidemark-Accept-Columns")
 		}
 	}
 	for _, validator := range []string{"If-Range", "If-Match"} {

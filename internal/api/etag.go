@@ -15,7 +15,8 @@ type encoding uint8
 const (
 	plain encoding = iota
 	compressed
-	patched // and compressed
+	patched  // and compressed
+	columnar // and perhaps patched
 )
 
 // etag names one encoding of an export. Only the plain one is strong, since the others' bytes depend on
@@ -26,6 +27,8 @@ func etag(e *meta.Export, as encoding) string {
 		return `W/"` + string(e.ID) + `-zstd"`
 	case patched:
 		return `W/"` + string(e.ID) + `-patched"`
+	case columnar:
+		return `W/"` + string(e.ID) + `-columns"`
 	}
 	return `"` + string(e.ID) + `"`
 }
@@ -38,7 +41,7 @@ func etag(e *meta.Export, as encoding) string {
 func checkValidators(h http.Header, e *meta.Export) error {
 	tags := []string{etag(e, plain)}
 	if h.Get("Range") == "" {
-		tags = append(tags, etag(e, compressed), etag(e, patched))
+		tags = append(tags, etag(e, compressed), etag(e, patched), etag(e, columnar))
 	}
 	matches := func(tag string) bool { return slices.Contains(tags, strings.TrimSpace(tag)) }
 	if given := h.Get("If-Range"); given != "" && !matches(given) {

@@ -18,8 +18,8 @@ import (
 
 const (
 	rushSpread = time.Second
-	// ledgerRatio is about how well a ledger compresses. It only places the drops.
-	ledgerRatio = 3.3
+	// ledgerRatio is about how many times as long a ledger's NDJSON is as its columns. It only places the drops.
+	ledgerRatio = 6.6
 	// partnerPatience is how long a partner goes on without gaining anything.
 	partnerPatience = 5 * time.Minute
 	confirmEvery    = time.Second
@@ -177,7 +177,7 @@ func (p *partner) download(ctx context.Context, export client.Export) error {
 	cfg, rec := p.worker.cfg.Partners, p.worker.rec
 	wireBytes := float64(export.Bytes)
 	if !p.Plain {
-		wireBytes /= ledgerRatio
+		wireBytes = float64(export.Rows) * float64(p.worker.cfg.Ledger.Width) / ledgerRatio
 	}
 	cuts := make([]int64, cfg.Drops)
 	for i := range cuts {

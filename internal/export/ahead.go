@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/meta"
 )
 
@@ -23,13 +22,19 @@ const (
 // So by themselves they would keep three nodes rendering, and the rest waiting for those.
 type prefetcher struct {
 	mu      sync.Mutex
-	reached map[fileID]int // the last section that has been started
+	reached map[prefetched]int // the last section that has been started
 	running int
+}
+
+// prefetched names the renderings that some clients share.
+type prefetched struct {
+	file    fileID
+	columns bool
 }
 
 // renderAhead has this node fill its cache with its own pieces from the sections after an offset:
 // about as many sections as there are other nodes to render them.
-func (f *File) renderAhead(ctx context.Context, offset int64, client piece.Entitlement) {
+func (f *File) renderAhead(ctx context.Context, offset int64, as form) {
 	s := f.service
 	reach := min(len(meta.StorageNode.Among(s.source.LiveNodes()))-1, maxSectionsAhead)
 	if reach < 3 || offset < int64(len(f.header)) {
@@ -43,14 +48,14 @@ func (f *File) renderAhead(ctx context.Context, offset int64, client piece.Entit
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.reached == nil || len(v.reached) > rememberedFiles {
-		v.reached = map[fileID]int{}
+		v.reached = map[prefetched]int{}
 	}
-	header := int64(len(f.header))
-	for i := max(at, v.reached[f.id]) + 1; i <= at+reach && i < sections.Len() && v.running < maxSectionsAhead; i++ {
-		v.reached[f.id] = i
+	id, header := prefetched{f.id, as.columns}, int64(len(f.header))
+	for i := max(at, v.reached[id]) + 1; i <= at+reach && i < sections.Len() && v.running < maxSectionsAhead; i++ {
+		v.reached[id] = i
 		v.running++
 		go func() {
-			f.fillOwnPieces(header+sections.End(f.id.format, i-1), header+sections.End(f.id.format, i), client)
+			f.fillOwnPieces(header+sections.End(f.id.format, i-1), header+sections.End(f.id.format, i), as)
 			v.mu.Lock()
 			defer v.mu.Unlock()
 			v.running--
@@ -59,7 +64,7 @@ func (f *File) renderAhead(ctx context.Context, offset int64, client piece.Entit
 }
 
 // fillOwnPieces stops at the first failure: whoever needs the piece will meet it, and try again.
-func (f *File) fillOwnPieces(start, end int64, client piece.Entitlement) {
+func (f *File) fillOwnPieces(start, end int64, as form) {
 	s := f.service
 	ctx, cancel := context.WithTimeout(context.Background(), aheadTimeout)
 	defer cancel()
@@ -68,7 +73,7 @@ func (f *File) fillOwnPieces(start, end int64, client piece.Entitlement) {
 		if err != nil {
 			return
 		}
-		req := f.request(p, client)
+		req := f.request(p, as)
 		if start = p.end; s.supplier.Home(req.Piece()).ID != s.source.Self() {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/patch"
 )
@@ -32,22 +33,32 @@ func (f *File) Send(ctx context.Context, client Client, start, end int64, compre
 	return f.send(ctx, client, start, end, compress, nil)
 }
 
-// Patches is a client's consent to be sent a piece as another instant's text and patches on it.
-type Patches struct {
-	Key meta.KeyID // the client has shown it, and it may export the table
-	Has patch.Progress
-	// Announce is called before the first write, with the shape of what follows.
-	// wireBytes is how long that is as it is sent, or zero if that is not known.
-	Announce func(shape patch.Shape, wireBytes int64)
+// Consent says in which other ways than as its own compressed text a client takes a piece. Such a client checks each piece itself.
+type Consent struct {
+	// Key, unless it is zero, allows another instant's text and patches on it. The client has shown it, and it may export the table.
+	Key meta.KeyID
+	// Stack is what the client has of a stack that came as text.
+	Stack patch.Progress
+	// Columns, unless it is nil, allows frames of columns, and is what the client has of them.
+	Columns *piece.Progress
+	// Announce is called before the first write.
+	Announce func(Encoding)
 }
 
-// SendPatched is [File.Send] with compression, except that it may send a stack if the bytes are one whole piece.
-// It leaves out what the client has of that same stack.
-func (f *File) SendPatched(ctx context.Context, client Client, start, end int64, patches Patches) error {
-	return f.send(ctx, client, start, end, true, &patches)
+// Encoding describes what [File.SendPiece] is about to write.
+type Encoding struct {
+	Shape   patch.Shape // of the text, once that is decoded
+	Columns piece.Tag   // zero unless frames of columns follow
+	Bytes   int64       // as they are sent, or zero if that is not known
 }
 
-func (f *File) send(ctx context.Context, client Client, start, end int64, compress bool, patches *Patches) (err error) {
+// SendPiece is [File.Send] with compression, except that it does as the client consents if the bytes are one whole piece.
+// It leaves out what the client has of the same stack or columns.
+func (f *File) SendPiece(ctx context.Context, client Client, start, end int64, consent Consent) error {
+	return f.send(ctx, client, start, end, true, &consent)
+}
+
+func (f *File) send(ctx context.Context, client Client, start, end int64, compress bool, consent *Consent) (err error) {
 	s := f.service
 	s.metrics.Downloads.Inc()
 	defer s.metrics.Downloads.Dec()
@@ -62,16 +73,16 @@ func (f *File) send(ctx context.Context, client Client, start, end int64, compre
 	switch {
 	case !compress:
 		defer s.unpacker.join()()
-		err = d.sendSlices(w.ctx, end)
+		err = d.sendSlices(w.ctx, sameOffset)
 	case start == end:
 		_, err = client.Write(s.codec.AppendPacked(nil, nil))
-	case patches != nil:
-		err = d.sendPatched(w.ctx, patches)
+	case consent != nil:
+		err = d.sendPiece(w.ctx, consent)
 	default:
-		err = d.sendSlices(w.ctx, end)
+		err = d.sendSlices(w.ctx, sameOffset)
 	}
 	if err == nil && compress && start < end && end < f.Size() { // a client that takes the file piece by piece, or page by page
-		f.renderAhead(w.ctx, end, r.entitled)
+		f.renderAhead(w.ctx, end, r.form)
 	}
 	return err
 }
@@ -88,36 +99,48 @@ type download struct {
 	delivered uint64 // at the last poll
 }
 
-func (d *download) sendPatched(ctx context.Context, patches *Patches) error {
+func (d *download) sendPiece(ctx context.Context, consent *Consent) error {
 	s, r := d.file.service, d.reader
 	start, end := r.offset, r.end
-	whole, err := r.takePatches(ctx, s.entitled.of(patches.Key), patches.Has)
+	whole, err := r.takeWhole(ctx, s.entitled.of(consent.Key), consent)
 	if err != nil {
 		return err
 	}
-	if r.shape.Patched() {
+	encoding := Encoding{Shape: r.holds.Shape}
+	if encoding.Shape.Patched() {
 		s.metrics.Patched.Inc()
 	}
+	// Progress is counted in the piece's own bytes, however many are sent for them.
+	progress := func(offset int64) int64 { return min(offset, end) }
+	if whole != nil || r.columns {
+		total := r.holds.Tag.Bytes
+		progress = func(offset int64) int64 { return (end - start) * (offset - start) / total }
+		encoding.Bytes = total - (r.offset - start)
+	}
+	if r.columns {
+		encoding.Columns = r.holds.Tag
+	}
+	consent.Announce(encoding)
 	if whole == nil {
-		patches.Announce(r.shape, 0)
-		return d.sendSlices(ctx, end)
+		return d.sendSlices(ctx, progress)
 	}
 	defer whole.Close()
-	patches.Announce(r.shape, whole.Len())
-	return d.sendVerbatim(ctx, whole, end-start)
+	return d.sendVerbatim(ctx, whole, r.offset-start, func(sent int64) int64 { return progress(start + sent) })
 }
 
-// sendSlices sends all that the reader has. Nothing past end is counted, so a stack counts as its piece.
-func (d *download) sendSlices(ctx context.Context, end int64) error {
+// sendSlices sends all that the reader has. progress turns its offsets into a count of the file's bytes.
+func (d *download) sendSlices(ctx context.Context, progress func(offset int64) int64) error {
 	for r := d.reader; r.offset < r.end; {
 		from := r.offset
 		if err := d.advance(ctx); err != nil {
 			return err
 		}
-		d.countSent(min(r.offset, end) - min(from, end))
+		d.countSent(progress(r.offset) - progress(from))
 	}
 	return nil
 }
+
+func sameOffset(offset int64) int64 { return offset }
 
 func (d *download) countSent(bytes int64) {
 	d.file.service.activity.note(d.file.export.ID, bytes)

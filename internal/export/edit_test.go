@@ -76,10 +76,11 @@ func (l *liveTable) damageCaches(random *rand.Rand) {
 // Instants are taken, read in any order and released, while rows come, go and change, and partners join.
 // Unless something is broken on purpose nothing may need a second try, since that would hide a mistake.
 func TestEveryInstantMatchesTheModel(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			random, format, o := rand.New(rand.NewPCG(seed, 0)), base.Format(seed/6), narrowRows(2000)
+			random, columns, seed := rand.New(rand.NewPCG(seed, 0)), seed >= 12, seed%12
+			format, o := base.Format(seed/6), narrowRows(2000)
 			o.Key, o.segmentBytes = []ledger.KeyShape{ledger.IntKey, ledger.StringKey, ledger.CompositeKey}[seed%3], 300<<10
 			instants, damaging, dropping := 60, seed%6 == 1 || seed == 6, seed%6 == 2 || seed == 11
 			if seed%6 == 3 {
@@ -127,6 +128,7 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 				for range 1 + random.IntN(2) {
 					p, at := partners[random.IntN(len(partners))], pins[random.IntN(len(pins))]
 					p.declines, p.wrongWay = random.IntN(4) == 0, random.IntN(4) == 0
+					p.columns = columns && random.IntN(8) > 0
 					p.download(p.export(at, format), files[at.ts])
 					for _, hash := range p.takeShown() {
 						if lastSeen[hash] <= joined[p] {
@@ -488,22 +490,22 @@ func BenchmarkNextInstant(b *testing.B) {
 		}
 	}
 	// prepare has every piece made ready at its home, and sends none.
-	prepare := func(e client.Export, key meta.KeyID) {
+	prepare := func(e client.Export, key meta.KeyID, columns bool) {
 		pieces := must.Get(p.client.Pieces(b.Context(), e.ID, 0))
 		for _, piece := range pieces {
 			home := l.nodes[slices.IndexFunc(l.view.Load().Nodes, func(n meta.Node) bool { return n.URL == piece.Node })]
-			must.Do(must.Get(home.service.Open(meta.ExportID(e.ID))).Prepare(b.Context(), piece.Offset, key))
+			must.Do(must.Get(home.service.Open(meta.ExportID(e.ID))).Prepare(b.Context(), piece.Offset, key, columns))
 		}
 	}
 	for _, writes := range []int{rows / 5000, rows / 1000, rows / 200} {
 		for _, skew := range []string{"uniform", "zipf"} {
-			for _, way := range []string{"afresh", "blocks-scan", "blocks-log", "rows-scan", "rows-log"} {
+			for _, way := range []string{"afresh", "blocks-scan", "blocks-log", "rows-scan", "rows-log", "columns-afresh", "columns-log"} {
 				b.Run(fmt.Sprintf("%d writes/%s/%s", writes, skew, way), func(b *testing.B) {
 					grain, source, _ := strings.Cut(way, "-")
-					key := map[string]meta.KeyID{"rows": p.key.ID}[grain]
+					key := map[string]meta.KeyID{"rows": p.key.ID, "columns": p.key.ID}[grain]
 					l.dropCaches()
 					last := l.pin(nil)
-					prepare(p.export(last, base.NDJSON), key)
+					prepare(p.export(last, base.NDJSON), key, grain == "columns")
 					before := l.counted("rendered_bytes")
 					for b.Loop() {
 						b.StopTimer()
@@ -515,12 +517,12 @@ func BenchmarkNextInstant(b *testing.B) {
 						if l.unpin(last.ts); source != "log" {
 							l.restart()
 						}
-						if way == "afresh" {
+						if strings.HasSuffix(way, "afresh") {
 							l.dropCaches()
 						}
 						runtime.GC()
 						b.StartTimer()
-						prepare(e, key)
+						prepare(e, key, grain == "columns")
 						b.StopTimer()
 						last = at
 						b.StartTimer()

@@ -227,8 +227,14 @@ func (f *File) retry(ctx context.Context, attempt func(round int) error) error {
 	return context.Cause(ctx)
 }
 
+// form is how a client takes its pieces. The zero value is the compressed text of its own instant.
+type form struct {
+	entitled piece.Entitlement
+	columns  bool
+}
+
 // load makes one attempt to put a piece into b, as [supply.Supplier.Load] does.
-func (f *File) load(ctx context.Context, p filePiece, client piece.Entitlement, round int, b *piece.Buffer, leaveCached bool) (cache.Obtained, error) {
+func (f *File) load(ctx context.Context, p filePiece, as form, round int, b *piece.Buffer, leaveCached bool) (cache.Obtained, error) {
 	s := f.service
 	if p.isHeader() {
 		for slice := range slices.Chunk(f.header, piece.SliceBytes) {
@@ -236,9 +242,10 @@ func (f *File) load(ctx context.Context, p filePiece, client piece.Entitlement, 
 		}
 		holds := piece.PlainContents(f.id.TS, p.end)
 		holds.Digest = digest.OfPiece(f.id.format, f.header)
+		holds.Tag = piece.Tag{Bytes: int64(len(b.Frames)), Sum: b.Frames.Sum(0)}
 		return cache.Obtained{Holds: holds}, nil
 	}
-	req := f.request(p, client)
+	req := f.request(p, as)
 	req.Round = round
 	got, err := s.supplier.Load(ctx, req, b, leaveCached)
 	if err != nil {
@@ -247,7 +254,7 @@ func (f *File) load(ctx context.Context, p filePiece, client piece.Entitlement, 
 	return got, nil
 }
 
-func (f *File) request(p filePiece, client piece.Entitlement) piece.Request {
+func (f *File) request(p filePiece, as form) piece.Request {
 	want := piece.Tally{Rows: p.Totals.Rows, Size: p.Totals.In[f.id.format]}
-	return piece.Request{TS: f.id.TS, Format: f.id.format, Span: p.Span, Want: want, Entitled: client, From: p.Span.Start}
+	return piece.Request{TS: f.id.TS, Format: f.id.format, Span: p.Span, Columns: as.columns, Want: want, Entitled: as.entitled, From: p.Span.Start}
 }

@@ -47,9 +47,9 @@ func (s *Service) StopSweeping() {
 func (s *Service) FlushMetrics() { s.pacer.Flush() }
 
 // Prepare puts the piece at an offset into the cache, as a download with some key would.
-func (f *File) Prepare(ctx context.Context, offset int64, key meta.KeyID) error {
+func (f *File) Prepare(ctx context.Context, offset int64, key meta.KeyID, columns bool) error {
 	b := f.service.reading.TryGet()
 	defer b.Release()
-	_, err := f.load(ctx, must.Get(f.pieceAt(ctx, offset)), f.service.entitled.of(key), 0, b, true)
+	_, err := f.load(ctx, must.Get(f.pieceAt(ctx, offset)), form{f.service.entitled.of(key), columns}, 0, b, true)
 	return err
 }

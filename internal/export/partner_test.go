@@ -19,13 +19,15 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/columns"
 	"github.com/quarrytide/tidemark/internal/digest"
+	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/meta"
 	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/patch"
 )
 
-var decoder = must.Get(zstd.NewReader(nil))
+var decoder, codec = must.Get(zstd.NewReader(nil)), must.Get(piece.NewCodec())
 
 // partner is the real client, behind a link that watches what passes, and can drop.
 type partner struct {
@@ -34,15 +36,17 @@ type partner struct {
 	client *client.Client
 
 	declines bool       // the link takes the request for patches off
+	columns  bool       // unless it is set, the link takes the request for columns off, as the first release's client makes none
 	drops    *rand.Rand // if set, it cuts a third of the answers short
 	wrongWay bool       // it takes every request to the first node
 	// If set, it takes the request for each of these pieces to the node that is not its home, whichever the client chose.
 	diverted []client.Piece
 
-	mu      sync.Mutex
-	shown   map[uint64]bool // hashes of the texts that could be read in stacks
-	resumed int             // stacks that went on where they had been cut
-	retries int
+	mu       sync.Mutex
+	shown    map[uint64]bool // hashes of the texts that could be read in stacks
+	columnar int             // answers that came as columns
+	resumed  int             // stacks and columns that went on where they had been cut
+	retries  int
 }
 
 func (l *liveTable) newPartner() *partner {
@@ -85,6 +89,9 @@ func (p *partner) RoundTrip(req *http.Request) (*http.Response, error) {
 	if p.declines {
 		req.Header.Del(patch.AcceptHeader)
 	}
+	if !p.columns {
+		req.Header.Del(piece.AcceptColumnsHeader)
+	}
 	if p.wrongWay {
 		req.URL.Host = strings.TrimPrefix(p.table.view.Load().Nodes[0].URL, "http://")
 	}
@@ -107,11 +114,24 @@ func (p *partner) RoundTrip(req *http.Request) (*http.Response, error) {
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if announced := resp.Header.Get(patch.ShapeHeader); announced != "" && err == nil {
+	tag, asked := resp.Header.Get(piece.ColumnsHeader), req.Header.Get(piece.AcceptColumnsHeader)
+	if tag != "" {
+		p.columnar++
+	}
+	if tag != "" && must.Get(piece.ParseProgress(asked)).Of.String() == tag {
+		p.resumed++
+	} else if announced := resp.Header.Get(patch.ShapeHeader); announced != "" && err == nil {
 		if shape := must.Get(patch.ParseShape(announced)); must.Get(patch.ParseProgress(req.Header.Get(patch.AcceptHeader))).Of == shape {
 			p.resumed++
 		} else {
-			stack, pieceLen := must.Get(decoder.DecodeAll(body, nil)), must.Get(strconv.Atoi(req.URL.Query().Get("length")))
+			blocks := columns.NewDecoder(p.table.schema, p.table.view.Load().Export(meta.ExportID(strings.Split(req.URL.Path, "/")[2])).Format)
+			var stack []byte
+			if tag != "" {
+				stack = must.Get(codec.AppendText(nil, body, shape.Total, blocks))
+			} else {
+				stack = must.Get(decoder.DecodeAll(body, nil))
+			}
+			pieceLen := must.Get(strconv.Atoi(req.URL.Query().Get("length")))
 			if int64(len(stack)) != shape.Total || len(stack) > pieceLen+pieceLen/4 {
 				p.table.t.Errorf("a piece of %d bytes came as a stack of %d, with the shape %v", pieceLen, len(stack), shape)
 			}

@@ -10,7 +10,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/export/cache"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/patch"
 )
 
 // readAhead is how many pieces a reader fetches beyond the one that it is in.
@@ -22,10 +21,11 @@ type reader struct {
 	file *File
 	slicer
 
-	// A reader that takes patches reads one piece. Its offsets then count through that piece's stack.
-	entitled piece.Entitlement
+	// A reader that takes patches or columns reads one piece. Its offsets then count
+	// through that piece's stack or, for columns, through the bytes of its frames.
+	form
 	only     *filePiece
-	shape    patch.Shape
+	holds    piece.Contents
 	verbatim bool // it may yet be sent verbatim, for which it has to be left in the cache
 
 	// digest is that of the first piece, once it has arrived, if that piece holds all of the reader's bytes.
@@ -54,34 +54,36 @@ func (f *File) newReader(start, end int64) *reader {
 	return &reader{file: f, slicer: newSlicer(&f.service.unpacker, start, end)}
 }
 
-// takePatches lets the reader yield a stack in place of its bytes, if those are one whole piece. It goes on
-// from what the client has, if that is of the same stack. It must come before any other call.
+// takeWhole lets the reader yield a stack or columns in place of its bytes, if those are one whole piece. It goes on
+// from what the client has, if that is of the same stack or columns. It must come before any other call.
 //
 // If the piece can be sent verbatim, it returns that, and has no more to do. The caller closes the file.
-func (r *reader) takePatches(ctx context.Context, client piece.Entitlement, has patch.Progress) (*cache.Opened, error) {
+func (r *reader) takeWhole(ctx context.Context, client piece.Entitlement, has *Consent) (whole *cache.Opened, err error) {
 	p, err := r.file.awaitPiece(ctx, r.offset)
 	if err != nil || p.start != r.offset || p.end != r.end {
 		return nil, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.entitled, r.only, r.verbatim = client, &p, has.Bytes == 0
+	r.form, r.only = form{client, has.Columns != nil}, &p
+	r.verbatim = r.columns || has.Stack.Bytes == 0
 	current, err := r.await(ctx)
 	if r.verbatim = false; err == nil && current.Left() {
-		if whole := current.Open(); whole != nil {
-			r.shape = current.Holds.Shape
-			return whole, nil
+		if whole = current.Open(); whole == nil {
+			r.discardFrom(0)
+			current, err = r.await(ctx)
 		}
-		r.discardFrom(0)
-		current, err = r.await(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if r.shape, r.end = current.Holds.Shape, current.end.Load(); r.shape == has.Of {
-		r.offset += has.Bytes
+	switch r.holds, r.end = current.Holds, current.end.Load(); {
+	case r.columns && r.holds.Tag == has.Columns.Of:
+		r.offset += has.Columns.Bytes
+	case !r.columns && r.holds.Shape == has.Stack.Of:
+		r.offset += has.Stack.Bytes
 	}
-	return nil, nil
+	return whole, nil
 }
 
 var errStackLost = base.Errorf(base.Unavailable, "the piece left the cache while it was being sent: ask again")
@@ -95,8 +97,11 @@ func (r *reader) next(ctx context.Context, compress bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.only != nil && current.Holds.Shape != r.shape {
+	if r.only != nil && current.Holds.Shape != r.holds.Shape || r.columns && current.Holds.Tag != r.holds.Tag {
 		return nil, errStackLost
+	}
+	if r.columns {
+		return r.nextUnopened(current.cursor), nil
 	}
 	r.fetchAhead(ctx)
 	slice, err := r.slicer.next(&current.cursor, compress)
@@ -160,11 +165,15 @@ func (r *reader) start(ctx context.Context, offset int64, spare *piece.Buffer) *
 		p, err := f.pieceAt(ctx, offset)
 		if err == nil {
 			result.end.Store(p.end)
-			result.Obtained, err = f.load(ctx, p, r.entitled, round, b, leaveCached)
+			result.Obtained, err = f.load(ctx, p, r.form, round, b, leaveCached)
 		}
 		if err == nil {
 			result.at = p.start
-			result.end.Store(p.start + result.Holds.Shape.Total)
+			length := result.Holds.Shape.Total
+			if r.columns {
+				length = result.Holds.Tag.Bytes
+			}
+			result.end.Store(p.start + length)
 		}
 		if result.since = time.Now(); err != nil || result.Left() {
 			b.Release()

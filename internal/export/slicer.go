@@ -61,6 +61,14 @@ func (s *slicer) next(c *cursor, compress bool) (out []byte, err error) {
 	return out, nil
 }
 
+// nextUnopened is next for offsets that count the bytes of c's frames, headers and all.
+func (s *slicer) nextUnopened(c cursor) []byte {
+	rest := c.unread[s.offset-c.at:]
+	s.scratch.out = append(s.scratch.out[:0], rest[:min(len(rest), sendBytes)]...)
+	s.offset += int64(len(s.scratch.out))
+	return s.scratch.out
+}
+
 // extract appends part of a frame to out. A whole frame is not compressed again.
 func (s *slicer) extract(out, frame []byte, plainLen int64, part patch.Stretch, compress bool) (_ []byte, err error) {
 	codec, b := s.unpacker.codec, s.scratch

@@ -7,18 +7,18 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/pace"
 )
 
-// A client that takes patches is sent a piece's frames as they lie in the cache, headers and all. So the kernel
+// A client that takes patches or columns is sent a piece's frames as they lie in the cache, headers and all. So the kernel
 // sends them from its own memory, and the node does not read them. Two things stand in for the check
 // that reading would make: the frames have been written or checked lately, and such a client checks each piece itself.
-// If that fails it asks again without patches, and then the frames are read.
+// If that fails it asks again without either, and then the frames are read.
 
-// sendVerbatim sends a piece whose text is so many bytes long.
-func (d *download) sendVerbatim(ctx context.Context, whole *cache.Opened, textBytes int64) error {
-	total := whole.Len()
-	return d.file.service.pacer.Send(ctx, pace.ToClient, total, func(from, to int64) error {
+// sendVerbatim sends a piece's frames, but for the first few bytes. progress turns places in them into a count of the file's bytes.
+func (d *download) sendVerbatim(ctx context.Context, whole *cache.Opened, skip int64, progress func(int64) int64) error {
+	return d.file.service.pacer.Send(ctx, pace.ToClient, whole.Len()-skip, func(from, to int64) error {
+		from, to = skip+from, skip+to
 		err := d.onClientTime(ctx, func() error { return whole.Copy(ctx, d.client, from, to) })
 		if err == nil {
-			d.countSent(textBytes*to/total - textBytes*from/total)
+			d.countSent(progress(to) - progress(from))
 		}
 		return err
 	})

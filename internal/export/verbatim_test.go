@@ -83,7 +83,9 @@ func TestDamageSinceTheLastCheckCostsOnlyTime(t *testing.T) {
 		"emptied":           func(path string, _ []byte) error { return os.Truncate(path, 0) },
 		"removed":           func(path string, _ []byte) error { return os.Remove(path) },
 	} {
-		for _, patched := range []bool{true, false} {
+		for way := range 4 {
+			patched := way%2 == 0
+			p.columns = way >= 2
 			l.dropCaches()
 			if p.download(e, want); patched {
 				l.put(l.ledger.Row(100, uint32(l.now)))
@@ -96,9 +98,12 @@ func TestDamageSinceTheLastCheckCostsOnlyTime(t *testing.T) {
 					must.Do(damage(path, must.Get(os.ReadFile(path))))
 				}
 			}
+			if !p.columns {
+				e.Schema = nil // so that the other client takes text too
+			}
 			var got bytes.Buffer
 			if err := direct.Download(t.Context(), e, &got, client.DownloadOptions{}); err != nil || !bytes.Equal(got.Bytes(), want) {
-				t.Errorf("%s, patched %v: got %d of %d bytes, and %v", name, patched, got.Len(), len(want), err)
+				t.Errorf("%s, columns %v, patched %v: got %d of %d bytes, and %v", name, p.columns, patched, got.Len(), len(want), err)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -99,6 +100,36 @@ func allDigits(text []byte) bool {
 	return true
 }
 
+// appendInt is [strconv.AppendInt] in half the time. It may overwrite seven bytes of dst's spare capacity.
+func appendInt(dst []byte, n int64) []byte {
+	if n < 0 {
+		return appendUint(append(dst, '-'), -uint64(n))
+	}
+	return appendUint(dst, uint64(n))
+}
+
+const asciiZeros = 0x3030303030303030
+
+func appendUint(dst []byte, n uint64) []byte {
+	if n >= 1e8 {
+		return binary.LittleEndian.AppendUint64(appendUint(dst, n/1e8), eightDigits(n%1e8)+asciiZeros)
+	}
+	digits := eightDigits(n)
+	zeros := bits.TrailingZeros64(digits|1<<56) / 8
+	dst = binary.LittleEndian.AppendUint64(dst, (digits+asciiZeros)>>(8*zeros))
+	return dst[:len(dst)-zeros]
+}
+
+// eightDigits returns the digits of a number below 10^8, one in each byte, with the first in the lowest.
+// It splits the number in two, then both halves at once, and then all four quarters. The products stand for divisions.
+func eightDigits(n uint64) uint64 {
+	halves := n/1e4 | n%1e4<<32
+	hundreds := halves * 10486 >> 20 & 0x7f_0000007f
+	quarters := hundreds | (halves-100*hundreds)<<16
+	tens := quarters * 103 >> 10 & 0x000f_000f_000f_000f
+	return tens | (quarters-10*tens)<<8
+}
+
 func appendDecimal(dst []byte, n Number, scale int) []byte {
 	if n.Negative() {
 		dst = append(dst, '-')
@@ -107,7 +138,7 @@ func appendDecimal(dst []byte, n Number, scale int) []byte {
 	var buf, lowBuf [len(zeros)]byte
 	var digits []byte
 	if hi, lo := n.magnitude(); hi == 0 {
-		digits = strconv.AppendUint(buf[:0], lo, 10)
+		digits = appendUint(buf[:0], lo)
 	} else {
 		upper, lower := bits.Div64(hi, lo, wordBase)
 		low := strconv.AppendUint(lowBuf[:0], lower, 10)

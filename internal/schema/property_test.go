@@ -3,9 +3,11 @@ package schema
 import (
 	"bytes"
 	"maps"
+	"math"
 	"math/big"
 	"net/url"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -140,4 +142,20 @@ func TestEveryByteIsFlaggedAtEveryPlace(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestIntegersAreWrittenAsStrconvDoes(t *testing.T) {
+	check := func(n int64) {
+		if got, want := string(appendInt([]byte("x"), n)), "x"+strconv.FormatInt(n, 10); got != want {
+			t.Fatalf("got %s, want %s", got, want)
+		}
+	}
+	for n := range int64(10_000) { // each half of eight digits is worked out apart from the other
+		for _, factor := range []int64{1, -1, 1e4, 10_001, 1e8, 1e12, 1e14} {
+			check(n * factor)
+			check(n*factor - 1)
+		}
+	}
+	check(math.MinInt64)
+	check(math.MaxInt64)
 }

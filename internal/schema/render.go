@@ -80,7 +80,7 @@ func (c *column) appendText(dst, b []byte) (out, rest []byte) {
 	switch c.kind {
 	case kindInt64:
 		v, rest := readInt(b)
-		return strconv.AppendInt(dst, v, 10), rest
+		return appendInt(dst, v), rest
 	case kindTimestamp:
 		v, rest := readInt(b)
 		return appendTimestamp(dst, v), rest

@@ -63,6 +63,7 @@ func newEntry(req piece.Request, res piece.Result, b *piece.Buffer, old *Entry, 
 		if e.layout = slices.Clone(old.layout).Append(frames); stack.Patched() {
 			e.holds.Shape, e.holds.Oldest = stack, min(old.holds.Oldest, req.TS)
 		}
+		e.holds.Tag = piece.Tag{Bytes: e.layout.Len(), Sum: b.Frames.Sum(old.holds.Tag.Sum)}
 		return e, nil
 	}
 	edits := slices.Clone(res.Edits)
@@ -70,12 +71,13 @@ func newEntry(req piece.Request, res piece.Result, b *piece.Buffer, old *Entry, 
 		edits[i].Add = patch.Stretch{Start: at + edit.Add.Start, End: at + edit.Add.End}
 	}
 	e.layout, err = patch.Apply(nil, old.layout, edits)
+	e.holds.Tag = piece.Tag{Bytes: e.layout.Len(), Sum: b.Frames.Sum(old.holds.Tag.Sum)}
 	return e, err
 }
 
 // room returns how long a patch on e may be, for a piece of some size.
 func (e *Entry) room(pieceBytes int64) int64 {
-	return pieceBytes + pieceBytes/piece.StackSurplus - e.holds.Shape.Total
+	return pieceBytes + pieceBytes/e.piece.StackSurplus() - e.holds.Shape.Total
 }
 
 // spent reports whether e has been built on so much that it is better to start afresh. The caller holds the cache's mu.

@@ -64,8 +64,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Contents) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Shape.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shape")
@@ -81,6 +81,10 @@ func (z *Contents) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Digest")
 		return
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Tag.Bytes)
+	o = msgp.AppendUint32(o, z.Tag.Sum)
 	return
 }
 
@@ -117,6 +121,40 @@ func (z *Contents) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tag")
+			return
+		}
+		for zb0002 > 0 {
+			z.Tag.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tag", "Bytes")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Tag.Sum, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tag", "Sum")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -131,7 +169,7 @@ func (z *Contents) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Contents) Msgsize() (s int) {
-	s = 1 + z.Shape.Msgsize() + z.Oldest.Msgsize() + (*digestBytes)(&z.Digest).Msgsize()
+	s = 1 + z.Shape.Msgsize() + z.Oldest.Msgsize() + (*digestBytes)(&z.Digest).Msgsize() + 1 + msgp.Int64Size + msgp.Uint32Size
 	return
 }
 
@@ -287,8 +325,8 @@ func (z *Offer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -304,6 +342,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Span")
 		return
 	}
+	o = msgp.AppendBool(o, z.Columns)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.Want.Rows)
@@ -355,6 +394,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		bts, err = z.Span.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Span")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Columns, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Columns")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -444,7 +491,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Request) Msgsize() (s int) {
-	s = 1 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + z.Offer.Msgsize()
+	s = 1 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + z.Offer.Msgsize()
 	return
 }
 
@@ -467,21 +514,9 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tally", "Size")
 		return
 	}
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Holds.Shape.MarshalMsg(o)
+	o, err = z.Holds.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Holds", "Shape")
-		return
-	}
-	o, err = z.Holds.Oldest.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Holds", "Oldest")
-		return
-	}
-	o, err = (*digestBytes)(&z.Holds.Digest).MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Holds", "Digest")
+		err = msgp.WrapError(err, "Holds")
 		return
 	}
 	o = msgp.AppendInt64(o, z.FrameSize)
@@ -565,44 +600,10 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Holds.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Holds")
 			return
-		}
-		for zb0003 > 0 {
-			bts, err = z.Holds.Shape.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Holds", "Shape")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			bts, err = z.Holds.Oldest.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Holds", "Oldest")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			bts, err = (*digestBytes)(&z.Holds.Digest).UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Holds", "Digest")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -631,16 +632,16 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Edits")
 			return
 		}
-		if cap(z.Edits) >= int(zb0004) {
-			z.Edits = (z.Edits)[:zb0004]
+		if cap(z.Edits) >= int(zb0003) {
+			z.Edits = (z.Edits)[:zb0003]
 		} else {
-			z.Edits = make([]patch.Edit, zb0004)
+			z.Edits = make([]patch.Edit, zb0003)
 		}
 		for za0001 := range z.Edits {
 			bts, err = z.Edits[za0001].UnmarshalMsg(bts)
@@ -660,31 +661,31 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Changes")
 			return
 		}
-		if cap(z.Changes) >= int(zb0005) {
-			z.Changes = (z.Changes)[:zb0005]
+		if cap(z.Changes) >= int(zb0004) {
+			z.Changes = (z.Changes)[:zb0004]
 		} else {
-			z.Changes = make([]Change, zb0005)
+			z.Changes = make([]Change, zb0004)
 		}
 		for za0002 := range z.Changes {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changes", za0002)
 				return
 			}
-			for zb0006 > 0 {
+			for zb0005 > 0 {
 				z.Changes[za0002].Key, bts, err = msgp.ReadBytesBytes(bts, z.Changes[za0002].Key)
 				if err != nil {
 					err = msgp.WrapError(err, "Changes", za0002, "Key")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				z.Changes[za0002].Text, bts, err = msgp.ReadBytesBytes(bts, z.Changes[za0002].Text)
@@ -692,10 +693,10 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Changes", za0002, "Text")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -721,7 +722,7 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Result) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Failure) + z.End.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + 1 + z.Holds.Shape.Msgsize() + z.Holds.Oldest.Msgsize() + (*digestBytes)(&z.Holds.Digest).Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.Failure) + z.End.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + z.Holds.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Edits {
 		s += z.Edits[za0001].Msgsize()
 	}
@@ -729,6 +730,59 @@ func (z *Result) Msgsize() (s int) {
 	for za0002 := range z.Changes {
 		s += 1 + msgp.BytesPrefixSize + len(z.Changes[za0002].Key) + msgp.BytesPrefixSize + len(z.Changes[za0002].Text)
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Tag) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendUint32(o, z.Sum)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Tag) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Tag) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Uint32Size
 	return
 }
 

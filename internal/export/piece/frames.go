@@ -10,6 +10,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/quarrytide/tidemark/internal/columns"
 )
 
 // Frames is rendered rows as they are kept in memory, cached and sent between nodes:
@@ -20,7 +22,8 @@ import (
 // Runs can be joined by appending. A zstd frame can go to a client as it is, and so can a whole run.
 // In a cache's file each CRC also covers the frame's place: see [Frames.Bind].
 //
-// A block is some whole rows. It is one frame, or several if its rows are long.
+// A block is some whole rows. It is one frame, or several if its rows are long. Where a piece is wanted as
+// columns, a block of [columns] may stand in the place of a zstd frame. Only our client can read such a run.
 type Frames []byte
 
 // SliceBytes is the most text that a frame holds, and so the most that is rendered between two waits for the governor.
@@ -43,6 +46,18 @@ var (
 
 func (f Frames) word(at int) int64 { return int64(binary.BigEndian.Uint32(f[at:])) }
 
+func (f Frames) beginsWhole() bool {
+	return len(f) >= frameHeaderLen && frameHeaderLen+f.word(packedLenAt) <= int64(len(f))
+}
+
+// Sum extends the sum of a [Tag] over frames that have passed [Frames.Check].
+func (f Frames) Sum(sum uint32) uint32 {
+	for ; len(f) > 0; _, _, f = f.Cut() {
+		sum = crc32.Update(sum, castagnoli, f[crcAt:frameHeaderLen])
+	}
+	return sum
+}
+
 // Cut splits off the first frame of frames that have passed [Frames.Check].
 func (f Frames) Cut() (frame []byte, plainLen int64, rest Frames) {
 	end := frameHeaderLen + f.word(packedLenAt)
@@ -51,7 +66,7 @@ func (f Frames) Cut() (frame []byte, plainLen int64, rest Frames) {
 
 // Check verifies frames from a disk or a peer, which should hold plainLen bytes.
 func (f Frames) Check(plainLen int64) error {
-	for len(f) >= frameHeaderLen && frameHeaderLen+f.word(packedLenAt) <= int64(len(f)) {
+	for f.beginsWhole() {
 		_, n, next := f.Cut()
 		sum := crc32.Checksum(f[plainLenAt:len(f)-len(next)], castagnoli)
 		if string(f[:crcAt]) != headerMark || f.word(crcAt) != int64(sum) {
@@ -99,14 +114,42 @@ func (c *Codec) AppendPacked(dst, plain []byte) []byte {
 
 // AppendFrame adds plain, which is a slice at most, to f.
 func (c *Codec) AppendFrame(f Frames, plain []byte) Frames {
+	return f.Append(len(plain), func(dst []byte) []byte { return c.AppendPacked(dst, plain) })
+}
+
+// Append adds a frame whose content is appended by pack, and stands for plainLen bytes of text.
+func (f Frames) Append(plainLen int, pack func(dst []byte) []byte) Frames {
 	start := len(f)
-	f = c.AppendPacked(append(f, make([]byte, frameHeaderLen)...), plain)
+	f = pack(append(f, make([]byte, frameHeaderLen)...))
 	added := f[start:]
 	copy(added, headerMark)
-	binary.BigEndian.PutUint32(added[plainLenAt:], uint32(len(plain)))
+	binary.BigEndian.PutUint32(added[plainLenAt:], uint32(plainLen))
 	binary.BigEndian.PutUint32(added[packedLenAt:], uint32(len(added)-frameHeaderLen))
 	binary.BigEndian.PutUint32(added[crcAt:], crc32.Checksum(added[plainLenAt:], castagnoli))
 	return f
+}
+
+// AppendText appends the plainLen bytes that frames of either kind stand for. It trusts nothing in them, but it does not
+// look at their CRCs, which are of no use once a node has sent them straight from its file. So the caller checks the text.
+func (c *Codec) AppendText(dst []byte, f Frames, plainLen int64, blocks *columns.Decoder) (_ []byte, err error) {
+	for f.beginsWhole() {
+		frame, n, rest := f.Cut()
+		switch f, plainLen = rest, plainLen-n; {
+		case plainLen < 0 || len(frame) == 0:
+			return nil, ErrDamaged
+		case frame[0] == columns.Mark:
+			dst, err = blocks.AppendText(dst, frame, int(n))
+		default:
+			dst, err = c.AppendPlain(dst, frame, n)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(f) > 0 || plainLen != 0 {
+		return nil, ErrDamaged
+	}
+	return dst, nil
 }
 
 // AppendPlain appends to dst the plainLen bytes that a zstd frame holds.

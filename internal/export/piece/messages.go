@@ -9,7 +9,7 @@ import (
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:replace digest.Hash with:digestBytes
 //msgp:shim Entitlement as:uint64 using:uint64/Entitlement
-//msgp:vartuple Request Offer Change Result Contents Tally
+//msgp:vartuple Request Offer Change Result Contents Tally Tag
 
 // Entitlement is the earliest instant whose rows a client may be sent, besides those of its export.
 // The zero value allows none, so that client is never sent patches.
@@ -23,6 +23,7 @@ type Request struct {
 	TS       base.Timestamp
 	Format   base.Format
 	Span     base.Span
+	Columns  bool
 	Want     Tally
 	Round    int         // how many attempts at the piece have failed
 	Entitled Entitlement // the client's
@@ -33,7 +34,7 @@ type Request struct {
 }
 
 // Piece returns what the request is for.
-func (r Request) Piece() ID { return ID{r.Format, r.Span} }
+func (r Request) Piece() ID { return ID{r.Format, r.Span, r.Columns} }
 
 // Offer describes a rendering of the same piece at another instant, which the asker has.
 // The zero value offers nothing.
@@ -79,6 +80,13 @@ type Contents struct {
 	Shape  patch.Shape
 	Oldest base.Timestamp // the earliest instant that they have rows of
 	Digest digest.Hash    // of the piece that they stand for; its home sets this
+	Tag    Tag            // its home sets this too
+}
+
+// Tag tells one run of frames from another of the same piece, so that a client can go on from any byte of it.
+type Tag struct {
+	Bytes int64
+	Sum   uint32
 }
 
 // digestBytes is how a message holds a digest.

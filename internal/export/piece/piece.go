@@ -10,8 +10,9 @@ import (
 
 // ID names the renderings of a piece at all instants. A piece's span seldom changes between them.
 type ID struct {
-	Format base.Format
-	Span   base.Span
+	Format  base.Format
+	Span    base.Span
+	Columns bool // the rows are packed as columns, for our client, and not as compressed text
 }
 
 // TableKeyLen is how much of a key names its table.
@@ -23,10 +24,16 @@ const (
 	MaxMessageBytes = 2 << 20
 	// MaxIndexBytes is more than the index of any piece, with its patches.
 	MaxIndexBytes = 32 << 20
-	// StackSurplus is the part of a piece by which its stack may be longer. More would cost each client
-	// more on the wire than rendering afresh costs once.
-	StackSurplus = 4
 )
 
 // IndexSum extends the checksum of an index over more of it.
 func IndexSum(sum uint32, index []byte) uint32 { return crc32.Update(sum, castagnoli, index) }
+
+// StackSurplus is the part of a piece by which its stack may be longer. More would cost each client more on the wire
+// than rendering afresh costs once. Patches are always text, so they weigh more on top of columns.
+func (id ID) StackSurplus() int64 {
+	if id.Columns {
+		return 10
+	}
+	return 4
+}

@@ -47,7 +47,7 @@ func (r *job) changes(ctx context.Context, old *indexCursor) ([]piece.Change, er
 	case offer.TS < r.req.TS && !quickToLookUp(offer):
 		defer old.rewind()
 		return r.compare(ctx, old)
-	case offer.Known && int64(len(offer.Written)) <= 1+offer.Tally.Rows/piece.StackSurplus:
+	case offer.Known && int64(len(offer.Written)) <= 1+offer.Tally.Rows/r.req.Piece().StackSurplus():
 		return r.lookUp(ctx, 2*r.req.Want.Size.Bytes+maxListBytes)
 	}
 	return nil, errAfresh // a version says when it began, but not whether it lasted until a later offer's instant

@@ -36,9 +36,12 @@ func (r *job) edit(ctx context.Context, find func(context.Context, *indexCursor)
 		return res, err
 	}
 	e := editor{job: r}
-	if offer.Room > 0 {
+	switch {
+	case offer.Room > 0:
 		err = e.editRows(ctx, old, changes)
-	} else {
+	case r.req.Columns && len(changes) > 0:
+		return res, errAfresh // a piece is one block of columns, so none would be kept
+	default:
 		err = e.editBlocks(ctx, old, changes)
 		res.Edits = e.content.Edits
 	}

@@ -41,7 +41,7 @@ func New(source Source, codec *piece.Codec, pacer *pace.Pacer, metrics *metrics.
 }
 
 // Render scans this node's replica, and appends to b the rows from req.From up to the piece's end
-// or the range'n. If it can, it answers with edits to the offer instead, or the list that it asks for.
+// or the range's. If it can, it answers with edits to the offer instead, or the list that it asks for.
 // It never waits for a client or a peer while it holds a scan slot.
 func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffer) (res piece.Result, err error) {
 	table, err := n.tableOf(ctx, req)
@@ -151,6 +151,9 @@ func (r *job) finish(res piece.Result, end base.Key) piece.Result {
 
 // render adds the rows of a span. A block ends with the row that takes it to cutAt bytes.
 func (r *job) render(ctx context.Context, span base.Span, cutAt int) error {
+	if r.req.Columns {
+		return r.renderColumns(ctx, span)
+	}
 	err := r.rows.Scan(span, func(_ base.Timestamp, row schema.Row) error {
 		if r.addRow(row); len(r.text) < cutAt {
 			return nil

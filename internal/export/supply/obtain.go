@@ -114,6 +114,7 @@ func (s *Supplier) assemble(ctx context.Context, req piece.Request, b *piece.Buf
 			"nodes", renderers, "got", whole.Tally, "edited", whole.Edited, "want", req.Want)
 		return piece.Result{}, fmt.Errorf("the rows from nodes %v do not match their totals", renderers)
 	}
+	whole.Holds.Tag = piece.Tag{Bytes: int64(len(b.Frames)), Sum: b.Frames.Sum(0)}
 	switch {
 	case !whole.Edited:
 		whole.Holds.Digest, err = render.DigestOf(b.Index, int64(len(b.Index)))

@@ -1,0 +1,123 @@
+package columns
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/huff0"
+	"github.com/klauspost/compress/zstd"
+)
+
+// A run of bytes, whose length the reader knows, begins with one of these. An empty run takes no bytes at all.
+const (
+	rawBytes     = iota // the bytes
+	huffmanBytes        // for each stepBytes: a length, and a huff0 table and four streams, or the bytes if the length is theirs
+	zstdBytes           // a length, and a zstd frame
+)
+
+const (
+	// stepBytes is how much is compressed at a time.
+	stepBytes = 64 << 10
+	// zstdWindow lets a piece's longest column refer back to its start.
+	zstdWindow = 4 << 20
+	// leastPacked is the length below which no compressor makes up for its header.
+	leastPacked = 24
+)
+
+// packer is the encoder's working memory.
+type packer struct {
+	worked  func(bytes int)
+	zstd    *zstd.Encoder
+	frame   bytes.Buffer
+	huffman huff0.Scratch
+	plane   []byte
+	words   wordTable
+}
+
+// appendBytes takes a way that is slower to read only if it is clearly shorter.
+func (p *packer) appendBytes(dst, data []byte) []byte {
+	if len(data) == 0 {
+		return dst
+	}
+	start := len(dst)
+	if len(data) >= leastPacked {
+		dst = p.appendHuffman(append(dst, huffmanBytes), data)
+		if frame, size := p.compress(data), len(dst)-start; len(frame) < size-size/16 {
+			dst = append(appendCount(append(dst[:start], zstdBytes), len(frame)), frame...)
+		}
+		if len(dst)-start < len(data)-len(data)/64 {
+			return dst
+		}
+	}
+	return append(append(dst[:start], rawBytes), data...)
+}
+
+func (p *packer) appendHuffman(dst, data []byte) []byte {
+	p.huffman.Reuse = huff0.ReusePolicyNone
+	for step := range slices.Chunk(data, stepBytes) {
+		packed, _, err := huff0.Compress4X(step, &p.huffman)
+		if err != nil || len(packed) >= len(step) { // the errors say that it would gain nothing, or that there is one symbol
+			packed = step
+		}
+		dst = append(appendCount(dst, len(packed)), packed...)
+		p.worked(len(step) / 4)
+	}
+	return dst
+}
+
+// compress returns a zstd frame, which is valid until the next call.
+func (p *packer) compress(data []byte) []byte {
+	if p.zstd == nil {
+		p.zstd = mustSucceed(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(zstdWindow), zstd.WithEncoderCRC(false)))
+	}
+	p.frame.Reset()
+	p.zstd.ResetContentSize(&p.frame, int64(len(data)))
+	for step := range slices.Chunk(data, stepBytes) {
+		mustSucceed(p.zstd.Write(step))
+		p.worked(len(step))
+	}
+	mustSucceed(0, p.zstd.Close())
+	return p.frame.Bytes()
+}
+
+// mustSucceed is for calls whose options are constants, and which write only to memory.
+func mustSucceed[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+var zstdDecoder = sync.OnceValue(func() *zstd.Decoder {
+	return mustSucceed(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(MaxTextBytes)))
+})
+
+// bytes reads a run of n bytes. The result may point into the block.
+func (r *reader) bytes(n int) []byte {
+	if n == 0 {
+		return nil
+	}
+	way := r.byte()
+	if way == rawBytes {
+		return r.take(n)
+	}
+	data := r.newBytes(n)
+	if way == zstdBytes {
+		got, err := zstdDecoder().DecodeAll(r.take(r.count(len(r.rest))), data[:0:n+slack])
+		require(err == nil && len(got) == n)
+		return got
+	}
+	require(way == huffmanBytes)
+	for step := range slices.Chunk(data, stepBytes) {
+		packed := r.take(r.count(len(step)))
+		if len(packed) < len(step) {
+			table, streams, err := huff0.ReadTable(packed, &r.huffman)
+			require(err == nil)
+			packed, err = table.Decoder().Decompress4X(step[:0], streams)
+			require(err == nil && len(packed) == len(step))
+		}
+		copy(step, packed) // which moves nothing if it was decoded in place
+	}
+	return data
+}

@@ -1,0 +1,168 @@
+package columns
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// Identifiers, such as UUIDs, hashes and numbered names, have one length and differ only in some hexadecimal digits.
+//
+//	pattern = length template case integers...
+//
+// The template has a zero byte in the place of each digit that varies, and case is 1 if letters among those are capitals.
+// A string's digits, sixteen at a time, make numbers. The last may have fewer. There is a run of integers for each of those numbers.
+const (
+	maxPatternBytes = 128
+	numberDigits    = 16
+)
+
+var hexDigits = [2]string{"0123456789abcdef", "0123456789ABCDEF"}
+
+// digitValues gives each case's value of a byte, or 0xff if that is no digit.
+var digitValues = func() (values [2][256]byte) {
+	for letterCase, digits := range hexDigits {
+		for b := range 256 {
+			values[letterCase][b] = byte(slices.Index([]byte(digits), byte(b)))
+		}
+	}
+	return values
+}()
+
+type pattern struct {
+	template   []byte
+	letterCase int
+}
+
+// holes returns the places of the digits that vary.
+func (p pattern) holes() (places []int) {
+	for i, b := range p.template {
+		if b == 0 {
+			places = append(places, i)
+		}
+	}
+	return places
+}
+
+// patternOf returns the pattern that all of the strings have, if there is one.
+func patternOf(t texts) (_ pattern, ok bool) {
+	first := t.at(0)
+	if len(first) == 0 || len(first) > maxPatternBytes {
+		return pattern{}, false
+	}
+	varies := make([]byte, len(first))
+	for i := range t.len() {
+		text := t.at(i)
+		if len(text) != len(first) {
+			return pattern{}, false
+		}
+		for j, b := range text {
+			varies[j] |= b ^ first[j]
+		}
+	}
+	p := pattern{template: slices.Clone(first)}
+	for j := range varies {
+		if varies[j] != 0 {
+			p.template[j] = 0
+		}
+	}
+	holes := p.holes()
+	for p.letterCase = range hexDigits {
+		var seen byte
+		for text := range slices.Chunk(t.data, len(first)) {
+			for _, j := range holes {
+				seen |= digitValues[p.letterCase][text[j]]
+			}
+		}
+		if seen < 16 {
+			return p, true
+		}
+	}
+	return pattern{}, false
+}
+
+func (p *packer) appendPattern(dst []byte, pattern pattern, t texts) []byte {
+	dst = append(append(appendCount(dst, len(pattern.template)), pattern.template...), byte(pattern.letterCase))
+	numbers, values := make([]int64, t.len()), &digitValues[pattern.letterCase]
+	for holes := range slices.Chunk(pattern.holes(), numberDigits) {
+		for i := range numbers {
+			text, number := t.at(i), int64(0)
+			for _, j := range holes {
+				number = number<<4 | int64(values[text[j]])
+			}
+			numbers[i] = number
+		}
+		p.worked(t.len() * len(holes) / 4)
+		dst = p.appendIntegers(dst, numbers)
+	}
+	return dst
+}
+
+// digitPairs gives each case's two digits of a byte, in the order in which a little-endian store writes them.
+var digitPairs = func() (pairs [2][256]uint16) {
+	for letterCase, digits := range hexDigits {
+		for b := range 256 {
+			pairs[letterCase][b] = uint16(digits[b>>4]) | uint16(digits[b&15])<<8
+		}
+	}
+	return pairs
+}()
+
+// patterned is a source of strings that have a pattern.
+type patterned struct {
+	cell       []byte // the template between its margins; padded
+	letterCase int
+	groups     []digitGroup
+}
+
+// digitGroup is the digits that one run of integers gives.
+type digitGroup struct {
+	numbers *integers
+	moves   []move
+}
+
+// move puts up to eight of a group's sixteen digits into a cell.
+type move struct {
+	from, to int
+	mask     uint64 // has ones in the bytes that it takes
+}
+
+func (r *reader) pattern(n int, m margins) (_ source, alphabet []byte) {
+	p := pattern{template: r.take(r.count(maxPatternBytes)), letterCase: r.count(1)}
+	r.spendOnStrings(n * len(p.template))
+	s := &patterned{cell: padded(string(slices.Concat(m.left, p.template, m.right))), letterCase: p.letterCase}
+	for holes := range slices.Chunk(p.holes(), numberDigits) {
+		g := digitGroup{numbers: r.integers(n)}
+		for i, place := range holes {
+			from := numberDigits - len(holes) + i
+			if i == 0 || place != holes[i-1]+1 || from-g.moves[len(g.moves)-1].from == 8 {
+				g.moves = append(g.moves, move{from: from, to: len(m.left) + place})
+			}
+			last := &g.moves[len(g.moves)-1]
+			last.mask = last.mask<<8 | 0xff
+		}
+		s.groups = append(s.groups, g)
+	}
+	return s, slices.DeleteFunc(append([]byte(hexDigits[p.letterCase]), p.template...), func(b byte) bool { return b == 0 })
+}
+
+func (s *patterned) print(out *cells, n int) {
+	length, pairs := len(s.cell), &digitPairs[s.letterCase]
+	data := out.prepare(n, n*length)
+	for i := range out.spans {
+		out.spans[i] = span{uint32(i * length), uint32(put(data, i*length, s.cell))}
+	}
+	for _, g := range s.groups {
+		numbers := g.numbers.next(n)
+		for _, m := range g.moves {
+			for i, number := range numbers {
+				digits := eightDigits(pairs, uint32(number<<(4*m.from&63)>>32))
+				place := (*[8]byte)(data[i*length+m.to:])
+				binary.LittleEndian.PutUint64(place[:], binary.LittleEndian.Uint64(place[:])|digits&m.mask)
+			}
+		}
+	}
+}
+
+func eightDigits(pairs *[256]uint16, n uint32) uint64 {
+	return uint64(pairs[n>>24]) | uint64(pairs[byte(n>>16)])<<16 | uint64(pairs[byte(n>>8)])<<32 | uint64(pairs[byte(n)])<<48
+}

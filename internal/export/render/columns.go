@@ -1,0 +1,96 @@
+package render
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/columns"
+	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+const (
+	// columnBlockBytes of text make a block of columns. Nearly every piece is shorter, and so is one block.
+	columnBlockBytes = 6 << 20
+	// One slice of a block's text in sampleEvery is compressed, to see whether columns are clearly shorter.
+	sampleEvery = 16
+)
+
+var spareEncoders = sync.Pool{New: func() any { return new(columns.Encoder) }}
+
+// renderColumns is [job.render] for a piece that is wanted as columns. The text is still made, for the totals and the index.
+func (r *job) renderColumns(ctx context.Context, span base.Span) error {
+	encoder := spareEncoders.Get().(*columns.Encoder)
+	defer spareEncoders.Put(encoder)
+	encoder.Reset(r.table)
+	text, paced := piece.SpareFrames.Grow(nil, min(r.req.Want.Size.Bytes, columnBlockBytes)), 0
+	defer func() { piece.SpareFrames.Put(text) }()
+
+	count := func() error {
+		bytes := len(text) - paced
+		if paced = len(text); r.done.Size.Bytes > r.req.Want.Size.Bytes {
+			return errSurplus
+		}
+		return r.pacer.Wait(ctx, pace.Rendering, bytes)
+	}
+	endBlock := func() error {
+		if err := count(); err != nil {
+			return err
+		}
+		err := r.packBlock(ctx, encoder, text)
+		encoder.Reset(r.table)
+		text, paced = text[:0], 0
+		return err
+	}
+	err := r.rows.Scan(span, func(_ base.Timestamp, row schema.Row) error {
+		start := len(text)
+		text = r.table.AppendLine(text, r.req.Format, row)
+		r.noteRow(r.keyOf(row), text[start:])
+		switch encoder.Add(row); {
+		case len(text) >= columnBlockBytes:
+			return endBlock()
+		case len(text)-paced >= piece.SliceBytes:
+			return count()
+		}
+		return nil
+	})
+	if err != nil || len(text) == 0 {
+		return err
+	}
+	return endBlock()
+}
+
+// packBlock adds some rows to the frames as columns, or as compressed text if that is shorter.
+// Text wins for a few rows of many columns, and where one column repeats another.
+func (r *job) packBlock(ctx context.Context, encoder *columns.Encoder, text []byte) (err error) {
+	unpaced := 0
+	worked := func(bytes int) {
+		if unpaced += bytes; unpaced >= piece.SliceBytes && err == nil {
+			err, unpaced = r.pacer.Charge(ctx, pace.Rendering, int64(unpaced)), 0
+		}
+	}
+	start := len(r.out.Frames)
+	frames := r.out.Frames.Append(len(text), func(dst []byte) []byte { return encoder.AppendBlock(dst, worked) })
+	end := len(frames)
+	// compress puts every nth slice of the text after the block, and returns how much text that is.
+	compress := func(n int) (taken int) {
+		frames = frames[:end]
+		for at := 0; at < len(text); at += n * piece.SliceBytes {
+			slice := text[at:min(at+piece.SliceBytes, len(text))]
+			frames, taken = r.codec.AppendFrame(frames, slice), taken+len(slice)
+			worked(len(slice))
+		}
+		return taken
+	}
+	if taken := compress(sampleEvery); 4*(end-start)*taken > 3*(len(frames)-end)*len(text) {
+		if compress(1); len(frames)-end < end-start {
+			frames = slices.Delete(frames, start, end)
+			end = len(frames)
+		}
+	}
+	r.out.Frames, r.out.Index, r.compressed = frames[:end], markBlockEnd(r.out.Index, end-start), r.compressed+int64(len(text))
+	return err
+}

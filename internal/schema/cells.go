@@ -1,0 +1,122 @@
+package schema
+
+import (
+	"bytes"
+	"math"
+	"strconv"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// Value is one cell of a row, apart from the row.
+type Value struct {
+	Null bool
+	// Number is a decimal's digits, an int64, a timestamp's microseconds, a float64's bits as an int64, or a bool as 0 or 1.
+	Number Number
+	Text   []byte // a string's; it points into the row
+}
+
+// AppendValues appends the cells of a row, in table order.
+func (t *Table) AppendValues(dst []Value, row Row) []Value {
+	for i := range t.columns {
+		c := &t.columns[i]
+		var v Value
+		var ok bool
+		switch row, ok = c.present(row); {
+		case !ok:
+			v.Null = true
+		case c.kind == kindString:
+			v.Text, _, row = readString(row)
+		case c.kind == kindDecimal:
+			v.Number, row = readDecimal(row)
+		case c.kind == kindFloat64:
+			var f float64
+			f, row = readFloat(row)
+			v.Number = numberOf(int64(math.Float64bits(f)))
+		case c.kind == kindBool:
+			v.Number, row = numberOf(int64(row[0])), row[1:]
+		default:
+			var n int64
+			n, row = readInt(row)
+			v.Number = numberOf(n)
+		}
+		dst = append(dst, v)
+	}
+	return dst
+}
+
+// Printer writes one column's values as the lines of an export hold them. It lets a line be
+// put together from values that are not in a [Row], with the same bytes as [Table.AppendLine].
+//
+// A cell is Before, and then either Null or the value. Most values stand between two of Quote, with no other change.
+type Printer struct {
+	Before, Null, Quote string
+
+	kind  kind
+	scale int
+	json  bool
+}
+
+// Printers returns a printer for each column, and what ends a line.
+func (t *Table) Printers(f base.Format) (printers []Printer, lineEnd string) {
+	for i, c := range t.columns {
+		p := Printer{kind: c.kind, scale: c.scale, json: f == base.NDJSON}
+		if p.json {
+			if p.Before, p.Null = c.prefix, "null"; c.kind.quoted() {
+				p.Quote = `"`
+			}
+		} else if i > 0 {
+			p.Before = ","
+		}
+		printers = append(printers, p)
+	}
+	if f == base.NDJSON {
+		return printers, "}\n"
+	}
+	return printers, "\n"
+}
+
+// MaxNumberBytes is more room than [Printer.AppendNumber] ever needs.
+const MaxNumberBytes = maxScalarBytes + 8
+
+// AppendNumber appends a value that is not a string, given as [Value.Number], without quotes.
+// It returns nil if the type has no such value.
+func (p *Printer) AppendNumber(dst []byte, n Number) []byte {
+	switch v := int64(n.Lo); p.kind {
+	case kindInt64:
+		return appendInt(dst, v)
+	case kindTimestamp:
+		if minMicros <= v && v <= maxMicros {
+			return appendTimestamp(dst, v)
+		}
+	case kindDecimal:
+		return appendDecimal(dst, n, p.scale)
+	case kindFloat64:
+		if f := math.Float64frombits(n.Lo); !math.IsNaN(f) && !math.IsInf(f, 0) {
+			return appendFloat(dst, f)
+		}
+	case kindBool:
+		return strconv.AppendBool(dst, v != 0)
+	case kindString:
+	}
+	return nil
+}
+
+// IsPlain reports whether every string that is made of the given bytes, and is not empty, needs only Quote around it.
+func (p *Printer) IsPlain(alphabet []byte) bool {
+	if p.json {
+		return textFlags(alphabet)&needsEscape == 0
+	}
+	return textFlags(alphabet) == 0 // which rules out the backslash of `\.`
+}
+
+// AppendSpecial appends a string with its escapes and quotes. If it needs only Quote around it, it appends nothing.
+func (p *Printer) AppendSpecial(dst, text []byte) []byte {
+	switch {
+	case p.json && textFlags(text)&needsEscape != 0:
+		return appendJSONString(dst, text, needsEscape)
+	case !p.json && (bytes.IndexByte(text, ',') >= 0 || textFlags(text)&needsQuotes != 0): // the first test is far quicker
+		return appendCSVString(dst, text, needsQuotes)
+	}
+	return dst
+}
