@@ -297,6 +297,10 @@ paths:
           in: header
           description: With zstd and the owner's key, lets one whole piece come as a stack of patches. It is 0, or N/BASE-TOTAL-TAG to resume one.
           schema: {type: string, pattern: "^(0|[0-9]+/[0-9]+-[0-9]+-[0-9a-f]{8})$"}
+        - name: Tidemark-Accept-Columns
+          in: header
+          description: With zstd, lets one whole piece come as frames of columns. It is 0, or N/LENGTH-TAG to resume them.
+          schema: {type: string, pattern: "^(0|[0-9]+/[0-9]+-[0-9a-f]{8})$"}
       responses:
         "200": {$ref: "#/components/responses/Bytes"}
         "206": {$ref: "#/components/responses/Bytes"}
