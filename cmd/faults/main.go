@@ -37,13 +37,15 @@ func main() {
 	flag.IntVar(&o.Rate, "rate", 500, "transactions a second at most, and as many point reads")
 	flag.StringVar(&o.Dir, "dir", "", "new `folder` for the record, data and logs (default a temporary one, kept if a promise broke)")
 	flag.StringVar(&o.local.Binary, "binary", "", "the tidemark `executable` (default built from this module, with clocks that can be stepped)")
-	flag.IntVar(&o.local.Nodes, "nodes", 5, "nodes to start")
+	flag.IntVar(&o.local.Nodes, "nodes", 5, "storage nodes to start")
+	flag.IntVar(&o.local.ExportNodes, "export-nodes", 2, "export nodes to start; with 0, their kinds of fault are left out")
+	flag.DurationVar(&o.local.WaitLimit, "wait-limit", 2*time.Second, "how long a write or a pin may take while only export nodes fail; 0 on a busy machine")
 	flag.IntVar(&o.local.Port, "port", 0, "the first node's port (default any)")
 	flag.Func("faults", "inject only these, separated by commas: "+strings.Join(faults.Kinds(), ", "), func(list string) error {
 		o.local.Kinds = strings.FieldsFunc(list, func(r rune) bool { return r == ',' })
 		return nil
 	})
-	flag.BoolVar(&o.local.EveryRole, "every-role", false, "aim each kind at the oracle, the hot range's leader and a serving node in turn, not at one of them")
+	flag.BoolVar(&o.local.EveryRole, "every-role", false, "aim each kind at the oracle, the hot range's leader and a serving node in turn, or at one export node and then at all, not at just one of those")
 	flag.StringVar(&o.urls, "url", "", "node `URLs` of a running cluster, separated by commas; no faults are injected")
 	flag.StringVar(&o.key, "key", "", "that cluster's admin key (default $TIDEMARK_KEY)")
 	flag.StringVar(&o.check, "check", "", "only check the record in this `file`")
@@ -61,8 +63,8 @@ func main() {
 
 func (o options) run() (verdict history.Verdict, err error) {
 	switch {
-	case flag.NArg() > 0 || o.Rate < 1 || o.local.Nodes < 4:
-		return verdict, errors.New("there are no arguments but flags, --rate is at least 1, and --nodes at least 4")
+	case flag.NArg() > 0 || o.Rate < 1 || o.local.Nodes < 4 || o.local.ExportNodes < 0:
+		return verdict, errors.New("there are no arguments but flags, --rate is at least 1, --nodes at least 4, and --export-nodes at least 0")
 	case o.check != "":
 		events, err := history.Load(o.check)
 		return history.Check(events), err

@@ -5,6 +5,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/localcluster"
 )
 
 // role is a way in which a node matters more than the others.
@@ -33,17 +36,24 @@ func (n *nemesis) aim(ctx context.Context, b *blow, k kind, target role) (role, 
 			target, b.node = "the one with a small disk", n.smallDisk
 		case k.removes && b.node == n.smallDisk:
 			target, b.node = "any", n.members[1+b.IntN(len(n.members)-1)]
-		case b.node == nil: // between two leaders
+		case b.node == nil || b.node.Export: // between two leaders, or no storage node has served since
+			b.node = nil
 			sleep(ctx, retryPause)
 			continue
 		}
-		for _, node := range s.Nodes {
-			if n.member(node.URL) == b.node {
-				b.store = node.ID
-			}
-		}
+		b.stores = n.storesOf(s, b.node)
 	}
 	return target, nil
+}
+
+// storesOf returns the ids under which the cluster knows some members' data.
+func (n *nemesis) storesOf(s status, members ...*localcluster.Node) (ids []int) {
+	for _, node := range s.Nodes {
+		if slices.Contains(members, n.member(node.URL)) {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
 }
 
 type tableRange struct {

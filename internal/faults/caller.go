@@ -56,7 +56,8 @@ type request struct {
 	method, path string
 	body         []byte
 	header       http.Header
-	into         any // takes a 2xx's JSON
+	into         any  // takes a 2xx's JSON
+	pins         bool // it asks for a new instant
 }
 
 // open sends a request. It returns a response, for the caller to close, only if that is a 2xx.
@@ -135,10 +136,15 @@ func (c *caller) rounds(ctx context.Context) func(yield func(string, time.Durati
 // insist repeats a request until its answer is final or ctx ends. The span covers all tries.
 func (c *caller) insist(ctx context.Context, r request) (call history.Call) {
 	start := c.record.Now()
+	var tries []history.Call
 	for node, timeout := range c.rounds(ctx) {
-		if call = c.once(ctx, node, timeout, r); call.Final() {
+		call = c.once(ctx, node, timeout, r)
+		if tries = append(tries, call); call.Final() {
 			break
 		}
+	}
+	if r.pins && len(tries) > 0 {
+		c.record.Add(history.Event{Pin: tries})
 	}
 	call.Start = start
 	return call
@@ -167,6 +173,7 @@ type status struct {
 		ID         int
 		URL, State string
 		Oracle     bool
+		Replicas   int
 	}
 	Ranges          int
 	UnderReplicated int `json:"under_replicated"`

@@ -105,15 +105,26 @@ func flip(path string, rng *rand.Rand) error {
 	return errors.Join(err, file.Close())
 }
 
-// mountSmallDisk puts a file system of its own at dir. That takes the right to mount.
-func mountSmallDisk(dir string) (unmount func() error, err error) {
+// smallDisks are the folders that have file systems of their own.
+type smallDisks []string
+
+// mount adds one. That takes the right to mount.
+func (d *smallDisks) mount(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
+		return err
 	}
 	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=1g,mode=700", "tmpfs", dir).CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("mount: %w: %s", err, out)
+		return fmt.Errorf("mount: %w: %s", err, out)
 	}
-	return exec.Command("umount", "--lazy", dir).Run, nil
+	*d = append(*d, dir)
+	return nil
+}
+
+func (d *smallDisks) unmount() (err error) {
+	for _, dir := range *d {
+		err = errors.Join(err, exec.Command("umount", "--lazy", dir).Run())
+	}
+	return err
 }
 
 // fill appends to a file until its disk is full.

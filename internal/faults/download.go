@@ -25,6 +25,8 @@ const (
 type download struct {
 	history.Export
 	path     string
+	urls     []string
+	snapshot string // the own name of the snapshot that it came from, if any
 	confirms bool
 }
 

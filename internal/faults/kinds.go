@@ -22,9 +22,13 @@ type kind struct {
 	removes bool // the node leaves for good
 	// thorough has it strike each role in every round. Other kinds draw one.
 	thorough bool
+	// harm is set, in place of strike, for a kind that befalls export nodes.
+	harm harm
 }
 
-var kinds = []kind{
+var kinds = slices.Concat(storageKinds, exportKinds)
+
+var storageKinds = []kind{
 	{name: "kill", strike: (*nemesis).kill},
 	{name: "kill-twice", strike: (*nemesis).killTwice},
 	{name: "kill-all", strike: (*nemesis).killAll},
@@ -64,14 +68,19 @@ func Kinds() (names []string) {
 	return names
 }
 
-func chooseKinds(names []string) (chosen []kind, _ error) {
-	if len(names) == 0 {
+func chooseKinds(names []string, exportNodes int) (chosen []kind, _ error) {
+	if len(names) == 0 && exportNodes == 0 {
+		return slices.Clone(storageKinds), nil
+	} else if len(names) == 0 {
 		return slices.Clone(kinds), nil
 	}
 	for _, name := range names {
 		i := slices.Index(Kinds(), name)
 		if i < 0 {
 			return nil, fmt.Errorf("%q is not among the faults %v", name, Kinds())
+		}
+		if kinds[i].harm != nil && exportNodes == 0 {
+			return nil, fmt.Errorf("the fault %s needs export nodes", name)
 		}
 		chosen = append(chosen, kinds[i])
 	}
@@ -102,7 +111,7 @@ func (n *nemesis) killTwice(ctx context.Context, b *blow) error {
 	return crash(ctx, b, []*localcluster.Node{b.node, n.other(b)})
 }
 
-func (n *nemesis) killAll(ctx context.Context, b *blow) error { return crash(ctx, b, n.members) }
+func (n *nemesis) killAll(ctx context.Context, b *blow) error { return crash(ctx, b, n.everyone()) }
 
 // crash kills nodes at one moment, and brings them back one by one.
 func crash(ctx context.Context, b *blow, nodes []*localcluster.Node) (err error) {
@@ -121,7 +130,7 @@ func crash(ctx context.Context, b *blow, nodes []*localcluster.Node) (err error)
 }
 
 func (n *nemesis) rollingRestart(ctx context.Context, _ *blow) error {
-	for _, node := range n.members {
+	for _, node := range n.everyone() {
 		if err := errors.Join(node.Stop(), node.Restart(ctx)); err != nil {
 			return err
 		}
@@ -161,8 +170,9 @@ func (n *nemesis) flicker(ctx context.Context, b *blow) error {
 	defer n.network.partition(nil)
 	for range 12 {
 		held := map[[2]int]bool{}
-		for range len(n.members) {
-			held[[2]int{n.members[b.IntN(len(n.members))].Number, n.members[b.IntN(len(n.members))].Number}] = true
+		all := n.everyone()
+		for range all {
+			held[[2]int{all[b.IntN(len(all))].Number, all[b.IntN(len(all))].Number}] = true
 		}
 		n.network.partition(func(from, to int) bool { return held[[2]int{from, to}] })
 		sleep(ctx, between(b.Rand, 200*time.Millisecond, 1500*time.Millisecond))
@@ -190,19 +200,19 @@ func (n *nemesis) emptyDisk(_ context.Context, b *blow) error {
 	return errors.Join(EmptyFolder(b.node.Dir), b.node.Start())
 }
 
-func (n *nemesis) backup() string { return filepath.Join(n.cfg.Dir, "backup") }
+func backupOf(node *localcluster.Node) string { return node.Dir + ".backup" }
 
 func (n *nemesis) oldCopyStopped(ctx context.Context, b *blow) error {
-	err := errors.Join(b.node.Stop(), CopyFolder(n.backup(), b.node.Dir), b.node.Restart(ctx))
+	err := errors.Join(b.node.Stop(), CopyFolder(backupOf(b.node), b.node.Dir), b.node.Restart(ctx))
 	return errors.Join(err, n.goBack(ctx, b, Restore))
 }
 
 func (n *nemesis) oldCopyRunning(ctx context.Context, b *blow) error {
-	return errors.Join(CopyFolder(n.backup(), b.node.Dir), n.goBack(ctx, b, Restore))
+	return errors.Join(CopyFolder(backupOf(b.node), b.node.Dir), n.goBack(ctx, b, Restore))
 }
 
 func (n *nemesis) oldDiskImage(ctx context.Context, b *blow) error {
-	err := errors.Join(b.node.Pause(), CopyFolder(n.backup(), b.node.Dir), b.node.Resume())
+	err := errors.Join(b.node.Pause(), CopyFolder(backupOf(b.node), b.node.Dir), b.node.Resume())
 	return errors.Join(err, n.goBack(ctx, b, RollBack))
 }
 
@@ -212,7 +222,7 @@ func (n *nemesis) goBack(ctx context.Context, b *blow, restore func(dir, backup 
 	b.hold(ctx)
 	b.node.Kill()
 	b.lost = true
-	return errors.Join(restore(b.node.Dir, n.backup()), os.RemoveAll(n.backup()), b.node.Start())
+	return errors.Join(restore(b.node.Dir, backupOf(b.node)), os.RemoveAll(backupOf(b.node)), b.node.Start())
 }
 
 // corrupt damages files, and restarts the node so that it cannot answer from memory. Damage to a
@@ -230,7 +240,7 @@ func corrupt(pattern string) func(*nemesis, context.Context, *blow) error {
 			var s status
 			n.once(ctx, n.tour()[0], firstTimeout, request{path: "/v1/status", into: &s})
 			for _, node := range s.Nodes {
-				if n.member(node.URL) == b.node && node.ID != b.store {
+				if n.member(node.URL) == b.node && !slices.Contains(b.stores, node.ID) {
 					return nil
 				}
 			}
@@ -241,10 +251,17 @@ func corrupt(pattern string) func(*nemesis, context.Context, *blow) error {
 }
 
 // fillDisk takes every byte of a node's disk, and whatever the node frees.
-func (n *nemesis) fillDisk(ctx context.Context, b *blow) (err error) {
-	filler := filepath.Join(b.node.Dir, "filler")
-	end := time.Now().Add(between(b.Rand, 3*time.Second, 12*time.Second))
-	for err == nil && time.Now().Before(end) && sleep(ctx, 100*time.Millisecond) {
+func (n *nemesis) fillDisk(ctx context.Context, b *blow) error {
+	ctx, cancel := context.WithTimeout(ctx, between(b.Rand, 3*time.Second, 12*time.Second))
+	defer cancel()
+	return keepFull(ctx, b.node)
+}
+
+// keepFull frees the disk again once ctx ends.
+func keepFull(ctx context.Context, node *localcluster.Node) error {
+	filler := filepath.Join(node.Dir, "filler")
+	err := fill(filler)
+	for err == nil && sleep(ctx, 100*time.Millisecond) {
 		err = fill(filler)
 	}
 	return errors.Join(err, os.Remove(filler))
@@ -253,13 +270,13 @@ func (n *nemesis) fillDisk(ctx context.Context, b *blow) (err error) {
 func (n *nemesis) addNode(ctx context.Context) error {
 	node, err := n.cluster.AddNode(ctx)
 	if err == nil {
-		n.setMembers(append(slices.Clone(n.members), node))
+		n.setMembers(append(n.everyone(), node))
 	}
 	return err
 }
 
-func (n *nemesis) dismiss(node *localcluster.Node) {
-	n.setMembers(slices.DeleteFunc(slices.Clone(n.members), func(m *localcluster.Node) bool { return m == node }))
+func (n *nemesis) dismiss(nodes ...*localcluster.Node) {
+	n.setMembers(slices.DeleteFunc(n.everyone(), func(m *localcluster.Node) bool { return slices.Contains(nodes, m) }))
 }
 
 func (n *nemesis) addAndDrain(ctx context.Context, b *blow) error {
@@ -275,8 +292,10 @@ func (n *nemesis) drain(ctx context.Context, b *blow) error {
 	b.lost, b.dead = true, false
 	ctx, cancel := context.WithTimeout(ctx, healLimit)
 	defer cancel()
-	if call := n.insist(ctx, request{method: http.MethodDelete, path: fmt.Sprint("/v1/nodes/", b.store)}); !call.OK() {
-		return fmt.Errorf("draining node %d: %v", b.node.Number, call)
+	for _, id := range b.stores {
+		if call := n.insist(ctx, request{method: http.MethodDelete, path: fmt.Sprint("/v1/nodes/", id)}); !call.OK() {
+			return fmt.Errorf("draining the node with id %d: %v", id, call)
+		}
 	}
 	return nil
 }

@@ -24,11 +24,15 @@ const (
 
 // Local describes the cluster that [Inject] starts, and what befalls it.
 type Local struct {
-	Binary    string   // from [Build], if clocks are to be stepped
-	Nodes     int      // at least 4, so that a dead node's replicas have somewhere to go
-	Port      int      // 0 for any
-	Kinds     []string // of [Kinds]; if empty, all that this machine permits
-	EveryRole bool     // each kind strikes each role in every round
+	Binary      string // from [Build], if clocks are to be stepped
+	Nodes       int    // at least 4, so that a dead node's replicas have somewhere to go
+	ExportNodes int
+	Port        int      // 0 for any
+	Kinds       []string // of [Kinds]; if empty, all that this machine permits
+	EveryRole   bool     // each kind strikes each role in every round
+	// WaitLimit, if set, is how long a write or a pin may take while only export nodes fail. None may then be refused.
+	// That takes a machine with time to spare. Without it, they must only end before the fault does.
+	WaitLimit time.Duration
 }
 
 // nemesis injects faults.
@@ -37,38 +41,47 @@ type nemesis struct {
 	cfg       Config
 	cluster   *localcluster.Cluster
 	network   *network
-	members   []*localcluster.Node // the nodes that should be up between faults
+	members   []*localcluster.Node // the storage nodes that should be up between faults
+	exporters []*localcluster.Node // likewise, the export nodes
+	waitLimit time.Duration
 	smallDisk *localcluster.Node
 	crashes   chan error
 }
 
 // Inject starts a cluster, and runs the clients against it while it suffers one fault after another.
 func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, err error) {
-	deck, err := chooseKinds(local.Kinds)
+	deck, err := chooseKinds(local.Kinds, local.ExportNodes)
 	if err != nil {
 		return history.Verdict{}, err
 	}
 	for i := range deck {
 		deck[i].thorough = deck[i].thorough || local.EveryRole
 	}
-	n := &nemesis{cfg: cfg, network: newNetwork(), crashes: make(chan error, 1)}
+	n := &nemesis{cfg: cfg, network: newNetwork(), crashes: make(chan error, 1), waitLimit: local.WaitLimit}
 	defer n.network.close()
 	dir := filepath.Join(cfg.Dir, "cluster")
-	if i := slices.IndexFunc(deck, func(k kind) bool { return k.name == fullDisk }); i >= 0 {
-		switch unmount, refusal := mountSmallDisk(filepath.Join(dir, "1")); {
+	var disks smallDisks
+	defer func() { err = errors.Join(err, disks.unmount()) }()
+	fills := func(k kind) bool { return k.name == fullDisk || k.name == exportFullDisk }
+	if slices.ContainsFunc(deck, fills) {
+		switch refusal := disks.mount(filepath.Join(dir, "1")); {
 		case refusal == nil:
-			defer func() { err = errors.Join(err, unmount()) }()
 		case len(local.Kinds) > 0:
 			return history.Verdict{}, refusal
 		default:
-			fmt.Fprintf(cfg.Log, "leaving out %s: %v\n", fullDisk, refusal)
-			deck = slices.Delete(deck, i, i+1)
+			fmt.Fprintf(cfg.Log, "leaving out full disks: %v\n", refusal)
+			deck = slices.DeleteFunc(deck, fills)
 		}
 	}
 	flags := []string{"--split-bytes", "131072", "--dead-after", deadAfter.String(), "--memory-bytes", strconv.Itoa(64 << 20)}
 	n.cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: local.Binary, Dir: dir, Nodes: local.Nodes, Port: local.Port, Advertise: relayHost,
-		OnNew:     func(node *localcluster.Node) error { return errors.Join(GiveClock(node), n.network.attach(node)) },
+		Binary: local.Binary, Dir: dir, Nodes: local.Nodes, ExportNodes: local.ExportNodes, Port: local.Port, Advertise: relayHost,
+		OnNew: func(node *localcluster.Node) (err error) {
+			if node.Export && len(disks) > 0 {
+				err = disks.mount(node.Dir)
+			}
+			return errors.Join(err, GiveClock(node), n.network.attach(node))
+		},
 		NodeFlags: flags,
 		OnExit: func(node *localcluster.Node, exit error) {
 			if exit != nil { // a drained node ends by itself, without an error
@@ -83,14 +96,14 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 		return history.Verdict{}, err
 	}
 	defer n.cluster.Kill()
-	n.members = n.cluster.Nodes()
-	n.smallDisk = n.members[0]
+	n.smallDisk = n.cluster.Nodes()[0]
 	return cfg.run(ctx, n.cluster.URLs(), n.cluster.AdminKey(), func(w *workload) {
 		n.workload = w
+		n.setMembers(n.cluster.AllNodes())
 		if err := n.schedule(ctx, deck); err != nil && ctx.Err() == nil {
 			n.record.Complain(history.Healing, "%v", err)
 		}
-		for _, node := range n.cluster.Nodes() {
+		for _, node := range n.cluster.AllNodes() {
 			if err := HiddenCrash(node); err != nil {
 				n.record.Complain(history.Healing, "%v", err)
 			}
@@ -111,9 +124,12 @@ func (n *nemesis) schedule(ctx context.Context, deck []kind) error {
 				return nil
 			}
 			dice := rand.New(rand.NewPCG(rng.Uint64(), 0))
-			targets := []role{roles[dice.IntN(len(roles))]}
-			if deck[i].thorough {
-				targets = roles
+			targets := roles
+			if deck[i].harm != nil {
+				targets = exportRoles
+			}
+			if drawn := dice.IntN(len(targets)); !deck[i].thorough {
+				targets = targets[drawn : drawn+1]
 			}
 			for _, target := range targets {
 				if err := n.inject(ctx, deck[i], target, dice); err != nil {
@@ -127,9 +143,10 @@ func (n *nemesis) schedule(ctx context.Context, deck []kind) error {
 // blow is one fault in the making.
 type blow struct {
 	*rand.Rand
-	node  *localcluster.Node
-	store int // the id under which the cluster knows the node's data
-	// lost says that the data is gone, so the cluster is not whole until it has forgotten that id.
+	node    *localcluster.Node
+	victims []*localcluster.Node // that node, or the export nodes that are struck in its place
+	stores  []int                // the ids under which the cluster knows their data
+	// lost says that the data is gone, so the cluster is not whole until it has forgotten those ids.
 	lost bool
 	// dead says that the node will not return, so the cluster is whole once it does without it.
 	dead bool
@@ -137,11 +154,24 @@ type blow struct {
 
 func (n *nemesis) inject(ctx context.Context, k kind, target role, rng *rand.Rand) error {
 	b := &blow{Rand: rng}
-	target, err := n.aim(ctx, b, k, target)
+	f := history.Fault{Kind: k.name, EvictsPins: k.name == fullDisk}
+	var err error
+	if k.harm != nil {
+		k.strike = func(n *nemesis, ctx context.Context, b *blow) error { return n.strikeExporters(ctx, b, k.harm) }
+		f.WaitLimit = n.waitLimit
+		err = n.aimAtExporters(ctx, b, target)
+	} else {
+		target, err = n.aim(ctx, b, k, target)
+		b.victims = []*localcluster.Node{b.node}
+	}
 	if err != nil {
 		return err
 	}
-	f := history.Fault{Kind: k.name, Target: fmt.Sprintf("node %d, %s", b.node.Number, target), Node: b.node.URL, EvictsPins: k.name == fullDisk}
+	for _, node := range b.victims {
+		f.Target += fmt.Sprintf("node %d, ", node.Number)
+		f.Nodes = append(f.Nodes, node.URL)
+	}
+	f.Target += string(target)
 	f.Start = n.record.Now()
 	defer func() {
 		f.End = n.record.Now()
@@ -165,7 +195,7 @@ func (n *nemesis) inject(ctx context.Context, k kind, target role, rng *rand.Ran
 
 // member returns the member that has a URL, its own or its relay's, or nil.
 func (n *nemesis) member(url string) *localcluster.Node {
-	for _, node := range n.members {
+	for _, node := range n.everyone() {
 		if url == node.URL || strings.HasSuffix(url, "//"+relayAddr(node)) {
 			return node
 		}
@@ -173,11 +203,18 @@ func (n *nemesis) member(url string) *localcluster.Node {
 	return nil
 }
 
-func (n *nemesis) setMembers(members []*localcluster.Node) {
-	n.members = members
+// everyone returns the members of both roles.
+func (n *nemesis) everyone() []*localcluster.Node { return slices.Concat(n.members, n.exporters) }
+
+func (n *nemesis) setMembers(everyone []*localcluster.Node) {
+	n.members, n.exporters = nil, nil
 	var urls []string
-	for _, node := range members {
-		urls = append(urls, node.URL)
+	for _, node := range everyone {
+		if urls = append(urls, node.URL); node.Export {
+			n.exporters = append(n.exporters, node)
+		} else {
+			n.members = append(n.members, node)
+		}
 	}
 	n.setNodes(urls)
 }
@@ -206,7 +243,7 @@ func (n *nemesis) awaitWhole(ctx context.Context, b *blow) (since time.Duration,
 }
 
 func (n *nemesis) flaw(ctx context.Context, b *blow) error {
-	for _, node := range n.members {
+	for _, node := range n.everyone() {
 		if call := n.once(ctx, node.URL, firstTimeout, request{path: "/healthz"}); !call.OK() {
 			return fmt.Errorf("node %d does not serve: %v", node.Number, call)
 		}
@@ -214,14 +251,14 @@ func (n *nemesis) flaw(ctx context.Context, b *blow) error {
 	s, ok := n.status(ctx)
 	up := 0
 	for _, node := range s.Nodes {
-		switch struck := node.ID == b.store; {
+		switch struck := slices.Contains(b.stores, node.ID); {
 		case node.State == "up" && n.member(node.URL) != nil && (!struck || !b.lost):
 			up++
 		case node.State != "down" || !struck || !b.dead:
 			ok = false
 		}
 	}
-	if !ok || up != len(n.members) || s.UnderReplicated > 0 {
+	if !ok || up != len(n.everyone()) || s.UnderReplicated > 0 {
 		return fmt.Errorf("the status is %+v", s)
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +27,7 @@ type network struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 	delay   atomic.Int64 // a [time.Duration] that each read takes to pass
+	links   sync.Map     // has each open *link as a key
 
 	mu    sync.Mutex
 	nodes []*localcluster.Node
@@ -58,6 +58,18 @@ func (n *network) partition(c cut) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.cut = c
+}
+
+// identify looks up who dialed each open connection. Otherwise the next partition does, and holds up every link for a second or so.
+func (n *network) identify() {
+	var open []*link
+	for l := range n.links.Range {
+		open = append(open, l.(*link))
+	}
+	owners := n.census()
+	for _, l := range open {
+		l.dialer(func() census { return owners })
+	}
 }
 
 func (n *network) state() ([]*localcluster.Node, cut) {
@@ -102,7 +114,10 @@ func (n *network) relay(near net.Conn, to *localcluster.Node) {
 	ctx, hangUp := context.WithCancel(n.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { near.Close(); far.Close() })
-	from := sync.OnceValue(func() int { return n.dialer(near) })
+	l := &link{Conn: near}
+	n.links.Store(l, nil)
+	defer n.links.Delete(l)
+	from := func() int { return l.dialer(n.census) }
 	n.workers.Go(func() {
 		defer hangUp()
 		n.pump(ctx, near, far, func(c cut) bool { return c(to.Number, from()) })
@@ -127,27 +142,47 @@ func (n *network) pump(ctx context.Context, dst, src net.Conn, held func(cut) bo
 	}
 }
 
-// dialer returns the number of the node at the far end of an accepted connection, or 0 if it has gone.
-// The connection is encrypted, so only the kernel can tell.
-func (n *network) dialer(conn net.Conn) int {
+// link is an accepted connection. It is encrypted, so only the kernel can tell which node dialed it.
+type link struct {
+	net.Conn
+	once sync.Once
+	from int
+}
+
+// dialer returns the number of the node at the far end, or 0 if it has gone. Only the first call takes a census.
+func (l *link) dialer(take func() census) int {
+	l.once.Do(func() {
+		l.from = take()[ports{l.RemoteAddr().(*net.TCPAddr).Port, l.LocalAddr().(*net.TCPAddr).Port}]
+	})
+	return l.from
+}
+
+type ports struct{ dialer, relay int }
+
+// census has the number of the node that holds each connection to a relay.
+type census map[ports]int
+
+func (n *network) census() census {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0
+		return nil
 	}
-	sockets, _ := proc.NetTCP() //nolint:staticcheck // slow on a busy server, but asked only during a partition
-	ours, theirs := conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)
+	holders := map[string]int{}
 	nodes, _ := n.state()
-	for _, s := range sockets {
-		if int(s.LocalPort) != theirs.Port || int(s.RemPort) != ours.Port || !s.RemAddr.Equal(ours.IP) {
-			continue
-		}
-		for _, node := range nodes {
-			if p, err := proc.Proc(node.PID()); err == nil {
-				if files, _ := p.FileDescriptorTargets(); slices.Contains(files, fmt.Sprintf("socket:[%d]", s.Inode)) {
-					return node.Number
-				}
+	for _, node := range nodes {
+		if p, err := proc.Proc(node.PID()); err == nil {
+			files, _ := p.FileDescriptorTargets()
+			for _, file := range files {
+				holders[file] = node.Number
 			}
 		}
 	}
-	return 0
+	found, relay := census{}, net.ParseIP(relayHost)
+	sockets, _ := proc.NetTCP() //nolint:staticcheck // slow on a busy server, but asked only for a partition
+	for _, s := range sockets {
+		if s.Inode != 0 && s.RemAddr.Equal(relay) {
+			found[ports{int(s.LocalPort), int(s.RemPort)}] = holders[fmt.Sprintf("socket:[%d]", s.Inode)]
+		}
+	}
+	return found
 }

@@ -48,7 +48,7 @@ func (w *workload) namedPartner(ctx context.Context, rng *rand.Rand) {
 			TS uint64 `json:"snapshot_ts,string"`
 		}
 		body := fmt.Appendf(nil, `{"name":%q,"tables":[%q,%q],"lease_s":%g}`, name, w.tables[0], w.tables[1], longLease.Seconds())
-		call, ok := w.must(w.finish, request{method: http.MethodPost, path: "/v1/snapshots", body: body, into: &snapshot})
+		call, ok := w.must(w.finish, request{method: http.MethodPost, path: "/v1/snapshots", body: body, into: &snapshot, pins: true})
 		if !ok {
 			return
 		}
@@ -61,14 +61,67 @@ func (w *workload) namedPartner(ctx context.Context, rng *rand.Rand) {
 				downloads = append(downloads, d)
 			}
 		}
-		remove := request{method: http.MethodDelete, path: "/v1/snapshots/" + name}
-		if call := w.insist(w.finish, remove); !call.OK() && call.Code != "snapshot_not_found" {
-			w.complain(remove, call)
-		}
+		w.remove("/v1/snapshots/" + name)
 		for _, d := range downloads {
 			w.pull(ctx, rng, d, 200*time.Millisecond)
 			w.release(d, 0)
 		}
+	}
+}
+
+// scheduledPartner exports a schedule's newest snapshot, and deletes the schedule and its snapshots before it downloads.
+func (w *workload) scheduledPartner(ctx context.Context, rng *rand.Rand) {
+	for sleep(ctx, between(rng, 0, 3*time.Second)) {
+		name, x := fmt.Sprint(w.tables[0], "_", w.serial.Add(1)), anyExport(rng)
+		body := fmt.Appendf(nil, `{"name":%q,"tables":[%q],"cron":"@every 2s","lease_s":%g}`, name, w.tables[x.Table], longLease.Seconds())
+		call, ok := w.must(w.finish, request{method: http.MethodPost, path: "/v1/schedules", body: body})
+		if !ok {
+			return
+		}
+		for sleep(ctx, between(rng, 0, 3*time.Second)) && len(w.snapshotsOf(name)) == 0 {
+			continue
+		}
+		var d *download
+		if x.Named = &call.Span; ctx.Err() == nil {
+			d = w.describe(x, name)
+		}
+		w.remove("/v1/schedules/" + name)
+		taken := w.snapshotsOf(name)
+		for snapshot := range taken {
+			w.remove("/v1/snapshots/" + snapshot)
+		}
+		if d != nil {
+			d.NamedTS = cmp.Or(taken[d.snapshot], d.TS) // a full disk may have ended the snapshot
+			w.record.Add(history.Event{Export: &d.Export})
+			w.pull(ctx, rng, d, 200*time.Millisecond)
+			w.release(d, 0)
+		}
+	}
+}
+
+// snapshotsOf returns the timestamps of a schedule's live snapshots, by name.
+func (w *workload) snapshotsOf(schedule string) map[string]uint64 {
+	var answer struct {
+		Snapshots []struct {
+			Name string
+			TS   uint64 `json:"snapshot_ts,string"`
+		}
+	}
+	w.must(w.finish, request{path: "/v1/snapshots", into: &answer})
+	taken := map[string]uint64{}
+	for _, s := range answer.Snapshots {
+		if strings.HasPrefix(s.Name, schedule+"@") {
+			taken[s.Name] = s.TS
+		}
+	}
+	return taken
+}
+
+// remove deletes something that an earlier try may have deleted already.
+func (w *workload) remove(path string) {
+	r := request{method: http.MethodDelete, path: path}
+	if call := w.insist(w.finish, r); !call.OK() && call.Status != http.StatusNotFound {
+		w.complain(r, call)
 	}
 }
 
@@ -153,11 +206,12 @@ func (w *workload) describe(x history.Export, snapshot string) *download {
 		body = fmt.Appendf(body, `,"snapshot":%q`, snapshot)
 	}
 	var answer struct {
-		ID, State, Checksum, URL string
-		TS                       uint64 `json:"snapshot_ts,string"`
-		Rows, Bytes              int64
+		ID, State, Checksum, URL, Snapshot string
+		URLs                               []string
+		TS                                 uint64 `json:"snapshot_ts,string"`
+		Rows, Bytes                        int64
 	}
-	post := request{http.MethodPost, "/v1/exports", append(body, '}'), w.idempotent(w.serial.Add(1)), &answer}
+	post := request{method: http.MethodPost, path: "/v1/exports", body: append(body, '}'), header: w.idempotent(w.serial.Add(1)), into: &answer, pins: snapshot == ""}
 	call := w.insist(w.finish, post)
 	if mayEnd && call.Status == http.StatusGone || call.OK() && answer.State != "active" {
 		return nil // it ended between two tries
@@ -169,7 +223,7 @@ func (w *workload) describe(x history.Export, snapshot string) *download {
 		return nil
 	}
 	x.Span, x.ID, x.TS, x.Rows, x.Bytes, x.Checksum = call.Span, answer.ID, answer.TS, answer.Rows, answer.Bytes, answer.Checksum
-	return &download{Export: x, path: link.Path}
+	return &download{Export: x, path: link.Path, urls: answer.URLs, snapshot: answer.Snapshot}
 }
 
 // release confirms the bytes below an offset, or finishes the export if that is zero.

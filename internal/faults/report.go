@@ -44,21 +44,22 @@ func Report(out io.Writer, v history.Verdict) {
 
 func reportFaults(out io.Writer, v history.Verdict) {
 	type tally struct {
-		count                             int
-		write, bystander, download, whole time.Duration
+		count                                  int
+		write, bystander, pin, download, whole time.Duration
 	}
 	byKind := map[string]tally{}
 	writes, bystanders, downloads := longestByFault(v.Faults, v.WriteWaits), longestByFault(v.Faults, v.Bystanders), longestByFault(v.Faults, v.StalledPull)
+	pins := longestByFault(v.Faults, v.Pins)
 	for i, f := range v.Faults {
 		t := byKind[f.Kind]
-		byKind[f.Kind] = tally{t.count + 1, max(t.write, writes[i]), max(t.bystander, bystanders[i]), max(t.download, downloads[i]), max(t.whole, f.Repair)}
+		byKind[f.Kind] = tally{t.count + 1, max(t.write, writes[i]), max(t.bystander, bystanders[i]), max(t.pin, pins[i]), max(t.download, downloads[i]), max(t.whole, f.Repair)}
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "fault\ttimes\tlongest write\tthrough other nodes\tlongest download pause\tlongest to full replication")
+	fmt.Fprintln(table, "fault\ttimes\tlongest write\tthrough other nodes\tpin through other nodes\tlongest download pause\tlongest to full replication")
 	for _, kind := range slices.Sorted(maps.Keys(byKind)) {
 		t := byKind[kind]
-		fmt.Fprintf(table, "%s\t%d\t%.2f s\t%.2f s\t%.2f s\t%.1f s\n", kind, t.count, t.write.Seconds(), t.bystander.Seconds(), t.download.Seconds(), t.whole.Seconds())
+		fmt.Fprintf(table, "%s\t%d\t%.2f s\t%.2f s\t%.2f s\t%.2f s\t%.1f s\n", kind, t.count, t.write.Seconds(), t.bystander.Seconds(), t.pin.Seconds(), t.download.Seconds(), t.whole.Seconds())
 	}
 }
 

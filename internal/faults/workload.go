@@ -76,6 +76,7 @@ func (w *workload) run(ctx context.Context, during func()) error {
 	for range readerCount {
 		clients = append(clients, w.reader)
 	}
+	clients = append(clients, w.clientPartner, w.scheduledPartner)
 	var running sync.WaitGroup
 	for i, client := range clients {
 		running.Go(func() { client(busy, rand.New(rand.NewPCG(w.seed, uint64(i+1)))) })

@@ -104,7 +104,7 @@ func (w *workload) send(t history.Txn, fickle bool) (call history.Call) {
 		var answer struct {
 			TS uint64 `json:"ts,string"`
 		}
-		call = w.once(w.finish, node, timeout, request{http.MethodPost, "/v1/txn", body, w.idempotent(t.ID), &answer})
+		call = w.once(w.finish, node, timeout, request{method: http.MethodPost, path: "/v1/txn", body: body, header: w.idempotent(t.ID), into: &answer})
 		w.record.Add(history.Event{Attempt: &history.Attempt{Call: call, Txn: t.ID, TS: answer.TS}})
 		if fickle = fickle && call.Refused(); fickle || call.Final() {
 			break

@@ -23,6 +23,7 @@ const (
 	IdenticalBytes Promise = "resumed bytes are identical"
 	FullTerm       Promise = "an export does not end early"
 	Expiry         Promise = "an export ends in time, and for ever"
+	Unharmed       Promise = "no write or pin waits for an export node"
 	Healing        Promise = "the cluster heals"
 	Cleanup        Promise = "cleanup takes under 60 s"
 )
@@ -42,6 +43,7 @@ type Verdict struct {
 	// Bystanders are the WriteWaits of transactions that were never sent to a fault's target. They
 	// leave out the time that a client takes to give up on a silent node.
 	Bystanders  []Span
+	Pins        []Span // of requests for new instants that were never sent to a fault's target
 	StalledPull []Span
 }
 
@@ -51,6 +53,7 @@ type checker struct {
 	commits []*txn // in timestamp order
 	rows    map[Key]*timeline
 	exports map[string]*export
+	pins    [][]Call
 }
 
 func (c *checker) broke(p Promise, format string, args ...any) {
@@ -66,6 +69,11 @@ func Check(events []Event) Verdict {
 	}
 	for _, t := range c.txns {
 		c.settle(t)
+	}
+	for _, tries := range c.pins {
+		if span := (Span{tries[0].Start, tries[len(tries)-1].End}); c.checkBystander("a pin", span, tries) {
+			c.Pins = append(c.Pins, span)
+		}
 	}
 	slices.SortFunc(c.commits, func(a, b *txn) int { return cmp.Compare(a.outcome.TS, b.outcome.TS) })
 	c.checkOrder()
@@ -93,6 +101,8 @@ func (c *checker) file(e Event) {
 		line.reads = append(line.reads, e.Read)
 	case e.Read != nil && e.Read.Final():
 		c.broke(KnownAnswers, "read of %v: %v", e.Read.Key, e.Read.Call)
+	case e.Pin != nil:
+		c.pins = append(c.pins, e.Pin)
 	case e.Export != nil:
 		c.exports[e.Export.ID] = &export{Export: e.Export}
 	case e.Fetch != nil:
@@ -135,7 +145,11 @@ func (c *checker) settle(t *txn) {
 	slices.SortFunc(t.attempts, func(a, b *Attempt) int { return cmp.Compare(a.End, b.End) })
 	t.span.Start = forever
 	doubted := false
+	var tries []Call // up to the outcome
 	for _, a := range t.attempts {
+		if t.outcome == nil {
+			tries = append(tries, a.Call)
+		}
 		t.span.Start = min(t.span.Start, a.Start)
 		switch {
 		case a.InDoubt():
@@ -158,6 +172,9 @@ func (c *checker) settle(t *txn) {
 		return
 	case t.outcome == nil:
 		c.Abandoned++
+		if len(tries) > 0 {
+			c.checkBystander(t, tries[0].Span, tries)
+		}
 		return
 	case t.outcome.OK():
 		c.Committed++
@@ -166,13 +183,28 @@ func (c *checker) settle(t *txn) {
 		c.Failed++
 	}
 	c.WriteWaits = append(c.WriteWaits, t.span)
-	if !slices.ContainsFunc(t.attempts, c.metTarget) {
+	if c.checkBystander(t, t.span, tries) {
 		c.Bystanders = append(c.Bystanders, t.span)
 	}
 }
 
-func (c *checker) metTarget(a *Attempt) bool {
-	return slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Node == a.Node && f.Overlaps(a.Span) })
+// checkBystander reports whether a request was never sent to a fault's target.
+// If so, it holds the request to the wait limit of the fault in which it began.
+func (c *checker) checkBystander(what any, span Span, tries []Call) bool {
+	if slices.ContainsFunc(tries, c.metTarget) {
+		return false
+	}
+	failed := slices.ContainsFunc(tries, func(try Call) bool { return try.Status == 429 || try.Status >= 500 })
+	for _, f := range c.Faults {
+		if f.WaitLimit > 0 && f.Overlaps(Span{span.Start, span.Start}) && (failed || span.Length() > f.WaitLimit) {
+			c.broke(Unharmed, "during %s %v: %v\n    was tried as %v", f.Kind, f.Span, what, tries)
+		}
+	}
+	return true
+}
+
+func (c *checker) metTarget(try Call) bool {
+	return slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Overlaps(try.Span) && slices.Contains(f.Nodes, try.Node) })
 }
 
 const forever = time.Duration(1<<63 - 1)

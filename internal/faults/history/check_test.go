@@ -22,6 +22,8 @@ type story struct {
 	readAbsent, readOld, readNew, readNext, readEnd Read
 	export                                          Export
 	head, tail, gone                                Fetch
+	pin                                             []Call
+	fault                                           Fault
 }
 
 func newStory() *story {
@@ -50,6 +52,8 @@ func newStory() *story {
 			Span: Span{13 * time.Second, 14 * time.Second}, ID: "e", Lease: 10 * time.Second, Idle: time.Hour,
 			TS: 250, Rows: 1, Bytes: int64(len(exported)), Checksum: Checksum([]byte(exported)),
 		},
+		pin:     []Call{call(13, 14, 201, "")},
+		fault:   Fault{Span: Span{13 * time.Second, 17 * time.Second}, Nodes: []string{"victim"}, WaitLimit: time.Second},
 		late:    Txn{5, []Op{{Delta: 1}}},
 		lateOK:  Attempt{call(15, 16, 200, ""), 5, 300},
 		readEnd: row(call(17, 18, 200, ""), 300, 16),
@@ -71,7 +75,8 @@ func (s *story) events() (events []Event) {
 	for _, r := range []*Read{&s.readAbsent, &s.readOld, &s.readNew, &s.readNext, &s.readEnd} {
 		events = append(events, Event{Read: r})
 	}
-	return append(events, Event{Export: &s.export}, Event{Fetch: &s.head}, Event{Fetch: &s.tail}, Event{Fetch: &s.gone})
+	return append(events, Event{Export: &s.export}, Event{Fetch: &s.head}, Event{Fetch: &s.tail}, Event{Fetch: &s.gone},
+		Event{Pin: s.pin}, Event{Fault: &s.fault})
 }
 
 func TestARightRecordPasses(t *testing.T) {
@@ -111,6 +116,10 @@ func TestEachLieIsCaught(t *testing.T) {
 		"a lease is cut short":                {FullTerm, func(s *story) { s.export.Lease = 20 * time.Second }},
 		"a busy export is called idle":        {FullTerm, func(s *story) { s.gone.Reason = "idle" }},
 		"an export is released unasked":       {FullTerm, func(s *story) { s.gone.Reason = "released" }},
+		"a write waits for an export node":    {Unharmed, func(s *story) { s.lateOK.End += time.Second }},
+		"a write is refused meanwhile":        {Unharmed, func(s *story) { s.shedNo.Span = s.lateOK.Span }},
+		"a pin waits for an export node":      {Unharmed, func(s *story) { s.pin[0].End += time.Second }},
+		"a pin is refused meanwhile":          {Unharmed, func(s *story) { s.pin = append([]Call{call(13, 13, 429, "busy")}, s.pin...) }},
 		"a lease is lengthened":               {Expiry, func(s *story) { s.tail.Span = call(30, 31, 0, "").Span }},
 	} {
 		s := newStory()

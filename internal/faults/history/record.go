@@ -124,9 +124,11 @@ type Release struct {
 type Fault struct {
 	Span
 	Kind, Target string
-	Node         string        // the target's URL
+	Nodes        []string      // the targets' URLs
 	Repair       time.Duration // from the end of the injection to full replication
 	EvictsPins   bool          `json:",omitempty"`
+	// WaitLimit, if set, is how long a write or a pin that is sent to other nodes may take meanwhile. None may be refused.
+	WaitLimit time.Duration `json:",omitempty"`
 }
 
 // Complaint is a broken promise that showed at once, such as a cluster that never healed.
@@ -141,6 +143,7 @@ type Event struct {
 	Txn       *Txn       `json:",omitempty"`
 	Attempt   *Attempt   `json:",omitempty"`
 	Read      *Read      `json:",omitempty"`
+	Pin       []Call     `json:",omitempty"` // every try of one request for a new instant
 	Export    *Export    `json:",omitempty"`
 	Fetch     *Fetch     `json:",omitempty"`
 	Release   *Release   `json:",omitempty"`
