@@ -23,7 +23,8 @@ We use the first four together, from one package without I/O (`internal/latency`
   baseline's rarest window. A longer night has every stretch held to the baseline's worst. That is hard on a 24-minute night; the remedy is the 5-minute baseline.
 - **The cleanup must not dilute.** A rush of 0.9 s in `cmd/versus` had a read ratio of 4.02 by itself, and 0.86 together with its cleanup. The whole-night gate takes the higher.
 - **Lingering harm outranks void.** Harm that fades during the second baseline makes that baseline unsteady, and would otherwise void its own night.
-- **Writes drift by their own limit,** 2 and not 1.3. Baselines on the reference cluster had write p99s from 123 to 158 ms with nothing wrong.
+- **Writes may be slower afterwards by their own limit,** 2 and not 1.3. Baselines on the reference cluster had write p99s from 123 to 158 ms with nothing wrong.
+  At first that limit held both ways. A synthetic night at 3.7 times its usual write p99 then passed behind a first baseline at 1.9 times, so that direction has 1.3.
 - **Stolen CPU shows drift** if it rises by 2 points on a machine that serves or sends live traffic. That figure is a guess, not a measurement. It can turn a failure into a void night, never into a pass.
 - **Only announced faults are exempt.** If any loss of a node were, a node that exports had crashed would excuse them.
 - **Plain HTTP reads are a stream of their own.** Their p99 was about 1.5 times the Go client's. In one histogram they would raise the baseline for both.

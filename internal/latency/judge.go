@@ -25,8 +25,8 @@ const (
 	readLimit, writeLimit = 1.5, 2
 	slidingWindows        = 6 // 30 s
 
-	// readDriftLimit is how far the two baselines' read p99 may differ. Write p99 may differ by writeLimit.
-	readDriftLimit = 1.3
+	// driftLimit is how far the two baselines' p99 may differ. Only the second one's write p99 may be higher by writeLimit.
+	driftLimit = 1.3
 	// unsteadyLimit is how far a baseline's worst window of reads may be above its median window.
 	unsteadyLimit = 1.5
 	// quietLimit is how close to its p99 the baseline's worst window must be for the peak ratio to bind.
@@ -156,12 +156,12 @@ func (n Night) Judge(streams ...Stream) (j Judgment) {
 	return j
 }
 
-// limits returns the limit on the night's ratios, and the one on the drift between the baselines.
+// limits returns the limit on the night's ratios, and the one on how much slower the second baseline may be.
 func (s Stream) limits() (night, drift Number) {
 	if s.Writes {
 		return writeLimit, writeLimit
 	}
-	return readLimit, readDriftLimit
+	return readLimit, driftLimit
 }
 
 func (n Night) ratioGates(s Stream) []Gate {
@@ -208,7 +208,7 @@ func (n Night) causeOfDrift() string {
 	if n.Control {
 		return "nothing was exported"
 	}
-	if n.ControlDrift > readDriftLimit {
+	if n.ControlDrift > driftLimit {
 		return fmt.Sprintf("a control night drifted by %.2fx", n.ControlDrift)
 	}
 	for _, m := range n.Machines {
@@ -225,7 +225,11 @@ func (n Night) doubts(s Stream) (reasons []string) {
 	if !f.Drift.Known() {
 		return []string{fmt.Sprintf("a baseline has no %ss, or over 1%% of the first one's failed", s.Name)}
 	}
-	if _, limit := s.limits(); f.Drift < 1/limit || f.Drift > limit && n.causeOfDrift() != "" {
+	_, limit := s.limits()
+	if f.Drift < 1 {
+		limit = driftLimit // a slow first baseline flatters every ratio, of writes as much as of reads
+	}
+	if f.Drift < 1/limit || f.Drift > limit && n.causeOfDrift() != "" {
 		reasons = append(reasons, fmt.Sprintf("%s p99 was %.2f ms in the first baseline and %.2f ms in the second (limit %vx)",
 			s.Name, f.Baseline.P99, f.After.P99, limit))
 	}
