@@ -9,6 +9,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/rawconn"
 )
 
 const (
@@ -111,7 +113,7 @@ func (t *Transport) acceptLive(raw net.Conn) (*link, error) {
 }
 
 func (t *Transport) secure(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) *conn {
-	s := &socket{Conn: raw, counters: &t.counters}
+	s := &socket{Conn: rawconn.Wrap(raw), counters: &t.counters}
 	return &conn{stream: side(s, t.tls), socket: s}
 }
 

@@ -9,6 +9,8 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/rawconn"
 )
 
 const (
@@ -54,7 +56,7 @@ func (t *Transport) route(raw net.Conn, users *handoff) {
 	case err != nil:
 		raw.Close()
 	case len(first) == 0 || first[0] != magic[0]:
-		users.give(&sniffedConn{Conn: raw, unread: first})
+		users.give(&sniffedConn{Conn: rawconn.Wrap(raw), unread: first})
 	default:
 		t.acceptPeer(raw, first)
 	}

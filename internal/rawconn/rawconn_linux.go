@@ -1,0 +1,107 @@
+package rawconn
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+)
+
+// maxRawBytes keeps raw calls short, because the garbage collector cannot stop the program during one.
+const maxRawBytes = 64 << 10
+
+// Wrap returns a connection that behaves as conn does. One that is not TCP is returned as it is.
+func Wrap(conn net.Conn) net.Conn {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return conn
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return conn
+	}
+	c := &wrapped{TCPConn: tcp}
+	c.in.init("read", syscall.SYS_READ, raw.Read)
+	c.out.init("write", syscall.SYS_WRITE, raw.Write)
+	return c
+}
+
+type wrapped struct {
+	*net.TCPConn
+	in, out direction
+}
+
+// direction holds the arguments and results of the call in progress, so that a call allocates nothing.
+type direction struct {
+	op   string
+	trap uintptr
+	poll func(try func(fd uintptr) bool) error
+	try  func(fd uintptr) bool
+
+	mu    sync.Mutex // held for the whole of a Read or a Write
+	buf   []byte
+	moved int
+	errno syscall.Errno
+}
+
+func (d *direction) init(op string, trap uintptr, poll func(func(uintptr) bool) error) {
+	d.op, d.trap, d.poll = op, trap, poll
+	d.try = func(fd uintptr) bool {
+		for {
+			n, _, errno := syscall.RawSyscall(d.trap, fd, uintptr(unsafe.Pointer(&d.buf[0])), uintptr(len(d.buf)))
+			if errno != syscall.EINTR {
+				d.moved, d.errno = int(n), errno
+				return errno != syscall.EAGAIN
+			}
+		}
+	}
+}
+
+// transfer waits until it can move some of p, which is not empty. Its errors are those that package net would give.
+func (c *wrapped) transfer(d *direction, p []byte) (int, error) {
+	d.buf = p
+	err := d.poll(d.try)
+	d.buf = nil
+	switch {
+	case err != nil:
+		err = errors.Unwrap(err)
+	case d.errno != 0:
+		err = os.NewSyscallError(d.op, d.errno)
+	default:
+		return d.moved, nil
+	}
+	return 0, &net.OpError{Op: d.op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
+}
+
+func (c *wrapped) Read(p []byte) (int, error) {
+	if len(p) == 0 || len(p) > maxRawBytes {
+		return c.TCPConn.Read(p)
+	}
+	c.in.mu.Lock()
+	defer c.in.mu.Unlock()
+	n, err := c.transfer(&c.in, p)
+	if n == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+func (c *wrapped) Write(p []byte) (written int, err error) {
+	c.out.mu.Lock()
+	defer c.out.mu.Unlock()
+	if len(p) == 0 || len(p) > maxRawBytes {
+		return c.TCPConn.Write(p)
+	}
+	for written < len(p) && err == nil {
+		var n int
+		n, err = c.transfer(&c.out, p[written:])
+		written += n
+	}
+	return written, err
+}
+
+// NetConn returns the connection underneath, for setting socket options.
+func (c *wrapped) NetConn() net.Conn { return c.TCPConn }
