@@ -161,4 +161,6 @@ type Node struct {
 	ReadP99Millis        float64   `json:"read_p99_ms"`
 	BaselineP99Millis    float64   `json:"baseline_p99_ms"`
 	ExportBytesPerSecond int64     `json:"export_bytes_per_s"`
+	ExportDiskBytes      int64     `json:"export_disk_bytes"` // the most that history and the cache may take, as files
+	ExportDiskUsedBytes  int64     `json:"export_disk_used_bytes"`
 }

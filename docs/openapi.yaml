@@ -669,3 +669,5 @@ components:
               read_p99_ms: {type: number}
               baseline_p99_ms: {type: number}
               export_bytes_per_s: {$ref: "#/components/schemas/Count"}
+              export_disk_bytes: {type: integer, description: "The most that history and the cache may take on the node, as files."}
+              export_disk_used_bytes: {type: integer, description: What they take now.}

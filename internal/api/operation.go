@@ -37,6 +37,7 @@ func (s *server) status(c *call) error {
 			DiskBytes: n.Load.DiskBytes, DiskFreeBytes: n.Load.DiskFree, DiskPressure: int(control.PressureOf(n.Load)),
 			ReadP99Millis: millis(n.Load.ReadP99), BaselineP99Millis: millis(n.Load.BaselineP99),
 			StartedAt: startedAt(n.Load), CPUSeconds: n.Load.CPU.Seconds(), ExportBytesPerSecond: n.Load.ExportRate,
+			ExportDiskBytes: n.Load.Budget.Limit, ExportDiskUsedBytes: n.Load.Budget.Used,
 		})
 	}
 	slices.SortFunc(status.Nodes, func(a, b client.Node) int { return cmp.Compare(a.ID, b.ID) })

@@ -93,7 +93,7 @@ func (f *nodeFlags) complete(cfg *node.Config) error {
 	}
 	cfg.SplitBytes, cfg.MaxExports, cfg.DeadAfter = int64(s.splitBytes), s.maxExports, s.deadAfter
 	cfg.CacheBytes, cfg.MemoryBytes = int64(s.cacheBytes), cmp.Or(int64(s.memoryBytes), node.DefaultMemoryBytes())
-	cfg.PublicURL = s.publicURL.URL
+	cfg.PublicURL, cfg.ExportDiskBytes = s.publicURL.URL, int64(s.exportDiskBytes)
 	secret, err := os.ReadFile(f.secretFile)
 	if err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-const minSplitBytes = 64 << 10
+const minSplitBytes, minExportDiskBytes = 64 << 10, 1_000_000
 
 // What --memory-bytes is by default, in a node's help and in that of a local cluster.
 const (
@@ -23,6 +23,7 @@ const (
 type nodeSettings struct {
 	flags                               *pflag.FlagSet
 	splitBytes, cacheBytes, memoryBytes byteSize
+	exportDiskBytes                     byteSize
 	maxExports                          int
 	deadAfter                           time.Duration
 	publicURL                           urlValue
@@ -35,7 +36,8 @@ func newNodeSettings(defaultMemory string) *nodeSettings {
 	s.flags.Lookup("split-bytes").DefValue = "256MiB"
 	s.flags.IntVar(&s.maxExports, "max-exports", 256, "most active exports in the cluster")
 	s.flags.DurationVar(&s.deadAfter, "dead-after", time.Minute, "rebuild a node's replicas once it has been silent this long")
-	s.flags.Var(&s.cacheBytes, "cache-bytes", "a node's disk for rendered exports (default: up to a fifth of the disk)")
+	s.flags.Var(&s.exportDiskBytes, "export-disk-bytes", "the most disk that a node spends on exports, history and cache together (default: a third of the disk, or all of an export node's)")
+	s.flags.Var(&s.cacheBytes, "cache-bytes", "the most of that which goes to the cache (default: up to a fifth of the disk, or two thirds of an export node's)")
 	s.flags.Var(&s.memoryBytes, "memory-bytes", "a node's memory for recently used rows (default: "+defaultMemory+")")
 	s.flags.Var(&s.publicURL, "public-url", "what partners are given in place of a node's own address, such as a load balancer's URL; it may have a path")
 	s.flags.TextVar(&s.level, "log-level", slog.LevelInfo, "`level` of a node's log: debug, info, warn or error")
@@ -46,6 +48,8 @@ func (s *nodeSettings) check() error {
 	switch {
 	case s.splitBytes < minSplitBytes:
 		return usageErrorf("--split-bytes must be at least %d", minSplitBytes)
+	case s.flags.Changed("export-disk-bytes") && s.exportDiskBytes < minExportDiskBytes:
+		return usageErrorf("--export-disk-bytes must be at least %d", minExportDiskBytes)
 	case s.maxExports < 1:
 		return usageErrorf("--max-exports must be at least 1")
 	case s.deadAfter < 2*time.Second:

@@ -1359,9 +1359,9 @@ func (z *SectionsOf) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Survey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Led"
-	o = append(o, 0x83, 0xa3, 0x4c, 0x65, 0x64)
+	o = append(o, 0x84, 0xa3, 0x4c, 0x65, 0x64)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Led)))
 	for za0001 := range z.Led {
 		// array header, size 3
@@ -1394,6 +1394,16 @@ func (z *Survey) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Evict[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Evict", za0003)
+			return
+		}
+	}
+	// string "OverBudget"
+	o = append(o, 0xaa, 0x4f, 0x76, 0x65, 0x72, 0x42, 0x75, 0x64, 0x67, 0x65, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OverBudget)))
+	for za0004 := range z.OverBudget {
+		o, err = z.OverBudget[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "OverBudget", za0004)
 			return
 		}
 	}
@@ -1535,6 +1545,25 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "OverBudget":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OverBudget")
+				return
+			}
+			if cap(z.OverBudget) >= int(zb0007) {
+				z.OverBudget = (z.OverBudget)[:zb0007]
+			} else {
+				z.OverBudget = make([]base.Timestamp, zb0007)
+			}
+			for za0004 := range z.OverBudget {
+				bts, err = z.OverBudget[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OverBudget", za0004)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1560,6 +1589,10 @@ func (z *Survey) Msgsize() (s int) {
 	s += 6 + msgp.ArrayHeaderSize
 	for za0003 := range z.Evict {
 		s += z.Evict[za0003].Msgsize()
+	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0004 := range z.OverBudget {
+		s += z.OverBudget[za0004].Msgsize()
 	}
 	return
 }

@@ -47,3 +47,11 @@ func TestEvictions(t *testing.T) {
 		}
 	}
 }
+
+func TestABudgetEndsPinsOnlyOnceTheLastEndingHasShown(t *testing.T) {
+	pins := []base.Timestamp{30, 10}
+	r := nodeReport{load: meta.Load{DiskBytes: 8000, DiskFree: 4000}, survey: Survey{OverBudget: pins}}
+	if early, late := r.evictions(time.Second), r.evictions(time.Hour); early != nil || !slices.Equal(late, pins) {
+		t.Errorf("it ends %v after a second, and %v after an hour", early, late)
+	}
+}

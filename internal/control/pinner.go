@@ -83,6 +83,9 @@ func (l *Leader) admit(fresh bool) *base.Error {
 		if fresh && PressureOf(r.load) >= NoNewPins {
 			return base.Errorf(base.Busy, "node %d is too short of disk to hold another instant", n.ID)
 		}
+		if fresh && r.load.Budget.Full() {
+			return base.Errorf(base.Busy, "node %d has no room for another instant within its --export-disk-bytes", n.ID)
+		}
 		if up++; r.load.Crowded {
 			crowded++
 		}

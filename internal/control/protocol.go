@@ -68,6 +68,8 @@ type Survey struct {
 	// Evict has the pins that take room on this node, if its disk is nearly full.
 	// The one whose end would free most comes first.
 	Evict []base.Timestamp
+	// OverBudget has the pins that must end for the node's history to fit its [meta.Budget].
+	OverBudget []base.Timestamp
 }
 
 // Led is a leader's report of its range.

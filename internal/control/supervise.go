@@ -17,6 +17,8 @@ const (
 	overBudgetFor = 1500 * time.Millisecond
 	// evictEvery gives the disks time to show what the last eviction freed.
 	evictEvery = 5 * time.Second
+	// overBudgetEvery is the same for a node's budget, which need not wait for files to be deleted.
+	overBudgetEvery = 3 * time.Second
 )
 
 type exportReport struct {
@@ -76,7 +78,8 @@ func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []
 	for _, n := range members {
 		if r := l.nodes[n.ID]; r != nil && l.up(n) {
 			for _, ts := range r.evictions(now.Sub(l.evicted)) {
-				l.Logger.Warn("ending a snapshot to free disk space", "snapshot_ts", ts, "node", n.ID, "free_bytes", r.load.DiskFree)
+				l.Logger.Warn("ending a snapshot to free disk space", "snapshot_ts", ts, "node", n.ID, "free_bytes", r.load.DiskFree,
+					"history_file_bytes", r.load.Budget.History, "export_disk_bytes", r.load.Budget.Limit)
 				commands, l.evicted = append(commands, meta.Command{EvictPin: ts}), now
 			}
 		}
@@ -91,6 +94,8 @@ func (r *nodeReport) evictions(sinceLast time.Duration) []base.Timestamp {
 		return pins
 	case pressure == EvictingPins && sinceLast > evictEvery:
 		return pins[:min(1, len(pins))]
+	case sinceLast > overBudgetEvery:
+		return r.survey.OverBudget
 	}
 	return nil
 }

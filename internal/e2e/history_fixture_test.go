@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -202,16 +203,23 @@ func (c *churn) historyFileBytes() float64 {
 func (c *churn) sumOfMetric(name string) (sum float64) {
 	c.Helper()
 	for _, n := range c.cluster.Nodes() {
-		node, err := client.New(client.Config{URLs: []string{n.URL}, Key: c.cluster.AdminKey()})
-		noError(c, err)
-		metrics, err := node.Metrics(c.Context())
-		node.Close()
-		noError(c, err)
-		_, rest, _ := strings.Cut(string(metrics), "\n"+name+" ")
-		var value float64
-		_, err = fmt.Sscan(rest, &value)
+		value, err := metricOf(c.Context(), c.cluster, n, name)
 		noError(c, err)
 		sum += value
 	}
 	return sum
+}
+
+func metricOf(ctx context.Context, cluster *localcluster.Cluster, n *localcluster.Node, name string) (value float64, err error) {
+	node, err := client.New(client.Config{URLs: []string{n.URL}, Key: cluster.AdminKey()})
+	if err != nil {
+		return 0, err
+	}
+	defer node.Close()
+	metrics, err := node.Metrics(ctx)
+	if err == nil {
+		_, rest, _ := strings.Cut(string(metrics), "\n"+name+" ")
+		_, err = fmt.Sscan(rest, &value)
+	}
+	return value, err
 }

@@ -54,7 +54,25 @@ type Load struct {
 	ExportRate   int64         // wire bytes a second
 	Crowded      bool          // live traffic leaves no room for exports
 	Replicas     int           // on the node, observers included
+	Budget       Budget
 }
+
+// Budget is a node's disk for exports, and the bytes of files that count against it.
+type Budget struct {
+	Limit   int64
+	Used    int64 // by history, released or not, and by the cache
+	History int64 // that instants still need, with what is about to be flushed
+}
+
+// History may take only part of a budget, since the rest must hold what is released
+// but not yet compacted, and what is written while an instant is being ended.
+const fullPercent, mostPercent = 85, 92
+
+// Full reports whether there is no room for another instant.
+func (b Budget) Full() bool { return b.History > b.Limit/100*fullPercent }
+
+// Excess returns how much history must go, if that is positive.
+func (b Budget) Excess() int64 { return b.History - b.Limit/100*mostPercent }
 
 // ExportUsage describes one active export.
 type ExportUsage struct {

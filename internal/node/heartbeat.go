@@ -135,15 +135,20 @@ func (n *Node) leave(last *meta.View) {
 	select {}
 }
 
-func (n *Node) load(m *member) meta.Load {
-	room := n.governor.Report()
-	load := meta.Load{ReadP99: room.ReadP99, BaselineP99: room.BaselineP99, Crowded: room.Crowded, ExportRate: n.exports.WireRate()}
-	load.HistoryBytes, load.CacheBytes = m.keeper.historyBytes.Load(), n.exports.CacheBytes()
-	load.Replicas = len(m.host.Replicas())
-	load.Started, load.DiskFilling = n.started.UnixMicro(), m.keeper.filling.rate.Load()
+// diskLoad returns the part of the node's load that [control.PressureOf] looks at.
+func (n *Node) diskLoad(m *member) meta.Load {
+	load := meta.Load{HistoryBytes: m.keeper.historyBytes.Load(), DiskFilling: m.keeper.filling.rate.Load()}
 	if disk, err := vfs.Default.GetDiskUsage(n.Dir); err == nil {
 		load.DiskBytes, load.DiskFree = int64(disk.TotalBytes), int64(disk.AvailBytes)
 	}
+	return load
+}
+
+func (n *Node) load(m *member) meta.Load {
+	load, room := n.diskLoad(m), n.governor.Report()
+	load.ReadP99, load.BaselineP99, load.Crowded = room.ReadP99, room.BaselineP99, room.Crowded
+	load.ExportRate, load.CacheBytes, load.Budget = n.exports.WireRate(), n.exports.CacheBytes(), m.bursar.budget()
+	load.Started, load.Replicas = n.started.UnixMicro(), len(m.host.Replicas())
 	var usage unix.Rusage
 	if unix.Getrusage(unix.RUSAGE_SELF, &usage) == nil {
 		load.CPU = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -34,5 +34,7 @@ func (n *Node) registerMetrics(m *member) {
 		gauge("observer_lag_milliseconds", "How far its furthest observer may be behind.", func() int64 { return m.feed.Lag().Milliseconds() })
 		counter("observer_seeds_total", "Snapshots that it has received.", func() uint64 { return uint64(m.feed.Seeded()) })
 	}
-	gauge("disk_free_bytes", "Room left on the node's disk.", func() int64 { return n.load(m).DiskFree })
+	gauge("disk_free_bytes", "Room left on the node's disk.", func() int64 { return n.diskLoad(m).DiskFree })
+	gauge("export_disk_limit_bytes", "The most that history and the cache may take together.", func() int64 { return n.ExportDiskBytes })
+	gauge("export_disk_used_bytes", "The files of history and of the cache.", func() int64 { return m.bursar.budget().Used })
 }

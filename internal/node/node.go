@@ -60,6 +60,8 @@ type Config struct {
 	DeadAfter   time.Duration
 	CacheBytes  int64 // of rendered pieces on disk; zero for a share of the disk
 	MemoryBytes int64 // of rows in memory
+	// ExportDiskBytes bounds the files of history and of the cache together. Zero is a third of the disk, or all of an export node's.
+	ExportDiskBytes int64
 
 	// Die ends the process at once, or starts it again. It is for faults that nothing can unwind from.
 	Die func(restart bool)
@@ -180,14 +182,8 @@ func (n *Node) assemble() (err error) {
 	n.transport.OnRoundTrip(func(_ string, rtt time.Duration) { n.governor.Observe(governor.Peer, rtt) })
 	n.handlePeers()
 
-	if n.CacheBytes == 0 {
-		disk, err := vfs.Default.GetDiskUsage(n.Dir)
-		if err != nil {
-			return err
-		}
-		if n.CacheBytes = int64(min(disk.TotalBytes/5, disk.AvailBytes/3)); n.folder.role == meta.ExportNode {
-			n.CacheBytes = int64(disk.AvailBytes / 3 * 2)
-		}
+	if err := n.settleDiskLimits(); err != nil {
+		return err
 	}
 	// Disk format 1 may have left hard links here, which would keep deleted files on the disk.
 	if err := os.RemoveAll(filepath.Join(n.Dir, "checkpoints")); err != nil {
@@ -195,7 +191,7 @@ func (n *Node) assemble() (err error) {
 	}
 	n.exports, err = export.New(export.Config{
 		Source: n, Governor: n.governor, Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
-		CacheDir: filepath.Join(n.Dir, "cache"), CacheBytes: n.CacheBytes, Logger: n.Logger, Metrics: n.metrics,
+		CacheDir: filepath.Join(n.Dir, "cache"), CacheBytes: min(n.CacheBytes, n.ExportDiskBytes), Logger: n.Logger, Metrics: n.metrics,
 	})
 	return err
 }

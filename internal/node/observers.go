@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/control"
+	"github.com/quarrytide/tidemark/internal/ranges"
 	"github.com/quarrytide/tidemark/internal/replica"
 )
 
@@ -38,8 +39,9 @@ func (d directory) Voters(key base.Key) (voters []base.NodeID) {
 func (d directory) Assigned() []base.Descriptor { return d.node.ranges.ObservedBy(d.host.Node) }
 
 func (d directory) Room() replica.Room {
-	switch pressure := control.PressureOf(d.node.load(d.member)); {
-	case pressure == control.Roomy:
+	budget := d.bursar.budget()
+	switch pressure := control.PressureOf(d.node.diskLoad(d.member)); {
+	case pressure == control.Roomy && budget.History <= budget.Limit/2: // or an observer dropped for its history would come straight back
 		return replica.RoomForSeeds
 	case pressure < control.NoPins:
 		return replica.RoomForEntries
@@ -55,18 +57,19 @@ func (m *member) catchUp(key base.Key) (fetched bool) {
 	return fetched
 }
 
-// shedObserver drops the largest observer of an export node whose disk is nearly full. It is seeded again once there is room.
-func (k *keeper) shedObserver(pressure control.Pressure) {
+// shedObserver drops the largest observer of an export node that is short of room, unless one was dropped within a pause.
+// It is seeded again once there is room.
+func (k *keeper) shedObserver(pause time.Duration, sizeOf func(ranges.Report) int64) {
 	var observers []*replica.Replica
 	for r := range k.wards {
 		if r.Descriptor().Generation != 0 {
 			observers = append(observers, r)
 		}
 	}
-	if len(observers) == 0 || pressure < control.NoPins && uptime()-k.shedAt < shedEvery {
+	if len(observers) == 0 || uptime()-k.shedAt < pause {
 		return
 	}
-	size := func(r *replica.Replica) int64 { return k.wards[r].report.Bytes + k.wards[r].report.HistoryBytes }
+	size := func(r *replica.Replica) int64 { return sizeOf(k.wards[r].report) }
 	largest := slices.MaxFunc(observers, func(a, b *replica.Replica) int { return cmp.Compare(size(a), size(b)) })
 	k.shedAt = uptime()
 	k.chore("shed", func(context.Context) {

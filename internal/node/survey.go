@@ -1,8 +1,6 @@
 package node
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -33,7 +31,7 @@ func (k *keeper) takeSurvey(view *meta.View) *control.Survey {
 			exportsAt[e.TS] = append(exportsAt[e.TS], e)
 		}
 	}
-	survey := &control.Survey{Evict: k.guardDisk(view)}
+	survey := &control.Survey{Evict: k.guardDisk(view), OverBudget: k.guardBudget(view)}
 	held := map[meta.ExportID]int64{}
 	for i, caughtUp := range k.host.CaughtUp(led) {
 		w, report := k.wards[led[i]], control.Led{Range: route.Describe(led[i])}
@@ -62,33 +60,25 @@ func (k *keeper) takeSurvey(view *meta.View) *control.Survey {
 	return survey
 }
 
-// guardDisk frees what this node can by itself when its disk runs low. If that is
-// not enough, it returns the pins that take room here, by how much their end would free.
+// guardDisk acts when this node's disk runs low, and the cache has gone. A storage node
+// returns the pins that take room here, by how much their end would free. An export node drops observers.
 func (k *keeper) guardDisk(view *meta.View) (evict []base.Timestamp) {
-	pressure := func() control.Pressure { return control.PressureOf(k.node.load(k.member)) }
-	if pressure() < control.NoCache {
+	pressure := func() control.Pressure { return control.PressureOf(k.node.diskLoad(k.member)) }
+	if pressure() < control.EvictingPins {
 		return nil
 	}
-	if k.node.exports.DropCache(); pressure() < control.EvictingPins {
-		return nil
-	}
-	if k.feed != nil {
-		k.shedObserver(pressure())
-		return nil
-	}
-	sums := map[base.Timestamp]ranges.PinReport{}
-	for r, w := range k.wards {
-		span := r.Descriptor().Span
-		for _, pin := range w.report.Pins {
-			if sum := sums[pin.TS]; pin.Held > 0 && span.Start != "" && !view.Released(pin.TS, span) {
-				sums[pin.TS] = ranges.PinReport{TS: pin.TS, Held: sum.Held + pin.Held, Alone: sum.Alone + pin.Alone}
-			}
+	k.node.exports.SetCacheLimit(0) // the bursar may not have looked yet
+	size := func(r ranges.Report) int64 { return r.Bytes + r.HistoryBytes }
+	switch now := pressure(); {
+	case now < control.EvictingPins:
+	case k.feed == nil:
+		for _, pin := range k.heldPins(view) {
+			evict = append(evict, pin.TS)
 		}
-	}
-	for _, pin := range slices.SortedFunc(maps.Values(sums), func(a, b ranges.PinReport) int {
-		return cmp.Or(cmp.Compare(b.Alone, a.Alone), cmp.Compare(b.Held, a.Held))
-	}) {
-		evict = append(evict, pin.TS)
+	case now < control.NoPins:
+		k.shedObserver(shedEvery, size)
+	default:
+		k.shedObserver(0, size)
 	}
 	return evict
 }

@@ -22,6 +22,7 @@ type Buffer struct {
 	writes  map[string]write
 	cleared []machine.Interval
 	bytes   int
+	history int64 // the part of bytes that [unflushed] counts
 }
 
 // write is void if its key lies in an interval that was cleared after it.
@@ -83,6 +84,10 @@ func (b *Buffer) Set(key string, value []byte) {
 		b.bytes += len(key)
 	}
 	b.writes[key], b.bytes = write{value, len(b.cleared)}, b.bytes+len(value)-len(old.value)
+	if isHeld(key) {
+		b.history += int64(len(key) + len(value))
+		b.store.unflushed.bytes.Add(int64(len(key) + len(value)))
+	}
 }
 
 // Delete implements [machine.Store].
@@ -172,8 +177,11 @@ func (b *Buffer) Commit() {
 	s.committed(b.cleared, writes)
 	s.written.Add(int64(b.bytes))
 	s.reclaimer.note(b.cleared)
+	if b.history > 0 {
+		s.unflushed.commit(committedHistory{s.nextSeqNum() - 1, b.history})
+	}
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.writes, b.cleared, b.bytes = map[string]write{}, nil, 0
+	b.writes, b.cleared, b.bytes, b.history = map[string]write{}, nil, 0, 0
 }

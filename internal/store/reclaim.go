@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/machine"
@@ -24,6 +25,8 @@ const (
 	// A stretch is compacted if that frees minGainBytes, and a byte for every rewriteRatio that it reads.
 	minGainBytes = 256 << 10
 	rewriteRatio = 4
+	// tightRewriteRatio replaces it while history is short of room, so that at most a sixteenth of its files is deleted records.
+	tightRewriteRatio = 16
 	// maxDeletions is how many a stretch may have, however little they cover: each slows reads.
 	maxDeletions = 1024
 )
@@ -39,8 +42,11 @@ type reclaimer struct {
 	stretchBytes int64 // bounds one compaction, and so the spare disk that it needs
 	edgeBytes    int64 // about how far the files at a stretch's two ends reach beyond it
 
+	tight atomic.Bool // see [Store.SetTight]
+
 	mu    sync.Mutex
 	fresh []machine.Interval
+	taken []machine.Interval // by the loop, and not yet given back
 
 	waiting []machine.Interval // deleted, and not yet worth compacting; the loop's own
 }
@@ -76,6 +82,13 @@ func (r *reclaimer) note(deleted []machine.Interval) {
 	}
 }
 
+// outstanding returns the deletions whose room may not have been given back.
+func (r *reclaimer) outstanding() []machine.Interval {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Concat(r.fresh, r.taken)
+}
+
 func (r *reclaimer) nudge() {
 	wait.Signal(r.wake)
 }
@@ -92,7 +105,11 @@ func (r *reclaimer) round(ctx context.Context) {
 	}
 	ended := make(chan struct{})
 	defer close(ended)
-	defer time.AfterFunc(hurryAfter, func() { r.store.pacer.hurrying(func() { <-ended }) }).Stop()
+	patience := hurryAfter
+	if r.tight.Load() {
+		patience = 0
+	}
+	defer time.AfterFunc(patience, func() { r.store.pacer.hurrying(func() { <-ended }) }).Stop()
 	if r.dropCoveredFiles(ctx) != nil {
 		return
 	}
@@ -104,6 +121,9 @@ func (r *reclaimer) round(ctx context.Context) {
 			r.note(s.deleted) // the disk is full, or the store is closing; any other error fails the store
 		}
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.taken = slices.Clone(r.waiting)
 }
 
 // dropCoveredFiles flushes the deletions, and gives the database time to drop the files that they cover whole.
@@ -128,13 +148,13 @@ func (r *reclaimer) gather(ctx context.Context) error {
 		}
 		r.mu.Lock()
 		fresh := r.fresh
-		r.fresh = nil
+		r.fresh, r.taken = nil, append(r.taken, fresh...)
 		r.mu.Unlock()
 		for _, in := range fresh {
 			r.waiting, covered, last = append(r.waiting, in), covered+r.store.estimate(in), time.Now()
 		}
 		quiet := time.Since(last) >= quietAfter && (last.IsZero() || r.store.pacer.restNow() == 0)
-		much := covered >= r.edgeBytes && (len(fresh) == 0 || time.Since(began) >= burstTime)
+		much := (covered >= r.edgeBytes || r.tight.Load()) && (len(fresh) == 0 || time.Since(began) >= burstTime)
 		if much || quiet || time.Since(began) >= gatherLimit {
 			return nil
 		}
@@ -166,5 +186,8 @@ func (r *reclaimer) worthwhile(s stretch) bool {
 		gain += r.store.estimate(in)
 	}
 	read := min(r.store.estimate(s.Interval)+r.edgeBytes, r.store.DiskBytes(s.Start[0]))
+	if r.tight.Load() && isHeld(s.Start) {
+		return gain > read/tightRewriteRatio
+	}
 	return gain >= max(minGainBytes, read/rewriteRatio)
 }

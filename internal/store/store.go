@@ -47,6 +47,7 @@ type Store struct {
 	pacer     pacer
 	watch     watch
 	written   atomic.Int64
+	unflushed unflushed
 
 	running    context.Context // ends on Close
 	stop       context.CancelFunc
@@ -77,6 +78,7 @@ func Open(cfg Config) (*Store, error) {
 	s.fresh = newFreshness(s.options.MemTableSize)
 	s.options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
 		s.fresh.noteFlush(info)
+		s.unflushed.after(s.fresh.flushed.Load())
 		s.reclaimer.nudge()
 	}
 	s.options.Cache = pebble.NewCache(s.options.CacheSize)
