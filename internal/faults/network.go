@@ -152,37 +152,26 @@ type link struct {
 // dialer returns the number of the node at the far end, or 0 if it has gone. Only the first call takes a census.
 func (l *link) dialer(take func() census) int {
 	l.once.Do(func() {
-		l.from = take()[ports{l.RemoteAddr().(*net.TCPAddr).Port, l.LocalAddr().(*net.TCPAddr).Port}]
+		if inode := farInode(l.Conn); inode != 0 {
+			l.from = take()[fmt.Sprintf("socket:[%d]", inode)]
+		}
 	})
 	return l.from
 }
 
-type ports struct{ dialer, relay int }
-
-// census has the number of the node that holds each connection to a relay.
-type census map[ports]int
+// census has the number of the node that holds each open file.
+type census map[string]int
 
 func (n *network) census() census {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return nil
-	}
-	holders := map[string]int{}
+	holders := census{}
 	nodes, _ := n.state()
 	for _, node := range nodes {
-		if p, err := proc.Proc(node.PID()); err == nil {
+		if p, err := procfs.NewProc(node.PID()); err == nil {
 			files, _ := p.FileDescriptorTargets()
 			for _, file := range files {
 				holders[file] = node.Number
 			}
 		}
 	}
-	found, relay := census{}, net.ParseIP(relayHost)
-	sockets, _ := proc.NetTCP() //nolint:staticcheck // slow on a busy server, but asked only for a partition
-	for _, s := range sockets {
-		if s.Inode != 0 && s.RemAddr.Equal(relay) {
-			found[ports{int(s.LocalPort), int(s.RemPort)}] = holders[fmt.Sprintf("socket:[%d]", s.Inode)]
-		}
-	}
-	return found
+	return holders
 }
