@@ -16,7 +16,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/patch"
-	"github.com/quarrytide/tidemark/internal/schema"
 )
 
 const (
@@ -157,10 +156,8 @@ func (f *fetch) finish() (ok bool) {
 			return false
 		}
 	}
-	if int64(len(*piece)) != f.Bytes || schema.Checksum(*piece) != f.checksum {
-		return false
-	}
-	if f.digest != "" && digest.OfPiece(f.format, *piece).String() != f.digest {
+	checksum, hash := digest.WithChecksum(f.format, *piece)
+	if int64(len(*piece)) != f.Bytes || checksum != f.checksum || f.digest != "" && hash.String() != f.digest {
 		return false
 	}
 	f.data, piece = piece, f.data

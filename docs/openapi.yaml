@@ -503,11 +503,13 @@ components:
         Tidemark-Checksum: {required: true, description: Of the whole file., schema: {$ref: "#/components/schemas/Checksum"}}
         Tidemark-Piece-Digest: {description: "Of the whole piece, if the answer lies within one. http.md defines it.", schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
         Tidemark-Patched: {description: "BASE-TOTAL-TAG. The body is a stack of patches, as http.md describes.", schema: {type: string}}
+        Tidemark-Columns: {description: "LENGTH-TAG. The body is frames of columns, as http.md describes.", schema: {type: string}}
         Tidemark-Resume-Token: {description: On a page that is not the last., schema: {type: string}}
         Tidemark-Complete: {description: On the last page., schema: {type: boolean}}
       content:
         application/x-ndjson: {}
         text/csv: {}
+        application/octet-stream: {}
     Error:
       description: A refusal or a failure. To a download without Range, 429 and 503 have no body unless Accept names JSON.
       headers:

@@ -167,7 +167,6 @@ func benchmarkPiece(b *testing.B, s sample) {
 		run("encode-columns", block, func() { s.block(&e) })
 		run("decode-text", frames, func() { must.Get(zstdDecoder().DecodeAll(frames, out)) })
 		run("decode-columns", block, func() { must.Get(d.AppendText(out, block, len(text))) })
-		run("checksum", text, func() { schema.Checksum(text) })
-		run("digest", text, func() { digest.OfPiece(format, text) })
+		run("check", text, func() { digest.WithChecksum(format, text) })
 	}
 }

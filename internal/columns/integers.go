@@ -166,24 +166,44 @@ func (run *integers) next(n int) []int64 {
 	return values
 }
 
-// offsets fills values. It makes one pass for up to four planes, since the passes are most of the cost.
+// offsets fills values.
 func (run *integers) offsets(values []int64) {
-	planes, least, step, n := &run.planes, run.least, run.step, len(values)
-	if a, b, c, d := planes[0][:n], planes[1][:n], planes[2][:n], planes[3][:n]; run.width <= 2 {
-		for i := range values {
-			values[i] = least + step*(int64(a[i])|int64(b[i])<<8)
-		}
-	} else {
-		for i := range values {
-			values[i] = least + step*(int64(a[i])|int64(b[i])<<8|int64(c[i])<<16|int64(d[i])<<24)
-		}
+	switch p := &run.planes; {
+	case run.width <= 2:
+		joinTwo(values, p[0], p[1], run.least, run.step)
+	case run.width <= 4:
+		joinFour(values, p[0], p[1], p[2], p[3], run.least, run.step)
+	default:
+		joinEight(values, p, run.least, run.step)
 	}
-	if a, b, c, d := planes[4][:n], planes[5][:n], planes[6][:n], planes[7][:n]; run.width > 4 {
-		for i := range values {
-			values[i] += step * (int64(a[i])<<32 | int64(b[i])<<40 | int64(c[i])<<48 | int64(d[i])<<56)
-		}
+	for i := range run.planes {
+		run.planes[i] = run.planes[i][len(values):]
 	}
-	for i := range planes {
-		planes[i] = planes[i][n:]
+}
+
+// The loops that join planes are kept apart, so that their variables stay in registers.
+
+//go:noinline
+func joinTwo(values []int64, a, b []byte, least, step int64) {
+	a, b = a[:len(values)], b[:len(values)]
+	for i := range values {
+		values[i] = least + step*(int64(a[i])|int64(b[i])<<8)
+	}
+}
+
+//go:noinline
+func joinFour(values []int64, a, b, c, d []byte, least, step int64) {
+	a, b, c, d = a[:len(values)], b[:len(values)], c[:len(values)], d[:len(values)]
+	for i := range values {
+		values[i] = least + step*(int64(a[i])|int64(b[i])<<8|int64(c[i])<<16|int64(d[i])<<24)
+	}
+}
+
+func joinEight(values []int64, planes *[8][]byte, least, step int64) {
+	joinFour(values, planes[0], planes[1], planes[2], planes[3], least, step)
+	n := len(values)
+	a, b, c, d := planes[4][:n], planes[5][:n], planes[6][:n], planes[7][:n]
+	for i := range values {
+		values[i] += step << 32 * (int64(a[i]) | int64(b[i])<<8 | int64(c[i])<<16 | int64(d[i])<<24)
 	}
 }

@@ -112,6 +112,7 @@ type patterned struct {
 	cell       []byte // the template between its margins; padded
 	letterCase int
 	groups     []digitGroup
+	digits     []byte // one group's, for a batch
 }
 
 // digitGroup is the digits that one run of integers gives.
@@ -120,10 +121,11 @@ type digitGroup struct {
 	moves   []move
 }
 
-// move puts up to eight of a group's sixteen digits into a cell.
+// move puts up to eight of a group's sixteen digits into a cell, and the template's bytes after them to make eight.
+// Where those are holes, a later move fills them.
 type move struct {
 	from, to int
-	mask     uint64 // has ones in the bytes that it takes
+	mask     uint64 // has ones in the bytes that are digits
 }
 
 func (r *reader) pattern(n int, m margins) (_ source, alphabet []byte) {
@@ -146,20 +148,33 @@ func (r *reader) pattern(n int, m margins) (_ source, alphabet []byte) {
 }
 
 func (s *patterned) print(out *cells, n int) {
-	length, pairs := len(s.cell), &digitPairs[s.letterCase]
-	data := out.prepare(n, n*length)
+	const wordBytes = 8
+	stride := len(s.cell) + wordBytes // so that no move reaches the next cell
+	data := out.prepare(n, n*stride)
 	for i := range out.spans {
-		out.spans[i] = span{uint32(i * length), uint32(put(data, i*length, s.cell))}
+		out.spans[i] = span{uint32(i * stride), uint32(put(data, i*stride, s.cell))}
 	}
+	s.digits = slices.Grow(s.digits[:0], n*numberDigits+wordBytes)[:n*numberDigits+wordBytes]
 	for _, g := range s.groups {
-		numbers := g.numbers.next(n)
+		putDigits(s.digits, g.numbers.next(n), &digitPairs[s.letterCase])
 		for _, m := range g.moves {
-			for i, number := range numbers {
-				digits := eightDigits(pairs, uint32(number<<(4*m.from&63)>>32))
-				place := (*[8]byte)(data[i*length+m.to:])
-				binary.LittleEndian.PutUint64(place[:], binary.LittleEndian.Uint64(place[:])|digits&m.mask)
-			}
+			moveDigits(data[m.to:], stride, s.digits[m.from:], m.mask, binary.LittleEndian.Uint64(s.cell[m.to:m.to+wordBytes]))
 		}
+	}
+}
+
+func putDigits(digits []byte, numbers []int64, pairs *[256]uint16) {
+	for i, number := range numbers {
+		to := (*[numberDigits]byte)(digits[i*numberDigits:])
+		binary.LittleEndian.PutUint64(to[:], eightDigits(pairs, uint32(number>>32)))
+		binary.LittleEndian.PutUint64(to[8:], eightDigits(pairs, uint32(number)))
+	}
+}
+
+// moveDigits makes one move for every cell of a batch.
+func moveDigits(cells []byte, stride int, digits []byte, mask, template uint64) {
+	for from, to := 0, 0; from+8 < len(digits); from, to = from+numberDigits, to+stride {
+		binary.LittleEndian.PutUint64(cells[to:to+8], binary.LittleEndian.Uint64(digits[from:from+8])&mask|template)
 	}
 }
 

@@ -6,7 +6,9 @@
 package digest
 
 import (
+	"cmp"
 	"encoding/hex"
+	"hash/crc32"
 
 	"github.com/zeebo/xxh3"
 
@@ -30,23 +32,48 @@ func OfRow(text []byte) Hash { return xxh3.Hash128(text).Bytes() }
 
 // OfPiece returns the digest of a piece's text. A CSV header counts as a row, and so does an unfinished row at the end.
 func OfPiece(format base.Format, text []byte) Hash {
+	_, hash := WithChecksum(format, text)
+	return hash
+}
+
+// WithChecksum returns a piece's [schema.Checksum] and its digest. One pass over the text is quicker than two.
+func WithChecksum(format base.Format, text []byte) (checksum uint64, _ Hash) {
 	var b Builder
 	for len(text) > 0 {
-		n := schema.RowLen(format, text)
-		if n == 0 {
-			n = len(text)
+		n := cmp.Or(schema.RowLen(format, text), len(text))
+		if b.Add(OfRow(text[:n])); format == base.NDJSON {
+			checksum += uint64(crc32.ChecksumIEEE(text[:n])) // a row is one line
+		} else {
+			checksum += schema.Checksum(text[:n])
 		}
-		b.Add(OfRow(text[:n]))
 		text = text[n:]
 	}
-	return b.Digest()
+	return checksum, b.Digest()
 }
 
 // Builder makes a piece's digest from the hashes of its rows. Its zero value is ready.
-type Builder struct{ hasher xxh3.Hasher }
+type Builder struct {
+	hasher xxh3.Hasher
+	// Hashes gather here, since each call of the hasher costs more than hashing sixteen bytes does.
+	gathered [64 * Size]byte
+	used     int
+}
 
 // Add takes the hash of the next row.
-func (b *Builder) Add(row Hash) { _, _ = b.hasher.Write(row[:]) } // which never fails
+func (b *Builder) Add(row Hash) {
+	*(*Hash)(b.gathered[b.used:]) = row
+	if b.used += Size; b.used == len(b.gathered) {
+		b.flush()
+	}
+}
+
+func (b *Builder) flush() {
+	_, _ = b.hasher.Write(b.gathered[:b.used]) // which never fails
+	b.used = 0
+}
 
 // Digest returns the digest of the rows so far.
-func (b *Builder) Digest() Hash { return b.hasher.Sum128().Bytes() }
+func (b *Builder) Digest() Hash {
+	b.flush()
+	return b.hasher.Sum128().Bytes()
+}

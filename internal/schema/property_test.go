@@ -159,3 +159,15 @@ func TestIntegersAreWrittenAsStrconvDoes(t *testing.T) {
 	check(math.MinInt64)
 	check(math.MaxInt64)
 }
+
+func TestEveryDayIsWrittenAsPackageTimeDoes(t *testing.T) {
+	const step = microsPerDay - 987_654_321 // so that the time of day varies too
+	var got, want []byte
+	for micros := int64(minMicros); micros <= maxMicros; micros += step {
+		got, want = appendTimestamp(got[:0], micros), time.UnixMicro(micros).UTC().AppendFormat(want[:0], time.RFC3339Nano)
+		if whole := len("0000-00-00T00:00:00"); !bytes.Equal(got[:whole], want[:whole]) ||
+			!bytes.Equal(bytes.TrimRight(got[whole:], "0.Z"), bytes.TrimRight(want[whole:], "Z")) {
+			t.Fatalf("got %s, want %s", got, want)
+		}
+	}
+}

@@ -1,7 +1,9 @@
 package schema
 
 import (
+	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -102,30 +104,33 @@ func twoDigits(text []byte) int {
 
 func appendTimestamp(dst []byte, micros int64) []byte {
 	const shape = "0000-00-00T00:00:00.000000Z"
-	year, month, day := time.UnixMicro(micros).UTC().Date()
-	ofDay := uint64(micros-minMicros) % microsPerDay
-	seconds, fraction := uint32(ofDay/1e6), uint32(ofDay%1e6)
+	days, ofDay := uint64(micros-minMicros)/microsPerDay, uint64(micros-minMicros)%microsPerDay
+	year, month, day := dateOf(days)
+	seconds := ofDay / 1e6
+	minutes := seconds / 60
+	hours := minutes / 60
+	date, clock := eightDigits(year*1e4+month*100+day), eightDigits(hours*1e4+(minutes-60*hours)*100+seconds-60*minutes)
 
-	dst = append(dst, shape...)
-	out := (*[len(shape)]byte)(dst[len(dst)-len(shape):])
-	putTwoDigits(out[0:], uint32(year)/100)
-	putTwoDigits(out[2:], uint32(year)%100)
-	putTwoDigits(out[5:], uint32(month))
-	putTwoDigits(out[8:], uint32(day))
-	putTwoDigits(out[11:], seconds/3600)
-	putTwoDigits(out[14:], seconds/60%60)
-	putTwoDigits(out[17:], seconds%60)
-	putTwoDigits(out[20:], fraction/10000)
-	putTwoDigits(out[22:], fraction/100%100)
-	putTwoDigits(out[24:], fraction%100)
+	dst = slices.Grow(dst, len(shape))[:len(dst)+len(shape)]
+	out, order := (*[len(shape)]byte)(dst[len(dst)-len(shape):]), binary.LittleEndian
+	order.PutUint64(out[0:], order.Uint64([]byte(shape[0:8]))|date&0xffffffff|date>>32&0xffff<<40)
+	order.PutUint64(out[8:], order.Uint64([]byte(shape[8:16]))|date>>48|clock>>16&0xffff<<24|clock>>32&0xffff<<48)
+	order.PutUint64(out[19:], order.Uint64([]byte(shape[19:27]))|eightDigits(ofDay%1e6)>>8)
+	order.PutUint32(out[16:], order.Uint32([]byte(shape[16:20]))|uint32(clock>>48<<8))
 	return dst
 }
 
-var digitPairs = func() (pairs [100][2]byte) {
-	for n := range pairs {
-		pairs[n] = [2]byte{'0' + byte(n/10), '0' + byte(n%10)}
+// dateOf is [time.Time.Date] for the days since 0000-01-01, in a third of the time. It follows Neri and Schneider's
+// "Euclidean affine functions", and counts years from March, 400 years earlier, so that a leap day comes last.
+func dateOf(days uint64) (year, month, day uint64) {
+	const daysIn400Years, daysToMarch = 146_097, 60
+	quarters := 4*(days+daysIn400Years-daysToMarch) + 3
+	century, ofCentury := quarters/daysIn400Years, quarters%daysIn400Years|3
+	ofYear := ofCentury % 1461 / 4
+	scaled := 2141*ofYear + 197_913
+	year, month, day = 100*century+ofCentury/1461-400, scaled>>16, scaled&0xffff/2141+1
+	if month > 12 {
+		year, month = year+1, month-12
 	}
-	return pairs
-}()
-
-func putTwoDigits(out []byte, n uint32) { *(*[2]byte)(out) = digitPairs[n] }
+	return year, month, day
+}
