@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/quarrytide/tidemark/internal/columns"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/patch"
 	"github.com/quarrytide/tidemark/internal/schema"
@@ -31,14 +30,6 @@ func tableOf(export Export) *schema.Table {
 	}
 	table, _ := schema.Compile(*export.Schema)
 	return table
-}
-
-// decoderOf returns nil if the export's pieces have to come as text.
-func decoderOf(export Export) *columns.Decoder {
-	if table := tableOf(export); table != nil {
-		return columns.NewDecoder(table, formatOf(export))
-	}
-	return nil
 }
 
 // packed is what has arrived of a piece as frames of columns. They are decoded once all have.

@@ -43,6 +43,10 @@ type DownloadOptions struct {
 	BytesPerSecond int64
 	// Idle is the export's idle limit, if known. It only saves requests while the writer is slow.
 	Idle time.Duration
+	// Base, if set, is the text of an earlier export of the table, in the same format, from its first byte. Rows that it has
+	// are then not fetched. It is read once, in order, and not after Download returns. The result is the same, and is
+	// checked the same, whatever Base holds and however it fails. It needs the export's Schema.
+	Base io.Reader
 	// WireBytes, if set, has the bytes of the answers for pieces added to it as they arrive, repeats included.
 	WireBytes *atomic.Int64
 }
@@ -64,7 +68,11 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 		return fmt.Errorf("export %s has no valid download URL", export.ID) // the URL would show the signature
 	}
 	d := &download{client: c, export: export, format: formatOf(export), pace: newPace(), window: newWindow(opts), wire: cmp.Or(opts.WireBytes, new(atomic.Int64))}
-	d.columns = decoderOf(export)
+	if table := tableOf(export); table != nil {
+		if d.columns = columns.NewDecoder(table, d.format); opts.Base != nil {
+			d.base = newEarlierCopy(table, d.format, opts.Base)
+		}
+	}
 	d.path.Store(&path)
 	if opts.BytesPerSecond > 0 {
 		burst := min(max(opts.BytesPerSecond/50, 1), 1<<20)
@@ -117,6 +125,7 @@ type download struct {
 	export  Export
 	format  base.Format
 	columns *columns.Decoder       // nil if pieces have to come as text
+	base    *earlierCopy           // nil if there is none
 	path    atomic.Pointer[string] // signed: it must stay out of errors
 	limiter *rate.Limiter          // nil for no limit
 	pace    *pace
@@ -143,6 +152,9 @@ func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64
 		if queue <- f; err != nil {
 			f.done <- err
 			return
+		}
+		if d.base != nil {
+			f.turn = d.base.nextTurn()
 		}
 		group.Go(func() { f.done <- f.run(ctx) })
 		offset += f.Bytes

@@ -56,6 +56,7 @@ type fetch struct {
 	Piece
 	second     string // another node to ask: the home of the next piece
 	assignment *assignment
+	turn       baseTurn
 	checksum   uint64
 	digest     string // as the last answer gave it; a node of the first release gives none
 	done       chan error
@@ -80,6 +81,10 @@ func (f *fetch) run(ctx context.Context) error {
 	defer f.packed.drop()
 	f.client.nodes.awaitFirstProbe(f.assignment.node(), stallCheck)
 
+	if f.base != nil && f.fromBase(ctx) {
+		return nil
+	}
+
 	retry := f.client.newRetrier()
 	retry.failed = f.pace.slowNodes()
 	for badCopies, excused := 0, false; ; {
@@ -87,7 +92,10 @@ func (f *fetch) run(ctx context.Context) error {
 			f.restart()
 		}
 		n, had, path := retry.pick(f.assignment.node()), f.arrived(), f.path.Load()
-		fail := f.attempt(ctx, n, &retry)
+		fail := f.attempt(ctx, n, &retry, f.request, f.receive)
+		if fail == nil {
+			f.pace.record(n, f.took)
+		}
 		// A dropped link says nothing against the node, and any other would have to get the piece from that one.
 		dropped := linkDropped(ctx, fail)
 		switch got := int64(len(*f.data)); {
@@ -164,15 +172,17 @@ func (f *fetch) finish() (ok bool) {
 	return true
 }
 
-// attempt asks n for the rest of the piece, and appends to f.data whatever arrives.
+// attempt makes one request about the piece to n, and hands the answer to receive.
 // It returns nil if the answer ended cleanly.
-func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
+func (f *fetch) attempt(
+	ctx context.Context, n *node, retry *retrier, request func(context.Context, *node) *http.Request, receive func(http.Header, io.Reader) error,
+) *failure {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	body := &watchedBody{ctx: ctx, download: f.download}
 	go f.watch(ctx, cancel, n, body, n.patience(retry.stretch(stallCheck)), f.pace.limit()<<min(f.detours, 6))
 
-	req := f.request(ctx, n)
+	req := request(ctx, n)
 	start := time.Now()
 	f.asked.Store(true)
 	resp, err := f.client.transport.RoundTrip(req)
@@ -186,11 +196,10 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 		f.digest = cmp.Or(resp.Header.Get(digest.Header), f.digest)
 		n.noteAnswer()
 		body.Reader = resp.Body
-		err = f.receive(resp.Header, body)
+		err = receive(resp.Header, body)
 	}
 	if err == nil {
 		f.took = time.Since(start)
-		f.pace.record(n, f.took)
 		return nil
 	}
 	if errors.Is(err, errSlow) {
@@ -203,6 +212,7 @@ func (f *fetch) attempt(ctx context.Context, n *node, retry *retrier) *failure {
 // hasExportBytes tells a node's answer to a download from a proxy's own page.
 func hasExportBytes(answer http.Header) bool { return answer.Get("Tidemark-Checksum") != "" }
 
+// request asks for the rest of the piece.
 func (f *fetch) request(ctx context.Context, n *node) *http.Request {
 	skip := int64(len(*f.data))
 	has := patch.Progress{Bytes: skip, Of: f.shape}

@@ -305,6 +305,20 @@ paths:
         "200": {$ref: "#/components/responses/Bytes"}
         "206": {$ref: "#/components/responses/Bytes"}
         default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: compare
+      summary: Compare one piece with an earlier copy, as http.md describes
+      security: [{}, {key: []}]
+      parameters:
+        - {$ref: "#/components/parameters/Offset"}
+        - {name: length, in: query, required: true, description: The piece's length., schema: {$ref: "#/components/schemas/Count"}}
+      requestBody:
+        description: Nothing, for the piece's outline, or else a question.
+        content:
+          application/octet-stream: {}
+      responses:
+        "200": {$ref: "#/components/responses/Bytes"}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteDownload
       summary: Finish the export

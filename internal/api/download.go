@@ -71,15 +71,24 @@ func (s *server) download(c *call) error {
 		writeHead(c.w, &e, part, as)
 		return nil
 	}
-	if !s.perExport.take(e.ID) {
-		return base.Errorf(base.Busy, "this export already has %d downloads on this node", maxDownloadsPerExport)
+	leave, err := s.admitDownload(&e)
+	if err != nil {
+		return err
 	}
-	defer s.perExport.give(e.ID)
-	if !s.perOwner.take(e.Owner) {
-		return base.Errorf(base.Busy, "the exports of this export's key already have %d downloads on this node", maxDownloadsPerKey)
-	}
-	defer s.perOwner.give(e.Owner)
+	defer leave()
 	return s.send(c, &e, file, part, as)
+}
+
+// admitDownload counts a download against its export's and its key's limits, until leave is called.
+func (s *server) admitDownload(e *meta.Export) (leave func(), err error) {
+	if !s.perExport.take(e.ID) {
+		return nil, base.Errorf(base.Busy, "this export already has %d downloads on this node", maxDownloadsPerExport)
+	}
+	if !s.perOwner.take(e.Owner) {
+		s.perExport.give(e.ID)
+		return nil, base.Errorf(base.Busy, "the exports of this export's key already have %d downloads on this node", maxDownloadsPerKey)
+	}
+	return func() { s.perOwner.give(e.Owner); s.perExport.give(e.ID) }, nil
 }
 
 // takesZstd reports whether a body may be compressed. In HTTP/1.0, which nginx speaks to nodes by default, an aborted
@@ -131,6 +140,11 @@ func (s *server) send(c *call, e *meta.Export, file *export.File, part selection
 	} else {
 		err = file.Send(ctx, body, part.start, part.end, as == compressed)
 	}
+	return s.endDownload(e, body, err)
+}
+
+// endDownload finishes a response whose sending has ended with err.
+func (s *server) endDownload(e *meta.Export, body *downloadBody, err error) error {
 	switch {
 	case err == nil:
 		body.begin()
@@ -158,14 +172,20 @@ func consentOf(c *call, e *meta.Export) (_ *export.Consent, err error) {
 		if consent.Stack, err = patch.ParseProgress(given); err != nil {
 			return nil, base.Errorf(base.BadRequest, "%s: %v", patch.AcceptHeader, err)
 		}
-		if key := c.view.Key(sha256.Sum256([]byte(bearer(c.r)))); key != nil && maySee(key, e) && mayUse(key, e.TableName) {
-			consent.Key = key.ID
-		}
+		consent.Key = exporterShown(c, e)
 	}
 	if consent.Key == 0 && consent.Columns == nil {
 		return nil, nil
 	}
 	return &consent, nil
+}
+
+// exporterShown returns the request's key if that could have made the export, or else zero.
+func exporterShown(c *call, e *meta.Export) meta.KeyID {
+	if key := c.view.Key(sha256.Sum256([]byte(bearer(c.r)))); key != nil && maySee(key, e) && mayUse(key, e.TableName) {
+		return key.ID
+	}
+	return 0
 }
 
 func (s *server) selectPart(c *call, e *meta.Export) (part selection, err error) {

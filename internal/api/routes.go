@@ -61,6 +61,7 @@ func (s *server) routes() []route {
 		{pattern: "GET /v1/exports/{id}/token", roles: partners, handle: s.getToken},
 		{pattern: "GET /v1/exports/{id}/pieces", roles: partners, handle: s.listPieces},
 		{pattern: "GET " + downloadPattern, handle: s.download, signed: true, download: true},
+		{pattern: "POST " + downloadPattern, handle: s.delta, signed: true, download: true},
 		{pattern: "DELETE " + downloadPattern, handle: s.deleteByURL, signed: true},
 
 		{pattern: "POST /v1/snapshots", roles: admins, handle: s.createSnapshot},

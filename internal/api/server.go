@@ -51,6 +51,7 @@ type server struct {
 	entry   http.Handler // takes off the public path, and dispatches
 
 	calls, downloads, bodyBytes quota
+	questionBytes               quota
 	perExport                   quotas[meta.ExportID] // of downloads
 	perOwner                    quotas[meta.KeyID]    // of downloads
 	perPartner                  quotas[meta.KeyID]    // of calls
@@ -75,19 +76,20 @@ func (c *call) byPartner() bool { return c.key != nil && c.key.Role == meta.Part
 // New returns the handler of every path. Serve it with [NewServer].
 func New(cfg Config) http.Handler {
 	s := &server{
-		Config:     cfg,
-		signer:     newSigner(cfg.Secret),
-		metrics:    newMetrics(cfg.Metrics, cfg.Cluster),
-		mux:        http.NewServeMux(),
-		calls:      quota{limit: maxCalls},
-		downloads:  quota{limit: maxDownloads},
-		perExport:  quotas[meta.ExportID]{limit: maxDownloadsPerExport},
-		perOwner:   quotas[meta.KeyID]{limit: maxDownloadsPerKey},
-		perPartner: quotas[meta.KeyID]{limit: maxCallsPerPartner},
-		bodyBytes:  quota{limit: maxBodyBytesInFlight},
-		writing:    semaphore.NewWeighted(maxWeightInFlight),
-		reading:    semaphore.NewWeighted(maxWeightInFlight),
-		longBodies: semaphore.NewWeighted(maxLongBodyBytes),
+		Config:        cfg,
+		signer:        newSigner(cfg.Secret),
+		metrics:       newMetrics(cfg.Metrics, cfg.Cluster),
+		mux:           http.NewServeMux(),
+		calls:         quota{limit: maxCalls},
+		downloads:     quota{limit: maxDownloads},
+		questionBytes: quota{limit: maxQuestionBytes},
+		perExport:     quotas[meta.ExportID]{limit: maxDownloadsPerExport},
+		perOwner:      quotas[meta.KeyID]{limit: maxDownloadsPerKey},
+		perPartner:    quotas[meta.KeyID]{limit: maxCallsPerPartner},
+		bodyBytes:     quota{limit: maxBodyBytesInFlight},
+		writing:       semaphore.NewWeighted(maxWeightInFlight),
+		reading:       semaphore.NewWeighted(maxWeightInFlight),
+		longBodies:    semaphore.NewWeighted(maxLongBodyBytes),
 	}
 	for _, r := range s.routes() {
 		s.mux.Handle(r.pattern, s.handler(r))

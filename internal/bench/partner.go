@@ -178,6 +178,9 @@ func (p *partner) download(ctx context.Context, export client.Export) error {
 	wireBytes := float64(export.Bytes)
 	if !p.Plain {
 		wireBytes = float64(export.Rows) * float64(p.worker.cfg.Ledger.Width) / ledgerRatio
+		if cfg.BaseChanged != nil {
+			wireBytes *= *cfg.BaseChanged
+		}
 	}
 	cuts := make([]int64, cfg.Drops)
 	for i := range cuts {
@@ -214,7 +217,12 @@ func (p *partner) download(ctx context.Context, export client.Export) error {
 		if !cfg.Compare { // what is confirmed may not be read again
 			defer background(ctx, func(ctx context.Context) { p.confirm(ctx, export.ID, &stored) })()
 		}
-		err = p.client.Download(ctx, export, sink, client.DownloadOptions{Idle: partnerPatience})
+		options := client.DownloadOptions{Idle: partnerPatience}
+		if cfg.BaseChanged != nil {
+			format, _ := base.ParseFormat(p.Format) // the configuration has been checked
+			options.Base = earlierCopy(p.worker.ledger, format, *cfg.BaseChanged)
+		}
+		err = p.client.Download(ctx, export, sink, options)
 	}
 	p.Received = new(d.digest())
 	return err

@@ -25,6 +25,7 @@ type pullCommand struct {
 	*clientFlags
 	exportFlags
 	output    string
+	base      string
 	zstd      bool
 	parallel  int
 	limitRate byteSize
@@ -48,6 +49,7 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the snapshot expired during this
 run (the next run starts a new export).`,
 		Example: `  tidemark pull ledger -o ledger.ndjson
   tidemark pull ledger -o ledger.csv.zst --snapshot nightly-0105 --limit-rate 20MB
+  tidemark pull ledger -o ledger.csv --base ledger.csv
   tidemark pull ledger -o ledger.parquet --json
   tidemark pull ledger -o - --format csv | perl -pe 's/^\\\./"$&"/; s/\0/\xff/' |
     psql -c "COPY ledger FROM STDIN (FORMAT csv, HEADER, ENCODING 'UTF8')"`,
@@ -59,6 +61,7 @@ run (the next run starts a new export).`,
 	p.addExportFlags(cmd, "ndjson", "csv", "parquet")
 	flags := cmd.Flags()
 	flags.StringVarP(&p.output, "output", "o", "", "the `file` to write, or - for stdout")
+	flags.StringVar(&p.base, "base", "", "an earlier copy in the same format, which may be the -o `file`; only rows that differ from it are fetched")
 	flags.BoolVar(&p.zstd, "zstd", false, "compress the output, whatever its name")
 	flags.IntVar(&p.parallel, "parallel", 0, "pieces to fetch at once (by default it adapts)")
 	flags.Var(&p.limitRate, "limit-rate", "most bytes a second to take from the network, such as 20MB")
@@ -113,7 +116,7 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 
 // job checks the flags and turns them into a job that still lacks its client and callbacks.
 func (p *pullCommand) job(cmd *cobra.Command, table string) (pull.Job, error) {
-	job := pull.Job{Container: pull.Plain, Parallel: p.parallel, BytesPerSecond: int64(p.limitRate)}
+	job := pull.Job{Container: pull.Plain, Base: p.base, Parallel: p.parallel, BytesPerSecond: int64(p.limitRate)}
 	if p.output == "" {
 		return job, usageErrorf("say where to write: -o FILE, or -o - for stdout")
 	}

@@ -63,12 +63,9 @@ func (f *File) send(ctx context.Context, client Client, start, end int64, compre
 	s.metrics.Downloads.Inc()
 	defer s.metrics.Downloads.Dec()
 
-	r := f.newReader(start, end)
-	defer r.close()
-	d := &download{file: f, client: client, compress: compress, reader: r, delivered: client.Delivered()}
-	w := f.watch(ctx, d)
-	defer w.close()
-	d.watch = w
+	d := f.startDownload(ctx, client, start, end, compress)
+	defer d.close()
+	r, w := d.reader, d.watch
 
 	switch {
 	case !compress:
@@ -97,6 +94,17 @@ type download struct {
 	begun     bool // there has been a write
 	writing   atomic.Bool
 	delivered uint64 // at the last poll
+}
+
+func (f *File) startDownload(ctx context.Context, client Client, start, end int64, compress bool) *download {
+	d := &download{file: f, client: client, compress: compress, reader: f.newReader(start, end), delivered: client.Delivered()}
+	d.watch = f.watch(ctx, d)
+	return d
+}
+
+func (d *download) close() {
+	d.watch.close()
+	d.reader.close()
 }
 
 func (d *download) sendPiece(ctx context.Context, consent *Consent) error {
@@ -157,7 +165,11 @@ func (d *download) advance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.pacer.Send(ctx, pace.ToClient, int64(len(slice)), func(from, to int64) error {
+	return d.write(ctx, slice)
+}
+
+func (d *download) write(ctx context.Context, slice []byte) error {
+	return d.file.service.pacer.Send(ctx, pace.ToClient, int64(len(slice)), func(from, to int64) error {
 		return d.onClientTime(ctx, func() error {
 			_, err := d.client.Write(slice[from:to])
 			return err

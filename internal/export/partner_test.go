@@ -39,6 +39,8 @@ type partner struct {
 	columns  bool       // unless it is set, the link takes the request for columns off, as the first release's client makes none
 	drops    *rand.Rand // if set, it cuts a third of the answers short
 	wrongWay bool       // it takes every request to the first node
+	// If set, it is given each answer to a POST, and may change it.
+	tamper func(resp *http.Response, body []byte)
 	// If set, it takes the request for each of these pieces to the node that is not its home, whichever the client chose.
 	diverted []client.Piece
 
@@ -108,7 +110,7 @@ func (p *partner) RoundTrip(req *http.Request) (*http.Response, error) {
 	defer resp.Body.Close()
 	body, err := io.ReadAll(resp.Body)
 	// The client checks each piece against this, so every download of these tests checks the nodes' digests too.
-	if resp.StatusCode == http.StatusOK && resp.Header.Get(digest.Header) == "" {
+	if resp.StatusCode == http.StatusOK && resp.ContentLength != 0 && resp.Header.Get(digest.Header) == "" {
 		p.table.t.Errorf("the answer to %s has no digest", req.URL.RawQuery)
 	}
 
@@ -137,6 +139,9 @@ func (p *partner) RoundTrip(req *http.Request) (*http.Response, error) {
 			}
 			p.unstack(stack, shape.Base)
 		}
+	}
+	if p.tamper != nil && req.Method == http.MethodPost {
+		p.tamper(resp, body)
 	}
 	if p.drops != nil && p.drops.IntN(3) == 0 {
 		body, err = body[:p.drops.IntN(len(body)+1)], io.ErrUnexpectedEOF

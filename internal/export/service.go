@@ -21,10 +21,12 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/metrics"
@@ -69,12 +71,15 @@ type Service struct {
 	codec    *piece.Codec
 	unpacker unpacker
 	layouts  *layout.Layouts
+	renderer *render.Renderer
 	supplier *supply.Supplier
+	replies  *replies
 
 	entitled       entitlements
 	activity       activity
 	prefetcher     prefetcher
 	reading, ahead *piece.Pool
+	comparisons    *semaphore.Weighted // of a piece with a client's earlier copy
 
 	// maxWait is how long a client is left without a byte before it is told to come back.
 	maxWait time.Duration
@@ -90,21 +95,28 @@ func New(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	replies, err := newReplies()
+	if err != nil {
+		return nil, err
+	}
 	s := &Service{
-		source:   cfg.Source,
-		log:      cfg.Logger,
-		codec:    codec,
-		unpacker: unpacker{codec: codec},
-		layouts:  layout.New(cfg.Source),
-		reading:  piece.NewPool(readingPieces),
-		ahead:    piece.NewPool(aheadPieces),
-		maxWait:  24 * time.Second,
-		views:    make(chan *meta.View, 1),
+		replies:     replies,
+		comparisons: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
+		source:      cfg.Source,
+		log:         cfg.Logger,
+		codec:       codec,
+		unpacker:    unpacker{codec: codec},
+		layouts:     layout.New(cfg.Source),
+		reading:     piece.NewPool(readingPieces),
+		ahead:       piece.NewPool(aheadPieces),
+		maxWait:     24 * time.Second,
+		views:       make(chan *meta.View, 1),
 	}
 	s.metrics = metrics.New(cfg.Metrics, s.CacheBytes)
 	s.pacer = pace.New(cfg.Governor, s.metrics)
+	s.renderer = render.New(cfg.Source, codec, s.pacer, s.metrics)
 	s.supplier, err = supply.New(supply.Config{
-		Source: cfg.Source, Renderer: render.New(cfg.Source, codec, s.pacer, s.metrics), Pacer: s.pacer, Metrics: s.metrics,
+		Source: cfg.Source, Renderer: s.renderer, Pacer: s.pacer, Metrics: s.metrics,
 		Peers: cfg.Peers, Mux: cfg.Mux, CacheDir: cfg.CacheDir, CacheBytes: cfg.CacheBytes, Logger: cfg.Logger,
 	})
 	if err != nil {
@@ -182,4 +194,7 @@ func (s *Service) sweep(ctx context.Context) {
 func (s *Service) prune(v *meta.View, now time.Time) {
 	s.layouts.Retain(v)
 	s.supplier.Prune(v, now)
+	if len(v.Pins) == 0 {
+		s.replies.clear()
+	}
 }

@@ -46,6 +46,8 @@ type Job struct {
 	Container      Container
 	Parallel       int
 	BytesPerSecond int64
+	// Base, if set, is the path of an earlier copy in the same format and container. Rows that it has are not fetched.
+	Base string
 
 	// Notify is told what the user should know even when no one watches.
 	Notify func(message string)

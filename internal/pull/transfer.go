@@ -42,9 +42,12 @@ func (t *transfer) run(ctx context.Context, w io.Writer) error {
 	})
 	defer stop()
 
+	earlier, closeBase := t.openBase()
+	defer closeBase()
+
 	t.Progress(t.from.Offset, t.export.Bytes)
 	return t.Client.Download(ctx, t.export, w, client.DownloadOptions{
-		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idle, WireBytes: t.wire,
+		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idle, WireBytes: t.wire, Base: earlier,
 		OnPiece: func(at client.Position) error {
 			t.written(at)
 			t.Progress(at.Offset, t.export.Bytes)

@@ -50,6 +50,14 @@ func (f Frames) beginsWhole() bool {
 	return len(f) >= frameHeaderLen && frameHeaderLen+f.word(packedLenAt) <= int64(len(f))
 }
 
+// PlainLen returns how much text the whole frames in f claim to stand for.
+func (f Frames) PlainLen() (total int64) {
+	for ; f.beginsWhole(); _, _, f = f.Cut() {
+		total += f.word(plainLenAt)
+	}
+	return total
+}
+
 // Sum extends the sum of a [Tag] over frames that have passed [Frames.Check].
 func (f Frames) Sum(sum uint32) uint32 {
 	for ; len(f) > 0; _, _, f = f.Cut() {

@@ -40,7 +40,9 @@ func (r *job) renderColumns(ctx context.Context, span base.Span) error {
 		if err := count(); err != nil {
 			return err
 		}
+		start := len(r.out.Frames)
 		err := r.packBlock(ctx, encoder, text)
+		r.out.Index, r.compressed = markBlockEnd(r.out.Index, len(r.out.Frames)-start), r.compressed+int64(len(text))
 		encoder.Reset(r.table)
 		text, paced = text[:0], 0
 		return err
@@ -61,6 +63,32 @@ func (r *job) renderColumns(ctx context.Context, span base.Span) error {
 		return err
 	}
 	return endBlock()
+}
+
+// PackLines returns frames that hold a preamble, and then some lines of an export as columns.
+func (n *Renderer) PackLines(ctx context.Context, table *schema.Table, format base.Format, preamble []byte, lines [][]byte) (piece.Frames, error) {
+	encoder := spareEncoders.Get().(*columns.Encoder)
+	defer spareEncoders.Put(encoder)
+	encoder.Reset(table)
+	r, text, paced := job{codec: n.codec, pacer: n.pacer, out: new(piece.Buffer)}, piece.SpareFrames.Grow(nil, 0), 0
+	defer func() { piece.SpareFrames.Put(text) }()
+	err := r.compress(ctx, preamble)
+	for i := 0; i < len(lines) && err == nil; i++ {
+		var row schema.Row
+		if row, err = table.ParseLine(format, lines[i]); err != nil {
+			break
+		}
+		encoder.Add(row)
+		switch text = append(text, lines[i]...); {
+		case len(text) >= columnBlockBytes || i == len(lines)-1:
+			err = r.packBlock(ctx, encoder, text)
+			encoder.Reset(table)
+			text, paced = text[:0], 0
+		case len(text)-paced >= piece.SliceBytes:
+			err, paced = n.pacer.Charge(ctx, pace.Rendering, int64(len(text)-paced)), len(text)
+		}
+	}
+	return r.out.Frames, err
 }
 
 // packBlock adds some rows to the frames as columns, or as compressed text if that is shorter.
@@ -91,6 +119,6 @@ func (r *job) packBlock(ctx context.Context, encoder *columns.Encoder, text []by
 			end = len(frames)
 		}
 	}
-	r.out.Frames, r.out.Index, r.compressed = frames[:end], markBlockEnd(r.out.Index, end-start), r.compressed+int64(len(text))
+	r.out.Frames = frames[:end]
 	return err
 }

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/delta"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/iofunc"
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+// maxDeltaAttempts is how often an outline or an answer is asked for. Neither can go on after a cut, as a whole piece can.
+const maxDeltaAttempts = 5
+
+var binaryType = []string{"application/octet-stream"}
+
+// earlierCopy is [DownloadOptions.Base]. The fetches take their rows from it in turn.
+type earlierCopy struct {
+	table     *schema.Table
+	format    base.Format
+	source    io.Reader
+	rows      *delta.Base // nil until the first turn
+	exhausted atomic.Bool
+	last      chan struct{} // is closed when the last turn that was given out ends
+}
+
+// baseTurn begins when one channel is closed, and ends by closing the other.
+type baseTurn struct {
+	begin <-chan struct{}
+	end   chan<- struct{}
+}
+
+func newEarlierCopy(table *schema.Table, format base.Format, source io.Reader) *earlierCopy {
+	e := &earlierCopy{table: table, format: format, source: source, last: make(chan struct{})}
+	close(e.last)
+	return e
+}
+
+// nextTurn is called for each piece, in order.
+func (e *earlierCopy) nextTurn() baseTurn {
+	before := e.last
+	e.last = make(chan struct{})
+	return baseTurn{before, e.last}
+}
+
+// appendRows waits for a turn, and appends the rows between a piece's keys. Without an outline it only passes the turn on.
+func (e *earlierCopy) appendRows(ctx context.Context, dst []byte, turn baseTurn, outline *delta.Outline, limit int) []byte {
+	<-turn.begin // every fetch ends its turn, and soon once ctx has ended
+	defer close(turn.end)
+	if outline == nil || ctx.Err() != nil {
+		return dst
+	}
+	if e.rows == nil {
+		// A resumed download passes over terabytes here, so the reading has to stop with it.
+		e.rows = delta.NewBase(e.table, e.format, iofunc.Reader(func(p []byte) (int, error) {
+			if err := ctx.Err(); err != nil {
+				return 0, err
+			}
+			return e.source.Read(p)
+		}))
+	}
+	dst = e.rows.AppendRows(dst, outline.FirstKey, outline.LastKey, limit)
+	e.exhausted.Store(e.rows.Exhausted())
+	return dst
+}
+
+// fromBase tries to fill f.data with the verified piece, from the earlier copy and the rows that it lacks.
+// Whatever goes wrong, it reports false, and the piece is fetched whole. That reports any failure that lasts.
+func (f *fetch) fromBase(ctx context.Context) (ok bool) {
+	old, reply := pieceBuffers.get(0), wireBuffers.get(delta.MaxMessageBytes+1)
+	defer pieceBuffers.put(old)
+	defer wireBuffers.put(reply)
+	var outline *delta.Outline
+	if !f.base.exhausted.Load() && f.askDelta(ctx, nil, reply) {
+		outline = new(delta.Outline)
+		if _, err := outline.UnmarshalMsg(*reply); err != nil {
+			outline = nil
+		}
+	}
+	if *old = f.base.appendRows(ctx, *old, f.turn, outline, 2*int(f.Bytes)); len(*old) == 0 {
+		return false
+	}
+	plan, err := delta.NewPlan(f.format, *outline, f.Bytes, *old)
+	if err != nil {
+		return false
+	}
+	answer := pieceBuffers.get(0)
+	defer pieceBuffers.put(answer)
+	if !plan.Complete() && !f.askForRows(ctx, plan, reply, answer) {
+		return false
+	}
+	*f.data, err = plan.AppendPiece(*f.data, *answer)
+	// A checksum alone could miss a wrong row of the earlier copy.
+	if ok = err == nil && f.digest != "" && f.finish(); !ok {
+		f.restart()
+	}
+	return ok
+}
+
+// askForRows puts the decoded answer to a plan's question into answer, if it is worth asking. reply is room to work in.
+func (f *fetch) askForRows(ctx context.Context, plan *delta.Plan, reply, answer *[]byte) bool {
+	question, worthwhile := plan.Question()
+	if !worthwhile {
+		return false
+	}
+	body, err := question.MarshalMsg(nil)
+	if err != nil || !f.askDelta(ctx, body, reply) {
+		return false
+	}
+	frames := piece.Frames(*reply)
+	if frames.PlainLen() > plan.MaxAnswerBytes(f.Bytes) {
+		return false
+	}
+	*answer, err = frameCodec().AppendText(*answer, frames, frames.PlainLen(), f.columns)
+	return err == nil
+}
+
+// askDelta puts into reply the piece's outline, or the answer to a question. It reports whether there is one.
+func (f *fetch) askDelta(ctx context.Context, question []byte, reply *[]byte) bool {
+	request := func(ctx context.Context, n *node) *http.Request {
+		req := f.client.request(ctx, n, &call{
+			method: http.MethodPost, path: *f.path.Load(), query: fmt.Sprintf("offset=%d&length=%d", f.Offset, f.Bytes), body: question,
+		})
+		req.Header["Content-Type"] = binaryType
+		return req
+	}
+	receive := func(_ http.Header, body io.Reader) (err error) {
+		*reply, err = fill((*reply)[:0], body)
+		return err
+	}
+	retry := f.client.newRetrier()
+	retry.failed = f.pace.slowNodes()
+	for attempts := 1; ; attempts++ {
+		n := retry.pick(f.assignment.node())
+		switch fail := f.attempt(ctx, n, &retry, request, receive); {
+		case fail == nil:
+			return len(*reply) > 0
+		case attempts == maxDeltaAttempts, fail.foreign, fail.code != "" && !fail.transient:
+			return false // which is also how a node of the first release, or a proxy that allows no POST, ends it
+		case errors.Is(fail.err, errMoved), attempts < maxDeltaAttempts-1 && linkDropped(ctx, fail):
+		case retry.next(ctx, n, fail) != nil:
+			return false
+		}
+	}
+}

@@ -1,0 +1,222 @@
+package export_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/columns"
+	"github.com/quarrytide/tidemark/internal/delta"
+	"github.com/quarrytide/tidemark/internal/digest"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/ledger"
+	"github.com/quarrytide/tidemark/internal/must"
+	"github.com/quarrytide/tidemark/internal/schema"
+)
+
+// secondNight is a table, and a partner that has last night's copy of it.
+type secondNight struct {
+	*liveTable
+	partner *partner
+	format  base.Format
+	old     []byte
+}
+
+func newSecondNight(t *testing.T, format base.Format, o liveOptions) *secondNight {
+	n := &secondNight{liveTable: newLiveTable(t, o), format: format}
+	n.partner = n.newColumnsPartner()
+	last := n.pin(nil)
+	n.old = n.want(last, format)
+	n.partner.download(n.partner.export(last, format), n.old)
+	n.unpin(last.ts)
+	return n
+}
+
+// churnShare changes a share of the rows. One write in ten inserts, and one deletes.
+func (n *secondNight) churnShare(share float64) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for i := range n.ledger.Rows {
+		switch id := n.ledger.ID(i); {
+		case random.Float64() >= share:
+		case i%10 == 0 && share < 1:
+			n.put(n.ledger.Row(id|31, 1))
+		case i%10 == 1:
+			n.delete(id)
+		default:
+			n.put(n.ledger.Row(id, 1))
+		}
+	}
+}
+
+// wireBytes downloads an export, checks it against the model, and returns the bytes that came for it.
+func (n *secondNight) wireBytes(at pinned, options client.DownloadOptions) int64 {
+	n.t.Helper()
+	var got bytes.Buffer
+	options.WireBytes = new(atomic.Int64)
+	must.Do(n.partner.client.Download(n.t.Context(), n.partner.export(at, n.format), &got, options))
+	must.Equal(n.t, "right bytes", bytes.Equal(got.Bytes(), n.want(at, n.format)[options.From.Offset:]), true)
+	return options.WireBytes.Load()
+}
+
+func (n *secondNight) withBase() client.DownloadOptions {
+	return client.DownloadOptions{Base: bytes.NewReader(n.old)}
+}
+
+func TestASecondNightSendsWhatChanged(t *testing.T) {
+	for i, tc := range []struct{ changed, most float64 }{{0, 0.01}, {0.01, 0.03}, {0.1, 0.16}, {0.4, 0.6}, {1, 1.01}} {
+		t.Run(fmt.Sprint(tc.changed), func(t *testing.T) {
+			t.Parallel()
+			o := narrowRows(16_000)
+			o.Key, o.segmentBytes = []ledger.KeyShape{ledger.IntKey, ledger.StringKey, ledger.CompositeKey}[i%3], 2<<20
+			n := newSecondNight(t, base.Format(i%2), o)
+			n.churnShare(tc.changed)
+			n.dropCaches()
+			at := n.pin(nil)
+			second, whole := n.wireBytes(at, n.withBase()), n.wireBytes(at, client.DownloadOptions{})
+			if float64(second) > tc.most*float64(whole) || n.partner.retries > 0 {
+				t.Errorf("it took %d bytes and %d retries, where a whole copy takes %d", second, n.partner.retries, whole)
+			}
+		})
+	}
+}
+
+func TestASecondNightShowsNoRowOfAnotherInstant(t *testing.T) {
+	t.Parallel()
+	o := narrowRows(2000)
+	o.Key = ledger.StringKey
+	n := newSecondNight(t, base.NDJSON, o)
+	for _, id := range []int64{0, 1, 700, n.ledger.ID(o.Rows - 1)} {
+		n.delete(id)
+	}
+	n.put(n.ledger.Row(900, 1))
+	at := n.pin(nil)
+	e, want := n.partner.export(at, base.NDJSON), n.want(at, base.NDJSON)
+	post := func(question []byte) []byte {
+		req := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, fmt.Sprint(e.URL, "?offset=0&length=", e.Bytes), bytes.NewReader(question)))
+		req.Header.Set("Authorization", "Bearer "+n.partner.key.Name)
+		resp, err := http.DefaultClient.Do(req)
+		must.Do(err)
+		defer resp.Body.Close()
+		must.Equal(t, "the status", resp.StatusCode, http.StatusOK)
+		return must.Get(io.ReadAll(resp.Body))
+	}
+	var outline delta.Outline
+	cost := n.cost(func() { must.Get(outline.UnmarshalMsg(post(nil))) })
+	must.Equal(t, "whether the node built on last night's rendering", cost["rendered_bytes"] < 400, true)
+	must.Equal(t, "the first key", base.RowKey(liveTableID, outline.FirstKey), n.key(2))
+	must.Equal(t, "the last key", base.RowKey(liveTableID, outline.LastKey), n.key(n.ledger.ID(o.Rows-2)))
+
+	// A client that claims to lack half of the groups, and to have no rows to spare, is sent the export's first half.
+	groups := len(outline.Groups) / 4
+	question := delta.Question{GroupRows: outline.GroupRows, Wanted: make([]byte, (groups+7)/8)}
+	copy(question.Wanted, bytes.Repeat([]byte{0xff}, groups/16))
+	rows := groups / 16 * 8 * outline.GroupRows
+	frames := piece.Frames(post(must.Get(question.MarshalMsg(nil))))
+	text := must.Get(codec.AppendText(nil, frames, frames.PlainLen(), columns.NewDecoder(n.schema, base.NDJSON)))[rows/8:]
+	must.Equal(t, "the rows", bytes.Count(text, []byte("\n")), rows)
+	must.Equal(t, "whether they are the export's", bytes.HasPrefix(want, text), true)
+}
+
+func TestPartnersWithOneBaseShareTheComparison(t *testing.T) {
+	t.Parallel()
+	n := newSecondNight(t, base.CSV, narrowRows(6000))
+	n.churnShare(0.05)
+	at := n.pin(nil)
+	n.wireBytes(at, n.withBase())
+	before := n.counted("unpacked_bytes")
+	n.wireBytes(at, n.withBase())
+	must.Equal(t, "whether the first had pieces decoded", before > 0, true)
+	must.Equal(t, "bytes decoded for the second", n.counted("unpacked_bytes"), before)
+}
+
+func TestASecondNightSurvivesWhatGoesWrong(t *testing.T) {
+	t.Parallel()
+	o := narrowRows(8000)
+	o.segmentBytes = 100 << 10
+	n := newSecondNight(t, base.CSV, o)
+	n.churnShare(0.02)
+	n.dropCaches()
+	at := n.pin(nil)
+	p, whole := n.partner, n.wireBytes(at, client.DownloadOptions{})
+	wantSaving := func(what string, options client.DownloadOptions) {
+		t.Helper()
+		if got := n.wireBytes(at, options); got > whole/4 {
+			t.Errorf("%s: it took %d bytes, where a whole copy takes %d", what, got, whole)
+		}
+	}
+
+	resumed, want := n.withBase(), n.want(at, n.format)
+	resumed.From.Offset = must.Get(p.client.Pieces(t.Context(), p.export(at, n.format).ID, int64(len(want)/2)))[0].Offset
+	resumed.From.Checksum = schema.Checksum(want[:resumed.From.Offset])
+	wantSaving("from the middle", resumed)
+
+	p.wrongWay = true
+	wantSaving("from a node that is not the home", n.withBase())
+	p.drops = rand.New(rand.NewPCG(1, 2))
+	wantSaving("over a link that drops", n.withBase())
+
+	p.drops = nil
+	for name, tamper := range map[string]func(*http.Response, []byte){
+		"a changed byte": func(_ *http.Response, body []byte) { copy(body[len(body)/2:], "x") },
+		"a proxy that has no POST": func(resp *http.Response, _ []byte) {
+			resp.StatusCode, resp.Header = http.StatusForbidden, http.Header{}
+		},
+		"no digest": func(resp *http.Response, _ []byte) { resp.Header.Del(digest.Header) },
+	} {
+		p.tamper = tamper
+		if got := n.wireBytes(at, n.withBase()); got > whole+whole/4 {
+			t.Errorf("%s: it took %d bytes, where a whole copy takes %d", name, got, whole)
+		}
+	}
+}
+
+// A row of the base that passes for one of the piece, as two rows with one short hash would, is caught by the checks.
+func TestAFalseMatchCostsOnlyTheWholePiece(t *testing.T) {
+	t.Parallel()
+	n := newSecondNight(t, base.NDJSON, narrowRows(500))
+	last := n.pin(nil)
+	e := n.partner.export(last, n.format)
+	var stale []byte
+	n.partner.tamper = func(_ *http.Response, body []byte) { stale = slices.Clone(body) }
+	n.wireBytes(last, n.withBase())
+
+	// Last night's outline, in place of tonight's, says that the base has every row.
+	row := n.rows[7]
+	row.Balance ^= 1
+	n.put(row)
+	n.partner.tamper = func(_ *http.Response, body []byte) { copy(body, stale) }
+	if got := n.wireBytes(n.pin(nil), n.withBase()); got < e.Bytes/10 {
+		t.Errorf("only %d bytes came, which cannot be the whole piece", got)
+	}
+}
+
+func TestMalformedComparisonsAreRefused(t *testing.T) {
+	t.Parallel()
+	n := newSecondNight(t, base.NDJSON, narrowRows(500))
+	e := n.partner.export(n.pin(nil), n.format)
+	whole := fmt.Sprint("?offset=0&length=", e.Bytes)
+	for name, tc := range map[string]struct {
+		query  string
+		body   []byte
+		status int
+	}{
+		"no piece":        {"", nil, http.StatusBadRequest},
+		"part of a piece": {"?offset=0&length=5", nil, http.StatusBadRequest},
+		"no bytes":        {fmt.Sprint("?length=0&offset=", e.Bytes), nil, http.StatusBadRequest},
+		"no question":     {whole, []byte("{}"), http.StatusBadRequest},
+		"another piece's": {whole, must.Get((&delta.Question{GroupRows: 16}).MarshalMsg(nil)), http.StatusBadRequest},
+		"too long":        {whole, make([]byte, delta.MaxMessageBytes+1), http.StatusRequestEntityTooLarge},
+	} {
+		resp, err := http.Post(e.URL+tc.query, "application/octet-stream", bytes.NewReader(tc.body))
+		must.Do(err)
+		must.Do(resp.Body.Close())
+		must.Equal(t, name, resp.StatusCode, tc.status)
+	}
+}
