@@ -64,9 +64,9 @@ type Partners struct {
 	LinkMBps   float64       `json:"link_mb_per_s"`
 	Hold       time.Duration `json:"hold_ns"` // between creating an export and downloading it
 	NoDownload bool          `json:"no_download"`
-	// BaseChanged, if not nil, gives each partner an earlier copy, in which this share of the rows differs from the table as it was loaded.
-	BaseChanged *float64 `json:"base_changed,omitempty"`
-	Compare     bool     `json:"compare"` // download each copy once more, unbroken
+	// BaseChanged, if not 0, gives each partner an earlier copy, in which this share of the rows differs from the table as it was loaded.
+	BaseChanged float64 `json:"base_changed,omitempty"`
+	Compare     bool    `json:"compare"` // download each copy once more, unbroken
 }
 
 // Faults announces what is planted from outside the bench. One window after each fault is exempt from the latency gates.
@@ -130,9 +130,7 @@ func (c Config) Validate() error {
 	between("the number of partners", float64(p.Count), 0, 10_000)
 	between("the number of plain partners", float64(p.Plain), 0, float64(p.Count))
 	between("the number of drops", float64(p.Drops), 0, 1e6)
-	if p.BaseChanged != nil {
-		between("the share of changed rows", *p.BaseChanged, 0, 1)
-	}
+	between("the share of changed rows", p.BaseChanged, 0, 1)
 	between("the link speed", p.LinkMBps, 0, 1e6)
 	require(p.Start == rush || p.Start == staggered || p.Start == mixed, "unknown start %q: use rush, staggered or mixed", p.Start)
 	require(p.Start == rush || p.Spread > 0 || load.Writes > 0, "staggered starts need a spread if there are no writes")

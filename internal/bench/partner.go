@@ -178,8 +178,8 @@ func (p *partner) download(ctx context.Context, export client.Export) error {
 	wireBytes := float64(export.Bytes)
 	if !p.Plain {
 		wireBytes = float64(export.Rows) * float64(p.worker.cfg.Ledger.Width) / ledgerRatio
-		if cfg.BaseChanged != nil {
-			wireBytes *= *cfg.BaseChanged
+		if cfg.BaseChanged > 0 {
+			wireBytes *= cfg.BaseChanged
 		}
 	}
 	cuts := make([]int64, cfg.Drops)
@@ -218,9 +218,9 @@ func (p *partner) download(ctx context.Context, export client.Export) error {
 			defer background(ctx, func(ctx context.Context) { p.confirm(ctx, export.ID, &stored) })()
 		}
 		options := client.DownloadOptions{Idle: partnerPatience}
-		if cfg.BaseChanged != nil {
+		if cfg.BaseChanged > 0 {
 			format, _ := base.ParseFormat(p.Format) // the configuration has been checked
-			options.Base = earlierCopy(p.worker.ledger, format, *cfg.BaseChanged)
+			options.Base = earlierCopy(p.worker.ledger, format, cfg.BaseChanged)
 		}
 		err = p.client.Download(ctx, export, sink, options)
 	}

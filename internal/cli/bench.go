@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -123,11 +122,7 @@ func nightFlags(c *bench.Config) *pflag.FlagSet {
 	f.DurationVar(&p.Slow, "slow", p.Slow, "add an unscored partner that takes this long")
 	f.IntVar(&p.Drops, "drops", p.Drops, "times that a link drops during a copy")
 	f.Float64Var(&p.LinkMBps, "link-mb", p.LinkMBps, "each partner's link speed in MB/s (default: unlimited)")
-	f.Func("base-changed", "run a second night: partners have an earlier copy, in which this `share` of the rows differs", func(text string) error {
-		share, err := strconv.ParseFloat(text, 64)
-		p.BaseChanged = &share
-		return err
-	})
+	f.Float64Var(&p.BaseChanged, "base-changed", p.BaseChanged, "run a second night: partners have an earlier copy, in which this `share` of the rows differs")
 	f.DurationVar(&p.Hold, "hold", p.Hold, "wait this long between creating an export and downloading it")
 	f.BoolVar(&p.NoDownload, "no-download", p.NoDownload, "only hold the instants")
 	f.BoolVar(&p.Compare, "compare", p.Compare, "compare each resumed copy with an unbroken download too")

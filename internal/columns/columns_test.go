@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 
@@ -168,5 +169,15 @@ func benchmarkPiece(b *testing.B, s sample) {
 		run("decode-text", frames, func() { must.Get(zstdDecoder().DecodeAll(frames, out)) })
 		run("decode-columns", block, func() { must.Get(d.AppendText(out, block, len(text))) })
 		run("check", text, func() { digest.WithChecksum(format, text) })
+	}
+}
+
+// Clients decode what later nodes encode, so a block that has been released must always read the same.
+func TestTheFormatStandsStill(t *testing.T) {
+	s := madeUpSample("", 1, 100_000, everyKind...)
+	want := s.text(base.CSV)
+	got, err := NewDecoder(s.table, base.CSV).AppendText(nil, must.Get(os.ReadFile("testdata/every-kind.block")), len(want))
+	if err != nil || !bytes.Equal(got, want) {
+		t.Errorf("got %d bytes that are not the rows' %d, and the error %v", len(got), len(want), err)
 	}
 }
