@@ -35,7 +35,7 @@ type counted struct {
 }
 
 // BenchmarkProductionCounts reports what pins, progress and saving state cost a storage node at production's counts.
-// It runs only if TIDEMARK_COUNTS is set, and takes about four minutes. Run it with -benchtime 1x.
+// It runs only if TIDEMARK_COUNTS is set, and takes about five minutes. Run it with -benchtime 1x.
 // TIDEMARK_BINARY may name another build to measure.
 func BenchmarkProductionCounts(b *testing.B) {
 	if os.Getenv("TIDEMARK_COUNTS") == "" {
@@ -105,31 +105,30 @@ func (c *counted) percentDuring(f func()) float64 {
 	return 100 * cpu / seconds
 }
 
-// measureProgress has each export confirm once a second, at the slowest partner's speed.
-// These three nodes also take all of the calls and are all in the meta group, as few of production's would be.
+// measureProgress has each export advance at the slowest partner's speed, and confirm as often as pull then does, and
+// once a second. These three nodes also take all of the calls and are all in the meta group, as few of production's would be.
 func (c *counted) measureProgress() {
-	const seconds = 15
-	idle := c.percentDuring(func() { time.Sleep(seconds * time.Second) })
+	const lasting = 15 * time.Second
+	idle := c.percentDuring(func() { time.Sleep(lasting) })
 	c.report(idle, "idle-%cpu")
-	c.report(c.percentDuring(func() {
-		var group errgroup.Group
-		began := time.Now()
-		for i, e := range c.exports {
-			group.Go(func() error {
-				perSecond := e.Bytes / int64(slowestCopy.Seconds())
-				offset := e.Bytes / countedRanges * int64(i) / countedInstants // so that they leave their first sections in turn
-				for second := range seconds {
-					time.Sleep(time.Until(began.Add(time.Duration(second*countedInstants+i) * time.Second / countedInstants)))
-					offset += perSecond
-					if err := c.client.ConfirmProgress(c.Context(), e.ID, offset); err != nil {
-						return err
+	for round, every := range []time.Duration{lasting, time.Second} {
+		c.report(c.percentDuring(func() {
+			var group errgroup.Group
+			began := time.Now()
+			for i, e := range c.exports {
+				group.Go(func() (err error) {
+					first := e.Bytes / countedRanges * int64(i) / countedInstants // so that they leave their sections in turn
+					for at := every * time.Duration(i) / countedInstants; at < lasting && err == nil; at += every {
+						time.Sleep(time.Until(began.Add(at)))
+						done := float64(time.Duration(round)*2*lasting+at+every) / float64(slowestCopy)
+						err = c.client.ConfirmProgress(c.Context(), e.ID, first+int64(done*float64(e.Bytes)))
 					}
-				}
-				return nil
-			})
-		}
-		noError(c, group.Wait())
-	})-idle, "progress-%cpu")
+					return err
+				})
+			}
+			noError(c, group.Wait())
+		})-idle, fmt.Sprintf("progress-every-%v-%%cpu", every))
+	}
 }
 
 func (c *counted) pin(name string) (seconds float64) {

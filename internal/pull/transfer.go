@@ -11,7 +11,10 @@ import (
 )
 
 const (
-	confirmEvery = time.Second
+	// Each confirmation is a round of the meta group's log, so a long download sends one only once
+	// it has gained a confirmPart of the file, or after confirmAtLeastEvery.
+	confirmEvery, confirmAtLeastEvery = time.Second, 15 * time.Second
+	confirmPart                       = 200
 	// assumedIdle is well under the server's default idle limit.
 	assumedIdle = 30 * time.Second
 )
@@ -34,10 +37,13 @@ func (t *transfer) run(ctx context.Context, w io.Writer) error {
 	}
 
 	var confirmed int64
+	var confirmedAt time.Time
 	stop := every(ctx, confirmEvery, func(ctx context.Context) {
+		offset := t.safe.Load()
+		due := offset-confirmed >= t.export.Bytes/confirmPart || time.Since(confirmedAt) >= confirmAtLeastEvery || t.export.StorageBudgetBytes > 0
 		// A confirmation only frees storage sooner. If one fails, the next makes up for it.
-		if offset := t.safe.Load(); offset > confirmed && t.Client.ConfirmProgress(ctx, t.export.ID, offset) == nil {
-			confirmed = offset
+		if offset > confirmed && due && t.Client.ConfirmProgress(ctx, t.export.ID, offset) == nil {
+			confirmed, confirmedAt = offset, time.Now()
 		}
 	})
 	defer stop()
