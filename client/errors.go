@@ -104,7 +104,7 @@ func refusal(n *node, resp *http.Response) *failure {
 		return foreignAnswer(n, resp, text)
 	}
 	n.noteAnswer()
-	f := &failure{code: code, retryAfter: retryAfter(resp)}
+	f := &failure{code: code, retryAfter: min(retryAfter(resp), longestRetryAfter)}
 	var body struct{ Error *Error }
 	if json.Unmarshal(text, &body) == nil && body.Error != nil && body.Error.Code == code {
 		f.err = body.Error
@@ -148,6 +148,9 @@ func foreignAnswer(n *node, resp *http.Response, body []byte) *failure {
 
 // wantsTLS matches what a node, and nginx, say to plain HTTP on a port for TLS.
 var wantsTLS = regexp.MustCompile(`HTTP request to an HTTPS server|HTTP request was sent to HTTPS port`)
+
+// longestRetryAfter bounds the wait on a node's forecast, which can be hours. Room comes sooner if another export is deleted.
+const longestRetryAfter = 20 * time.Second
 
 func retryAfter(resp *http.Response) time.Duration {
 	seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16) // zero if it is absent or a date

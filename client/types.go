@@ -79,6 +79,8 @@ type Export struct {
 	ConfirmedBytes     int64   `json:"confirmed_bytes"`
 	SentBytes          int64   `json:"sent_bytes"`
 	BytesPerSecond     int64   `json:"bytes_per_s"`
+	// LimitedBy is what holds a download back: "link", "cluster" or "disk". It is empty while there is none.
+	LimitedBy string `json:"limited_by,omitempty"`
 
 	// SHA256 is the hash of the export's bytes, if the client that finished it gave one. See [Client.FinishExport].
 	SHA256 string `json:"sha256,omitempty"`

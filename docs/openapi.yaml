@@ -613,6 +613,7 @@ components:
         confirmed_bytes: {$ref: "#/components/schemas/Count"}
         sent_bytes: {$ref: "#/components/schemas/Count"}
         bytes_per_s: {$ref: "#/components/schemas/Count"}
+        limited_by: {type: string, enum: [link, cluster, disk], description: What holds its download back. Absent while there is none.}
         schema: {$ref: "#/components/schemas/Table"}
     Snapshot:
       type: object

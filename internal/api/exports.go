@@ -150,6 +150,7 @@ func (s *server) describeExport(v *meta.View, e *meta.Export, usage *meta.Usage)
 		if i := slices.IndexFunc(usage.Exports, func(u meta.ExportUsage) bool { return u.ID == e.ID }); i >= 0 {
 			u := usage.Exports[i]
 			d.HeldBytes, d.SentBytes, d.BytesPerSecond = u.HeldBytes, sentBytes(e, u), u.Rate
+			d.LimitedBy = string(u.LimitedBy)
 		}
 	}
 	d.LeaseLeftSeconds = max(left, 0).Round(time.Millisecond).Seconds()

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"encoding/json"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -64,7 +65,7 @@ func (c *call) replyError(e *base.Error) {
 	case base.Unauthorized:
 		h.Set("WWW-Authenticate", "Bearer")
 	case base.Busy, base.Unavailable:
-		h.Set("Retry-After", "1")
+		h.Set("Retry-After", strconv.Itoa(int(max(1, math.Ceil(e.RetryAfter.Seconds())))))
 		if wouldSaveBody(c.r) {
 			c.w.WriteHeader(status)
 			return

@@ -3,6 +3,7 @@ package base
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // Code classifies an error for users. The values are those of the HTTP interface.
@@ -50,6 +51,8 @@ type Error struct {
 	Code    Code      `json:"code"`
 	Message string    `json:"message"`
 	Reason  EndReason `json:"reason,omitempty"` // only with SnapshotExpired
+	// RetryAfter, unless it is zero, is when a request that got Busy is expected to succeed.
+	RetryAfter time.Duration `json:"-"`
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -22,13 +23,13 @@ func newExportsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		header := []string{"ID", "TABLE", "FORMAT", "OWNER", "STATE", "SIZE", "SENT", "RATE", "HELD", "LEASE LEFT"}
+		header := []string{"ID", "TABLE", "FORMAT", "OWNER", "STATE", "SIZE", "SENT", "RATE", "HELD", "LEASE LEFT", "LIMITED BY"}
 		return printList(cmd, flags, "exports", exports, header, func(e client.Export) []string {
 			row := []string{e.ID, e.Table, e.Format, e.Owner, exportState(e), size(e.Bytes)}
 			if e.State != "active" {
-				return append(row, "-", "-", "-", "-")
+				return append(row, "-", "-", "-", "-", "-")
 			}
-			return append(row, size(e.SentBytes), size(e.BytesPerSecond)+"/s", size(e.HeldBytes), wholeSeconds(e.LeaseLeftSeconds))
+			return append(row, size(e.SentBytes), size(e.BytesPerSecond)+"/s", size(e.HeldBytes), wholeSeconds(e.LeaseLeftSeconds), cmp.Or(e.LimitedBy, "-"))
 		})
 	})
 

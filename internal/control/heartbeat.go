@@ -163,7 +163,7 @@ func (l *Leader) record(hb *Heartbeat) {
 	for _, a := range hb.Activity {
 		e := lookup(l.exports, a.Export)
 		e.active = now
-		e.sent += a.SentBytes
+		e.speed.note(hb.Node, a)
 	}
 	if hb.Survey == nil {
 		return

@@ -46,15 +46,19 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	}
 	w := &wish{claim: c, came: time.Now(), answer: make(chan meta.Result, 1)}
 	var answer *meta.Result
-	l.inspect(func(m *meta.Machine) { w.tables, answer = m.Vet(c) })
+	var a application
+	l.inspect(func(m *meta.Machine) {
+		if w.tables, answer = m.Vet(c); answer == nil {
+			a = applicationOf(m, c, w.tables)
+		}
+	})
 	if answer != nil {
 		return *answer, nil
 	}
-	fresh := c.Export == nil || c.Export.Snapshot == ""
-	if verdict := (meta.Result{Err: l.admit(fresh)}); verdict.Err != nil {
+	if verdict := (meta.Result{Err: l.admit(a)}); verdict.Err != nil {
 		return verdict, nil //nolint:nilerr // a refusal is in the result
 	}
-	if !fresh {
+	if !a.fresh {
 		return l.propose(ctx, &meta.Command{Claim: &c})
 	}
 	if !l.pinner.add(w) {
@@ -67,33 +71,6 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	case <-l.ctx.Done():
 	}
 	return meta.Result{}, errDeposed
-}
-
-// admit says why the cluster has no room for another export, if it has none.
-func (l *Leader) admit(fresh bool) *base.Error {
-	members := l.storageNodes()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	up, crowded := 0, 0
-	for _, n := range members {
-		r := l.nodes[n.ID]
-		if r == nil || !l.up(n) {
-			continue
-		}
-		if fresh && PressureOf(r.load) >= NoNewPins {
-			return base.Errorf(base.Busy, "node %d is too short of disk to hold another instant", n.ID)
-		}
-		if fresh && r.load.Budget.Full() {
-			return base.Errorf(base.Busy, "node %d has no room for another instant within its --export-disk-bytes", n.ID)
-		}
-		if up++; r.load.Crowded {
-			crowded++
-		}
-	}
-	if crowded > up/2 {
-		return base.Errorf(base.Busy, "live traffic leaves no room for another export")
-	}
-	return nil
 }
 
 func (p *pinner) add(w *wish) bool {

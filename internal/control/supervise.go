@@ -24,11 +24,7 @@ const (
 type exportReport struct {
 	active    time.Time // when a client last did anything
 	overSince time.Time // zero while it is within its budget
-	sent      int64
-
-	rate      int64
-	rateAt    time.Time
-	rateStart int64 // sent, at rateAt
+	speed     speed
 }
 
 // supervise moves the replicated clock, which ends leases, and ends what only a leader can judge.
@@ -105,10 +101,7 @@ func (r *exportReport) judge(e meta.Export, held holding, now time.Time) base.En
 	if r.active.IsZero() {
 		r.active = now // a new leader cannot know how long it has been idle
 	}
-	if since := now.Sub(r.rateAt); since >= 2*time.Second {
-		r.rate = int64(float64(r.sent-r.rateStart) / since.Seconds())
-		r.rateAt, r.rateStart = now, r.sent
-	}
+	r.speed.sample(now, r.active)
 	switch {
 	case e.Budget == 0 || held.reported <= e.Budget:
 		r.overSince = time.Time{}

@@ -40,8 +40,10 @@ func (l *Leader) usage() *meta.Usage {
 	}
 	held := l.heldBytes()
 	for _, e := range s.exports {
-		r := lookup(l.exports, e.ID)
-		u.Exports = append(u.Exports, meta.ExportUsage{ID: e.ID, HeldBytes: held[e.ID].reported, SentBytes: r.sent, Rate: r.rate})
+		speed := &lookup(l.exports, e.ID).speed
+		u.Exports = append(u.Exports, meta.ExportUsage{
+			ID: e.ID, HeldBytes: held[e.ID].reported, SentBytes: speed.sent, Rate: speed.rate, LimitedBy: l.bottleneck(speed, s.storage),
+		})
 	}
 	return u
 }

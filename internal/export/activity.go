@@ -2,33 +2,71 @@ package export
 
 import (
 	"sync"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/meta"
 )
 
-// activity gathers which exports are in use, for the meta group's idle limit.
+// activity gathers how exports are being used, for the meta group's idle limit and its forecasts.
 type activity struct {
 	mu   sync.Mutex
-	sent map[meta.ExportID]int64
+	uses map[meta.ExportID]*use
+}
+
+// use is what one export's requests have done on this node since the last report.
+type use struct {
+	active  bool
+	sent    int64
+	stalled time.Duration
+
+	requests, writing int       // now; those that are writing are among the requests
+	since             time.Time // when those last changed
+}
+
+// settle counts the time since the last change. An export is stalled while it has requests and none is writing to its client.
+func (u *use) settle(now time.Time) {
+	if u.requests > 0 && u.writing == 0 {
+		u.stalled += now.Sub(u.since)
+	}
+	u.since = now
+}
+
+func (a *activity) change(id meta.ExportID, f func(*use)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.uses == nil {
+		a.uses = map[meta.ExportID]*use{}
+	}
+	if a.uses[id] == nil {
+		a.uses[id] = new(use)
+	}
+	f(a.uses[id])
 }
 
 // note records that an export is in use, even if sentBytes is zero.
 func (a *activity) note(id meta.ExportID, sentBytes int64) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.sent == nil {
-		a.sent = map[meta.ExportID]int64{}
-	}
-	a.sent[id] += sentBytes
+	a.change(id, func(u *use) { u.active, u.sent = true, u.sent+sentBytes })
 }
 
-func (a *activity) take() []meta.Activity {
+// count adds to the numbers of an export's requests, and of those that are writing to their clients.
+func (a *activity) count(id meta.ExportID, requests, writing int) {
+	a.change(id, func(u *use) {
+		u.settle(time.Now())
+		u.requests, u.writing = u.requests+requests, u.writing+writing
+	})
+}
+
+func (a *activity) take() (list []meta.Activity) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	var list []meta.Activity
-	for id, sent := range a.sent {
-		list = append(list, meta.Activity{Export: id, SentBytes: sent})
+	for id, u := range a.uses {
+		if u.settle(time.Now()); u.active {
+			list = append(list, meta.Activity{Export: id, SentBytes: u.sent, Stalled: u.stalled})
+			u.active, u.sent, u.stalled = false, 0, 0
+		}
+		if u.requests == 0 {
+			delete(a.uses, id)
+		}
 	}
-	clear(a.sent)
 	return list
 }

@@ -286,7 +286,7 @@ func TestActivity(t *testing.T) {
 	if _, err := read(t, f, 0, 100_000, true); err != nil {
 		t.Fatal(err)
 	}
-	if got := n.TakeActivity(); len(got) != 1 || got[0] != (meta.Activity{Export: e.ID, SentBytes: 100_000}) {
+	if got := n.TakeActivity(); len(got) != 1 || got[0].Export != e.ID || got[0].SentBytes != 100_000 {
 		t.Errorf("after a download: %v", got)
 	}
 	if _, err := f.PositionOf(t.Context(), 1000); err != nil || active() {

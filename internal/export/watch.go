@@ -37,6 +37,7 @@ type watch struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	done   chan struct{}
+	count  func(requests, writing int) // see [activity.count]
 
 	started      time.Time
 	waitingSince atomic.Int64 // nanoseconds after started; negative while the client sets the pace
@@ -46,6 +47,8 @@ func (f *File) watch(ctx context.Context, request watched) *watch {
 	w := &watch{done: make(chan struct{}), started: time.Now()}
 	w.ctx, w.cancel = context.WithCancelCause(f.withParty(ctx))
 	s := f.service
+	w.count = func(requests, writing int) { s.activity.count(f.export.ID, requests, writing) }
+	w.count(1, 0)
 	report := func() {
 		if request.poll() {
 			s.activity.note(f.export.ID, 0)
@@ -86,7 +89,9 @@ func (w *watch) waited() time.Duration {
 // onClientTime runs send, during which any delay is the client's.
 func (w *watch) onClientTime(send func() error) error {
 	w.waitingSince.Store(-1)
+	w.count(0, 1)
 	err := send()
+	w.count(0, -1)
 	w.served()
 	return err
 }
@@ -97,4 +102,5 @@ func (w *watch) served() { w.waitingSince.Store(int64(time.Since(w.started))) }
 func (w *watch) close() {
 	w.cancel(nil)
 	<-w.done
+	w.count(-1, 0)
 }

@@ -178,6 +178,8 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 		}
 		if report, ready := reporter.add(taken, o.used); ready {
 			report.Share, report.Crowded = pace, steering.crowded()
+			report.Saturated = pace > 0 && report.Used >= fullUse*pace
+			report.DiskBound = report.Saturated && steering.diskBound()
 			g.report.Store(&report)
 		}
 		last = now

@@ -42,6 +42,7 @@ type ioLimit struct {
 	queued   int  // periods in a row that showed a queue; negative while one drains
 	refusals int  // periods in a row in which writes were refused
 	falling  bool // no period has been free of a queue since the limit was lowered
+	atDisk   bool // the last queue showed in syncs of the log
 }
 
 func newIOLimit(loopback bool) ioLimit {
@@ -70,6 +71,7 @@ func (l *ioLimit) note(o observation) {
 	case queue:
 		if l.queued++; l.queued >= queuePeriods {
 			l.lower()
+			l.atDisk = l.slowed(Sync, o)
 		}
 	default:
 		l.queued, l.falling = 0, false
@@ -79,15 +81,14 @@ func (l *ioLimit) note(o observation) {
 	}
 }
 
-// showsQueue reports whether a signal is slower than waiting for the CPU explains.
 func (l *ioLimit) showsQueue(o observation) bool {
-	for _, signal := range []Signal{Read, Peer, Sync} {
-		usual := recent.Quantile(l.usual[signal], usualQuantile)
-		if usual > 0 && o.latency[signal]-cpuWaits*o.latency[Wake] > time.Duration(queueFactor*float64(usual))+queueMargin {
-			return true
-		}
-	}
-	return false
+	return l.slowed(Read, o) || l.slowed(Peer, o) || l.slowed(Sync, o)
+}
+
+// slowed reports whether a signal is slower than waiting for the CPU explains.
+func (l *ioLimit) slowed(signal Signal, o observation) bool {
+	usual := recent.Quantile(l.usual[signal], usualQuantile)
+	return usual > 0 && o.latency[signal]-cpuWaits*o.latency[Wake] > time.Duration(queueFactor*float64(usual))+queueMargin
 }
 
 func (l *ioLimit) lower() {

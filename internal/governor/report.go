@@ -17,6 +17,8 @@ type Report struct {
 	Share       float64       // of one core, that background work may use; negative for no limit
 	Used        float64
 	Crowded     bool // live traffic leaves next to nothing
+	Saturated   bool // background work uses its share
+	DiskBound   bool // and a queue at the disk is what set that
 }
 
 // reporter gathers periods into reports.

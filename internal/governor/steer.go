@@ -70,3 +70,6 @@ func (s *steering) step(o observation) float64 {
 }
 
 func (s *steering) crowded() bool { return s.starved >= crowdedPeriods }
+
+// diskBound reports whether a queue at the disk set the limit that is now the lower.
+func (s *steering) diskBound() bool { return s.io.atDisk && s.io.limit < s.cpu.limit }

@@ -12,13 +12,16 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z Activity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Export"
-	o = append(o, 0x82, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
+	o = append(o, 0x83, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 	o = msgp.AppendString(o, string(z.Export))
 	// string "SentBytes"
 	o = append(o, 0xa9, 0x53, 0x65, 0x6e, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.SentBytes)
+	// string "Stalled"
+	o = append(o, 0xa7, 0x53, 0x74, 0x61, 0x6c, 0x6c, 0x65, 0x64)
+	o = msgp.AppendDuration(o, z.Stalled)
 	return
 }
 
@@ -56,6 +59,12 @@ func (z *Activity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SentBytes")
 				return
 			}
+		case "Stalled":
+			z.Stalled, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stalled")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -70,7 +79,35 @@ func (z *Activity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Activity) Msgsize() (s int) {
-	s = 1 + 7 + msgp.StringPrefixSize + len(string(z.Export)) + 10 + msgp.Int64Size
+	s = 1 + 7 + msgp.StringPrefixSize + len(string(z.Export)) + 10 + msgp.Int64Size + 8 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Bottleneck) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Bottleneck) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Bottleneck(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Bottleneck) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
 	return
 }
 
@@ -2235,9 +2272,9 @@ func (z *ExportSpec) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "ID"
-	o = append(o, 0x84, 0xa2, 0x49, 0x44)
+	o = append(o, 0x85, 0xa2, 0x49, 0x44)
 	o = msgp.AppendString(o, string(z.ID))
 	// string "HeldBytes"
 	o = append(o, 0xa9, 0x48, 0x65, 0x6c, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
@@ -2248,6 +2285,9 @@ func (z *ExportUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Rate"
 	o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
 	o = msgp.AppendInt64(o, z.Rate)
+	// string "LimitedBy"
+	o = append(o, 0xa9, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x65, 0x64, 0x42, 0x79)
+	o = msgp.AppendString(o, string(z.LimitedBy))
 	return
 }
 
@@ -2297,6 +2337,16 @@ func (z *ExportUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Rate")
 				return
 			}
+		case "LimitedBy":
+			{
+				var zb0003 string
+				zb0003, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LimitedBy")
+					return
+				}
+				z.LimitedBy = Bottleneck(zb0003)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2311,7 +2361,7 @@ func (z *ExportUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportUsage) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 5 + msgp.Int64Size
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 5 + msgp.Int64Size + 10 + msgp.StringPrefixSize + len(string(z.LimitedBy))
 	return
 }
 
@@ -2705,9 +2755,9 @@ func (z KeyID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 15
 	// string "HistoryBytes"
-	o = append(o, 0x8d, 0xac, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = append(o, 0x8f, 0xac, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.HistoryBytes)
 	// string "CacheBytes"
 	o = append(o, 0xaa, 0x43, 0x61, 0x63, 0x68, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
@@ -2739,6 +2789,12 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Crowded"
 	o = append(o, 0xa7, 0x43, 0x72, 0x6f, 0x77, 0x64, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Crowded)
+	// string "Saturated"
+	o = append(o, 0xa9, 0x53, 0x61, 0x74, 0x75, 0x72, 0x61, 0x74, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Saturated)
+	// string "DiskBound"
+	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x6f, 0x75, 0x6e, 0x64)
+	o = msgp.AppendBool(o, z.DiskBound)
 	// string "Replicas"
 	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
 	o = msgp.AppendInt(o, z.Replicas)
@@ -2841,6 +2897,18 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Crowded")
 				return
 			}
+		case "Saturated":
+			z.Saturated, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Saturated")
+				return
+			}
+		case "DiskBound":
+			z.DiskBound, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiskBound")
+				return
+			}
 		case "Replicas":
 			z.Replicas, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -2902,7 +2970,7 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Load) Msgsize() (s int) {
-	s = 1 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size
+	s = 1 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size
 	return
 }
 

@@ -53,6 +53,8 @@ type Load struct {
 	BaselineP99  time.Duration // the same, when no export was running
 	ExportRate   int64         // wire bytes a second
 	Crowded      bool          // live traffic leaves no room for exports
+	Saturated    bool          // exports are using all that the node can give them
+	DiskBound    bool          // its disk holds them back: it is slow, or has no room for the cache
 	Replicas     int           // on the node, observers included
 	Budget       Budget
 }
@@ -80,10 +82,25 @@ type ExportUsage struct {
 	HeldBytes int64
 	SentBytes int64 // uncompressed, repeats included, since this meta leader was elected
 	Rate      int64 // of SentBytes, a second
+	LimitedBy Bottleneck
 }
+
+// Bottleneck is what holds an export back. It is empty for one that is not being downloaded.
+type Bottleneck string
+
+// The bottlenecks.
+const (
+	// Link means that the client takes the bytes more slowly than the nodes have them ready.
+	Link Bottleneck = "link"
+	// Cluster means that the client is mostly waiting for a node.
+	Cluster Bottleneck = "cluster"
+	// Disk is the same, where disks are known to be the cause.
+	Disk Bottleneck = "disk"
+)
 
 // Activity says that a client asked for or took bytes of an export, or is waiting for the server.
 type Activity struct {
 	Export    ExportID
-	SentBytes int64 // since the last report
+	SentBytes int64         // since the last report
+	Stalled   time.Duration // likewise: how long it had requests on the node, and none was writing to its client
 }

@@ -39,7 +39,8 @@ func (n *Node) settleDiskLimits() error {
 // The rest is for the meta leader, which hears how much history is needed. See journal/disk-budget.md.
 type bursar struct {
 	*member
-	last atomic.Pointer[meta.Budget]
+	last    atomic.Pointer[meta.Budget]
+	noCache atomic.Bool // there is no room for one
 }
 
 func (b *bursar) init(m *member) {
@@ -71,6 +72,7 @@ func (b *bursar) balance() meta.Budget {
 		room = 0
 	}
 	n.exports.SetCacheLimit(max(room, 0))
+	b.noCache.Store(room <= 0)
 
 	budget := needing(files + unflushed)
 	if db.SetTight(budget.Full()); budget.Full() {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	// heartbeatsPerSecond is about what the meta leader gets from a cluster large enough to slow down.
 	heartbeatsPerSecond = 400
 	heartbeatTime       = time.Second
+	// saturatedCore is how much of each second a core is busy, on a node that can do no more.
+	saturatedCore = 800 * time.Millisecond
 )
 
 func (n *Node) heartbeatLoop(m *member) {
@@ -149,11 +152,18 @@ func (n *Node) load(m *member) meta.Load {
 	load.ReadP99, load.BaselineP99, load.Crowded = room.ReadP99, room.BaselineP99, room.Crowded
 	load.ExportRate, load.CacheBytes, load.Budget = n.exports.WireRate(), n.exports.CacheBytes(), m.bursar.budget()
 	load.Started, load.Replicas = n.started.UnixMicro(), len(m.host.Replicas())
-	var usage unix.Rusage
-	if unix.Getrusage(unix.RUSAGE_SELF, &usage) == nil {
-		load.CPU = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	load.CPU = processCPU()
+	load.Saturated, load.DiskBound = room.Saturated, room.DiskBound || m.bursar.noCache.Load()
+	if m.feed != nil { // an export node has no pace but that of its cores
+		load.Saturated = time.Duration(m.keeper.cpu.rate.Load()) > time.Duration(runtime.GOMAXPROCS(0))*saturatedCore
 	}
 	return load
+}
+
+func processCPU() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only on a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // remember keeps on disk what the node will need to find its cluster, and the time, after a restart.

@@ -52,6 +52,7 @@ type keeper struct {
 	survey       atomic.Pointer[control.Survey] // waiting for the next heartbeat
 	historyBytes atomic.Int64
 	filling      meter // of the store
+	cpu          meter // of the process, in nanoseconds
 }
 
 // versions names one state of a node's copies of the catalog and the range map.

@@ -24,6 +24,7 @@ func (k *keeper) takeSurvey(view *meta.View) *control.Survey {
 	}
 	k.historyBytes.Store(history)
 	k.filling.read(k.host.Store.Written(), uptime())
+	k.cpu.read(int64(processCPU()), uptime())
 
 	exportsAt := map[base.Timestamp][]*meta.Export{}
 	for i := range view.Exports {

@@ -9,7 +9,7 @@
  *   history_bytes: number, cache_bytes: number}} Status
  * @typedef {{id: string, owner: string, table: string, format: string, state: string, reason?: string,
  *   bytes: number, sent_bytes: number, confirmed_bytes: number, bytes_per_s: number, held_bytes: number,
- *   storage_budget_bytes?: number, lease_left_s: number}} Export
+ *   storage_budget_bytes?: number, lease_left_s: number, limited_by?: string}} Export
  * @typedef {{at: number, live: number, baseline: number, limit: number, traffic: number}} Sample
  * @typedef {{carried: number, sent: number, rates: number[]}} Progress
  */
@@ -215,7 +215,7 @@ function exportRow(e) {
   };
   return element("tr", late ? "late" : "", ...names,
     cell(bar, `${bytes(done)} of ${bytes(e.bytes)}`),
-    numberCell(perSecond(rate)),
+    numberCell(perSecond(rate) + (e.limited_by ? `, limited by the ${e.limited_by}` : "")),
     numberCell(secondsLeft === null ? "–" : duration(secondsLeft)),
     numberCell(duration(e.lease_left_s)),
     numberCell(bytes(e.held_bytes) + (e.storage_budget_bytes ? ` of ${bytes(e.storage_budget_bytes)}` : "")),

@@ -1,0 +1,107 @@
+package control
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+)
+
+const (
+	// A download that is slowed must still be forecast to finish within this part of the lease that it has left.
+	safeLeasePart = 0.95
+	// noticeableDelay is the factor by which a download must be slowed for that to count against a newcomer.
+	noticeableDelay = 1.01
+)
+
+// download is an export as a forecast sees it. Times are in seconds from now.
+type download struct {
+	bytes float64 // that it has yet to take
+	lease float64
+	most  float64 // bytes a second that its link can take; infinite if that is not what limits it
+}
+
+// forecast is some downloads that share a cluster which can send no more than capacity bytes a second.
+// Each gets an equal part, and what a slow link cannot take goes to the others.
+type forecast struct {
+	capacity  float64
+	downloads []download
+}
+
+// with returns a forecast that has one more download, which comes last.
+func (f forecast) with(d download) forecast {
+	return forecast{f.capacity, append(slices.Clip(f.downloads), d)}
+}
+
+func (d download) running() bool { return d.bytes > 0 && d.lease > 0 }
+
+// step returns the forecast at the moment when the next download finishes or expires, and how far off that is.
+// That is infinite if none is running.
+func (f forecast) step() (forecast, float64) {
+	var order []int
+	for i, d := range f.downloads {
+		if d.running() {
+			order = append(order, i)
+		}
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(f.downloads[a].most, f.downloads[b].most) })
+	rates, spare, seconds := make([]float64, len(f.downloads)), f.capacity, math.Inf(1)
+	for n, i := range order {
+		d := f.downloads[i]
+		rates[i] = min(d.most, spare/float64(len(order)-n))
+		spare, seconds = spare-rates[i], min(seconds, d.lease, d.bytes/rates[i])
+	}
+	next := forecast{f.capacity, slices.Clone(f.downloads)}
+	for _, i := range order {
+		d := &next.downloads[i]
+		if d.lease -= seconds; d.bytes/rates[i] <= seconds {
+			d.bytes = 0
+		} else {
+			d.bytes -= rates[i] * seconds
+		}
+	}
+	return next, seconds
+}
+
+// finishes returns when each download does, or infinity for one whose lease runs out first.
+func (f forecast) finishes() []float64 {
+	times := slices.Repeat([]float64{math.Inf(1)}, len(f.downloads))
+	for now, seconds := 0.0, 0.0; !math.IsInf(now, 1); now += seconds {
+		for i, d := range f.downloads {
+			if d.bytes <= 0 {
+				times[i] = min(times[i], now)
+			}
+		}
+		f, seconds = f.step()
+	}
+	return times
+}
+
+// hasRoomFor reports whether a newcomer would endanger no download that can finish, and would itself finish
+// if it could do so alone. One that could not is the client's own affair: it may want only part of the file.
+func (f forecast) hasRoomFor(newcomer download) bool {
+	before, after := f.finishes(), f.with(newcomer).finishes()
+	for i, d := range f.downloads {
+		if d.running() && after[i] > max(safeLeasePart*d.lease, noticeableDelay*before[i]) {
+			return false
+		}
+	}
+	return !math.IsInf(after[len(before)], 1) || newcomer.bytes/f.capacity >= newcomer.lease
+}
+
+// waitFor returns how long a newcomer must wait for room. It searches among the moments at which downloads end.
+func (f forecast) waitFor(newcomer download) float64 {
+	if !slices.ContainsFunc(f.downloads, download.running) || f.hasRoomFor(newcomer) {
+		return 0
+	}
+	var futures []forecast
+	var times []float64
+	for now := 0.0; slices.ContainsFunc(f.downloads, download.running); {
+		var seconds float64
+		f, seconds = f.step()
+		now += seconds
+		futures, times = append(futures, f), append(times, now)
+	}
+	// There is room at the last of them, when the newcomer would be alone.
+	return times[sort.Search(len(futures)-1, func(i int) bool { return futures[i].hasRoomFor(newcomer) })]
+}
