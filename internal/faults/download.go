@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -25,8 +26,8 @@ const (
 type download struct {
 	history.Export
 	path     string
-	urls     []string
-	snapshot string // the own name of the snapshot that it came from, if any
+	answer   json.RawMessage // to the POST, for the Go client
+	snapshot string          // the own name of the snapshot that it came from, if any
 	confirms bool
 }
 

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"hash/crc32"
 	"math/rand/v2"
@@ -31,7 +32,11 @@ func (w *workload) pullWithClient(ctx context.Context, d *download, rest time.Du
 		panic(err) // the plain requests use the same URLs
 	}
 	defer c.Close()
-	export := client.Export{ID: d.ID, Format: d.Format, Rows: d.Rows, Bytes: d.Bytes, Checksum: d.Checksum, URL: d.urls[0], URLs: d.urls}
+	var export client.Export
+	if err := json.Unmarshal(d.answer, &export); err != nil {
+		w.record.Complain(history.KnownAnswers, "the Go client cannot read export %s: %v", d.ID, err)
+		return
+	}
 	out := &pieceRecorder{ctx: ctx, record: w.record, rest: rest, idleSince: w.record.Now()}
 	out.next = history.Fetch{Export: d.ID, How: "client", Call: history.Call{Span: history.Span{Start: out.idleSince}, Status: http.StatusOK}}
 	err = c.Download(ctx, export, out, client.DownloadOptions{})

@@ -3,6 +3,7 @@ package faults
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -207,12 +208,16 @@ func (w *workload) describe(x history.Export, snapshot string) *download {
 	}
 	var answer struct {
 		ID, State, Checksum, URL, Snapshot string
-		URLs                               []string
 		TS                                 uint64 `json:"snapshot_ts,string"`
 		Rows, Bytes                        int64
 	}
-	post := request{method: http.MethodPost, path: "/v1/exports", body: append(body, '}'), header: w.idempotent(w.serial.Add(1)), into: &answer, pins: snapshot == ""}
+	var raw json.RawMessage
+	post := request{method: http.MethodPost, path: "/v1/exports", body: append(body, '}'), header: w.idempotent(w.serial.Add(1)), into: &raw, pins: snapshot == ""}
 	call := w.insist(w.finish, post)
+	if call.OK() && json.Unmarshal(raw, &answer) != nil {
+		w.complain(post, call)
+		return nil
+	}
 	if mayEnd && call.Status == http.StatusGone || call.OK() && answer.State != "active" {
 		return nil // it ended between two tries
 	}
@@ -223,7 +228,7 @@ func (w *workload) describe(x history.Export, snapshot string) *download {
 		return nil
 	}
 	x.Span, x.ID, x.TS, x.Rows, x.Bytes, x.Checksum = call.Span, answer.ID, answer.TS, answer.Rows, answer.Bytes, answer.Checksum
-	return &download{Export: x, path: link.Path, urls: answer.URLs, snapshot: answer.Snapshot}
+	return &download{Export: x, path: link.Path, answer: raw, snapshot: answer.Snapshot}
 }
 
 // release confirms the bytes below an offset, or finishes the export if that is zero.
