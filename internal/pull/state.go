@@ -63,6 +63,9 @@ func (r *run) save() error {
 	if err != nil {
 		return err
 	}
+	if err := r.claim.check(); err != nil { // a run that has been taken over puts no more files beside the target
+		return err
+	}
 	temporary := r.paths.newState(r.claim.token)
 	f, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
@@ -70,7 +73,7 @@ func (r *run) save() error {
 	}
 	_, err = f.Write(data)
 	if err = errors.Join(err, syncFile(f), f.Close(), r.claim.check()); err != nil {
-		return err
+		return errors.Join(err, removeIfThere(temporary))
 	}
 	if err := renameDurably(temporary, r.paths.state); err != nil {
 		return err
