@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/big"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,9 +23,12 @@ import (
 )
 
 const (
-	// rowGroupBytes, counted as NDJSON, bounds the memory of a conversion.
-	rowGroupBytes = 128 << 20
-	decimalBytes  = 16
+	// A row group has rowGroupBytes of NDJSON, or more if a file would otherwise have over maxRowGroups, which is near the format's limit.
+	rowGroupBytes = 32 << 20
+	maxRowGroups  = 30_000
+	// convertingBytes bounds the text of the row groups that are being converted, unless one alone has more.
+	convertingBytes = 128 << 20
+	decimalBytes    = 16
 )
 
 // convert makes a Parquet file of the finished part. Parquet cannot be continued after a crash,
@@ -59,14 +63,23 @@ func (r *run) convert(ctx context.Context) (converted finished, sum string, err 
 	return converted, hexSum(hash), errors.Join(err, syncFile(out))
 }
 
-// parquetWriter takes an NDJSON export, cut anywhere, and writes it as Parquet.
+// parquetWriter takes an NDJSON export, cut anywhere, and writes it as Parquet. It converts several row groups at once.
+// They need no ending if the writer is abandoned: each finishes by itself, and touches nothing but its own memory.
 type parquetWriter struct {
-	out      *parquet.GenericWriter[any]
-	columns  []client.Column
-	rowsLeft int64
-	open     []byte // the start of a line
-	row      [1]parquet.Row
-	inGroup  int
+	out        *parquet.GenericWriter[any]
+	columns    []client.Column
+	rowsLeft   int64
+	groupBytes int
+	workers    int
+	text       []byte      // of the next row group
+	converting []*rowGroup // in order
+}
+
+// rowGroup is some lines on their way into the file.
+type rowGroup struct {
+	out  *parquet.ConcurrentRowGroupWriter
+	text []byte
+	done chan error
 }
 
 func newParquetWriter(w io.Writer, export client.Export) (*parquetWriter, error) {
@@ -88,7 +101,9 @@ func newParquetWriter(w io.Writer, export client.Export) (*parquetWriter, error)
 	out := parquet.NewGenericWriter[any](w, parquet.NewSchema(export.Table, group), parquet.Compression(&parquet.Zstd),
 		parquet.KeyValueMetadata("tidemark.export_id", export.ID),
 		parquet.KeyValueMetadata("tidemark.snapshot_ts", export.SnapshotTS.String()))
-	return &parquetWriter{out: out, columns: columns, rowsLeft: export.Rows}, nil
+	groupBytes := max(rowGroupBytes, int(export.Bytes/maxRowGroups))
+	workers := max(1, min(runtime.GOMAXPROCS(0), convertingBytes/groupBytes))
+	return &parquetWriter{out: out, columns: columns, rowsLeft: export.Rows, groupBytes: groupBytes, workers: workers}, nil
 }
 
 // orderedGroup keeps the table's column order, where a [parquet.Group] sorts by name.
@@ -125,51 +140,89 @@ func parquetType(c client.Column) (parquet.Node, error) {
 }
 
 func (w *parquetWriter) Write(p []byte) (int, error) {
-	for line := range bytes.Lines(p) {
-		if w.open = append(w.open, line...); line[len(line)-1] == '\n' {
-			if err := w.writeRow(string(w.open)); err != nil {
-				return 0, err
-			}
-			w.open = w.open[:0]
+	for rest := p; len(rest) > 0; {
+		// A row group ends with the line that takes it to its size, however the writes are cut.
+		skip := min(max(w.groupBytes-len(w.text)-1, 0), len(rest))
+		end := bytes.IndexByte(rest[skip:], '\n')
+		if end < 0 {
+			w.text = append(w.text, rest...)
+			break
+		}
+		w.text, rest = append(w.text, rest[:skip+end+1]...), rest[skip+end+1:]
+		if err := w.startGroup(); err != nil {
+			return 0, err
 		}
 	}
 	return len(p), nil
 }
 
-func (w *parquetWriter) writeRow(line string) (err error) {
-	row := w.row[0][:0]
+// startGroup starts to convert the text so far. If all workers are busy, it first writes the oldest group, and takes over its memory.
+func (w *parquetWriter) startGroup() (err error) {
+	var g *rowGroup
+	if len(w.converting) < w.workers {
+		g = &rowGroup{out: w.out.BeginRowGroup(), done: make(chan error, 1)}
+	} else if g, err = w.commitOldest(); err != nil {
+		return err
+	}
+	g.text, w.text, w.converting = w.text, g.text[:0], append(w.converting, g)
+	go func() { g.done <- g.convert(w.columns) }()
+	return nil
+}
+
+func (w *parquetWriter) commitOldest() (*rowGroup, error) {
+	g := w.converting[0]
+	w.converting = w.converting[1:]
+	if err := <-g.done; err != nil {
+		return nil, err
+	}
+	rows, err := g.out.Commit()
+	w.rowsLeft -= rows
+	return g, err
+}
+
+func (g *rowGroup) convert(columns []client.Column) error {
+	const batchRows = 64
+	batch, count := make([]parquet.Row, batchRows), 0
+	for line := range bytes.Lines(g.text) {
+		var err error
+		if batch[count], err = appendParquetRow(batch[count][:0], columns, string(line)); err != nil {
+			return err
+		}
+		if count++; count == batchRows {
+			if _, err := g.out.WriteRows(batch); err != nil {
+				return err
+			}
+			count = 0
+		}
+	}
+	if _, err := g.out.WriteRows(batch[:count]); err != nil {
+		return err
+	}
+	return g.out.Flush()
+}
+
+func appendParquetRow(row parquet.Row, columns []client.Column, line string) (_ parquet.Row, err error) {
 	gjson.Parse(line).ForEach(func(name, value gjson.Result) bool {
 		i := len(row)
-		if i == len(w.columns) || name.Str != w.columns[i].Name {
+		if i == len(columns) || name.Str != columns[i].Name {
 			err = fmt.Errorf("a row has the unexpected column %q", name.Str)
 			return false
 		}
 		var v parquet.Value
-		if v, err = parquetValue(w.columns[i], value); err != nil {
+		if v, err = parquetValue(columns[i], value); err != nil {
 			err = fmt.Errorf("column %q: %w", name.Str, err)
 		}
 		definition := 0
-		if w.columns[i].Nullable && !v.IsNull() {
+		if columns[i].Nullable && !v.IsNull() {
 			definition = 1
 		}
 		row = append(row, v.Level(0, definition, i))
 		return err == nil
 	})
-	if err != nil {
-		return err
-	} else if len(row) < len(w.columns) {
-		return fmt.Errorf("a row lacks the column %q", w.columns[len(row)].Name)
+	if err == nil && len(row) < len(columns) {
+		err = fmt.Errorf("a row lacks the column %q", columns[len(row)].Name)
 	}
-	w.row[0] = row
-	if _, err := w.out.WriteRows(w.row[:]); err != nil {
-		return err
-	}
-	w.rowsLeft--
-	if w.inGroup += len(line); w.inGroup < rowGroupBytes {
-		return nil
-	}
-	w.inGroup = 0
-	return w.out.Flush()
+	return row, err
 }
 
 func parquetValue(c client.Column, value gjson.Result) (parquet.Value, error) {
@@ -212,7 +265,20 @@ func decimalValue(text string) (parquet.Value, error) {
 
 // Close writes the footer, if every row of the export has come.
 func (w *parquetWriter) Close() error {
-	if w.rowsLeft != 0 || len(w.open) > 0 {
+	if len(w.text) > 0 {
+		if w.text[len(w.text)-1] != '\n' {
+			return errors.New("the export ends within a row")
+		}
+		if err := w.startGroup(); err != nil {
+			return err
+		}
+	}
+	for len(w.converting) > 0 {
+		if _, err := w.commitOldest(); err != nil {
+			return err
+		}
+	}
+	if w.rowsLeft != 0 {
 		return fmt.Errorf("the export's rows differ from its row count by %d", -w.rowsLeft)
 	}
 	return w.out.Close()

@@ -12,6 +12,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/must"
 	"github.com/quarrytide/tidemark/internal/schema"
 )
 
@@ -83,5 +84,32 @@ func TestParquetRefusesRowsThatDoNotFitTheExport(t *testing.T) {
 		if _, err := io.WriteString(w, lines); err == nil && w.Close() == nil {
 			t.Errorf("%s was accepted", name)
 		}
+	}
+}
+
+func TestParquetIsTheSameHoweverItsTextIsCutAndShared(t *testing.T) {
+	const rows = 3000
+	var text []byte
+	for i := range rows {
+		text = fmt.Appendf(text, `{"id":%d,"balance":null,"rate":1,"open":true,"a.memo":"%x","at":"1970-01-01T00:00:00.000000Z"}`+"\n", i, i*i)
+	}
+	convert := func(workers, writeBytes int) []byte {
+		var file bytes.Buffer
+		w := must.Get(newParquetWriter(&file, client.Export{Rows: rows, Schema: &everyType}))
+		w.groupBytes, w.workers = 20_000, workers
+		for part := range slices.Chunk(text, writeBytes) {
+			must.Get(w.Write(part))
+		}
+		must.Do(w.Close())
+		return file.Bytes()
+	}
+	file := convert(1, len(text))
+	must.Equal(t, "whether three workers and short writes give the same file", bytes.Equal(convert(3, 7), file), true)
+	opened := must.Get(parquet.OpenFile(bytes.NewReader(file), int64(len(file))))
+	must.Equal(t, "row groups", len(opened.RowGroups()), 15)
+	reader, row := parquet.NewReader(opened), make([]parquet.Row, 1)
+	for i := range rows {
+		n, _ := reader.ReadRows(row)
+		must.Equal(t, "a row", fmt.Sprintf("%d %d %s", n, row[0][0].Int64(), row[0][4].ByteArray()), fmt.Sprintf("1 %d %x", i, i*i))
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/client"
@@ -112,7 +111,7 @@ func (p *part) fill(ctx context.Context) error {
 func (p *part) receive(ctx context.Context) error {
 	w := p.hashes.ofFile(p)
 	if p.run.Container != Plain {
-		frames, err := newFrameWriter(w)
+		frames, err := newFrameWriter(w, p.run.Container)
 		if err != nil {
 			return err
 		}
@@ -156,24 +155,4 @@ func (p *part) finish(ctx context.Context) (f finished, sums Sums, err error) {
 		sums, err = sumsOf(ctx, f.path)
 	}
 	return f, sums, err
-}
-
-// frameWriter makes each write a zstd frame, so that the output can be cut and continued after any.
-type frameWriter struct {
-	w       io.Writer
-	encoder *zstd.Encoder
-	frame   []byte
-}
-
-func newFrameWriter(w io.Writer) (*frameWriter, error) {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithZeroFrames(true))
-	return &frameWriter{w: w, encoder: encoder}, err
-}
-
-func (f *frameWriter) Write(p []byte) (int, error) {
-	f.frame = f.encoder.EncodeAll(p, f.frame[:0])
-	if _, err := f.w.Write(f.frame); err != nil {
-		return 0, err
-	}
-	return len(p), nil
 }
