@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/boottime"
+	"github.com/quarrytide/tidemark/internal/stream"
 )
 
 const (
@@ -49,6 +50,7 @@ type call struct {
 	path           string // escaped
 	query          string
 	body           []byte
+	frame          stream.Frame // the same request, if a stream may carry it
 	effect         effect
 	idempotencyKey string
 	repeatFor      time.Duration // if set, how long after an attempt the cluster is sure to know a repeat of it
@@ -107,23 +109,21 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 }
 
 func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrier) ([]byte, *failure) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	var watchdog *time.Timer
-	transport := c.transport
-	switch call.effect {
-	case pointRead:
-		transport = c.reads
-		watchdog = time.AfterFunc(n.patience(retry.stretch(readPatience)), func() { cancel(errSilent) })
-	case once:
-		watchdog = time.AfterFunc(silenceLimit, func() { cancel(errSilent) })
-	default:
-		interval := n.patience(retry.stretch(checkAfter))
-		watchdog = time.AfterFunc(interval, func() { c.watch(ctx, cancel, n, interval) })
+	resp, err := c.overStream(ctx, n, call, retry)
+	if resp == nil && err == nil {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		patience := retry.patience(n, call)
+		watchdog := time.AfterFunc(patience, func() {
+			if call.effect == pointRead || call.effect == once {
+				cancel(errSilent)
+			} else {
+				c.watch(ctx, cancel, n, patience)
+			}
+		})
+		defer watchdog.Stop()
+		resp, err = c.transport.RoundTrip(c.request(ctx, n, call))
 	}
-	defer watchdog.Stop()
-
-	resp, err := transport.RoundTrip(c.request(ctx, n, call))
 	if err != nil {
 		return nil, linkFailure(n, err)
 	}
@@ -146,6 +146,17 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 		n.committed.Add(1)
 	}
 	return body, nil
+}
+
+// patience returns how long an attempt waits before it is given up, or its node is watched.
+func (r *retrier) patience(n *node, call *call) time.Duration {
+	switch call.effect {
+	case pointRead:
+		return n.patience(r.stretch(readPatience))
+	case once:
+		return silenceLimit
+	}
+	return n.patience(r.stretch(checkAfter))
 }
 
 // watch cancels an attempt once its node stops answering probes. That tells a paused node

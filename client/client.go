@@ -6,7 +6,8 @@
 //     not name is used only while it answers probes; the given URLs alone are always enough.
 //   - A call is repeated only if repeating it is harmless. When a change may or may not have
 //     been made, the error is an [UnknownOutcomeError].
-//   - Each request has a connection to itself, so a read never waits behind a write or a download.
+//   - Point reads and small transactions share one connection to each node, and are answered in any order.
+//     Every other request has a connection to itself, so a read never waits behind a large write or a download.
 package client
 
 import (
@@ -23,6 +24,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rawconn"
 )
 
 // DefaultRetryFor is the default of [Config.RetryFor].
@@ -59,7 +61,7 @@ type Config struct {
 // Client talks to one cluster.
 type Client struct {
 	transport     http.RoundTripper
-	reads         http.RoundTripper // for point reads
+	useStreams    bool
 	closeIdle     func()
 	authorization []string
 	retryFor      time.Duration
@@ -80,7 +82,6 @@ func New(cfg Config) (*Client, error) {
 	}
 	c := &Client{
 		transport: cfg.Transport,
-		reads:     cfg.Transport,
 		closeIdle: func() {},
 		retryFor:  cmp.Or(cfg.RetryFor, DefaultRetryFor),
 		onRetry:   cfg.OnRetry,
@@ -90,8 +91,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	if c.transport == nil {
 		t := newTransport(cfg)
-		reads := newReadTransport(t)
-		c.transport, c.reads, c.closeIdle = t, reads, reads.CloseIdleConnections
+		c.transport, c.useStreams, c.closeIdle = t, true, t.CloseIdleConnections
 	}
 	given := make([]*url.URL, len(cfg.URLs))
 	for i, raw := range cfg.URLs {
@@ -124,7 +124,10 @@ func newTransport(cfg Config) *http.Transport {
 	}
 	t.Protocols.SetHTTP1(true) // HTTP/2 would put every request to a node on one connection
 	if t.DialContext == nil {
-		t.DialContext = (&net.Dialer{Timeout: connectTimeout}).DialContext
+		t.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, network, addr)
+			return rawconn.Wrap(conn), err
+		}
 	}
 	return t
 }

@@ -37,6 +37,10 @@ type node struct {
 	commits   atomic.Int32 // under way, of those that were meant for it
 	committed atomic.Int64 // how many changes it has acknowledged
 
+	own       atomic.Bool // the cluster gives this address as a node's own, so it is no load balancer's
+	streaming atomic.Bool // a stream is open, or it is too soon to open another
+	stream    atomic.Pointer[streamConn]
+
 	mu        sync.Mutex
 	probe     chan struct{} // non-nil while a probe runs; closed when it ends
 	probeGap  time.Duration

@@ -27,6 +27,7 @@ type routes struct {
 	schema     *schema.Table
 	ranges     atomic.Pointer[rangeList]
 	refreshing atomic.Bool
+	wide       atomic.Bool // one of its rows has lately been too large for a stream
 }
 
 type rangeList struct {
@@ -84,6 +85,13 @@ func (r *routes) leader(key []byte) *node {
 	return list.leaders[i]
 }
 
+// noteWideRow has the table read by plain requests for a while.
+func (r *routes) noteWideRow() {
+	if r != nil && !r.wide.Swap(true) {
+		time.AfterFunc(plainFor, func() { r.wide.Store(false) })
+	}
+}
+
 // refreshSoon fetches the ranges in the background, unless that has just been done.
 func (r *routes) refreshSoon() {
 	if r == nil || r.refreshing.Load() || r.refreshing.Swap(true) {
@@ -111,7 +119,10 @@ func (r *routes) refresh() {
 	known := make(map[string]*node)
 	for _, rng := range ranges {
 		if _, ok := known[rng.Leader]; !ok {
-			known[rng.Leader] = r.client.nodes.learn(rng.Leader)
+			n := r.client.nodes.learn(rng.Leader)
+			if known[rng.Leader] = n; n != nil {
+				n.own.Store(true)
+			}
 		}
 		list.starts = append(list.starts, rng.Start)
 		list.leaders = append(list.leaders, known[rng.Leader])

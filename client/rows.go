@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/stream"
 )
 
 // Put returns an operation that writes a whole row, given as a JSON object.
@@ -58,6 +59,7 @@ func (c *Client) get(ctx context.Context, table string, key json.RawMessage) (Ro
 		return Row{}, err
 	}
 	read := call{method: http.MethodGet, path: routes.rowPath, query: query.Encode(), effect: pointRead, table: routes}
+	read.frame = stream.Frame{Kind: stream.Read, Head: []byte(table), Body: []byte(read.query)}
 	if read.key, err = routes.schema.RoutingKey(key); err != nil {
 		return Row{}, err
 	}
@@ -95,6 +97,7 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 		return 0, err
 	}
 	commit := call{method: http.MethodPost, path: "/v1/txn", body: body, effect: idempotent, idempotencyKey: idempotencyKey, repeatFor: commitRepeatLimit}
+	commit.frame = stream.Frame{Kind: stream.Commit, Head: []byte(idempotencyKey), Body: body}
 	leader, err := c.coordinate(ctx, &commit, ops)
 	if err != nil {
 		return 0, err

@@ -159,6 +159,16 @@ paths:
               schema: {type: object, required: [ts], properties: {ts: {$ref: "#/components/schemas/Timestamp"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/stream:
+    get:
+      operationId: openStream
+      summary: Upgrade the connection to one that carries many reads and transactions at once (admin, writer)
+      parameters:
+        - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [tidemark-stream/1]}}
+      responses:
+        "101": {description: "Frames follow, as the section Streams of http.md describes."}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/exports:
     post:
       operationId: createExport

@@ -15,7 +15,7 @@ import (
 
 // connections caps a server's open connections. At the cap it closes those that have been idle longest,
 // rather than refuse new ones: otherwise anyone could shut others out by connecting and saying nothing.
-// A connection is idle unless it carries a call with a valid key, or a download.
+// A connection is idle unless it carries a call with a valid key, a stream or a download.
 type connections struct {
 	limit int
 	clock func() time.Duration // monotonic and positive
@@ -103,9 +103,6 @@ func (cs *connections) evict(chosen func(*connection) bool) {
 }
 
 func underTLS(conn net.Conn) net.Conn {
-	if returned, ok := conn.(*returnedConn); ok {
-		conn = returned.Conn
-	}
 	if secure, ok := conn.(*tls.Conn); ok {
 		return secure.NetConn()
 	}

@@ -22,6 +22,8 @@ type fakeCluster struct {
 	stale   *meta.View // if set, View gives it until the next Refresh
 	failure error      // if set, Commit and Usage give it
 	last    any        // the argument of the last Commit, CreateExport, SplitTable or RemoveNode
+
+	onCommit func(context.Context) // if set, Commit calls it
 }
 
 func (f *fakeCluster) set(change func()) {
@@ -69,8 +71,11 @@ func (f *fakeCluster) Read(_ context.Context, key base.Key) (schema.Row, base.Ti
 	return nil, 0, holder.Leader, nil
 }
 
-func (f *fakeCluster) Commit(_ context.Context, req txn.Request) (base.Timestamp, error) {
-	f.record(req)
+func (f *fakeCluster) Commit(ctx context.Context, req txn.Request) (base.Timestamp, error) {
+	var onCommit func(context.Context)
+	if f.set(func() { f.last, onCommit = req, f.onCommit }); onCommit != nil {
+		onCommit(ctx)
+	}
 	return 42, f.failed()
 }
 

@@ -29,9 +29,7 @@ func TestTheLongestKeysFitInAHeaderAndLittleMoreDoes(t *testing.T) {
 			query.Set(name, key.value)
 		}
 		must.Get(n.cluster.CreateTable(t.Context(), def))
-		for _, c := range []*rawConn{n.dialPlain(), n.dialForReads()} {
-			c.send("GET /v1/tables/"+table+"/row?"+query.Encode(), n.key, "").answer().wantError(404, base.RowNotFound, "no row")
-		}
+		n.dialPlain().send("GET /v1/tables/"+table+"/row?"+query.Encode(), n.key, "").answer().wantError(404, base.RowNotFound, "no row")
 	}
 	n.dialPlain().send("GET /v1/status", n.key, "Padding: "+strings.Repeat("x", 20<<10)+"\r\n").answer().want(431)
 }

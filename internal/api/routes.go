@@ -8,11 +8,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/stream"
 )
 
 const (
 	downloadPrefix  = "/download/"
 	downloadPattern = downloadPrefix + "{id}/{signature}/{name}"
+	readPattern     = "GET /v1/tables/{table}/row"
 	profilesPath    = "/debug/pprof/"
 )
 
@@ -50,8 +52,9 @@ func (s *server) routes() []route {
 		{pattern: "DELETE /v1/tables/{table}", roles: admins, handle: s.deleteTable},
 		{pattern: "GET /v1/tables/{table}/ranges", roles: writers, handle: s.listRanges},
 		{pattern: "POST /v1/tables/{table}/split", roles: writers, handle: s.splitTable},
-		{pattern: "GET /v1/tables/{table}/row", roles: writers, handle: s.readRow, observe: s.ObserveRead},
+		{pattern: readPattern, roles: writers, handle: s.readRow, observe: s.ObserveRead},
 		{pattern: TxnPattern, roles: writers, handle: commit},
+		{pattern: "GET " + stream.Path, roles: writers, handle: s.openStream},
 
 		{pattern: "POST /v1/exports", roles: partners, handle: s.createExport},
 		{pattern: "GET /v1/exports", roles: partners, handle: s.listExports},

@@ -58,6 +58,7 @@ type server struct {
 
 	longBodies, writing, reading *semaphore.Weighted
 	widths                       widths
+	streams                      streams
 }
 
 // call is one request on its way through the server.
@@ -73,8 +74,16 @@ func (c *call) ctx() context.Context { return c.r.Context() }
 
 func (c *call) byPartner() bool { return c.key != nil && c.key.Role == meta.Partner }
 
-// New returns the handler of every path. Serve it with [NewServer].
-func New(cfg Config) http.Handler {
+// Handler answers every path.
+type Handler interface {
+	http.Handler
+	// CloseStreams does for streams what [http.Server.Shutdown] does for other connections. It refuses
+	// new calls on them, and closes them once the calls in progress have been answered, or when ctx ends.
+	CloseStreams(ctx context.Context)
+}
+
+// New returns a node's handler. Serve it with [NewServer].
+func New(cfg Config) Handler {
 	s := &server{
 		Config:        cfg,
 		signer:        newSigner(cfg.Secret),
@@ -91,9 +100,13 @@ func New(cfg Config) http.Handler {
 		reading:       semaphore.NewWeighted(maxWeightInFlight),
 		longBodies:    semaphore.NewWeighted(maxLongBodyBytes),
 	}
+	handlers := map[string]http.HandlerFunc{}
 	for _, r := range s.routes() {
-		s.mux.Handle(r.pattern, s.handler(r))
+		handlers[r.pattern] = s.handler(r)
+		s.mux.Handle(r.pattern, handlers[r.pattern])
 	}
+	s.streams = streams{read: handlers[readPattern], commit: handlers[TxnPattern], open: quota{limit: maxStreams}}
+	s.streams.alive, s.streams.closeAll = context.WithCancel(context.Background())
 	s.mux.Handle("/", s.handler(route{pattern: "other", handle: s.noRoute}))
 	s.entry = newPrefix(cfg.PublicPath, s.routes()).around(http.HandlerFunc(s.dispatch))
 	return s
@@ -106,7 +119,7 @@ func NewServer(h http.Handler, log *slog.Logger) *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	conns := newConnections(connectionLimit())
-	server := &http.Server{
+	return &http.Server{
 		Handler:           h,
 		Protocols:         &protocols,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -118,8 +131,6 @@ func NewServer(h http.Handler, log *slog.Logger) *http.Server {
 		ConnContext:       conns.admit,
 		ConnState:         conns.forgetClosed,
 	}
-	serveReadConnections(server)
-	return server
 }
 
 // serverLog takes net/http's complaints.

@@ -145,7 +145,12 @@ func Run(ctx context.Context, cfg Config) error {
 	n.Logger.Info("stopping")
 	within(handOverTime, m.host.Leave)
 	// Downloads are cut off after this, and resume elsewhere.
-	within(drainTime, func(ctx context.Context) { _ = server.Shutdown(ctx) })
+	within(drainTime, func(ctx context.Context) {
+		var streams sync.WaitGroup
+		streams.Go(func() { handler.CloseStreams(ctx) })
+		_ = server.Shutdown(ctx)
+		streams.Wait()
+	})
 	// The log has everything, so this only shortens the next start, and a full disk must not hold it up.
 	withoutWaitingPast(drainTime, func() { m.host.Checkpoint() })
 	return nil

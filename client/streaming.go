@@ -1,0 +1,134 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/stream"
+	"github.com/quarrytide/tidemark/internal/wait"
+)
+
+// A stream is only ever a shortcut: whenever none can take a call, the call is a plain request.
+// Streams go only to the addresses that nodes have of their own. Through a load balancer,
+// one would keep all of a client's calls on one node, even on one that had been cut off from the others.
+const (
+	// reopenAfter is the pause after a stream has ended, or has failed to open.
+	reopenAfter = time.Second
+	// plainFor is how long plain requests are used after an address has refused to upgrade,
+	// and for the reads of a table that has had a row wide enough to hold up other answers.
+	plainFor = time.Minute
+)
+
+// streamTo returns the stream to a node. If there is none it returns nil, and opens one for later calls.
+func (c *Client) streamTo(n *node) *streamConn {
+	s := n.stream.Load()
+	if s == nil && c.useStreams && n.own.Load() && n.streaming.CompareAndSwap(false, true) {
+		go func() {
+			if wait.For(c.background, c.runStream(n)) == nil {
+				n.streaming.Store(false)
+			}
+		}()
+	}
+	return s
+}
+
+// runStream opens a stream and serves it until it ends. It returns how long to wait before opening another.
+func (c *Client) runStream(n *node) time.Duration {
+	ctx, cancel := context.WithTimeout(c.background, connectTimeout)
+	defer cancel()
+	req := c.request(ctx, n, &call{method: http.MethodGet, path: stream.Path})
+	req.Header.Set("Connection", "Upgrade")
+	req.Header.Set("Upgrade", stream.Protocol)
+	resp, err := c.transport.RoundTrip(req)
+	if err != nil {
+		return reopenAfter
+	}
+	conn, upgraded := resp.Body.(io.ReadWriteCloser)
+	if !upgraded || resp.StatusCode != http.StatusSwitchingProtocols || resp.Header.Get("Upgrade") != stream.Protocol {
+		_ = resp.Body.Close()
+		if resp.StatusCode == http.StatusServiceUnavailable {
+			return reopenAfter
+		}
+		return plainFor
+	}
+	s := newStreamConn(conn)
+	defer context.AfterFunc(c.background, s.retire)()
+	n.stream.Store(s)
+	defer n.stream.Store(nil)
+	s.receive()
+	return reopenAfter
+}
+
+// streamWaiter is what a caller waits on. It can be used again once its answer has come.
+type streamWaiter struct {
+	done  chan streamAnswer
+	timer *time.Timer
+}
+
+var streamWaiters = sync.Pool{New: func() any {
+	return &streamWaiter{make(chan streamAnswer, 1), time.NewTimer(silenceLimit)}
+}}
+
+// overStream makes an attempt on the stream to a node, with the time limits of a plain request.
+// If no stream takes it, nothing was sent, and it returns neither an answer nor an error.
+func (c *Client) overStream(ctx context.Context, n *node, call *call, retry *retrier) (*http.Response, error) {
+	if call.frame.Kind == 0 || call.effect == pointRead && call.table.wide.Load() {
+		return nil, nil
+	}
+	s := c.streamTo(n)
+	if s == nil {
+		return nil, nil
+	}
+	w := streamWaiters.Get().(*streamWaiter)
+	id, ok := s.begin(call.frame, w.done)
+	if !ok {
+		streamWaiters.Put(w)
+		return nil, nil
+	}
+	patience := retry.patience(n, call)
+	w.timer.Reset(patience)
+	for {
+		select {
+		case answer := <-w.done:
+			w.timer.Stop()
+			streamWaiters.Put(w)
+			if len(answer.Body) > stream.MaxCallBytes {
+				call.table.noteWideRow()
+			}
+			return answer.response()
+		case <-w.timer.C:
+			if call.effect == pointRead {
+				return nil, errSilent
+			}
+			var cancel context.CancelCauseFunc
+			ctx, cancel = context.WithCancelCause(ctx)
+			defer cancel(nil) // the timer fires only once
+			go c.watch(ctx, cancel, n, patience)
+		case <-ctx.Done():
+			if call.effect != pointRead {
+				go s.send(stream.Frame{Kind: stream.Cancel, ID: id})
+			}
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// response returns what the plain request would have got.
+func (a *streamAnswer) response() (*http.Response, error) {
+	if a.err != nil {
+		return nil, a.err
+	}
+	status, header, err := stream.ParseHead(a.Head)
+	if err != nil {
+		return nil, err
+	}
+	return &http.Response{
+		StatusCode: status, Status: strconv.Itoa(status), Header: header,
+		ContentLength: int64(len(a.Body)), Body: io.NopCloser(bytes.NewReader(a.Body)),
+	}, nil
+}

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"net/textproto"
+	"net/url"
+	"runtime/debug"
+
+	"github.com/quarrytide/tidemark/internal/stream"
+)
+
+// streamWorker runs a stream's calls, one at a time, through the handlers of plain requests.
+// It is their [http.ResponseWriter]. Those handlers write a body in one piece.
+type streamWorker struct {
+	conn  *streamConn
+	call  stream.Frame
+	begin chan context.Context // the call's, once that is set
+
+	read, commit *http.Request
+	requestBody  bytes.Reader
+
+	header     http.Header
+	status     int
+	head, body []byte
+	answered   bool
+}
+
+func newStreamWorker(sc *streamConn) *streamWorker {
+	w := &streamWorker{conn: sc, begin: make(chan context.Context, 1), header: http.Header{}}
+	request := func(method string) *http.Request {
+		r := http.Request{Method: method, URL: &url.URL{}, Header: http.Header{"Authorization": sc.authorization}, Body: io.NopCloser(&w.requestBody)}
+		return r.WithContext(sc.ctx)
+	}
+	w.read, w.commit = request(http.MethodGet), request(http.MethodPost)
+	return w
+}
+
+func (w *streamWorker) run() {
+	defer func() { // as net/http does
+		if cause := recover(); cause != nil {
+			w.conn.server.Logger.Error("a call on a stream panicked", "cause", cause, "stack", string(debug.Stack()))
+			w.conn.end()
+		}
+	}()
+	for kept := true; kept; kept = w.conn.rest(w) {
+		select {
+		case ctx := <-w.begin:
+			w.serve(ctx)
+		case <-w.conn.ctx.Done():
+			return
+		}
+	}
+}
+
+func (w *streamWorker) serve(ctx context.Context) {
+	clear(w.header)
+	w.body, w.answered = w.body[:0], false
+	s := w.conn.server
+	admitted := s.streams.begin()
+	if admitted {
+		defer s.streams.calls.Done()
+	}
+	switch {
+	case !admitted:
+		s.fail(&call{w: w, r: w.read}, errStopping)
+	case w.call.Kind == stream.Read:
+		w.read.SetPathValue("table", string(w.call.Head))
+		w.read.URL.RawQuery = string(w.call.Body)
+		s.streams.read(w, w.read)
+	default:
+		// HTTP trims a header's value, and a repeat of this transaction may come that way.
+		w.commit.Header.Set("Idempotency-Key", textproto.TrimString(string(w.call.Head)))
+		w.requestBody.Reset(w.call.Body)
+		w.commit.ContentLength = int64(len(w.call.Body))
+		s.streams.commit(w, w.commit.WithContext(ctx))
+	}
+	if w.call.Kind == stream.Commit {
+		w.conn.cancel(w.call.ID)
+	}
+	if !w.answered {
+		w.answer(w.body)
+	}
+}
+
+func (w *streamWorker) Header() http.Header    { return w.header }
+func (w *streamWorker) WriteHeader(status int) { w.status = status }
+
+// Write keeps a small body until the handler has returned, so that a client that is slow to take it holds none of the
+// node's quotas. It sends a large one at once, while that still counts against the node's memory.
+func (w *streamWorker) Write(body []byte) (int, error) {
+	if len(body) > smallBytes {
+		w.answer(body)
+	} else {
+		w.body = append(w.body, body...)
+	}
+	return len(body), nil
+}
+
+func (w *streamWorker) answer(body []byte) {
+	w.head, w.answered = stream.AppendHead(w.head[:0], w.status, w.header), true
+	w.conn.send(stream.Frame{Kind: stream.Answer, ID: w.call.ID, Head: w.head, Body: body})
+}
