@@ -1,8 +1,9 @@
-//go:build !linux
+//go:build !linux || race
 
 package rawconn
 
 import "net"
 
-// Wrap returns conn as it is, since only Linux has a stable interface for raw system calls.
+// Wrap returns conn as it is. Only Linux has a stable interface for raw system calls,
+// and the race detector learns only from the ordinary ones that a message orders its sender before its receiver.
 func Wrap(conn net.Conn) net.Conn { return conn }
