@@ -52,6 +52,7 @@ func (s *server) authorize(c *call, roles []meta.Role) (err error) {
 
 // refresh gives the call a view that shows every change made before now.
 func (s *server) refresh(c *call) (err error) {
+	c.mayWait()
 	ctx, cancel := context.WithTimeout(c.ctx(), lookupTimeout)
 	defer cancel()
 	c.view, err = s.Cluster.Refresh(ctx)

@@ -111,6 +111,12 @@ func (w *widths) note(table base.TableID, size int64) {
 
 // fetchRow keeps wide rows from filling the links to other nodes, which also carry the heartbeats.
 func (s *server) fetchRow(c *call, key base.Key) (row schema.Row, version base.Timestamp, leader base.NodeID, _ error) {
+	if c.streamReader() != nil { // which has one row in hand at most, and takes none from another node
+		if row, version, ok := s.Cluster.ReadAtOnce(key); ok {
+			return row, version, s.Cluster.Self(), nil
+		}
+		c.mayWait()
+	}
 	leave, err := awaitTurn(c, s.reading, s.widths.guess(key.Table()))
 	if err != nil {
 		return nil, 0, 0, err

@@ -39,6 +39,8 @@ type Directory interface {
 type Rows interface {
 	// Read is a linearizable point read. An absent row is nil. servedBy is the range's leader.
 	Read(ctx context.Context, key base.Key) (row schema.Row, version base.Timestamp, servedBy base.NodeID, err error)
+	// ReadAtOnce is Read if this node can answer from its memory. Otherwise it reports false, and never waits.
+	ReadAtOnce(key base.Key) (row schema.Row, version base.Timestamp, ok bool)
 	// Commit runs a transaction.
 	Commit(ctx context.Context, req txn.Request) (base.Timestamp, error)
 }

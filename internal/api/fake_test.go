@@ -23,7 +23,7 @@ type fakeCluster struct {
 	failure error      // if set, Commit and Usage give it
 	last    any        // the argument of the last Commit, CreateExport, SplitTable or RemoveNode
 
-	onCommit func(context.Context) // if set, Commit calls it
+	hold func(context.Context) // if set, Commit, Read and Refresh call it
 }
 
 func (f *fakeCluster) set(change func()) {
@@ -51,14 +51,32 @@ func (f *fakeCluster) View() (stale *meta.View, _ error) {
 	return f.Node.View()
 }
 
-func (f *fakeCluster) Refresh(context.Context) (*meta.View, error) {
+func (f *fakeCluster) Refresh(ctx context.Context) (*meta.View, error) {
+	f.pause(ctx)
 	f.set(func() { f.stale = nil })
 	return f.Node.View()
 }
 
 func (f *fakeCluster) Ranges(base.TableID) []meta.Range { return f.data.Ranges() }
 
-func (f *fakeCluster) Read(_ context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
+func (f *fakeCluster) ReadAtOnce(key base.Key) (schema.Row, base.Timestamp, bool) {
+	row, version, leader, _ := f.find(key)
+	return row, version, leader == f.Self()
+}
+
+func (f *fakeCluster) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
+	f.pause(ctx)
+	return f.find(key)
+}
+
+func (f *fakeCluster) pause(ctx context.Context) {
+	var hold func(context.Context)
+	if f.set(func() { hold = f.hold }); hold != nil {
+		hold(ctx)
+	}
+}
+
+func (f *fakeCluster) find(key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
 	if key.Table() != exporttest.TableID {
 		return nil, 0, f.Self(), nil
 	}
@@ -72,10 +90,8 @@ func (f *fakeCluster) Read(_ context.Context, key base.Key) (schema.Row, base.Ti
 }
 
 func (f *fakeCluster) Commit(ctx context.Context, req txn.Request) (base.Timestamp, error) {
-	var onCommit func(context.Context)
-	if f.set(func() { f.last, onCommit = req, f.onCommit }); onCommit != nil {
-		onCommit(ctx)
-	}
+	f.record(req)
+	f.pause(ctx)
 	return 42, f.failed()
 }
 

@@ -83,18 +83,21 @@ func (s *server) openStream(c *call) error {
 
 	early, _ := buffered.Peek(buffered.Reader.Buffered()) // these bytes are there already
 	sc := &streamConn{
-		server: s, conn: conn, ctx: ctx, end: end, authorization: c.r.Header["Authorization"],
+		server: s, conn: conn, source: io.MultiReader(bytes.NewReader(early), conn), ctx: ctx, end: end, authorization: c.r.Header["Authorization"],
 		out: stream.NewWriter(conn), slots: make(chan struct{}, stream.MaxCalls), commits: map[uint32]context.CancelFunc{},
 	}
+	sc.in = stream.NewReader(sc, stream.MaxCallBytes)
 	sc.extendDeadline()
 	const accepted = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + stream.Protocol + "\r\n\r\n"
 	if _, err := io.WriteString(conn, accepted); err == nil {
-		sc.receive(stream.NewReader(io.MultiReader(bytes.NewReader(early), conn), stream.MaxCallBytes))
+		sc.appointReader()
+		<-ctx.Done()
 	}
 	return nil
 }
 
-// streamConn is a node's end of one stream. Each call runs on a worker, so that a slow one holds up no other.
+// streamConn is a node's end of one stream. Its workers take turns as its reader. The reader runs each call itself,
+// and appoints a successor as soon as a call may have to wait. So a slow call holds up no other, and most reads wake nobody.
 type streamConn struct {
 	server        *server
 	conn          net.Conn
@@ -102,12 +105,24 @@ type streamConn struct {
 	end           context.CancelFunc
 	authorization []string // checked again for every call
 	out           *stream.Writer
-	slots         chan struct{} // has a token for each call whose answer has yet to be written
-	extended      time.Time     // when the deadline was last set
+	slots         chan struct{} // has a token for each call whose worker is not the reader
+
+	// These belong to the reader.
+	source   io.Reader
+	in       *stream.Reader
+	extended time.Time // when the deadline was last set
 
 	mu      sync.Mutex
 	idle    []*streamWorker // the last used is last
 	commits map[uint32]context.CancelFunc
+}
+
+// Read is called once the frames that have arrived are used up. Their answers have been held, and now leave together.
+func (sc *streamConn) Read(p []byte) (int, error) {
+	if err := sc.out.Flush(); err != nil {
+		return 0, err
+	}
+	return sc.source.Read(p)
 }
 
 // extendDeadline does so once a second at most, since changing a timer costs a good part of a read.
@@ -118,58 +133,15 @@ func (sc *streamConn) extendDeadline() {
 	}
 }
 
-// receive acts on frames until the connection ends, or the client breaks the protocol.
-func (sc *streamConn) receive(in *stream.Reader) {
-	var f stream.Frame
-	for in.Next(&f) == nil {
-		sc.extendDeadline()
-		switch f.Kind {
-		case stream.Read, stream.Commit:
-			select {
-			case sc.slots <- struct{}{}:
-			case <-sc.ctx.Done():
-				return
-			}
-			sc.start(&f)
-		case stream.Cancel:
-			sc.cancel(f.ID)
-		case stream.Ping:
-			sc.send(stream.Frame{Kind: stream.Ping})
-		default:
-			return
-		}
-	}
-}
-
-// start gives a call to a worker, and leaves in f the memory of that worker's last call.
-func (sc *streamConn) start(f *stream.Frame) {
+// appointReader has a worker go on reading. The stream must have no other reader.
+func (sc *streamConn) appointReader() {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
-	var w *streamWorker
 	if last := len(sc.idle) - 1; last >= 0 {
-		w, sc.idle = sc.idle[last], sc.idle[:last]
+		sc.idle[last].appointed <- struct{}{}
+		sc.idle = sc.idle[:last]
 	} else {
-		w = newStreamWorker(sc)
-		go w.run()
-	}
-	w.call, *f = *f, w.call
-	ctx := sc.ctx
-	if w.call.Kind == stream.Commit {
-		if earlier := sc.commits[w.call.ID]; earlier != nil { // the client has used an id twice
-			earlier()
-		}
-		ctx, sc.commits[w.call.ID] = context.WithCancel(ctx)
-	}
-	w.begin <- ctx
-}
-
-// cancel does to a transaction what hanging up does to a plain request. It also forgets one that has ended.
-func (sc *streamConn) cancel(id uint32) {
-	sc.mu.Lock()
-	defer sc.mu.Unlock()
-	if cancel := sc.commits[id]; cancel != nil {
-		cancel()
-		delete(sc.commits, id)
+		go newStreamWorker(sc).run()
 	}
 }
 
@@ -184,8 +156,23 @@ func (sc *streamConn) rest(w *streamWorker) (kept bool) {
 	return kept
 }
 
-func (sc *streamConn) send(f stream.Frame) {
-	if sc.out.Send(f) != nil {
-		sc.end()
+// beginCommit returns the context of a transaction, which lasts until [streamConn.cancel].
+func (sc *streamConn) beginCommit(id uint32) (ctx context.Context) {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	if earlier := sc.commits[id]; earlier != nil { // the client has used an id twice
+		earlier()
+	}
+	ctx, sc.commits[id] = context.WithCancel(sc.ctx)
+	return ctx
+}
+
+// cancel does to a transaction what hanging up does to a plain request. It also forgets one that has ended.
+func (sc *streamConn) cancel(id uint32) {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	if cancel := sc.commits[id]; cancel != nil {
+		cancel()
+		delete(sc.commits, id)
 	}
 }

@@ -98,12 +98,12 @@ func (r response) wantSameAs(plain response) {
 	}
 }
 
-// holdCommits has each commit pass on its context, and wait until that ends or release is called.
-func (n *node) holdCommits() (held <-chan context.Context, release func()) {
+// holdCalls has each commit, refresh and read of another node pass on its context, and wait until that ends or release is called.
+func (n *node) holdCalls() (held <-chan context.Context, release func()) {
 	all := make(chan context.Context, stream.MaxCalls+1)
 	released, release := context.WithCancel(n.t.Context())
 	n.cluster.set(func() {
-		n.cluster.onCommit = func(ctx context.Context) {
+		n.cluster.hold = func(ctx context.Context) {
 			all <- ctx
 			select {
 			case <-ctx.Done():
@@ -153,11 +153,15 @@ func TestAStreamChecksItsKeyAtEveryCall(t *testing.T) {
 func TestASlowCallHoldsUpNoOtherAndEndsWhenItsClientGivesUp(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
-	held, _ := n.holdCommits()
+	held, _ := n.holdCalls()
 	s := n.dialStream().call(stream.Commit, 1, "", deleteOne)
 	<-held
 	s.call(stream.Commit, 2, "", deleteOne)
 	second := <-held
+	s.call(stream.Read, 4, "ledger", "id=30")
+	<-held
+	s.call(stream.Read, 5, "nope", "id=1")
+	<-held
 	s.call(stream.Read, 3, "ledger", "id=1").answerTo(3).want(200)
 	s.call(stream.Cancel, 1, "", "").answerTo(1)
 	if second.Err() != nil {
@@ -172,7 +176,7 @@ func TestASlowCallHoldsUpNoOtherAndEndsWhenItsClientGivesUp(t *testing.T) {
 func TestAStreamRunsOnlySoManyCallsAtOnce(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
-	held, release := n.holdCommits()
+	held, release := n.holdCalls()
 	s := n.dialStream()
 	for id := range uint32(stream.MaxCalls + 1) {
 		s.call(stream.Commit, id, "", deleteOne)
@@ -193,7 +197,7 @@ func TestAStreamRunsOnlySoManyCallsAtOnce(t *testing.T) {
 func TestAStoppingNodeAnswersTheCallsOnItsStreamsFirst(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
-	held, release := n.holdCommits()
+	held, release := n.holdCalls()
 	s := n.dialStream().call(stream.Commit, 1, "", deleteOne)
 	<-held
 	go n.server.CloseStreams(t.Context())
@@ -206,7 +210,7 @@ func TestAStoppingNodeAnswersTheCallsOnItsStreamsFirst(t *testing.T) {
 func TestAStoppingNodeDoesNotWaitForEverForAStream(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
-	held, _ := n.holdCommits()
+	held, _ := n.holdCalls()
 	n.dialStream().call(stream.Commit, 1, "", deleteOne)
 	call := <-held
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)

@@ -15,9 +15,10 @@ import (
 // streamWorker runs a stream's calls, one at a time, through the handlers of plain requests.
 // It is their [http.ResponseWriter]. Those handlers write a body in one piece.
 type streamWorker struct {
-	conn  *streamConn
-	call  stream.Frame
-	begin chan context.Context // the call's, once that is set
+	conn      *streamConn
+	call      stream.Frame
+	appointed chan struct{} // it is to be the reader
+	reading   bool          // it is the reader
 
 	read, commit *http.Request
 	requestBody  bytes.Reader
@@ -29,7 +30,7 @@ type streamWorker struct {
 }
 
 func newStreamWorker(sc *streamConn) *streamWorker {
-	w := &streamWorker{conn: sc, begin: make(chan context.Context, 1), header: http.Header{}}
+	w := &streamWorker{conn: sc, appointed: make(chan struct{}, 1), header: http.Header{}}
 	request := func(method string) *http.Request {
 		r := http.Request{Method: method, URL: &url.URL{}, Header: http.Header{"Authorization": sc.authorization}, Body: io.NopCloser(&w.requestBody)}
 		return r.WithContext(sc.ctx)
@@ -45,13 +46,73 @@ func (w *streamWorker) run() {
 			w.conn.end()
 		}
 	}()
-	for kept := true; kept; kept = w.conn.rest(w) {
+	for {
+		for w.reading = true; w.reading; {
+			if !w.takeFrame() {
+				w.conn.end()
+				return
+			}
+		}
+		if !w.conn.rest(w) {
+			return
+		}
 		select {
-		case ctx := <-w.begin:
-			w.serve(ctx)
+		case <-w.appointed:
 		case <-w.conn.ctx.Done():
 			return
 		}
+	}
+}
+
+// takeFrame acts on the next frame. It reports false if the connection has ended, or the client has broken the protocol.
+func (w *streamWorker) takeFrame() bool {
+	sc := w.conn
+	if sc.in.Next(&w.call) != nil {
+		return false
+	}
+	sc.extendDeadline()
+	switch w.call.Kind {
+	case stream.Read:
+		w.serve(sc.ctx)
+	case stream.Commit:
+		ctx := sc.beginCommit(w.call.ID) // before the next reader could meet its cancellation
+		w.stopReading()
+		w.serve(ctx)
+	case stream.Cancel:
+		sc.cancel(w.call.ID)
+	case stream.Ping:
+		w.send(stream.Frame{Kind: stream.Ping})
+	default:
+		return false
+	}
+	return true
+}
+
+// stopReading leaves the stream's next frames to another worker, once there is a slot for this one's call.
+func (w *streamWorker) stopReading() {
+	if !w.reading {
+		return
+	}
+	if len(w.conn.slots) == cap(w.conn.slots) {
+		_ = w.conn.out.Flush() // the next reader meets the same error
+	}
+	w.conn.slots <- struct{}{}
+	w.reading = false
+	w.conn.appointReader()
+}
+
+// streamReader returns the worker that runs a call, if the calls behind it on its stream are waiting for it to end.
+func (c *call) streamReader() *streamWorker {
+	if w, ok := c.w.(*streamWorker); ok && w.reading {
+		return w
+	}
+	return nil
+}
+
+// mayWait must come before anything in a point read that can take long, such as asking another node or the disk.
+func (c *call) mayWait() {
+	if w := c.streamReader(); w != nil {
+		w.stopReading()
 	}
 }
 
@@ -101,5 +162,15 @@ func (w *streamWorker) Write(body []byte) (int, error) {
 
 func (w *streamWorker) answer(body []byte) {
 	w.head, w.answered = stream.AppendHead(w.head[:0], w.status, w.header), true
-	w.conn.send(stream.Frame{Kind: stream.Answer, ID: w.call.ID, Head: w.head, Body: body})
+	w.send(stream.Frame{Kind: stream.Answer, ID: w.call.ID, Head: w.head, Body: body})
+}
+
+func (w *streamWorker) send(f stream.Frame) {
+	write := w.conn.out.Send
+	if w.reading {
+		write = w.conn.out.Hold // until [streamConn.Read]
+	}
+	if write(f) != nil {
+		w.conn.end()
+	}
 }

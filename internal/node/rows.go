@@ -48,6 +48,12 @@ func (n *Node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timesta
 	return version.Row, version.TS, servedBy, err
 }
 
+// ReadAtOnce implements [api.Cluster].
+func (n *Node) ReadAtOnce(key base.Key) (schema.Row, base.Timestamp, bool) {
+	version, ok := n.member.Load().router.ReadAtOnce(key)
+	return version.Row, version.TS, ok
+}
+
 // Commit implements [api.Cluster]. If the client hangs up it finishes the attempt under way,
 // so as to leave no locks behind, but makes no other.
 func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, error) {

@@ -92,6 +92,9 @@ func (r *Replica) Progress() uint64 { return r.progress.Load() }
 // Get reads a record as of the last applied command, without waiting for the next.
 func (r *Replica) Get(key string) []byte { return r.buffer.Get(key) }
 
+// Cached returns what Get would, if that is known without the disk.
+func (r *Replica) Cached(key string) (value []byte, known bool) { return r.buffer.Cached(key) }
+
 // Inspect calls f between commands, unless the replica has been removed.
 func (r *Replica) Inspect(f func(machine.Machine)) {
 	r.mu.Lock()

@@ -35,6 +35,23 @@ func (r *Router) Read(ctx context.Context, key base.Key) (ranges.Version, base.N
 	return got.version, got.at, nil
 }
 
+// ReadAtOnce is [Router.Read] if this node holds the range's lease, and has the row in memory.
+func (r *Router) ReadAtOnce(key base.Key) (version ranges.Version, ok bool) {
+	rep := r.host.Holding(key)
+	if rep == nil || !rep.Leads() || !rep.HoldsLease() {
+		return ranges.Version{}, false
+	}
+	version = ranges.Current(func(record string) (value []byte) {
+		value, ok = rep.Cached(record)
+		return value
+	}, key)
+	if !ok || !rep.Descriptor().Span.Contains(key) { // checked last, in case it split meanwhile
+		return ranges.Version{}, false
+	}
+	rep.Requests.Add(1)
+	return version, true
+}
+
 // fetch asks a key's range for its row. It may be on behalf of many.
 func (r *Router) fetch(key base.Key) found {
 	c := newReadCall(actRead, key, nil)

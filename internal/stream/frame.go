@@ -92,14 +92,33 @@ func (w *Writer) Send(f Frame) error {
 	w.queued.Add(1)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	err := w.add(f)
+	if w.queued.Add(-1) > 0 {
+		return err
+	}
+	return w.out.Flush()
+}
+
+// Hold adds a frame to the next write. The caller must see to it that a Send or a Flush follows.
+func (w *Writer) Hold(f Frame) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.add(f)
+}
+
+// Flush writes the frames that are held, if there are any.
+func (w *Writer) Flush() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.out.Flush()
+}
+
+func (w *Writer) add(f Frame) error {
 	header := binary.BigEndian.AppendUint32(append(w.out.AvailableBuffer(), byte(f.Kind)), f.ID)
 	header = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(header, uint16(len(f.Head))), uint32(len(f.Body)))
 	// A bufio.Writer keeps its first error for every later call.
 	_, _ = w.out.Write(header)
 	_, _ = w.out.Write(f.Head)
 	_, err := w.out.Write(f.Body)
-	if w.queued.Add(-1) > 0 {
-		return err
-	}
-	return w.out.Flush()
+	return err
 }
