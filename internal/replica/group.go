@@ -32,6 +32,7 @@ type group struct {
 	invitation *raftpb.Message
 	invitedAt  time.Duration
 
+	gathered  gathered
 	held      held
 	lease     lease
 	promise   promise
@@ -148,7 +149,7 @@ func (g *group) tick(diskStalled bool) {
 // process hands out the work that Raft has ready.
 func (g *group) process() {
 	g.touched = false
-	if g.halted() {
+	if g.proposeGathered(); g.halted() {
 		return
 	}
 	if g.leading {

@@ -112,18 +112,25 @@ func (r *Replica) Inspect(f func(machine.Machine)) {
 func (r *Replica) Propose(command []byte, structural bool, done Done) {
 	id := r.host.proposals.Add(1)
 	data := append(binary.BigEndian.AppendUint64(make([]byte, 0, proposalIDLen+len(command)), id), command...)
-	propose := func(g *group) error { return g.raft.Propose(data) }
 	r.host.steps.push(func() {
-		if g := r.group; g != nil && len(data) >= bulkBytes && g.outrunsFollowers() {
+		g := r.group
+		switch {
+		case g != nil && len(data) < bulkBytes && !structural:
+			g.gather(data, done)
+		case g != nil && len(data) >= bulkBytes && g.outrunsFollowers():
 			g.wake()
-			g.throttled = append(g.throttled, throttled{g.stepper.now, func() { r.submit(id, structural, done, propose) }})
-		} else {
-			r.submit(id, structural, done, propose)
+			g.throttled = append(g.throttled, throttled{g.stepper.now, func() { r.submit(id, structural, done, proposing(data)) }})
+		default:
+			r.submit(id, structural, done, proposing(data))
 		}
 	})
 }
 
-// submit makes a proposal. It runs on the Raft goroutine.
+func proposing(data []byte) func(*group) error {
+	return func(g *group) error { return g.raft.Propose(data) }
+}
+
+// submit makes a proposal by itself. It runs on the Raft goroutine.
 func (r *Replica) submit(id uint64, structural bool, done Done, propose func(*group) error) {
 	g := r.group
 	if g == nil {
@@ -131,6 +138,7 @@ func (r *Replica) submit(id uint64, structural bool, done Done, propose func(*gr
 		return
 	}
 	g.rouse()
+	g.proposeGathered() // they came first
 	if !g.leading || propose(g) != nil {
 		done(nil, ErrNotLeader)
 		return
