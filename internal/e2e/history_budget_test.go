@@ -103,7 +103,7 @@ func TestTheBudgetTakesTheCacheThenNewInstantsThenTheInstantThatFreesMost(t *tes
 	b := newBudgeted(t, localcluster.Config{Nodes: 1})
 	old := b.export(client.ExportRequest{})
 	b.wantFile(old)
-	b.until("pieces to be cached", func() bool { return b.status().CacheBytes > budgetBytes/4 })
+	b.until("more to be cached than will fit later", func() bool { return b.status().CacheBytes > budgetBytes/8 })
 	b.fillTo(0.6, old)
 	young := b.export(client.ExportRequest{})
 	b.fillTo(0.85, old, young)
