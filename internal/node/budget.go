@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -89,19 +90,24 @@ func (b *bursar) balance() meta.Budget {
 }
 
 // heldPins returns the live pins that take room on this node, the one whose end would free most first.
-func (k *keeper) heldPins(view *meta.View) []ranges.PinReport {
+// leaving is the history, as NDJSON, of pins that have been released but that the ranges have yet to drop.
+func (k *keeper) heldPins(view *meta.View) (live []ranges.PinReport, leaving int64) {
 	sums := map[base.Timestamp]ranges.PinReport{}
 	for r, w := range k.wards {
 		span := r.Descriptor().Span
 		for _, pin := range w.report.Pins {
-			if sum := sums[pin.TS]; pin.Held > 0 && span.Start != "" && !view.Released(pin.TS, span) {
+			switch sum := sums[pin.TS]; {
+			case pin.Held == 0:
+			case span.Start == "" || view.Released(pin.TS, span):
+				leaving += pin.Alone
+			default:
 				sums[pin.TS] = ranges.PinReport{TS: pin.TS, Held: sum.Held + pin.Held, Alone: sum.Alone + pin.Alone}
 			}
 		}
 	}
 	return slices.SortedFunc(maps.Values(sums), func(a, b ranges.PinReport) int {
 		return cmp.Or(cmp.Compare(b.Alone, a.Alone), cmp.Compare(b.Held, a.Held), cmp.Compare(a.TS, b.TS))
-	})
+	}), leaving
 }
 
 // guardBudget returns the pins that must end for this node's history to fit its budget. An export node drops an observer instead.
@@ -111,18 +117,20 @@ func (k *keeper) guardBudget(view *meta.View) []base.Timestamp {
 	case k.feed != nil:
 		k.shedObserver(2*budgetEvery, func(r ranges.Report) int64 { return r.HistoryBytes })
 	default:
-		return enoughPins(k.heldPins(view), float64(budget.Excess())/float64(budget.History)*float64(k.historyBytes.Load()))
+		live, leaving := k.heldPins(view)
+		excess := float64(budget.Excess()) / float64(budget.History) * float64(k.historyBytes.Load())
+		return enoughPins(live, int64(math.Ceil(excess))-leaving)
 	}
 	return nil
 }
 
 // enoughPins returns the fewest of the first pins whose end is sure to free some bytes of history, as NDJSON, or else all of them.
-func enoughPins(pins []ranges.PinReport, bytes float64) (enough []base.Timestamp) {
+func enoughPins(pins []ranges.PinReport, bytes int64) (enough []base.Timestamp) {
 	for _, pin := range pins {
-		enough = append(enough, pin.TS)
-		if bytes -= float64(pin.Alone); bytes <= 0 {
+		if bytes <= 0 {
 			break
 		}
+		enough, bytes = append(enough, pin.TS), bytes-pin.Alone
 	}
 	return enough
 }

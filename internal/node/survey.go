@@ -73,7 +73,8 @@ func (k *keeper) guardDisk(view *meta.View) (evict []base.Timestamp) {
 	switch now := pressure(); {
 	case now < control.EvictingPins:
 	case k.feed == nil:
-		for _, pin := range k.heldPins(view) {
+		live, _ := k.heldPins(view)
+		for _, pin := range live {
 			evict = append(evict, pin.TS)
 		}
 	case now < control.NoPins:
