@@ -1,0 +1,39 @@
+# A disk budget for exports, in files
+
+## Problem
+
+`storage_budget_bytes` counts one copy of an export's old versions as NDJSON, and no cache. Nothing but a full disk bounded the rest. An operator needs one limit
+on real files, which a night that needs 80% of it does not trip.
+
+## Options
+
+| What to count | Why not, or why |
+|---|---|
+| History as NDJSON, which ranges already report | Files were 0.94 of that for wide rows, and are about half for narrow ones. It also misses what is released and not yet compacted. |
+| The files alone | A flush adds a memtable's worth at once, and up to a quarter of the files can be released history. The first would break the limit, and the second would end instants for nothing. |
+| The files, with both corrections (`bd16108`) | Chosen. |
+
+The cache gets what is left after the files and all unflushed history, at its size before compression, since guessing high costs only cached pieces.
+Refusing or ending an instant needs a true figure. So above 85% the node subtracts what deletions cover, and flushes if over 2.5% of the budget is still in memory.
+It also compacts released history for a gain of a sixteenth, in place of a quarter. Instants end at 92%, which leaves room for that sixteenth or for 3 s of quick growth.
+
+One ending may free little, when instants share their versions. So the node names as many as are sure to remove the excess, and the meta leader then waits 3 s.
+
+## Results
+
+With a budget of 12 MB and rows of 1,667 bytes, sampled every 20 ms:
+
+| Night | Peak of history and cache | Ended |
+|---|--:|---|
+| One slow partner whose history reaches 80% in files, and four quick ones | 85 and 91% | None |
+| Two instants, with writes until one ends | 92 to 93% | The older, which freed most |
+
+## Wrong guesses
+
+- **That the figure could ignore the catalog.** A node that has just returned, or is in the middle of a release, has history that is about to go. The first version would have ended
+  a live instant for it. This was found by reading, and no test plants it.
+
+## Left
+
+The second copy that a compaction holds of its input is not counted, and neither are files that an open scan keeps after a compaction.
+With a budget of a few megabytes, one compaction can take in all of the history. No budget above 12 MB has been filled.
