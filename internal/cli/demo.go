@@ -13,9 +13,9 @@ func newDemoCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "See the main job done on this machine, in under a minute",
-		Long: `Demo starts three nodes in a temporary folder, loads a ledger and runs live transfers.
-It pulls the table over a link that drops, kills the node that serves it, resumes on another,
-proves the copy right, and cleans up.`,
+		Long: `Demo starts three storage nodes and an export node in a temporary folder, loads a ledger and runs
+live transfers. It pulls the table over a link that drops, kills the node that serves it,
+resumes on another, proves the copy right, and cleans up.`,
 		Example: "  tidemark demo",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -15,7 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/localcluster"
 )
 
-const nodes = 3
+const storageNodes, exportNodes = 3, 1
 
 // night is light enough for two cores, with a link slow enough for the table to change under the copy.
 func night() bench.Config {
@@ -44,9 +44,9 @@ func Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		fmt.Fprintf(progress, "%5.1f s  %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
 	}
 
-	logf("Starting %d nodes", nodes)
+	logf("Starting %d storage nodes and %d export node", storageNodes, exportNodes)
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
-		Nodes:  nodes,
+		Nodes: storageNodes, ExportNodes: exportNodes,
 		OnExit: func(n *localcluster.Node, _ error) { cancel(n.ExitError()) },
 	})
 	if err != nil {
@@ -60,7 +60,7 @@ func Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		Logf:    logf,
 		Midway: func(addr string, offset int64) {
 			n := cluster.NodeAt("http://" + addr)
-			logf("Killing node %d, which is serving the download", n.Number)
+			logf("Killing node %d, which is serving the download; the others take over", n.Number)
 			n.Kill()
 			r.KilledNode, r.KilledAt = n.Number, offset
 		},
@@ -73,14 +73,14 @@ func (r *Result) Print(w io.Writer) error {
 	night, pulled := r.Night, r.Night.Copies[0]
 	writes, reads := night.Traffic["writes"], night.Traffic["reads"]
 	text := fmt.Sprintf(`
-  Table      %s ledger rows on %d nodes
+  Table      %s ledger rows on %d storage nodes, with %d export node
   Export     %s as of timestamp %d, pulled in %.1f s
   Trouble    the link dropped %d times, and node %d was killed at byte %s
   Meanwhile  %s transfers committed and %s reads were answered; %d requests failed
   Cleanup    the old row versions were gone %.1f s after the export
 
 `,
-		humanize.Comma(pulled.Rows), night.Nodes,
+		humanize.Comma(pulled.Rows), night.StorageNodes, night.ExportNodes,
 		humanize.Bytes(uint64(pulled.Bytes)), pulled.SnapshotTS, pulled.Done-pulled.Asked,
 		pulled.Drops, r.KilledNode, humanize.Comma(r.KilledAt),
 		humanize.Comma(writes.Night.Requests-writes.Night.Failed), humanize.Comma(reads.Night.Requests-reads.Night.Failed),
