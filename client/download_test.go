@@ -197,6 +197,31 @@ func TestDownloadAsksTheSameNodeAfterOneDrop(t *testing.T) {
 	d.mustRun(client.DownloadOptions{})
 }
 
+func TestAFailedHomesPiecesGoToAnotherHomeBeforeAnyOtherNode(t *testing.T) {
+	t.Parallel()
+	for failing, wantOthers := range map[int]bool{1: false, 4: true} {
+		d := &downloadTest{Cluster: fake.New(t, 6), t: t}
+		d.Homes, d.want = 4, d.SetPieces(fake.Pieces(1, 12, 5000))
+		d.client = must.Get(client.New(client.Config{URLs: []string{
+			d.Nodes[0].URL, d.Nodes[1].URL, d.Nodes[2].URL, d.Nodes[3].URL, d.Nodes[4].URL, d.Nodes[5].URL,
+		}, Key: fake.Key}))
+		t.Cleanup(d.client.Close)
+		d.export = must.Get(d.client.CreateExport(t.Context(), client.ExportRequest{Table: "ledger"}))
+		var others atomic.Bool
+		d.onDownloads(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if node < failing {
+				w.Header().Set("Tidemark-Error", string(client.Unavailable))
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			others.CompareAndSwap(false, node >= d.Homes)
+			serve(w, r)
+		})
+		d.mustRun(client.DownloadOptions{})
+		must.Equal(t, fmt.Sprint("asked a node that is no home, with ", failing, " failing"), others.Load(), wantOthers)
+	}
+}
+
 func TestDownloadLeavesABadNode(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(w http.ResponseWriter, r *http.Request, serve http.HandlerFunc){

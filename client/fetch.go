@@ -91,7 +91,7 @@ func (f *fetch) run(ctx context.Context) error {
 		if f.shape.Patched() && !f.takesPatches() {
 			f.restart()
 		}
-		n, had, path := retry.pick(f.assignment.node()), f.arrived(), f.path.Load()
+		n, had, path := f.pick(&retry), f.arrived(), f.path.Load()
 		fail := f.attempt(ctx, n, &retry, f.request, f.receive)
 		if fail == nil {
 			f.pace.record(n, f.took)
@@ -123,6 +123,17 @@ func (f *fetch) run(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// pick returns the node to ask. If the assigned one has failed, other pieces' homes come next, because the remaining nodes
+// may be storage nodes that send slowly. After a whole round of failures, every node has its turn.
+func (f *fetch) pick(retry *retrier) *node {
+	for i, n := range f.assignment.candidates() {
+		if n != nil && (i == 0 || retry.backoff == 0) && f.client.nodes.usable(n) && !slices.Contains(retry.failed, n) {
+			return n
+		}
+	}
+	return retry.pick(nil)
 }
 
 // linkDropped reports whether an attempt's connection broke, though the node had not refused and the client had not given up.

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 )
@@ -67,6 +69,13 @@ func (e *assignment) node() *node {
 	e.pace.mu.Lock()
 	defer e.pace.mu.Unlock()
 	return e.at
+}
+
+// candidates returns the assigned node, the second choice, and then the other nodes that have been asked for pieces.
+func (e *assignment) candidates() []*node {
+	e.pace.mu.Lock()
+	defer e.pace.mu.Unlock()
+	return slices.AppendSeq([]*node{e.at, e.second}, maps.Keys(e.pace.asked))
 }
 
 // move hands the piece to its second choice, if that has nothing to do and would have delivered it by now.

@@ -30,6 +30,8 @@ type Fault func(node int, w http.ResponseWriter, r *http.Request, serve http.Han
 // Cluster is a fake cluster. Its nodes share their state.
 type Cluster struct {
 	Nodes []*httptest.Server
+	// Homes, if set before an export is made, is how many of the nodes hold its pieces.
+	Homes int
 
 	mu      sync.Mutex
 	table   client.Table

@@ -2,6 +2,7 @@ package fakecluster
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -114,7 +115,7 @@ func (c *Cluster) createExport(_ http.ResponseWriter, r *http.Request) any {
 	var offset int64
 	for i, piece := range c.pieces {
 		e.pieces = append(e.pieces, client.Piece{
-			Offset: offset, Bytes: int64(len(piece)), Node: c.Nodes[i%len(c.Nodes)].URL,
+			Offset: offset, Bytes: int64(len(piece)), Node: c.Nodes[i%cmp.Or(c.Homes, len(c.Nodes))].URL,
 			Checksum: client.FormatChecksum(schema.Checksum(piece)),
 		})
 		offset += int64(len(piece))
