@@ -60,8 +60,8 @@ exits with 1 unless it is the export. A Parquet file from pull counts as the NDJ
 rows make.
 
 --export checks each piece's digest while the export is active, and afterwards the SHA-256
-that pull left with the cluster. --sha256 and --checksum need no cluster. The checksum by
-itself misses reordered lines, and about one in ten thousand swaps of two values.`,
+that pull left with the cluster; with neither, it fails. --sha256 and --checksum need no cluster.
+The checksum by itself misses reordered lines, and about one in ten thousand swaps of two values.`,
 		Example: `  tidemark verify ledger.ndjson --export "$ID"
   tidemark verify ledger.parquet --sha256 "$(jq -r .sha256 pull.json)"
   tidemark verify ledger.csv.zst --checksum 017d8c2a41e09b3f --bytes 12800000000`,
@@ -141,8 +141,9 @@ func (v *verifyCommand) expectedByFlags(cmd *cobra.Command) (want expectation, e
 
 func (v *verifyCommand) report(cmd *cobra.Command, file string, got pull.Measurement, want expectation) (err error) {
 	mismatch := want.mismatch(got)
+	unproven := v.export != "" && want.evidence() == byChecksum
 	result := verdict{
-		File: file, OK: mismatch == nil, CheckedBy: want.evidence(),
+		File: file, OK: mismatch == nil && !unproven, CheckedBy: want.evidence(),
 		Bytes: got.Bytes, Checksum: client.FormatChecksum(got.Checksum), SHA256: got.SHA256.File,
 		WantBytes: want.bytes, WantChecksum: want.checksum,
 	}
@@ -155,9 +156,10 @@ func (v *verifyCommand) report(cmd *cobra.Command, file string, got pull.Measure
 	if mismatch != nil {
 		return errors.Join(fmt.Errorf("%s is not the export: %w", file, mismatch), err)
 	}
-	if v.export != "" && result.CheckedBy == byChecksum {
-		fmt.Fprintln(cmd.ErrOrStderr(), "Note: the cluster does not have the digests of all of this export, so only the checksum covers the whole file. "+
-			"For a full check, verify before you confirm progress or delete the export.")
+	if unproven {
+		return errors.Join(fmt.Errorf("%s cannot be verified: the cluster no longer has the digests of all of this export, and only the checksum matches. "+
+			"Verify before you confirm progress or delete an export. To accept the checksum alone, pass --checksum %s --bytes %d in place of --export",
+			file, want.checksum, *want.bytes), err)
 	}
 	return err
 }

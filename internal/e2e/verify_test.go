@@ -47,8 +47,10 @@ func TestVerifyCatchesWhatTheChecksumMisses(t *testing.T) {
 	}
 	check(right, "digests", "--export", active.ID)
 	noError(t, f.client.DeleteExport(t.Context(), active.ID))
-	if _, stderr := f.run(t, 0, "verify", right, "--export", active.ID); !strings.Contains(stderr, "only the checksum") {
-		t.Errorf("with no digests left, verify said %q", stderr)
+	for _, file := range append(wrong, right) {
+		if stdout, stderr := f.run(t, 1, "verify", file, "--export", active.ID); stdout != "" || !strings.Contains(stderr, "--checksum "+active.Checksum) {
+			t.Errorf("with no digests left, verify said %q and %q", stdout, stderr)
+		}
 	}
 
 	for _, name := range []string{"copy.ndjson", "copy.ndjson.zst", "copy.parquet"} {
