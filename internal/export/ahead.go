@@ -10,16 +10,17 @@ import (
 
 const (
 	// maxSectionsAhead bounds the sections, and so the pieces in memory, that a node renders ahead.
-	maxSectionsAhead = 32
-	aheadTimeout     = time.Minute
+	maxSectionsAhead      = 32
+	sectionsPerExportNode = 3
+	aheadTimeout          = time.Minute
 	// rememberedFiles bounds what a prefetcher knows. Forgetting only repeats a look at the cache.
 	rememberedFiles = 1024
 )
 
 // prefetcher renders pieces before anyone asks for them.
 //
-// Partners on one instant move through the file together, and one section has only three replicas.
-// So by themselves they would keep three nodes rendering, and the rest waiting for those.
+// Partners on one instant move through the file together, and one section has only one observer and three voters.
+// So by themselves they would keep those nodes rendering, and the rest waiting.
 type prefetcher struct {
 	mu      sync.Mutex
 	reached map[prefetched]int // the last section that has been started
@@ -32,13 +33,25 @@ type prefetched struct {
 	columns bool
 }
 
-// renderAhead has this node fill its cache with its own pieces from the sections after an offset:
-// about as many sections as there are other nodes to render them.
+// sectionsAhead returns how many sections it takes to give work to every node that can render.
+func sectionsAhead(live []meta.Node) int {
+	nodes := meta.Exporters(live)
+	switch {
+	case len(nodes) > 1 && nodes[0].Role == meta.ExportNode:
+		// A section has one observer, and neighbouring sections may have the same.
+		return min(sectionsPerExportNode*len(nodes), maxSectionsAhead)
+	case len(nodes) > meta.MaxReplicas:
+		return min(len(nodes)-1, maxSectionsAhead)
+	}
+	return 0 // every such node has every section
+}
+
+// renderAhead has this node fill its cache with its own pieces from the sections after an offset.
 func (f *File) renderAhead(ctx context.Context, offset int64, as form) {
 	s := f.service
-	reach := min(len(meta.StorageNode.Among(s.source.LiveNodes()))-1, maxSectionsAhead)
-	if reach < 3 || offset < int64(len(f.header)) {
-		return // every node has a replica of every section
+	reach := sectionsAhead(s.source.LiveNodes())
+	if reach == 0 || offset < int64(len(f.header)) {
+		return
 	}
 	sections, at, _, err := f.sectionAt(ctx, offset)
 	if err != nil {

@@ -35,9 +35,9 @@ type Renderer struct {
 	scans   *semaphore.Weighted
 }
 
-// New returns a renderer that scans on half of the processors at most.
+// New returns a renderer that scans on all processors but one, which is left for requests and for observers to catch up.
 func New(source Source, codec *piece.Codec, pacer *pace.Pacer, metrics *metrics.Set) *Renderer {
-	return &Renderer{source, codec, pacer, metrics, semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
+	return &Renderer{source, codec, pacer, metrics, semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1)))}
 }
 
 // Render scans this node's replica, and appends to b the rows from req.From up to the piece's end
