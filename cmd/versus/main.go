@@ -20,7 +20,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"runtime/debug"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -139,7 +139,6 @@ func run(ctx context.Context, cfg *config) (err error) {
 	}
 
 	keys := newAccounts(table)
-	debug.SetGCPercent(1000) // each collection would show as latency
 	if !cfg.json {
 		fmt.Println(resultHeader)
 	}
@@ -221,6 +220,8 @@ func start(ctx context.Context, cfg *config, table *ledger.Ledger) (systems []sy
 		}
 		systems, loads = append(systems, p), append(loads, p.load)
 	}
+	// Starting a partner and waiting for it are system calls that keep a Go processor for a while. The live load must not run out of those.
+	runtime.GOMAXPROCS(runtime.NumCPU() + cfg.partners)
 	if err = cfg.loadCPUs.Confine(ctx); err == nil {
 		cfg.launcher, err = newLauncher(ctx, cfg.partnerCPUs)
 	}

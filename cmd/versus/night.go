@@ -90,15 +90,17 @@ func (n night) run(ctx context.Context, cfg *config, s system, keys *accounts) (
 
 // play goes through the phases. Both baselines begin and end on whole steps.
 func (n night) play(ctx context.Context, cfg *config, s system, live *traffic, t *timeline, waits []time.Duration) error {
-	markAt := func(m *mark, at time.Duration) (err error) {
+	markAt := func(m *mark, at time.Duration) error {
 		if err := wait.For(ctx, at-live.now()); err != nil {
 			return err
 		}
 		m.at = at
-		if m.cpu, err = cpuTime(s.pids()); err == nil {
-			m.machine, err = host.ReadCPU()
-		}
-		return err
+		return cfg.launcher.do(func() (err error) {
+			if m.cpu, err = cpuTime(s.pids()); err == nil {
+				m.machine, err = host.ReadCPU()
+			}
+			return err
+		})
 	}
 	for _, phase := range []func() error{
 		func() error { return markAt(&t.baseline, warmup) },

@@ -35,9 +35,12 @@ func newLauncher(ctx context.Context, cpus host.Cores) (launcher, error) {
 	return jobs, cpus.ConfineThread(ctx, <-thread)
 }
 
-func (l launcher) start(cmd *exec.Cmd) error {
+func (l launcher) start(cmd *exec.Cmd) error { return l.do(cmd.Start) }
+
+// do runs a job on the partners' cores.
+func (l launcher) do(job func() error) error {
 	result := make(chan error)
-	l <- func() { result <- cmd.Start() }
+	l <- func() { result <- job() }
 	return <-result
 }
 

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/bench"
 	"github.com/quarrytide/tidemark/internal/ledger"
 	"github.com/quarrytide/tidemark/internal/localcluster"
 )
@@ -81,7 +82,7 @@ func (t *tidemark) stop() error {
 
 func (t *tidemark) load(ctx context.Context) error {
 	const rangeRows, batchRows = 500_000, 2000
-	return once(t.cluster.Dir()+".loaded", func() error {
+	err := once(t.cluster.Dir()+".loaded", func() error {
 		log.Printf("loading %d rows into Tidemark", t.table.Rows)
 		if err := t.client.CreateTable(ctx, t.table.Table(tableName)); err != nil {
 			return err
@@ -103,6 +104,10 @@ func (t *tidemark) load(ctx context.Context) error {
 		}
 		return g.Wait()
 	})
+	if err != nil {
+		return err
+	}
+	return bench.AwaitSettled(ctx, t.client, client.Config{URLs: t.cluster.URLs(), Key: t.cluster.AdminKey()}, log.Printf)
 }
 
 func (t *tidemark) key(id int64) json.RawMessage { return t.table.AppendKey(nil, id) }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrytide/tidemark/internal/host"
 	"github.com/quarrytide/tidemark/internal/latency"
 	"github.com/quarrytide/tidemark/internal/ledger"
 )
@@ -97,6 +98,7 @@ func (t *traffic) now() time.Duration { return time.Since(t.start) }
 
 // during keeps the load on a system while f runs. Any request that fails ends it.
 func (t *traffic) during(ctx context.Context, cfg *config, s system, keys *accounts, f func(context.Context) error) error {
+	defer host.DeferCollections()()
 	g, ctx := errgroup.WithContext(ctx)
 	t.start, t.reads.series, t.transfers.series = time.Now(), latency.NewSeries(window), latency.NewSeries(window)
 	until, stop := context.WithCancel(ctx)

@@ -43,6 +43,8 @@ type Env struct {
 	// Midway, if set, is called as each of this worker's partners passes the middle of its copy,
 	// with the HOST:PORT that has sent it the most.
 	Midway func(addr string, offset int64)
+	// Calm, if set, is called as a worker's live load begins, to keep the process's own pauses out of the latencies.
+	Calm func() (resume func())
 }
 
 // worker is one process of a run.
@@ -133,6 +135,9 @@ func (w *worker) run(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if w.index < w.cfg.LoadWorkers && w.env.Calm != nil {
+		defer w.env.Calm()()
+	}
 	if w.nextID, err = w.team.barrier(max(w.nextID, w.ledger.End())); err != nil {
 		return nil, err
 	}
@@ -177,7 +182,7 @@ func (w *worker) setUp(ctx context.Context, r *Report) (err error) {
 		return err
 	}
 	r.LoadTime = seconds(time.Since(began))
-	return w.awaitReplication(ctx)
+	return AwaitSettled(ctx, w.client, w.env.Cluster, w.env.Logf)
 }
 
 // newPartners returns this worker's share of the partners.

@@ -7,13 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/ledger"
-	"github.com/quarrytide/tidemark/internal/wait"
 )
 
 const (
@@ -24,8 +22,6 @@ const (
 	rangeBytes    = 128 << 20
 	rangesPerNode = 4
 	minRangeRows  = 1000
-
-	settleTimeout = 2 * time.Minute
 )
 
 // prepareTable is worker 0's first step. It returns the number of ranges to load,
@@ -88,23 +84,6 @@ func (w *worker) loadRows(ctx context.Context, from, end int64) error {
 		}
 	}
 	return nil
-}
-
-// awaitReplication keeps catching up after the load out of the baseline.
-func (w *worker) awaitReplication(ctx context.Context) error {
-	for deadline := time.Now().Add(settleTimeout); ; {
-		status, err := w.client.Status(ctx)
-		if err != nil || status.UnderReplicated == 0 {
-			return err
-		}
-		if time.Now().After(deadline) {
-			w.env.Logf("Going on with %d ranges under-replicated", status.UnderReplicated)
-			return nil
-		}
-		if err := wait.For(ctx, sampleEvery); err != nil {
-			return err
-		}
-	}
 }
 
 // exportTo downloads the table as it is now.

@@ -179,7 +179,7 @@ func (b *benchCommand) validate(ctx context.Context) (worker int, err error) {
 func (b *benchCommand) run(cmd *cobra.Command, _ []string) (err error) {
 	ctx, cancel := context.WithCancelCause(cmd.Context())
 	defer cancel(nil)
-	env := bench.Env{Coordinator: b.coordinator}
+	env := bench.Env{Coordinator: b.coordinator, Calm: host.DeferCollections}
 	if env.Worker, err = b.validate(ctx); err != nil {
 		return usageError{err}
 	}
@@ -217,8 +217,7 @@ func (b *benchCommand) run(cmd *cobra.Command, _ []string) (err error) {
 		defer wait()
 	}
 
-	// The record grows all night. Without this floor under the heap, the baseline would see far more
-	// garbage collections than the night, and every ratio to it would look better than it is.
+	// The partners' heap is small and busy. Without this floor under it, they would collect garbage many times a second.
 	defer runtime.KeepAlive(make([]byte, 256<<20))
 
 	report, err := bench.Run(ctx, b.night, env)

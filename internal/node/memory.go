@@ -7,21 +7,12 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-	"github.com/pbnjay/memory"
+	"github.com/quarrytide/tidemark/internal/host"
 )
 
 // DefaultMemoryBytes returns how much of its rows a node keeps in memory unless told otherwise:
 // an eighth of what the machine or its control group has. The kernel's page cache does the rest.
-func DefaultMemoryBytes() int64 { return max(totalMemory()/8, 32<<20) }
-
-func totalMemory() int64 {
-	total := memory.TotalMemory()
-	if limit, err := memlimit.FromCgroup(); err == nil {
-		total = min(total, limit)
-	}
-	return int64(total)
-}
+func DefaultMemoryBytes() int64 { return max(host.Memory()/8, 32<<20) }
 
 // RelaxCollector has the garbage collector wait for at least headroom bytes of new garbage.
 // A node's heap is small and busy, so by default it would collect many times a second,
@@ -46,7 +37,7 @@ func LimitGarbage(rowBytes int64) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	limit := min(3*rowBytes+requestBytes, totalMemory()*3/5)
+	limit := min(3*rowBytes+requestBytes, host.Memory()*3/5)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	for ; ; time.Sleep(time.Second) {
 		metrics.Read(samples)

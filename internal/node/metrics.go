@@ -26,6 +26,7 @@ func (n *Node) registerMetrics(m *member) {
 	gauge("replicas", "Replicas on this node.", func() int64 { return int64(len(m.host.Replicas())) })
 	gauge("store_bytes", "Size of the store on disk.", func() int64 { return int64(m.host.Store.Metrics().DiskSpaceUsage()) })
 	gauge("store_history_bytes", "The part of the store that is old versions, freed or not.", func() int64 { return m.host.Store.DiskBytes(machine.HistorySpace[0]) })
+	gauge("store_compactions", "Compactions that are running.", func() int64 { return m.host.Store.Metrics().Compact.NumInProgress })
 	gauge("store_read_amplification", "Files that a point read may have to look in.", func() int64 { return int64(m.host.Store.Metrics().ReadAmp()) })
 	gauge("governor_share_millicores", "What exports and repair may use; negative for no limit.", func() int64 { return int64(1000 * n.governor.Report().Share) })
 	gauge("governor_used_millicores", "What exports and repair use.", func() int64 { return int64(1000 * n.governor.Report().Used) })
