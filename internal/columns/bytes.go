@@ -21,6 +21,8 @@ const (
 	stepBytes = 64 << 10
 	// zstdWindow lets a piece's longest column refer back to its start.
 	zstdWindow = 4 << 20
+	// planeSample is how much of a plane shows whether it repeats itself.
+	planeSample = 4 << 10
 	// leastPacked is the length below which no compressor makes up for its header.
 	leastPacked = 24
 )
@@ -33,18 +35,23 @@ type packer struct {
 	huffman huff0.Scratch
 	plane   []byte
 	words   wordTable
+	// scratch has the integers of the column that is being packed, so that a block leaves little garbage.
+	scratch arena[int64]
 }
 
 // appendBytes takes a way that is slower to read only if it is clearly shorter.
-func (p *packer) appendBytes(dst, data []byte) []byte {
+// zstd is slow on a plane of integers, and seldom wins there, so it has to win on a sample first.
+func (p *packer) appendBytes(dst, data []byte, isPlane bool) []byte {
 	if len(data) == 0 {
 		return dst
 	}
 	start := len(dst)
 	if len(data) >= leastPacked {
 		dst = p.appendHuffman(append(dst, huffmanBytes), data)
-		if frame, size := p.compress(data), len(dst)-start; len(frame) < size-size/16 {
-			dst = append(appendCount(append(dst[:start], zstdBytes), len(frame)), frame...)
+		if size := len(dst) - start; !isPlane || len(data) <= 2*planeSample || p.estimate(data, planeSample) < size {
+			if frame := p.compress(data); len(frame) < size-size/16 {
+				dst = append(appendCount(append(dst[:start], zstdBytes), len(frame)), frame...)
+			}
 		}
 		if len(dst)-start < len(data)-len(data)/64 {
 			return dst
@@ -66,6 +73,11 @@ func (p *packer) appendHuffman(dst, data []byte) []byte {
 	return dst
 }
 
+// estimate returns how long zstd would make data, if all were like so many bytes in its middle.
+func (p *packer) estimate(data []byte, sample int) int {
+	return len(p.compress(data[(len(data)-sample)/2:][:sample])) * len(data) / sample
+}
+
 // compress returns a zstd frame, which is valid until the next call.
 func (p *packer) compress(data []byte) []byte {
 	if p.zstd == nil {
@@ -74,7 +86,9 @@ func (p *packer) compress(data []byte) []byte {
 	p.frame.Reset()
 	p.zstd.ResetContentSize(&p.frame, int64(len(data)))
 	for step := range slices.Chunk(data, stepBytes) {
-		mustSucceed(p.zstd.Write(step))
+		if mustSucceed(p.zstd.Write(step)); len(data) > stepBytes {
+			mustSucceed(0, p.zstd.Flush()) // or it would gather two steps, and take twice as long over them
+		}
 		p.worked(len(step))
 	}
 	mustSucceed(0, p.zstd.Close())

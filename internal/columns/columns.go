@@ -89,7 +89,7 @@ func (e *Encoder) Add(row schema.Row) {
 }
 
 // AppendBlock appends the block of the rows since the last Reset. That takes tens of milliseconds for a few megabytes,
-// so it calls worked after each step of at most about a millisecond, with the number of bytes that the step has dealt with.
+// so it calls worked after each step of a millisecond or two, with the number of bytes that the step has dealt with.
 func (e *Encoder) AppendBlock(dst []byte, worked func(bytes int)) []byte {
 	p := &e.packer
 	p.worked = worked
@@ -97,7 +97,7 @@ func (e *Encoder) AppendBlock(dst []byte, worked func(bytes int)) []byte {
 	dst = appendCount(append(dst, Mark), e.rows)
 	for i := range e.columns {
 		c := &e.columns[i]
-		if c.Nullable {
+		if p.scratch.reset(); c.Nullable {
 			dst = appendCount(p.appendIntegers(dst, c.nulls), len(c.low)+c.texts.len())
 		}
 		switch c.Type {

@@ -12,7 +12,7 @@ const (
 
 // appendFloats takes the floats' bits.
 func (p *packer) appendFloats(dst []byte, floats []int64) []byte {
-	scaled := make([]int64, len(floats))
+	scaled := p.scratch.take(len(floats))
 	for places := range maxPlaces + 1 {
 		if scale(scaled, floats, math.Pow10(places)) {
 			return p.appendValues(appendCount(dst, places), scaled)

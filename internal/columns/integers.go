@@ -22,6 +22,11 @@ const (
 // dictionaryShare is how many times as many values as distinct ones make a dictionary of integers worth trying.
 const dictionaryShare = 4
 
+// allDistinct reports whether the first values of a long run have been so unlike that a dictionary is not worth pursuing.
+func allDistinct(distinct, seen, total int) bool {
+	return seen == max(total/16, 512) && distinct == seen
+}
+
 // appendValues is appendIntegers for a column's own values, which may be a few large ones over and over.
 func (p *packer) appendValues(dst []byte, values []int64) []byte {
 	start := len(dst)
@@ -30,12 +35,12 @@ func (p *packer) appendValues(dst []byte, values []int64) []byte {
 		return dst
 	}
 	places := map[int64]int64{}
-	for _, v := range values {
-		if places[v] = 0; len(places) > len(values)/dictionaryShare {
+	for i, v := range values {
+		if places[v] = 0; len(places) > len(values)/dictionaryShare || allDistinct(len(places), i+1, len(values)) {
 			return dst
 		}
 	}
-	distinct, indexes := slices.Sorted(maps.Keys(places)), make([]int64, len(values))
+	distinct, indexes := slices.Sorted(maps.Keys(places)), p.scratch.take(len(values))
 	for i, v := range distinct {
 		places[v] = int64(i)
 	}
@@ -56,7 +61,7 @@ func (p *packer) appendIntegers(dst []byte, values []int64) []byte {
 	if !deltasAreSmaller(values) {
 		return dst
 	}
-	deltas := make([]int64, len(values))
+	deltas := p.scratch.take(len(values))
 	for i := 1; i < len(values); i++ {
 		deltas[i] = values[i] - values[i-1]
 	}
@@ -88,7 +93,7 @@ func (p *packer) appendOffsets(dst []byte, values []int64) []byte {
 		}
 	}
 	if step > 1 {
-		scaled := make([]int64, len(values))
+		scaled := p.scratch.take(len(values))
 		for i, v := range values {
 			scaled[i] = least + int64(uint64(v-least)/step)
 		}
@@ -97,11 +102,13 @@ func (p *packer) appendOffsets(dst []byte, values []int64) []byte {
 	width := (bits.Len64(most) + 7) / 8
 	dst = append(binary.AppendUvarint(binary.AppendVarint(dst, least), step), byte(width))
 	p.plane = slices.Grow(p.plane[:0], len(values))[:len(values)]
+	plane := p.plane
 	for shift := 0; shift < 8*width; shift += 8 {
 		for i, v := range values {
-			p.plane[i] = byte((v - least) >> shift)
+			plane[i] = byte((v - least) >> (shift & 63))
 		}
-		dst = p.appendBytes(dst, p.plane)
+		p.worked(len(values) / 4)
+		dst = p.appendBytes(dst, p.plane, true)
 	}
 	return dst
 }

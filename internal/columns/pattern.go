@@ -82,7 +82,7 @@ func patternOf(t texts) (_ pattern, ok bool) {
 
 func (p *packer) appendPattern(dst []byte, pattern pattern, t texts) []byte {
 	dst = append(append(appendCount(dst, len(pattern.template)), pattern.template...), byte(pattern.letterCase))
-	numbers, values := make([]int64, t.len()), &digitValues[pattern.letterCase]
+	numbers, values := p.scratch.take(t.len()), &digitValues[pattern.letterCase]
 	for holes := range slices.Chunk(pattern.holes(), numberDigits) {
 		for i := range numbers {
 			text, number := t.at(i), int64(0)

@@ -128,23 +128,3 @@ func (r *reader) zeros(n int) []byte {
 	}
 	return r.zeroBytes[:n]
 }
-
-// arena hands out parts of one allocation, which grows between blocks to what the last one needed.
-type arena[T any] struct {
-	memory []T
-	taken  int
-}
-
-func (a *arena[T]) reset() {
-	if a.taken > len(a.memory) {
-		a.memory = make([]T, a.taken+a.taken/4)
-	}
-	a.taken = 0
-}
-
-func (a *arena[T]) take(n int) []T {
-	if a.taken += n; a.taken > len(a.memory) {
-		return make([]T, n)
-	}
-	return a.memory[a.taken-n : a.taken : a.taken]
-}

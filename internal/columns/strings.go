@@ -51,11 +51,11 @@ func (p *packer) appendStrings(dst []byte, t texts) []byte {
 func (p *packer) dictionaryOf(t texts) (distinct texts, indexes []int64, ok bool) {
 	p.words.reset()
 	for i := range t.len() {
-		if p.words.add(t.at(i), p.worked); p.words.distinct.len() > t.len()/2 {
+		if p.words.add(t.at(i), p.worked); p.words.distinct.len() > t.len()/2 || allDistinct(p.words.distinct.len(), i+1, t.len()) {
 			return texts{}, nil, false
 		}
 	}
-	return p.words.sorted(p.worked), slices.Clone(p.words.indexes), true
+	return p.words.sorted(p.worked), append(p.scratch.take(t.len())[:0], p.words.indexes...), true
 }
 
 // appendDistinct writes strings that seldom repeat as a whole.
@@ -66,8 +66,8 @@ func (p *packer) appendDistinct(dst []byte, t texts) []byte {
 	start := len(dst)
 	dst = p.appendWords(dst, t)
 	second := len(dst)
-	// zstd is most of the encoder's time, so it is not tried on all if words take under half of what it makes of a sample.
-	if sample := 2 * stepBytes; second > start && len(t.data) > 2*sample && 2*(second-start)*sample < len(p.compress(t.data[:sample]))*len(t.data) {
+	// zstd is most of the encoder's time, so it is not tried on all if words take under three fifths of what it makes of a sample.
+	if second > start && len(t.data) > 2*stepBytes && 5*(second-start) < 3*p.estimate(t.data, stepBytes) {
 		return dst
 	}
 	return keepShorter(p.appendLiterally(dst, t), start, second)
@@ -75,7 +75,8 @@ func (p *packer) appendDistinct(dst []byte, t texts) []byte {
 
 // appendLiterally leaves out what each string has of the one before, if that is much, as it is with keys.
 func (p *packer) appendLiterally(dst []byte, t texts) []byte {
-	shared, total := make([]int64, t.len()), 0
+	shared, total := p.scratch.take(t.len()), 0
+	shared[0] = 0
 	for i := 1; i < t.len(); i++ {
 		before, text, n := t.at(i-1), t.at(i), 0
 		for n < min(len(before), len(text)) && before[n] == text[n] {
@@ -86,7 +87,7 @@ func (p *packer) appendLiterally(dst []byte, t texts) []byte {
 	if total <= len(t.data)/4 {
 		return p.appendPlain(append(dst, plainStrings), t)
 	}
-	rests := texts{make([]byte, 0, len(t.data)-total), make([]int64, 0, t.len())}
+	rests := texts{make([]byte, 0, len(t.data)-total), p.scratch.take(t.len())[:0]}
 	for i, n := range shared {
 		rests.add(t.at(i)[n:])
 	}
@@ -94,11 +95,11 @@ func (p *packer) appendLiterally(dst []byte, t texts) []byte {
 }
 
 func (p *packer) appendPlain(dst []byte, t texts) []byte {
-	lengths := make([]int64, t.len())
+	lengths := p.scratch.take(t.len())
 	for i := range lengths {
 		lengths[i] = int64(len(t.at(i)))
 	}
-	return p.appendBytes(appendCount(p.appendIntegers(dst, lengths), len(t.data)), t.data)
+	return p.appendBytes(appendCount(p.appendIntegers(dst, lengths), len(t.data)), t.data, false)
 }
 
 // strings returns the source of a column's n values, which is to print them into out.

@@ -46,7 +46,8 @@ func wordLen(text []byte) (n int) {
 
 // appendWords appends nothing if the strings have too many distinct words.
 func (p *packer) appendWords(dst []byte, t texts) []byte {
-	table, counts := &p.words, make([]int64, t.len())
+	table, counts := &p.words, p.scratch.take(t.len())
+	clear(counts)
 	table.reset()
 	for i := range counts {
 		for text := t.at(i); len(text) > 0; counts[i]++ {
@@ -70,7 +71,13 @@ type wordTable struct {
 	uses     []int   // of each distinct string
 	indexes  []int64 // of each string that was given
 	slots    []int32 // an index into distinct plus one, or zero; found by hash, and at most a quarter full
+	order    []ranked
 	unpaced  int
+}
+
+type ranked struct {
+	rank  uint64 // how rare it is, and then its first seven bytes
+	index int
 }
 
 func (w *wordTable) reset() {
@@ -114,18 +121,15 @@ func (w *wordTable) add(text []byte, worked func(int)) {
 // sorted returns the distinct strings in a new order, and renumbers the indexes to suit. Common strings come first,
 // so that the high bytes of indexes compress. Those that are about as common are in alphabetical order, so that they share prefixes.
 func (w *wordTable) sorted(worked func(int)) texts {
-	type entry struct {
-		rank  uint64 // how rare it is, and then its first seven bytes
-		index int
-	}
-	order := make([]entry, w.distinct.len())
+	w.order = slices.Grow(w.order[:0], w.distinct.len())[:w.distinct.len()]
+	order := w.order
 	for i := range order {
 		var rank [8]byte
 		rank[0] = byte(bits.LeadingZeros(uint(w.uses[i])) / 2)
 		copy(rank[1:], w.distinct.at(i))
-		order[i] = entry{binary.BigEndian.Uint64(rank[:]), i}
+		order[i] = ranked{binary.BigEndian.Uint64(rank[:]), i}
 	}
-	slices.SortFunc(order, func(a, b entry) int {
+	slices.SortFunc(order, func(a, b ranked) int {
 		if a.rank != b.rank {
 			return cmp.Compare(a.rank, b.rank)
 		}

@@ -1,0 +1,22 @@
+package columns
+
+// arena hands out parts of one allocation, which grows at a reset to what was taken before it.
+type arena[T any] struct {
+	memory []T
+	taken  int
+}
+
+func (a *arena[T]) reset() {
+	if a.taken > len(a.memory) {
+		a.memory = make([]T, a.taken+a.taken/4)
+	}
+	a.taken = 0
+}
+
+// take returns n elements of any value, which last until the next reset.
+func (a *arena[T]) take(n int) []T {
+	if a.taken += n; a.taken > len(a.memory) {
+		return make([]T, n)
+	}
+	return a.memory[a.taken-n : a.taken : a.taken]
+}
