@@ -21,6 +21,8 @@ const (
 
 	// promptBytes fit in any socket's buffer. While more than that is unanswered a write might block, so no caller makes it.
 	promptBytes = 16 << 10
+	// keptForReads is the room on a stream that a backlog of transactions cannot take.
+	keptForReads = stream.MaxCalls / 4
 )
 
 var errStreamSilent = errors.New("the node has been silent on its stream")
@@ -65,8 +67,12 @@ func newStreamConn(conn io.ReadWriteCloser) *streamConn {
 // begin sends a call without blocking, unless the stream cannot take it now. done must have room for the one answer that it gets.
 func (s *streamConn) begin(call stream.Frame, done chan<- streamAnswer) (id uint32, ok bool) {
 	size := len(call.Head) + len(call.Body)
+	room := stream.MaxCalls
+	if call.Kind == stream.Commit {
+		room -= keptForReads
+	}
 	s.mu.Lock()
-	if s.closed || s.retired || s.silentFor >= quietTicks || len(s.pending) >= stream.MaxCalls || size > stream.MaxCallBytes {
+	if s.closed || s.retired || s.silentFor >= quietTicks || len(s.pending) >= room || size > stream.MaxCallBytes {
 		s.mu.Unlock()
 		return 0, false
 	}

@@ -96,8 +96,11 @@ func (s *server) openStream(c *call) error {
 	return nil
 }
 
-// streamConn is a node's end of one stream. Its workers take turns as its reader. The reader runs each call itself,
-// and appoints a successor as soon as a call may have to wait. So a slow call holds up no other, and most reads wake nobody.
+// streamConn is a node's end of one stream. Its workers take turns as its reader. The reader runs each point read itself, and
+// appoints a successor as soon as one may have to wait. So a slow call holds up no other, and most reads wake nobody.
+//
+// A transaction goes to another worker instead. If the reader changed at each one, then on a busy
+// node the stream's later frames would wait in the scheduler's queue once for every transaction ahead of them.
 type streamConn struct {
 	server        *server
 	conn          net.Conn
@@ -133,15 +136,32 @@ func (sc *streamConn) extendDeadline() {
 	}
 }
 
-// appointReader has a worker go on reading. The stream must have no other reader.
-func (sc *streamConn) appointReader() {
+// takeWorker returns a worker that waits for a task.
+func (sc *streamConn) takeWorker() (w *streamWorker) {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
 	if last := len(sc.idle) - 1; last >= 0 {
-		sc.idle[last].appointed <- struct{}{}
-		sc.idle = sc.idle[:last]
+		w, sc.idle = sc.idle[last], sc.idle[:last]
 	} else {
-		go newStreamWorker(sc).run()
+		w = newStreamWorker(sc)
+		go w.run()
+	}
+	return w
+}
+
+// appointReader has a worker go on reading. The stream must have no other reader.
+func (sc *streamConn) appointReader() { sc.takeWorker().tasks <- streamTask{read: true} }
+
+// takeSlot waits until another call may run beside the reader. It reports false if the stream ends first.
+func (sc *streamConn) takeSlot() bool {
+	if len(sc.slots) == cap(sc.slots) {
+		_ = sc.out.Flush() // the next [streamConn.Read] meets the same error
+	}
+	select {
+	case sc.slots <- struct{}{}:
+		return true
+	case <-sc.ctx.Done():
+		return false
 	}
 }
 

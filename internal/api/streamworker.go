@@ -15,10 +15,10 @@ import (
 // streamWorker runs a stream's calls, one at a time, through the handlers of plain requests.
 // It is their [http.ResponseWriter]. Those handlers write a body in one piece.
 type streamWorker struct {
-	conn      *streamConn
-	call      stream.Frame
-	appointed chan struct{} // it is to be the reader
-	reading   bool          // it is the reader
+	conn    *streamConn
+	call    stream.Frame
+	tasks   chan streamTask
+	reading bool // it is the reader
 
 	read, commit *http.Request
 	requestBody  bytes.Reader
@@ -29,8 +29,14 @@ type streamWorker struct {
 	answered   bool
 }
 
+// streamTask is to be the stream's reader, or else to run the worker's call in a context.
+type streamTask struct {
+	read bool
+	ctx  context.Context
+}
+
 func newStreamWorker(sc *streamConn) *streamWorker {
-	w := &streamWorker{conn: sc, appointed: make(chan struct{}, 1), header: http.Header{}}
+	w := &streamWorker{conn: sc, tasks: make(chan streamTask, 1), header: http.Header{}}
 	request := func(method string) *http.Request {
 		r := http.Request{Method: method, URL: &url.URL{}, Header: http.Header{"Authorization": sc.authorization}, Body: io.NopCloser(&w.requestBody)}
 		return r.WithContext(sc.ctx)
@@ -46,20 +52,21 @@ func (w *streamWorker) run() {
 			w.conn.end()
 		}
 	}()
-	for {
-		for w.reading = true; w.reading; {
+	for kept := true; kept; kept = w.conn.rest(w) {
+		var task streamTask
+		select {
+		case task = <-w.tasks:
+		case <-w.conn.ctx.Done():
+			return
+		}
+		if w.reading = task.read; !w.reading {
+			w.serve(task.ctx)
+		}
+		for w.reading {
 			if !w.takeFrame() {
 				w.conn.end()
 				return
 			}
-		}
-		if !w.conn.rest(w) {
-			return
-		}
-		select {
-		case <-w.appointed:
-		case <-w.conn.ctx.Done():
-			return
 		}
 	}
 }
@@ -75,9 +82,12 @@ func (w *streamWorker) takeFrame() bool {
 	case stream.Read:
 		w.serve(sc.ctx)
 	case stream.Commit:
-		ctx := sc.beginCommit(w.call.ID) // before the next reader could meet its cancellation
-		w.stopReading()
-		w.serve(ctx)
+		if !sc.takeSlot() {
+			return false
+		}
+		other := sc.takeWorker()
+		w.call, other.call = other.call, w.call // which also gives this worker a buffer
+		other.tasks <- streamTask{ctx: sc.beginCommit(other.call.ID)}
 	case stream.Cancel:
 		sc.cancel(w.call.ID)
 	case stream.Ping:
@@ -86,19 +96,6 @@ func (w *streamWorker) takeFrame() bool {
 		return false
 	}
 	return true
-}
-
-// stopReading leaves the stream's next frames to another worker, once there is a slot for this one's call.
-func (w *streamWorker) stopReading() {
-	if !w.reading {
-		return
-	}
-	if len(w.conn.slots) == cap(w.conn.slots) {
-		_ = w.conn.out.Flush() // the next reader meets the same error
-	}
-	w.conn.slots <- struct{}{}
-	w.reading = false
-	w.conn.appointReader()
 }
 
 // streamReader returns the worker that runs a call, if the calls behind it on its stream are waiting for it to end.
@@ -111,8 +108,9 @@ func (c *call) streamReader() *streamWorker {
 
 // mayWait must come before anything in a point read that can take long, such as asking another node or the disk.
 func (c *call) mayWait() {
-	if w := c.streamReader(); w != nil {
-		w.stopReading()
+	if w := c.streamReader(); w != nil && w.conn.takeSlot() {
+		w.reading = false
+		w.conn.appointReader()
 	}
 }
 
