@@ -18,7 +18,7 @@ const (
 	leastWrites   = 4000
 	minWriteGap   = 50 * time.Microsecond
 	firstWriteGap = 250 * time.Microsecond
-	maxWriteGap   = 3 * time.Millisecond
+	maxWriteGap   = 5 * time.Millisecond
 	// messageHaste divides the gap on links that carry one-way messages. Those are Raft's: they go
 	// to a few peers, yet are most of a commit's hops, so a packet buys most time there.
 	messageHaste = 3
