@@ -92,7 +92,7 @@ Settings changed for 6 s each in the uniform run. The default gave medians of 28
 A node killed at that load raised p99 for two windows of 2 s. It came back empty 10 s later. During its rebuild, of about 12 s,
 read p99 was 7 to 9 ms against 5.7, a little over 1.5 times at worst.
 
-Later: [old rows are read once](old-rows.md), and [background work is paced](background-work.md).
+Later: [old rows are read once](old-rows.md), [we tried to halve the cost](live-cost.md), and [background work is paced](background-work.md).
 
 ## Not built
 

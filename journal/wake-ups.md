@@ -12,7 +12,7 @@ For each request `net/http`'s server starts and interrupts a goroutine, and its 
 |---|---|
 | Another HTTP server for the whole interface | Not built. Downloads rely on `net/http`'s sockets, deadlines and aborts. |
 | A binary protocol with batching | Not built. A client sends each node a read every 500 µs or less often, so a batch would only add delay. |
-| **Connections that carry only reads** (`e1185c2`, `a381d44`) | The same parser and handler, on one goroutine at each end. Kept. |
+| **Connections that carry only reads** (`e1185c2`, `a381d44`) | The same parser and handler, on one goroutine at each end. Kept, until [streams](live-cost.md) replaced them. |
 | The same for transactions | Not built. The node must notice a hang-up, and the client a connection that was closed while idle. |
 | A timer for each of the bench's senders, in place of one dispatcher | Fewer wake-ups but no less CPU, and 1.9 ms behind its schedule at 30,000 reads a second, against 0.1. Dropped. |
 
