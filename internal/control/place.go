@@ -205,11 +205,11 @@ func (l *Leader) createTable(ctx context.Context, def schema.Definition) (meta.R
 	l.mu.Lock()
 	nodes, ranges, _ := l.forPlanner(s)
 	l.mu.Unlock()
-	homes := placement.First(nodes, ranges, s.replicas)
-	if homes == nil {
+	holders := placement.First(nodes, ranges, s.replicas)
+	if holders == nil {
 		return meta.Result{Err: base.Errorf(base.Unavailable, "too few nodes are up to keep %d replicas", s.replicas)}, nil
 	}
-	return l.command(ctx, &meta.Command{CreateTable: &meta.CreateTable{Definition: def, Range: NewRangeID(), Nodes: homes}})
+	return l.command(ctx, &meta.Command{CreateTable: &meta.CreateTable{Definition: def, Range: NewRangeID(), Nodes: holders}})
 }
 
 // NewRangeID returns an id for a new range. It is random, so that a split needs no other group.

@@ -58,7 +58,7 @@ func TestDeletingATableLeavesItsTransactionsWholeInOthers(t *testing.T) {
 		})
 	}
 	await(t, "some commits", func() bool { return commits.Load() > 10*writers })
-	cluster.Nodes()[2].Kill() // which leaves attempts that only their homes can speak for
+	cluster.Nodes()[2].Kill() // which leaves attempts that only their anchors can speak for
 	noError(t, c.DeleteTable(t.Context(), "doomed"))
 	stop()
 	writing.Wait()
@@ -142,7 +142,7 @@ func TestARepeatOutlivesTheTableThatDecidedIt(t *testing.T) {
 	}
 }
 
-// Writers repeat each transaction until it is answered, and then once more, while its home comes and goes and a node dies.
+// Writers repeat each transaction until it is answered, and then once more, while its anchor comes and goes and a node dies.
 func TestRepeatsApplyOnceWhileTheirFirstTableIsReplaced(t *testing.T) {
 	const writers, replacements = 16, 6
 	cluster := startCluster(t, 3)

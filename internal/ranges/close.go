@@ -5,11 +5,11 @@ import (
 )
 
 // close is for a range of a deleted table. It aborts the attempts that the range could still decide.
-// The rest have their homes elsewhere, and end as those say.
+// The rest have their anchors elsewhere, and end as those say.
 func (r *Range) close() Result {
 	r.state.Closed = true
 	for _, txn := range r.gather().Prepared {
-		if r.span().Contains(txn.Home) {
+		if r.span().Contains(txn.Anchor) {
 			r.abort(txn.Txn)
 		}
 	}

@@ -1190,9 +1190,9 @@ func (z *Decision) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Txn", "Began")
 		return
 	}
-	o, err = z.Home.MarshalMsg(o)
+	o, err = z.Anchor.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Home")
+		err = msgp.WrapError(err, "Anchor")
 		return
 	}
 	o, err = z.TS.MarshalMsg(o)
@@ -1274,9 +1274,9 @@ func (z *Decision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Home.UnmarshalMsg(bts)
+		bts, err = z.Anchor.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Home")
+			err = msgp.WrapError(err, "Anchor")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1359,7 +1359,7 @@ func (z *Decision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Decision) Msgsize() (s int) {
-	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + z.Home.Msgsize() + z.TS.Msgsize() + z.Since.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + z.Anchor.Msgsize() + z.TS.Msgsize() + z.Since.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Participants {
 		s += 1 + z.Participants[za0001].First.Msgsize() + z.Participants[za0001].Last.Msgsize()
 	}
@@ -1833,9 +1833,9 @@ func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.Age))
-	o, err = z.Home.MarshalMsg(o)
+	o, err = z.Anchor.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Home")
+		err = msgp.WrapError(err, "Anchor")
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Writes)))
@@ -1919,9 +1919,9 @@ func (z *Prepare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Home.UnmarshalMsg(bts)
+		bts, err = z.Anchor.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Home")
+			err = msgp.WrapError(err, "Anchor")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1986,7 +1986,7 @@ func (z *Prepare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Prepare) Msgsize() (s int) {
-	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + msgp.Uint64Size + z.Home.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + msgp.Uint64Size + z.Anchor.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
@@ -2013,9 +2013,9 @@ func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.Age))
-	o, err = z.Home.MarshalMsg(o)
+	o, err = z.Anchor.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Home")
+		err = msgp.WrapError(err, "Anchor")
 		return
 	}
 	o, err = z.Since.MarshalMsg(o)
@@ -2110,9 +2110,9 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Home.UnmarshalMsg(bts)
+		bts, err = z.Anchor.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Home")
+			err = msgp.WrapError(err, "Anchor")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2201,7 +2201,7 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Prepared) Msgsize() (s int) {
-	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + msgp.Uint64Size + z.Home.Msgsize() + z.Since.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + msgp.Uint64Size + z.Anchor.Msgsize() + z.Since.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}

@@ -44,7 +44,7 @@ type Age uint64
 type OnePhase struct {
 	TS     base.Timestamp
 	Age    Age
-	Repeat string  // see Decide; its home is the command's Key
+	Repeat string  // see Decide; its anchor is the command's Key
 	Writes []Write // in key order
 }
 
@@ -53,19 +53,19 @@ type OnePhase struct {
 type Prepare struct {
 	Txn    TxnID
 	Age    Age
-	Home   base.Key // the range that holds this key decides the outcome
+	Anchor base.Key // the range that holds this key decides the outcome
 	Writes []Write  // in key order
 	// Above promises that the attempt will commit, if at all, with a higher timestamp than this.
 	// Sharers at or below it need not wait for its outcome.
 	Above base.Timestamp
 	// Receipt, if not empty, is the transaction's Repeat. Its outcome is then kept under the first
-	// write's key as well as at its home, whose table may be deleted while this one stays.
+	// write's key as well as at its anchor, whose table may be deleted while this one stays.
 	Receipt string
 	// Linger is how much longer than usual its claims should last, since its coordinator will be slow to come back.
 	Linger time.Duration
 }
 
-// Decide settles an attempt at its home, which is the command's Key.
+// Decide settles an attempt at its anchor, which is the command's Key.
 // Whatever it asks for, the answer is the outcome that stands.
 type Decide struct {
 	Txn TxnID

@@ -16,8 +16,8 @@ func goldenCommands() map[string]Command {
 	writes := []Write{ifVersion(6, put(1, 7)), del(2), add(3, -8)}
 	return map[string]Command{
 		"one phase": {Key: key(1), Now: 9, OnePhase: &OnePhase{TS: 10, Age: 11, Repeat: "r", Writes: writes}},
-		"prepare":   {Key: key(1), Prepare: &Prepare{Txn: id, Age: 11, Home: key(2), Writes: writes}},
-		"receipt":   {Key: key(1), Prepare: &Prepare{Txn: id, Age: 11, Home: key(2), Writes: writes, Above: 9, Receipt: "r"}},
+		"prepare":   {Key: key(1), Prepare: &Prepare{Txn: id, Age: 11, Anchor: key(2), Writes: writes}},
+		"receipt":   {Key: key(1), Prepare: &Prepare{Txn: id, Age: 11, Anchor: key(2), Writes: writes, Above: 9, Receipt: "r"}},
 		"linger":    {Key: key(1), Prepare: &Prepare{Txn: id, Writes: writes, Linger: 12}},
 		"decide": {Key: key(2), Decide: &Decide{
 			Txn: id, TS: 10, Participants: []Bounds{{key(1), key(3)}}, Repeat: "r", Failure: base.Errorf(base.Overflow, "why"),

@@ -4,7 +4,7 @@
 // Invariants:
 //   - The writes to one row are applied in timestamp order.
 //   - The segments tile the span, and their totals are those of the current rows.
-//   - An attempt that was found aborted at its home never commits.
+//   - An attempt that was found aborted at its anchor never commits.
 //   - A receipt has an outcome, or one undecided attempt that holds it, or neither.
 //   - A closed range makes no new decision.
 //   - A replaced version is kept in history if, and only if, a pin here can see it.

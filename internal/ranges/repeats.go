@@ -29,10 +29,10 @@ type Outcome struct {
 	Failure *base.Error
 }
 
-// receipt is where a table other than the home's keeps a transaction's outcome.
+// receipt is where a table other than the anchor's keeps a transaction's outcome.
 //
 // An attempt holds it from its prepare until it is decided. Copies of a transaction have different
-// homes if its first table was replaced between them, and then only this keeps two from committing.
+// anchors if its first table was replaced between them, and then only this keeps two from committing.
 type receipt struct {
 	key    base.Key
 	repeat string
@@ -48,9 +48,9 @@ func (r *Range) holdReceipt(txn *Prepared) {
 
 func (r *Range) epoch() Epoch { return Epoch(r.state.Now / base.Time(epochLength)) }
 
-// record files an outcome under the key of its home or receipt, so that it follows that key through splits.
+// record files an outcome under the key of its anchor or receipt, so that it follows that key through splits.
 // No row key is a prefix of another, so the suffix cannot carry it over a boundary.
-func (r *Range) record(home base.Key, repeat string, o Outcome) {
+func (r *Range) record(anchor base.Key, repeat string, o Outcome) {
 	if repeat == "" {
 		return
 	}
@@ -58,16 +58,16 @@ func (r *Range) record(home base.Key, repeat string, o Outcome) {
 	if !slices.Contains(r.state.Epochs, now) {
 		r.state.Epochs = append(r.state.Epochs, now)
 	}
-	r.store.Set(now.prefix()+string(home)+repeat, machine.Encode(nil, &o))
+	r.store.Set(now.prefix()+string(anchor)+repeat, machine.Encode(nil, &o))
 }
 
 // recall returns the answer to a transaction that already has an outcome.
-func (r *Range) recall(home base.Key, repeat string) (Result, bool) {
+func (r *Range) recall(anchor base.Key, repeat string) (Result, bool) {
 	if repeat == "" {
 		return Result{}, false
 	}
 	for _, e := range r.state.Epochs {
-		value := r.store.Get(e.prefix() + string(home) + repeat)
+		value := r.store.Get(e.prefix() + string(anchor) + repeat)
 		if value == nil {
 			continue
 		}

@@ -75,8 +75,8 @@ func (r *Range) countHoldings() *holdings {
 
 // Orphan is an attempt that may have lost its coordinator.
 type Orphan struct {
-	Txn  TxnID
-	Home base.Key
+	Txn    TxnID
+	Anchor base.Key
 	// Here is where it has left something: its prepared writes in this range or,
 	// if this range has decided it, all of its participants.
 	Here    []Bounds
@@ -89,12 +89,12 @@ func (r *Range) Orphans(preparedBefore, decidedBefore base.Time) []Orphan {
 	for _, txn := range r.prepared {
 		if txn.TS == 0 && txn.Since < preparedBefore {
 			here := Bounds{txn.Writes[0].Key, txn.Writes[len(txn.Writes)-1].Key}
-			orphans = append(orphans, Orphan{Txn: txn.Txn, Home: txn.Home, Here: []Bounds{here}})
+			orphans = append(orphans, Orphan{Txn: txn.Txn, Anchor: txn.Anchor, Here: []Bounds{here}})
 		}
 	}
 	for _, d := range r.decisions {
 		if d.Since < decidedBefore {
-			orphans = append(orphans, Orphan{Txn: d.Txn, Home: d.Home, Here: d.Participants, Decided: d.TS})
+			orphans = append(orphans, Orphan{Txn: d.Txn, Anchor: d.Anchor, Here: d.Participants, Decided: d.TS})
 		}
 	}
 	slices.SortFunc(orphans, func(a, b Orphan) int { return cmp.Compare(a.Txn.Serial, b.Txn.Serial) })

@@ -92,7 +92,7 @@ func attempt(n uint64) TxnID { return TxnID{Coordinator: 1, Serial: n} }
 
 // prepare is for attempt n, which is older than those with higher numbers.
 func prepare(n uint64, writes ...Write) Command {
-	return Command{Key: writes[0].Key, Prepare: &Prepare{Txn: attempt(n), Age: Age(n), Home: writes[0].Key, Writes: writes}}
+	return Command{Key: writes[0].Key, Prepare: &Prepare{Txn: attempt(n), Age: Age(n), Anchor: writes[0].Key, Writes: writes}}
 }
 
 func commit(n uint64, ts base.Timestamp) Command {

@@ -37,7 +37,7 @@ func (r *Range) split(at base.Key, id base.RangeID) (Result, *machine.Child) {
 func (s State) part(span base.Span) State {
 	s.Descriptor.Span = span
 	s.Segments = filter(s.Segments, func(seg Segment) bool { return span.Contains(seg.Start) })
-	s.Decisions = filter(s.Decisions, func(d Decision) bool { return span.Contains(d.Home) })
+	s.Decisions = filter(s.Decisions, func(d Decision) bool { return span.Contains(d.Anchor) })
 	s.Claims = filter(s.Claims, func(c Claim) bool { return span.Contains(c.Key) })
 
 	prepared := s.Prepared

@@ -11,7 +11,7 @@ import (
 type Prepared struct {
 	Txn    TxnID
 	Age    Age
-	Home   base.Key
+	Anchor base.Key
 	Since  base.Time
 	Serial uint64 // its place among the range's prepares
 	Writes []Write
@@ -27,7 +27,7 @@ type Prepared struct {
 // Decision records a commit until no participant can need to ask about it.
 type Decision struct {
 	Txn          TxnID
-	Home         base.Key
+	Anchor       base.Key
 	TS           base.Timestamp
 	Since        base.Time
 	Participants []Bounds
@@ -37,11 +37,11 @@ func (r *Range) holdsAll(writes []Write) bool {
 	return r.span().Contains(writes[0].Key) && r.span().Contains(writes[len(writes)-1].Key)
 }
 
-func (r *Range) onePhase(home base.Key, c *OnePhase) Result {
+func (r *Range) onePhase(anchor base.Key, c *OnePhase) Result {
 	if !r.holdsAll(c.Writes) {
 		return Result{Status: Moved}
 	}
-	if earlier, ok := r.recall(home, c.Repeat); ok {
+	if earlier, ok := r.recall(anchor, c.Repeat); ok {
 		return earlier
 	}
 	if r.state.Closed {
@@ -60,14 +60,14 @@ func (r *Range) onePhase(home base.Key, c *OnePhase) Result {
 		}
 		var failure *base.Error
 		if rows[i], failure = r.evaluate(&c.Writes[i], olds[i]); failure != nil {
-			r.record(home, c.Repeat, Outcome{Failure: failure})
+			r.record(anchor, c.Repeat, Outcome{Failure: failure})
 			return Result{Status: Failed, Failure: failure}
 		}
 	}
 	for i := range c.Writes {
 		r.replace(c.Writes[i].Key, olds[i], c.TS, rows[i])
 	}
-	r.record(home, c.Repeat, Outcome{TS: c.TS})
+	r.record(anchor, c.Repeat, Outcome{TS: c.TS})
 	return Result{TS: c.TS}
 }
 
@@ -81,7 +81,7 @@ func (r *Range) prepare(c *Prepare) Result {
 	if earlier, ok := r.recall(c.Writes[0].Key, c.Receipt); ok {
 		return earlier
 	}
-	if c.Txn.Began < r.state.Veto && r.span().Contains(c.Home) {
+	if c.Txn.Began < r.state.Veto && r.span().Contains(c.Anchor) {
 		return Result{Status: Stale, Veto: r.state.Veto}
 	}
 	if refusal := r.contend(c); refusal.Status != OK {
@@ -100,7 +100,7 @@ func (r *Range) prepare(c *Prepare) Result {
 	}
 	r.state.Prepares++
 	txn := &Prepared{
-		Txn: c.Txn, Age: c.Age, Home: c.Home, Since: r.state.Now, Serial: r.state.Prepares, Writes: c.Writes,
+		Txn: c.Txn, Age: c.Age, Anchor: c.Anchor, Since: r.state.Now, Serial: r.state.Prepares, Writes: c.Writes,
 		Above: c.Above, Receipt: c.Receipt,
 	}
 	r.prepared[c.Txn] = txn
@@ -134,19 +134,19 @@ func (r *Range) contend(c *Prepare) (worst Result) {
 	return worst
 }
 
-func (r *Range) decide(home base.Key, c *Decide) Result {
+func (r *Range) decide(anchor base.Key, c *Decide) Result {
 	if d, ok := r.decisions[c.Txn]; ok {
 		return Result{TS: d.TS, Waiting: r.prepared[c.Txn] != nil}
 	}
-	if earlier, ok := r.recall(home, c.Repeat); ok {
+	if earlier, ok := r.recall(anchor, c.Repeat); ok {
 		r.abort(c.Txn)
 		return earlier
 	}
 	if c.Failure != nil {
-		if r.abort(c.Txn); r.receipts[receipt{home, c.Repeat}] != nil {
+		if r.abort(c.Txn); r.receipts[receipt{anchor, c.Repeat}] != nil {
 			return Result{Status: Wait}
 		}
-		r.record(home, c.Repeat, Outcome{Failure: c.Failure})
+		r.record(anchor, c.Repeat, Outcome{Failure: c.Failure})
 		return Result{Status: Failed, Failure: c.Failure}
 	}
 	if r.prepared[c.Txn] == nil {
@@ -157,8 +157,8 @@ func (r *Range) decide(home base.Key, c *Decide) Result {
 		r.abort(c.Txn)
 		return Result{Status: Aborted}
 	}
-	r.decisions[c.Txn] = Decision{Txn: c.Txn, Home: home, TS: c.TS, Since: r.state.Now, Participants: c.Participants}
-	r.record(home, c.Repeat, Outcome{TS: c.TS, Txn: c.Txn})
+	r.decisions[c.Txn] = Decision{Txn: c.Txn, Anchor: anchor, TS: c.TS, Since: r.state.Now, Participants: c.Participants}
+	r.record(anchor, c.Repeat, Outcome{TS: c.TS, Txn: c.Txn})
 	r.commit(c.Txn, c.TS)
 	return Result{TS: c.TS, Waiting: r.prepared[c.Txn] != nil}
 }

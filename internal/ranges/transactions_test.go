@@ -117,17 +117,17 @@ func TestAWriteCannotSlipUnderADelete(t *testing.T) {
 	r.wantRow(1, "")
 }
 
-func TestAHomeKeepsItsWordThatAnAttemptIsAborted(t *testing.T) {
+func TestAnAnchorKeepsItsWordThatAnAttemptIsAborted(t *testing.T) {
 	left := newRig(t)
 	left.expect(Aborted, Command{Key: key(5), Decide: &Decide{Txn: attempt(1)}})
-	home := left.splitAt(5)
-	veto := home.expect(Stale, prepare(1, put(5, 1))).Veto
-	home.expect(Aborted, Command{Key: key(5), Decide: &Decide{Txn: attempt(1), TS: 10}})
-	home.wantRow(5, "")
+	anchor := left.splitAt(5)
+	veto := anchor.expect(Stale, prepare(1, put(5, 1))).Veto
+	anchor.expect(Aborted, Command{Key: key(5), Decide: &Decide{Txn: attempt(1), TS: 10}})
+	anchor.wantRow(5, "")
 
 	next := prepare(2, put(5, 1))
 	next.Prepare.Txn.Began = veto
-	home.expect(OK, next)
+	anchor.expect(OK, next)
 }
 
 func TestAnOrphanIsHeldUntilItsOutcomeIsKnownAndThenForgotten(t *testing.T) {
@@ -177,10 +177,10 @@ func TestAnOutcomeIsKeptForTenMinutesAndThenDropped(t *testing.T) {
 	must.Equal(t, "outcomes left", r.stored(machine.RepeatSpace), 0)
 }
 
-// withReceipt is a prepare for a copy of one transaction, whose home is in another table.
+// withReceipt is a prepare for a copy of one transaction, whose anchor is in another table.
 func withReceipt(n uint64, writes ...Write) Command {
 	c := prepare(n, writes...)
-	c.Prepare.Home, c.Prepare.Receipt = base.RowKey(base.TableID(10+n), []byte("k")), "r"
+	c.Prepare.Anchor, c.Prepare.Receipt = base.RowKey(base.TableID(10+n), []byte("k")), "r"
 	return c
 }
 

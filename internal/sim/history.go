@@ -16,7 +16,7 @@ type request struct {
 	repeat string
 	calls  []*call
 	// firsts, if any, are operations on a table that ops leave alone. Each copy begins with one of them, and so
-	// copies have different homes, as they do when that table is deleted and created again between them.
+	// copies have different anchors, as they do when that table is deleted and created again between them.
 	firsts []op
 }
 

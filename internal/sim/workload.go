@@ -127,7 +127,7 @@ func (w *world) transact() {
 	}
 	if w.chance(w.mix.repeats) {
 		if req.repeat = w.newRepeat(); w.chance(0.3) {
-			w.varyHome(req)
+			w.varyAnchor(req)
 		}
 		for range w.rand.IntN(3) {
 			w.after(w.upTo(pick(w, 3*time.Millisecond, time.Second)), func() { w.send(req, timeout()) })
@@ -136,8 +136,8 @@ func (w *world) transact() {
 	w.send(req, timeout())
 }
 
-// varyHome gives a request some firsts, in place of its operations on their table.
-func (w *world) varyHome(req *request) {
+// varyAnchor gives a request some firsts, in place of its operations on their table.
+func (w *world) varyAnchor(req *request) {
 	kept := req.ops[0].key.table
 	req.ops = slices.DeleteFunc(req.ops, func(o op) bool { return o.key.table != kept })
 	for len(req.firsts) < 3 {

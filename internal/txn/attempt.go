@@ -63,7 +63,7 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 		commands := make([]ranges.Command, len(batches))
 		for i, batch := range batches {
 			commands[i] = ranges.Command{Key: batch[0].Key, Prepare: &ranges.Prepare{
-				Txn: a.id, Age: a.age, Home: a.home, Writes: batch, Above: a.above, Receipt: a.receiptIn(batch),
+				Txn: a.id, Age: a.age, Anchor: a.anchor, Writes: batch, Above: a.above, Receipt: a.receiptIn(batch),
 				Linger: min(lingerRounds*a.round, longestLinger),
 			}}
 		}
@@ -118,11 +118,11 @@ func (a *attempt) chooseTimestamp(ctx context.Context, early PendingTimestamp) (
 	return ts, err
 }
 
-// decide asks the home to commit, and acts on the outcome that stands.
+// decide asks the anchor to commit, and acts on the outcome that stands.
 func (a *attempt) decide(ctx context.Context, ts base.Timestamp) (base.Timestamp, error) {
 	decide := &ranges.Decide{Txn: a.id, TS: ts, Participants: a.locked, Repeat: a.repeat}
 	began := a.cluster.Now()
-	reply, doubt := a.insist(ctx, ranges.Command{Key: a.home, Decide: decide})
+	reply, doubt := a.insist(ctx, ranges.Command{Key: a.anchor, Decide: decide})
 	a.round = min(a.round, a.since(began)) // the slower may have waited for an election
 	if reply.Err == nil && reply.Status == ranges.OK {
 		return a.apply(ctx, reply.Result)
@@ -194,6 +194,6 @@ func (a *attempt) apply(ctx context.Context, decision ranges.Result) (base.Times
 			missed = append(missed, unapplied[i])
 		}
 	}
-	a.end(a.id) // a participant that we cannot reach may now ask the home itself
-	return a.applyAt(ctx, missed, ranges.Commit{Txn: a.id, TS: decision.TS}, func() { a.finish(finished{txn: a.id, home: a.home}) })
+	a.end(a.id) // a participant that we cannot reach may now ask the anchor itself
+	return a.applyAt(ctx, missed, ranges.Commit{Txn: a.id, TS: decision.TS}, func() { a.finish(finished{txn: a.id, anchor: a.anchor}) })
 }

@@ -18,7 +18,7 @@ const (
 type transaction struct {
 	*Coordinator
 	writes []ranges.Write
-	home   base.Key
+	anchor base.Key
 	repeat string
 	age    ranges.Age
 	wanted func() bool
@@ -49,11 +49,11 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		return 0, failure
 	}
 	t := &transaction{
-		Coordinator: c, writes: writes, home: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted,
+		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted,
 		age: ranges.Age(c.cluster.Now()) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
 	if t.repeat != "" {
-		t.receipts, t.age = receiptKeys(writes, t.home), c.seniority.take(t.repeat, t.age)
+		t.receipts, t.age = receiptKeys(writes, t.anchor), c.seniority.take(t.repeat, t.age)
 	}
 	defer t.leaveLine()
 	if len(byRange(c.cluster, writes)) == 1 {
@@ -97,7 +97,7 @@ func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
 		return t.retry(err)
 	}
 	reply := t.cluster.Send(ctx, fullPatience, ranges.Command{
-		Key: t.home, OnePhase: &ranges.OnePhase{TS: ts, Age: t.age, Repeat: t.repeat, Writes: t.writes},
+		Key: t.anchor, OnePhase: &ranges.OnePhase{TS: ts, Age: t.age, Repeat: t.repeat, Writes: t.writes},
 	})[0]
 	switch {
 	case reply.Err != nil:

@@ -123,7 +123,7 @@ func (c *Coordinator) insist(ctx context.Context, command ranges.Command) (reply
 			return reply, doubt
 		}
 		if reply.Err != nil {
-			c.end(command.Decide.Txn) // others may reach its home when we cannot
+			c.end(command.Decide.Txn) // others may reach its anchor when we cannot
 		}
 		doubt = doubt || reply.Err != nil && !errors.Is(reply.Err, ErrNotApplied)
 		if err := c.cluster.Sleep(ctx, retryPause); err != nil {

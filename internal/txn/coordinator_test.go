@@ -38,9 +38,9 @@ func add(id int, delta int64) Op {
 }
 
 // The two accounts lie in different ranges, and a transfer is decided at the first.
-const home, away = 1, 9
+const anchor, away = 1, 9
 
-var transfer = []Op{add(home, -30), add(away, 30)}
+var transfer = []Op{add(anchor, -30), add(away, 30)}
 
 // cluster is two real ranges that answer at once. Its clock stands still unless someone sleeps.
 type cluster struct {
@@ -64,7 +64,7 @@ func newCluster(t *testing.T) *cluster {
 	for i, span := range []base.Span{{Start: whole.Start, End: key(away)}, {Start: key(away), End: whole.End}} {
 		c.ranges[i] = must.Get(ranges.Open(ranges.EmptyState(base.Descriptor{Span: span}, table.Definition(), 1<<20), c.buffer))
 	}
-	must.Get(c.commit("", put(home, 100), put(away, 100)))
+	must.Get(c.commit("", put(anchor, 100), put(away, 100)))
 	c.Tidy(0)
 	return c
 }
@@ -136,7 +136,7 @@ func (c *cluster) settle(account int) {
 func (c *cluster) wantBalances(want string) {
 	c.t.Helper()
 	var got []byte
-	for _, id := range []int{home, away} {
+	for _, id := range []int{anchor, away} {
 		got = table.AppendLine(got, base.CSV, ranges.Current(c.buffer.Get, key(id)).Row)
 	}
 	must.Equal(c.t, "balances", strings.Fields(string(got)), strings.Fields(want))
@@ -144,7 +144,7 @@ func (c *cluster) wantBalances(want string) {
 
 func (c *cluster) wantNothingInFlight() {
 	c.t.Helper()
-	c.settle(home)
+	c.settle(anchor)
 	for _, r := range c.ranges {
 		must.Equal(c.t, "something is in flight", r.Report().InFlight, false)
 	}
@@ -168,7 +168,7 @@ func TestADecisionOutlivesAStalledParticipant(t *testing.T) {
 	c := withAParticipantInDoubt(t)
 	for range 3 {
 		c.now = c.now.Add(time.Hour)
-		c.settle(home)
+		c.settle(anchor)
 	}
 	c.wantBalances("1,70 9,100")
 
@@ -216,11 +216,11 @@ func TestACommitWaitsLongerForItsTurnOnlyIfEveryRoundWasSlow(t *testing.T) {
 	}
 }
 
-func TestAnAttemptThatIsSettledBeforeItsHomeHasItCannotCommit(t *testing.T) {
+func TestAnAttemptThatIsSettledBeforeItsAnchorHasItCannotCommit(t *testing.T) {
 	c := newCluster(t)
 	held := 0
 	c.network = func(command ranges.Command) Reply {
-		if command.Prepare != nil && command.Key == key(home) {
+		if command.Prepare != nil && command.Key == key(anchor) {
 			switch held++; held {
 			case 1:
 				return Reply{Result: ranges.Result{Status: ranges.Wait}}
@@ -237,7 +237,7 @@ func TestAnAttemptThatIsSettledBeforeItsHomeHasItCannotCommit(t *testing.T) {
 
 func TestAVetoFromTheFutureDoesNotStopACoordinator(t *testing.T) {
 	c := newCluster(t)
-	c.apply(ranges.Command{Key: key(home), Decide: &ranges.Decide{Txn: ranges.TxnID{Began: c.now.Add(time.Hour)}}})
+	c.apply(ranges.Command{Key: key(anchor), Decide: &ranges.Decide{Txn: ranges.TxnID{Began: c.now.Add(time.Hour)}}})
 	must.Get(c.commit("", transfer...))
 	c.wantBalances("1,70 9,130")
 }
@@ -250,7 +250,7 @@ func (c *cluster) loseDecision() {
 			return reply
 		}
 		c.network = nil
-		c.settle(home)
+		c.settle(anchor)
 		return Reply{Err: errLost}
 	}
 }
@@ -266,7 +266,7 @@ func TestAForgottenDecisionIsNotTakenForAnAbort(t *testing.T) {
 func TestARepeatGetsTheFirstTimestamp(t *testing.T) {
 	c := newCluster(t)
 	c.loseDecision()
-	guarded := []Op{add(home, -30), add(away, 30)}
+	guarded := []Op{add(anchor, -30), add(away, 30)}
 	guarded[1].IfVersion = new(c.ts)
 	must.Equal(t, "the first answer", must.Get(c.commit("r", guarded...)), 2)
 	must.Equal(t, "the answer once the condition no longer holds", must.Get(c.commit("r", guarded...)), 2)
@@ -276,7 +276,7 @@ func TestARepeatGetsTheFirstTimestamp(t *testing.T) {
 
 func TestAFailedRepeatStaysFailed(t *testing.T) {
 	c := newCluster(t)
-	ops := []Op{add(home, 1), add(away, math.MaxInt64)}
+	ops := []Op{add(anchor, 1), add(away, math.MaxInt64)}
 	_, first := c.commit("r", ops...)
 	must.Get(c.commit("", put(away, 0)))
 	_, again := c.commit("r", ops...)
@@ -306,12 +306,12 @@ func TestATimestampThatIsOvertakenIsReplaced(t *testing.T) {
 
 func TestOperationsOnOneRowApplyInOrder(t *testing.T) {
 	c := newCluster(t)
-	must.Get(c.commit("", add(away, 1), put(home, 5), put(away, 7), add(home, 2)))
+	must.Get(c.commit("", add(away, 1), put(anchor, 5), put(away, 7), add(anchor, 2)))
 	c.wantBalances("1,7 9,7")
 
-	_, err := c.commit("", add(home, math.MaxInt64), put(home, 0))
+	_, err := c.commit("", add(anchor, math.MaxInt64), put(anchor, 0))
 	must.Equal(t, "an overflow that is then overwritten", base.CodeOf(err), base.Overflow)
-	_, err = c.commit("", Op{Kind: Delete, Key: key(home)}, add(home, 1))
+	_, err = c.commit("", Op{Kind: Delete, Key: key(anchor)}, add(anchor, 1))
 	must.Equal(t, "an add after a delete", base.CodeOf(err), base.ConditionFailed)
 	c.wantBalances("1,7 9,7")
 }
@@ -333,19 +333,19 @@ func TestAPinFailsIfARangeIsDown(t *testing.T) {
 	must.Equal(t, "sections", len(must.Get(Seal(t.Context(), c, 100, tables))[0]), 2)
 }
 
-// closeHome reports whether the range of the first account can be removed.
-func (c *cluster) closeHome() (finished bool) {
-	must.Do(Close(c.t.Context(), c, []base.Span{c.Locate(key(home))}, func(base.Span) { finished = true }))
+// closeAnchor reports whether the range of the first account can be removed.
+func (c *cluster) closeAnchor() (finished bool) {
+	must.Do(Close(c.t.Context(), c, []base.Span{c.Locate(key(anchor))}, func(base.Span) { finished = true }))
 	return finished
 }
 
 func TestAClosedRangeStaysUntilItsDecisionsAreKnown(t *testing.T) {
 	c := withAParticipantInDoubt(t)
-	must.Equal(t, "finished while a participant is in doubt", c.closeHome(), false)
+	must.Equal(t, "finished while a participant is in doubt", c.closeAnchor(), false)
 
 	c.network = nil
-	c.settle(home)
-	must.Equal(t, "finished once it knows", c.closeHome(), true)
+	c.settle(anchor)
+	must.Equal(t, "finished once it knows", c.closeAnchor(), true)
 	c.wantBalances("1,70 9,130")
 }
 
@@ -354,12 +354,12 @@ func TestAClosedRangeCommitsNothing(t *testing.T) {
 	c.network = func(command ranges.Command) Reply {
 		if command.Decide != nil {
 			c.network = nil
-			must.Equal(t, "finished with an attempt prepared", c.closeHome(), true)
+			must.Equal(t, "finished with an attempt prepared", c.closeAnchor(), true)
 		}
 		return c.apply(command)
 	}
 	_, prepared := c.commit("", transfer...)
-	_, onePhase := c.commit("", add(home, 1))
+	_, onePhase := c.commit("", add(anchor, 1))
 	must.Equal(t, "codes", []base.Code{base.CodeOf(prepared), base.CodeOf(onePhase)}, []base.Code{base.TableNotFound, base.TableNotFound})
 	c.wantBalances("1,100 9,100")
 	c.wantNothingInFlight()
@@ -375,14 +375,14 @@ func TestAPurgedTableLeavesNothingInFlightInOthers(t *testing.T) {
 		}
 		return c.apply(command)
 	}
-	prepare := func(id ranges.TxnID, homeKey base.Key, op Op) {
+	prepare := func(id ranges.TxnID, anchorKey base.Key, op Op) {
 		writes, _ := fold([]Op{op})
-		c.apply(ranges.Command{Key: op.Key, Prepare: &ranges.Prepare{Txn: id, Home: homeKey, Writes: writes}})
+		c.apply(ranges.Command{Key: op.Key, Prepare: &ranges.Prepare{Txn: id, Anchor: anchorKey, Writes: writes}})
 	}
 	decidedThere, decidedHere := ranges.TxnID{Serial: 98}, ranges.TxnID{Serial: 99}
 	prepare(decidedThere, gone, add(away, 1))
-	prepare(decidedHere, key(home), add(home, 1))
-	c.apply(ranges.Command{Key: key(home), Decide: &ranges.Decide{Txn: decidedHere, TS: 50, Participants: []ranges.Bounds{{First: gone, Last: gone}}}})
+	prepare(decidedHere, key(anchor), add(anchor, 1))
+	c.apply(ranges.Command{Key: key(anchor), Decide: &ranges.Decide{Txn: decidedHere, TS: 50, Participants: []ranges.Bounds{{First: gone, Last: gone}}}})
 
 	c.settle(away)
 	c.wantNothingInFlight()
@@ -446,14 +446,14 @@ func TestARepeatLeavesAnotherCopysDecisionAlone(t *testing.T) {
 	c.wantNothingInFlight()
 }
 
-func TestAFailureThatOnlyItsHomeHasIsRecordedEverywhereBeforeItIsAnswered(t *testing.T) {
+func TestAFailureThatOnlyItsAnchorHasIsRecordedEverywhereBeforeItIsAnswered(t *testing.T) {
 	c := newCluster(t)
 	emptyTable := func(id base.TableID) *ranges.Range {
 		state := ranges.EmptyState(base.Descriptor{Span: base.TableSpan(id)}, table.Definition(), 1<<20)
 		return must.Get(ranges.Open(state, machinetest.NewStore(t).NewBuffer()))
 	}
 	c.ranges = [2]*ranges.Range{emptyTable(1), emptyTable(2)}
-	ops := []Op{add(home, 1), put(away, 1)}
+	ops := []Op{add(anchor, 1), put(away, 1)}
 	ops[1].Key = base.RowKey(2, key(away).PrimaryKey())
 
 	c.network = func(command ranges.Command) Reply {
@@ -466,8 +466,8 @@ func TestAFailureThatOnlyItsHomeHasIsRecordedEverywhereBeforeItIsAnswered(t *tes
 	must.Equal(t, "the answer while a table cannot record it", base.CodeOf(err), base.Unavailable)
 
 	c.network = nil
-	for _, when := range []string{"once the condition holds", "once the home has been replaced"} {
-		must.Get(c.commit("", put(home, 0)))
+	for _, when := range []string{"once the condition holds", "once the anchor has been replaced"} {
+		must.Get(c.commit("", put(anchor, 0)))
 		_, err = c.commit("r", ops...)
 		must.Equal(t, "the answer "+when, base.CodeOf(err), base.ConditionFailed)
 		c.ranges[0] = emptyTable(1)

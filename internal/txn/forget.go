@@ -13,9 +13,9 @@ const forgetBatch = 16
 
 // finished is a commit that every participant knows of, so that its decision can be forgotten.
 type finished struct {
-	txn   ranges.TxnID
-	home  base.Key
-	since base.Time
+	txn    ranges.TxnID
+	anchor base.Key
+	since  base.Time
 	// settled says that its range has taken it for an orphan, and will again at every look until it is forgotten.
 	settled bool
 }
@@ -40,13 +40,13 @@ func (c *Coordinator) Tidy(gather time.Duration) {
 	now := c.cluster.Now()
 	var commands []ranges.Command
 	var waiting []finished
-	for _, batch := range byHome(c.cluster, all) {
+	for _, batch := range byAnchor(c.cluster, all) {
 		urgent := slices.ContainsFunc(batch, func(f finished) bool { return f.settled })
 		if !urgent && len(batch) < forgetBatch && now.Sub(batch[0].since).Abs() < gather {
 			waiting = append(waiting, batch...)
 			continue
 		}
-		command := ranges.Command{Key: batch[0].home}
+		command := ranges.Command{Key: batch[0].anchor}
 		for _, f := range batch {
 			command.Forget = append(command.Forget, f.txn)
 		}
@@ -59,11 +59,11 @@ func (c *Coordinator) Tidy(gather time.Duration) {
 	c.finished = slices.Concat(waiting, c.finished)
 }
 
-// byHome groups decisions by their ranges, and keeps their order.
-func byHome(cluster Cluster, all []finished) (batches [][]finished) {
+// byAnchor groups decisions by their ranges, and keeps their order.
+func byAnchor(cluster Cluster, all []finished) (batches [][]finished) {
 	index := map[base.Key]int{}
 	for _, f := range all {
-		start := cluster.Locate(f.home).Start
+		start := cluster.Locate(f.anchor).Start
 		i, ok := index[start]
 		if !ok {
 			i, batches = len(batches), append(batches, nil)

@@ -8,11 +8,11 @@ import (
 	"github.com/quarrytide/tidemark/internal/ranges"
 )
 
-// receiptKeys returns the lowest key in each table other than the home's. Every copy of a
+// receiptKeys returns the lowest key in each table other than the anchor's. Every copy of a
 // transaction finds the same key in a table, whatever has become of the others.
-func receiptKeys(writes []ranges.Write, home base.Key) (keys []base.Key) {
+func receiptKeys(writes []ranges.Write, anchor base.Key) (keys []base.Key) {
 	for i := range writes {
-		if table := writes[i].Key.Table(); table != home.Table() && (i == 0 || table != writes[i-1].Key.Table()) {
+		if table := writes[i].Key.Table(); table != anchor.Table() && (i == 0 || table != writes[i-1].Key.Table()) {
 			keys = append(keys, writes[i].Key)
 		}
 	}
@@ -43,7 +43,7 @@ func (a *attempt) fail(ctx context.Context) (base.Timestamp, error) {
 		}
 		return 0, a.failure
 	}
-	keys := append(slices.Clone(a.receipts), a.home)
+	keys := append(slices.Clone(a.receipts), a.anchor)
 	slices.Sort(keys)
 	for len(keys) > 0 {
 		decide := &ranges.Decide{Txn: a.id, Repeat: a.repeat, Failure: a.failure}

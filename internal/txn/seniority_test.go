@@ -61,7 +61,7 @@ func TestAClaimOutlastsASlowRound(t *testing.T) {
 	c := newCluster(t)
 	adder := func(serial uint64) ranges.Status {
 		return c.apply(ranges.Command{Key: key(away), Now: c.now, Prepare: &ranges.Prepare{
-			Txn: ranges.TxnID{Serial: serial}, Age: ranges.Age(time.Hour), Home: key(away),
+			Txn: ranges.TxnID{Serial: serial}, Age: ranges.Age(time.Hour), Anchor: key(away),
 			Writes: []ranges.Write{{Key: key(away), Adds: []ranges.Add{{Column: 1}}}},
 		}}).Status
 	}
@@ -78,6 +78,6 @@ func TestAClaimOutlastsASlowRound(t *testing.T) {
 		}
 		return reply
 	}
-	must.Get(c.commit("", put(home, 1), Op{Kind: Delete, Table: table, Key: key(away)}))
+	must.Get(c.commit("", put(anchor, 1), Op{Kind: Delete, Table: table, Key: key(away)}))
 	must.Equal(t, "adds that tried", holder, 3)
 }

@@ -13,20 +13,20 @@ type Tables interface {
 	// Deleted reports whether nobody can read a table any more, so that its ranges need not be told outcomes.
 	Deleted(base.TableID) bool
 	// Purged reports whether its ranges have gone too. They went through [Close] first,
-	// so an attempt that had its home there, and is still in doubt elsewhere, did not commit.
+	// so an attempt that had its anchor there, and is still in doubt elsewhere, did not commit.
 	Purged(base.TableID) bool
 }
 
 // Settle finishes an attempt whose coordinator has gone. It is safe even if it has not.
 func (c *Coordinator) Settle(ctx context.Context, o ranges.Orphan, tables Tables) error {
 	ts := o.Decided
-	if ts == 0 && !tables.Purged(o.Home.Table()) {
-		// Aborting at home first is what stops a slow coordinator from committing after all.
-		home, _ := c.insist(ctx, ranges.Command{Key: o.Home, Decide: &ranges.Decide{Txn: o.Txn}})
-		if home.Err != nil {
-			return home.Err
+	if ts == 0 && !tables.Purged(o.Anchor.Table()) {
+		// Aborting at anchor first is what stops a slow coordinator from committing after all.
+		anchor, _ := c.insist(ctx, ranges.Command{Key: o.Anchor, Decide: &ranges.Decide{Txn: o.Txn}})
+		if anchor.Err != nil {
+			return anchor.Err
 		}
-		ts = home.TS
+		ts = anchor.TS
 	}
 	outcome := ranges.Command{Abort: &o.Txn}
 	if ts != 0 {
@@ -40,7 +40,7 @@ func (c *Coordinator) Settle(ctx context.Context, o ranges.Orphan, tables Tables
 		return err
 	}
 	if o.Decided != 0 {
-		c.finish(finished{txn: o.Txn, home: o.Home, settled: true})
+		c.finish(finished{txn: o.Txn, anchor: o.Anchor, settled: true})
 	}
 	return nil
 }
