@@ -58,7 +58,8 @@ func TestWriteGapSettles(t *testing.T) {
 		{10, 1000, 0},
 		{6, 4000, 250 * time.Microsecond},
 		{9, 8000, 625 * time.Microsecond},
-		{60, 2000, maxWriteGap},
+		{60, 2000, 4500 * time.Microsecond},
+		{100, 2000, maxWriteGap},
 	} {
 		for _, gap := range []time.Duration{0, maxWriteGap} {
 			for range 100 {
@@ -70,7 +71,7 @@ func TestWriteGapSettles(t *testing.T) {
 			}
 		}
 	}
-	if gap := nextWriteGap(maxWriteGap, 0.01); gap != 0 {
+	if gap := nextWriteGap(maxWriteGap, 0.006); gap != 0 {
 		t.Errorf("a node that has gone quiet keeps a gap of %v", gap)
 	}
 }
