@@ -12,7 +12,7 @@ const (
 	// After so many readings in a row at the lowest limit, the machine is taken to be busier for another reason.
 	relearnAfter = 20
 	// One reading moves the limit by these factors at most.
-	maxCPUFall, maxCPURise = 0.8, 1.25
+	maxCPUFall, maxCPURise = 0.5, 1.25
 )
 
 // cpuLimit keeps most of the machine's idle time idle. A request's wait for a core grows as that shrinks.
@@ -52,7 +52,7 @@ func (c *cpuLimit) note(o observation) {
 	case c.rested > relearnAfter || c.rested >= len(c.usual):
 		c.limit = allowed / 2 // the next work may cost more than the last
 	case spare < 0 && c.rested == 0:
-		c.limit = min(c.limit, used/fullUse) * max(1+spare/4, maxCPUFall)
+		c.limit = min(c.limit, used/fullUse) * max(1+spare/2, maxCPUFall)
 	case spare > 0 && used >= fullUse*c.limit:
 		c.limit *= min(1+spare/4, maxCPURise)
 	}

@@ -15,8 +15,9 @@ const (
 )
 
 // quantiles says which latency stands for a period. That of peers is the median, so that it rises
-// when this node's link is the cause, and not when one other node is slow.
-var quantiles = [signals]float64{Wake: 0.9, Read: 0.9, Peer: 0.5, Sync: 0.8}
+// when this node's link is the cause, and not when one other node is slow. That of syncs is the worst,
+// because a rationed disk that stops for most of a period makes only one of them slow.
+var quantiles = [signals]float64{Wake: 0.9, Read: 0.9, Peer: 0.5, Sync: 1}
 
 const (
 	period = 100 * time.Millisecond

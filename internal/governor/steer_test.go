@@ -16,7 +16,8 @@ type machine struct {
 
 	idle     float64 // cores that live traffic leaves
 	costs    float64 // how many times its estimate the work costs the machine
-	link     float64 // the pace that fills its link
+	link     float64 // the pace that fills its link, or its disk
+	queuesAt Signal  // which shows that
 	wanted   float64 // the most work that there is
 	hiccups  float64 // the part of all periods in which syncs are slow for no reason
 	refusing bool
@@ -26,8 +27,10 @@ type machine struct {
 	periods int
 }
 
-func newMachine(idle float64) *machine {
-	m := &machine{steering: newSteering(false), random: rand.New(rand.NewPCG(1, 2)), idle: idle, costs: 1, link: math.Inf(1)}
+func newMachine(idle float64) *machine { return newSeededMachine(idle, 1) }
+
+func newSeededMachine(idle float64, seed uint64) *machine {
+	m := &machine{steering: newSteering(false), random: rand.New(rand.NewPCG(seed, 2)), idle: idle, costs: 1, link: math.Inf(1), queuesAt: Peer}
 	m.run(time.Minute)
 	m.wanted = math.Inf(1)
 	return m
@@ -40,7 +43,8 @@ func (m *machine) run(d time.Duration) (used float64, longest time.Duration) {
 		m.queue = max(m.queue+time.Duration((work/m.link-1)*float64(period)), 0)
 		o := observation{live: true, used: work, refusing: m.refusing, idleKnown: m.periods%cpuPeriods == 0}
 		o.idle = max(m.idle*(0.95+m.random.Float64()/10)-m.costs*work, 0)
-		o.latency = [signals]time.Duration{Wake: 100 * time.Microsecond, Read: 50 * time.Microsecond, Peer: time.Millisecond + m.queue, Sync: time.Millisecond}
+		o.latency = [signals]time.Duration{Wake: 100 * time.Microsecond, Read: 50 * time.Microsecond, Peer: time.Millisecond, Sync: time.Millisecond}
+		o.latency[m.queuesAt] += m.queue
 		if m.random.Float64() < m.hiccups {
 			o.latency[Sync] *= 20
 		}
@@ -81,7 +85,7 @@ func TestThePaceFollowsLiveLoadThatGrowsForGood(t *testing.T) {
 	m := newMachine(8)
 	m.run(time.Minute)
 	m.idle = 3
-	m.run(10 * time.Second)
+	m.run(time.Second + period)
 	if used, _ := m.run(time.Second); used > allowance(3) {
 		t.Errorf("the pace is still %.3f", used)
 	}
@@ -107,16 +111,39 @@ func TestASlowLinkIsUsedAndSeldomQueues(t *testing.T) {
 	wantNear(t, "the pace once the link is wide", used, allowance(8))
 }
 
-func TestHiccupsThatWorkDoesNotCauseDoNotStarveIt(t *testing.T) {
-	for _, hiccups := range []float64{0.02, 0.3} {
-		m := newMachine(2)
-		m.hiccups, m.wanted = hiccups, 0
+func TestAQueueAtTheLinkOrTheDiskIsAnsweredWithinASecond(t *testing.T) {
+	for _, signal := range []Signal{Peer, Read, Sync} {
+		m := newMachine(4)
 		m.run(time.Minute)
-		m.wanted = math.Inf(1)
-		if used, _ := m.run(5 * time.Minute); used < allowance(2)/2 {
-			t.Errorf("with hiccups in %v of all periods, the pace is %.3f", hiccups, used)
+		m.link, m.queuesAt = m.pace/2, signal
+		if m.run(time.Second); m.pace > m.link {
+			t.Errorf("with a queue in signal %d, the pace is %.3f, and there is room for %.3f", signal, m.pace, m.link)
 		}
 	}
+}
+
+func TestHiccupsThatWorkDoesNotCauseDoNotStarveIt(t *testing.T) {
+	for seed := range uint64(20) {
+		for _, hiccups := range []float64{0.02, 0.3} {
+			m := newSeededMachine(2, seed)
+			m.hiccups, m.wanted = hiccups, 0
+			m.run(30 * time.Second)
+			m.wanted = math.Inf(1)
+			if used, _ := m.run(3 * time.Minute); used < allowance(2)/2 {
+				t.Errorf("seed %d: with hiccups in %v of all periods, the pace is %.3f", seed, hiccups, used)
+			}
+		}
+	}
+}
+
+func TestLightWorkAfterHarmIsNotCrowding(t *testing.T) {
+	m := newMachine(2)
+	m.refusing = true
+	m.run(5 * time.Second)
+	m.refusing, m.wanted = false, minPace/10
+	m.run(time.Minute)
+	must.Equal(t, "the pace is still near its lowest", m.pace < 2*minPace, true)
+	must.Equal(t, "crowded", m.crowded(), false)
 }
 
 func TestWorkAllButStopsWhileWritesAreRefused(t *testing.T) {
