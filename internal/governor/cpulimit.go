@@ -1,6 +1,10 @@
 package governor
 
-import "github.com/quarrytide/tidemark/internal/recent"
+import (
+	"math"
+
+	"github.com/quarrytide/tidemark/internal/recent"
+)
 
 const (
 	// The machine's idle time is read once in cpuPeriods, since the kernel counts it in hundredths of a second.
@@ -27,9 +31,18 @@ type cpuLimit struct {
 	minimal int       // readings in a row at minCPULimit
 }
 
+func newCPULimit() cpuLimit { return cpuLimit{limit: minCPULimit} }
+
 // allowance returns how many of the usually idle cores background work may cause to be busy.
-// The more there are, the less likely it is that a request finds all of them taken.
-func allowance(idle float64) float64 { return idle * min(0.1+idle/20, 0.4) }
+// Requests that already wait for one another feel every further busy core, so that is a fifth of them at most.
+// Light traffic on a machine with several idle cores does not, and leaves up to three quarters (journal/one-machine.md).
+func allowance(idle, cores float64) float64 {
+	share := min(0.1+idle/20, 0.2)
+	if idle > 2 {
+		share = max(share, min(math.Pow(idle/cores, 6), 0.75))
+	}
+	return idle * share
+}
 
 func (c *cpuLimit) note(o observation) {
 	if c.used += o.used / cpuPeriods; !o.idleKnown {
@@ -43,13 +56,14 @@ func (c *cpuLimit) note(o observation) {
 	if c.minimal++; c.limit > minCPULimit {
 		c.minimal = 0
 	}
-	if c.rested > 1 || c.minimal > relearnAfter || len(c.usual) == 0 {
+	first := len(c.usual) == 0
+	if c.rested > 1 || c.minimal > relearnAfter || first {
 		c.usual = recent.Add(c.usual, usualReadings, o.idle)
 	}
 	usual := recent.Quantile(c.usual, 0.5)
-	allowed := max(allowance(usual), minCPULimit)
+	allowed := max(allowance(usual, o.cores), minCPULimit)
 	switch spare := (o.idle - (usual - allowed)) / allowed; {
-	case c.rested > relearnAfter || c.rested >= len(c.usual):
+	case first || c.rested > relearnAfter || c.rested >= len(c.usual):
 		c.limit = allowed / 2 // the next work may cost more than the last
 	case spare < 0 && c.rested == 0:
 		c.limit = min(c.limit, used/fullUse) * max(1+spare/2, maxCPUFall)

@@ -10,6 +10,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -169,6 +170,7 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 			meter = idleMeter{}
 		} else if serial%cpuPeriods == 0 {
 			o.idle, o.idleKnown = meter.read()
+			o.cores = float64(runtime.GOMAXPROCS(0))
 		}
 		pace := steering.step(o)
 		g.queue.setShare(pace, max(minBurst, time.Duration(pace*float64(burstTime))))

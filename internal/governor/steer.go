@@ -40,6 +40,7 @@ type observation struct {
 
 	idle      float64 // cores, since the last observation that knew them
 	idleKnown bool
+	cores     float64 // that the node may use, idle or not
 }
 
 // steering decides the pace. It has no clock: it is given an observation for each period.
@@ -50,13 +51,13 @@ type steering struct {
 }
 
 func newSteering(loopback bool) *steering {
-	return &steering{cpu: cpuLimit{limit: minCPULimit}, io: newIOLimit(loopback)}
+	return &steering{cpu: newCPULimit(), io: newIOLimit(loopback)}
 }
 
 // step returns the pace for the next period, in cores.
 func (s *steering) step(o observation) float64 {
 	if !o.live {
-		s.starved = 0
+		s.starved, s.cpu = 0, newCPULimit() // the next traffic may be nothing like the last
 		return unlimited
 	}
 	s.cpu.note(o)

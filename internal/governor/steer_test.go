@@ -9,6 +9,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/must"
 )
 
+// cores is the size of the modelled machine.
+const cores = 32
+
 // machine is a model of a node with background work that takes whatever it is given.
 type machine struct {
 	*steering
@@ -41,7 +44,7 @@ func (m *machine) run(d time.Duration) (used float64, longest time.Duration) {
 	for range d / period {
 		work := min(m.pace, m.wanted)
 		m.queue = max(m.queue+time.Duration((work/m.link-1)*float64(period)), 0)
-		o := observation{live: true, used: work, refusing: m.refusing, idleKnown: m.periods%cpuPeriods == 0}
+		o := observation{live: true, used: work, refusing: m.refusing, cores: cores, idleKnown: m.periods%cpuPeriods == 0}
 		o.idle = max(m.idle*(0.95+m.random.Float64()/10)-m.costs*work, 0)
 		o.latency = [signals]time.Duration{Wake: 100 * time.Microsecond, Read: 50 * time.Microsecond, Peer: time.Millisecond, Sync: time.Millisecond}
 		o.latency[m.queuesAt] += m.queue
@@ -68,8 +71,26 @@ func TestWorkTakesItsAllowanceWhateverItReallyCosts(t *testing.T) {
 			m.costs = costs
 			m.run(time.Minute)
 			used, _ := m.run(time.Minute)
-			wantNear(t, "the CPU taken", used*costs, allowance(idle))
+			wantNear(t, "the CPU taken", used*costs, allowance(idle, cores))
 		}
+	}
+}
+
+func TestLightTrafficLeavesWorkMostOfTheMachine(t *testing.T) {
+	wantNear(t, "the allowance beside light traffic", allowance(3.8, 4), 2.8)
+	wantNear(t, "the allowance beside a busy core", allowance(2.9, 4), 0.58)
+	wantNear(t, "the allowance on a small machine", allowance(1.9, 2), 0.37)
+}
+
+func TestLightTrafficIsNotMistakenForAnEarlierBulkLoad(t *testing.T) {
+	m := newMachine(0.5)
+	m.io = newIOLimit(true)
+	m.step(observation{})
+	m.idle = 31
+	m.run(3 * time.Second)
+	used, _ := m.run(2 * time.Second)
+	if used < 10 {
+		t.Errorf("with 31 idle cores, the pace after 3 s is %.3f", used)
 	}
 }
 
@@ -86,12 +107,12 @@ func TestThePaceFollowsLiveLoadThatGrowsForGood(t *testing.T) {
 	m.run(time.Minute)
 	m.idle = 3
 	m.run(time.Second + period)
-	if used, _ := m.run(time.Second); used > allowance(3) {
+	if used, _ := m.run(time.Second); used > allowance(3, cores) {
 		t.Errorf("the pace is still %.3f", used)
 	}
 	m.run(3 * time.Minute)
-	if used, _ := m.run(time.Minute); used < 2*minCPULimit || used > 1.15*allowance(3) {
-		t.Errorf("the pace has settled at %.3f, where %.3f is allowed", used, allowance(3))
+	if used, _ := m.run(time.Minute); used < 2*minCPULimit || used > 1.15*allowance(3, cores) {
+		t.Errorf("the pace has settled at %.3f, where %.3f is allowed", used, allowance(3, cores))
 	}
 }
 
@@ -108,7 +129,7 @@ func TestASlowLinkIsUsedAndSeldomQueues(t *testing.T) {
 	m.link = math.Inf(1)
 	m.run(2 * time.Minute)
 	used, _ = m.run(time.Minute)
-	wantNear(t, "the pace once the link is wide", used, allowance(8))
+	wantNear(t, "the pace once the link is wide", used, allowance(8, cores))
 }
 
 func TestAQueueAtTheLinkOrTheDiskIsAnsweredWithinASecond(t *testing.T) {
@@ -129,7 +150,7 @@ func TestHiccupsThatWorkDoesNotCauseDoNotStarveIt(t *testing.T) {
 			m.hiccups, m.wanted = hiccups, 0
 			m.run(30 * time.Second)
 			m.wanted = math.Inf(1)
-			if used, _ := m.run(3 * time.Minute); used < allowance(2)/2 {
+			if used, _ := m.run(3 * time.Minute); used < allowance(2, cores)/2 {
 				t.Errorf("seed %d: with hiccups in %v of all periods, the pace is %.3f", seed, hiccups, used)
 			}
 		}
