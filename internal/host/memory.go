@@ -16,10 +16,10 @@ func Memory() int64 {
 	return int64(total)
 }
 
-// DeferCollections collects garbage now, and then lets an eighth of the machine's memory fill with it between collections,
+// DeferCollections collects garbage now, and then lets a third of the machine's memory fill with it between collections,
 // until resume is called. It is for load generators, whose collections would pass for the server's latency.
 func DeferCollections() (resume func()) {
-	ballast := make([]byte, Memory()/8) // it is never touched, so it takes only addresses
+	ballast := make([]byte, Memory()/3) // it is never touched, so it takes only addresses
 	runtime.GC()
 	return func() { runtime.KeepAlive(ballast) }
 }
