@@ -33,7 +33,6 @@ type reader struct {
 	runs      []*integers
 	runsTaken int
 	printed   []cells // by column
-	someWords cells
 	zeroBytes []byte
 	huffman   huff0.Scratch
 }

@@ -138,7 +138,7 @@ type literal struct {
 	data, last      []byte // both padded
 }
 
-func (r *reader) literal(n int, m margins) (_ source, alphabet []byte) {
+func (r *reader) literal(n int, m margins) (_ *literal, alphabet []byte) {
 	s := &literal{margins: m, last: padded("")}
 	if n > 0 && !r.skip(plainStrings) {
 		require(r.skip(prefixedStrings))
