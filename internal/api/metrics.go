@@ -48,13 +48,14 @@ func clusterDesc(name, help string) *prometheus.Desc {
 }
 
 var (
-	reachableDesc = clusterDesc("reachable", "1 if the meta group gave its figures; if not, the other cluster gauges are left out.")
-	nodesDesc     = prometheus.NewDesc("tidemark_cluster_nodes", "Nodes, by state.", []string{"state"}, nil)
-	lateDesc      = clusterDesc("late_exports", "Exports that at their present rate will not finish within their leases.")
-	overdueDesc   = clusterDesc("overdue_schedules", "Schedules whose snapshot is over a minute late.")
-	slowdownDesc  = clusterDesc("read_slowdown_ratio", "Point-read p99 over its baseline, on the node where that is highest; 0 without reads.")
-	pressureDesc  = clusterDesc("disk_pressure", "On the fullest node: 0 none, 1 no new instants, 2 no cache, 3 ending instants one by one, 4 ending all, 5 refusing writes.")
-	clusterGauges = []clusterGauge{
+	reachableDesc   = clusterDesc("reachable", "1 if the meta group gave its figures; if not, the other cluster gauges are left out.")
+	nodesDesc       = prometheus.NewDesc("tidemark_cluster_nodes", "Nodes, by state.", []string{"state"}, nil)
+	exportNodesDesc = prometheus.NewDesc("tidemark_cluster_export_nodes", "Those of the nodes that are export nodes, by state.", []string{"state"}, nil)
+	lateDesc        = clusterDesc("late_exports", "Exports that at their present rate will not finish within their leases.")
+	overdueDesc     = clusterDesc("overdue_schedules", "Schedules whose snapshot is over a minute late.")
+	slowdownDesc    = clusterDesc("read_slowdown_ratio", "Point-read p99 over its baseline, on the node where that is highest; 0 without reads.")
+	pressureDesc    = clusterDesc("disk_pressure", "On the fullest storage node: 0 none, 1 no new instants, 2 no cache, 3 ending instants one by one, 4 ending all, 5 refusing writes.")
+	clusterGauges   = []clusterGauge{
 		{clusterDesc("ranges", "Ranges."), func(u *meta.Usage) int64 { return int64(u.Ranges) }},
 		{clusterDesc("under_replicated_ranges", "Ranges with too few caught-up replicas on live nodes."), func(u *meta.Usage) int64 { return int64(u.UnderReplicated) }},
 		{clusterDesc("pinned_instants", "Pinned instants."), func(u *meta.Usage) int64 { return int64(u.Pins) }},
@@ -65,7 +66,7 @@ var (
 )
 
 func (clusterCollector) Describe(descs chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{reachableDesc, nodesDesc, lateDesc, overdueDesc, slowdownDesc, pressureDesc} {
+	for _, desc := range []*prometheus.Desc{reachableDesc, nodesDesc, exportNodesDesc, lateDesc, overdueDesc, slowdownDesc, pressureDesc} {
 		descs <- desc
 	}
 	for _, g := range clusterGauges {
@@ -89,10 +90,14 @@ func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
 		gauge(g.desc, g.value(&usage))
 	}
 	nodes := map[meta.NodeState]int64{meta.Up: 0, meta.Down: 0, meta.Draining: 0}
+	exportNodes := map[meta.NodeState]int64{}
 	var slowdown float64
 	var pressure control.Pressure
 	for _, n := range usage.Nodes {
-		nodes[n.State]++
+		if nodes[n.State]++; n.Role == meta.ExportNode {
+			exportNodes[n.State]++
+			continue // its disk and its reads say nothing of live traffic
+		}
 		pressure = max(pressure, control.PressureOf(n.Load))
 		if n.Load.BaselineP99 > 0 {
 			slowdown = max(slowdown, float64(n.Load.ReadP99)/float64(n.Load.BaselineP99))
@@ -106,6 +111,7 @@ func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	for state, count := range nodes {
 		gauge(nodesDesc, count, string(state))
+		gauge(exportNodesDesc, exportNodes[state], string(state))
 	}
 }
 
