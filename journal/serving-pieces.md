@@ -64,3 +64,9 @@ An independent check overwrote one cache file with another, and curl saved 12 wr
 
 A list of each piece's CRCs in memory would have had to travel with every job. So each CRC is mixed with its file's name and its offset instead (`335785d`).
 The same check then put back a file from before a restart, and that passed: names began again at 1. They now have a random part.
+
+## Costs that grew with the table
+
+At 5 TB an instant has 1.7 million pieces. A node kept the pieces of every section that it had been asked about, 207 MB for each instant, and walked its whole cache under one lock every second.
+Since `a1b057b` it keeps the pieces of the 4,096 sections that were used last, which we reckon at 40 MB, and each instant's list of sections, which we reckon at 6 MB. The walk lets go of the lock after 256 renderings,
+finds the exports that need one by binary search, and then rests twenty times as long as it took, up to 3 s. Tests hold both bounds. Neither has been timed at that size.

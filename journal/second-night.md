@@ -1,0 +1,50 @@
+# The second night
+
+A partner has yesterday's copy, so rows that have not changed need not cross its link again. No pin may be held between the nights, a wrong or damaged
+base must cost only time, and the partner must see nothing that is not in the new export. The aim was 3%, 15% and 105% of a whole copy's bytes, with 1%, 10% and all of the rows changed.
+
+## The options
+
+| Way | Outcome |
+|---|---|
+| Send the rows whose version is after the base's timestamp | Rejected. The file does not hold its timestamp, so it needs a second file that can be lost or stale. It says nothing of deletes, of damage, or of a table that was made again. And it scans the table for each partner. |
+| The client sends a hash of every row | Rejected. Three bytes a row are 7% of a whole copy, however little has changed. |
+| Invertible Bloom filters | Not tried. They need the size of the difference beforehand, and about 26 bytes for each changed row. |
+| **Hashes of groups of 16 rows come down, and hashes of the rows that are left over go up** (`cfc9198`) | Kept. It is rsync on rows, in two round trips a piece, and nothing is stored. |
+
+The client needs each piece's keys to find its place in the base. A piece's span would do, but it may begin with the key of a deleted row. So the outline has the keys of its first and last rows.
+
+The node answers from the piece's cached columns, which it decodes, and not from the index. So any node can answer, a stack is resolved before anything is sent,
+and no replica is scanned twice. The price is two decodings of each piece, and encoding the changed rows. Outlines and answers are kept for other partners,
+so forty who share both nights' instants cost about what one does.
+
+A short hash is wrong now and then. A row is therefore sought only among the next 12 spare rows, or else together with its neighbour. By arithmetic that spoils one piece in a
+thousand with a tenth of the rows changed, and the digest then sends the client to fetch it whole. Sixty-four sampled rows tell the client when asking would not pay.
+
+## Bytes
+
+Three storage nodes and one export node at `2daf6ef`, counted at the client's sockets, as shares of what a whole copy brings down. The bases were made from the export: one changed row in ten is
+missing, and the others differ. Ordered keys are the ledger's 2 million rows. Random keys are 400,000 of them, keyed by their UUID.
+
+| Rows changed | Ordered keys: down | Up | Random keys: down | Up |
+|---|--:|--:|--:|--:|
+| 1% | **2.6%** | 1.3% | **2.5%** | 1.4% |
+| 10% | **14.0%** | 6.1% | **14.1%** | 6.6% |
+| 30% | 36.9% | 7.3% | 36.3% | 7.9% |
+| 50% | 59.5% | 7.0% | 60.4% | 7.6% |
+| All | **100.9%** | 0.2% | **100.9%** | 0.2% |
+| Production's 4.3 writes a row, uniform: 98.6% | 100.9% | 0.2% | 100.9% | 0.2% |
+| The same, Zipf 0.99: 54% and 56% | 64.4% | 6.8% | 69.1% | 6.6% |
+| A tenth more rows at the end, and 1% updated | 12.4% | 1.2% | 13.1% | 1.2% |
+
+The aims are met for what comes down, which is what `wire_bytes` counts and what limits an export node. With what goes up, the first two are missed: 3.9% and 20%.
+
+## Where it gains nothing
+
+- **Uniform writes at production's rate** change nearly every row. A row counts as changed even if only its balance did.
+- **On a fast link** it saves no time. Over loopback, `pull` took 0.97 s for 513 MB with an unchanged base, and 0.97 s without.
+- **Partners with different bases** each cost the export nodes a decoding of the table, about 0.3 µs a row, and a few microseconds for each changed row. Sending a whole copy costs
+  about a tenth of the first. We expect a rush of forty such partners on unlimited links to be slower than whole copies, and have not measured it. So the manual offers it beside the plain cron line, not in its place.
+- **A link that cuts all connections every 400 KB** loses the answers in flight, which cannot go on from a byte as whole pieces do. With a tenth changed, at 10 MB/s and 100 ms, it took 59% of the bytes and
+  29 s, where a whole copy took 43 s. A clean link took 14% and 2.7 s, against 8.7. Cutting each connection after 400 KB made it 14.6% and 3.1 s.
+- **Parquet** cannot be a base.
