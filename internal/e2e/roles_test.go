@@ -37,11 +37,11 @@ func TestATransactionSentToAnExportNodeAppliesOnce(t *testing.T) {
 	createAccounts(direct, "ledger")
 	forwarded := direct
 	forwarded.urls = []string{cluster.ExportNodes()[0].URL}
-	body := txnBody(`{"op":"put","table":"ledger","row":{"id":1000,"balance":5},"if_version":"0"}`)
+	body := txnBody(`{"op":"put","table":"ledger","row":{"id":-1,"balance":5},"if_version":"0"}`)
 	ts := forwarded.post("/v1/txn", body, "Idempotency-Key", "k").is(200).text("ts")
 	direct.post("/v1/txn", body, "Idempotency-Key", "k").is(200).has("ts", ts)
 	forwarded.post("/v1/txn", body).fails(409, "condition_failed")
-	forwarded.get("/v1/tables/ledger/row?id=1000").is(200).has("version", ts)
+	forwarded.get("/v1/tables/ledger/row?id=-1").is(200).has("version", ts)
 }
 
 func TestAFolderKeepsItsRole(t *testing.T) {
