@@ -222,6 +222,25 @@ func TestAFailedHomesPiecesGoToAnotherHomeBeforeAnyOtherNode(t *testing.T) {
 	}
 }
 
+func TestPiecesThatWaitShareTheirProbesOfANode(t *testing.T) {
+	t.Parallel()
+	d := newDownload(t, 60, 5000)
+	var probes atomic.Int64
+	began := time.Now()
+	d.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		if fake.IsDownload(r) {
+			time.Sleep(time.Until(began.Add(1400 * time.Millisecond)))
+		} else if r.URL.Path == "/healthz" {
+			probes.Add(1)
+		}
+		serve(w, r)
+	})
+	d.mustRun(client.DownloadOptions{Parallel: 60})
+	if most := int64(len(d.Nodes)) * int64(2+time.Since(began)/(350*time.Millisecond)); probes.Load() > most {
+		t.Errorf("the nodes were probed %d times, want %d at most", probes.Load(), most)
+	}
+}
+
 func TestDownloadLeavesABadNode(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(w http.ResponseWriter, r *http.Request, serve http.HandlerFunc){

@@ -190,7 +190,7 @@ func (f *fetch) attempt(
 ) *failure {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	body := &watchedBody{ctx: ctx, download: f.download}
+	body := &watchedBody{ctx: ctx, download: f.download, node: n}
 	go f.watch(ctx, cancel, n, body, n.patience(retry.stretch(stallCheck)), f.pace.limit()<<min(f.detours, 6))
 
 	req := request(ctx, n)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -31,11 +32,12 @@ type node struct {
 	learned time.Time
 
 	up        atomic.Bool
-	answered  atomic.Bool  // a node has answered here at some time, if only a probe
-	foreign   atomic.Bool  // its address leads, from here, to something other than this cluster
-	roundTrip atomic.Int64 // of the last probe, in nanoseconds
-	commits   atomic.Int32 // under way, of those that were meant for it
-	committed atomic.Int64 // how many changes it has acknowledged
+	answered  atomic.Bool               // a node has answered here at some time, if only a probe
+	foreign   atomic.Bool               // its address leads, from here, to something other than this cluster
+	heard     atomic.Pointer[time.Time] // when it last answered a probe, or sent bytes of a download
+	roundTrip atomic.Int64              // of the last probe, in nanoseconds
+	commits   atomic.Int32              // under way, of those that were meant for it
+	committed atomic.Int64              // how many changes it has acknowledged
 
 	own       atomic.Bool // the cluster gives this address as a node's own, so it is no load balancer's
 	streaming atomic.Bool // a stream is open, or it is too soon to open another
@@ -59,6 +61,16 @@ func (n *node) noteAnswer() {
 	if !n.answered.Load() {
 		n.answered.Store(true)
 	}
+}
+
+func (n *node) noteLife() { n.heard.Store(new(time.Now())) }
+
+// silence returns how long ago the node last gave a sign of life.
+func (n *node) silence() time.Duration {
+	if heard := n.heard.Load(); heard != nil {
+		return time.Since(*heard)
+	}
+	return math.MaxInt64
 }
 
 // patience stretches a wait that suits a nearby node to this node's distance.
@@ -221,6 +233,7 @@ func (s *nodeSet) runProbe(n *node) {
 	if healthy {
 		n.roundTrip.Store(int64(time.Since(start)))
 		n.probeGap = firstProbeGap
+		n.noteLife()
 	} else {
 		n.probeGap = min(max(2*n.probeGap, firstProbeGap), lastProbeGap)
 	}

@@ -11,7 +11,7 @@ import (
 // nodes could be asked. A node that answers probes may be silent: it is rendering, or holding back.
 func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, body *watchedBody, interval, slow time.Duration) {
 	start := time.Now()
-	heard, probed := start, start
+	heard := start
 	for tick := time.Tick(watchEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -23,11 +23,11 @@ func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *no
 			heard = time.Now()
 		case time.Since(heard) > silenceLimit:
 			cancel(errSilent)
-		case time.Since(heard) > interval && time.Since(probed) > interval:
+		case time.Since(heard) > interval && n.silence() > interval:
+			// Any sign of life from the node will do. A probe for each waiting piece would burden a busy node more than the pieces do.
 			if !f.client.nodes.answers(n, interval) && !body.moved.Load() {
 				cancel(errSilent)
 			}
-			probed = time.Now()
 		}
 		switch waited := time.Since(start); {
 		case f.limiter != nil:
@@ -44,6 +44,7 @@ type watchedBody struct {
 	io.Reader
 	ctx       context.Context
 	download  *download
+	node      *node
 	moved     atomic.Bool
 	throttled atomic.Bool
 }
@@ -54,7 +55,9 @@ func (b *watchedBody) Read(p []byte) (int, error) {
 		p = p[:min(len(p), limiter.Burst())]
 	}
 	n, err := b.Reader.Read(p)
-	b.download.wire.Add(int64(n))
+	if b.download.wire.Add(int64(n)); n > 0 {
+		b.node.noteLife()
+	}
 	if limiter != nil {
 		b.throttled.Store(true)
 		defer b.throttled.Store(false)
