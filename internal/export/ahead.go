@@ -11,7 +11,7 @@ import (
 const (
 	// maxSectionsAhead bounds the sections, and so the pieces in memory, that a node renders ahead.
 	maxSectionsAhead      = 32
-	sectionsPerExportNode = 3
+	sectionsPerExportNode = 6
 	aheadTimeout          = time.Minute
 	// rememberedFiles bounds what a prefetcher knows. Forgetting only repeats a look at the cache.
 	rememberedFiles = 1024
@@ -39,6 +39,7 @@ func sectionsAhead(live []meta.Node) int {
 	switch {
 	case len(nodes) > 1 && nodes[0].Role == meta.ExportNode:
 		// A section has one observer, and neighbouring sections may have the same.
+		// The sections of a lost export node fall to voters, which are slow, so many of those must be at work.
 		return min(sectionsPerExportNode*len(nodes), maxSectionsAhead)
 	case len(nodes) > meta.MaxReplicas:
 		return min(len(nodes)-1, maxSectionsAhead)
