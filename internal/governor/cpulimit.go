@@ -37,7 +37,7 @@ func newCPULimit() cpuLimit { return cpuLimit{limit: minCPULimit} }
 // Requests that already wait for one another feel every further busy core, so that is a fifth of them at most.
 // Light traffic on a machine with several idle cores does not, and leaves up to three quarters (journal/one-machine.md).
 func allowance(idle, cores float64) float64 {
-	share := min(0.1+idle/20, 0.2)
+	share := min(idle/12, 0.2)
 	if idle > 2 {
 		share = max(share, min(math.Pow(idle/cores, 6), 0.75))
 	}
