@@ -34,7 +34,7 @@ func main() {
 	o := options{Config: faults.Config{Log: os.Stderr}}
 	flag.Uint64Var(&o.Seed, "seed", 0, "fixes the faults and the clients' choices (default random)")
 	flag.DurationVar(&o.Duration, "duration", 5*time.Minute, "how long to go on; each kind of fault comes at least once")
-	flag.IntVar(&o.Rate, "rate", 500, "transactions a second at most, and as many point reads")
+	flag.IntVar(&o.Rate, "rate", 500, "plain transactions a second at most, and as many point reads; the Go client adds a quarter to each")
 	flag.StringVar(&o.Dir, "dir", "", "new `folder` for the record, data and logs (default a temporary one, kept if a promise broke)")
 	flag.StringVar(&o.local.Binary, "binary", "", "the tidemark `executable` (default built from this module, with clocks that can be stepped)")
 	flag.IntVar(&o.local.Nodes, "nodes", 5, "storage nodes to start")

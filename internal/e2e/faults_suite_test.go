@@ -45,7 +45,8 @@ func runFaults(t *testing.T, executable string, seed uint64, exportNodes int, ki
 		t.Errorf("to try again: go run ./cmd/faults --seed %d --rate %d --export-nodes %d --duration 0 --faults=%s",
 			seed, cfg.Rate, exportNodes, strings.Join(kinds, ","))
 	}
-	if min(verdict.Committed, verdict.Failed, verdict.Repeats, verdict.Reads, verdict.Fetches, verdict.Refusals, len(verdict.Faults)) == 0 {
+	if min(verdict.Committed, verdict.Failed, verdict.Repeats, verdict.Reads, verdict.Fetches, verdict.Refusals, len(verdict.Faults)) == 0 ||
+		min(verdict.StreamWrites, verdict.BaseRequests) == 0 {
 		t.Error("some kind of operation never happened, so its promises were not checked")
 	}
 }

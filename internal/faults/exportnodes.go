@@ -139,7 +139,7 @@ func (w *workload) doWithout(ctx context.Context, rng *rand.Rand, old *download)
 	take := func(d *download) {
 		dice := rand.New(rand.NewPCG(rng.Uint64(), 0))
 		pulls.Go(func() { w.pull(ctx, dice, d, time.Millisecond) })
-		pulls.Go(func() { w.pullWithClient(w.finish, d, 0) })
+		pulls.Go(func() { w.pullWithClient(w.finish, d, 0, nil) })
 	}
 	take(old)
 	if fresh := w.create(anyExport(rng), ""); fresh != nil {

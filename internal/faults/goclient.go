@@ -1,45 +1,76 @@
 package faults
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"hash/crc32"
+	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/faults/history"
 )
 
+// newClient returns a Go client with its default transport, which knows of the present nodes.
+func (w *workload) newClient(retryFor time.Duration) *client.Client {
+	c, err := client.New(client.Config{URLs: w.tour(), Key: w.key, RetryFor: retryFor, DialContext: w.wire.dial})
+	if err != nil {
+		panic(err) // the plain requests use the same URLs
+	}
+	return c
+}
+
 // clientPartner takes one copy after another with the product's Go client, which fetches pieces from their homes and applies patches.
 func (w *workload) clientPartner(ctx context.Context, rng *rand.Rand) {
 	for sleep(ctx, between(rng, 0, 500*time.Millisecond)) {
 		if d := w.create(anyExport(rng), ""); d != nil {
-			w.pullWithClient(w.finish, d, between(rng, 0, 40*time.Millisecond))
+			w.pullWithClient(w.finish, d, between(rng, 0, 40*time.Millisecond), nil)
 			w.release(d, 0)
 		}
 	}
 }
 
-// pullWithClient downloads a whole export in one call, resting after each piece. No fault may make that call fail.
-func (w *workload) pullWithClient(ctx context.Context, d *download, rest time.Duration) {
-	c, err := client.New(client.Config{URLs: w.tour(), Key: w.key, RetryFor: patience, DialContext: dialPastRelay})
-	if err != nil {
-		panic(err) // the plain requests use the same URLs
+// basePartner gives the Go client each copy as the base of the next. Some bases have a changed bit, are cut short, or are of another table or format.
+func (w *workload) basePartner(ctx context.Context, rng *rand.Rand) {
+	var last []byte
+	for x := anyExport(rng); sleep(ctx, between(rng, 0, 2*time.Second)); {
+		switch flaw := rng.IntN(8); {
+		case len(last) == 0:
+		case flaw == 0:
+			x = anyExport(rng)
+		case flaw == 1:
+			last = last[:rng.IntN(len(last))]
+		case flaw == 2:
+			last[rng.IntN(len(last))] ^= 1
+		}
+		if d := w.create(x, ""); d != nil {
+			last = w.pullWithClient(w.finish, d, between(rng, 0, 40*time.Millisecond), bytes.NewReader(last))
+			w.release(d, 0)
+		}
 	}
+}
+
+// pullWithClient downloads a whole export in one call, resting after each piece, and returns its bytes. No fault may make that call fail.
+// The base may be nil.
+func (w *workload) pullWithClient(ctx context.Context, d *download, rest time.Duration, base io.Reader) []byte {
+	c := w.newClient(patience)
 	defer c.Close()
 	var export client.Export
 	if err := json.Unmarshal(d.answer, &export); err != nil {
 		w.record.Complain(history.KnownAnswers, "the Go client cannot read export %s: %v", d.ID, err)
-		return
+		return nil
 	}
 	out := &pieceRecorder{ctx: ctx, record: w.record, rest: rest, idleSince: w.record.Now()}
 	out.next = history.Fetch{Export: d.ID, How: "client", Call: history.Call{Span: history.Span{Start: out.idleSince}, Status: http.StatusOK}}
-	err = c.Download(ctx, export, out, client.DownloadOptions{})
+	if base != nil {
+		out.next.How += "+base"
+	}
+	var copied bytes.Buffer
+	err := c.Download(ctx, export, io.MultiWriter(out, &copied), client.DownloadOptions{Base: base})
 	if gone, ok := errors.AsType[*client.Error](err); ok && gone.Code == client.SnapshotExpired {
 		f := out.next
 		f.End, f.Status, f.Code, f.Reason, f.Message = w.record.Now(), http.StatusGone, string(gone.Code), string(gone.Reason), gone.Message
@@ -47,14 +78,7 @@ func (w *workload) pullWithClient(ctx context.Context, d *download, rest time.Du
 	} else if err != nil || out.next.Offset != d.Bytes {
 		w.record.Complain(history.Progress, "the Go client stopped at byte %d of %d of export %s: %v", out.next.Offset, d.Bytes, d.ID, err)
 	}
-}
-
-// dialPastRelay keeps the client, like the others, out of the partitions, though it is given the addresses that nodes advertise.
-func dialPastRelay(ctx context.Context, network, addr string) (net.Conn, error) {
-	if port, relayed := strings.CutPrefix(addr, relayHost+":"); relayed {
-		addr = "127.0.0.1:" + port
-	}
-	return new(net.Dialer).DialContext(ctx, network, addr)
+	return copied.Bytes()
 }
 
 // pieceRecorder records each write as a fetch. Pieces are asked for ahead of time, so each counts from the start of the download.

@@ -154,7 +154,7 @@ type blow struct {
 
 func (n *nemesis) inject(ctx context.Context, k kind, target role, rng *rand.Rand) error {
 	b := &blow{Rand: rng}
-	f := history.Fault{Kind: k.name, EvictsPins: k.name == fullDisk}
+	f := history.Fault{Kind: k.name, EvictsPins: k.name == fullDisk, OfExportNodes: k.harm != nil}
 	var err error
 	if k.harm != nil {
 		k.strike = func(n *nemesis, ctx context.Context, b *blow) error { return n.strikeExporters(ctx, b, k.harm) }

@@ -20,7 +20,8 @@ func Report(out io.Writer, v history.Verdict) {
 	fmt.Fprintf(out, "\ntransactions  %d committed, %d failed a condition, %d refused and abandoned; %d attempts in doubt, %d repeats\n",
 		v.Committed, v.Failed, v.Abandoned, v.InDoubt, v.Repeats)
 	fmt.Fprintf(out, "point reads   %d\n", v.Reads)
-	fmt.Fprintf(out, "exports       %d, in %d parts of %d MB together; %d answers of 410\n\n", v.Exports, v.Fetches, v.FetchedBytes/1e6, v.Refusals)
+	fmt.Fprintf(out, "exports       %d, in %d parts of %d MB together; %d answers of 410\n", v.Exports, v.Fetches, v.FetchedBytes/1e6, v.Refusals)
+	fmt.Fprintf(out, "Go clients    %d writes to streams, %d requests for a base\n\n", v.StreamWrites, v.BaseRequests)
 	if len(v.Faults) > 0 {
 		reportFaults(out, v)
 	} else {

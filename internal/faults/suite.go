@@ -26,7 +26,7 @@ type Config struct {
 	Dir      string // takes the record, and the cluster's data and logs
 	Seed     uint64
 	Duration time.Duration // of the load; each kind of fault comes at least once, however short it is
-	Rate     int           // transactions a second at most, and as many point reads
+	Rate     int           // plain transactions a second at most, and as many point reads; the Go client adds a quarter to each
 	Log      io.Writer     // takes a line for each fault
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/faults/history"
 )
 
@@ -26,6 +27,8 @@ const (
 	// Writers are many and each is slow, so that those stuck on one range leave others to meet
 	// whatever the fault does next.
 	writerCount, readerCount = 400, 8
+	// Beside them, a quarter as many share one Go client.
+	clientWriterCount, clientReaderCount = writerCount / 4, readerCount / 4
 
 	// patience is how long requests may take to get through once the faults are over.
 	patience     = 90 * time.Second
@@ -40,6 +43,8 @@ type workload struct {
 	rate   int
 	tables [tableCount]string
 	finish context.Context
+	shared *client.Client // for the reads and transactions that go through the Go client
+	wire   wiretap        // sees the connections of every Go client
 
 	serial  atomic.Int64           // names transactions, exports and snapshots
 	serving atomic.Pointer[string] // the node that last began to send a download
@@ -67,6 +72,8 @@ func (w *workload) run(ctx context.Context, during func()) error {
 		return err
 	}
 	deadline.Stop()
+	w.shared = w.newClient(clientRetryFor)
+	defer w.shared.Close()
 
 	busy, stop := context.WithCancel(ctx)
 	clients := []func(context.Context, *rand.Rand){w.repeater, w.splitter, w.mourner, w.slowPartner, w.namedPartner, w.doomedPartner, w.doomedPartner, w.partner, w.partner}
@@ -76,15 +83,22 @@ func (w *workload) run(ctx context.Context, during func()) error {
 	for range readerCount {
 		clients = append(clients, w.reader)
 	}
-	clients = append(clients, w.clientPartner, w.scheduledPartner)
+	clients = append(clients, w.clientPartner, w.scheduledPartner, w.basePartner)
+	for range clientWriterCount {
+		clients = append(clients, w.clientWriter)
+	}
+	for range clientReaderCount {
+		clients = append(clients, w.clientReader)
+	}
 	var running sync.WaitGroup
-	for i, client := range clients {
-		running.Go(func() { client(busy, rand.New(rand.NewPCG(w.seed, uint64(i+1)))) })
+	for i, work := range clients {
+		running.Go(func() { work(busy, rand.New(rand.NewPCG(w.seed, uint64(i+1)))) })
 	}
 	during()
 	stop()
 	deadline.Reset(patience)
 	running.Wait()
+	w.record.Add(history.Event{Traffic: w.wire.traffic()})
 	for table := range w.tables {
 		w.lastExport(table)
 	}

@@ -39,17 +39,22 @@ func receipt(beside history.Key, txn int64) history.Key {
 	return history.Key{Table: beside.Table, ID: beside.ID - beside.ID%slotWidth + 1 + txn}
 }
 
-func (w *workload) writer(ctx context.Context, rng *rand.Rand) {
+// sender repeats a transaction until it is settled. A fickle one instead believes a refusal that follows no doubt, and never comes back.
+type sender func(t history.Txn, fickle bool) history.Call
+
+func (w *workload) writer(ctx context.Context, rng *rand.Rand) { w.keepWriting(ctx, rng, w.send) }
+
+func (w *workload) keepWriting(ctx context.Context, rng *rand.Rand, send sender) {
 	for sleep(ctx, between(rng, 0, 2*writerCount*time.Second/time.Duration(w.rate))) {
 		t := w.invent(ctx, rng)
 		w.record.Add(history.Event{Txn: &t})
 		var twin sync.WaitGroup
 		twinned := rng.IntN(20) == 0 // an impatient client sends it twice at once
 		if twinned {
-			twin.Go(func() { w.send(t, false) })
+			twin.Go(func() { send(t, false) })
 		}
-		if w.send(t, !twinned && rng.IntN(3) == 0).Final() {
-			w.settled.add(settledTxn{t, time.Now()})
+		if send(t, !twinned && rng.IntN(3) == 0).Final() {
+			w.settled.add(settledTxn{t, time.Now(), send})
 		}
 		twin.Wait()
 	}
@@ -92,8 +97,7 @@ func (w *workload) registerOp(ctx context.Context, rng *rand.Rand, txn int64) hi
 	return op
 }
 
-// send repeats a transaction until it is settled. A fickle client instead believes a refusal that
-// follows no doubt, and never comes back.
+// send is the [sender] that makes plain requests.
 func (w *workload) send(t history.Txn, fickle bool) (call history.Call) {
 	body := []byte(`{"ops":[`)
 	for _, op := range t.Ops {
@@ -114,19 +118,22 @@ func (w *workload) send(t history.Txn, fickle bool) (call history.Call) {
 }
 
 func (w *workload) idempotent(serial int64) http.Header {
-	return http.Header{"Idempotency-Key": {fmt.Sprint(w.tables[0], "-", serial)}}
+	return http.Header{"Idempotency-Key": {w.idempotencyKey(serial)}}
 }
+
+func (w *workload) idempotencyKey(serial int64) string { return fmt.Sprint(w.tables[0], "-", serial) }
 
 type settledTxn struct {
 	history.Txn
-	at time.Time
+	at   time.Time
+	send sender // a repeat must have the same body, and each sender spells it in its own way
 }
 
 // repeater sends settled transactions again, after their ranges have split, moved and changed leader.
 func (w *workload) repeater(ctx context.Context, rng *rand.Rand) {
 	for sleep(ctx, 10*time.Second/time.Duration(w.rate)) {
 		if t, ok := w.settled.pick(rng); ok && time.Since(t.at) < repeatWindow {
-			w.send(t.Txn, true)
+			t.send(t.Txn, true)
 		}
 	}
 }
@@ -134,6 +141,10 @@ func (w *workload) repeater(ctx context.Context, rng *rand.Rand) {
 // reader asks each node in turn for one busy row, so that a node that lags behind another shows.
 // It waits for no answer longer than a beat, but a late one, such as a paused node's, is still checked.
 func (w *workload) reader(ctx context.Context, rng *rand.Rand) {
+	w.keepReading(ctx, rng, func(node string, key history.Key) { w.read(ctx, node, key) })
+}
+
+func (w *workload) keepReading(ctx context.Context, rng *rand.Rand, read func(node string, key history.Key)) {
 	beat := readerCount * time.Second / time.Duration(w.rate)
 	var reads sync.WaitGroup
 	defer reads.Wait()
@@ -146,7 +157,7 @@ func (w *workload) reader(ctx context.Context, rng *rand.Rand) {
 		for _, node := range w.tour() {
 			pending <- struct{}{}
 			reads.Go(func() {
-				w.read(ctx, node, key)
+				read(node, key)
 				<-pending
 			})
 			sleep(ctx, beat)

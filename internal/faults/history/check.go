@@ -37,6 +37,7 @@ type Verdict struct {
 	Reads                        int
 	Exports, Fetches, Refusals   int // Refusals are 410s
 	FetchedBytes                 int64
+	Traffic
 
 	Faults     []Fault
 	WriteWaits []Span // of transactions, from the first attempt to the outcome
@@ -115,6 +116,8 @@ func (c *checker) file(e Event) {
 		c.StalledPull = append(c.StalledPull, *e.Stall)
 	case e.Fault != nil:
 		c.Faults = append(c.Faults, *e.Fault)
+	case e.Traffic != nil:
+		c.Traffic = *e.Traffic
 	case e.Complaint != nil:
 		c.broke(e.Complaint.Promise, "at %.3fs: %s", e.Complaint.At.Seconds(), e.Complaint.Detail)
 	}
@@ -204,7 +207,9 @@ func (c *checker) checkBystander(what any, span Span, tries []Call) bool {
 }
 
 func (c *checker) metTarget(try Call) bool {
-	return slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Overlaps(try.Span) && slices.Contains(f.Nodes, try.Node) })
+	return slices.ContainsFunc(c.Faults, func(f Fault) bool {
+		return f.Overlaps(try.Span) && (slices.Contains(f.Nodes, try.Node) || try.Node == AnyStorageNode && !f.OfExportNodes)
+	})
 }
 
 const forever = time.Duration(1<<63 - 1)

@@ -31,7 +31,10 @@ func (s Span) String() string {
 	return fmt.Sprintf("[%.3fs, %.3fs]", s.Start.Seconds(), s.End.Seconds())
 }
 
-// Call is one HTTP request and the head of its answer.
+// AnyStorageNode is the node of a call of the Go client, which knows only storage nodes and may try several.
+const AnyStorageNode = "any storage node"
+
+// Call is one HTTP request and the head of its answer, or one call of the Go client.
 type Call struct {
 	Span
 	Node    string
@@ -44,11 +47,16 @@ type Call struct {
 // OK reports whether the answer was a 2xx.
 func (c Call) OK() bool { return c.Status/100 == 2 }
 
+// NotSent is the code of a call that was cut short without an answer, if the Go client says that it changed nothing.
+const NotSent = "not_sent"
+
 // Refused reports whether the answer says that nothing was done, and that a later try may succeed.
-func (c Call) Refused() bool { return c.Status == 429 || c.Status == 503 || c.Code == "conflict" }
+func (c Call) Refused() bool {
+	return c.Status == 429 || c.Status == 503 || c.Code == "conflict" || c.Code == NotSent
+}
 
 // InDoubt reports whether the request may or may not have had its effect.
-func (c Call) InDoubt() bool { return c.Status == 0 || c.Status == 504 }
+func (c Call) InDoubt() bool { return c.Status == 0 && c.Code != NotSent || c.Status == 504 }
 
 // Final reports whether repeating the request would be pointless.
 func (c Call) Final() bool { return !c.Refused() && !c.InDoubt() }
@@ -123,10 +131,11 @@ type Release struct {
 // Fault is one injected fault. It lasts until the cluster is whole again.
 type Fault struct {
 	Span
-	Kind, Target string
-	Nodes        []string      // the targets' URLs
-	Repair       time.Duration // from the end of the injection to full replication
-	EvictsPins   bool          `json:",omitempty"`
+	Kind, Target  string
+	Nodes         []string      // the targets' URLs
+	Repair        time.Duration // from the end of the injection to full replication
+	EvictsPins    bool          `json:",omitempty"`
+	OfExportNodes bool          `json:",omitempty"`
 	// WaitLimit, if set, is how long a write or a pin that is sent to other nodes may take meanwhile. None may be refused.
 	WaitLimit time.Duration `json:",omitempty"`
 }
@@ -136,6 +145,12 @@ type Complaint struct {
 	At      time.Duration
 	Promise Promise
 	Detail  string
+}
+
+// Traffic counts what Go clients sent. They can do without streams and bases, and their results would not show it.
+type Traffic struct {
+	StreamWrites int64 // each has one or more frames
+	BaseRequests int64 // for a piece's outline, or for the rows that a base lacks
 }
 
 // Event is one line of a record. One field is set.
@@ -149,6 +164,7 @@ type Event struct {
 	Release   *Release   `json:",omitempty"`
 	Stall     *Span      `json:",omitempty"` // a download wanted bytes and got none
 	Fault     *Fault     `json:",omitempty"`
+	Traffic   *Traffic   `json:",omitempty"`
 	Complaint *Complaint `json:",omitempty"`
 }
 
