@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -135,8 +136,10 @@ func (w *worker) run(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	resume := func() {}
 	if w.index < w.cfg.LoadWorkers && w.env.Calm != nil {
-		defer w.env.Calm()()
+		resume = sync.OnceFunc(w.env.Calm())
+		defer resume()
 	}
 	if w.nextID, err = w.team.barrier(max(w.nextID, w.ledger.End())); err != nil {
 		return nil, err
@@ -150,6 +153,7 @@ func (w *worker) run(ctx context.Context) (*Report, error) {
 	if err := g.Wait(); err != nil {
 		return nil, err
 	}
+	resume() // the replay needs more memory than the load
 	if err := w.team.collect(&w.rec.record); err != nil || w.index != 0 {
 		return nil, err
 	}

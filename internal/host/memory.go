@@ -2,6 +2,7 @@ package host
 
 import (
 	"runtime"
+	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/pbnjay/memory"
@@ -16,10 +17,14 @@ func Memory() int64 {
 	return int64(total)
 }
 
-// DeferCollections collects garbage now, and then lets a third of the machine's memory fill with it between collections,
+// DeferCollections collects garbage now, and then only when the process has a third of the machine's memory,
 // until resume is called. It is for load generators, whose collections would pass for the server's latency.
+// A high GOGC would not do, since Go then still collects every two minutes.
 func DeferCollections() (resume func()) {
-	ballast := make([]byte, Memory()/3) // it is never touched, so it takes only addresses
+	percent, limit := debug.SetGCPercent(-1), debug.SetMemoryLimit(Memory()/3)
 	runtime.GC()
-	return func() { runtime.KeepAlive(ballast) }
+	return func() {
+		debug.SetGCPercent(percent)
+		debug.SetMemoryLimit(limit)
+	}
 }
