@@ -1,0 +1,100 @@
+# Nights on one machine
+
+## The problem
+
+No control night on one machine had passed [the gates](latency-gates.md), so no night with exports could count. A rush on 5 storage and 2 export nodes took 24.3 s.
+Beside PostgreSQL, four cores failed the gates. And 500 reads a second made one curl several times slower.
+
+## Method
+
+The machine was a 32-core AMD EPYC guest that ran nothing else, but its host has other guests. An experimental build logged each flush, compaction,
+garbage collection and slow sync, in the nodes and in the load generator, beside each second's p99. **Every line below is one run.** Ratios are the whole night, the worst 30 s, and the worst 5 s.
+From `f4597e3` on, the marked runs (†) first touched most of the guest's memory, since a guest pays for each page once. We did not measure that step by itself.
+
+## What spoiled the baselines
+
+We suspected that the five nodes flush and compact together. They do, but in the seconds when all five did, read p99 was 0.9 to 1.0 ms, against 0.85 to 0.9 otherwise. The causes were in the bench.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The load generator collected garbage every 5 s. | Those seconds had a read p99 of 2 to 11 ms, and most others 1.0 to 1.3. | It does not collect until it has a third of the machine's memory. |
+| Compactions from the bulk load ran 25 s into the live load, at their slow pace. | Storage nodes used 11 cores, then 9.2. | The bench waits for them, and for observers. |
+| With only a larger heap, Go still collects after two minutes. | Three nights had one second at 6 to 7 ms, 120 s after the load began. We first blamed the heap's size, and enlarged it in vain. | The collector is off, under a memory limit. |
+
+The write p99 of 76 ms in an earlier control night did not come again, and we have not found its cause. The slowest sync in these nights took 28 ms.
+
+## Five storage and two export nodes
+
+The table has 3 million rows. *Cores* are those of the storage nodes, the export nodes, the load and the partners.
+
+| Build | Cores | Baselines | Longest wait | Baseline read p99 | Reads | Writes | Verdict |
+|---|---|---|--:|--:|---|---|---|
+| `e2e62e9`, before columns | 12, 4, 4, 12 | 50, 15 s | 11.9 s | 1.67 ms | 2.34, 1.87, 1.91 | 2.23, 2.03, 2.63 | Void |
+| Columns, and `GOMAXPROCS=4` for storage nodes | 12, 4, 4, 12 | 35, 5 s | 10.1 s | 1.70 ms | 4.10, 3.59, 3.37 | 1.20, 1.17, 1.21 | Failed |
+| Columns | 16, 3, 3, 10 | 35, 5 s | 11.7 s | 1.09 ms | 1.64, 1.58, 2.11 | 1.23, 1.20, 1.24 | Failed |
+| `f4597e3`† | 16, 3, 3, 10 | 60, 60 s | 9.8 s | 0.90 ms | 1.18, 1.11, 1.22 | 1.12, 1.09, 1.13 | Void, by the collection at two minutes |
+| `192bf43`†, a control night | The same | The same | | 1.14 ms | 0.82, 0.84, 1.33 | 0.93, 0.96, 0.96 | Void: the first baseline was 1.32 times the second |
+| `192bf43`† | The same | The same | 10.7 s | 0.87 ms | **4.08, 3.75, 4.50** | 1.76, 1.72, 1.79 | Void, by that collection; it would have failed |
+
+The partners are the bottleneck: a night's 31 GB cost them 80 s of CPU, and kept their ten cores nearly 80% busy. The export nodes used 2.5 of 3 cores, and the storage nodes 0.3 to 0.7 more than without exports.
+**The nights at 1.18 and 4.08 did the same work.** The host kept the guest's cores waiting for 5 s in the 7 minutes around the first, and for 125 s in the 13 minutes around the second. We think that this is the cause, but have no figures by phase.
+
+### Busy cores that share nothing still slow reads
+
+In a night with no exports, we ran `gzip` on the partners' cores only. One node's read p99 for each second was mostly 0.7 to 0.9 ms without it, 0.9 to 2.1 with 7 cores busy,
+0.9 to 1.3 with 14, and 0.9 to 8.8 with 24. That night failed, at 1.92 in its worst 5 s. So on this guest, quick partners on the same machine can fail a night by themselves.
+
+## Four cores, beside PostgreSQL
+
+These are rushes of `cmd/versus` on 5 million rows, with baselines of 5 to 15 s, unless a line says otherwise. The first three ran beside one another, before the bench was repaired.
+
+| Build | Topology | Seconds | CPU s a copy | Baseline read p99 | Reads | Verdict |
+|---|---|--:|--:|--:|---|---|
+| `e2e62e9` | One storage node | 92.6 | 1.90 | 0.90 ms | 1.89, 3.31, 24 | Void |
+| | An export node on the same cores, under `chrt --idle 0` | 20.8 | | 2.17 ms | 1.86, 1.70, 13 | Void |
+| | Two cores each | 20.0 | 0.70 | 2.33 ms | 0.86, 0.84, 0.51 | Void |
+| Columns | An export node at idle priority | 18.8 | 1.01 | 0.68 ms | 3.21, 2.77, 5.61 | Failed |
+| | Three cores, and one for the export node | 35.6 | 0.88 | 0.90 ms | 1.90, 2.06, 2.27 | Failed |
+| `f4597e3`† | Two cores each | 23.8 | 0.84 | 0.80 ms | 2.09, 2.00, 3.16 | Failed |
+| `192bf43`† | One storage node, with baselines of 60 s | Over about 140; stopped | | | | |
+
+Idle priority is the quickest and does the most harm, so `cmd/versus` has no option for it. Cores of its own make an export node several times as quick as a storage node alone,
+but no such night passed. The default of `cmd/versus` stays one storage node, which is the product's default.
+
+### Removing the worker
+
+These ran on a shared machine whose load average swung from 6 to 60, with baselines of 20 s, so only their times and the quiet line say much. All had one storage node.
+
+| Build | Seconds | Baseline read p99, ms | Reads over the night | Worst 5 s |
+|---|---|---|---|---|
+| `a9d5c88`, with the worker | 37.9, 44.1 | 4.61, 0.94 | 2.60, 1.32 | 2.35, 1.59 |
+| `201d17a`, without it | 57.4, 52.7 | 3.50, 2.69 | 1.55, 2.81 | 2.38, 11.4 |
+| `192bf43`, with one pace | Over about 200; stopped | | | |
+| PostgreSQL 15, scaled from 8 copies | 230 | 0.66 | 1.17 | 1.38 |
+
+**So a single node under load has become much slower.** The worker was worth about 1.3 times, and the rest went to the pace, which also yields to other programs on the node's cores.
+A slow pace costs twice the CPU for each copy (1.9 s against 0.85), we think because each slice of 200 µs then wakes a sleeping core. **Not tried:** longer slices while several cores are idle.
+
+## The allowance
+
+To see what a pace costs, one node on four cores changed its pace every second through a night. The figures are read p99 in ms. A slot inherits some of the harm of the one before.
+
+| Pace, in cores | 0.003 | 0.6 | 1.2 | 2.4 |
+|---|--:|--:|--:|--:|
+| 4,000 reads and 1,000 transfers a second, which keep one core busy; 0.70 ms without exports | 1.30 | 1.60 | 2.45 | 5.73 |
+| 500 reads a second; 0.71 ms without exports | 0.54 | 0.80 | 0.62 | 0.54 |
+
+So light traffic is not harmed at any pace, and heavier traffic at any. The allowance was two fifths of the idle cores at most, whatever the traffic. It is now a fifth,
+or the sixth power of the machine's idle share if that is more, up to three quarters (`73ad31c`). The power is only a curve through those two cases.
+The limit had also taken its usual idle time from the bulk load that went before, and so began at its lowest. It now forgets that when traffic stops.
+
+| One curl of 3 million rows, on four cores | No traffic | 500 reads a second on another table | Their p99 for each 5 s: before, during |
+|---|--:|--:|---|
+| `e2e62e9` | 4.3 s | 20.0 s | 0.65 to 1.26 ms, 0.67 to 0.80 |
+| `73ad31c`† | 4.3 s | 5.1 s | 0.52 to 0.60 ms, 0.54 to 0.58 |
+
+## What is left
+
+- Five storage nodes without export nodes were not measured.
+- A node's own collections still mark a second at 2 to 5 ms on four cores. Its heap has only about 55,000 objects, yet marking takes 35 ms of CPU, half of it on first touching them.
+- Fewer processors for each storage node saved 2.9 of 9.2 cores, but writes went from 14 to 21 ms, and reads were no better.
