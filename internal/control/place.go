@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
@@ -109,10 +108,6 @@ func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
 	return nodes
 }
 
-// MEASUREMENT SWITCH: with TIDEMARK_NO_OBSERVERS set on the storage nodes, no range has an observer, and export nodes
-// are only caches. It is for comparing the two designs (journal/learners.md), and is to be removed with the loser.
-var noObservers = os.Getenv("TIDEMARK_NO_OBSERVERS") != ""
-
 // place enters what leaders have reported in the range map, and starts the moves that follow from it.
 func (l *Leader) place() {
 	l.mu.Lock()
@@ -137,9 +132,6 @@ func (l *Leader) place() {
 	nodes, ranges, busy := l.forPlanner(s)
 	exportNodes := l.plannerNodes(meta.ExportNode.Among(s.members))
 	l.mu.Unlock()
-	if noObservers {
-		exportNodes = nil
-	}
 	moves := placement.Plan(nodes, ranges) // without the lock, which heartbeats need
 	moves = append(moves, placement.PlanObservers(nodes, exportNodes, ranges, moves)...)
 
