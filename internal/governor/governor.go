@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/recent"
 	"github.com/quarrytide/tidemark/internal/wait"
 )
 
@@ -164,8 +163,8 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 		}
 		for i := range taken {
 			taken[i] = g.samples[i].take(taken[i])
-			o.latency[i] = recent.Quantile(taken[i], quantiles[i])
 		}
+		o.latency = periodLatencies(taken)
 		if !o.live {
 			meter = idleMeter{}
 		} else if serial%cpuPeriods == 0 {
@@ -179,9 +178,7 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 			g.writeBytes.Store(int64(math.Min(max(steering.io.limit*float64(writeTime/SendCost), minWrite), MaxWrite)))
 		}
 		if report, ready := reporter.add(taken, o.used); ready {
-			report.Share, report.Crowded = pace, steering.crowded()
-			report.Saturated = pace > 0 && report.Used >= fullUse*pace
-			report.DiskBound = report.Saturated && steering.diskBound()
+			steering.explain(&report, pace)
 			g.report.Store(&report)
 		}
 		last = now

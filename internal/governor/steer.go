@@ -1,6 +1,10 @@
 package governor
 
-import "time"
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/recent"
+)
 
 // Signal is one measure of how live traffic is faring.
 type Signal uint8
@@ -18,6 +22,13 @@ const (
 // when this node's link is the cause, and not when one other node is slow. That of syncs is the worst,
 // because a rationed disk that stops for most of a period makes only one of them slow.
 var quantiles = [signals]float64{Wake: 0.9, Read: 0.9, Peer: 0.5, Sync: 1}
+
+func periodLatencies(samples [signals][]time.Duration) (latency [signals]time.Duration) {
+	for i := range samples {
+		latency[i] = recent.Quantile(samples[i], quantiles[i])
+	}
+	return latency
+}
 
 const (
 	period = 100 * time.Millisecond
@@ -73,5 +84,9 @@ func (s *steering) step(o observation) float64 {
 
 func (s *steering) crowded() bool { return s.starved >= crowdedPeriods }
 
-// diskBound reports whether a queue at the disk set the limit that is now the lower.
-func (s *steering) diskBound() bool { return s.io.atDisk && s.io.limit < s.cpu.limit }
+// explain adds the pace, and what holds it there, to a report of the work done.
+func (s *steering) explain(r *Report, pace float64) {
+	r.Share, r.Crowded = pace, s.crowded()
+	r.Saturated = pace > 0 && r.Used >= fullUse*pace
+	r.DiskBound = r.Saturated && s.io.atDisk && s.io.limit < s.cpu.limit
+}

@@ -3,6 +3,7 @@ package governor
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -194,4 +195,35 @@ func TestThereIsNoLimitWithoutLiveTraffic(t *testing.T) {
 	s := newSteering(true)
 	must.Equal(t, "the pace", s.step(observation{used: 4}), unlimited)
 	must.Equal(t, "the pace as traffic begins", s.step(observation{live: true, used: 4}), minPace)
+}
+
+func TestOneStalledSyncStandsForItsPeriodAndOneSlowPeerDoesNot(t *testing.T) {
+	oneSlow := func() []time.Duration {
+		return append(slices.Repeat([]time.Duration{time.Millisecond}, 30), time.Second)
+	}
+	latency := periodLatencies([signals][]time.Duration{Sync: oneSlow(), Peer: oneSlow()})
+	must.Equal(t, "the period's sync", latency[Sync], time.Second)
+	must.Equal(t, "the period's round trip", latency[Peer], time.Millisecond)
+}
+
+func TestAReportSaysWhatHoldsWorkBack(t *testing.T) {
+	for _, c := range []struct {
+		name                 string
+		queuesAt             Signal
+		wanted               float64
+		saturated, diskBound bool
+	}{
+		{"a slow disk", Sync, math.Inf(1), true, true},
+		{"a slow link", Peer, math.Inf(1), true, false},
+		{"little work", Sync, 0.01, false, false},
+	} {
+		m := newMachine(8)
+		m.link, m.queuesAt, m.wanted = 0.05, c.queuesAt, c.wanted
+		m.run(time.Minute)
+		var r Report
+		r.Used, _ = m.run(2 * time.Second)
+		m.explain(&r, m.pace)
+		must.Equal(t, "saturated with "+c.name, r.Saturated, c.saturated)
+		must.Equal(t, "disk-bound with "+c.name, r.DiskBound, c.diskBound)
+	}
 }
