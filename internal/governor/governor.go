@@ -48,6 +48,7 @@ type Config struct {
 // Governor is safe for concurrent use.
 type Governor struct {
 	queue      queue
+	link       queue    // sending passes through this one as well
 	streams    *streams // nil unless the node is dedicated
 	samples    [signals]samples
 	sawTraffic atomic.Bool // in this period
@@ -67,12 +68,14 @@ type samples struct {
 func Start(ctx context.Context, cfg Config) *Governor {
 	g := new(Governor)
 	g.queue.init()
+	g.link.init()
 	g.writeBytes.Store(MaxWrite)
 	g.report.Store(&Report{Share: unlimited})
 	if cfg.Dedicated {
 		g.streams = &streams{parties: map[Party]*partyStreams{}}
 	} else {
 		go g.queue.run(ctx)
+		go g.link.run(ctx)
 		go g.steer(ctx, newSteering(cfg.Loopback))
 		go g.probe(ctx)
 	}
@@ -95,8 +98,10 @@ func (g *Governor) Send(ctx context.Context, party Party, bytes int64, write fun
 	}
 	for from := int64(0); from < bytes; {
 		to := min(from+g.writeBytes.Load(), bytes)
-		if err := g.Wait(ctx, party, time.Duration(to-from)*SendCost); err != nil {
-			return err
+		for _, q := range []*queue{&g.queue, &g.link} {
+			if err := q.wait(ctx, party, time.Duration(to-from)*SendCost); err != nil {
+				return err
+			}
 		}
 		if err := write(from, to); err != nil {
 			return err
@@ -159,7 +164,8 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 			lastTraffic = now
 		}
 		o := observation{
-			live: now.Sub(lastTraffic) < liveFor, refusing: g.refused.Swap(false), used: float64(g.queue.account()) / float64(now.Sub(last)),
+			live: now.Sub(lastTraffic) < liveFor, refusing: g.refused.Swap(false),
+			used: float64(g.queue.account()) / float64(now.Sub(last)), sent: float64(g.link.account()) / float64(now.Sub(last)),
 		}
 		for i := range taken {
 			taken[i] = g.samples[i].take(taken[i])
@@ -172,10 +178,12 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 			o.cores = float64(runtime.GOMAXPROCS(0))
 		}
 		pace := steering.step(o)
-		g.queue.setShare(pace, max(minBurst, time.Duration(pace*float64(burstTime))))
+		g.queue.setShare(pace, burstAt(pace))
+		sendPace := steering.sendPace(pace)
+		g.link.setShare(sendPace, burstAt(sendPace))
 		g.limited.Store(o.live)
 		if g.writeBytes.Store(MaxWrite); o.live {
-			g.writeBytes.Store(int64(math.Min(max(steering.io.limit*float64(writeTime/SendCost), minWrite), MaxWrite)))
+			g.writeBytes.Store(int64(math.Min(max(min(steering.io.limit, steering.link.limit)*float64(writeTime/SendCost), minWrite), MaxWrite)))
 		}
 		if report, ready := reporter.add(taken, o.used); ready {
 			steering.explain(&report, pace)
@@ -183,6 +191,10 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 		}
 		last = now
 	}
+}
+
+func burstAt(pace float64) time.Duration {
+	return max(minBurst, time.Duration(pace*float64(burstTime)))
 }
 
 // probe measures the wait that a request has before any handler could start a stopwatch.

@@ -47,6 +47,7 @@ type observation struct {
 	live     bool                   // there was live traffic
 	latency  [signals]time.Duration // zero for a signal with no samples
 	used     float64                // by background work, in cores
+	sent     float64                // the part of that which was sending
 	refusing bool                   // a write was turned away, because its leader could not keep up
 
 	idle      float64 // cores, since the last observation that knew them
@@ -58,11 +59,12 @@ type observation struct {
 type steering struct {
 	cpu     cpuLimit
 	io      ioLimit
-	starved int // periods in a row in which work was held near the lowest pace
+	link    ioLimit // for sending alone, since a pace that rendering has filled says nothing about the link
+	starved int     // periods in a row in which work was held near the lowest pace
 }
 
 func newSteering(loopback bool) *steering {
-	return &steering{cpu: newCPULimit(), io: newIOLimit(loopback)}
+	return &steering{cpu: newCPULimit(), io: newIOLimit(loopback), link: newIOLimit(loopback)}
 }
 
 // step returns the pace for the next period, in cores.
@@ -73,6 +75,9 @@ func (s *steering) step(o observation) float64 {
 	}
 	s.cpu.note(o)
 	s.io.note(o)
+	sending := o
+	sending.used = o.sent
+	s.link.note(sending)
 	if s.starved++; s.io.limit > 2*minPace || o.used < fullUse*s.io.limit {
 		s.starved = 0
 	}
@@ -82,11 +87,19 @@ func (s *steering) step(o observation) float64 {
 	return min(s.cpu.limit, s.io.limit)
 }
 
+// sendPace returns how much of a pace may go to sending.
+func (s *steering) sendPace(pace float64) float64 {
+	if s.link.limit >= pace {
+		return unlimited
+	}
+	return s.link.limit
+}
+
 func (s *steering) crowded() bool { return s.starved >= crowdedPeriods }
 
 // explain adds the pace, and what holds it there, to a report of the work done.
 func (s *steering) explain(r *Report, pace float64) {
 	r.Share, r.Crowded = pace, s.crowded()
-	r.Saturated = pace > 0 && r.Used >= fullUse*pace
+	r.Saturated = pace > 0 && (r.Used >= fullUse*pace || s.link.used >= fullUse*s.link.limit)
 	r.DiskBound = r.Saturated && s.io.atDisk && s.io.limit < s.cpu.limit
 }

@@ -20,11 +20,12 @@ type machine struct {
 
 	idle     float64 // cores that live traffic leaves
 	costs    float64 // how many times its estimate the work costs the machine
-	link     float64 // the pace that fills its link, or its disk
+	room     float64 // the pace that fills its link, or its disk
 	queuesAt Signal  // which shows that
 	wanted   float64 // the most work that there is
 	hiccups  float64 // the part of all periods in which syncs are slow for no reason
 	refusing bool
+	renders  bool // the work sends nothing
 
 	pace    float64
 	queue   time.Duration
@@ -34,7 +35,7 @@ type machine struct {
 func newMachine(idle float64) *machine { return newSeededMachine(idle, 1) }
 
 func newSeededMachine(idle float64, seed uint64) *machine {
-	m := &machine{steering: newSteering(false), random: rand.New(rand.NewPCG(seed, 2)), idle: idle, costs: 1, link: math.Inf(1), queuesAt: Peer}
+	m := &machine{steering: newSteering(false), random: rand.New(rand.NewPCG(seed, 2)), idle: idle, costs: 1, room: math.Inf(1), queuesAt: Peer}
 	m.run(time.Minute)
 	m.wanted = math.Inf(1)
 	return m
@@ -44,8 +45,15 @@ func newSeededMachine(idle float64, seed uint64) *machine {
 func (m *machine) run(d time.Duration) (used float64, longest time.Duration) {
 	for range d / period {
 		work := min(m.pace, m.wanted)
-		m.queue = max(m.queue+time.Duration((work/m.link-1)*float64(period)), 0)
-		o := observation{live: true, used: work, refusing: m.refusing, cores: cores, idleKnown: m.periods%cpuPeriods == 0}
+		var sent float64
+		if !m.renders {
+			if limit := m.sendPace(m.pace); limit != unlimited {
+				work = min(work, limit)
+			}
+			sent = work
+		}
+		m.queue = max(m.queue+time.Duration((sent/m.room-1)*float64(period)), 0)
+		o := observation{live: true, used: work, sent: sent, refusing: m.refusing, cores: cores, idleKnown: m.periods%cpuPeriods == 0}
 		o.idle = max(m.idle*(0.95+m.random.Float64()/10)-m.costs*work, 0)
 		o.latency = [signals]time.Duration{Wake: 100 * time.Microsecond, Read: 50 * time.Microsecond, Peer: time.Millisecond, Sync: time.Millisecond}
 		o.latency[m.queuesAt] += m.queue
@@ -85,7 +93,7 @@ func TestLightTrafficLeavesWorkMostOfTheMachine(t *testing.T) {
 
 func TestLightTrafficIsNotMistakenForAnEarlierBulkLoad(t *testing.T) {
 	m := newMachine(0.5)
-	m.io = newIOLimit(true)
+	m.io, m.link = newIOLimit(true), newIOLimit(true)
 	m.step(observation{})
 	m.idle = 31
 	m.run(3 * time.Second)
@@ -119,15 +127,15 @@ func TestThePaceFollowsLiveLoadThatGrowsForGood(t *testing.T) {
 
 func TestASlowLinkIsUsedAndSeldomQueues(t *testing.T) {
 	m := newMachine(8)
-	m.link = 0.05 // 200 Mbit/s
+	m.room = 0.05 // 200 Mbit/s
 	if _, longest := m.run(15 * time.Second); longest > 15*time.Millisecond {
 		t.Errorf("finding the link made a queue of %v", longest)
 	}
 	used, longest := m.run(5 * time.Minute)
-	if used < 0.7*m.link || longest > 4*time.Millisecond {
-		t.Errorf("it used %.2f of the link, with a queue of up to %v", used/m.link, longest)
+	if used < 0.7*m.room || longest > 4*time.Millisecond {
+		t.Errorf("it used %.2f of the link, with a queue of up to %v", used/m.room, longest)
 	}
-	m.link = math.Inf(1)
+	m.room = math.Inf(1)
 	m.run(2 * time.Minute)
 	used, _ = m.run(time.Minute)
 	wantNear(t, "the pace once the link is wide", used, allowance(8, cores))
@@ -137,9 +145,9 @@ func TestAQueueAtTheLinkOrTheDiskIsAnsweredWithinASecond(t *testing.T) {
 	for _, signal := range []Signal{Peer, Read, Sync} {
 		m := newMachine(4)
 		m.run(time.Minute)
-		m.link, m.queuesAt = m.pace/2, signal
-		if m.run(time.Second); m.pace > m.link {
-			t.Errorf("with a queue in signal %d, the pace is %.3f, and there is room for %.3f", signal, m.pace, m.link)
+		m.room, m.queuesAt = m.pace/2, signal
+		if m.run(time.Second); m.pace > m.room {
+			t.Errorf("with a queue in signal %d, the pace is %.3f, and there is room for %.3f", signal, m.pace, m.room)
 		}
 	}
 }
@@ -218,12 +226,24 @@ func TestAReportSaysWhatHoldsWorkBack(t *testing.T) {
 		{"little work", Sync, 0.01, false, false},
 	} {
 		m := newMachine(8)
-		m.link, m.queuesAt, m.wanted = 0.05, c.queuesAt, c.wanted
+		m.room, m.queuesAt, m.wanted = 0.05, c.queuesAt, c.wanted
 		m.run(time.Minute)
 		var r Report
 		r.Used, _ = m.run(2 * time.Second)
 		m.explain(&r, m.pace)
 		must.Equal(t, "saturated with "+c.name, r.Saturated, c.saturated)
 		must.Equal(t, "disk-bound with "+c.name, r.DiskBound, c.diskBound)
+	}
+}
+
+func TestAPaceThatRenderingReachedIsNotSpentOnTheLinkAtOnce(t *testing.T) {
+	m := newMachine(8)
+	m.room, m.renders = 0.05, true
+	m.run(time.Minute)
+	used, _ := m.run(10 * time.Second)
+	wantNear(t, "the pace of rendering", used, allowance(8, cores))
+	m.renders = false
+	if _, longest := m.run(15 * time.Second); longest > 15*time.Millisecond {
+		t.Errorf("finding the link made a queue of %v", longest)
 	}
 }
