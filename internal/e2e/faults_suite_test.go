@@ -18,11 +18,11 @@ func TestPromisesHoldWhenExportNodesFail(t *testing.T) {
 	runFaults(t, binary(t), 3, 2, "export-kill", "export-isolate")
 }
 
-// Each kind takes up to 20 s on two cores, so the others are left to cmd/faults.
+// It leaves out the kinds that differ little from these, and those that need the right to mount or clocks that can be stepped.
 func TestPromisesHoldWhenNodesOfBothRolesFail(t *testing.T) {
 	needLongTests(t)
 	runFaults(t, binary(t), 4, 2,
-		"export-pause", "export-empty-disk", "export-old-disk-image", "export-drain-and-add", "kill-all")
+		"export-pause", "export-flap", "export-empty-disk", "export-old-disk-image", "export-drain-and-add", "kill-all", "empty-disk")
 }
 
 func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
