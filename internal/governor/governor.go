@@ -2,6 +2,7 @@
 //
 // There is one pace, in cores' worth of work, and it is the lower of two limits. The CPU limit keeps most of the
 // machine's idle time idle. The I/O limit rises slowly, and falls when a queue builds up at the node's link or disk.
+// Sending passes a second I/O limit too, which only sending can raise.
 // Background work asks for leave in slices of under a millisecond, and parties that wait take fair turns.
 // With no live traffic there is no limit. The reasons are in journal/one-pace.md.
 package governor

@@ -1,0 +1,80 @@
+# One pace for background work
+
+## The problem
+
+At `1dd3f3f` about 3,900 lines kept exports away from live traffic: [a governor that rested to take its baselines, a worker process at idle priority with lent sockets](isolation.md),
+[a ramp for the link](slow-links-and-disks.md), [three judges of slow disks](disk-ration.md), and second homes for busy pieces. The reference rush took 341 s and still failed the gates.
+Each mechanism steered by latency, which on these machines wanders by more than the harm that it was looking for. So the governor both throttled for nothing and missed real harm.
+
+## What does the harm
+
+We held the reference cluster at fixed paces, changing every 10 s within one night, so that drift fell on all of them alike. There were no export nodes. These are from the calm part of one night, near `3f95848`.
+
+| Pace, in cores of a 4-core machine | 0.003 | 0.025 | 0.05 | 0.1 | 0.2 |
+|---|--:|--:|--:|--:|--:|
+| Read p99, ms | 11.5 | 12.5 | 14 | 14 | 18 |
+
+The harm rises smoothly with the work, and no pace is free. Live traffic keeps these machines 70% busy, so requests already wait for cores, and each further busy core adds to that wait.
+No priority helps, since much of the cost is in the kernel's network stack, which runs at its own. That gave two decisions. The work leaves the storage nodes where it can, [for export nodes](learners.md).
+What stays is held to a share of the machine's idle time, which the kernel reports without noise.
+
+A link or a disk is different: it shows nothing until it is full, and then a queue. So there are two limits, and the pace is the lower.
+
+## What went, and what each was worth
+
+| Mechanism | Now | What its removal cost or gained |
+|---|---|---|
+| The worker, its lent sockets and batons (`201d17a`) | Gone | One node on four cores went from 38 and 44 s to 57 and 53 s. [Neither build passed the gates](one-machine.md#removing-the-worker). |
+| Rests, to take a baseline in mid-export (`3f95848`) | The usual level comes from periods that had no work anyway. | Not measured by itself. |
+| The link ramp (`3f95848`) | The I/O limit | With links of 200 Mbit/s, a rush took 50 s before, and 56 to 71 s after. See below for latency. |
+| The three judges of disks (`3f95848`) | The same I/O limit | With disks of 30 MiB/s, 83 s before and 109 s after. Write p99 over the night was 46 ms before, and 1.26 times its baseline after. |
+| Second homes (`7d62c5a`) | Gone | Not measured by itself. |
+
+About 1,300 lines are left, of which the governor has 800, and the pacing of the store's compactions 280.
+The price is plain: **a cluster without export nodes is slower than it was.** The reference rush takes 481 s against 341, and [a single busy node several times as long](one-machine.md).
+
+## How the limits were set
+
+| Build | Reference rush with no export nodes | Reads: night, worst 30 s, worst 5 s | Writes, likewise | Verdict |
+|---|--:|---|---|---|
+| Near `6038a59` | 371 s | 1.34, **1.55**, **1.56** | 1.72, **2.33**, **2.51** | Failed |
+| `b4a1fdf`, with shared probes and a smaller share | 481 s | 1.11, 1.38, 1.49 | 1.14, 1.59, 1.69 | Void: the second baseline fell from 12.7 to 7.1 ms within 15 s |
+
+The two changes were measured only together. In the first night the storage nodes used 2.3 cores more than in its baseline, which is more than their paces added up to.
+We found work that no pace covered: each piece that a partner waited for sent its own probe to the node, to tell busy from dead, so a slower pace caused more probes.
+They are now shared (`6822d14`). The share of a busy machine's idle time went to a twelfth for each idle core (`b4a1fdf`). The second night used 0.9 cores more than its baseline.
+
+In the second night the rate swung between 7 and 420 MB/s, with a mean of 170. The CPU limit's floor alone allows 400 MB/s from 16 nodes, so the I/O limit must have held it for much of the night,
+on links and disks that were far from full. We think that it takes the hosts' stalls for queues. Telling the two apart is the next thing to try.
+
+## Slow links and disks
+
+These had four storage nodes of 4 cores on separate machines, and no export nodes. Each line is one night.
+
+| Limit | Build | Longest wait | Reads: night, worst 30 s, worst 5 s | Writes, likewise | Verdict |
+|---|---|--:|---|---|---|
+| Links of 200 Mbit/s | `1dd3f3f` | 50 s | 0.99, 1.04, 0.53 | | Void |
+| | Near `d29cbd9`, before columns | 71 s | 1.01, 1.24, 1.18 | 1.47, 1.59, 1.78 | Void |
+| | `0cd99cf` | 56 s | 1.46, **1.59**, **12.5** | 1.77, **4.6**, **12.5** | Void |
+| | Again | 63 s | 1.38, 1.49, **6.7** | 1.64, **2.7**, **8.3** | Failed |
+| | `aae922a`, with a limit for sending alone | 60 s | 1.23, 1.28, 1.19 | 1.51, 1.56, 1.52 | Passed |
+| Disks of 30 MiB/s, with 1.4 GB of memory | `1dd3f3f` | 83 s | | 46 ms over the night; 74 ms in the worst 5 s | Void |
+| | `6d01e53` | 110 s | | 69 ms against 29; 176 ms in the worst 5 s | Void |
+| | Near `6038a59` | 109 s | 1.13, 1.23, 1.20 | 1.26, 1.35, 1.44 | Passed |
+
+**One I/O limit for all work was a mistake, which columns exposed.** They made sending a small part of the work, so the limit grew while rendering filled it, far past what the link could carry.
+When the rendering paused, all of it went to sending, and one window had reads at 39 to 107 ms. We inferred this from the limits in the nodes' logs, and a model of it is now a test.
+Sending now also passes a second limit of the same kind, which grows only while sending fills it. So the link ramp had been doing a real job.
+
+The first disk night judged a period by the 80th percentile of its syncs. A rationed disk stops for most of a period, which makes one sync very slow and leaves the rest quick, so the governor saw nothing.
+It now takes the worst sync, and needs two such periods in a row.
+
+## Wrong guesses
+
+- We blamed the first noisy nights on the storage nodes. The four machines that made the live load were 66% busy, and their own waits were in every figure. The nights here have eight.
+- We expected an estimate of each slice's cost to be enough. The network stack and tunnels multiply it, so the CPU limit corrects itself by the idle time that it really finds.
+- We expected one share of idle time to suit every machine. [Light traffic is not harmed by any pace](one-machine.md#the-allowance), so the share grows with the idle part of the machine.
+
+## What is left
+
+Encoding a piece as columns has steps of up to 6 ms that are not cut into slices. On a storage node, a read can wait behind one if no other core is free.
