@@ -35,6 +35,8 @@ The table has 3 million rows. *Cores* are those of the storage nodes, the export
 | `f4597e3`† | 16, 3, 3, 10 | 60, 60 s | 9.8 s | 0.90 ms | 1.18, 1.11, 1.22 | 1.12, 1.09, 1.13 | Void, by the collection at two minutes |
 | `192bf43`†, a control night | The same | The same | | 1.14 ms | 0.82, 0.84, 1.33 | 0.93, 0.96, 0.96 | Void: the first baseline was 1.32 times the second |
 | `192bf43`† | The same | The same | 10.7 s | 0.87 ms | **4.08, 3.75, 4.50** | 1.76, 1.72, 1.79 | Void, by that collection; it would have failed |
+| `1dd1426`†, a control night | The same | The same | | 0.87 ms | 0.97, 0.98, 0.95 | 0.98, 1.00, 1.01 | **Passed** |
+| `1dd1426`† | The same | The same | 10.7 s | 0.88 ms | 1.35, 1.30, **1.52** | 1.17, 1.13, 1.20 | Failed, by its worst 5 s |
 
 The partners are the bottleneck: a night's 31 GB cost them 80 s of CPU, and kept their ten cores nearly 80% busy. The export nodes used 2.5 of 3 cores, and the storage nodes 0.3 to 0.7 more than without exports.
 **The nights at 1.18 and 4.08 did the same work.** The host kept the guest's cores waiting for 5 s in the 7 minutes around the first, and for 125 s in the 13 minutes around the second. We think that this is the cause, but have no figures by phase.
@@ -57,13 +59,14 @@ These are rushes of `cmd/versus` on 5 million rows, with baselines of 5 to 15 s,
 | | Three cores, and one for the export node | 35.6 | 0.88 | 0.90 ms | 1.90, 2.06, 2.27 | Failed |
 | `f4597e3`† | Two cores each | 23.8 | 0.84 | 0.80 ms | 2.09, 2.00, 3.16 | Failed |
 | `192bf43`† | One storage node, with baselines of 60 s | Over about 140; stopped | | | | |
+| `1dd1426`† | One storage node, with baselines of 20 s | 103.2 | 1.67 | 0.56 ms | 2.14, 2.50, 2.72 | Failed |
 
 Idle priority is the quickest and does the most harm, so `cmd/versus` has no option for it. Cores of its own make an export node several times as quick as a storage node alone,
 but no such night passed. The default of `cmd/versus` stays one storage node, which is the product's default.
 
 ### Removing the worker
 
-These ran on a shared machine whose load average swung from 6 to 60, with baselines of 20 s, so only their times and the quiet line say much. All had one storage node.
+These ran on a shared machine whose load average swung from 6 to 60, with baselines of 20 s, so their ratios say little. All had one storage node.
 
 | Build | Seconds | Baseline read p99, ms | Reads over the night | Worst 5 s |
 |---|---|---|---|---|
@@ -72,7 +75,7 @@ These ran on a shared machine whose load average swung from 6 to 60, with baseli
 | `192bf43`, with one pace | Over about 200; stopped | | | |
 | PostgreSQL 15, scaled from 8 copies | 230 | 0.66 | 1.17 | 1.38 |
 
-**So a single node under load has become much slower.** The worker was worth about 1.3 times, and the rest went to the pace, which also yields to other programs on the node's cores.
+**So a single node under load has become much slower.** The worker was worth about 1.3 times in these runs. The pace also yields to other programs on the node's cores: on the quiet machine the same night took 103 s.
 A slow pace costs twice the CPU for each copy (1.9 s against 0.85), we think because each slice of 200 µs then wakes a sleeping core. **Not tried:** longer slices while several cores are idle.
 
 ## The allowance
@@ -95,6 +98,8 @@ The limit had also taken its usual idle time from the bulk load that went before
 
 ## What is left
 
+- **One storage node beside quick reads still fails,** at a pace of 0.3 to 0.4 of a core. Near the end of that night the I/O limit held it to 0.25, and most seconds then had 0.7 ms, or 1.25 times the baseline.
+  So a pace that passes may be only a little lower, and would take about 140 s. We have not tried it for a whole night.
 - Five storage nodes without export nodes were not measured.
 - A node's own collections still mark a second at 2 to 5 ms on four cores. Its heap has only about 55,000 objects, yet marking takes 35 ms of CPU, half of it on first touching them.
 - Fewer processors for each storage node saved 2.9 of 9.2 cores, but writes went from 14 to 21 ms, and reads were no better.
