@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"math"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/recent"
@@ -87,9 +88,10 @@ func (s *steering) step(o observation) float64 {
 	return min(s.cpu.limit, s.io.limit)
 }
 
-// sendPace returns how much of a pace may go to sending.
+// sendPace returns how much of a pace may go to sending. It stays in force when the pace falls below it,
+// or all the senders that were waiting for it would go at once.
 func (s *steering) sendPace(pace float64) float64 {
-	if s.link.limit >= pace {
+	if pace == unlimited || math.IsInf(s.link.limit, 1) {
 		return unlimited
 	}
 	return s.link.limit

@@ -247,3 +247,10 @@ func TestAPaceThatRenderingReachedIsNotSpentOnTheLinkAtOnce(t *testing.T) {
 		t.Errorf("finding the link made a queue of %v", longest)
 	}
 }
+
+func TestSendingStaysLimitedWhileThePaceFalls(t *testing.T) {
+	m := newMachine(8)
+	m.run(time.Minute)
+	must.Equal(t, "the limit on sending", m.sendPace(minPace), m.link.limit)
+	must.Equal(t, "that limit without live traffic", m.sendPace(unlimited), unlimited)
+}
