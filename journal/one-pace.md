@@ -15,7 +15,7 @@ We held the reference cluster at fixed paces, changing every 10 s within one nig
 | Read p99, ms | 11.5 | 12.5 | 14 | 14 | 18 |
 
 The harm rises smoothly with the work, and no pace is free. Live traffic keeps these machines 70% busy, so requests already wait for cores, and each further busy core adds to that wait.
-No priority helps, since much of the cost is in the kernel's network stack, which runs at its own. That gave two decisions. The work leaves the storage nodes where it can, [for export nodes](learners.md).
+No priority helps, since much of the cost is in the kernel's network stack, which runs at its own. That gave two decisions. The work leaves the storage nodes where it can, [for export nodes](export-nodes.md).
 What stays is held to a share of the machine's idle time, which the kernel reports without noise.
 
 A link or a disk is different: it shows nothing until it is full, and then a queue. So there are two limits, and the pace is the lower.
