@@ -9,10 +9,9 @@ import (
 	"sync/atomic"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/delta"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/iofunc"
-	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/format/delta"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // maxDeltaAttempts is how often an outline or an answer is asked for. Neither can go on after a cut, as a whole piece can.
@@ -58,7 +57,7 @@ func (e *earlierCopy) appendRows(ctx context.Context, dst []byte, turn baseTurn,
 	}
 	if e.rows == nil {
 		// A resumed download passes over terabytes here, so the reading has to stop with it.
-		e.rows = delta.NewBase(e.table, e.format, iofunc.Reader(func(p []byte) (int, error) {
+		e.rows = delta.NewBase(e.table, e.format, base.ReaderFunc(func(p []byte) (int, error) {
 			if err := ctx.Err(); err != nil {
 				return 0, err
 			}

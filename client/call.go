@@ -13,8 +13,8 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/boottime"
-	"github.com/quarrytide/tidemark/internal/stream"
+	"github.com/quarrytide/tidemark/internal/format/stream"
+	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
 const (

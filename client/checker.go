@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/digest"
+	"github.com/quarrytide/tidemark/internal/format/digest"
 )
 
 // digestsAtOnce is how many digests a [Checker] asks for ahead of the bytes. A node may have to render a piece for each.

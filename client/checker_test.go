@@ -8,7 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/must"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 func TestCheckerComparesEveryPieceThatIsLeft(t *testing.T) {

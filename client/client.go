@@ -24,7 +24,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/rawconn"
+	"github.com/quarrytide/tidemark/internal/system/rawconn"
 )
 
 // DefaultRetryFor is the default of [Config.RetryFor].

@@ -18,7 +18,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
-	fake "github.com/quarrytide/tidemark/internal/fakecluster"
+	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
 )
 
 func key(id int) json.RawMessage { return fmt.Appendf(nil, `{"id":%d}`, id) }

@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/patch"
-	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // maxColumnRestarts is how often a piece's columns may have to begin again before it is asked for as text,

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/columns"
+	"github.com/quarrytide/tidemark/internal/format/columns"
 )
 
 const (

@@ -18,11 +18,11 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/digest"
-	fake "github.com/quarrytide/tidemark/internal/fakecluster"
-	"github.com/quarrytide/tidemark/internal/must"
-	"github.com/quarrytide/tidemark/internal/patch"
-	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/format/digest"
+	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 type downloadTest struct {

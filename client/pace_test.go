@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/must"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 func TestPiecesMoveOffANodeWithAQueue(t *testing.T) {

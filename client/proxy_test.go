@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
-	fake "github.com/quarrytide/tidemark/internal/fakecluster"
-	"github.com/quarrytide/tidemark/internal/must"
+	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 func page(status int, body string, headers ...string) http.HandlerFunc {

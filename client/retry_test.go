@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/must"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 func TestALinkThatIsDownFromTheStartIsGivenTheWholeTime(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 const (

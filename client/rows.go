@@ -12,7 +12,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/stream"
+	"github.com/quarrytide/tidemark/internal/format/stream"
 )
 
 // Put returns an operation that writes a whole row, given as a JSON object.

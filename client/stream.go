@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/stream"
+	"github.com/quarrytide/tidemark/internal/format/stream"
 )
 
 const (

@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
-	fake "github.com/quarrytide/tidemark/internal/fakecluster"
-	"github.com/quarrytide/tidemark/internal/must"
-	"github.com/quarrytide/tidemark/internal/stream"
+	"github.com/quarrytide/tidemark/internal/format/stream"
+	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 // streamFault stands between a frame and its answer. run carries the call out, and reply sends an answer.

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/stream"
-	"github.com/quarrytide/tidemark/internal/wait"
+	"github.com/quarrytide/tidemark/internal/format/stream"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // A stream is only ever a shortcut: whenever none can take a call, the call is a plain request.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // The types in this file are the bodies of the HTTP interface. The server uses them too.

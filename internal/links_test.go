@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quarrytide/tidemark/internal/must"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 var (

@@ -9,7 +9,7 @@ ranges short after 70 s, and 3,260 refusals that said "the replica here is furth
 ## The causes
 
 Snapshots are streamed outside Raft, so the leader's Raft never saw one arrive. Each cause below has a test in
-`internal/replica/snapshot_send_test.go` that fails at `1dd3f3f`.
+`internal/storage/replica/snapshot_send_test.go` that fails at `1dd3f3f`.
 
 | Cause | Effect | Change |
 |---|---|---|

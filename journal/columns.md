@@ -20,7 +20,7 @@ integers; and for strings a dictionary, a pattern of hexadecimal digits, a vocab
 
 ## Bytes and time
 
-`BenchmarkPiece` in `internal/columns` at `f7cb23d`: one piece of 4 MiB as NDJSON, the median of three runs. Each cell has text in frames of 32 KiB, and then columns.
+`BenchmarkPiece` in `internal/format/columns` at `f7cb23d`: one piece of 4 MiB as NDJSON, the median of three runs. Each cell has text in frames of 32 KiB, and then columns.
 The last two tables are not in the project. They are the start of Debian 12's index of packages (14 columns), and the lines of Go's package `net` by file and line. Nothing was tuned to them.
 
 | Table | Bytes a row | Encoding, ns a row | Decoding to text, ns a row |

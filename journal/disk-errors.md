@@ -5,7 +5,7 @@
 A node exits when a sync of its log fails, and its supervisor starts it again on the same kernel. Linux keeps the pages that it could not write,
 marks them clean, and reports the error once. So the new process reads the records from the page cache, and its own sync succeeds without writing them.
 
-We suspected this from reading `raftlog/recover.go`, and showed it with `internal/disktest`, a file system that behaves so.
+We suspected this from reading `raftlog/recover.go`, and showed it with `internal/rigs/disktest`, a file system that behaves so.
 The test fails each of a log's first 40 syncs in turn, restarts, and cuts the power. At `1dd3f3f` the restarted log showed entries that the power cut then
 removed, and a failed sync of a seal left a log that could not be opened. A record behind a torn one also came back to life if the sync that erased it failed.
 

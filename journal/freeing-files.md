@@ -20,7 +20,7 @@ A release compacted every file that it touched. Pebble can drop a file unread, b
 Keys began with the range, so each file mixed released buckets with live ones. And each replica deletes only its own keys, with other nodes' ranges in between.
 So even the last instant's files were all read, though our docs said that they were deleted whole.
 
-`BenchmarkRelease` in `internal/store` fills three buckets of 3.4 MB in each range, and releases one, and then the rest. These are single runs with 5.3 GB of history,
+`BenchmarkRelease` in `internal/storage/store` fills three buckets of 3.4 MB in each range, and releases one, and then the rest. These are single runs with 5.3 GB of history,
 on an idle store and a busy 32-core AMD EPYC guest, so the bytes say more than the times.
 
 | Keys begin with | Deletions joined | One of three: read, written, time | Freed, of 1,753 MB | The rest: read, time |

@@ -12,7 +12,7 @@ holds an older pin. How it is filed decides what a release costs, and how many p
 - **Newest pin alone** (`de0256d`, removed by `e9b2175`). P buckets, which a scan filters by timestamp. While an older pin
   lives, a release must sweep them, 1,000 versions to a command so that writes can pass.
 
-Both ran in the product, under `BenchmarkHistory` in `internal/e2e`: one node, 256 MB in 24 ranges, 1.08 writes a row in
+Both ran in the product, under `BenchmarkHistory` in `internal/rigs/e2e`: one node, 256 MB in 24 ranges, 1.08 writes a row in
 transactions of 500, the instants spread over the first 0.2. Then all instants but the oldest end at once, and then that one.
 Each pair is *oldest and newest / newest alone*. They are medians of three runs on a very busy machine, not all at the
 same time, so CPU figures within about a third are equal. Release times have about 0.2 s of polling in them.

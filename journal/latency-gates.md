@@ -16,7 +16,7 @@ The worst of many windows is above the whole even when nothing happens, and noth
 | The worst window over the baseline's worst | One bad window in the baseline excuses any night. So an unsteady baseline voids the night. |
 | A baseline pooled from before and after | Harm that lingers would raise it, and flatter the night. Not built. The second baseline only detects drift. |
 
-We use the first four together, from one package without I/O (`internal/latency`) that the bench and `cmd/versus` share.
+We use the first four together, from one package without I/O (`internal/tools/latency`) that the bench and `cmd/versus` share.
 [The benchmark page](../docs/benchmark.md#latency-gates) has the rules. Wherever there was a choice, we took the one that cannot flatter:
 
 - **Stretches of equal length.** A night that is shorter than the baseline is compared with the median stretch of its own length, so it gets no credit for the

@@ -62,7 +62,7 @@ make one unsafe.
 
 Rounds were first granted strictly in order, on the belief that Raft answers every one. It forgets those that are open
 when the leader becomes the only voter, and that leader then served no read for the rest of its term. An answer now
-counts for all earlier rounds. `internal/replica/lease_test.go` has this case.
+counts for all earlier rounds. `internal/storage/replica/lease_test.go` has this case.
 
 ## Suspended machines
 
@@ -77,7 +77,7 @@ back its `time.Now` with an overlay on the standard library: 3 runs of 3 read an
 | The monotonic clock, corrected whenever the wall clock moves against it | Two vDSO calls; not built | A wall clock that is set back can hide a suspension, and a careless correction shortens a follower's promise. |
 | A majority for every read | A round trip; see above | It is the only one that also survives a freeze which the hypervisor hides. |
 
-The times are from `go test ./internal/boottime -bench .` on a busy 32-core AMD EPYC guest. A point read takes two readings, and more if it is forwarded.
+The times are from `go test ./internal/system/boottime -bench .` on a busy 32-core AMD EPYC guest. A point read takes two readings, and more if it is forwarded.
 At `87ec9bf`, `perf` gave the clock 0.9% of three nodes' CPU at 30,000 reads a second. Three alternating pairs of runs could not tell it from the commit before:
 3.0 to 4.1 cores against 3.7 to 4.0, on a machine so busy that latencies varied several times over. So we kept the simple way.
 

@@ -9,7 +9,7 @@ sync. The log must also tell a torn tail, which is normal, from lost data, which
 
 **Recycle segment files.** The guess was that preallocation makes `fdatasync` cheap. But Pebble's `Preallocate` keeps the
 file's size, so each append still changes metadata. Overwriting a trimmed segment does not. On ext4, one run of
-`go test -bench Append ./internal/raftlog` (16 entries of 300 bytes per append, AMD EPYC, a shared virtual disk):
+`go test -bench Append ./internal/storage/raftlog` (16 entries of 300 bytes per append, AMD EPYC, a shared virtual disk):
 
 | Append | Time |
 |---|---|

@@ -11,7 +11,7 @@ The suspected second read at commit did not exist, as a lock keeps its row.
 
 ## Options
 
-`go test ./internal/store -bench Update -benchtime 1000000x` updates random rows among 4 million, on two cores.
+`go test ./internal/storage/store -bench Update -benchtime 1000000x` updates random rows among 4 million, on two cores.
 The figures are CPU for one update, with flushes and compactions. Repeats differ by about 10%.
 
 | | Table larger than memory | Table fits | Scan, a row |

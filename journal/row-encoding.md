@@ -9,7 +9,7 @@ same bytes in every release.
 
 ## Options
 
-Figures are from `go test -bench . ./internal/schema` at f562e73, on one core of an AMD EPYC, for a row of seven columns
+Figures are from `go test -bench . ./internal/format/schema` at f562e73, on one core of an AMD EPYC, for a row of seven columns
 that is 254 bytes as NDJSON. None of these calls allocates.
 
 | Stored as | Bytes | NDJSON | CSV | Both, with CRCs |
@@ -26,7 +26,7 @@ parsing: 705 ns with the strict tokenizer.
 
 Binary cells with flags, described on `schema.Row`. Key columns are in the row too, so rendering needs nothing else.
 Keys have an encoding of their own, which sorts by bytes (`key.go`). Decimals are 128-bit integers, which hold 38 digits
-without `math/big`. Golden files in `internal/schema/testdata` fix both encodings and both export formats.
+without `math/big`. Golden files in `internal/format/schema/testdata` fix both encodings and both export formats.
 
 The flags tie stored rows to the escaping rules. That costs nothing, as those rules can never change anyway.
 

@@ -1,11 +1,11 @@
 # Simulating the protocols
 
-Pins, splits, orphans and failovers race in ways that real processes meet rarely and never twice. `internal/sim` runs
+Pins, splits, orphans and failovers race in ways that real processes meet rarely and never twice. `internal/rigs/sim` runs
 them on one thread in virtual time, so that a seed replays exactly.
 
-    go test ./internal/sim                                    # 64 seeds, about 7 s on 2 cores
-    go test ./internal/sim -run TestSimulation -seeds 5000 -v # with counts of the rare branches
-    go test ./internal/sim -run TestSimulation -seed 19       # one seed, printing every log entry
+    go test ./internal/rigs/sim                                    # 64 seeds, about 7 s on 2 cores
+    go test ./internal/rigs/sim -run TestSimulation -seeds 5000 -v # with counts of the rare branches
+    go test ./internal/rigs/sim -run TestSimulation -seed 19       # one seed, printing every log entry
 
 ## What is real
 

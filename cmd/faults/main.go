@@ -20,8 +20,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/faults"
-	"github.com/quarrytide/tidemark/internal/faults/history"
+	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
 )
 
 type options struct {

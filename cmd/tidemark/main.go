@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/quarrytide/tidemark/internal/cli"
+	"github.com/quarrytide/tidemark/internal/tools/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

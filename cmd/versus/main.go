@@ -26,9 +26,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/host"
-	"github.com/quarrytide/tidemark/internal/latency"
-	"github.com/quarrytide/tidemark/internal/ledger"
+	"github.com/quarrytide/tidemark/internal/system/host"
+	"github.com/quarrytide/tidemark/internal/tools/latency"
+	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
 
 type config struct {

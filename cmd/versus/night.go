@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/host"
-	"github.com/quarrytide/tidemark/internal/latency"
-	"github.com/quarrytide/tidemark/internal/wait"
+	"github.com/quarrytide/tidemark/internal/system/host"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+	"github.com/quarrytide/tidemark/internal/tools/latency"
 )
 
 const (

@@ -22,8 +22,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/ledger"
-	"github.com/quarrytide/tidemark/internal/wait"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/quarrytide/tidemark/internal/host"
+	"github.com/quarrytide/tidemark/internal/system/host"
 )
 
 // launcher starts programs on the partners' cores, from a thread that lives there. Were they to begin

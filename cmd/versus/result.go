@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/quarrytide/tidemark/internal/latency"
+	"github.com/quarrytide/tidemark/internal/tools/latency"
 )
 
 const resultHeader = "night    system         copies  seconds  longest  Mrows/s  CPU/copy  " +

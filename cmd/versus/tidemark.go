@@ -19,9 +19,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/bench"
-	"github.com/quarrytide/tidemark/internal/ledger"
-	"github.com/quarrytide/tidemark/internal/localcluster"
+	"github.com/quarrytide/tidemark/internal/tools/bench"
+	"github.com/quarrytide/tidemark/internal/tools/ledger"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
 const tableName = "ledger"

@@ -16,9 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/quarrytide/tidemark/internal/host"
-	"github.com/quarrytide/tidemark/internal/latency"
-	"github.com/quarrytide/tidemark/internal/ledger"
+	"github.com/quarrytide/tidemark/internal/system/host"
+	"github.com/quarrytide/tidemark/internal/tools/latency"
+	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
 // activity gathers how exports are being used, for the meta group's idle limit and its forecasts.

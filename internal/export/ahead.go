@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
 const (

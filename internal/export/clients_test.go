@@ -10,10 +10,10 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/quarrytide/tidemark/internal/digest"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
-	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/format/digest"
 )
 
 // eagerClient takes all that it is sent.

@@ -7,12 +7,12 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/columns"
-	"github.com/quarrytide/tidemark/internal/delta"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/meta"
-	"github.com/quarrytide/tidemark/internal/patch"
+	"github.com/quarrytide/tidemark/internal/format/columns"
+	"github.com/quarrytide/tidemark/internal/format/delta"
+	"github.com/quarrytide/tidemark/internal/format/patch"
 )
 
 var errNotAPiece = base.Errorf(base.BadRequest, "offset and length must be those of one listed piece")

@@ -12,13 +12,13 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/columns"
-	"github.com/quarrytide/tidemark/internal/delta"
-	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/ledger"
-	"github.com/quarrytide/tidemark/internal/must"
-	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/format/columns"
+	"github.com/quarrytide/tidemark/internal/format/delta"
+	"github.com/quarrytide/tidemark/internal/format/digest"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
 
 // secondNight is a table, and a partner that has last night's copy of it.

@@ -5,11 +5,11 @@ import (
 	"io"
 	"sync/atomic"
 
-	"github.com/quarrytide/tidemark/internal/digest"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/meta"
-	"github.com/quarrytide/tidemark/internal/patch"
+	"github.com/quarrytide/tidemark/internal/format/digest"
+	"github.com/quarrytide/tidemark/internal/format/patch"
 )
 
 // Client is the receiving end of a download. Delivered and Interrupt are called from another

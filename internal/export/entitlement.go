@@ -3,8 +3,8 @@ package export
 import (
 	"sync"
 
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/meta"
 )
 
 // entitlements knows since when each key has existed, at the latest.

@@ -20,18 +20,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/quarrytide/tidemark/internal/api"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/export/render"
-	"github.com/quarrytide/tidemark/internal/ledger"
-	"github.com/quarrytide/tidemark/internal/machine"
-	"github.com/quarrytide/tidemark/internal/meta"
-	"github.com/quarrytide/tidemark/internal/must"
-	"github.com/quarrytide/tidemark/internal/ranges"
-	"github.com/quarrytide/tidemark/internal/schema"
-	"github.com/quarrytide/tidemark/internal/store"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/server/api"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
 
 const liveTableID base.TableID = 3
@@ -153,7 +153,7 @@ func (l *liveTable) apply(c ranges.Command) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c.Key = base.TableSpan(liveTableID).Start
-	if result := l.rng.Apply(1, machine.Encode(nil, &c)).Reply.(*ranges.Result); result.Status != ranges.OK {
+	if result := l.rng.Apply(1, statemachine.Encode(nil, &c)).Reply.(*ranges.Result); result.Status != ranges.OK {
 		l.t.Fatalf("the range answered %+v to %+v", result, c)
 	}
 }
@@ -218,7 +218,7 @@ func (l *liveTable) splitAt(key base.Key) {
 	l.rangeEnd = key
 }
 
-func (l *liveTable) read(ts base.Timestamp, read func(ranges.Instant, machine.Scanner) error) error {
+func (l *liveTable) read(ts base.Timestamp, read func(ranges.Instant, statemachine.Scanner) error) error {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	if l.rng == nil {
@@ -234,7 +234,7 @@ func (l *liveTable) read(ts base.Timestamp, read func(ranges.Instant, machine.Sc
 }
 
 func (l *liveTable) pieces(ts base.Timestamp) (pieces []base.Extent) {
-	must.Do(l.read(ts, func(in ranges.Instant, view machine.Scanner) error {
+	must.Do(l.read(ts, func(in ranges.Instant, view statemachine.Scanner) error {
 		pieces = in.Pieces(view, in.Span)
 		return nil
 	}))
@@ -317,7 +317,7 @@ func (n *liveNode) Scan(ts base.Timestamp, span base.Span, read func(render.Rows
 	if n.id != 1 {
 		return render.ErrNotHere
 	}
-	return n.table.read(ts, func(in ranges.Instant, view machine.Scanner) error {
+	return n.table.read(ts, func(in ranges.Instant, view statemachine.Scanner) error {
 		if end := n.table.rangeEnd; span.Start < end {
 			span.End = min(span.End, end)
 		}

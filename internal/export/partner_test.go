@@ -19,12 +19,12 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/columns"
-	"github.com/quarrytide/tidemark/internal/digest"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/meta"
-	"github.com/quarrytide/tidemark/internal/must"
-	"github.com/quarrytide/tidemark/internal/patch"
+	"github.com/quarrytide/tidemark/internal/format/columns"
+	"github.com/quarrytide/tidemark/internal/format/digest"
+	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 var decoder, codec = must.Get(zstd.NewReader(nil)), must.Get(piece.NewCodec())

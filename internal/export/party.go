@@ -3,9 +3,9 @@ package export
 import (
 	"context"
 
+	"github.com/quarrytide/tidemark/internal/cluster/governor"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/pace"
-	"github.com/quarrytide/tidemark/internal/governor"
-	"github.com/quarrytide/tidemark/internal/meta"
 )
 
 // PartyOf returns whose turns work for a key takes.

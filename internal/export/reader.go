@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/export/cache"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/digest"
 )
 
 // readAhead is how many pieces a reader fetches beyond the one that it is in.

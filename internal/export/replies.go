@@ -8,7 +8,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/zeebo/xxh3"
 
-	"github.com/quarrytide/tidemark/internal/digest"
+	"github.com/quarrytide/tidemark/internal/format/digest"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/quarrytide/tidemark/internal/export/pace"
-	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // Position is an offset in a file, told in terms of its rows.

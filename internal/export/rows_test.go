@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
-	"github.com/quarrytide/tidemark/internal/meta"
-	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 var manyPieces = exporttest.Options{Nodes: 2, Replicas: 1, Rows: 120, RowsPerPiece: 4, CacheBytes: 1 << 30}

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
-	"github.com/quarrytide/tidemark/internal/meta"
 )
 
 var (

@@ -28,14 +28,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/metrics"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/export/supply"
-	"github.com/quarrytide/tidemark/internal/meta"
-	"github.com/quarrytide/tidemark/internal/wait"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // Config is what a [Service] is built from.

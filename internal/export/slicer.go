@@ -3,9 +3,9 @@ package export
 import (
 	"sync"
 
+	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/governor"
-	"github.com/quarrytide/tidemark/internal/patch"
+	"github.com/quarrytide/tidemark/internal/format/patch"
 )
 
 // sendBytes is the most that goes to a client in one write.

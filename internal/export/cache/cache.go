@@ -25,7 +25,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/metrics"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/wait"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // Cache keeps renderings on disk, and drops the least recently used.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/patch"
+	"github.com/quarrytide/tidemark/internal/format/patch"
 )
 
 const (

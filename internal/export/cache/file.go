@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/patch"
+	"github.com/quarrytide/tidemark/internal/format/patch"
 )
 
 // cacheFile holds the frames and indexes of one piece at some instants. It is only ever appended to,

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/governor"
-	"github.com/quarrytide/tidemark/internal/patch"
+	"github.com/quarrytide/tidemark/internal/format/patch"
 )
 
 // gatherBytes is the length below which copying a stretch is cheaper than a packet of its own.

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/must"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 func TestThoseWhoWaitedForAPieceGoOnOneAtATime(t *testing.T) {

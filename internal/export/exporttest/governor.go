@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/governor"
+	"github.com/quarrytide/tidemark/internal/cluster/governor"
 )
 
 // Governor is an [pace.Governor] that makes nothing wait.

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
 const (

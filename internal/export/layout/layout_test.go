@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/must"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 // onePiece has one piece in each section, and counts how often it is asked for that.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/export/metrics"
-	"github.com/quarrytide/tidemark/internal/governor"
 )
 
 // Governor says when background work may go on.

@@ -5,7 +5,7 @@ package piece
 import (
 	"github.com/tinylib/msgp/msgp"
 
-	"github.com/quarrytide/tidemark/internal/patch"
+	"github.com/quarrytide/tidemark/internal/format/patch"
 )
 
 // MarshalMsg implements msgp.Marshaler

@@ -11,7 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/quarrytide/tidemark/internal/columns"
+	"github.com/quarrytide/tidemark/internal/format/columns"
 )
 
 // Frames is rendered rows as they are kept in memory, cached and sent between nodes:

@@ -8,7 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // A row is unchanged between two instants if both see the same version of it.

@@ -6,10 +6,10 @@ import (
 	"sync"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/columns"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/format/columns"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"errors"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/patch"
+	"github.com/quarrytide/tidemark/internal/format/digest"
+	"github.com/quarrytide/tidemark/internal/format/patch"
 )
 
 // An index lists a rendering's rows. With it each change can be placed, and the result totalled and digested,

@@ -4,10 +4,10 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/digest"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/must"
-	"github.com/quarrytide/tidemark/internal/patch"
+	"github.com/quarrytide/tidemark/internal/format/digest"
+	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 // FuzzIndex checks that an entry comes back as it went in, and that any bytes can be decoded safely.

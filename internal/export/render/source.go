@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/meta"
-	"github.com/quarrytide/tidemark/internal/schema"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // ErrNotHere means that this node has no replica that can serve a span at an instant:

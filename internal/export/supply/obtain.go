@@ -6,11 +6,11 @@ import (
 	"fmt"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/cache"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
-	"github.com/quarrytide/tidemark/internal/meta"
 )
 
 // Load makes one attempt to put a piece into b: from its home, or failing that from the replicas.

@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/meta"
 )
 
 // awaited counts the renderings that this node is waiting for, by replica.

@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/meta"
-	"github.com/quarrytide/tidemark/internal/must"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 // twoReplicas is the first of two nodes, each of which has a replica of everything.

@@ -16,12 +16,12 @@ import (
 	"path/filepath"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/cache"
 	"github.com/quarrytide/tidemark/internal/export/metrics"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
-	"github.com/quarrytide/tidemark/internal/meta"
 )
 
 // Source is what a [Supplier] needs to know of the cluster.

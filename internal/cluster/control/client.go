@@ -1,0 +1,115 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	searchPause = 10 * time.Millisecond
+	// quickTry bounds one try at a request that the leader answers from memory.
+	quickTry = 500 * time.Millisecond
+)
+
+// Client finds the meta leader and asks it things.
+type Client struct {
+	transport  *transport.Transport
+	candidates func() []string // addresses that may lead, or know who does
+	local      atomic.Pointer[Leader]
+	leader     atomic.Pointer[string] // the address that last answered
+	turn       atomic.Uint32
+	batchEvery atomic.Int64  // a duration
+	last       atomic.Uint64 // a timestamp
+
+	mu       sync.Mutex
+	next     *batch // gathers callers while a request for timestamps is under way
+	fetching bool
+}
+
+// NewClient returns a client that searches among the given addresses, of which there is at least one.
+func NewClient(t *transport.Transport, candidates func() []string) *Client {
+	c := &Client{transport: t, candidates: candidates}
+	c.leader.Store(new(""))
+	return c
+}
+
+// Call asks the meta leader, until it answers or ctx ends. A refusal is returned as the error.
+func (c *Client) Call(ctx context.Context, req *Request) (Response, error) {
+	addr, hinted := *c.leader.Load(), false
+	for {
+		resp, err := c.try(ctx, addr, req)
+		if err == nil && !resp.Elsewhere {
+			if resp.Result.Err != nil {
+				return resp, resp.Result.Err
+			}
+			return resp, nil
+		}
+		// A hint may be as stale as the one before it, so never follow two in a row.
+		if hinted = !hinted && resp.Leader != "" && resp.Leader != addr; hinted {
+			addr = resp.Leader
+			continue
+		}
+		if wait.For(ctx, searchPause) != nil {
+			return resp, base.Errorf(base.Unavailable, "the meta group has no working leader")
+		}
+		candidates := c.candidates()
+		addr = candidates[int(c.turn.Add(1))%len(candidates)]
+	}
+}
+
+func (c *Client) try(ctx context.Context, addr string, req *Request) (resp Response, err error) {
+	if l := c.local.Load(); l != nil {
+		return l.serve(ctx, req), nil
+	}
+	if addr == "" {
+		return Response{Elsewhere: true}, nil
+	}
+	if req.Timestamps > 0 || req.Heartbeat != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, quickTry)
+		defer cancel()
+	}
+	body, err := c.transport.Call(ctx, addr, route.MethodMeta, statemachine.Encode(nil, req))
+	if err == nil {
+		_, err = resp.UnmarshalMsg(body)
+	}
+	if err == nil && !resp.Elsewhere && *c.leader.Load() != addr {
+		c.leader.Store(new(addr))
+	}
+	return resp, err
+}
+
+// Serve answers a peer's request if this node leads, and otherwise says who may. It does not block.
+func (c *Client) Serve(body []byte, reply func([]byte, error), guess func() string) {
+	var req Request
+	if _, err := req.UnmarshalMsg(body); err != nil {
+		reply(nil, err)
+		return
+	}
+	l := c.local.Load()
+	if l != nil && req.Timestamps > 0 {
+		if first, ok := l.issueAtOnce(req.Timestamps); ok {
+			reply(statemachine.Encode(nil, &Response{Result: meta.Result{TS: first}}), nil)
+			return
+		}
+	}
+	go func() {
+		resp := Response{Elsewhere: true}
+		if l != nil {
+			resp = l.serve(l.ctx, &req)
+		}
+		if resp.Elsewhere {
+			resp.Leader = guess()
+		}
+		reply(statemachine.Encode(nil, &resp), nil)
+	}()
+}

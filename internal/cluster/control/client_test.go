@@ -1,0 +1,70 @@
+package control
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+func TestANodeKeepsToItsShareOfTheOracle(t *testing.T) {
+	const nodes, callers, each = 256, 8, 10
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	addr := listener.Addr().String()
+	wire, err := transport.New(transport.Config{Addr: addr, Secret: []byte("sixteen bytes or more"), Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer wire.Close()
+	var batches, issued atomic.Int64
+	wire.Handle(route.MethodMeta, func(body []byte, reply func([]byte, error)) {
+		var req Request
+		_, err := req.UnmarshalMsg(body)
+		batches.Add(1)
+		first := issued.Add(int64(req.Timestamps)) - int64(req.Timestamps) + 1
+		reply(statemachine.Encode(nil, &Response{Result: meta.Result{TS: base.Timestamp(first)}}), err)
+	})
+	wire.Listen(listener)
+
+	c := NewClient(wire, func() []string { return []string{addr} })
+	c.ShareOracle(nodes)
+	began := time.Now()
+	var seen sync.Map
+	var calling sync.WaitGroup
+	for range callers {
+		calling.Go(func() {
+			for range each {
+				floor := base.Timestamp(issued.Load())
+				ts, err := c.AskTimestamp()(t.Context())
+				if _, twice := seen.LoadOrStore(ts, nil); err != nil || twice || ts <= floor {
+					t.Errorf("got %d (twice: %v, error: %v) after %d was issued", ts, twice, err, floor)
+				}
+			}
+		})
+	}
+	calling.Wait()
+	// A slow machine only raises the allowance.
+	if allowed := 1 + int64(time.Since(began).Seconds()*mostBatches/nodes); batches.Load() > allowed {
+		t.Errorf("%d batches, where the node's share was %d", batches.Load(), allowed)
+	}
+}
+
+func TestTheGapBetweenBatchesGrowsWithTheCluster(t *testing.T) {
+	const us = time.Microsecond
+	for nodes, want := range map[int]time.Duration{3: 0, 16: 0, 32: 4000 * us, 64: 8000 * us, 128: 8000 * us, 256: 12800 * us} {
+		must.Equal(t, fmt.Sprint("the gap with ", nodes, " nodes"), batchGap(nodes), want)
+	}
+}

@@ -1,0 +1,57 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+func TestPressure(t *testing.T) {
+	const disk = 8000 // so the reserve is 1600
+	for _, c := range []struct {
+		free, filling, history int64
+		want                   Pressure
+	}{
+		{1600, 0, 1, Roomy}, {1599, 0, 1, NoNewPins}, {1199, 0, 1, NoCache},
+		{799, 0, 1, EvictingPins}, {399, 0, 1, NoPins}, {99, 0, 1, NoWrites},
+		{1600, 300, 1, EvictingPins}, // it looks ahead
+		{1600, 300, 0, Roomy},        // but not if there is nothing to free
+		{100, 1e9, 1, NoPins},        // nor to refuse writes
+		{3200, 1e9, 1, Roomy},        // nor by more than the reserve
+	} {
+		load := meta.Load{DiskBytes: disk, DiskFree: c.free, DiskFilling: c.filling, HistoryBytes: c.history}
+		if got := PressureOf(load); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
+
+func TestEvictions(t *testing.T) {
+	pins := []base.Timestamp{30, 10, 20}
+	for _, c := range []struct {
+		free      int64
+		sinceLast time.Duration
+		want      []base.Timestamp
+	}{
+		{1000, time.Hour, nil}, // the survey is out of date
+		{700, time.Hour, pins[:1]},
+		{700, time.Second, nil},
+		{300, 0, pins},
+	} {
+		r := nodeReport{load: meta.Load{DiskBytes: 8000, DiskFree: c.free}, survey: Survey{Evict: pins}}
+		if got := r.evictions(c.sinceLast); !slices.Equal(got, c.want) {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
+func TestABudgetEndsPinsOnlyOnceTheLastEndingHasShown(t *testing.T) {
+	pins := []base.Timestamp{30, 10}
+	r := nodeReport{load: meta.Load{DiskBytes: 8000, DiskFree: 4000}, survey: Survey{OverBudget: pins}}
+	if early, late := r.evictions(time.Second), r.evictions(time.Hour); early != nil || !slices.Equal(late, pins) {
+		t.Errorf("it ends %v after a second, and %v after an hour", early, late)
+	}
+}

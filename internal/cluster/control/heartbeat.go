@@ -1,0 +1,176 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/placement"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+const (
+	// ViewTime is how long after sending a heartbeat a node may act on the answer.
+	ViewTime = 4 * time.Second
+	// MapPage is about the most entries of the range map in one briefing. One that has
+	// more than this, with the meta group's, may have left the rest for the next.
+	// A whole large map for every node would take the leader longer than they wait for it.
+	MapPage = 1000
+	// downAfter is the silence after which a node counts as down.
+	downAfter = 2 * time.Second
+)
+
+// nodeReport is the latest word from a node. The zero value is one that was down when the term began.
+type nodeReport struct {
+	heard   time.Time
+	wall    time.Time // its time of day then
+	catalog meta.CatalogVersion
+	load    meta.Load
+	survey  Survey
+}
+
+type rangeReport struct {
+	heard    time.Time
+	leader   base.NodeID
+	caughtUp int
+	load     int64
+	moving   *placement.Move
+	restAt   time.Time // it is left alone until then, so that the map can catch up
+	handedAt time.Time // of its last handover
+}
+
+func lookup[K comparable, V any](m map[K]*V, key K) *V {
+	if m[key] == nil {
+		m[key] = new(V)
+	}
+	return m[key]
+}
+
+// silence returns for how long this leader has not heard from a node. The caller holds l.mu.
+func (l *Leader) silence(id base.NodeID) time.Duration {
+	switch n := l.nodes[id]; {
+	case n == nil:
+		return time.Since(l.began)
+	case n.heard.IsZero():
+		return time.Since(l.began) + downAfter
+	default:
+		return time.Since(n.heard)
+	}
+}
+
+// up reports whether a member seems to be working. The caller holds l.mu.
+func (l *Leader) up(n meta.Node) bool { return !n.Lost && l.silence(n.ID) < downAfter }
+
+func (l *Leader) members() (nodes []meta.Node) {
+	l.inspect(func(m *meta.Machine) { nodes = slices.Clone(m.Catalog.Nodes) })
+	return nodes
+}
+
+// storageNodes returns the members whose disks and load decide what the cluster admits.
+func (l *Leader) storageNodes() []meta.Node { return meta.StorageNode.Among(l.members()) }
+
+// heartbeat takes a node's report, and tells it what it has yet to hear.
+func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
+	b := &Briefing{Ranges: []meta.Range{route.Describe(l.replica)}}
+	var catalog *meta.Catalog
+	var news []meta.Range
+	var logged base.Time
+	l.inspect(func(m *meta.Machine) {
+		catalog, logged, news = l.catalogFor(m, hb.Catalog, b), m.Now, hb.Survey.newsTo(m.Ranges)
+		changed, reached := m.Ranges.Since(hb.Map, m.MapVersion, MapPage)
+		b.Ranges, b.Map = append(b.Ranges, changed...), reached
+	})
+	switch {
+	case catalog == nil || catalog.Cluster != hb.Cluster:
+		return nil, base.Errorf(base.Forbidden, "the node's data belongs to another cluster")
+	case !slices.ContainsFunc(catalog.Nodes, func(n meta.Node) bool { return n.ID == hb.Node && !n.Lost }):
+		return &Briefing{Stranger: true}, nil
+	}
+	l.Host.Log.Witness(hb.Node, hb.Seq)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.record(hb)
+	l.news = append(l.news, news...)
+	if !l.clock.settled {
+		l.clock.hear(hb.Node, hb.Clock, l.elapsed(), len(meta.StorageNode.Among(catalog.Nodes)))
+	}
+	b.Clock = l.timeToServe(logged)
+	for _, n := range catalog.Nodes {
+		if !l.up(n) {
+			b.Down = append(b.Down, n.ID)
+		} else if r := l.nodes[n.ID]; r != nil && n.Role == meta.StorageNode && PressureOf(r.load) == NoWrites {
+			b.Full = append(b.Full, n.ID)
+		}
+		if hb.Survey != nil {
+			b.Marks = append(b.Marks, Mark{n.ID, l.Host.Log.Witnessed(n.ID)})
+		}
+	}
+	return b, nil
+}
+
+// catalogFor puts into a briefing what brings a node's catalog up to date: nothing, the exports' progress, or all of it.
+// It returns a copy of the catalog that nobody may change, and that may lack progress. All briefings share that copy.
+func (l *Leader) catalogFor(m *meta.Machine, has meta.CatalogVersion, b *Briefing) *meta.Catalog {
+	if has != m.Catalog.Version {
+		b.Progress = m.ProgressSince(has)
+	}
+	whole := has != m.Catalog.Version && b.Progress == nil
+	if l.catalog == nil || l.catalog.Version != m.Catalog.Version && (whole || !m.OnlyProgressSince(l.catalog.Version)) {
+		l.catalog = new(meta.Catalog)
+		_, _ = l.catalog.UnmarshalMsg(statemachine.Encode(nil, &m.Catalog)) // it has just been encoded
+	}
+	if whole {
+		b.Catalog = l.catalog
+	}
+	return l.catalog
+}
+
+// newsTo returns what a survey, which may be nil, says that the map does not know.
+func (s *Survey) newsTo(known meta.RangeMap) (news []meta.Range) {
+	for i := 0; s != nil && i < len(s.Led); i++ {
+		if r := s.Led[i].Range; r.Descriptor.ID != base.MetaRange && known.IsNews(r) {
+			news = append(news, r)
+		}
+	}
+	return news
+}
+
+// timeToServe returns the time for a briefing, given the last one in the log. The caller holds l.mu.
+//
+// Leases may have run out since the last term, or while this process was paused or its machine suspended.
+// The time lets a node serve, so it gets none until the catalog that goes with it has caught up.
+func (l *Leader) timeToServe(logged base.Time) base.Time {
+	now := l.clock.at(l.elapsed())
+	woke := now > l.lastTime.Add(downAfter)
+	if l.lastTime = now; now != 0 && (l.firstTime == 0 || woke) {
+		l.firstTime = now
+		go func() { _, _ = l.propose(l.ctx, &meta.Command{}) }() // or else the next round of supervise does it
+	}
+	if logged < l.firstTime {
+		return 0
+	}
+	return now
+}
+
+// record files a heartbeat. The caller holds l.mu.
+func (l *Leader) record(hb *Heartbeat) {
+	now := time.Now()
+	n := lookup(l.nodes, hb.Node)
+	n.heard, n.wall, n.catalog, n.load = now, hb.Wall, hb.Catalog, hb.Load
+	for _, a := range hb.Activity {
+		e := lookup(l.exports, a.Export)
+		e.active = now
+		e.speed.note(hb.Node, a)
+	}
+	if hb.Survey == nil {
+		return
+	}
+	n.survey = *hb.Survey
+	for _, led := range n.survey.Led {
+		r := lookup(l.ranges, led.Range.Descriptor.ID)
+		r.heard, r.leader, r.caughtUp, r.load = now, hb.Node, led.CaughtUp, led.Load
+	}
+}

@@ -1,0 +1,171 @@
+// Package control is what the meta group's leader does, and how other nodes ask it to.
+//
+// The leader issues timestamps, pins instants, runs schedules, ends exports, purges tables and moves replicas.
+// All that it keeps in memory can be lost: it comes from heartbeats, and the next leader gathers it again.
+package control
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// Config is what a leader works with.
+type Config struct {
+	Host    *replica.Host
+	Router  *route.Router
+	Cluster txn.Cluster
+	Book    *route.Book
+	Logger  *slog.Logger
+
+	MaxExports int
+	DeadAfter  time.Duration // of silence, before a node's replicas are rebuilt
+}
+
+// Leader leads the meta group for one Raft term.
+type Leader struct {
+	Config
+	ctx     context.Context // ends with the term
+	replica *replica.Replica
+	machine *meta.Machine // only for Window; see inspect
+	began   time.Time     // for judging others' silence, which a suspension of this machine must not lengthen
+	stopped atomic.Bool   // the replica was, so what was read from it may be missing
+	catalog *meta.Catalog // the last copy, which briefings share; only within inspect
+
+	beganOnHost time.Duration // the same moment as began, on the host's clock
+
+	oracleMu sync.Mutex
+	oracle   meta.Oracle
+
+	pinner pinner
+
+	mu        sync.Mutex
+	clock     clock
+	firstTime base.Time // at which the clock was settled, or the leader woke from a long stop
+	lastTime  base.Time // of the last briefing
+	nodes     map[base.NodeID]*nodeReport
+	ranges    map[base.RangeID]*rangeReport
+	exports   map[meta.ExportID]*exportReport
+	news      []meta.Range // not yet in the replicated map
+	calm      int          // how many plans in a row have had nothing to do
+	evicted   time.Time    // when a pin was last ended for want of disk
+}
+
+// outsiderPause is how seldom a node outside the meta group looks whether it has been given a replica.
+const outsiderPause = 200 * time.Millisecond
+
+var errDeposed = errors.New("this node no longer leads the meta group")
+
+// Lead acts as the meta leader whenever this node is elected, until ctx ends.
+func (c *Client) Lead(ctx context.Context, cfg Config) {
+	every(ctx, searchPause, func() {
+		switch r := cfg.Host.Replica(base.MetaRange); {
+		case r == nil:
+			_ = wait.For(ctx, outsiderPause) // every looks at ctx too
+		case r.Leads():
+			c.leadTerm(ctx, cfg, r)
+		}
+	})
+}
+
+func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l := &Leader{
+		Config: cfg, ctx: ctx, replica: r, began: time.Now(), beganOnHost: cfg.Host.Clock(), oracle: meta.Oracle{Term: r.Leadership().Term},
+		nodes: map[base.NodeID]*nodeReport{}, ranges: map[base.RangeID]*rangeReport{}, exports: map[meta.ExportID]*exportReport{},
+	}
+	l.pinner.wake = make(chan struct{}, 1)
+	for _, id := range cfg.Book.Down() {
+		l.nodes[id] = &nodeReport{}
+	}
+	// The new window starts above all that an earlier leader may have issued.
+	if _, err := l.propose(ctx, &meta.Command{RaiseCeiling: true}); err != nil {
+		return
+	}
+	l.inspect(func(m *meta.Machine) { l.machine, l.clock = m, clock{offset: m.Now} })
+	if l.machine == nil {
+		return
+	}
+	l.Logger.Info("leading the meta group", "term", l.oracle.Term)
+	c.local.Store(l)
+
+	var loops sync.WaitGroup
+	loops.Go(l.pinLoop)
+	loops.Go(l.runSchedules)
+	loops.Go(func() { every(ctx, placeEvery, l.place) })
+	loops.Go(func() { every(ctx, superviseEvery, l.supervise) })
+	loops.Go(func() { every(ctx, purgeEvery, newPurger(l).round) })
+	for l.leads() && ctx.Err() == nil {
+		_ = wait.For(ctx, searchPause)
+	}
+	c.local.Store(nil)
+	cancel()
+	loops.Wait()
+}
+
+func (l *Leader) leads() bool {
+	return l.replica.Leadership() == replica.Leadership{Node: l.Host.Node, Term: l.oracle.Term}
+}
+
+// confirm makes sure that this term was still the latest at some moment during the call.
+func (l *Leader) confirm(ctx context.Context) error {
+	if l.replica.Confirm(ctx) != nil || !l.leads() {
+		return errDeposed
+	}
+	return nil
+}
+
+// inspect calls f between commands. What f keeps of the state, it must copy.
+// If the replica has been stopped it does not, and [Leader.answer] gives no answer from then on.
+func (l *Leader) inspect(f func(*meta.Machine)) {
+	called := false
+	l.replica.Inspect(func(m statemachine.Machine) {
+		f(m.(*meta.Machine))
+		called = true
+	})
+	if !called {
+		l.stopped.Store(true)
+	}
+}
+
+// propose applies a command. A refusal is in the result; an error means that the term is over.
+func (l *Leader) propose(ctx context.Context, c *meta.Command) (meta.Result, error) {
+	c.Now = l.now()
+	type answer struct {
+		result meta.Result
+		err    error
+	}
+	answered := make(chan answer, 1)
+	l.replica.Propose(statemachine.Encode(nil, c), false, func(reply []byte, err error) {
+		var a answer
+		if a.err = err; err == nil {
+			_, a.err = a.result.UnmarshalMsg(reply)
+		}
+		answered <- a
+	})
+	select {
+	case a := <-answered:
+		return a.result, a.err
+	case <-ctx.Done():
+		return meta.Result{}, ctx.Err()
+	}
+}
+
+// every calls f at intervals until ctx ends.
+func every(ctx context.Context, interval time.Duration, f func()) {
+	for wait.For(ctx, interval) == nil {
+		f()
+	}
+}

@@ -1,0 +1,208 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"hash/crc32"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/placement"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	placeEvery = 50 * time.Millisecond
+	// Once calmPlans in a row have found nothing to do, only one round in calmPlans makes a plan.
+	calmPlans   = 10
+	balanceTime = 20 * time.Second
+	// A range keeps a new leader for long enough that its load is measured anew,
+	// and rests after a failure for long enough not to spin.
+	restAfterHandover = 3 * time.Second
+	restAfterFailure  = 500 * time.Millisecond
+	// wideMeta is the size of the meta group in a cluster that has that many nodes.
+	// Everything stops without it, so it is built to survive two losses.
+	wideMeta = 5
+)
+
+// situation is a copy of the replicated state that plans and reports start from.
+type situation struct {
+	members  []meta.Node
+	storage  []meta.Node  // those of the members that may vote
+	ranges   []meta.Range // the meta group first
+	exports  []meta.Export
+	replicas int
+	staying  int
+	pins     int
+}
+
+func (l *Leader) situation() situation {
+	s := situation{ranges: []meta.Range{route.Describe(l.replica)}}
+	l.inspect(func(m *meta.Machine) {
+		s.members, s.ranges = slices.Clone(m.Catalog.Nodes), append(s.ranges, m.Ranges...)
+		s.exports, s.replicas, s.pins = activeExports(m), m.Catalog.Replicas, len(m.Catalog.Pins)
+	})
+	// This is the planner's ring. A node with a new disk takes its old place,
+	// and machines with like names, which may fail together, are seldom neighbours.
+	place := func(n meta.Node) uint32 { return crc32.ChecksumIEEE([]byte(n.Addr)) }
+	slices.SortStableFunc(s.members, func(a, b meta.Node) int { return cmp.Compare(place(a), place(b)) })
+	s.storage = meta.StorageNode.Among(s.members)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range s.storage {
+		if !l.leaving(n) {
+			s.staying++
+		}
+	}
+	return s
+}
+
+// want returns how many replicas a range should have.
+func (s situation) want(r meta.Range) int {
+	if r.Descriptor.ID == base.MetaRange && s.staying >= wideMeta {
+		return wideMeta
+	}
+	return s.replicas
+}
+
+// leaving reports whether a member's replicas belong elsewhere. The caller holds l.mu.
+func (l *Leader) leaving(n meta.Node) bool { return !n.Staying() || l.silence(n.ID) > l.DeadAfter }
+
+// forPlanner returns the planner's input, and whether anything is under way. The caller holds l.mu.
+func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []placement.Range, busy bool) {
+	now := time.Now()
+	ranges = make([]placement.Range, 0, len(s.ranges))
+	for _, r := range s.ranges {
+		if r.Remnant {
+			busy = true
+			continue
+		}
+		report := lookup(l.ranges, r.Descriptor.ID)
+		planned := placement.Range{Descriptor: r.Descriptor, Leader: r.Leader, Want: s.want(r), Load: report.load, Moving: report.moving}
+		planned.NewLeader = now.Sub(report.handedAt) < restAfterHandover
+		if busy = busy || planned.Moving != nil; planned.Moving == nil && now.Before(report.restAt) {
+			planned.Moving = &placement.Move{}
+		}
+		if report.leader != 0 && now.Sub(report.heard) < downAfter {
+			planned.Leader = report.leader
+		}
+		ranges = append(ranges, planned)
+	}
+	return l.plannerNodes(s.storage), ranges, busy
+}
+
+// plannerNodes describes some members to the planner. The caller holds l.mu.
+func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
+	for _, n := range members {
+		r := l.nodes[n.ID]
+		nodes = append(nodes, placement.Node{
+			ID: n.ID, Up: r != nil && l.up(n), Leaving: l.leaving(n), Full: r != nil && PressureOf(r.load) >= NoNewPins,
+		})
+	}
+	return nodes
+}
+
+// place enters what leaders have reported in the range map, and starts the moves that follow from it.
+func (l *Leader) place() {
+	l.mu.Lock()
+	news := l.news
+	if l.news = nil; len(news) > 0 {
+		l.calm = 0
+	}
+	l.calm++
+	skip := l.calm > calmPlans && l.calm%calmPlans != 0
+	l.mu.Unlock()
+	if skip {
+		return
+	}
+	for some := range slices.Chunk(news, MapPage) { // a briefing cannot divide one version of the map
+		if _, err := l.propose(l.ctx, &meta.Command{Ranges: some}); err != nil {
+			return
+		}
+	}
+
+	s := l.situation()
+	l.mu.Lock()
+	nodes, ranges, busy := l.forPlanner(s)
+	exportNodes := l.plannerNodes(meta.ExportNode.Among(s.members))
+	l.mu.Unlock()
+	moves := placement.Plan(nodes, ranges) // without the lock, which heartbeats need
+	moves = append(moves, placement.PlanObservers(nodes, exportNodes, ranges, moves)...)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if busy || len(moves) > 0 {
+		l.calm = 0
+	}
+	for _, move := range moves {
+		report := l.ranges[move.Range.ID]
+		report.moving = &move
+		go l.carryOut(move, report)
+	}
+	if len(l.ranges) > 2*len(ranges) {
+		maps.DeleteFunc(l.ranges, func(_ base.RangeID, r *rangeReport) bool { return r.moving == nil && time.Since(r.heard) > time.Minute })
+	}
+}
+
+func (l *Leader) carryOut(move placement.Move, report *rangeReport) {
+	l.Router.Map.Update(meta.Range{Descriptor: move.Range})
+	var after meta.Range
+	var err error
+	var leader base.NodeID
+	for _, step := range move.Steps() {
+		after, err = l.Router.ChangeMembers(l.ctx, move.Range, route.Members{Add: step.Add, Remove: step.Remove, Lead: step.Lead, Observer: step.Observer})
+		if err != nil {
+			break
+		}
+		leader = cmp.Or(step.Lead, leader)
+	}
+	if after.Descriptor.ID == move.Range.ID && move.Range.ID != base.MetaRange {
+		_, _ = l.propose(l.ctx, &meta.Command{Ranges: []meta.Range{after}}) // else its leader will report it
+	}
+	l.Logger.Debug("moved a range", "range", move.Range.ID, "steps", move.Steps(), "error", err)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	report.moving, report.restAt = nil, time.Now().Add(placeEvery)
+	if err != nil {
+		report.restAt = time.Now().Add(restAfterFailure)
+	} else if leader != 0 {
+		report.leader, report.handedAt = leader, time.Now()
+	}
+}
+
+func (l *Leader) awaitBalance(ctx context.Context) error {
+	l.mu.Lock()
+	l.calm = 0
+	l.mu.Unlock()
+	for deadline, calm := time.Now().Add(balanceTime), 0; calm < calmPlans && time.Now().Before(deadline); {
+		if err := wait.For(ctx, placeEvery); err != nil {
+			return err
+		}
+		l.mu.Lock()
+		calm = l.calm
+		l.mu.Unlock()
+	}
+	return nil
+}
+
+func (l *Leader) createTable(ctx context.Context, def schema.Definition) (meta.Result, error) {
+	s := l.situation()
+	l.mu.Lock()
+	nodes, ranges, _ := l.forPlanner(s)
+	l.mu.Unlock()
+	holders := placement.First(nodes, ranges, s.replicas)
+	if holders == nil {
+		return meta.Result{Err: base.Errorf(base.Unavailable, "too few nodes are up to keep %d replicas", s.replicas)}, nil
+	}
+	return l.command(ctx, &meta.Command{CreateTable: &meta.CreateTable{Definition: def, Range: NewRangeID(), Nodes: holders}})
+}
+
+// NewRangeID returns an id for a new range. It is random, so that a split needs no other group.
+func NewRangeID() base.RangeID { return base.MetaRange + 1 + base.RangeID(rand.Uint64()>>2) }

@@ -1,0 +1,109 @@
+package control
+
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+//go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false
+//msgp:vartuple Led Held Mark
+
+// Request is a question for the meta leader. Exactly one field is set. All are safe to repeat.
+type Request struct {
+	Timestamps     int                `msg:",omitempty"`
+	Heartbeat      *Heartbeat         `msg:",omitempty"`
+	Command        *meta.Command      `msg:",omitempty"`
+	Claim          *meta.Claim        `msg:",omitempty"`
+	CreateTable    *schema.Definition `msg:",omitempty"`
+	CreateSchedule *meta.Schedule     `msg:",omitempty"`
+	Export         meta.ExportID      `msg:",omitempty"`
+	Sections       *SectionsOf        `msg:",omitempty"`
+	Usage          bool               `msg:",omitempty"`
+	// Balance is answered once the planner has nothing left to move, or has had long enough.
+	Balance bool `msg:",omitempty"`
+}
+
+// SectionsOf names one table at one pin.
+type SectionsOf struct {
+	TS    base.Timestamp
+	Table base.TableID
+}
+
+// Response answers a [Request].
+type Response struct {
+	// Elsewhere says that the node is not the leader. Leader is its guess at who is.
+	Elsewhere bool   `msg:",omitempty"`
+	Leader    string `msg:",omitempty"`
+
+	Result   meta.Result
+	Briefing *Briefing     `msg:",omitempty"`
+	Sections meta.Sections `msg:",omitempty"`
+	Usage    *meta.Usage   `msg:",omitempty"`
+}
+
+// Heartbeat is what a node tells the meta leader, a few times a second.
+type Heartbeat struct {
+	Cluster string
+	Node    base.NodeID
+	Seq     uint64    // of its log
+	Clock   base.Time // its own reckoning, which carries the cluster's time over a failover
+	Wall    time.Time // its time of day, for schedules
+
+	// The versions that it has.
+	Catalog meta.CatalogVersion
+	Map     meta.MapVersion
+
+	Load     meta.Load
+	Survey   *Survey `msg:",omitempty"` // now and then
+	Activity []meta.Activity
+}
+
+// Survey describes the ranges that a node leads.
+type Survey struct {
+	Led  []Led
+	Held []Held
+	// Evict has the pins that take room on this node, if its disk is nearly full.
+	// The one whose end would free most comes first.
+	Evict []base.Timestamp
+	// OverBudget has the pins that must end for the node's history to fit its [meta.Budget].
+	OverBudget []base.Timestamp
+}
+
+// Led is a leader's report of its range.
+type Led struct {
+	Range    meta.Range
+	CaughtUp int   // voters
+	Load     int64 // requests a second
+}
+
+// Held is the history that one export needs in the ranges that a node leads.
+type Held struct {
+	Export meta.ExportID
+	Bytes  int64
+}
+
+// Briefing answers a heartbeat.
+type Briefing struct {
+	// Stranger says that the node is not a member, or no longer. Nothing else is set.
+	Stranger bool
+	// Clock is zero until a new leader has worked out the time.
+	Clock base.Time
+	// At most one of these is set, and neither if the node has the latest catalog.
+	Catalog  *meta.Catalog
+	Progress *meta.Progress
+
+	Map    meta.MapVersion
+	Ranges []meta.Range // the meta group, and the entries that are news to the node
+	Down   []base.NodeID
+	Full   []base.NodeID // too short of disk to take writes
+	Marks  []Mark
+}
+
+// Mark is how far a node's log is known to have come.
+type Mark struct {
+	Node base.NodeID
+	Seq  uint64
+}

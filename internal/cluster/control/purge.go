@@ -1,0 +1,72 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+)
+
+const (
+	purgeEvery = 200 * time.Millisecond
+	closeTime  = 2 * time.Second
+)
+
+// purger removes the ranges of deleted tables. A range that has decided a commit must outlast
+// every participant's doubt, or a transaction would be torn, or its locks kept for ever, in other tables.
+type purger struct {
+	*Leader
+	finished map[base.TableID]map[base.Span]bool // closed, with no decisions left
+}
+
+func newPurger(l *Leader) *purger { return &purger{l, map[base.TableID]map[base.Span]bool{}} }
+
+func (p *purger) round() {
+	closing := map[base.TableID]meta.RangeMap{}
+	p.inspect(func(m *meta.Machine) {
+		for _, t := range m.Catalog.Closing {
+			closing[t.ID] = slices.Clone(m.Ranges.Overlapping(base.TableSpan(t.ID)))
+		}
+	})
+	for table, ranges := range closing {
+		if p.finished[table] == nil {
+			p.finished[table] = map[base.Span]bool{}
+		}
+		if p.close(ranges, p.finished[table]) {
+			_, _ = p.propose(p.ctx, &meta.Command{PurgeTable: table}) // else the next round, or leader, does
+			delete(p.finished, table)
+			p.poke()
+		}
+	}
+}
+
+// close asks those of a table's ranges that are not finished, and reports whether all now are.
+func (p *purger) close(ranges meta.RangeMap, finished map[base.Span]bool) bool {
+	var open []base.Span
+	hopeful := p.mayAnswer(p.members())
+	for _, r := range ranges {
+		// A range whose majority is gone for good has lost its decisions along with its rows.
+		if voters, left := countVoters(r.Descriptor, hopeful); left > voters/2 && !finished[r.Descriptor.Span] {
+			open = append(open, r.Descriptor.Span)
+		}
+	}
+	ctx, cancel := context.WithTimeout(p.ctx, closeTime)
+	defer cancel()
+	_ = txn.Close(ctx, p.Cluster, open, func(s base.Span) { finished[s] = true }) // the next round asks the rest
+	return !slices.ContainsFunc(open, func(s base.Span) bool { return !finished[s] })
+}
+
+// mayAnswer says which members are up, or may return. Silence alone, however long, rules out none.
+// One that is being drained is ruled out only once it counts as dead, since a stall must not cost a decision.
+func (l *Leader) mayAnswer(members []meta.Node) map[base.NodeID]bool {
+	nodes := map[base.NodeID]bool{}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range members {
+		nodes[n.ID] = n.Staying() || !n.Lost && l.silence(n.ID) <= l.DeadAfter
+	}
+	return nodes
+}

@@ -1,0 +1,28 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// Passing over a range that could still answer would tear the transactions that it has decided.
+func TestOnlyNodesThatAreGoneForGoodAreNotWaitedFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		node   meta.Node
+		silent time.Duration
+		want   bool
+	}{
+		"down for a day":                   {meta.Node{}, 24 * time.Hour, true},
+		"draining":                         {meta.Node{Draining: true}, 0, true},
+		"draining, and silent for a spell": {meta.Node{Draining: true}, 2 * downAfter, true},
+		"removed, and dead":                {meta.Node{Draining: true}, 2 * time.Hour, false},
+		"replaced":                         {meta.Node{Lost: true}, 0, false},
+	} {
+		l := &Leader{Config: Config{DeadAfter: time.Hour}, nodes: map[base.NodeID]*nodeReport{c.node.ID: {heard: time.Now().Add(-c.silent)}}}
+		must.Equal(t, "a node that is "+name+" may answer", l.mayAnswer([]meta.Node{c.node})[c.node.ID], c.want)
+	}
+}

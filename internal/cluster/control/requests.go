@@ -1,0 +1,113 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// serve answers a request, or says to ask elsewhere if this term is over.
+func (l *Leader) serve(ctx context.Context, req *Request) Response {
+	if l.confirm(ctx) != nil {
+		return Response{Elsewhere: true}
+	}
+	return l.answer(ctx, req)
+}
+
+// answer serves a request once the term has been confirmed. It may have ended since.
+func (l *Leader) answer(ctx context.Context, req *Request) Response {
+	resp, err := l.dispatch(ctx, req)
+	if err != nil || l.stopped.Load() {
+		return Response{Elsewhere: true}
+	}
+	return resp
+}
+
+func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err error) {
+	switch {
+	case req.Timestamps > 0:
+		resp.Result.TS, err = l.issue(ctx, req.Timestamps)
+	case req.Heartbeat != nil:
+		resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat)
+	case l.now() == 0:
+		err = errors.New("the clock is not set yet")
+	case req.Command != nil:
+		resp.Result, err = l.command(ctx, req.Command)
+	case req.Claim != nil:
+		resp.Result, err = l.claim(ctx, *req.Claim)
+	case req.CreateTable != nil:
+		resp.Result, err = l.createTable(ctx, *req.CreateTable)
+	case req.CreateSchedule != nil:
+		resp.Result, err = l.createSchedule(ctx, *req.CreateSchedule)
+	case req.Export != "":
+		resp.Result = l.export(req.Export)
+	case req.Sections != nil:
+		l.inspect(func(m *meta.Machine) { resp.Sections = m.Sections(req.Sections.TS, req.Sections.Table) })
+	case req.Usage:
+		resp.Usage = l.usage()
+	case req.Balance:
+		err = l.awaitBalance(ctx)
+	}
+	return resp, err
+}
+
+func (l *Leader) export(id meta.ExportID) meta.Result {
+	result := meta.Result{Err: base.Errorf(base.ExportNotFound, "there is no export %q", id)}
+	l.inspect(func(m *meta.Machine) {
+		if e, ok := m.Export(id); ok {
+			result = meta.Result{Export: &e}
+		}
+	})
+	return result
+}
+
+// command applies a user's change, and tells the nodes.
+func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, error) {
+	result, err := l.propose(ctx, c)
+	if err != nil || result.Err != nil || c.Confirm != nil {
+		return result, err
+	}
+	l.poke()
+	if c.CreateTable != nil || c.DeleteTable != "" {
+		// A node that took a name for the old table's would acknowledge writes that nobody can read.
+		err = l.awaitNodes(ctx)
+	}
+	return result, err
+}
+
+// poke asks every node for a heartbeat now, so that it hears of a change at once.
+func (l *Leader) poke() {
+	for _, n := range l.members() {
+		if !n.Lost {
+			l.Book.Transport.Send(n.Addr, route.MethodPoke, nil)
+		}
+	}
+}
+
+// awaitNodes returns once every node has the present catalog, or has stopped serving for want of it.
+func (l *Leader) awaitNodes(ctx context.Context) error {
+	var version meta.CatalogVersion
+	l.inspect(func(m *meta.Machine) { version = m.Catalog.Version })
+	members, deadline := l.members(), time.Now().Add(ViewTime)
+	behind := func(n meta.Node) bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		r := l.nodes[n.ID]
+		if r == nil || r.heard.IsZero() {
+			return time.Since(l.began) < ViewTime
+		}
+		return r.catalog < version && time.Since(r.heard) < ViewTime
+	}
+	for time.Now().Before(deadline) && slices.ContainsFunc(members, behind) {
+		if err := wait.For(ctx, searchPause/4); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package control
+
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+const (
+	sampleEvery = 2 * time.Second
+	// A speed's averages are over about this many samples, and are trusted for a forecast once there are that many.
+	samplesAveraged = 5
+	// An export is held back by the cluster if some node keeps it waiting for this part of the time.
+	stalledPart = 0.5
+)
+
+// speed follows how fast one export is being downloaded, and what holds it back.
+type speed struct {
+	sent int64 // since this leader was elected
+	rate int64 // in the last sample
+
+	samples     int // since it last began to move
+	meanRate    float64
+	meanStalled float64     // the part of the time, on the node that kept it waiting longest
+	stalledOn   base.NodeID // in the last sample
+
+	// The sample that is being taken.
+	began     time.Time
+	beganWith int64
+	stalled   map[base.NodeID]time.Duration
+}
+
+func (s *speed) note(node base.NodeID, a meta.Activity) {
+	if s.sent += a.SentBytes; s.stalled == nil {
+		s.stalled = map[base.NodeID]time.Duration{}
+	}
+	s.stalled[node] += a.Stalled
+}
+
+// sample ends the present sample, if it is due. active is when the client last did anything.
+func (s *speed) sample(now, active time.Time) {
+	since := now.Sub(s.began)
+	if s.began.IsZero() {
+		s.began = now
+		return
+	} else if since < sampleEvery {
+		return
+	}
+	var longest time.Duration
+	for node, stalled := range s.stalled {
+		if stalled > longest {
+			longest, s.stalledOn = stalled, node
+		}
+	}
+	s.rate = int64(float64(s.sent-s.beganWith) / since.Seconds())
+	switch {
+	case s.stalled != nil || s.samples > 0 && now.Sub(active) < samplesAveraged*sampleEvery:
+		s.samples++
+		weight := 1 / float64(min(s.samples, samplesAveraged))
+		s.meanRate += weight * (float64(s.rate) - s.meanRate)
+		s.meanStalled += weight * (float64(longest)/float64(since) - s.meanStalled)
+	default:
+		s.samples, s.meanRate, s.meanStalled = 0, 0, 0
+	}
+	s.began, s.beganWith, s.stalled = now, s.sent, nil
+}
+
+func (s *speed) waitsForCluster() bool { return s.meanStalled >= stalledPart }
+
+// bottleneck returns what holds an export back. The caller holds l.mu.
+func (l *Leader) bottleneck(s *speed, storage []meta.Node) meta.Bottleneck {
+	diskBound := func(load meta.Load) bool { return load.DiskBound }
+	switch slowest := l.nodes[s.stalledOn]; {
+	case s.samples == 0:
+		return ""
+	case !s.waitsForCluster():
+		return meta.Link
+	case slowest != nil && diskBound(slowest.load) || l.most(storage, diskBound):
+		return meta.Disk
+	}
+	return meta.Cluster
+}

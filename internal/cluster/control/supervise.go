@@ -1,0 +1,145 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+const (
+	superviseEvery = 500 * time.Millisecond
+	// idleSlack allows for the time that news of a download takes to get here.
+	idleSlack = 1500 * time.Millisecond
+	// overBudgetFor gives the nodes time to hear of progress, and report what that has freed.
+	overBudgetFor = 1500 * time.Millisecond
+	// evictEvery gives the disks time to show what the last eviction freed.
+	evictEvery = 5 * time.Second
+	// overBudgetEvery is the same for a node's budget, which need not wait for files to be deleted.
+	overBudgetEvery = 3 * time.Second
+)
+
+type exportReport struct {
+	active    time.Time // when a client last did anything
+	overSince time.Time // zero while it is within its budget
+	speed     speed
+}
+
+// supervise moves the replicated clock, which ends leases, and ends what only a leader can judge.
+func (l *Leader) supervise() {
+	if l.now() == 0 {
+		return
+	}
+	var active []meta.Export
+	var leavers []base.NodeID
+	l.inspect(func(m *meta.Machine) {
+		active = activeExports(m)
+		for _, n := range m.Catalog.Nodes {
+			if !n.Staying() && !m.Holds(n.ID) {
+				leavers = append(leavers, n.ID)
+			}
+		}
+	})
+	commands := append(l.overdue(active, l.storageNodes()), meta.Command{})
+	for _, id := range leavers {
+		commands = append(commands, meta.Command{Forget: id})
+	}
+	for i := range commands {
+		if _, err := l.propose(l.ctx, &commands[i]); err != nil {
+			return
+		}
+	}
+}
+
+func activeExports(m *meta.Machine) []meta.Export {
+	return slices.DeleteFunc(slices.Clone(m.Catalog.Exports), func(e meta.Export) bool { return e.Ended != "" })
+}
+
+// overdue returns the commands that end idle exports, those over budget, and pins that a disk cannot hold.
+func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []meta.Command) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now, held := time.Now(), l.heldBytes()
+	ids := map[meta.ExportID]bool{}
+	for _, e := range active {
+		ids[e.ID] = true
+		if reason := lookup(l.exports, e.ID).judge(e, held[e.ID], now); reason != "" {
+			commands = append(commands, meta.Command{EndExport: &meta.EndExport{ID: e.ID, Reason: reason}})
+		}
+	}
+	maps.DeleteFunc(l.exports, func(id meta.ExportID, _ *exportReport) bool { return !ids[id] })
+
+	for _, n := range members {
+		if r := l.nodes[n.ID]; r != nil && l.up(n) {
+			for _, ts := range r.evictions(now.Sub(l.evicted)) {
+				l.Logger.Warn("ending a snapshot to free disk space", "snapshot_ts", ts, "node", n.ID, "free_bytes", r.load.DiskFree,
+					"history_file_bytes", r.load.Budget.History, "export_disk_bytes", r.load.Budget.Limit)
+				commands, l.evicted = append(commands, meta.Command{EvictPin: ts}), now
+			}
+		}
+	}
+	return commands
+}
+
+// evictions returns the pins that must end now for the sake of a node's disk.
+func (r *nodeReport) evictions(sinceLast time.Duration) []base.Timestamp {
+	switch pins, pressure := r.survey.Evict, PressureOf(r.load); {
+	case pressure >= NoPins:
+		return pins
+	case pressure == EvictingPins && sinceLast > evictEvery:
+		return pins[:min(1, len(pins))]
+	case sinceLast > overBudgetEvery:
+		return r.survey.OverBudget
+	}
+	return nil
+}
+
+// judge returns why an export must end, if it must.
+func (r *exportReport) judge(e meta.Export, held holding, now time.Time) base.EndReason {
+	if r.active.IsZero() {
+		r.active = now // a new leader cannot know how long it has been idle
+	}
+	r.speed.sample(now, r.active)
+	switch {
+	case e.Budget == 0 || held.reported <= e.Budget:
+		r.overSince = time.Time{}
+	case r.overSince.IsZero():
+		r.overSince = now
+	case now.Sub(r.overSince) >= overBudgetFor && held.certain > e.Budget:
+		return base.EndBudget
+	}
+	if now.Sub(r.active)-idleSlack > e.Idle {
+		return base.EndIdle
+	}
+	return ""
+}
+
+// holding is the bytes of history that an export holds.
+type holding struct {
+	reported int64 // after a handover, this has some ranges twice
+	certain  int64 // without the nodes that may be the cause of that
+}
+
+// heldBytes adds up what the live nodes say that each export holds. The caller holds l.mu.
+func (l *Leader) heldBytes() map[meta.ExportID]holding {
+	held := map[meta.ExportID]holding{}
+	for id, n := range l.nodes {
+		if len(n.survey.Held) == 0 || l.silence(id) >= overBudgetFor {
+			continue
+		}
+		outdated := slices.ContainsFunc(n.survey.Led, func(led Led) bool {
+			r := l.ranges[led.Range.Descriptor.ID]
+			return r != nil && r.leader != id
+		})
+		for _, h := range n.survey.Held {
+			sum := held[h.Export]
+			if sum.reported += h.Bytes; !outdated {
+				sum.certain += h.Bytes
+			}
+			held[h.Export] = sum
+		}
+	}
+	return held
+}

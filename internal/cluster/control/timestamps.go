@@ -1,0 +1,120 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+)
+
+// Nodes share the oracle by spacing their requests. Otherwise a fast network would make every transaction
+// a batch of its own, and the leader's packets would grow with the whole cluster's writes.
+const (
+	// Up to fewNodes ask as they like: that is no more than the transport lets their links carry under load.
+	fewNodes = 16
+	// More keep to easyBatches a second in all, while the gap is short enough to pass during a prepare.
+	easyBatches = 8_000
+	easyGap     = 8 * time.Millisecond
+	// mostBatches a second holds however long the gap.
+	mostBatches = 20_000
+)
+
+// oracleTime bounds the wait for a batch of timestamps. Its callers hold locks, and will ask again.
+const oracleTime = 600 * time.Millisecond
+
+// ShareOracle tells the client how many nodes ask for timestamps.
+func (c *Client) ShareOracle(nodes int) { c.batchEvery.Store(int64(batchGap(nodes))) }
+
+// batchGap returns the least time between two of one node's requests.
+func batchGap(nodes int) time.Duration {
+	if nodes <= fewNodes {
+		return 0
+	}
+	all := time.Duration(nodes) * time.Second
+	return max(min(all/easyBatches, easyGap), all/mostBatches)
+}
+
+// batch is the callers that share one request for timestamps.
+type batch struct {
+	size  int
+	done  chan struct{}
+	first base.Timestamp
+	err   error
+}
+
+// LastTimestamp returns the last timestamp that this node was given, or zero.
+func (c *Client) LastTimestamp() base.Timestamp { return base.Timestamp(c.last.Load()) }
+
+// AskTimestamp asks for a timestamp above all that were issued before the call.
+// A caller only ever joins a request that has yet to be sent.
+func (c *Client) AskTimestamp() txn.PendingTimestamp {
+	c.mu.Lock()
+	if c.next == nil {
+		c.next = &batch{done: make(chan struct{})}
+	}
+	b, place := c.next, c.next.size
+	b.size++
+	if !c.fetching {
+		c.fetching = true
+		go c.fetchTimestamps()
+	}
+	c.mu.Unlock()
+
+	return func(ctx context.Context) (base.Timestamp, error) {
+		select {
+		case <-b.done:
+			return b.first + base.Timestamp(place), b.err
+		case <-ctx.Done():
+			return 0, fmt.Errorf("wait for a timestamp: %w", ctx.Err())
+		}
+	}
+}
+
+func (c *Client) fetchTimestamps() {
+	for {
+		c.mu.Lock()
+		b := c.next
+		c.next, c.fetching = nil, b != nil
+		c.mu.Unlock()
+		if b == nil {
+			return
+		}
+		next := time.Now().Add(time.Duration(c.batchEvery.Load()))
+		ctx, cancel := context.WithTimeout(context.Background(), oracleTime)
+		resp, err := c.Call(ctx, &Request{Timestamps: b.size})
+		cancel()
+		if b.first, b.err = resp.Result.TS, err; err == nil {
+			c.last.Store(uint64(b.first) + uint64(b.size) - 1)
+		}
+		close(b.done)
+		time.Sleep(time.Until(next))
+	}
+}
+
+// issue returns the first of n timestamps. The caller has confirmed that it leads.
+func (l *Leader) issue(ctx context.Context, n int) (base.Timestamp, error) {
+	l.replica.Requests.Add(1) // so that the planner gives this node fewer ranges to lead
+	l.oracleMu.Lock()
+	defer l.oracleMu.Unlock()
+	for {
+		if first, ok := l.oracle.Issue(l.machine.Window(), n); ok {
+			return first, nil
+		}
+		if _, err := l.propose(ctx, &meta.Command{RaiseCeiling: true}); err != nil || !l.leads() {
+			return 0, errDeposed
+		}
+	}
+}
+
+// issueAtOnce answers a request for timestamps if that needs no waiting, as nearly always.
+func (l *Leader) issueAtOnce(n int) (first base.Timestamp, ok bool) {
+	if !l.replica.HoldsLease() || !l.leads() || !l.oracleMu.TryLock() {
+		return 0, false
+	}
+	defer l.oracleMu.Unlock()
+	l.replica.Requests.Add(1)
+	return l.oracle.Issue(l.machine.Window(), n)
+}

@@ -1,0 +1,87 @@
+package control
+
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+func (l *Leader) usage() *meta.Usage {
+	s := l.situation()
+	u := &meta.Usage{Now: l.now(), Ranges: len(s.ranges) - 1, Pins: s.pins} // the meta group is not counted
+	replicas, leaders, up := map[base.NodeID]int{}, map[base.NodeID]int{}, map[base.NodeID]bool{}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range s.members {
+		up[n.ID] = l.up(n)
+	}
+	for _, r := range s.ranges {
+		for _, member := range r.Descriptor.Replicas {
+			replicas[member.ID.Node()]++
+		}
+		if leaders[r.Leader]++; l.soundReplicas(r, up) < s.want(r) {
+			u.UnderReplicated++
+		}
+	}
+	for _, n := range s.members {
+		if n.Lost {
+			continue // its address belongs to its successor
+		}
+		node := l.describe(n)
+		node.Replicas, node.Leaders = replicas[n.ID], leaders[n.ID]
+		if n.Role == meta.ExportNode {
+			node.Replicas = node.Load.Replicas // those that it has, which may be fewer than it should
+		}
+		u.HistoryBytes += node.Load.HistoryBytes
+		u.CacheBytes += node.Load.CacheBytes
+		u.Nodes = append(u.Nodes, node)
+	}
+	held := l.heldBytes()
+	for _, e := range s.exports {
+		speed := &lookup(l.exports, e.ID).speed
+		u.Exports = append(u.Exports, meta.ExportUsage{
+			ID: e.ID, HeldBytes: held[e.ID].reported, SentBytes: speed.sent, Rate: speed.rate, LimitedBy: l.bottleneck(speed, s.storage),
+		})
+	}
+	return u
+}
+
+// soundReplicas counts a range's voters that are known to be up and caught up. The caller holds l.mu.
+func (l *Leader) soundReplicas(r meta.Range, up map[base.NodeID]bool) int {
+	report := l.ranges[r.Descriptor.ID]
+	if r.Remnant || report == nil || time.Since(report.heard) > 2*downAfter {
+		return 0
+	}
+	_, working := countVoters(r.Descriptor, up)
+	return min(working, report.caughtUp)
+}
+
+// countVoters returns how many voters a range has, and how many of those are on some nodes.
+func countVoters(d base.Descriptor, nodes map[base.NodeID]bool) (all, among int) {
+	for _, r := range d.Replicas {
+		if r.Learner {
+			continue
+		}
+		if all++; nodes[r.ID.Node()] {
+			among++
+		}
+	}
+	return all, among
+}
+
+// describe returns a member's state and load. The caller holds l.mu.
+func (l *Leader) describe(n meta.Node) meta.NodeUsage {
+	node := meta.NodeUsage{ID: n.ID, URL: n.URL, Role: n.Role, State: meta.Down, Oracle: n.ID == l.Host.Node}
+	if !l.up(n) {
+		return node
+	}
+	if node.State = meta.Up; n.Draining {
+		node.State = meta.Draining
+	}
+	if r := l.nodes[n.ID]; r != nil {
+		node.Load = r.load
+	}
+	return node
+}

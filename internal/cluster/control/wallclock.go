@@ -1,0 +1,33 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+// wallClock returns the time of day on which the nodes agree, or false if too few have been heard lately.
+// No lease or transaction depends on it: it sets off schedules, and tells people when an instant was.
+func (l *Leader) wallClock() (time.Time, bool) {
+	members := l.members()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var readings []time.Time
+	for _, n := range members {
+		if r := l.nodes[n.ID]; r != nil && l.up(n) && !r.wall.IsZero() {
+			readings = append(readings, r.wall.Add(time.Since(r.heard)))
+		}
+	}
+	return agreedTime(readings, len(meta.StorageNode.Among(members)))
+}
+
+// agreedTime returns the median of some clocks, or the earlier of the middle two. It takes
+// a second opinion if the cluster has one to give, so that no single wrong clock sets off a schedule early.
+func agreedTime(readings []time.Time, members int) (time.Time, bool) {
+	if len(readings) == 0 || len(readings) < min(2, members) {
+		return time.Time{}, false
+	}
+	slices.SortFunc(readings, time.Time.Compare)
+	return readings[(len(readings)-1)/2], true
+}

@@ -1,0 +1,53 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+)
+
+// slowEcho answers each command with its own timestamp, after a second.
+type slowEcho struct {
+	txn.Cluster
+	mu     sync.Mutex
+	sentAt map[time.Time]int
+}
+
+func (c *slowEcho) Send(_ context.Context, _ time.Duration, commands ...ranges.Command) (replies []txn.Reply) {
+	c.mu.Lock()
+	c.sentAt[time.Now()] += len(commands)
+	c.mu.Unlock()
+	time.Sleep(time.Second)
+	for _, command := range commands {
+		replies = append(replies, txn.Reply{Result: ranges.Result{TS: command.Arm}})
+	}
+	return replies
+}
+
+func TestABroadcastGoesInSmallWavesWithinABoundedTime(t *testing.T) {
+	for _, c := range []struct{ nodes, ranges, waves, largest int }{{3, 12, 1, 12}, {16, 113, 2, 57}, {64, 20_000, maxWaves, 334}} {
+		synctest.Test(t, func(t *testing.T) {
+			echo, commands := &slowEcho{sentAt: map[time.Time]int{}}, make([]ranges.Command, c.ranges)
+			for i := range commands {
+				commands[i].Arm = base.Timestamp(i + 1)
+			}
+			began, largest := time.Now(), 0
+			replies := inWaves{echo, c.nodes}.Send(t.Context(), 0, commands...)
+			for i := range commands {
+				must.Equal(t, "a reply", replies[i].TS, commands[i].Arm)
+			}
+			for _, count := range echo.sentAt {
+				largest = max(largest, count)
+			}
+			must.Equal(t, "the waves, and the largest", []int{len(echo.sentAt), largest}, []int{c.waves, c.largest})
+			must.Equal(t, "the time", time.Since(began), time.Second+time.Duration(c.waves-1)*waveEvery)
+		})
+	}
+}

@@ -1,0 +1,74 @@
+package governor
+
+import (
+	"math"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+const (
+	// The machine's idle time is read once in cpuPeriods, since the kernel counts it in hundredths of a second.
+	cpuPeriods = 5
+	// minCPULimit lets exports and repair make progress on a machine that has no idle time at all.
+	minCPULimit = 0.05
+	// usualReadings of the idle time without background work are kept: a minute's worth.
+	usualReadings = 120
+	// After so many readings in a row at the lowest limit, the machine is taken to be busier for another reason.
+	relearnAfter = 20
+	// One reading moves the limit by these factors at most.
+	maxCPUFall, maxCPURise = 0.5, 1.25
+)
+
+// cpuLimit keeps most of the machine's idle time idle. A request's wait for a core grows as that shrinks.
+//
+// It steers by what the kernel reports, because the cost of a slice is only an estimate. The network stack, other nodes
+// and a partner on the same machine can each multiply it.
+type cpuLimit struct {
+	limit   float64   // cores
+	usual   []float64 // idle cores without background work
+	used    float64   // since the last reading, in cores
+	rested  int       // readings in a row without background work
+	minimal int       // readings in a row at minCPULimit
+}
+
+func newCPULimit() cpuLimit { return cpuLimit{limit: minCPULimit} }
+
+// allowance returns how many of the usually idle cores background work may cause to be busy.
+// Requests that already wait for one another feel every further busy core, so that is a fifth of them at most.
+// Light traffic on a machine with several idle cores does not, and leaves up to three quarters (journal/one-machine.md).
+func allowance(idle, cores float64) float64 {
+	share := min(idle/12, 0.2)
+	if idle > 2 {
+		share = max(share, min(math.Pow(idle/cores, 6), 0.75))
+	}
+	return idle * share
+}
+
+func (c *cpuLimit) note(o observation) {
+	if c.used += o.used / cpuPeriods; !o.idleKnown {
+		return
+	}
+	used := c.used
+	c.used = 0
+	if c.rested++; used > 2*minPace {
+		c.rested = 0
+	}
+	if c.minimal++; c.limit > minCPULimit {
+		c.minimal = 0
+	}
+	first := len(c.usual) == 0
+	if c.rested > 1 || c.minimal > relearnAfter || first {
+		c.usual = base.KeepLast(c.usual, usualReadings, o.idle)
+	}
+	usual := base.Quantile(c.usual, 0.5)
+	allowed := max(allowance(usual, o.cores), minCPULimit)
+	switch spare := (o.idle - (usual - allowed)) / allowed; {
+	case first || c.rested > relearnAfter || c.rested >= len(c.usual):
+		c.limit = allowed / 2 // the next work may cost more than the last
+	case spare < 0 && c.rested == 0:
+		c.limit = min(c.limit, used/fullUse) * max(1+spare/2, maxCPUFall)
+	case spare > 0 && used >= fullUse*c.limit:
+		c.limit *= min(1+spare/4, maxCPURise)
+	}
+	c.limit = min(max(c.limit, minCPULimit), allowed)
+}

@@ -1,0 +1,219 @@
+// Package governor sets the pace of background work, which is exports and replica repair, beside live traffic.
+//
+// There is one pace, in cores' worth of work, and it is the lower of two limits. The CPU limit keeps most of the
+// machine's idle time idle. The I/O limit rises slowly, and falls when a queue builds up at the node's link or disk.
+// Sending passes a second I/O limit too, which only sending can raise.
+// Background work asks for leave in slices of under a millisecond, and parties that wait take fair turns.
+// With no live traffic there is no limit. The reasons are in journal/one-pace.md.
+package governor
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	// SendCost is about what sending a byte costs the machine, its network stack included.
+	SendCost = 2 * time.Nanosecond
+
+	// MaxWrite is the most that goes onto the network at once. Each write costs up to three system calls.
+	MaxWrite = 128 << 10
+	// A write is writeTime's worth of the I/O limit, since live traffic may have to wait behind it. minWrite takes 0.3 ms at 200 Mbit/s.
+	minWrite, writeTime = 8 << 10, 2 * time.Millisecond
+
+	// Unused leave gathers for burstTime, so that a timer that rings late costs nothing, and at least up to one slice.
+	burstTime, minBurst = 2 * time.Millisecond, 200 * time.Microsecond
+
+	// maxSamples bounds one signal's samples in a period.
+	maxSamples = 1024
+	probeEvery = 5 * time.Millisecond
+	// liveFor is how long after the last live request the node still counts as having live traffic.
+	liveFor = 2 * time.Second
+)
+
+// Config says what a governor has to protect.
+type Config struct {
+	// Dedicated says that the node exists for background work, so there is no pace. Parties still share its link fairly.
+	Dedicated bool
+	// Loopback says that the node is reached without a link, so the I/O limit need not start low.
+	Loopback bool
+}
+
+// Governor is safe for concurrent use.
+type Governor struct {
+	queue      queue
+	link       queue    // sending passes through this one as well
+	streams    *streams // nil unless the node is dedicated
+	samples    [signals]samples
+	sawTraffic atomic.Bool // in this period
+	refused    atomic.Bool // some of it was turned away
+	limited    atomic.Bool
+	writeBytes atomic.Int64
+	report     atomic.Pointer[Report]
+}
+
+type samples struct {
+	mu   sync.Mutex
+	kept []time.Duration
+	seen int
+}
+
+// Start runs a governor until ctx ends.
+func Start(ctx context.Context, cfg Config) *Governor {
+	g := new(Governor)
+	g.queue.init()
+	g.link.init()
+	g.writeBytes.Store(MaxWrite)
+	g.report.Store(&Report{Share: unlimited})
+	if cfg.Dedicated {
+		g.streams = &streams{parties: map[Party]*partyStreams{}}
+	} else {
+		go g.queue.run(ctx)
+		go g.link.run(ctx)
+		go g.steer(ctx, newSteering(cfg.Loopback))
+		go g.probe(ctx)
+	}
+	return g
+}
+
+// Wait returns when a party may do work that takes about so much of a core's time.
+func (g *Governor) Wait(ctx context.Context, party Party, cost time.Duration) error {
+	return g.queue.wait(ctx, party, cost)
+}
+
+// Send calls write for consecutive parts of so many bytes, each when there is room for it on the network.
+func (g *Governor) Send(ctx context.Context, party Party, bytes int64, write func(from, to int64) error) error {
+	if g.streams != nil && party != Everyone {
+		leave, err := g.streams.enter(ctx, party)
+		if err != nil {
+			return err
+		}
+		defer leave()
+	}
+	for from := int64(0); from < bytes; {
+		to := min(from+g.writeBytes.Load(), bytes)
+		for _, q := range []*queue{&g.queue, &g.link} {
+			if err := q.wait(ctx, party, time.Duration(to-from)*SendCost); err != nil {
+				return err
+			}
+		}
+		if err := write(from, to); err != nil {
+			return err
+		}
+		from = to
+	}
+	return nil
+}
+
+// Limited reports whether there is live traffic to make way for.
+func (g *Governor) Limited() bool { return g.limited.Load() }
+
+// Observe records one latency.
+func (g *Governor) Observe(signal Signal, latency time.Duration) {
+	if signal == Read {
+		g.NoteTraffic()
+	}
+	s := &g.samples[signal]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.seen++; len(s.kept) < maxSamples {
+		s.kept = append(s.kept, latency)
+	} else if i := rand.IntN(s.seen); i < maxSamples {
+		s.kept[i] = latency
+	}
+}
+
+// NoteTraffic says that the node is working for live requests, if only those that other nodes took.
+func (g *Governor) NoteTraffic() {
+	if !g.sawTraffic.Load() {
+		g.sawTraffic.Store(true)
+	}
+}
+
+// Refused says that a write was turned away because its leader cannot keep up.
+func (g *Governor) Refused() {
+	g.NoteTraffic()
+	g.refused.Store(true)
+}
+
+// Report returns the latest figures.
+func (g *Governor) Report() Report { return *g.report.Load() }
+
+func (s *samples) take(reuse []time.Duration) []time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken := s.kept
+	s.kept, s.seen = reuse[:0], 0
+	return taken
+}
+
+func (g *Governor) steer(ctx context.Context, steering *steering) {
+	var reporter reporter
+	var meter idleMeter
+	var taken [signals][]time.Duration
+	var lastTraffic time.Time
+	for last, serial := time.Now(), 0; wait.For(ctx, period) == nil; serial++ {
+		now := time.Now()
+		if g.sawTraffic.Swap(false) {
+			lastTraffic = now
+		}
+		o := observation{
+			live: now.Sub(lastTraffic) < liveFor, refusing: g.refused.Swap(false),
+			used: float64(g.queue.account()) / float64(now.Sub(last)), sent: float64(g.link.account()) / float64(now.Sub(last)),
+		}
+		for i := range taken {
+			taken[i] = g.samples[i].take(taken[i])
+		}
+		o.latency = periodLatencies(taken)
+		if !o.live {
+			meter = idleMeter{}
+		} else if serial%cpuPeriods == 0 {
+			o.idle, o.idleKnown = meter.read()
+			o.cores = float64(runtime.GOMAXPROCS(0))
+		}
+		pace := steering.step(o)
+		g.queue.setShare(pace, burstAt(pace))
+		sendPace := steering.sendPace(pace)
+		g.link.setShare(sendPace, burstAt(sendPace))
+		g.limited.Store(o.live)
+		if g.writeBytes.Store(MaxWrite); o.live {
+			g.writeBytes.Store(int64(math.Min(max(min(steering.io.limit, steering.link.limit)*float64(writeTime/SendCost), minWrite), MaxWrite)))
+		}
+		if report, ready := reporter.add(taken, o.used); ready {
+			steering.explain(&report, pace)
+			g.report.Store(&report)
+		}
+		last = now
+	}
+}
+
+func burstAt(pace float64) time.Duration {
+	return max(minBurst, time.Duration(pace*float64(burstTime)))
+}
+
+// probe measures the wait that a request has before any handler could start a stopwatch.
+// Go's own figure for scheduling latency misses it: that counts only from when the network is polled.
+func (g *Governor) probe(ctx context.Context) {
+	alarm, _ := wait.NewAlarm() // a late alarm is better than none
+	defer alarm.Close()
+	for ctx.Err() == nil {
+		if !g.Limited() {
+			time.Sleep(period)
+			continue
+		}
+		pause := probeEvery/2 + rand.N(probeEvery)
+		began := time.Now()
+		alarm.Sleep(pause)
+		// Requests would have kept coming during a stall, and each would have waited for the rest of it.
+		for late := min(max(time.Since(began)-pause, 1), period); late > 0; late -= probeEvery {
+			g.Observe(Wake, late)
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package governor
+
+import (
+	"math"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+const (
+	// firstIOLimit is 10 MB/s of sending, which a link of 100 Mbit/s can carry.
+	firstIOLimit = 0.02
+
+	// A signal's usual level is a high quantile of the last periods with next to no background work,
+	// so that the node's own hiccups are not blamed on that work.
+	quietUse                   = 2 * minPace
+	usualPeriods, learnPeriods = 300, 4
+	usualQuantile              = 0.9
+	// A period shows a queue if a signal is this far above its usual level.
+	queueFactor, queueMargin = 1.5, time.Millisecond
+	// A request waits for the CPU about this many times, which is no fault of the link or the disk.
+	cpuWaits = 2
+	// The limit falls after queuePeriods in a row, and then leaves the queue drainPeriods to go.
+	queuePeriods, drainPeriods = 2, 3
+	// A link that has stalled causes a few refusals, so they count only once they have lasted.
+	refusalPeriods = 5
+	backOff        = 0.6
+
+	// The limit grows by these factors in a second. It grows slowly near the pace that last made a queue,
+	// so that the next one is short when it is noticed.
+	quickGrowth, slowGrowth = 1.25, 1.02
+	nearBelow, nearAbove    = 0.55, 1.2
+)
+
+// ioLimit keeps background work below what the node's link and disk can carry.
+// Neither shows any strain until it is full, so the limit can be found only by meeting it.
+type ioLimit struct {
+	limit    float64 // cores; infinite until a queue has been seen, on a node without a link
+	fullAt   float64 // the pace that last made a queue
+	used     float64 // a moving average
+	usual    [signals][]time.Duration
+	queued   int  // periods in a row that showed a queue; negative while one drains
+	refusals int  // periods in a row in which writes were refused
+	falling  bool // no period has been free of a queue since the limit was lowered
+	atDisk   bool // the last queue showed in syncs of the log
+}
+
+func newIOLimit(loopback bool) ioLimit {
+	if loopback {
+		return ioLimit{limit: math.Inf(1)}
+	}
+	return ioLimit{limit: firstIOLimit}
+}
+
+func (l *ioLimit) knowsUsual() bool { return len(l.usual[Wake]) >= learnPeriods }
+
+func (l *ioLimit) note(o observation) {
+	l.used += (o.used - l.used) / 3
+	if l.refusals++; !o.refusing {
+		l.refusals = 0
+	}
+	queue := o.used > 0 && (l.refusals >= refusalPeriods || l.knowsUsual() && l.showsQueue(o))
+	for i, latency := range o.latency {
+		if latency > 0 && o.used <= quietUse {
+			l.usual[i] = base.KeepLast(l.usual[i], usualPeriods, latency)
+		}
+	}
+	switch {
+	case l.queued < 0:
+		l.queued++
+	case queue:
+		if l.queued++; l.queued >= queuePeriods {
+			l.lower()
+			l.atDisk = l.slowed(Sync, o)
+		}
+	default:
+		l.queued, l.falling = 0, false
+		if l.used >= fullUse*l.limit {
+			l.limit *= math.Pow(l.growth(), period.Seconds())
+		}
+	}
+}
+
+func (l *ioLimit) showsQueue(o observation) bool {
+	return l.slowed(Read, o) || l.slowed(Peer, o) || l.slowed(Sync, o)
+}
+
+// slowed reports whether a signal is slower than waiting for the CPU explains.
+func (l *ioLimit) slowed(signal Signal, o observation) bool {
+	usual := base.Quantile(l.usual[signal], usualQuantile)
+	return usual > 0 && o.latency[signal]-cpuWaits*o.latency[Wake] > time.Duration(queueFactor*float64(usual))+queueMargin
+}
+
+func (l *ioLimit) lower() {
+	// Work that uses little of its limit is seldom the cause, so one alarm takes at most half of that away too.
+	pace := min(l.limit, max(l.used, minCPULimit))
+	if !l.falling {
+		l.fullAt = pace
+	}
+	l.limit, l.queued, l.falling = max(backOff*pace, minPace), -drainPeriods, true
+}
+
+func (l *ioLimit) growth() float64 {
+	if l.limit > nearBelow*l.fullAt && l.limit < nearAbove*l.fullAt {
+		return slowGrowth
+	}
+	return quickGrowth
+}

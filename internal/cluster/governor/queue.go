@@ -1,0 +1,163 @@
+package governor
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// Party is whoever a piece of background work is for. Parties that wait get equal shares,
+// however many goroutines each has.
+type Party string
+
+// Everyone is the party of work that is done once for all, such as rendering a piece.
+// The others all wait on it, so it weighs as much as they do together.
+const Everyone Party = ""
+
+// queue hands out time at a given rate, in fair turns.
+type queue struct {
+	nudge chan struct{}
+
+	mu    sync.Mutex
+	share float64 // time handed out for each unit of time that passes
+	// burst is the most work that is let go at once. A request that
+	// arrives just after it may have to wait for about that long.
+	burst    time.Duration
+	credit   time.Duration // negative after a grant that it did not cover
+	filledAt time.Time
+	lines    map[Party]*line // of the parties that wait
+	turn     time.Duration   // where a party that starts to wait joins in
+	used     time.Duration
+}
+
+type line struct {
+	served  time.Duration // weighted; the line with the least goes next
+	waiters []*waiter
+}
+
+type waiter struct {
+	cost    time.Duration
+	granted chan struct{}
+}
+
+func (q *queue) init() {
+	q.nudge, q.lines, q.share = make(chan struct{}, 1), map[Party]*line{}, unlimited
+}
+
+func (q *queue) wait(ctx context.Context, party Party, cost time.Duration) error {
+	q.mu.Lock()
+	if q.share == unlimited {
+		q.used += cost // but no debt, which would have to be paid once live traffic began
+		q.mu.Unlock()
+		return nil
+	}
+	l := q.lines[party]
+	if l == nil {
+		l = &line{served: q.turn}
+		q.lines[party] = l
+	}
+	w := &waiter{cost, make(chan struct{})}
+	l.waiters = append(l.waiters, w)
+	first := len(q.lines) == 1 && len(l.waiters) == 1
+	q.mu.Unlock()
+	if first {
+		q.wake()
+	}
+
+	select {
+	case <-w.granted:
+		wait.YieldThread()
+		return nil
+	case <-ctx.Done():
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		l.waiters = slices.DeleteFunc(l.waiters, func(o *waiter) bool { return o == w })
+		return context.Cause(ctx)
+	}
+}
+
+func (q *queue) wake() {
+	wait.Signal(q.nudge)
+}
+
+// refill reports whether there is credit for more work.
+func (q *queue) refill() bool {
+	if q.share == unlimited {
+		q.credit = 0
+		return true
+	}
+	now := time.Now()
+	q.credit = min(q.credit+time.Duration(q.share*float64(min(now.Sub(q.filledAt), time.Second))), q.burst)
+	q.filledAt = now
+	return q.credit > 0
+}
+
+// grant lets waiters go while there is credit, and returns how long
+// until there will be more, or zero if nobody waits.
+func (q *queue) grant() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for len(q.lines) > 0 {
+		if !q.refill() {
+			return time.Duration(float64(-q.credit)/q.share) + time.Microsecond
+		}
+		party, l := q.next()
+		// A line is kept until its turn comes round, or a party could jump the queue by leaving it.
+		if len(l.waiters) == 0 {
+			delete(q.lines, party)
+			continue
+		}
+		w, weight := l.waiters[0], 1
+		if party == Everyone {
+			weight = len(q.lines)
+		}
+		q.turn, l.served, l.waiters = l.served, l.served+w.cost/time.Duration(weight), l.waiters[1:]
+		q.credit, q.used = q.credit-w.cost, q.used+w.cost
+		close(w.granted)
+	}
+	return 0
+}
+
+func (q *queue) next() (party Party, next *line) {
+	for p, l := range q.lines {
+		if next == nil || l.served < next.served {
+			party, next = p, l
+		}
+	}
+	return party, next
+}
+
+// run grants work as credit allows. It always sleeps on an alarm first, which only rings once the
+// scheduler has run out of goroutines and polled the network. So live requests go ahead of every slice.
+func (q *queue) run(ctx context.Context) {
+	alarm, _ := wait.NewAlarm() // a late alarm is better than none
+	defer alarm.Close()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-q.nudge:
+		}
+		for pause := time.Microsecond; pause > 0; pause = q.grant() {
+			alarm.Sleep(min(pause, period))
+		}
+	}
+}
+
+// account returns what has been used since the last call.
+func (q *queue) account() (used time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	used, q.used = q.used, 0
+	return used
+}
+
+func (q *queue) setShare(share float64, burst time.Duration) {
+	q.mu.Lock()
+	q.share, q.burst = share, burst
+	q.mu.Unlock()
+	q.wake()
+}

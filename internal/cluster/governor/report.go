@@ -1,0 +1,47 @@
+package governor
+
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// A report covers reportPeriods, and its baseline is the median of the last baselineReports without background work.
+const reportPeriods, baselineReports = 20, 4
+
+// Report describes the last two seconds.
+type Report struct {
+	// ReadP99 is the tail of a point read as the node can see it: waking up, and then the handler.
+	ReadP99     time.Duration
+	BaselineP99 time.Duration // the same, when no background work last ran
+	Share       float64       // of one core, that background work may use; negative for no limit
+	Used        float64
+	Crowded     bool // live traffic leaves next to nothing
+	Saturated   bool // background work uses its share
+	DiskBound   bool // and a queue at the disk is what set that
+}
+
+// reporter gathers periods into reports.
+type reporter struct {
+	wakes, reads []time.Duration
+	used         float64
+	periods      int
+	baselines    []time.Duration
+}
+
+func (r *reporter) add(taken [signals][]time.Duration, used float64) (report Report, ready bool) {
+	r.wakes, r.reads = append(r.wakes, taken[Wake]...), append(r.reads, taken[Read]...)
+	r.used += used / reportPeriods
+	if r.periods++; r.periods < reportPeriods {
+		return report, false
+	}
+	if report.Used = r.used; len(r.reads) > 0 {
+		report.ReadP99 = base.Quantile(r.wakes, 0.99) + base.Quantile(r.reads, 0.99)
+		if r.used < minPace/2 {
+			r.baselines = base.KeepLast(r.baselines, baselineReports, report.ReadP99)
+		}
+	}
+	report.BaselineP99 = base.Quantile(r.baselines, 0.5)
+	r.wakes, r.reads, r.used, r.periods = r.wakes[:0], r.reads[:0], 0, 0
+	return report, true
+}

@@ -1,0 +1,107 @@
+package governor
+
+import (
+	"math"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// Signal is one measure of how live traffic is faring.
+type Signal uint8
+
+// The signals.
+const (
+	Wake Signal = iota // from an event in the kernel to the goroutine that waited for it
+	Read               // a point read, inside its handler
+	Peer               // a round trip to another node
+	Sync               // an append to this node's log
+	signals
+)
+
+// quantiles says which latency stands for a period. That of peers is the median, so that it rises
+// when this node's link is the cause, and not when one other node is slow. That of syncs is the worst,
+// because a rationed disk that stops for most of a period makes only one of them slow.
+var quantiles = [signals]float64{Wake: 0.9, Read: 0.9, Peer: 0.5, Sync: 1}
+
+func periodLatencies(samples [signals][]time.Duration) (latency [signals]time.Duration) {
+	for i := range samples {
+		latency[i] = base.Quantile(samples[i], quantiles[i])
+	}
+	return latency
+}
+
+const (
+	period = 100 * time.Millisecond
+	// unlimited is the pace when there is nothing to protect.
+	unlimited = -1
+	// minPace is 1.5 MB/s of sending. Only a full link or disk, or refused writes, take the pace so low.
+	minPace = 0.003
+	// A limit rises only while this much of it is used, so it is never far above what has been tried.
+	fullUse = 0.7
+	// crowdedPeriods in a row near the lowest pace mean that there is no room for another export.
+	crowdedPeriods = 100
+)
+
+// observation is what happened in one period.
+type observation struct {
+	live     bool                   // there was live traffic
+	latency  [signals]time.Duration // zero for a signal with no samples
+	used     float64                // by background work, in cores
+	sent     float64                // the part of that which was sending
+	refusing bool                   // a write was turned away, because its leader could not keep up
+
+	idle      float64 // cores, since the last observation that knew them
+	idleKnown bool
+	cores     float64 // that the node may use, idle or not
+}
+
+// steering decides the pace. It has no clock: it is given an observation for each period.
+type steering struct {
+	cpu     cpuLimit
+	io      ioLimit
+	link    ioLimit // for sending alone, since a pace that rendering has filled says nothing about the link
+	starved int     // periods in a row in which work was held near the lowest pace
+}
+
+func newSteering(loopback bool) *steering {
+	return &steering{cpu: newCPULimit(), io: newIOLimit(loopback), link: newIOLimit(loopback)}
+}
+
+// step returns the pace for the next period, in cores.
+func (s *steering) step(o observation) float64 {
+	if !o.live {
+		s.starved, s.cpu = 0, newCPULimit() // the next traffic may be nothing like the last
+		return unlimited
+	}
+	s.cpu.note(o)
+	s.io.note(o)
+	sending := o
+	sending.used = o.sent
+	s.link.note(sending)
+	if s.starved++; s.io.limit > 2*minPace || o.used < fullUse*s.io.limit {
+		s.starved = 0
+	}
+	if !s.io.knowsUsual() {
+		return minPace // traffic has begun in mid-export, and its usual latency has yet to be seen
+	}
+	return min(s.cpu.limit, s.io.limit)
+}
+
+// sendPace returns how much of a pace may go to sending. It stays in force when the pace falls below it,
+// or all the senders that were waiting for it would go at once.
+func (s *steering) sendPace(pace float64) float64 {
+	if pace == unlimited || math.IsInf(s.link.limit, 1) {
+		return unlimited
+	}
+	return s.link.limit
+}
+
+func (s *steering) crowded() bool { return s.starved >= crowdedPeriods }
+
+// explain adds the pace, and what holds it there, to a report of the work done.
+func (s *steering) explain(r *Report, pace float64) {
+	r.Share, r.Crowded = pace, s.crowded()
+	r.Saturated = pace > 0 && (r.Used >= fullUse*pace || s.link.used >= fullUse*s.link.limit)
+	r.DiskBound = r.Saturated && s.io.atDisk && s.io.limit < s.cpu.limit
+}

@@ -1,0 +1,158 @@
+package meta
+
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// CatalogVersion rises with every change to the catalog.
+type CatalogVersion uint64
+
+// Catalog is what every node keeps a copy of: all of the meta group's state except
+// the range map and the pins' sections. A node's copy is never changed, only replaced.
+type Catalog struct {
+	Version  CatalogVersion
+	Ceiling  base.Timestamp // no timestamp this high has been issued
+	Replicas int            // how many replicas each range should have
+
+	Cluster      string       // random, so that nodes of two clusters cannot mix
+	SegmentBytes int64        // for new tables
+	LastTable    base.TableID // a table up to this one that is not in Tables has been deleted
+
+	Nodes     []Node
+	Tables    []Table
+	Closing   []Table // deleted, but other tables may yet need decisions from their ranges
+	Keys      []Key
+	Pins      []Pin      // oldest first
+	Snapshots []Snapshot // the live ones
+	Schedules []Schedule `msg:",omitempty"`
+	Exports   []Export   // the active ones, and the last few to end
+}
+
+// Node is a member of the cluster.
+type Node struct {
+	ID       base.NodeID
+	Addr     string // host:port, for peers
+	URL      string // for clients
+	Token    string // chosen by the store, so that a repeated join yields the same id
+	Draining bool   // its replicas are moving away; it is removed when it has none
+	Lost     bool   // its data is gone, and it will never answer again
+
+	Role NodeRole `msg:",omitempty" json:",omitempty"`
+	// PublicURL, if set, is what partners are given in place of URL. Several nodes may share one.
+	PublicURL string `msg:",omitempty" json:",omitempty"`
+}
+
+// NodeRole is the job that a node has for its whole life.
+type NodeRole uint8
+
+const (
+	// StorageNode is a node that votes, leads ranges and coordinates transactions.
+	StorageNode NodeRole = iota
+	// ExportNode is a node that serves exports. Nothing on it is irreplaceable, and no write waits for it.
+	ExportNode
+)
+
+// Table is a table in the catalog.
+type Table struct {
+	ID         base.TableID
+	Definition schema.Definition
+}
+
+// Role is what an API key may do.
+type Role string
+
+// The roles.
+const (
+	Admin   Role = "admin"
+	Monitor Role = "monitor"
+	Writer  Role = "writer"
+	Partner Role = "partner"
+)
+
+// KeyID names an API key. It is never reused, even when the name is.
+type KeyID uint64
+
+// Key is an API key. Only the hash of its secret is stored.
+type Key struct {
+	ID         KeyID
+	Name       string
+	Hash       [32]byte // SHA-256 of the secret
+	Role       Role
+	Tables     []string // what a partner may export
+	MaxExports int      // active at once; zero means no limit of its own
+
+	MaxLease time.Duration `msg:",omitempty"` // see [Key.LongestLease]
+}
+
+// Pin holds some tables as they stood at one timestamp.
+type Pin struct {
+	TS     base.Timestamp
+	Ready  bool // every range has reported its totals
+	Tables []PinnedTable
+}
+
+// PinnedTable is one table's part of a pin.
+type PinnedTable struct {
+	Table  base.TableID
+	Totals base.Totals
+	// From is the first key that some export still needs. It is the start of a section.
+	From base.Key
+}
+
+// Snapshot is a pin that a user has named.
+type Snapshot struct {
+	Name      string
+	TS        base.Timestamp
+	Tables    []base.TableID
+	Deadline  base.Time
+	ExpiresAt time.Time // Deadline by the creator's wall clock, for display only
+
+	TakenAt  time.Time `msg:",omitempty"` // the instant by the wall clock, for display only
+	Schedule string    `msg:",omitempty"` // the schedule that took it, while that exists
+}
+
+// ExportID names an export.
+type ExportID string
+
+// Export is one download of one table at one instant.
+type Export struct {
+	ID        ExportID
+	Owner     KeyID
+	OwnerName string
+	Table     base.TableID
+	TableName string
+	Format    base.Format
+	TS        base.Timestamp
+	Snapshot  string    // the named snapshot that it was taken from, if any
+	TakenAt   time.Time `msg:",omitempty"` // the instant by the wall clock, for display only
+
+	Rows int64
+	Size base.Size // of the whole file, a CSV header included
+
+	Created   base.Time
+	Deadline  base.Time
+	ExpiresAt time.Time // Deadline by the creator's wall clock, for display only
+	Idle      time.Duration
+	Budget    int64 // zero means none
+
+	Confirmed int64          // the client has stored the bytes below this offset
+	Needs     base.Key       // the start of the first section that it may still read
+	Ended     base.EndReason // empty while it is active
+	SHA256    string         `msg:",omitempty"` // of the whole file, if the client that deleted the export gave it
+}
+
+// ExportSpec asks for an export.
+type ExportSpec struct {
+	ID       ExportID // chosen by the node that takes the request, from Repeat if there is one
+	Owner    KeyID
+	Table    string
+	Format   base.Format
+	Snapshot string // optional
+	Lease    time.Duration
+	Idle     time.Duration
+	Budget   int64
+	Repeat   string // optional: the same request with the same Repeat gets the same ID
+}

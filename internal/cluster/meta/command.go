@@ -1,0 +1,107 @@
+package meta
+
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// Command is one entry of the meta group's log. At most one field after Now is set;
+// with none, it only moves the clock.
+type Command struct {
+	Now base.Time
+
+	// RaiseCeiling opens a new window of timestamps, and abandons any pin that is not ready.
+	RaiseCeiling bool           `msg:",omitempty"`
+	BeginPin     []base.TableID `msg:",omitempty"`
+	// Cut lets the oracle pass a pin that every range has armed.
+	Cut       base.Timestamp `msg:",omitempty"`
+	FinishPin *FinishPin     `msg:",omitempty"`
+	// EvictPin ends all that use a pin, to free disk space.
+	EvictPin base.Timestamp `msg:",omitempty"`
+
+	Claim          *Claim     `msg:",omitempty"` // without a new pin
+	EndExport      *EndExport `msg:",omitempty"`
+	Confirm        *Confirm   `msg:",omitempty"`
+	DeleteSnapshot string     `msg:",omitempty"`
+
+	CreateSchedule *Schedule `msg:",omitempty"`
+	DeleteSchedule string    `msg:",omitempty"`
+
+	CreateTable *CreateTable `msg:",omitempty"`
+	DeleteTable string       `msg:",omitempty"`
+	CloseFirst  bool         `msg:",omitempty"` // goes with DeleteTable, which otherwise purges at once, as older logs expect
+	PurgeTable  base.TableID `msg:",omitempty"` // its ranges are closed and finished, so they can go
+	CreateKey   *Key         `msg:",omitempty"`
+	DeleteKey   string       `msg:",omitempty"`
+
+	// Join adds the node with this token, or changes its address.
+	Join   *Node       `msg:",omitempty"`
+	Drain  base.NodeID `msg:",omitempty"`
+	Forget base.NodeID `msg:",omitempty"`
+	Ranges []Range     `msg:",omitempty"`
+}
+
+// FinishPin records what the ranges reported of an instant, and who will use it.
+type FinishPin struct {
+	TS       base.Timestamp
+	Sections []Sections // one for each of the pin's tables
+	Claims   []Claim
+}
+
+// Sections tile one table as it was at a pin.
+type Sections []base.Extent
+
+// Claim asks for an export or a named snapshot.
+type Claim struct {
+	Export     *ExportSpec
+	Snapshot   *SnapshotSpec
+	MaxExports int       // in the whole cluster
+	WallTime   time.Time // now, for display
+	TakenAt    time.Time `msg:",omitempty"` // when its new instant was cut, for display
+}
+
+// SnapshotSpec asks for a named snapshot.
+type SnapshotSpec struct {
+	Name   string
+	Tables []string
+	Lease  time.Duration
+	Firing *Firing `msg:",omitempty"` // nil for a user's snapshot
+}
+
+// EndExport ends an export, if it has not ended.
+type EndExport struct {
+	ID     ExportID
+	Reason base.EndReason
+	SHA256 string `msg:",omitempty"` // see [Export]
+}
+
+// Confirm says that a client has stored the bytes below Offset.
+type Confirm struct {
+	ID     ExportID
+	Offset int64
+}
+
+// CreateTable adds a table, with one range.
+type CreateTable struct {
+	Definition schema.Definition
+	Range      base.RangeID
+	Nodes      []base.NodeID
+}
+
+// Result answers a command.
+type Result struct {
+	Err      *base.Error    `msg:",omitempty"`
+	Created  bool           `msg:",omitempty"`
+	TS       base.Timestamp `msg:",omitempty"`
+	Node     base.NodeID    `msg:",omitempty"`
+	Export   *Export        `msg:",omitempty"`
+	Snapshot *Snapshot      `msg:",omitempty"`
+	Schedule *Schedule      `msg:",omitempty"`
+	Claims   []Result       `msg:",omitempty"`
+}
+
+func failure(code base.Code, format string, args ...any) Result {
+	return Result{Err: base.Errorf(code, format, args...)}
+}

@@ -1,0 +1,208 @@
+package meta
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// recentlyEnded is how many ended exports stay in the catalog. Older ones are only in the store.
+// Every node is sent the whole catalog whenever more than progress changes.
+const recentlyEnded = 64
+
+// Export finds any export that ever existed.
+func (m *Machine) Export(id ExportID) (Export, bool) {
+	if e := find(m.Catalog.Exports, func(e Export) bool { return e.ID == id }); e != nil {
+		return *e, true
+	}
+	var e Export
+	value := m.store.Get(endedExportSpace + string(id))
+	if value == nil {
+		return e, false
+	}
+	if _, err := e.UnmarshalMsg(value); err != nil {
+		panic(fmt.Sprintf("undecodable export: %v", err))
+	}
+	return e, true
+}
+
+// Vet returns the answer to a claim if it is a repeat or cannot be granted.
+// Otherwise it returns the tables that the claim's pin must cover.
+func (m *Machine) Vet(c Claim) ([]base.TableID, *Result) {
+	if c.Snapshot != nil {
+		return m.vetSnapshot(c.Snapshot)
+	}
+	spec := c.Export
+	if e, ok := m.Export(spec.ID); ok {
+		return nil, &Result{Export: &e}
+	}
+	tables, refusal := m.tableIDs(spec.Table)
+	if refusal != nil {
+		return nil, refusal
+	}
+	if spec.Snapshot != "" {
+		s, refusal := m.snapshotToExport(spec.Snapshot)
+		if refusal != nil {
+			return nil, refusal
+		}
+		if !slices.Contains(s.Tables, tables[0]) {
+			return nil, new(failure(base.BadRequest, "snapshot %q does not cover table %q", s.Name, spec.Table))
+		}
+	}
+	return tables, m.checkLimits(c)
+}
+
+func (m *Machine) checkLimits(c Claim) *Result {
+	owner := m.key(c.Export.Owner)
+	if owner == nil {
+		return new(failure(base.Unauthorized, "the API key has been deleted"))
+	}
+	all, own := 0, 0
+	for _, e := range m.Catalog.Exports {
+		if e.Ended == "" {
+			if all++; e.Owner == owner.ID {
+				own++
+			}
+		}
+	}
+	switch {
+	case all >= c.MaxExports:
+		return new(failure(base.Busy, "the cluster is at its limit of %d active exports", c.MaxExports))
+	case owner.MaxExports > 0 && own >= owner.MaxExports:
+		return new(failure(base.Busy, "key %q is at its limit of %d active exports", owner.Name, owner.MaxExports))
+	}
+	return nil
+}
+
+// claim grants an export or a snapshot at the pin ts, or at the snapshot that the export names.
+func (m *Machine) claim(c Claim, ts base.Timestamp) Result {
+	tables, answer := m.Vet(c)
+	if answer != nil {
+		return *answer
+	}
+	var named *Snapshot
+	if c.Export != nil && c.Export.Snapshot != "" {
+		named, _ = m.snapshotToExport(c.Export.Snapshot)
+		ts = named.TS
+	}
+	if slices.ContainsFunc(tables, func(id base.TableID) bool { return m.Catalog.Pinned(ts, id) == nil }) {
+		return abandoned()
+	}
+	m.changed()
+	if c.Snapshot != nil {
+		return m.createSnapshot(c, ts, tables)
+	}
+	return m.createExport(c, ts, tables[0], named)
+}
+
+func (m *Machine) createExport(c Claim, ts base.Timestamp, table base.TableID, named *Snapshot) Result {
+	spec, totals := c.Export, m.Catalog.Pinned(ts, table).Totals
+	e := Export{
+		ID: spec.ID, Owner: spec.Owner, OwnerName: m.key(spec.Owner).Name,
+		Table: table, TableName: spec.Table, Format: spec.Format, TS: ts, TakenAt: c.TakenAt,
+		Rows: totals.Rows, Size: totals.In[spec.Format],
+		Created: m.Now, Deadline: m.Now.Add(spec.Lease), ExpiresAt: c.WallTime.Add(spec.Lease),
+		Idle: spec.Idle, Budget: spec.Budget, Needs: base.TableSpan(table).Start,
+	}
+	if named != nil {
+		e.Snapshot, e.TakenAt = named.Name, named.TakenAt
+	}
+	if named != nil && named.Deadline < e.Deadline {
+		e.Deadline, e.ExpiresAt = named.Deadline, named.ExpiresAt
+	}
+	header := mustCompile(m.table(spec.Table).Definition).Header(spec.Format)
+	e.Size.Bytes += int64(len(header))
+	e.Size.Checksum += schema.Checksum(header)
+	m.Catalog.Exports = append(m.Catalog.Exports, e)
+	return Result{Export: &e, Created: true}
+}
+
+func (m *Machine) confirm(c *Confirm) Result {
+	switch e, ok := m.Export(c.ID); {
+	case !ok:
+		return failure(base.ExportNotFound, "there is no export %q", c.ID)
+	case e.Ended != "":
+		return Result{Err: base.Expired(e.Ended)}
+	case c.Offset > e.Size.Bytes:
+		return failure(base.PastEnd, "offset %d is past the export's end, %d", c.Offset, e.Size.Bytes)
+	case c.Offset <= e.Confirmed:
+		return Result{}
+	}
+	e := find(m.Catalog.Exports, func(e Export) bool { return e.ID == c.ID })
+	e.Confirmed, e.Needs = c.Offset, m.firstNeeded(e, c.Offset)
+	m.releaseUnneeded()
+	m.progressed(c.ID)
+	return Result{}
+}
+
+// firstNeeded returns the start of the first section that an export needs from offset on.
+// That includes the last whole row before offset, whose key goes into a resume token.
+func (m *Machine) firstNeeded(e *Export, offset int64) base.Key {
+	if offset == e.Size.Bytes {
+		return base.TableSpan(e.Table).End
+	}
+	end := e.Size.Bytes - m.Catalog.Pinned(e.TS, e.Table).Totals.In[e.Format].Bytes // of the header
+	needs := e.Needs
+	for _, s := range m.Sections(e.TS, e.Table) {
+		if end >= offset {
+			break
+		}
+		if bytes := s.Totals.In[e.Format].Bytes; bytes > 0 {
+			needs, end = s.Span.Start, end+bytes
+		}
+	}
+	return needs
+}
+
+func (m *Machine) expireLeases() {
+	m.endSnapshots(base.EndLease, func(s Snapshot) bool { return s.Deadline <= m.Now })
+	m.endExports(base.EndLease, func(e Export) bool { return e.Deadline <= m.Now })
+}
+
+func (m *Machine) endExport(c *EndExport) {
+	active := func(e Export) bool { return e.ID == c.ID && e.Ended == "" }
+	if e := find(m.Catalog.Exports, active); e != nil {
+		e.SHA256 = c.SHA256
+	}
+	m.endExports(c.Reason, active)
+}
+
+func (m *Machine) endExports(reason base.EndReason, match func(Export) bool) {
+	ending := func(e Export) bool { return e.Ended == "" && match(e) }
+	if !slices.ContainsFunc(m.Catalog.Exports, ending) {
+		return
+	}
+	// They go to the end of the list, so that the ended ones stand in the order in which they ended.
+	var rest, ended []Export
+	for _, e := range m.Catalog.Exports {
+		if !ending(e) {
+			rest = append(rest, e)
+			continue
+		}
+		e.Ended = reason
+		m.store.Set(endedExportSpace+string(e.ID), statemachine.Encode(nil, &e))
+		ended = append(ended, e)
+	}
+	m.Catalog.Exports = withoutLongEnded(append(rest, ended...))
+	m.trimPins()
+}
+
+// withoutLongEnded removes all but the last few of the exports that have ended.
+func withoutLongEnded(exports []Export) []Export {
+	surplus := -recentlyEnded
+	for _, e := range exports {
+		if e.Ended != "" {
+			surplus++
+		}
+	}
+	return slices.DeleteFunc(exports, func(e Export) bool {
+		if e.Ended == "" {
+			return false
+		}
+		surplus--
+		return surplus >= 0
+	})
+}

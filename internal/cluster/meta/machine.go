@@ -1,0 +1,172 @@
+// Package meta is the state machine of the meta group: the ceiling of the timestamp
+// oracle, the catalog, the range map, and the pins with the exports that use them.
+//
+// Invariants:
+//   - A pin's timestamp is a ceiling, which the oracle never issues.
+//   - A ready pin lives exactly as long as an active export or a live snapshot uses it.
+//   - An export or a snapshot that has ended stays ended, and its reason is kept for ever.
+//   - A schedule takes at most one snapshot for each of its times.
+package meta
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
+//msgp:ignore Machine sectionsKey
+
+// The kinds of record that the meta group keeps in the store.
+const (
+	endedExportSpace   = statemachine.MetaSpace + "e"
+	endedSnapshotSpace = statemachine.MetaSpace + "n"
+	sectionsSpace      = statemachine.MetaSpace + "s"
+)
+
+// State is the part of the meta group that is kept in memory and saved whole.
+type State struct {
+	Descriptor base.Descriptor
+	Now        base.Time
+	Catalog    Catalog
+	Ranges     RangeMap
+	MapVersion MapVersion
+	LastNode   base.NodeID
+	LastKey    KeyID
+}
+
+// Machine is the state machine. Only [Machine.Window] is safe for concurrent use.
+type Machine struct {
+	State
+	store    statemachine.Store
+	window   atomic.Pointer[Window]
+	sections map[sectionsKey]Sections // decoded from the store
+
+	confirmations confirmations
+}
+
+// Genesis returns the state of a new cluster with one node and one key.
+func Genesis(cluster string, first Node, admin Key, replicas int, segmentBytes int64) State {
+	first.ID, admin.ID = 1, 1
+	return State{
+		Descriptor: base.Descriptor{
+			ID: base.MetaRange, Generation: base.FirstGeneration,
+			Replicas: []base.Replica{{ID: base.NewReplicaID(base.FirstGeneration, first.ID)}},
+		},
+		Catalog: Catalog{
+			Version: 1, Cluster: cluster, Replicas: replicas, SegmentBytes: segmentBytes,
+			Nodes: []Node{first}, Keys: []Key{admin},
+		},
+		LastNode: first.ID,
+		LastKey:  admin.ID,
+	}
+}
+
+// Open restores the machine from what [Machine.AppendState] wrote.
+func Open(encoded []byte, store statemachine.Store) (*Machine, error) {
+	m := &Machine{store: store, sections: map[sectionsKey]Sections{}}
+	if _, err := m.UnmarshalMsg(encoded); err != nil {
+		return nil, fmt.Errorf("decode the meta group's state: %w", err)
+	}
+	m.window.Store(&Window{})
+	m.forgetConfirmations()
+	return m, nil
+}
+
+// Descriptor implements [statemachine.Machine].
+func (m *Machine) Descriptor() base.Descriptor { return m.State.Descriptor }
+
+// SetMembers implements [statemachine.Machine].
+func (m *Machine) SetMembers(replicas []base.Replica, observer base.NodeID) {
+	m.State.Descriptor.Replicas, m.State.Descriptor.Observer = replicas, observer
+	m.State.Descriptor.Generation++
+}
+
+// AppendState implements [statemachine.Machine].
+func (m *Machine) AppendState(dst []byte) []byte { return statemachine.Encode(dst, &m.State) }
+
+// Intervals implements [statemachine.Machine].
+func (m *Machine) Intervals() []statemachine.Interval {
+	return []statemachine.Interval{{Start: statemachine.MetaSpace, End: statemachine.MetaSpace + "\xff"}}
+}
+
+// Apply implements [statemachine.Machine].
+func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
+	var c Command
+	if _, err := c.UnmarshalMsg(encoded); err != nil {
+		panic(fmt.Sprintf("undecodable command in the meta group's log: %v", err))
+	}
+	m.Now = max(m.Now, c.Now)
+	m.expireLeases()
+	result := m.dispatch(term, &c)
+	return statemachine.Outcome{Reply: &result}
+}
+
+func (m *Machine) dispatch(term uint64, c *Command) Result {
+	switch {
+	case c.RaiseCeiling:
+		m.abandonPins()
+		m.raiseCeiling(term)
+	case c.BeginPin != nil:
+		return m.beginPin(term, c.BeginPin)
+	case c.Cut != 0:
+		return m.cut(term, c.Cut)
+	case c.FinishPin != nil:
+		return m.finishPin(c.FinishPin)
+	case c.EvictPin != 0:
+		m.evictPin(c.EvictPin)
+	case c.Claim != nil:
+		return m.claim(*c.Claim, 0)
+	case c.EndExport != nil:
+		m.endExport(c.EndExport)
+	case c.Confirm != nil:
+		return m.confirm(c.Confirm)
+	case c.DeleteSnapshot != "":
+		return m.deleteSnapshot(c.DeleteSnapshot)
+	case c.CreateSchedule != nil:
+		return m.createSchedule(*c.CreateSchedule)
+	case c.DeleteSchedule != "":
+		return m.deleteSchedule(c.DeleteSchedule)
+	case c.CreateTable != nil:
+		return m.createTable(c.CreateTable)
+	case c.DeleteTable != "":
+		return m.deleteTable(c.DeleteTable, c.CloseFirst)
+	case c.PurgeTable != 0:
+		m.purgeTable(c.PurgeTable)
+	case c.CreateKey != nil:
+		return m.createKey(*c.CreateKey)
+	case c.DeleteKey != "":
+		return m.deleteKey(c.DeleteKey)
+	case c.Join != nil:
+		return m.join(*c.Join)
+	case c.Drain != 0:
+		return m.drain(c.Drain)
+	case c.Forget != 0:
+		m.forget(c.Forget)
+	case c.Ranges != nil:
+		m.updateRanges(c.Ranges...)
+	}
+	return Result{}
+}
+
+func (m *Machine) updateRanges(news ...Range) {
+	m.MapVersion++
+	for _, r := range news {
+		if !m.Catalog.Purged(r.Descriptor.Span.Start.Table()) {
+			r.Version = m.MapVersion
+			m.Ranges.Update(r)
+		}
+	}
+}
+
+// find returns the first item that matches, or nil.
+func find[T any](items []T, match func(T) bool) *T {
+	for i := range items {
+		if match(items[i]) {
+			return &items[i]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package meta
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+func mustCompile(def schema.Definition) *schema.Table {
+	table, err := schema.Compile(def)
+	if err != nil {
+		panic(fmt.Sprintf("the catalog holds an invalid table: %v", err))
+	}
+	return table
+}
+
+func (m *Machine) table(name string) *Table {
+	return find(m.Catalog.Tables, func(t Table) bool { return t.Definition.Name == name })
+}
+
+// tableIDs returns the ids of some tables, in order and without repeats.
+func (m *Machine) tableIDs(names ...string) ([]base.TableID, *Result) {
+	var ids []base.TableID
+	for _, name := range names {
+		t := m.table(name)
+		if t == nil {
+			return nil, new(failure(base.TableNotFound, "there is no table %q", name))
+		}
+		ids = append(ids, t.ID)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), nil
+}
+
+func (m *Machine) createTable(c *CreateTable) Result {
+	if t := m.table(c.Definition.Name); t != nil {
+		if !reflect.DeepEqual(t.Definition, c.Definition) {
+			return failure(base.AlreadyExists, "table %q exists with another definition", c.Definition.Name)
+		}
+		return Result{}
+	}
+	m.Catalog.LastTable++
+	m.Catalog.Tables = append(m.Catalog.Tables, Table{ID: m.Catalog.LastTable, Definition: c.Definition})
+	first := base.Descriptor{ID: c.Range, Span: base.TableSpan(m.Catalog.LastTable), Generation: base.FirstGeneration}
+	for _, node := range c.Nodes {
+		first.Replicas = append(first.Replicas, base.Replica{ID: base.NewReplicaID(first.Generation, node)})
+	}
+	m.updateRanges(Range{Descriptor: first})
+	m.changed()
+	return Result{Created: true}
+}
+
+func (m *Machine) deleteTable(name string, closeFirst bool) Result {
+	ids, refusal := m.tableIDs(name)
+	if refusal != nil {
+		return *refusal
+	}
+	if s := find(m.Catalog.Schedules, func(s Schedule) bool { return slices.Contains(s.Tables, name) }); s != nil {
+		return failure(base.InUse, "table %q is in schedule %q: delete that first", name, s.Name)
+	}
+	if slices.ContainsFunc(m.Catalog.Pins, func(p Pin) bool { return m.Catalog.Pinned(p.TS, ids[0]) != nil }) {
+		return failure(base.InUse, "table %q has live exports or snapshots", name)
+	}
+	m.Catalog.Closing = append(m.Catalog.Closing, *m.table(name))
+	m.Catalog.Tables = slices.DeleteFunc(m.Catalog.Tables, hasID(ids[0]))
+	if !closeFirst {
+		m.purgeTable(ids[0])
+	}
+	m.changed()
+	return Result{}
+}
+
+func (m *Machine) purgeTable(id base.TableID) {
+	m.Catalog.Closing = slices.DeleteFunc(m.Catalog.Closing, hasID(id))
+	m.Ranges.Prune(&m.Catalog)
+	m.changed()
+}
+
+func hasID(id base.TableID) func(Table) bool { return func(t Table) bool { return t.ID == id } }

@@ -1,0 +1,114 @@
+package meta
+
+import (
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+//msgp:ignore View OpenTable
+
+// View is a catalog with indexes. It is safe for concurrent use and never changes.
+type View struct {
+	Catalog
+
+	// Edition is the version of the whole catalog that the view was made from. Only [Progress] has come since.
+	Edition CatalogVersion
+
+	storageNodes int
+
+	nodes   map[base.NodeID]*Node
+	tables  map[string]*OpenTable
+	byID    map[base.TableID]*OpenTable
+	keys    map[[32]byte]*Key
+	exports map[ExportID]int // into Exports
+}
+
+// OpenTable is a table that is ready to parse and render rows.
+type OpenTable struct {
+	ID     base.TableID
+	Schema *schema.Table
+}
+
+// NewView indexes a catalog, which the caller must not change afterwards.
+func NewView(c Catalog) *View {
+	v := &View{
+		Catalog: c,
+		Edition: c.Version,
+		nodes:   index(c.Nodes, func(n *Node) base.NodeID { return n.ID }),
+		keys:    index(c.Keys, func(k *Key) [32]byte { return k.Hash }),
+		exports: make(map[ExportID]int, len(c.Exports)),
+		tables:  map[string]*OpenTable{},
+		byID:    map[base.TableID]*OpenTable{},
+	}
+	for i := range c.Exports {
+		v.exports[c.Exports[i].ID] = i
+	}
+	v.storageNodes = len(StorageNode.Among(c.Nodes))
+	for _, t := range c.Tables {
+		open := &OpenTable{ID: t.ID, Schema: mustCompile(t.Definition)}
+		v.tables[t.Definition.Name], v.byID[t.ID] = open, open
+	}
+	return v
+}
+
+func index[K comparable, V any](items []V, key func(*V) K) map[K]*V {
+	m := make(map[K]*V, len(items))
+	for i := range items {
+		m[key(&items[i])] = &items[i]
+	}
+	return m
+}
+
+// Node returns a member, or nil.
+func (v *View) Node(id base.NodeID) *Node { return v.nodes[id] }
+
+// StorageNodes returns how many of the members are storage nodes.
+func (v *View) StorageNodes() int { return v.storageNodes }
+
+// Table returns the table with the given name, or nil.
+func (v *View) Table(name string) *OpenTable { return v.tables[name] }
+
+// TableByID returns a table, or nil.
+func (v *View) TableByID(id base.TableID) *OpenTable { return v.byID[id] }
+
+// Key returns the API key whose secret has the given SHA-256, or nil.
+func (v *View) Key(hash [32]byte) *Key { return v.keys[hash] }
+
+// Export returns an export that is active or ended lately, or nil.
+func (v *View) Export(id ExportID) *Export {
+	if i, ok := v.exports[id]; ok {
+		return &v.Exports[i]
+	}
+	return nil
+}
+
+// Pinned returns a table's part of the pin at ts, or nil.
+func (c *Catalog) Pinned(ts base.Timestamp, table base.TableID) *PinnedTable {
+	for i := range c.Pins {
+		if c.Pins[i].TS == ts {
+			return find(c.Pins[i].Tables, func(t PinnedTable) bool { return t.Table == table })
+		}
+	}
+	return nil
+}
+
+// Deleted reports whether a table is known to be gone, and not just newer than the catalog.
+func (c *Catalog) Deleted(table base.TableID) bool {
+	return table <= c.LastTable && !slices.ContainsFunc(c.Tables, hasID(table))
+}
+
+// Purged reports whether a table is deleted, and there is no more use for its ranges.
+func (c *Catalog) Purged(table base.TableID) bool {
+	return c.Deleted(table) && !slices.ContainsFunc(c.Closing, hasID(table))
+}
+
+// Released reports whether a range has no more use for the pin at ts.
+//
+// A pin begins while its timestamp is the ceiling. So a catalog with a higher ceiling
+// has seen it begin, and if the pin is not there, that is the record of its end.
+func (c *Catalog) Released(ts base.Timestamp, span base.Span) bool {
+	pinned := c.Pinned(ts, span.Start.Table())
+	return ts < c.Ceiling && (pinned == nil || span.End <= pinned.From)
+}

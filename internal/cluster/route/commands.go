@@ -1,0 +1,85 @@
+package route
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+)
+
+// commandTime bounds the wait for a leader that has taken a command. The transport
+// notices a dead one much sooner; this is for one whose disk has stopped.
+const commandTime = 5 * time.Second
+
+func newCommandCall(c *ranges.Command) call {
+	action := actCommand
+	if c.Split != nil || c.Seal != 0 {
+		action = actStructural
+	}
+	return call{request: request{Action: action, Key: c.Key, Body: statemachine.Encode(nil, c)}, timeout: commandTime}
+}
+
+// Send delivers commands side by side, as [txn.Cluster] describes.
+func (r *Router) Send(ctx context.Context, now base.Time, patience time.Duration, commands []ranges.Command) []txn.Reply {
+	if len(commands) == 0 {
+		return nil
+	}
+	type answer struct {
+		index int
+		body  []byte
+		err   error
+	}
+	answers := make(chan answer, len(commands))
+	var count atomic.Int64
+	complete := make(chan struct{}) // so that the caller is woken once, and not for each answer
+	deliver := func(a answer) {
+		if answers <- a; count.Add(1) == int64(len(commands)) {
+			close(complete)
+		}
+	}
+	calls := make([]call, len(commands))
+	for i := range commands {
+		commands[i].Now = now
+		calls[i] = newCommandCall(&commands[i])
+		// The first try nearly always works, and needs no goroutine.
+		r.try(&calls[i], func(resp response) {
+			if body, final, err := calls[i].outcome(resp); final {
+				deliver(answer{i, body, err})
+				return
+			}
+			go func() {
+				body, err := r.do(ctx, &calls[i], patience)
+				deliver(answer{i, body, err})
+			}()
+		})
+	}
+
+	replies := make([]txn.Reply, len(commands))
+	for i := range replies {
+		replies[i].Err = context.DeadlineExceeded // unless it is answered
+	}
+	select {
+	case <-complete:
+	case <-ctx.Done():
+	}
+	for range len(answers) {
+		a := <-answers
+		reply := &replies[a.index]
+		if reply.Err = a.err; a.err == nil {
+			_, reply.Err = reply.UnmarshalMsg(a.body)
+		}
+	}
+	return replies
+}
+
+// Locate returns the span of the range that holds a key, or that of its table if no range is known.
+func (r *Router) Locate(key base.Key) base.Span {
+	if entry, ok := r.Map.Find(key); ok {
+		return entry.Descriptor.Span
+	}
+	return base.TableSpan(key.Table())
+}

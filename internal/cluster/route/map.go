@@ -1,0 +1,72 @@
+package route
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+// Map is a node's copy of the range map, improved by what ranges tell it directly.
+type Map struct {
+	mu     sync.RWMutex
+	ranges meta.RangeMap
+	meta   meta.Range
+}
+
+// Find returns the range that holds a key. The empty key stands for the meta group.
+func (m *Map) Find(key base.Key) (meta.Range, bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if key == "" {
+		return m.meta, m.meta.Descriptor.ID != 0
+	}
+	return m.ranges.Find(key)
+}
+
+// Table returns a table's ranges, in key order.
+func (m *Map) Table(id base.TableID) []meta.Range {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return slices.Clone(m.ranges.Overlapping(base.TableSpan(id)))
+}
+
+// Count returns how many ranges a table has.
+func (m *Map) Count(id base.TableID) int {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return len(m.ranges.Overlapping(base.TableSpan(id)))
+}
+
+// ObservedBy returns the ranges that name a node as their observer.
+func (m *Map) ObservedBy(node base.NodeID) (observed []base.Descriptor) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, r := range m.ranges {
+		if r.Descriptor.Observer == node && !r.Remnant {
+			observed = append(observed, r.Descriptor)
+		}
+	}
+	return observed
+}
+
+// Update enters whatever is news.
+func (m *Map) Update(news ...meta.Range) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range news {
+		if r.Descriptor.ID != base.MetaRange {
+			m.ranges.Update(r)
+		} else if r.Supersedes(m.meta) {
+			m.meta = r
+		}
+	}
+}
+
+// Prune forgets deleted tables.
+func (m *Map) Prune(c *meta.Catalog) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.ranges.Prune(c)
+}

@@ -1,0 +1,60 @@
+// Package route takes a request for a key to the replica that can answer it.
+//
+// A node's map of ranges is only a guess. The node that is asked looks the key up among its own
+// replicas, and sends back what it knows whenever the guess was out of date.
+package route
+
+import (
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+//go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:vartuple request response Members pieces
+
+type action uint8
+
+const (
+	actCommand    action = iota // the body is a ranges.Command
+	actStructural               // the same, for [replica.Replica.Propose] to treat as structural
+	actRead                     // answered with the row's version, then the row
+	actPieces                   // the body and the answer are pieces
+	actMembers                  // the body is Members
+)
+
+type request struct {
+	Action action
+	Key    base.Key // empty for the meta group
+	// Generation is that of the sender's entry for the range, or zero if it is unsure of the leader.
+	Generation uint32
+	Body       []byte
+}
+
+type status uint8
+
+const (
+	answered  status = iota
+	elsewhere        // nothing was done: ask another replica
+	failed           // the body says why
+)
+
+type response struct {
+	Status status
+	Body   []byte
+	Hint   *meta.Range
+}
+
+// Members asks a range's leader for one change. Exactly one field besides Range is set.
+type Members struct {
+	Range             base.RangeID
+	Add, Remove, Lead base.NodeID
+	Observer          *base.NodeID // the new one, or zero for none
+}
+
+// pieces asks for the pieces of an instant from a key up to End,
+// and answers with those that start before the End that it gives back.
+type pieces struct {
+	TS      base.Timestamp
+	End     base.Key
+	Extents []base.Extent
+}

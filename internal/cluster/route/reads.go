@@ -1,0 +1,87 @@
+package route
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+const (
+	readTime     = 500 * time.Millisecond // for one try
+	readPatience = 5 * time.Second
+)
+
+func newReadCall(action action, key base.Key, body []byte) *call {
+	return &call{request: request{Action: action, Key: key, Body: body}, timeout: readTime, harmless: true}
+}
+
+// Read returns the newest version of a row, and the node that had it.
+func (r *Router) Read(ctx context.Context, key base.Key) (ranges.Version, base.NodeID, error) {
+	if rep := r.host.Holding(key); rep != nil && rep.Leads() {
+		if version, err := read(rep, key); err == nil {
+			return version, r.host.Node, nil
+		}
+	}
+	entry, _ := r.Map.Find(key)
+	got := r.forwarder.read(ctx, entry.Descriptor.ID, key, r.fetch)
+	if got.err != nil {
+		return ranges.Version{}, 0, base.Errorf(base.Unavailable, "the row's range has no working leader")
+	}
+	return got.version, got.at, nil
+}
+
+// ReadAtOnce is [Router.Read] if this node holds the range's lease, and has the row in memory.
+func (r *Router) ReadAtOnce(key base.Key) (version ranges.Version, ok bool) {
+	rep := r.host.Holding(key)
+	if rep == nil || !rep.Leads() || !rep.HoldsLease() {
+		return ranges.Version{}, false
+	}
+	version = ranges.Current(func(record string) (value []byte) {
+		value, ok = rep.Cached(record)
+		return value
+	}, key)
+	if !ok || !rep.Descriptor().Span.Contains(key) { // checked last, in case it split meanwhile
+		return ranges.Version{}, false
+	}
+	rep.Requests.Add(1)
+	return version, true
+}
+
+// fetch asks a key's range for its row. It may be on behalf of many.
+func (r *Router) fetch(key base.Key) found {
+	c := newReadCall(actRead, key, nil)
+	body, err := r.do(context.Background(), c, readPatience)
+	if err != nil {
+		return found{err: err}
+	}
+	version := ranges.Version{TS: base.Timestamp(binary.BigEndian.Uint64(body))}
+	if version.TS != 0 {
+		version.Row = body[8:]
+	}
+	return found{version: version, at: c.asked}
+}
+
+// Pieces returns the extents that tile a section of an instant, from however many ranges hold it now.
+func (r *Router) Pieces(ctx context.Context, ts base.Timestamp, section base.Span) ([]base.Extent, error) {
+	var all []base.Extent
+	for from := section.Start; from < section.End; {
+		p := pieces{TS: ts, End: section.End}
+		body, err := r.do(ctx, newReadCall(actPieces, from, statemachine.Encode(nil, &p)), readTime)
+		if err != nil {
+			return nil, base.Errorf(base.Unavailable, "no replica can serve part of the table at %s", ts)
+		}
+		if _, err := p.UnmarshalMsg(body); err != nil {
+			return nil, err
+		}
+		all, from = append(all, p.Extents...), p.End
+	}
+	if !base.Tile(all, section) {
+		return nil, fmt.Errorf("the pieces at %s do not tile their section", ts)
+	}
+	return all, nil
+}

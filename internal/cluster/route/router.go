@@ -1,0 +1,145 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+)
+
+const (
+	minPause = time.Millisecond
+	maxPause = 25 * time.Millisecond
+)
+
+// Router sends this node's requests, and serves those that come to it.
+type Router struct {
+	Map  *Map
+	host *replica.Host
+	book *Book
+
+	reading   *semaphore.Weighted
+	backlogs  backlogs
+	forwarder forwarder
+}
+
+// New returns a router.
+func New(ranges *Map, host *replica.Host, book *Book) *Router {
+	return &Router{
+		Map: ranges, host: host, book: book,
+		reading: semaphore.NewWeighted(readSlots), forwarder: forwarder{lanes: map[base.RangeID]*lane{}},
+	}
+}
+
+// call is one request on its way to a range.
+type call struct {
+	request
+	// timeout bounds one try. Only a call that is harmless goes on after a try with no answer.
+	timeout  time.Duration
+	harmless bool
+
+	asked   base.NodeID // on the last try
+	guesses int
+}
+
+// pick returns the node to ask next: the leader, unless that was just tried, or else each replica in turn.
+func (r *Router) pick(c *call) base.NodeID {
+	entry, ok := r.Map.Find(c.Key)
+	c.Generation = entry.Descriptor.Generation
+	switch {
+	case !ok:
+		c.asked = 0
+	case entry.Leader != 0 && entry.Leader != c.asked:
+		c.asked = entry.Leader
+	default:
+		c.guesses++
+		c.Generation = 0
+		c.asked = entry.Descriptor.Replicas[c.guesses%len(entry.Descriptor.Replicas)].ID.Node()
+	}
+	return c.asked
+}
+
+// try asks one node, and calls done once with its response.
+func (r *Router) try(c *call, done func(response)) {
+	node := r.pick(c)
+	if c.Action == actCommand {
+		done = r.counting(node, done)
+	}
+	learn := func(resp response) {
+		if resp.Hint != nil {
+			r.Map.Update(*resp.Hint)
+		}
+		done(resp)
+	}
+	addr := r.book.Addr(node)
+	switch {
+	case node == r.host.Node:
+		r.serve(new(c.request), learn)
+	case addr == "":
+		done(response{Status: elsewhere})
+	default:
+		r.book.Transport.Go(addr, MethodRange, statemachine.Encode(nil, &c.request), c.timeout, func(body []byte, err error) {
+			var resp response
+			if err == nil {
+				_, err = resp.UnmarshalMsg(body)
+			}
+			if errors.Is(err, transport.ErrNotSent) {
+				resp = response{Status: elsewhere}
+			} else if err != nil {
+				resp = response{Status: failed, Body: []byte(err.Error())}
+			}
+			learn(resp)
+		})
+	}
+}
+
+// do tries until some replica takes the call, or patience runs out.
+func (r *Router) do(ctx context.Context, c *call, patience time.Duration) ([]byte, error) {
+	began := time.Now()
+	responses := make(chan response, 1)
+	for pause := time.Duration(0); ctx.Err() == nil; pause = min(max(2*pause, minPause), maxPause) {
+		r.try(c, func(resp response) { responses <- resp })
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("no answer from node %d: %w", c.asked, ctx.Err())
+		case resp := <-responses:
+			if body, final, err := c.outcome(resp); final {
+				return body, err
+			}
+		}
+		if time.Since(began) > patience {
+			break
+		}
+		time.Sleep(pause)
+	}
+	return nil, txn.ErrNotApplied
+}
+
+func (c *call) outcome(resp response) (body []byte, final bool, err error) {
+	switch {
+	case resp.Status == answered:
+		return resp.Body, true, nil
+	case resp.Status == failed && !c.harmless:
+		return nil, true, fmt.Errorf("node %d: %s", c.asked, resp.Body)
+	}
+	return nil, false, nil
+}
+
+// ChangeMembers has a range's leader make a change, and returns the range as it is afterwards.
+func (r *Router) ChangeMembers(ctx context.Context, d base.Descriptor, change Members) (meta.Range, error) {
+	const patience = 2 * time.Second
+	change.Range = d.ID
+	c := &call{request: request{Action: actMembers, Key: d.Span.Start, Body: statemachine.Encode(nil, &change)}, timeout: membersTime}
+	_, err := r.do(ctx, c, patience)
+	now, _ := r.Map.Find(d.Span.Start)
+	return now, err
+}

@@ -1,0 +1,191 @@
+package route
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+const (
+	// confirmTime outlasts the time for which a leader can lack a majority without stepping down.
+	confirmTime = 2 * time.Second
+	// membersTime allows for copying a range over a slow link.
+	membersTime = 10 * time.Minute
+	// writeCost is what a command adds to a range's load, where a read adds one.
+	writeCost = 2
+	// readSlots bounds the rows, of up to 1 MiB each, that are in memory on their way to peers.
+	readSlots = 64
+)
+
+// Serve answers a peer's request. It does not block.
+func (r *Router) Serve(body []byte, reply func([]byte, error)) {
+	var req request
+	if _, err := req.UnmarshalMsg(body); err != nil {
+		reply(nil, err)
+		return
+	}
+	r.serve(&req, func(resp response) { reply(statemachine.Encode(nil, &resp), nil) })
+}
+
+// Describe returns what a replica knows of its range.
+func Describe(rep *replica.Replica) meta.Range {
+	leader := rep.Leadership()
+	return meta.Range{Descriptor: rep.Descriptor(), Leader: leader.Node, Term: leader.Term}
+}
+
+func (r *Router) local(key base.Key) *replica.Replica {
+	if key == "" {
+		return r.host.Replica(base.MetaRange)
+	}
+	return r.host.Holding(key)
+}
+
+func (r *Router) serve(req *request, respond func(response)) {
+	rep := r.local(req.Key)
+	if rep == nil {
+		respond(response{Status: elsewhere})
+		return
+	}
+	done := func(body []byte, err error) {
+		resp := response{Body: body}
+		if errors.Is(err, replica.ErrNotLeader) {
+			resp.Status = elsewhere
+		} else if err != nil {
+			resp = response{Status: failed, Body: []byte(err.Error())}
+		}
+		// A replica that is being removed has a blank descriptor, which must not reach a map.
+		known := Describe(rep)
+		if generation := known.Descriptor.Generation; generation != 0 && (err != nil || generation != req.Generation) {
+			resp.Hint = new(known)
+		}
+		respond(resp)
+	}
+	switch req.Action {
+	case actCommand, actStructural:
+		rep.Requests.Add(writeCost)
+		rep.Propose(req.Body, req.Action == actStructural, done)
+	case actRead:
+		go r.serveRead(rep, req.Key, done)
+	case actPieces:
+		go func() { done(r.servePieces(req)) }()
+	case actMembers:
+		go func() { done(nil, serveMembers(rep, req.Body)) }()
+	default:
+		done(nil, errors.New("unknown action"))
+	}
+}
+
+// confirmed reports whether a replica leads, and has applied all that was answered before the call.
+func confirmed(rep *replica.Replica) bool {
+	if rep.HoldsLease() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), confirmTime)
+	defer cancel()
+	return rep.Confirm(ctx) == nil
+}
+
+// read is a linearizable read from a leader.
+func read(rep *replica.Replica, key base.Key) (ranges.Version, error) {
+	if !confirmed(rep) {
+		return ranges.Version{}, replica.ErrNotLeader
+	}
+	rep.Requests.Add(1)
+	version := ranges.Current(rep.Get, key)
+	if !rep.Descriptor().Span.Contains(key) { // checked last, in case it split meanwhile
+		return ranges.Version{}, replica.ErrNotLeader
+	}
+	return version, nil
+}
+
+func (r *Router) serveRead(rep *replica.Replica, key base.Key, done replica.Done) {
+	// A range that lacks a majority must not keep the slots from the others.
+	if !confirmed(rep) || !r.takeReadSlot() {
+		done(nil, replica.ErrNotLeader)
+		return
+	}
+	defer r.reading.Release(1)
+	v, err := read(rep, key)
+	done(append(binary.BigEndian.AppendUint64(nil, uint64(v.TS)), v.Row...), err)
+}
+
+// takeReadSlot gives up well before the caller does, so that no row is fetched for nobody.
+func (r *Router) takeReadSlot() bool {
+	if r.reading.TryAcquire(1) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), readTime/2)
+	defer cancel()
+	return r.reading.Acquire(ctx, 1) == nil
+}
+
+// ReadAt calls f with this node's replica of the range that holds key, as it stood at ts.
+// It reports false if there is none. Any replica will do, since a ready pin never changes.
+func (r *Router) ReadAt(ts base.Timestamp, key base.Key, f func(ranges.Instant, statemachine.Scanner)) bool {
+	rep := r.host.Holding(key)
+	if rep == nil {
+		return false
+	}
+	var read func()
+	rep.InspectForScan(func(m statemachine.Machine) {
+		if instant, ok := m.(*ranges.Range).At(ts); ok && instant.Span.Contains(key) {
+			view := r.host.Store.View()
+			read = func() { defer view.Close(); f(instant, view) }
+		}
+	})
+	if read != nil {
+		read()
+	}
+	return read != nil
+}
+
+func (r *Router) servePieces(req *request) ([]byte, error) {
+	var p pieces
+	if _, err := p.UnmarshalMsg(req.Body); err != nil {
+		return nil, err
+	}
+	found := r.ReadAt(p.TS, req.Key, func(instant ranges.Instant, view statemachine.Scanner) {
+		p.End = min(p.End, instant.Span.End)
+		p.Extents = instant.Pieces(view, base.Span{Start: req.Key, End: p.End})
+	})
+	if !found {
+		return nil, replica.ErrNotLeader
+	}
+	return statemachine.Encode(nil, &p), nil
+}
+
+func serveMembers(rep *replica.Replica, body []byte) error {
+	var m Members
+	if _, err := m.UnmarshalMsg(body); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), membersTime)
+	defer cancel()
+	switch {
+	case rep.Descriptor().ID != m.Range:
+		return errors.New("the key belongs to another range")
+	case m.Add != 0:
+		return rep.AddVoter(ctx, m.Add)
+	case m.Remove != 0:
+		return rep.RemoveMember(ctx, m.Remove)
+	case m.Observer != nil:
+		return rep.SetObserver(ctx, *m.Observer)
+	case !rep.Leads():
+		return replica.ErrNotLeader
+	case rep.Leadership().Node == m.Lead:
+		return nil
+	}
+	return rep.HandOver(ctx, m.Lead)
+}
+
+// Decline answers a request on a node that has no replicas yet.
+func Decline(reply func([]byte, error)) {
+	reply(statemachine.Encode(nil, &response{Status: elsewhere}), nil)
+}

@@ -1,0 +1,234 @@
+package transport
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	// maxQueue bounds the bytes that wait for one link's writer. Error replies have a little more
+	// room, so that a caller learns of a reply that did not fit.
+	maxQueue          = MaxBody + 16<<20
+	maxQueueForErrors = maxQueue + 1<<20
+
+	maxKeptBuffer  = 512 << 10
+	readBufferSize = 16 << 10 // one TLS record
+)
+
+var errQueueFull = errors.New("the send queue is full")
+
+// A link is the life of one live connection: its send queue, pending calls, reader and writer. It
+// exists before its connection, so that frames can wait for a dial, and it dies with it, so that
+// none is ever sent twice.
+type link struct {
+	t       *Transport
+	addr    string
+	conn    atomic.Pointer[conn] // set once, under t.mu
+	wake    chan struct{}        // the writer has work
+	gapOver *time.Timer          // likewise
+	closed  atomic.Bool          // set under mu
+
+	used      atomic.Bool // real traffic has passed since the monitor last looked
+	receiving atomic.Bool // a large frame is arriving
+
+	// The monitor's own.
+	liveness    liveness
+	redialTicks int // how much longer frames may wait for the connection; zero: as long as the dial takes
+
+	mu          sync.Mutex
+	cause       error // why it closed
+	queue       []byte
+	frames      uint64 // in queue
+	hasMessages bool   // some of those are one-way
+	lastWrite   time.Duration
+	pressing    bool // the last batch had messages, so the next probably will
+	calls       calls
+	pings       pings
+}
+
+// send queues a frame, unless that would take the queue over limit.
+func (l *link) send(h header, body []byte, limit int) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.sendLocked(h, body, limit)
+}
+
+func (l *link) sendLocked(h header, body []byte, limit int) error {
+	switch {
+	case l.cause != nil:
+		return l.cause
+	case len(body) > MaxBody:
+		return fmt.Errorf("a body of %d bytes is over the limit of %d", len(body), MaxBody)
+	case len(l.queue)+headerSize+len(body) > limit:
+		return errQueueFull
+	}
+	if len(l.queue) == 0 {
+		l.used.Store(true)
+		l.callWriterLocked()
+	}
+	l.queue = appendFrame(l.queue, h, body)
+	l.frames++
+	l.hasMessages = l.hasMessages || h.kind == kindMessage
+	return nil
+}
+
+// callWriterLocked has the writer woken once, when the gap since its last write is over.
+func (l *link) callWriterLocked() {
+	gap := time.Duration(l.t.writeGap.Load())
+	if c := l.conn.Load(); c == nil || c.inMemory {
+		gap = 0
+	} else if l.pressing {
+		gap /= messageHaste
+	}
+	if left := l.lastWrite + gap - l.t.now(); left > 0 {
+		l.gapOver.Reset(left)
+	} else {
+		wait.Signal(l.wake)
+	}
+}
+
+// run serves the link's connection until it closes.
+func (l *link) run() {
+	c := l.conn.Load()
+	var writer sync.WaitGroup
+	writer.Go(func() { l.close(l.write(c)) })
+	l.close(l.read(c))
+	writer.Wait()
+}
+
+func (l *link) write(c *conn) error {
+	var batch []byte
+	for {
+		select {
+		case <-l.wake:
+		case <-l.gapOver.C:
+		}
+		var err error
+		if batch, err = l.takeBatch(batch[:0]); err != nil {
+			return err
+		}
+		if len(batch) == 0 {
+			continue
+		}
+		c.socket.cork()
+		if _, err := c.stream.Write(batch); err != nil {
+			return err
+		}
+		if err := c.socket.uncork(); err != nil {
+			return err
+		}
+		if cap(batch) > maxKeptBuffer {
+			batch = nil
+		}
+	}
+}
+
+// takeBatch returns all that is queued, with a ping if one is due, and gives the queue a new buffer.
+func (l *link) takeBatch(empty []byte) (batch []byte, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.cause != nil {
+		return nil, l.cause
+	}
+	if batch = l.queue; len(batch) > 0 {
+		l.lastWrite, l.pressing = l.t.now(), l.hasMessages
+	}
+	l.t.counters.framesSent.Add(l.frames)
+	l.queue, l.frames, l.hasMessages = empty, 0, false
+	l.calls.lastWritten = l.calls.lastID
+	if l.pings.due {
+		batch = l.pings.take(l.t.now()).appendFrame(batch)
+	}
+	return batch, nil
+}
+
+func (l *link) read(c *conn) error {
+	r := bufio.NewReaderSize(c.stream, readBufferSize)
+	for {
+		h, size, err := readHeader(r)
+		if err != nil {
+			return err
+		}
+		body := make([]byte, size)
+		partial := size > r.Buffered()
+		if partial {
+			l.receiving.Store(true)
+		}
+		if _, err := io.ReadFull(r, body); err != nil {
+			return err
+		}
+		if partial {
+			l.receiving.Store(false)
+		}
+		if l.closed.Load() {
+			return errClosed // a successor may be delivering later frames already
+		}
+		l.dispatch(h, body)
+	}
+}
+
+func (l *link) dispatch(h header, body []byte) {
+	if h.kind == kindPing {
+		l.onPing(decodePing(body))
+		return
+	}
+	l.t.counters.framesReceived.Add(1)
+	if !l.used.Load() {
+		l.used.Store(true)
+	}
+	switch handle := l.t.handlers[h.method].Load(); {
+	case h.kind == kindReply:
+		l.finish(h.id, body, nil)
+	case h.kind == kindError:
+		l.finish(h.id, nil, RemoteError(body))
+	case h.kind == kindRequest && handle == nil:
+		l.reply(h.id, nil, fmt.Errorf("%s has no handler for method %d", l.t.addr, h.method))
+	case h.kind == kindRequest:
+		(*handle)(body, func(body []byte, err error) { l.reply(h.id, body, err) })
+	case handle != nil:
+		(*handle)(body, nil)
+	}
+}
+
+func (l *link) reply(id callID, body []byte, err error) {
+	if err == nil {
+		if err = l.send(header{kind: kindReply, id: id}, body, maxQueue); err == nil {
+			return
+		}
+		err = fmt.Errorf("the request ran, but its reply was dropped: %w", err)
+	}
+	// If this fails too, the caller sees its connection close or its timeout pass.
+	_ = l.send(header{kind: kindError, id: id}, []byte(err.Error()), maxQueueForErrors)
+}
+
+// close ends the link and fails its calls. Only the first cause counts.
+func (l *link) close(cause error) {
+	if l.closed.Load() {
+		return
+	}
+	l.t.retire(l, cause) // first, so that whoever hears of the failure finds the peer's new state
+
+	l.mu.Lock()
+	if l.cause != nil {
+		l.mu.Unlock()
+		return
+	}
+	l.cause = cause
+	l.closed.Store(true)
+	orphans := l.calls
+	l.calls, l.queue = calls{}, nil
+	l.mu.Unlock()
+
+	wait.Signal(l.wake)
+	if c := l.conn.Load(); c != nil {
+		c.socket.Close()
+	}
+	orphans.fail(l.addr, cause)
+}

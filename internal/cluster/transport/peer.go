@@ -1,0 +1,232 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = 250 * time.Millisecond
+	// forgetAfter ends the redialling of an address that nobody asks about any more.
+	forgetAfter = 30 * time.Second
+)
+
+var errReplaced = errors.New("the peer has made a new connection")
+
+// peer is the state of one address. Its plain fields are guarded by Transport.mu.
+type peer struct {
+	addr     string
+	link     *link // where frames go; it may be waiting for its connection. Nil while the peer is down.
+	down     error // why link is nil
+	detour   detour
+	dialing  bool
+	redial   chan struct{} // cuts the backoff short
+	lastUsed atomic.Int64  // a reading of Transport.now; zero if never
+}
+
+func (p *peer) connected() bool { return p.link != nil && p.link.conn.Load() != nil }
+
+// Reachable is false while the last dial of addr has failed or the peer has gone silent.
+// It is true for an address that has not been tried.
+func (t *Transport) Reachable(addr string) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	p := t.peers[addr]
+	if p == nil {
+		return true
+	}
+	p.lastUsed.Store(int64(t.now()))
+	return p.link != nil
+}
+
+// linkTo returns the link that takes frames for addr, or the reason why addr is down.
+func (t *Transport) linkTo(addr string) (*link, error) {
+	t.mu.RLock()
+	if p := t.peers[addr]; p != nil {
+		defer t.mu.RUnlock()
+		p.lastUsed.Store(int64(t.now()))
+		return p.link, p.down
+	}
+	t.mu.RUnlock()
+
+	if len(addr) > maxAddr {
+		return nil, fmt.Errorf("the address is over the limit of %d bytes", maxAddr)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ctx.Err() != nil {
+		return nil, errClosed
+	}
+	p := t.peerLocked(addr)
+	p.lastUsed.Store(int64(t.now()))
+	t.startDialingLocked(p, 0)
+	return p.link, p.down
+}
+
+func (t *Transport) peerLocked(addr string) *peer {
+	p := t.peers[addr]
+	if p == nil {
+		p = &peer{addr: addr, link: t.newLinkLocked(addr), redial: make(chan struct{}, 1)}
+		t.peers[addr] = p
+	}
+	return p
+}
+
+func (t *Transport) newLinkLocked(addr string) *link {
+	l := &link{t: t, addr: addr, wake: make(chan struct{}, 1), gapOver: time.NewTimer(0), calls: calls{pending: make(map[callID]call)}}
+	t.links[l] = struct{}{}
+	return l
+}
+
+func (t *Transport) appendLinks(dst []*link) []*link {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for l := range t.links {
+		dst = append(dst, l)
+	}
+	return dst
+}
+
+// adopt makes c the connection to addr, and returns its link for the caller to run. Unless forced,
+// it keeps an existing connection to the same process instead, and returns errDuplicate.
+func (t *Transport) adopt(addr string, c *conn, force bool) (*link, error) {
+	t.mu.Lock()
+	if t.ctx.Err() != nil {
+		t.mu.Unlock()
+		return nil, errClosed
+	}
+	p := t.peerLocked(addr)
+	var old *link
+	if p.connected() {
+		old = p.link
+		if !force && old.conn.Load().incarnation == c.incarnation {
+			t.mu.Unlock()
+			old.used.Store(true) // the peer may have dialled because that one is dead: pings will tell
+			return nil, errDuplicate
+		}
+	}
+	if p.link == nil || old != nil {
+		p.link = t.newLinkLocked(addr)
+	}
+	l, wasDown := p.link, p.down != nil
+	p.down, p.detour = nil, detour{}
+	l.conn.Store(c)
+	t.mu.Unlock()
+
+	if old != nil {
+		old.close(errReplaced)
+	}
+	if wasDown {
+		t.log.Info("peer is reachable", "addr", addr)
+	}
+	return l, nil
+}
+
+// serve answers the requests that come on c, and sends none of its own there.
+func (t *Transport) serve(addr string, c *conn) (*link, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ctx.Err() != nil {
+		return nil, errClosed
+	}
+	if p := t.peers[addr]; p != nil {
+		wait.Signal(p.redial)
+	}
+	l := t.newLinkLocked(addr)
+	l.conn.Store(c)
+	return l, nil
+}
+
+// retire takes a closing link out of service. After a mere break, new frames wait a moment
+// for the next dial; after silence that dial would hang, so they are refused.
+func (t *Transport) retire(l *link, cause error) {
+	t.mu.Lock()
+	delete(t.links, l)
+	p := t.peers[l.addr]
+	current := p != nil && p.link == l
+	silent := errors.Is(cause, errSilent)
+	switch {
+	case !current:
+	case t.ctx.Err() != nil:
+		p.link, p.down = nil, errClosed
+	case silent:
+		p.link, p.down = nil, cause
+		t.startDialingLocked(p, 0)
+	default:
+		p.link = t.newLinkLocked(p.addr)
+		p.link.redialTicks = redialTicks
+		t.startDialingLocked(p, minBackoff)
+	}
+	t.mu.Unlock()
+	if current && silent {
+		t.log.Warn("peer is unreachable", "addr", l.addr, "cause", cause)
+	}
+}
+
+func (t *Transport) startDialingLocked(p *peer, delay time.Duration) {
+	switch {
+	case p.connected():
+	case p.dialing:
+		wait.Signal(p.redial)
+	default:
+		p.dialing = true
+		t.workers.Go(func() { t.keepDialing(p, delay) })
+	}
+}
+
+// keepDialing runs until p has a connection, whichever end made it, or is no longer wanted.
+func (t *Transport) keepDialing(p *peer, delay time.Duration) {
+	began := t.now()
+	for t.sleep(delay-rand.N(delay/2+1), p.redial) && t.shouldDial(p) {
+		delay = min(max(2*delay, minBackoff), maxBackoff)
+		l, err := t.dialLive(p.addr)
+		switch {
+		case err == nil:
+			t.workers.Go(l.run)
+			began, delay = t.now(), minBackoff
+		case errors.Is(err, errDuplicate) && t.now()-began < handshakeTimeout:
+			// The connection that won is about to arrive, or to be found dead.
+		default:
+			t.markDown(p.addr, err)
+		}
+	}
+}
+
+func (t *Transport) shouldDial(p *peer) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p.connected() {
+		p.dialing = false
+		return false
+	}
+	if p.link == nil && t.now()-time.Duration(p.lastUsed.Load()) > forgetAfter {
+		delete(t.peers, p.addr)
+		return false
+	}
+	return true
+}
+
+// markDown records a failed dial, and fails the calls that waited for it.
+func (t *Transport) markDown(addr string, cause error) {
+	t.mu.Lock()
+	p := t.peers[addr]
+	if p == nil || p.connected() {
+		t.mu.Unlock()
+		return
+	}
+	waiting := p.link
+	p.link, p.down = nil, cause
+	t.mu.Unlock()
+	if waiting != nil {
+		if t.ctx.Err() == nil {
+			t.log.Warn("peer is unreachable", "addr", p.addr, "cause", cause)
+		}
+		waiting.close(cause)
+	}
+}

@@ -1,0 +1,115 @@
+package columns
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// A batch is about batchBytes of text, within the bounds on its rows.
+const (
+	batchBytes                 = 32 << 10
+	minBatchRows, maxBatchRows = 32, 512
+)
+
+// Decoder turns the blocks of one table into text of one format. It is safe for concurrent use.
+type Decoder struct {
+	columns []column
+	lineEnd []byte // padded
+	// leastBytes is the least that a line can take, not counting its values.
+	leastBytes int
+}
+
+type column struct {
+	schema.Column
+	printer schema.Printer
+	margins margins
+}
+
+// NewDecoder returns a decoder for a table and a format.
+func NewDecoder(table *schema.Table, format base.Format) *Decoder {
+	printers, lineEnd := table.Printers(format)
+	d := &Decoder{lineEnd: padded(lineEnd), leastBytes: len(lineEnd)}
+	for i, c := range table.Definition().Columns {
+		p := printers[i]
+		d.columns = append(d.columns, column{c, p, margins{padded(p.Before + p.Quote), padded(p.Quote)}})
+		d.leastBytes += len(p.Before)
+	}
+	return d
+}
+
+var spareReaders = sync.Pool{New: func() any { return new(reader) }}
+
+// AppendText appends the lines of a block, which should take textBytes. It may overwrite 32 bytes of the capacity after them.
+func (d *Decoder) AppendText(dst, block []byte, textBytes int) (text []byte, err error) {
+	r := spareReaders.Get().(*reader)
+	defer spareReaders.Put(r)
+	defer func() {
+		if failure := recover(); failure == (malformed{}) {
+			text, err = dst, ErrMalformed
+		} else if failure != nil {
+			panic(failure)
+		}
+	}()
+	require(0 <= textBytes && textBytes <= MaxTextBytes)
+	r.reset(block, textBytes)
+	require(r.skip(Mark))
+	rows := r.count(textBytes / d.leastBytes)
+	r.printed = slices.Grow(r.printed[:0], len(d.columns))[:len(d.columns)]
+	sources := make([]source, len(d.columns))
+	for i := range sources {
+		sources[i] = r.column(&d.columns[i], rows, &r.printed[i])
+	}
+	require(len(r.rest) == 0)
+
+	at, end := len(dst), len(dst)+textBytes
+	text = slices.Grow(dst, textBytes+slack)[:end]
+	for batch := min(max(rows*batchBytes/(textBytes+1), minBatchRows), maxBatchRows); rows > 0; rows -= batch {
+		batch = min(batch, rows)
+		for i, s := range sources {
+			s.print(&r.printed[i], batch)
+		}
+		at = putLines(text, at, r.printed, d.lineEnd)
+	}
+	require(at == end)
+	return text, nil
+}
+
+// column returns the source of a column's cells, which is to print them into out.
+func (r *reader) column(c *column, rows int, out *cells) source {
+	if !c.Nullable {
+		return r.values(c, rows, out)
+	}
+	nulls := r.integers(rows)
+	return &nullable{r.values(c, r.count(rows), out), nulls, c.printer.Before + c.printer.Null}
+}
+
+func (r *reader) values(c *column, n int, out *cells) source {
+	s := &numbers{margins: c.margins, printer: &c.printer, places: floatBits}
+	switch c.Type {
+	case schema.String:
+		return r.strings(c, n, out)
+	case schema.Float64:
+		s.places = r.count(floatBits)
+	default:
+	}
+	if s.low = r.integers(n); c.Type == schema.Decimal {
+		s.high = r.integers(n)
+	}
+	return s
+}
+
+// putLines copies a batch to an offset of text, which has room for slack more bytes, and returns where it ends.
+func putLines(text []byte, at int, columns []cells, lineEnd []byte) int {
+	for row := range columns[0].spans {
+		for i := range columns {
+			require(at <= len(text))
+			at = put(text, at, columns[i].at(row))
+		}
+		require(at <= len(text))
+		at = put(text, at, lineEnd)
+	}
+	return at
+}

@@ -1,0 +1,172 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+// browser is one tab of a headless Chromium.
+type browser struct {
+	t   *testing.T
+	tab context.Context
+}
+
+func openBrowser(t *testing.T, url string) browser {
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(needTool(t, "chromium")),
+		chromedp.Flag("disable-component-update", true), chromedp.WindowSize(1300, 900))
+	if os.Geteuid() == 0 {
+		options = append(options, chromedp.NoSandbox) // Chromium will not start as root otherwise
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	ctx, quit := chromedp.NewExecAllocator(ctx, options...)
+	t.Cleanup(quit)
+	tab, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(closeTab)
+	noError(t, chromedp.Do(tab, chromedp.Navigate(url)))
+	return browser{t, tab}
+}
+
+func evaluate[T any](b browser, format string, args ...any) T {
+	b.t.Helper()
+	value, err := chromedp.Run(b.tab, chromedp.Evaluate[T](fmt.Sprintf(format, args...)))
+	noError(b.t, err)
+	return value
+}
+
+func (b browser) signIn(key string) {
+	b.t.Helper()
+	noError(b.t, chromedp.Do(b.tab, chromedp.SendKeys(chromedp.CSS("#key"), key), chromedp.Click(chromedp.CSS("#sign-in button"))))
+}
+
+// awaitText waits until a visible element that matches a selector shows all of some words.
+func (b browser) awaitText(selector string, words ...string) {
+	b.t.Helper()
+	await(b.t, fmt.Sprintf("%q in %s", words, selector), func() bool {
+		texts := evaluate[[]string](b, `[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.innerText)`, selector)
+		return slices.ContainsFunc(texts, func(text string) bool {
+			return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
+		})
+	})
+}
+
+// exportRow is a script's expression for an export's row. Rows are replaced at each poll.
+func exportRow(id string) string {
+	return fmt.Sprintf(`[...document.querySelectorAll("#exports tr")].find(r => r.innerText.includes(%q))`, id)
+}
+
+// cancel presses an export's button, and answers the question that follows.
+func (b browser) cancel(id string, sure bool) {
+	b.t.Helper()
+	dialogs := chromedp.Events(b.tab, page.JavascriptDialogOpening)
+	evaluate[int](b, `setTimeout(() => %s.querySelector("button").click())`, exportRow(id))
+	for _, err := range dialogs {
+		noError(b.t, err)
+		break
+	}
+	_, err := chromedp.Call(b.tab, page.HandleJavaScriptDialog, page.HandleJavaScriptDialogParams{Accept: sure})
+	noError(b.t, err)
+}
+
+// trickle takes a few bytes of a download at a time, until it is stopped.
+func trickle(t *testing.T, url string) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for offset := 0; ctx.Err() == nil; offset += 100 {
+			req, _ := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s?offset=%d&length=100", url, offset), nil)
+			if resp, err := http.DefaultClient.Do(req); err == nil {
+				_, _ = io.Copy(io.Discard, resp.Body)
+				resp.Body.Close()
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+	}()
+	return func() { cancel(); <-done }
+}
+
+// oracleAndOther returns the node that leads the meta group, and another.
+func oracleAndOther(t *testing.T, cluster *localcluster.Cluster) (oracle, other *localcluster.Node) {
+	t.Helper()
+	c := newClient(t, cluster, client.Config{})
+	status, err := c.Status(t.Context())
+	noError(t, err)
+	for _, n := range status.Nodes {
+		if n.Oracle {
+			oracle = cluster.NodeAt(n.URL)
+		} else {
+			other = cluster.NodeAt(n.URL)
+		}
+	}
+	return oracle, other
+}
+
+func TestStatusPage(t *testing.T) {
+	t.Parallel()
+	needTool(t, "chromium")
+	const owner = `<img src=x onerror="document.title='markup'">`
+	cluster := startCluster(t, 3)
+	oracle, other := oracleAndOther(t, cluster)
+	admin := newCaller(t, cluster)
+	admin.urls = []string{other.URL}
+	size := len(createAccounts(admin, "ledger"))
+	partner := admin.withKey(admin.post("/v1/keys", fmt.Sprintf(`{"name":%q,"role":"partner","tables":["ledger"]}`, owner)).is(201).text("key"))
+	monitorKey := admin.post("/v1/keys", `{"name":"graphs","role":"monitor"}`).is(201).text("key")
+	slow := partner.post("/v1/exports", `{"table":"ledger","lease_s":170}`).is(201)
+	steady := admin.post("/v1/exports", `{"table":"ledger","storage_budget_bytes":5000000}`).is(201)
+
+	b := openBrowser(t, other.URL)
+	b.signIn("wrong")
+	b.awaitText("#problem", "unknown")
+	b.signIn(monitorKey)
+	b.awaitText("#totals", "3 of 3")
+	b.awaitText("#exports-note", "Only an admin")
+	noError(t, chromedp.Do(b.tab, chromedp.Click(chromedp.CSS("#sign-out"))))
+	b.signIn(cluster.AdminKey())
+	b.awaitText("#nodes tr", oracle.URL, "oracle")
+
+	stop := trickle(t, slow.text("url"))
+	admin.get(fmt.Sprintf("%s?offset=0&length=%d", steady.text("url"), size/2)).is(200)
+	overwriteAccounts(admin, "ledger", 2)
+	held := fmt.Sprintf("%.1f kB of 5.0 MB", float64(size)/1000)
+	b.awaitText("#exports tr", steady.text("id"), held, fmt.Sprintf("%.1f kB of", float64(size/2)/1000))
+	b.awaitText("#exports tr.late", slow.text("id"), owner, "will miss its lease")
+	if late, title := evaluate[int](b, `document.querySelectorAll(".late").length`), evaluate[string](b, "document.title"); late != 1 || title != "Tidemark" {
+		t.Errorf("%d exports are late, and the title is %q", late, title)
+	}
+	await(t, "the metrics to count the late export", func() bool {
+		return strings.Contains(admin.get("/metrics").body, "tidemark_cluster_late_exports 1\n")
+	})
+	stop()
+
+	b.cancel(steady.text("id"), false)
+	b.cancel(slow.text("id"), true)
+	b.awaitText("#exports tr.ended", slow.text("id"), "released")
+	admin.get(slow.text("url")).expired("released")
+	admin.get("/v1/exports/"+steady.text("id")).is(200).has("state", "active")
+
+	oracle.Kill()
+	b.awaitText("#nodes tr", oracle.URL, "down")
+	if done := evaluate[float64](b, `%s.querySelector("progress").value`, exportRow(steady.text("id"))); done < 0.49 || done > 0.51 {
+		t.Errorf("under a new meta leader, half an export shows as %v", done)
+	}
+	admin.get(fmt.Sprintf("%s?offset=%d&length=%d", steady.text("url"), size/2, size/4)).is(200)
+	b.awaitText("#exports tr", steady.text("id"), fmt.Sprintf("%.1f kB of", float64(size/2+size/4)/1000))
+	if points := evaluate[int](b, `document.querySelector("#reads-chart polyline.live").points.length`); points < 2 {
+		t.Errorf("the chart has %d points", points)
+	}
+}

@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/pull"
+)
+
+// pullWithBase pulls the ledger, checks the file, and returns the bytes that came for it and what pull said.
+func (f *pullFixture) pullWithBase(t *testing.T, file, base string) (result pull.Result, stderr string) {
+	t.Helper()
+	stdout, stderr := f.run(t, 0, "pull", "ledger", "-o", file, "--base", base, "--json")
+	noError(t, json.Unmarshal([]byte(stdout), &result))
+	wantFile(t, file, f.content())
+	return result, stderr
+}
+
+func TestPullWithABase(t *testing.T) {
+	t.Parallel()
+	f, dir := newPullFixture(t), t.TempDir()
+	file := filepath.Join(dir, "ledger.ndjson")
+	first, said := f.pullWithBase(t, file, file)
+	if said != "" {
+		t.Errorf("on the first night, with no base, pull said %q", said)
+	}
+	wantFew := func(what string, result pull.Result, said string) {
+		t.Helper()
+		if result.WireBytes > first.WireBytes/10 || said != "" {
+			t.Errorf("%s: %d bytes came, where a whole copy takes %d, and pull said %q", what, result.WireBytes, first.WireBytes, said)
+		}
+	}
+	night := func(what, file string) {
+		t.Helper()
+		result, said := f.pullWithBase(t, file, file)
+		wantFew(what, result, said)
+	}
+	f.change(t)
+	night("after updates", file)
+
+	last := fmt.Appendf(nil, "{\"id\":%d,\"memo\":\"new\"}\n", len(f.rows))
+	_, err := f.client.Commit(t.Context(), client.Delete("ledger", []byte(`{"id":0}`)), client.Delete("ledger", []byte(`{"id":7001}`)), client.Put("ledger", last))
+	noError(t, err)
+	f.rows[0], f.rows[7001], f.rows = nil, nil, append(f.rows, last)
+	night("after deletes and an insert", file)
+
+	damaged := []byte(readText(t, file))
+	copy(damaged[len(damaged)/3:], "\x00\n{\"id\":99999999,\"memo\":\"\"}\n")
+	noError(t, os.WriteFile(file, damaged[:len(damaged)-10], 0o600))
+	night("with a damaged base", file)
+
+	compressed := file + ".zst"
+	f.pullWithBase(t, compressed, compressed)
+	f.change(t)
+	night("compressed", compressed)
+	stdout, _ := f.run(t, 0, "pull", "ledger", "-o", "-", "--base", file)
+	if stdout != string(f.content()) {
+		t.Error("a stream with a base does not have the table's bytes")
+	}
+
+	f.pullWithBase(t, file, compressed) // which is not in the same format
+	if _, said := f.pullWithBase(t, file, dir); !strings.Contains(said, "not a regular file") {
+		t.Errorf("with a folder for a base, pull said %q", said)
+	}
+
+	await(t, "the table to be deleted", func() bool { return f.client.DeleteTable(t.Context(), "ledger") == nil })
+	f = fillPullFixture(t, f.cluster)
+	night("after the table was made again", file)
+}
+
+func TestPullWithABaseSurvivesItsOwnDeathAndANodes(t *testing.T) {
+	t.Parallel()
+	f, dir := newPullFixture(t), t.TempDir()
+	file, base := filepath.Join(dir, "ledger.ndjson"), filepath.Join(dir, "yesterday.ndjson")
+	first, _ := f.pullWithBase(t, base, base)
+	f.change(t)
+	want := f.content()
+
+	cmd, state := f.startSlowPull(t, file, 0, "--base", base, "--limit-rate", "1kB")
+	killPull(t, cmd, file)
+	f.cluster.Nodes()[1].Kill()
+	result, _ := f.pullWithBase(t, file, base)
+	if result.ExportID != state.Export.ID || result.ResumedFrom == 0 || result.ResumedFrom == int64(len(want)) || result.WireBytes > first.WireBytes/4 {
+		t.Errorf("the second run of export %s gave %+v; a whole copy takes %d bytes", state.Export.ID, result, first.WireBytes)
+	}
+}

@@ -1,0 +1,260 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+// recipe returns the first code block under a heading of the partners' page.
+func recipe(t *testing.T, heading string) string {
+	t.Helper()
+	return codeUnder(t, "partners.md", heading)
+}
+
+// codeUnder returns the first code block under a heading of a page of the manual.
+func codeUnder(t *testing.T, name, heading string) string {
+	t.Helper()
+	page, err := os.ReadFile("../../../docs/" + name)
+	noError(t, err)
+	match := regexp.MustCompile("(?s)# " + regexp.QuoteMeta(heading) + "\n.*?```\\w+\n(.*?)```").FindSubmatch(page)
+	if match == nil {
+		t.Fatalf("the page has no recipe under %q", heading)
+	}
+	return string(match[1])
+}
+
+// flakyProxy is a forward proxy to one cluster. It refuses the second download with 503 and the fourth
+// with 502, and cuts the first and the third short.
+type flakyProxy struct {
+	*httptest.Server
+	downloads, resumes atomic.Int32
+}
+
+func newFlakyProxy(t *testing.T, cluster *localcluster.Cluster) *flakyProxy {
+	p := new(flakyProxy)
+	p.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if cluster.NodeAt(r.URL.String()) == nil {
+			http.Error(w, "not a node of this cluster", http.StatusForbidden)
+			return
+		}
+		forward := &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0)}
+		if r.Method == http.MethodGet {
+			if from := r.Header.Get("Range") + r.URL.Query().Get("offset"); from != "" && from != "0" && from != "bytes=0-" {
+				p.resumes.Add(1)
+			}
+			switch p.downloads.Add(1) {
+			case 2:
+				w.Header().Set("Retry-After", "1")
+				http.Error(w, `{"error": {"code": "unavailable"}}`, http.StatusServiceUnavailable)
+				return
+			case 4:
+				http.Error(w, "<h1>Bad Gateway</h1>", http.StatusBadGateway)
+				return
+			case 1, 3:
+				forward.ModifyResponse = cutBody
+			}
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	t.Cleanup(p.Close)
+	return p
+}
+
+func cutBody(resp *http.Response) error {
+	resp.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(io.LimitReader(resp.Body, 300_007), iotest.ErrReader(io.ErrUnexpectedEOF)), resp.Body}
+	return nil
+}
+
+// partnersRecipes returns the command that runs each tool's whole recipe.
+func partnersRecipes(t *testing.T) map[string][]string {
+	shell := func(tool string) []string {
+		return []string{"sh", "-c", recipe(t, "Create the export") + recipe(t, "Download with "+tool) + recipe(t, "Check and finish")}
+	}
+	return map[string][]string{
+		"curl": shell("curl"), "wget": shell("wget"), "aria2c": shell("aria2c"),
+		"python3": {"python3", "-c", recipe(t, "With Python's standard library")},
+	}
+}
+
+func TestPartnersRecipesResume(t *testing.T) {
+	t.Parallel()
+	f := newPullFixture(t)
+	for tool, args := range partnersRecipes(t) {
+		t.Run(tool, func(t *testing.T) {
+			t.Parallel()
+			for _, name := range []string{tool, "curl", "jq", "python3"} {
+				needTool(t, name)
+			}
+			key, err := f.client.CreateKey(t.Context(), client.Key{Name: tool, Role: "partner", Tables: []string{"ledger"}})
+			noError(t, err)
+			proxy := newFlakyProxy(t, f.cluster)
+			cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
+			cmd.Dir = t.TempDir()
+			cmd.Env = append(os.Environ(), "TIDEMARK_URL="+strings.Join(f.cluster.URLs(), ","), "TIDEMARK_KEY="+key.Key,
+				"http_proxy="+proxy.URL, "no_proxy=", "NO_PROXY=")
+			if out, err := cmd.CombinedOutput(); err != nil {
+				t.Fatalf("%v\n%s", err, out)
+			}
+
+			files, _ := filepath.Glob(filepath.Join(cmd.Dir, "*"))
+			if len(files) != 1 || proxy.resumes.Load() < 3 {
+				t.Fatalf("it left %v, after resuming %d times", files, proxy.resumes.Load())
+			}
+			wantFile(t, files[0], f.content())
+			id := strings.TrimSuffix(strings.TrimPrefix(filepath.Base(files[0]), "ledger-"), ".ndjson")
+			await(t, "the export's release", func() bool { return f.exportState(t, id) == "released" })
+		})
+	}
+}
+
+func TestPartnersRecipesStopWhereRetryingCannotHelp(t *testing.T) {
+	t.Parallel()
+	untrusted := httptest.NewUnstartedServer(http.NotFoundHandler())
+	untrusted.Config.ErrorLog = log.New(io.Discard, "", 0)
+	untrusted.StartTLS()
+	defer untrusted.Close()
+	plain := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "a row") }))
+	defer plain.Close()
+	curl := []string{needTool(t, "sh"), "-c", recipe(t, "Download with curl")}
+	python := []string{needTool(t, "python3"), "-c", recipe(t, "With Python's standard library")}
+	needTool(t, "curl")
+	for _, c := range []struct {
+		args      []string
+		url, want string
+	}{{curl, plain.URL, "(23)"}, {curl, untrusted.URL, "(60)"}, {python, untrusted.URL, "CERTIFICATE_VERIFY_FAILED"}} {
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		cmd := exec.CommandContext(ctx, c.args[0], c.args[1:]...)
+		cmd.Dir = t.TempDir()
+		cmd.Env = append(os.Environ(), "url="+c.url, "file=no/such/folder", "TIDEMARK_URL="+c.url, "TIDEMARK_KEY=any", "no_proxy=*")
+		out, err := cmd.CombinedOutput()
+		if cancel(); cmd.ProcessState.ExitCode() != 1 || !strings.Contains(string(out), c.want) {
+			t.Errorf("%s: got %v, want exit code 1 and %s:\n%s", c.args[0], err, c.want, out)
+		}
+	}
+}
+
+// startPostgres starts a server that listens only on a socket of its own, and returns the
+// environment that reaches it.
+func startPostgres(t *testing.T) []string {
+	initdb := "initdb"
+	if debian, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb"); len(debian) > 0 {
+		initdb = debian[len(debian)-1]
+	}
+	bin := filepath.Dir(needTool(t, initdb))
+	needTool(t, "psql")
+	dir, err := os.MkdirTemp("", "pg") // t.TempDir is too long for a socket, and closed to other users
+	noError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+
+	var as syscall.SysProcAttr
+	if os.Getuid() == 0 { // the server must run as an ordinary user
+		nobody, err := user.Lookup("nobody")
+		noError(t, err)
+		uid, _ := strconv.Atoi(nobody.Uid)
+		gid, _ := strconv.Atoi(nobody.Gid)
+		noError(t, os.Chown(dir, uid, gid))
+		as.Credential = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
+	}
+	run := func(name string, args ...string) {
+		cmd := exec.Command(filepath.Join(bin, name), append(args, "-D", filepath.Join(dir, "data"))...)
+		cmd.Dir, cmd.SysProcAttr = dir, &as
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v\n%s", name, err, out)
+		}
+	}
+	run("initdb", "--no-sync", "--auth=trust", "--username=test", "--encoding=UTF8", "--locale=C")
+	run("pg_ctl", "start", "--wait", "--log", filepath.Join(dir, "log"), "-o", "-F -h '' -p 5432 -k "+dir)
+	t.Cleanup(func() { run("pg_ctl", "stop", "--mode=immediate") })
+	return []string{"PGHOST=" + dir, "PGPORT=5432", "PGUSER=test", "PGDATABASE=postgres", "PGCLIENTENCODING=UTF8"}
+}
+
+func TestPostgresLoadsTheCSVWithTheSameValues(t *testing.T) {
+	t.Parallel()
+	postgres := startPostgres(t)
+	needTool(t, "perl")
+	cluster := startCluster(t, 1)
+	c := newClient(t, cluster, client.Config{})
+	noError(t, c.CreateTable(t.Context(), client.Table{Name: "ledger", PrimaryKey: []string{"id"}, Columns: []client.Column{
+		{Name: "id", Type: "int64"}, {Name: "memo", Type: "string", Nullable: true}, {Name: "amount", Type: "decimal", Nullable: true},
+		{Name: "rate", Type: "float64"}, {Name: "open", Type: "bool"}, {Name: "at", Type: "timestamp"},
+	}}))
+
+	memos := []any{nil, "", " ", `\.`, `\N`, "NULL", `a,b`, `say "hi"`, "line\nbreak", "cr\rlf\r\n", "tab\t", `back\slash`, "ünï 😀",
+		"a\n\\.\nb", "a\r\n\\.\r\nb", "a\n\\.", "\\.\n\\.\n\\.\"\n"}
+	amounts := []string{`null`, `"0.00"`, `"-0.01"`, `"999999999999999999999999999999999999.99"`}
+	rates := []string{"0", "0.1", "-1e-7", "1.7976931348623157e308", "5e-324"}
+	times := []string{"0001-01-01T00:00:00Z", "1969-12-31T23:59:59.999999Z", "2027-01-05T14:00:00.5+02:00", "9999-12-31T23:59:59.999999Z"}
+	var ops []client.Op
+	var rows []json.RawMessage
+	for i, memo := range memos {
+		text, err := json.Marshal(memo)
+		noError(t, err)
+		rows = append(rows, fmt.Appendf(nil, `{"id":%d,"memo":%s,"amount":%s,"rate":%s,"open":%t,"at":%q}`,
+			int64(1<<63-1)-int64(i), text, amounts[i%len(amounts)], rates[i%len(rates)], i%2 == 0, times[i%len(times)]))
+		ops = append(ops, client.Put("ledger", rows[i]))
+	}
+	_, err := c.Commit(t.Context(), ops...)
+	noError(t, err)
+	written, err := json.Marshal(rows)
+	noError(t, err)
+
+	for _, at := range []string{"0001-01-01T00:00:00+01:00", "9999-12-31T23:59:59-01:00"} {
+		_, err := c.Commit(t.Context(), client.Put("ledger", fmt.Appendf(nil, `{"id":0,"rate":0,"open":true,"at":%q}`, at)))
+		if client.CodeOf(err) != client.BadRequest || !strings.Contains(err.Error(), "years 0001 to 9999") {
+			t.Errorf("writing %s, which PostgreSQL could not read from the export: %v", at, err)
+		}
+	}
+
+	run := func(commands string) ([]byte, error) {
+		script := exec.CommandContext(t.Context(), "sh", "-ec", commands)
+		// PostgreSQL reads what was written by itself, as JSON, and compares that with what it loaded.
+		script.Stdin = strings.NewReader(`SELECT count(*) || ' equal' FROM
+			(TABLE ledger INTERSECT SELECT * FROM json_populate_recordset(NULL::ledger, :'written')) AS same; TRUNCATE ledger;`)
+		script.Dir = t.TempDir()
+		script.Env = append(append(command(t, cluster).Env, postgres...),
+			"WRITTEN="+string(written), "PATH="+filepath.Dir(binary(t))+":"+os.Getenv("PATH"))
+		return script.CombinedOutput()
+	}
+	_, err = run(`psql -c 'CREATE TABLE ledger (id bigint, memo text, amount numeric(38, 2), rate double precision, open boolean, at timestamptz)'`)
+	noError(t, err)
+	recipes := []string{recipe(t, "Into PostgreSQL"), regexp.MustCompile(`tidemark pull .*\|\n.*psql .*\n`).FindString(tidemark(t, cluster, "pull", "--help"))}
+	for _, recipe := range recipes {
+		out, err := run(recipe + `psql -Atq -v ON_ERROR_STOP=1 -v written="$WRITTEN"`)
+		if want := fmt.Appendf(nil, "COPY %d\n%d equal\n", len(rows), len(rows)); err != nil || !bytes.HasSuffix(out, want) {
+			t.Errorf("%s: got %v and\n%s\nwant\n%s", recipe, err, out, want)
+		}
+	}
+
+	_, err = c.Commit(t.Context(), client.Put("ledger", []byte(`{"id":0,"memo":"a\u0000b\nc","rate":0,"open":true,"at":"2027-01-05T14:00:00Z"}`)))
+	noError(t, err)
+	for _, recipe := range recipes {
+		if out, err := run(recipe); err == nil || !bytes.Contains(out, []byte("invalid byte sequence")) {
+			t.Errorf("%s: a value with a NUL must fail the load, not lose text: %v\n%s", recipe, err, out)
+		}
+	}
+}

@@ -1,0 +1,312 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+const fullDisk = "full-disk"
+
+// kind is a kind of fault. Its strike does the harm, and then whatever an operator would.
+type kind struct {
+	name    string
+	strike  func(*nemesis, context.Context, *blow) error
+	removes bool // the node leaves for good
+	// thorough has it strike each role in every round. Other kinds draw one.
+	thorough bool
+	// harm is set, in place of strike, for a kind that befalls export nodes.
+	harm harm
+}
+
+var kinds = slices.Concat(storageKinds, exportKinds)
+
+var storageKinds = []kind{
+	{name: "kill", strike: (*nemesis).kill},
+	{name: "kill-twice", strike: (*nemesis).killTwice},
+	{name: "kill-all", strike: (*nemesis).killAll},
+	{name: "rolling-restart", strike: (*nemesis).rollingRestart},
+	{name: "pause", strike: (*nemesis).pause},
+	{name: "long-pause", strike: (*nemesis).longPause},
+	{name: "suspend", strike: (*nemesis).suspend},
+	{name: "isolate", strike: partition(func(node, _, from, to int) bool { return (from == node) != (to == node) })},
+	{name: "mute", strike: partition(func(node, _, from, _ int) bool { return from == node })},
+	{name: "deafen", strike: partition(func(node, _, _, to int) bool { return to == node })},
+	{name: "cut-one-link", strike: partition(func(node, other, from, to int) bool {
+		return from == node && to == other || from == other && to == node
+	})},
+	{name: "split-off-two", strike: partition(func(node, other, from, to int) bool {
+		return (from == node || from == other) != (to == node || to == other)
+	})},
+	{name: "flickering-links", strike: (*nemesis).flicker},
+	{name: "stutter", strike: (*nemesis).stutter},
+	{name: "empty-disk", strike: (*nemesis).emptyDisk},
+	{name: "old-copy-stopped", strike: (*nemesis).oldCopyStopped},
+	{name: "old-copy-running", strike: (*nemesis).oldCopyRunning},
+	{name: "old-disk-image", strike: (*nemesis).oldDiskImage},
+	{name: "corrupt-store", strike: corrupt(StoreFiles)},
+	{name: "corrupt-log", strike: corrupt(LogFiles)},
+	{name: fullDisk, strike: (*nemesis).fillDisk},
+	{name: "add-and-drain", strike: (*nemesis).addAndDrain, removes: true},
+	{name: "dead-for-good", strike: (*nemesis).deadForGood, removes: true},
+	{name: "clock-ahead", strike: wrongClock(1), thorough: true},
+	{name: "clock-behind", strike: wrongClock(-1), thorough: true},
+}
+
+// Kinds returns the names of the kinds of fault.
+func Kinds() (names []string) {
+	for _, k := range kinds {
+		names = append(names, k.name)
+	}
+	return names
+}
+
+func chooseKinds(names []string, exportNodes int) (chosen []kind, _ error) {
+	if len(names) == 0 && exportNodes == 0 {
+		return slices.Clone(storageKinds), nil
+	} else if len(names) == 0 {
+		return slices.Clone(kinds), nil
+	}
+	for _, name := range names {
+		i := slices.Index(Kinds(), name)
+		if i < 0 {
+			return nil, fmt.Errorf("%q is not among the faults %v", name, Kinds())
+		}
+		if kinds[i].harm != nil && exportNodes == 0 {
+			return nil, fmt.Errorf("the fault %s needs export nodes", name)
+		}
+		chosen = append(chosen, kinds[i])
+	}
+	return chosen, nil
+}
+
+// hold lets a fault last: from less than an election to more than a node's lease on the catalog.
+func (b *blow) hold(ctx context.Context) {
+	sleep(ctx, between(b.Rand, 300*time.Millisecond, 6*time.Second))
+}
+
+func (n *nemesis) other(b *blow) *localcluster.Node {
+	return n.members[(slices.Index(n.members, b.node)+1+b.IntN(len(n.members)-1))%len(n.members)]
+}
+
+func (n *nemesis) kill(ctx context.Context, b *blow) error {
+	b.node.Kill()
+	b.hold(ctx)
+	return b.node.Start()
+}
+
+// killTwice kills a node again while it recovers, and a second node with it.
+func (n *nemesis) killTwice(ctx context.Context, b *blow) error {
+	if err := n.kill(ctx, b); err != nil {
+		return err
+	}
+	sleep(ctx, between(b.Rand, 0, time.Second))
+	return crash(ctx, b, []*localcluster.Node{b.node, n.other(b)})
+}
+
+func (n *nemesis) killAll(ctx context.Context, b *blow) error { return crash(ctx, b, n.everyone()) }
+
+// crash kills nodes at one moment, and brings them back one by one.
+func crash(ctx context.Context, b *blow, nodes []*localcluster.Node) (err error) {
+	for _, node := range nodes {
+		err = errors.Join(err, node.Pause())
+	}
+	for _, node := range nodes {
+		node.Kill()
+	}
+	b.hold(ctx)
+	for _, i := range b.Perm(len(nodes)) {
+		err = errors.Join(err, nodes[i].Start())
+		sleep(ctx, between(b.Rand, 0, 500*time.Millisecond))
+	}
+	return err
+}
+
+func (n *nemesis) rollingRestart(ctx context.Context, _ *blow) error {
+	for _, node := range n.everyone() {
+		if err := errors.Join(node.Stop(), node.Restart(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *nemesis) pause(ctx context.Context, b *blow) error {
+	err := b.node.Pause()
+	b.hold(ctx)
+	return errors.Join(err, b.node.Resume())
+}
+
+// longPause wakes a node that has been given up for dead.
+func (n *nemesis) longPause(ctx context.Context, b *blow) error {
+	err := b.node.Pause()
+	sleep(ctx, deadAfter)
+	b.hold(ctx)
+	return errors.Join(err, b.node.Resume())
+}
+
+// partition makes a fault of a rule about the target, some other node, and a message's two ends.
+func partition(rule func(node, other, from, to int) bool) func(*nemesis, context.Context, *blow) error {
+	return func(n *nemesis, ctx context.Context, b *blow) error {
+		other := n.other(b).Number
+		n.network.partition(func(from, to int) bool { return rule(b.node.Number, other, from, to) })
+		defer n.network.partition(nil)
+		b.hold(ctx)
+		b.hold(ctx)
+		return nil
+	}
+}
+
+// flicker keeps holding up another few links, each one way, for about as long as the nodes' timeouts.
+// So messages overtake each other, and arrive after their senders were given up on.
+func (n *nemesis) flicker(ctx context.Context, b *blow) error {
+	defer n.network.partition(nil)
+	for range 12 {
+		held := map[[2]int]bool{}
+		all := n.everyone()
+		for range all {
+			held[[2]int{all[b.IntN(len(all))].Number, all[b.IntN(len(all))].Number}] = true
+		}
+		n.network.partition(func(from, to int) bool { return held[[2]int{from, to}] })
+		sleep(ctx, between(b.Rand, 200*time.Millisecond, 1500*time.Millisecond))
+		n.network.partition(nil)
+		sleep(ctx, between(b.Rand, 0, 500*time.Millisecond))
+	}
+	return nil
+}
+
+// stutter freezes one node after another, each for about as long as an election takes.
+func (n *nemesis) stutter(ctx context.Context, b *blow) (err error) {
+	for range 8 {
+		err = errors.Join(err, b.node.Pause())
+		sleep(ctx, between(b.Rand, 200*time.Millisecond, 2*time.Second))
+		err = errors.Join(err, b.node.Resume())
+		sleep(ctx, between(b.Rand, 0, 500*time.Millisecond))
+		b.node = n.other(b)
+	}
+	return err
+}
+
+func (n *nemesis) emptyDisk(_ context.Context, b *blow) error {
+	b.node.Kill()
+	b.lost = true
+	return errors.Join(EmptyFolder(b.node.Dir), b.node.Start())
+}
+
+func backupOf(node *localcluster.Node) string { return node.Dir + ".backup" }
+
+func (n *nemesis) oldCopyStopped(ctx context.Context, b *blow) error {
+	err := errors.Join(b.node.Stop(), CopyFolder(backupOf(b.node), b.node.Dir), b.node.Restart(ctx))
+	return errors.Join(err, n.goBack(ctx, b, Restore))
+}
+
+func (n *nemesis) oldCopyRunning(ctx context.Context, b *blow) error {
+	return errors.Join(CopyFolder(backupOf(b.node), b.node.Dir), n.goBack(ctx, b, Restore))
+}
+
+func (n *nemesis) oldDiskImage(ctx context.Context, b *blow) error {
+	err := errors.Join(b.node.Pause(), CopyFolder(backupOf(b.node), b.node.Dir), b.node.Resume())
+	return errors.Join(err, n.goBack(ctx, b, RollBack))
+}
+
+// goBack lets a node acknowledge more writes, and then starts it from the backup.
+func (n *nemesis) goBack(ctx context.Context, b *blow, restore func(dir, backup string) error) error {
+	sleep(ctx, time.Second)
+	b.hold(ctx)
+	b.node.Kill()
+	b.lost = true
+	return errors.Join(restore(b.node.Dir, backupOf(b.node)), os.RemoveAll(backupOf(b.node)), b.node.Start())
+}
+
+// corrupt damages files, and restarts the node so that it cannot answer from memory. Damage to a
+// block that nobody reads stays hidden, and with the next fault would make two lost stores. So if the
+// node has not given up its data after a while, it gets a new disk.
+func corrupt(pattern string) func(*nemesis, context.Context, *blow) error {
+	return func(n *nemesis, ctx context.Context, b *blow) error {
+		b.node.Kill()
+		files, err := Corrupt(b.node.Dir, pattern, b.Rand)
+		if err := errors.Join(err, b.node.Start()); err != nil {
+			return err
+		}
+		b.lost = true
+		for end := time.Now().Add(10 * time.Second); time.Now().Before(end) && sleep(ctx, 200*time.Millisecond); {
+			var s status
+			n.once(ctx, n.tour()[0], firstTimeout, request{path: "/v1/status", into: &s})
+			for _, node := range s.Nodes {
+				if n.member(node.URL) == b.node && !slices.Contains(b.stores, node.ID) {
+					return nil
+				}
+			}
+		}
+		fmt.Fprintf(n.cfg.Log, "          the damage to %d files stayed hidden\n", files)
+		return n.emptyDisk(ctx, b)
+	}
+}
+
+// fillDisk takes every byte of a node's disk, and whatever the node frees.
+func (n *nemesis) fillDisk(ctx context.Context, b *blow) error {
+	ctx, cancel := context.WithTimeout(ctx, between(b.Rand, 3*time.Second, 12*time.Second))
+	defer cancel()
+	return keepFull(ctx, b.node)
+}
+
+// keepFull frees the disk again once ctx ends.
+func keepFull(ctx context.Context, node *localcluster.Node) error {
+	filler := filepath.Join(node.Dir, "filler")
+	err := fill(filler)
+	for err == nil && sleep(ctx, 100*time.Millisecond) {
+		err = fill(filler)
+	}
+	return errors.Join(err, os.Remove(filler))
+}
+
+func (n *nemesis) addNode(ctx context.Context) error {
+	node, err := n.cluster.AddNode(ctx)
+	if err == nil {
+		n.setMembers(append(n.everyone(), node))
+	}
+	return err
+}
+
+func (n *nemesis) dismiss(nodes ...*localcluster.Node) {
+	n.setMembers(slices.DeleteFunc(n.everyone(), func(m *localcluster.Node) bool { return slices.Contains(nodes, m) }))
+}
+
+func (n *nemesis) addAndDrain(ctx context.Context, b *blow) error {
+	if err := n.addNode(ctx); err != nil {
+		return err
+	}
+	b.hold(ctx)
+	n.dismiss(b.node)
+	return n.drain(ctx, b)
+}
+
+func (n *nemesis) drain(ctx context.Context, b *blow) error {
+	b.lost, b.dead = true, false
+	ctx, cancel := context.WithTimeout(ctx, healLimit)
+	defer cancel()
+	for _, id := range b.stores {
+		if call := n.insist(ctx, request{method: http.MethodDelete, path: fmt.Sprint("/v1/nodes/", id)}); !call.OK() {
+			return fmt.Errorf("draining the node with id %d: %v", id, call)
+		}
+	}
+	return nil
+}
+
+// deadForGood has a spare node ready, so that the cluster keeps its size.
+func (n *nemesis) deadForGood(ctx context.Context, b *blow) error {
+	if err := n.addNode(ctx); err != nil {
+		return err
+	}
+	b.node.Kill()
+	n.dismiss(b.node)
+	b.dead = true
+	return nil
+}

@@ -1,0 +1,265 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+const (
+	deadAfter = 8 * time.Second
+	healLimit = 2 * time.Minute
+	// steadyFor is how long the cluster must look whole, since its status may be a little old.
+	steadyFor = 2 * time.Second
+)
+
+// Local describes the cluster that [Inject] starts, and what befalls it.
+type Local struct {
+	Binary      string // from [Build], if clocks are to be stepped
+	Nodes       int    // at least 4, so that a dead node's replicas have somewhere to go
+	ExportNodes int
+	Port        int      // 0 for any
+	Kinds       []string // of [Kinds]; if empty, all that this machine permits
+	EveryRole   bool     // each kind strikes each role in every round
+	// WaitLimit, if set, is how long a write or a pin may take while only export nodes fail. None may then be refused.
+	// That takes a machine with time to spare. Without it, they must only end before the fault does.
+	WaitLimit time.Duration
+}
+
+// nemesis injects faults.
+type nemesis struct {
+	*workload
+	cfg       Config
+	cluster   *localcluster.Cluster
+	network   *network
+	members   []*localcluster.Node // the storage nodes that should be up between faults
+	exporters []*localcluster.Node // likewise, the export nodes
+	waitLimit time.Duration
+	smallDisk *localcluster.Node
+	crashes   chan error
+}
+
+// Inject starts a cluster, and runs the clients against it while it suffers one fault after another.
+func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, err error) {
+	deck, err := chooseKinds(local.Kinds, local.ExportNodes)
+	if err != nil {
+		return history.Verdict{}, err
+	}
+	for i := range deck {
+		deck[i].thorough = deck[i].thorough || local.EveryRole
+	}
+	n := &nemesis{cfg: cfg, network: newNetwork(), crashes: make(chan error, 1), waitLimit: local.WaitLimit}
+	defer n.network.close()
+	dir := filepath.Join(cfg.Dir, "cluster")
+	var disks smallDisks
+	defer func() { err = errors.Join(err, disks.unmount()) }()
+	fills := func(k kind) bool { return k.name == fullDisk || k.name == exportFullDisk }
+	if slices.ContainsFunc(deck, fills) {
+		switch refusal := disks.mount(filepath.Join(dir, "1")); {
+		case refusal == nil:
+		case len(local.Kinds) > 0:
+			return history.Verdict{}, refusal
+		default:
+			fmt.Fprintf(cfg.Log, "leaving out full disks: %v\n", refusal)
+			deck = slices.DeleteFunc(deck, fills)
+		}
+	}
+	flags := []string{"--split-bytes", "131072", "--dead-after", deadAfter.String(), "--memory-bytes", strconv.Itoa(64 << 20)}
+	n.cluster, err = localcluster.Start(ctx, localcluster.Config{
+		Binary: local.Binary, Dir: dir, Nodes: local.Nodes, ExportNodes: local.ExportNodes, Port: local.Port, Advertise: relayHost,
+		OnNew: func(node *localcluster.Node) (err error) {
+			if node.Export && len(disks) > 0 {
+				err = disks.mount(node.Dir)
+			}
+			return errors.Join(err, GiveClock(node), n.network.attach(node))
+		},
+		NodeFlags: flags,
+		OnExit: func(node *localcluster.Node, exit error) {
+			if exit != nil { // a drained node ends by itself, without an error
+				select {
+				case n.crashes <- node.ExitError():
+				default:
+				}
+			}
+		},
+	})
+	if err != nil {
+		return history.Verdict{}, err
+	}
+	defer n.cluster.Kill()
+	n.smallDisk = n.cluster.Nodes()[0]
+	return cfg.run(ctx, n.cluster.URLs(), n.cluster.AdminKey(), func(w *workload) {
+		n.workload = w
+		n.setMembers(n.cluster.AllNodes())
+		if err := n.schedule(ctx, deck); err != nil && ctx.Err() == nil {
+			n.record.Complain(history.Healing, "%v", err)
+		}
+		for _, node := range n.cluster.AllNodes() {
+			if err := HiddenCrash(node); err != nil {
+				n.record.Complain(history.Healing, "%v", err)
+			}
+		}
+	})
+}
+
+// schedule deals the kinds of fault in shuffled rounds. It always completes the first.
+func (n *nemesis) schedule(ctx context.Context, deck []kind) error {
+	rng := rand.New(rand.NewPCG(n.cfg.Seed, 1<<32))
+	end := n.record.Now() + n.cfg.Duration
+	if _, err := n.awaitWhole(ctx, &blow{}); err != nil {
+		return err
+	}
+	for round := 0; ; round++ {
+		for _, i := range rng.Perm(len(deck)) {
+			if round > 0 && n.record.Now() > end {
+				return nil
+			}
+			dice := rand.New(rand.NewPCG(rng.Uint64(), 0))
+			targets := roles
+			if deck[i].harm != nil {
+				targets = exportRoles
+			}
+			if drawn := dice.IntN(len(targets)); !deck[i].thorough {
+				targets = targets[drawn : drawn+1]
+			}
+			for _, target := range targets {
+				if err := n.inject(ctx, deck[i], target, dice); err != nil {
+					return fmt.Errorf("%s: %w", deck[i].name, err)
+				}
+			}
+		}
+	}
+}
+
+// blow is one fault in the making.
+type blow struct {
+	*rand.Rand
+	node    *localcluster.Node
+	victims []*localcluster.Node // that node, or the export nodes that are struck in its place
+	stores  []int                // the ids under which the cluster knows their data
+	// lost says that the data is gone, so the cluster is not whole until it has forgotten those ids.
+	lost bool
+	// dead says that the node will not return, so the cluster is whole once it does without it.
+	dead bool
+}
+
+func (n *nemesis) inject(ctx context.Context, k kind, target role, rng *rand.Rand) error {
+	b := &blow{Rand: rng}
+	f := history.Fault{Kind: k.name, EvictsPins: k.name == fullDisk, OfExportNodes: k.harm != nil}
+	var err error
+	if k.harm != nil {
+		k.strike = func(n *nemesis, ctx context.Context, b *blow) error { return n.strikeExporters(ctx, b, k.harm) }
+		f.WaitLimit = n.waitLimit
+		err = n.aimAtExporters(ctx, b, target)
+	} else {
+		target, err = n.aim(ctx, b, k, target)
+		b.victims = []*localcluster.Node{b.node}
+	}
+	if err != nil {
+		return err
+	}
+	for _, node := range b.victims {
+		f.Target += fmt.Sprintf("node %d, ", node.Number)
+		f.Nodes = append(f.Nodes, node.URL)
+	}
+	f.Target += string(target)
+	f.Start = n.record.Now()
+	defer func() {
+		f.End = n.record.Now()
+		n.record.Add(history.Event{Fault: &f})
+	}()
+	fmt.Fprintf(n.cfg.Log, "%7.1fs  %s: %s\n", f.Start.Seconds(), f.Kind, f.Target)
+	if err := k.strike(n, ctx, b); err != nil {
+		return err
+	}
+	struck := n.record.Now()
+	whole, err := n.awaitWhole(ctx, b)
+	if f.Repair = whole - struck; err != nil || !b.dead {
+		return err
+	}
+	if err := n.drain(ctx, b); err != nil {
+		return err
+	}
+	_, err = n.awaitWhole(ctx, b)
+	return err
+}
+
+// member returns the member that has a URL, its own or its relay's, or nil.
+func (n *nemesis) member(url string) *localcluster.Node {
+	for _, node := range n.everyone() {
+		if url == node.URL || strings.HasSuffix(url, "//"+relayAddr(node)) {
+			return node
+		}
+	}
+	return nil
+}
+
+// everyone returns the members of both roles.
+func (n *nemesis) everyone() []*localcluster.Node { return slices.Concat(n.members, n.exporters) }
+
+func (n *nemesis) setMembers(everyone []*localcluster.Node) {
+	n.members, n.exporters = nil, nil
+	var urls []string
+	for _, node := range everyone {
+		if urls = append(urls, node.URL); node.Export {
+			n.exporters = append(n.exporters, node)
+		} else {
+			n.members = append(n.members, node)
+		}
+	}
+	n.setNodes(urls)
+}
+
+// awaitWhole returns when the cluster became whole: every member serves, it knows of no others,
+// and every range has all its replicas.
+func (n *nemesis) awaitWhole(ctx context.Context, b *blow) (since time.Duration, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, healLimit)
+	defer cancel()
+	var last error
+	for since = n.record.Now(); sleep(ctx, 100*time.Millisecond); {
+		select {
+		case err := <-n.crashes:
+			return since, err
+		default:
+		}
+		if flaw := n.flaw(ctx, b); flaw != nil {
+			if since = n.record.Now(); ctx.Err() == nil {
+				last = flaw
+			}
+		} else if n.record.Now()-since >= steadyFor {
+			return since, nil
+		}
+	}
+	return since, errors.Join(fmt.Errorf("not whole after %v", healLimit), last)
+}
+
+func (n *nemesis) flaw(ctx context.Context, b *blow) error {
+	for _, node := range n.everyone() {
+		if call := n.once(ctx, node.URL, firstTimeout, request{path: "/healthz"}); !call.OK() {
+			return fmt.Errorf("node %d does not serve: %v", node.Number, call)
+		}
+	}
+	s, ok := n.status(ctx)
+	up := 0
+	for _, node := range s.Nodes {
+		switch struck := slices.Contains(b.stores, node.ID); {
+		case node.State == "up" && n.member(node.URL) != nil && (!struck || !b.lost):
+			up++
+		case node.State != "down" || !struck || !b.dead:
+			ok = false
+		}
+	}
+	if !ok || up != len(n.everyone()) || s.UnderReplicated > 0 {
+		return fmt.Errorf("the status is %+v", s)
+	}
+	return nil
+}

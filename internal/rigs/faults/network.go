@@ -1,0 +1,177 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+// relayHost is the loopback address that nodes advertise. They listen on 127.0.0.1, where clients
+// go, so only what they send each other passes through the relays.
+const relayHost = "127.0.0.2"
+
+// cut says whether what one node sends to another is held up. Nodes go by their numbers.
+type cut func(from, to int) bool
+
+// network relays the nodes' connections to each other, and so can partition them without
+// privileges. As with TCP over a broken link, bytes that are held up arrive late or never.
+type network struct {
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+	delay   atomic.Int64 // a [time.Duration] that each read takes to pass
+	links   sync.Map     // has each open *link as a key
+
+	mu    sync.Mutex
+	nodes []*localcluster.Node
+	cut   cut
+}
+
+func newNetwork() *network {
+	n := &network{}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	return n
+}
+
+// SlowLinks has the nodes of a cluster that is yet to start talk through relays, until stop is called.
+// After slow(d), a connection carries one buffer in each d, so its bytes come late and queue up.
+func SlowLinks(cfg *localcluster.Config) (slow func(time.Duration), stop func()) {
+	n := newNetwork()
+	cfg.Advertise, cfg.OnNew = relayHost, n.attach
+	return func(d time.Duration) { n.delay.Store(int64(d)) }, n.close
+}
+
+func (n *network) close() {
+	n.stop()
+	n.workers.Wait()
+}
+
+// partition replaces the cut; nil heals.
+func (n *network) partition(c cut) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cut = c
+}
+
+// identify looks up who dialed each open connection. Otherwise the next partition does, and holds up every link for a second or so.
+func (n *network) identify() {
+	var open []*link
+	for l := range n.links.Range {
+		open = append(open, l.(*link))
+	}
+	owners := n.census()
+	for _, l := range open {
+		l.dialer(func() census { return owners })
+	}
+}
+
+func (n *network) state() ([]*localcluster.Node, cut) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.nodes, n.cut
+}
+
+func relayAddr(node *localcluster.Node) string {
+	_, port, _ := net.SplitHostPort(node.Addr)
+	return net.JoinHostPort(relayHost, port)
+}
+
+// attach puts a relay in front of a node.
+func (n *network) attach(node *localcluster.Node) error {
+	l, err := net.Listen("tcp", relayAddr(node))
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(n.ctx, func() { l.Close() })
+	n.mu.Lock()
+	n.nodes = append(n.nodes, node)
+	n.mu.Unlock()
+	n.workers.Go(func() {
+		for {
+			conn, err := l.Accept()
+			if err != nil {
+				return
+			}
+			n.workers.Go(func() { n.relay(conn, node) })
+		}
+	})
+	return nil
+}
+
+func (n *network) relay(near net.Conn, to *localcluster.Node) {
+	defer near.Close()
+	far, err := net.Dial("tcp", to.Addr)
+	if err != nil {
+		return
+	}
+	ctx, hangUp := context.WithCancel(n.ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { near.Close(); far.Close() })
+	l := &link{Conn: near}
+	n.links.Store(l, nil)
+	defer n.links.Delete(l)
+	from := func() int { return l.dialer(n.census) }
+	n.workers.Go(func() {
+		defer hangUp()
+		n.pump(ctx, near, far, func(c cut) bool { return c(to.Number, from()) })
+	})
+	n.pump(ctx, far, near, func(c cut) bool { return c(from(), to.Number) })
+}
+
+// pump copies one direction of a connection. A cut holds up its end too.
+func (n *network) pump(ctx context.Context, dst, src net.Conn, held func(cut) bool) {
+	buf := make([]byte, 32<<10)
+	for {
+		got, readErr := src.Read(buf)
+		time.Sleep(time.Duration(n.delay.Load()))
+		for _, c := n.state(); c != nil && held(c); _, c = n.state() {
+			if !sleep(ctx, 10*time.Millisecond) {
+				return
+			}
+		}
+		if _, err := dst.Write(buf[:got]); err != nil || readErr != nil {
+			return
+		}
+	}
+}
+
+// link is an accepted connection. It is encrypted, so only the kernel can tell which node dialed it.
+type link struct {
+	net.Conn
+	once sync.Once
+	from int
+}
+
+// dialer returns the number of the node at the far end, or 0 if it has gone. Only the first call takes a census.
+func (l *link) dialer(take func() census) int {
+	l.once.Do(func() {
+		if inode := farInode(l.Conn); inode != 0 {
+			l.from = take()[fmt.Sprintf("socket:[%d]", inode)]
+		}
+	})
+	return l.from
+}
+
+// census has the number of the node that holds each open file.
+type census map[string]int
+
+func (n *network) census() census {
+	holders := census{}
+	nodes, _ := n.state()
+	for _, node := range nodes {
+		if p, err := procfs.NewProc(node.PID()); err == nil {
+			files, _ := p.FileDescriptorTargets()
+			for _, file := range files {
+				holders[file] = node.Number
+			}
+		}
+	}
+	return holders
+}

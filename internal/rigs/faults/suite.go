@@ -1,0 +1,60 @@
+// Package faults runs clients against real node processes while those fail, and has package
+// history check what the clients saw.
+//
+// Faults come one at a time, and the next only once the cluster is whole again, so every one
+// is survivable. A seed fixes their order, aim and length and each client's choices; it cannot
+// fix how processes interleave. The package touches only processes, ports and folders that it made.
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
+)
+
+// RecordFile is the name of a run's record inside its folder.
+const RecordFile = "record.jsonl"
+
+// Config describes a run.
+type Config struct {
+	Dir      string // takes the record, and the cluster's data and logs
+	Seed     uint64
+	Duration time.Duration // of the load; each kind of fault comes at least once, however short it is
+	Rate     int           // plain transactions a second at most, and as many point reads; the Go client adds a quarter to each
+	Log      io.Writer     // takes a line for each fault
+}
+
+// Observe runs the clients against a cluster that somebody else breaks. The cluster must be whole
+// again soon after the duration, and hold no other exports. The run's two tables stay in it.
+func Observe(ctx context.Context, cfg Config, urls []string, key string) (history.Verdict, error) {
+	return cfg.run(ctx, urls, key, func(*workload) { sleep(ctx, cfg.Duration) })
+}
+
+func (cfg Config) run(ctx context.Context, urls []string, key string, during func(*workload)) (history.Verdict, error) {
+	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+		return history.Verdict{}, err
+	}
+	path := filepath.Join(cfg.Dir, RecordFile)
+	record, err := history.Create(path)
+	if err != nil {
+		return history.Verdict{}, err
+	}
+	fmt.Fprintf(cfg.Log, "seed %d; times count from %s; the record is %s\n", cfg.Seed, time.Now().UTC().Format("15:04:05.000Z"), path)
+	w := newWorkload(newCaller(urls, key, record), cfg)
+	defer w.transport.CloseIdleConnections()
+	err = w.run(ctx, func() {
+		fmt.Fprintf(cfg.Log, "%7.1fs  loaded; the clients are running\n", record.Now().Seconds())
+		during(w)
+	})
+	if err := errors.Join(err, record.Close()); err != nil {
+		return history.Verdict{}, err
+	}
+	events, err := history.Load(path)
+	return history.Check(events), err
+}

@@ -1,0 +1,183 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
+)
+
+const (
+	tableCount = 2
+	// A table's rows lie in slots. Each slot begins with an account, which only adds change, so that
+	// one applied twice shows for ever. Receipts, one for each of many transactions, follow it.
+	slots     = 8000
+	slotWidth = 1 << 32
+	// Every registerGap'th slot also has a register, which is put, deleted, added to and fought over.
+	registerGap = 500
+	hotSlot     = slots / 2
+
+	// Writers are many and each is slow, so that those stuck on one range leave others to meet
+	// whatever the fault does next.
+	writerCount, readerCount = 400, 8
+	// Beside them, a quarter as many share one Go client.
+	clientWriterCount, clientReaderCount = writerCount / 4, readerCount / 4
+
+	// patience is how long requests may take to get through once the faults are over.
+	patience     = 90 * time.Second
+	cleanupLimit = 60 * time.Second
+)
+
+// workload is the clients of one run. They start nothing new once their context ends, but go on
+// repeating what they have started, under the context finish, until it has an outcome.
+type workload struct {
+	*caller
+	seed   uint64
+	rate   int
+	tables [tableCount]string
+	finish context.Context
+	shared *client.Client // for the reads and transactions that go through the Go client
+	wire   wiretap        // sees the connections of every Go client
+
+	serial  atomic.Int64           // names transactions, exports and snapshots
+	serving atomic.Pointer[string] // the node that last began to send a download
+	settled ring[settledTxn]
+	ended   ring[*download]
+}
+
+func newWorkload(c *caller, cfg Config) *workload {
+	w := &workload{caller: c, seed: cfg.Seed, rate: cfg.Rate}
+	run := rand.Uint32() // a cluster may hold the tables of earlier runs
+	for i := range w.tables {
+		w.tables[i] = fmt.Sprintf("faults_%08x_%d", run, i)
+	}
+	return w
+}
+
+// run loads the tables, keeps the clients busy for as long as during takes, and takes a last look.
+func (w *workload) run(ctx context.Context, during func()) error {
+	finish, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	w.finish = finish
+	deadline := time.AfterFunc(patience, giveUp)
+	defer deadline.Stop()
+	if err := w.load(); err != nil {
+		return err
+	}
+	deadline.Stop()
+	w.shared = w.newClient(clientRetryFor)
+	defer w.shared.Close()
+
+	busy, stop := context.WithCancel(ctx)
+	clients := []func(context.Context, *rand.Rand){w.repeater, w.splitter, w.mourner, w.slowPartner, w.namedPartner, w.doomedPartner, w.doomedPartner, w.partner, w.partner}
+	for range writerCount {
+		clients = append(clients, w.writer)
+	}
+	for range readerCount {
+		clients = append(clients, w.reader)
+	}
+	clients = append(clients, w.clientPartner, w.scheduledPartner, w.basePartner)
+	for range clientWriterCount {
+		clients = append(clients, w.clientWriter)
+	}
+	for range clientReaderCount {
+		clients = append(clients, w.clientReader)
+	}
+	var running sync.WaitGroup
+	for i, work := range clients {
+		running.Go(func() { work(busy, rand.New(rand.NewPCG(w.seed, uint64(i+1)))) })
+	}
+	during()
+	stop()
+	deadline.Reset(patience)
+	running.Wait()
+	w.record.Add(history.Event{Traffic: w.wire.traffic()})
+	for table := range w.tables {
+		w.lastExport(table)
+	}
+	w.awaitCleanup(context.WithoutCancel(ctx))
+	return nil
+}
+
+func (w *workload) load() error {
+	const batch = 500
+	rng := rand.New(rand.NewPCG(w.seed, 0))
+	for table, name := range w.tables {
+		create := request{method: http.MethodPost, path: "/v1/tables", body: fmt.Appendf(nil, `{"name":%q,%s}`, name, history.Columns)}
+		if call := w.insist(w.finish, create); !call.OK() {
+			return fmt.Errorf("creating a table: %v", call)
+		}
+		for first := int64(0); first < slots; first += batch {
+			t := history.Txn{ID: w.serial.Add(1)}
+			for slot := first; slot < first+batch; slot++ {
+				row := &history.Row{Balance: 1000, Writer: t.ID, Memo: history.Memo(rng.IntN(history.Memos))}
+				t.Ops = append(t.Ops, history.Op{Key: account(table, slot), Row: row})
+			}
+			w.record.Add(history.Event{Txn: &t})
+			if !w.send(t, false).OK() {
+				return errors.New("the cluster does not take the first rows")
+			}
+		}
+	}
+	return nil
+}
+
+// splitter splits ranges beyond what their growth causes, half of the time beside a register.
+func (w *workload) splitter(ctx context.Context, rng *rand.Rand) {
+	for sleep(ctx, between(rng, time.Second, 4*time.Second)) {
+		key := receipt(anyAccount(rng), w.serial.Load())
+		if rng.IntN(2) == 0 {
+			key = receipt(anyRegister(rng), w.serial.Load())
+		}
+		split := request{method: http.MethodPost, path: "/v1/tables/" + w.tables[key.Table] + "/split", body: fmt.Appendf(nil, `{"keys":[{"id":%d}]}`, key.ID)}
+		if call := w.once(ctx, w.tour()[0], maxTimeout, split); call.Final() && !call.OK() {
+			w.complain(split, call)
+		}
+	}
+}
+
+func (w *workload) awaitCleanup(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, cleanupLimit)
+	defer cancel()
+	var last status
+	for sleep(ctx, 200*time.Millisecond) {
+		if s, ok := w.status(ctx); ok {
+			if last = s; s.Snapshots == 0 && s.HistoryBytes == 0 && s.CacheBytes == 0 {
+				return
+			}
+		}
+	}
+	w.record.Complain(history.Cleanup, "%v after the last export ended, the status is %+v", cleanupLimit, last)
+}
+
+// ring remembers the last few thousand of something.
+type ring[T any] struct {
+	mu    sync.Mutex
+	items [8192]T
+	added int
+}
+
+func (r *ring[T]) add(item T) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.items[r.added%len(r.items)] = item
+	r.added++
+}
+
+// pick returns one of them, a recent one more likely.
+func (r *ring[T]) pick(rng *rand.Rand) (item T, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.added == 0 {
+		return item, false
+	}
+	back := rng.IntN(1 + rng.IntN(min(r.added, len(r.items))))
+	return r.items[(r.added-1-back)%len(r.items)], true
+}

@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"maps"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// replica is one life of one copy of a group's state machine.
+type replica struct {
+	*group
+	buffer  *buffer
+	machine statemachine.Machine // nil until the parent on this disk has applied the split
+	applied int
+	waiters []waiter
+
+	following bool // it is due to apply more
+	gone      bool // crashed or moved away
+
+	saveBeforeScan bool
+}
+
+type waiter struct {
+	poll func() statemachine.Reply
+	done answer
+}
+
+func (g *group) newReplica(d *disk) *replica {
+	return &replica{group: g, buffer: &buffer{disk: d, writes: records{}}}
+}
+
+func (r *replica) open(state []byte) {
+	if r.id == base.MetaRange {
+		r.machine = must.Get(meta.Open(state, r.buffer))
+	} else {
+		r.machine = must.Get(ranges.Open(state, r.buffer))
+	}
+}
+
+// install starts a replica durably.
+func (r *replica) install(state []byte) {
+	r.open(state)
+	r.save()
+	r.buffer.disk.flush()
+}
+
+// erase deletes a replica's records durably.
+func (r *replica) erase() {
+	for key := range r.records() {
+		r.buffer.Delete(key)
+	}
+	r.buffer.Delete(r.stateKey())
+	r.buffer.Delete(r.settledKey())
+	r.buffer.commit()
+	r.buffer.disk.flush()
+}
+
+func (r *replica) asRange() *ranges.Range { return r.machine.(*ranges.Range) }
+
+func savedAt(applied int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(applied)) }
+
+func (r *replica) save() {
+	state, settled := statemachine.Layers(r.machine)
+	r.buffer.Set(r.stateKey(), append(savedAt(r.applied), state...))
+	if settled != nil {
+		r.buffer.Set(r.settledKey(), settled)
+	}
+	r.buffer.commit()
+	r.saveBeforeScan = false
+}
+
+func (r *replica) settledKey() string { return r.stateKey() + "+" }
+
+func (r *replica) restore() {
+	if saved := r.buffer.Get(r.stateKey()); saved != nil {
+		r.applied = int(binary.BigEndian.Uint64(saved))
+		r.open(slices.Concat(saved[8:], r.buffer.Get(r.settledKey())))
+	}
+}
+
+// records returns all that the machine says is its own.
+func (r *replica) records() records {
+	all := records{}
+	for _, in := range r.machine.Intervals() {
+		maps.Copy(all, r.buffer.between(in.Start, in.End))
+	}
+	return all
+}
+
+func (r *replica) fingerprint(out statemachine.Outcome) uint64 {
+	b := r.machine.AppendState(r.scratch[:0])
+	if out.Reply != nil {
+		b = statemachine.Encode(b, out.Reply)
+	}
+	r.scratch = b
+	return uint64(crc32.ChecksumIEEE(b))
+}
+
+// follow has the replica apply what is committed, after a while.
+func (r *replica) follow() {
+	if r.following || r.machine == nil || r.applied == len(r.log) {
+		return
+	}
+	r.following = true
+	delay, upTo := r.latency(), len(r.log)
+	if r != r.leader {
+		delay = min(10*delay, longestStall)
+	}
+	r.after(delay, func() {
+		if r.following = false; !r.gone {
+			r.applyUpTo(upTo)
+			r.follow()
+		}
+	})
+}
+
+func (r *replica) catchUp() { r.applyUpTo(len(r.log)) }
+
+func (r *replica) applyUpTo(end int) {
+	for r.applied < end {
+		r.applied++
+		r.apply(r.log[r.applied-1])
+	}
+	r.poll()
+	if r.chance(0.05) {
+		r.save()
+	}
+	if r.chance(0.01) {
+		r.buffer.disk.flush()
+	}
+}
+
+func (r *replica) apply(e entry) {
+	out := r.machine.Apply(e.term, e.command)
+	if r.fingerprint(out) != e.fingerprint {
+		failf("replicas of range %d differ after entry %d", r.id, r.applied)
+	}
+	switch {
+	case out.Child != nil && r == r.observer:
+		r.splitObserver(out.Child)
+	case out.Child != nil:
+		child := r.world.group(out.Child.Descriptor.ID).replicas[slices.Index(r.replicas[:], r)]
+		r.buffer.Set(child.stateKey(), append(savedAt(0), out.Child.State...))
+		r.save()
+		child.restore()
+		child.follow()
+	case out.Save:
+		r.save()
+	case out.SaveBeforeScan:
+		r.saveBeforeScan = true
+	}
+	switch {
+	case e.proposer != r:
+	case out.Reply != nil:
+		e.done(statemachine.Encode(nil, out.Reply), nil)
+	default:
+		r.waiters = append(r.waiters, waiter{out.Poll, e.done})
+	}
+}
+
+// poll answers the waiters that can be answered, and fails all once the replica does not lead.
+func (r *replica) poll() {
+	waiters := r.waiters
+	r.waiters = nil
+	for _, w := range waiters {
+		if r != r.leader {
+			r.mark("a waiter loses its leader")
+			w.done(nil, errNotLeader)
+		} else if reply := w.poll(); reply != nil {
+			w.done(statemachine.Encode(nil, reply), nil)
+		} else {
+			r.waiters = append(r.waiters, w)
+		}
+	}
+}

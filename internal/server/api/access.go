@@ -1,0 +1,123 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+// lookupTimeout bounds a question to the meta group that the real work has to wait for.
+const lookupTimeout = 4 * time.Second
+
+func bearer(r *http.Request) string {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimLeft(secret, " ")
+}
+
+// authorize finds the caller's key, and checks its role.
+func (s *server) authorize(c *call, roles []meta.Role) (err error) {
+	secret := bearer(c.r)
+	if secret == "" {
+		return base.Errorf(base.Unauthorized, "this call needs the header Authorization: Bearer KEY")
+	}
+	if c.view, err = s.Cluster.View(); err != nil {
+		return err
+	}
+	var scratch [64]byte
+	hash := sha256.Sum256(append(scratch[:0], secret...))
+	if c.view.Key(hash) == nil {
+		if err := s.refresh(c); err != nil {
+			return err
+		}
+	}
+	key := c.view.Key(hash)
+	if key == nil {
+		return base.Errorf(base.Unauthorized, "the key is unknown, or has been deleted")
+	}
+	if !slices.Contains(roles, key.Role) {
+		return base.Errorf(base.Forbidden, "the key %q has the role %s, which may not make this call", key.Name, key.Role)
+	}
+	c.key = key
+	return nil
+}
+
+// refresh gives the call a view that shows every change made before now.
+func (s *server) refresh(c *call) (err error) {
+	c.mayWait()
+	ctx, cancel := context.WithTimeout(c.ctx(), lookupTimeout)
+	defer cancel()
+	c.view, err = s.Cluster.Refresh(ctx)
+	return err
+}
+
+// mayUse reports whether a key that has passed its route's roles may use a table.
+func mayUse(key *meta.Key, table string) bool {
+	return len(key.Tables) == 0 && key.Role != meta.Partner || slices.Contains(key.Tables, table)
+}
+
+// maySee reports whether a key may know of an export.
+func maySee(key *meta.Key, e *meta.Export) bool { return key.Role == meta.Admin || e.Owner == key.ID }
+
+// table returns a table that the caller may use.
+func (s *server) table(c *call, name string) (*meta.OpenTable, error) {
+	if !mayUse(c.key, name) {
+		return nil, base.Errorf(base.Forbidden, "the key %q may not use the table %.100q", c.key.Name, name)
+	}
+	if c.view.Table(name) == nil {
+		if err := s.refresh(c); err != nil {
+			return nil, err
+		}
+	}
+	if t := c.view.Table(name); t != nil {
+		return t, nil
+	}
+	return nil, base.Errorf(base.TableNotFound, "there is no table %.100q", name)
+}
+
+// onCurrentTables runs work, and again on a fresh view if it fails as it would with a table that
+// was deleted and created anew since the call's view. Such a failure has written nothing.
+func (s *server) onCurrentTables(c *call, work func() error) error {
+	seen := c.view.Version
+	err := work()
+	if code := base.CodeOf(err); code != base.TableNotFound && code != base.BadRequest {
+		return err
+	}
+	if s.refresh(c) == nil && c.view.Version != seen {
+		return work()
+	}
+	return err
+}
+
+// findExport returns any export that ever existed. If it is active, this node's view has it.
+func (s *server) findExport(c *call, id meta.ExportID) (meta.Export, error) {
+	if c.view.Export(id) == nil {
+		if err := s.refresh(c); err != nil {
+			return meta.Export{}, err
+		}
+	}
+	if e := c.view.Export(id); e != nil {
+		return *e, nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx(), lookupTimeout)
+	defer cancel()
+	return s.Cluster.LookupExport(ctx, id)
+}
+
+// ownExport returns the export that the path names. Another's is answered as a missing one is.
+func (s *server) ownExport(c *call) (meta.Export, error) {
+	id := meta.ExportID(c.r.PathValue("id"))
+	e, err := s.findExport(c, id)
+	if base.CodeOf(err) == base.ExportNotFound || err == nil && !maySee(c.key, &e) {
+		return meta.Export{}, base.Errorf(base.ExportNotFound, "there is no export %.100q", id)
+	}
+	return e, err
+}

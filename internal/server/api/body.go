@@ -1,0 +1,100 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"syscall"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/digest"
+)
+
+// firstByteTimeout bounds all the steps between finding an export and its first byte.
+// With [lookupTimeout] it stays under the 30 seconds of silence that clients are promised.
+const firstByteTimeout = 25 * time.Second
+
+var errNoFirstByte = base.Errorf(base.Unavailable, "the export's first bytes could not be read in time: try again")
+
+// untilFirstByte returns a context that ends unless gotBytes is called in time.
+func untilFirstByte(request context.Context) (ctx context.Context, gotBytes func()) {
+	ctx, cancel := context.WithCancelCause(request) // the server cancels request, which frees ctx
+	timer := time.AfterFunc(firstByteTimeout, func() { cancel(errNoFirstByte) })
+	return ctx, func() { timer.Stop() }
+}
+
+// downloadBody is a response as an [export.Client]. It holds back the status line until
+// there are bytes to send, so that a 2xx always means export bytes.
+type downloadBody struct {
+	w         http.ResponseWriter
+	control   *http.ResponseController
+	socket    syscall.RawConn // nil if it cannot be reached
+	writeHead func()
+	begun     bool
+}
+
+func newDownloadBody(c *call, writeHead func()) *downloadBody {
+	b := &downloadBody{w: c.w, control: http.NewResponseController(c.w), writeHead: writeHead}
+	if conn := connectionOf(c.r); conn != nil {
+		if tcp := tcpOf(conn.Conn); tcp != nil {
+			b.socket, _ = tcp.SyscallConn() // which fails only for nil
+			limitUnsent(b.socket)
+		}
+	}
+	// The export's idle limit ends a stalled download. A server without deadlines has none to lift.
+	_ = b.control.SetWriteDeadline(time.Time{})
+	return b
+}
+
+// tcpOf looks through wrappers such as TLS.
+func tcpOf(conn net.Conn) *net.TCPConn {
+	switch conn := conn.(type) {
+	case *net.TCPConn:
+		return conn
+	case interface{ NetConn() net.Conn }:
+		return tcpOf(conn.NetConn())
+	}
+	return nil
+}
+
+func (b *downloadBody) begin() {
+	if !b.begun {
+		b.begun = true
+		b.writeHead()
+	}
+}
+
+// Write flushes, since the next bytes may be long in coming.
+func (b *downloadBody) Write(p []byte) (int, error) {
+	b.begin()
+	n, err := b.w.Write(p)
+	if err != nil {
+		return n, err
+	}
+	return n, b.control.Flush()
+}
+
+func (b *downloadBody) AnnounceDigest(piece digest.Hash) {
+	b.w.Header().Set(digest.Header, piece.String())
+}
+
+// ReadFrom is Write for a stretch of a file, which net/http hands to sendfile if the connection is not encrypted.
+func (b *downloadBody) ReadFrom(r io.Reader) (int64, error) {
+	b.begin()
+	n, err := io.Copy(b.w, r)
+	if err != nil {
+		return n, err
+	}
+	return n, b.control.Flush()
+}
+
+func (b *downloadBody) Delivered() uint64 {
+	if b.socket == nil {
+		return 0
+	}
+	return acknowledged(b.socket)
+}
+
+func (b *downloadBody) Interrupt() { _ = b.control.SetWriteDeadline(time.Unix(1, 0)) }

@@ -1,0 +1,75 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+)
+
+// Cluster is what the HTTP interface needs from its node. Methods bound their own
+// waiting, and errors meant for users are [base.Error] values.
+type Cluster interface {
+	Directory
+	Rows
+	Exports
+	Administration
+}
+
+// Directory gives a node's view of the cluster.
+type Directory interface {
+	// Self returns this node's id.
+	Self() base.NodeID
+	// View returns the node's copy of the catalog, without I/O. It fails with Unavailable
+	// if the node has not heard from the meta group lately, or has not joined yet.
+	View() (*meta.View, error)
+	// Refresh returns a view that shows every change made before the call.
+	// Use it before saying that a table, key or export does not exist.
+	Refresh(ctx context.Context) (*meta.View, error)
+	// LiveNodes returns the nodes that are up, in id order.
+	LiveNodes() []meta.Node
+	// Ranges returns a table's ranges in key order, as far as this node knows them.
+	Ranges(table base.TableID) []meta.Range
+}
+
+// Rows carries live traffic.
+type Rows interface {
+	// Read is a linearizable point read. An absent row is nil. servedBy is the range's leader.
+	Read(ctx context.Context, key base.Key) (row schema.Row, version base.Timestamp, servedBy base.NodeID, err error)
+	// ReadAtOnce is Read if this node can answer from its memory. Otherwise it reports false, and never waits.
+	ReadAtOnce(key base.Key) (row schema.Row, version base.Timestamp, ok bool)
+	// Commit runs a transaction.
+	Commit(ctx context.Context, req txn.Request) (base.Timestamp, error)
+}
+
+// Exports manages exports, named snapshots and their schedules. The caller has checked the key's rights.
+type Exports interface {
+	CreateExport(ctx context.Context, spec meta.ExportSpec) (meta.Export, error)
+	// LookupExport finds any export that ever existed, or fails with ExportNotFound.
+	LookupExport(ctx context.Context, id meta.ExportID) (meta.Export, error)
+	// ReleaseExport ends an export, and keeps the hash of its file if the client has given one.
+	ReleaseExport(ctx context.Context, id meta.ExportID, sha256 string) error
+	ConfirmExport(ctx context.Context, id meta.ExportID, offset int64) error
+	CreateSnapshot(ctx context.Context, name string, tables []string, lease time.Duration) (s meta.Snapshot, created bool, err error)
+	DeleteSnapshot(ctx context.Context, name string) error
+	CreateSchedule(ctx context.Context, wanted meta.Schedule) (s meta.Schedule, created bool, err error)
+	DeleteSchedule(ctx context.Context, name string) error
+}
+
+// Administration changes the catalog and the membership.
+type Administration interface {
+	// Init creates the cluster with its first admin key, or fails with AlreadyExists.
+	Init(ctx context.Context, admin meta.Key) error
+	CreateTable(ctx context.Context, def schema.Definition) (created bool, err error)
+	DeleteTable(ctx context.Context, name string) error
+	// SplitTable makes each key the start of a range, and spreads the ranges over the nodes.
+	SplitTable(ctx context.Context, keys []base.Key) error
+	CreateKey(ctx context.Context, key meta.Key) error // assigns the id
+	DeleteKey(ctx context.Context, name string) error
+	// RemoveNode starts moving a node's replicas away. It leaves the cluster when it has none.
+	RemoveNode(ctx context.Context, id base.NodeID) error
+	Usage(ctx context.Context) (meta.Usage, error)
+}

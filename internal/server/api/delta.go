@@ -1,0 +1,64 @@
+package api
+
+import (
+	"io"
+	"strconv"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/delta"
+)
+
+// maxQuestionBytes bounds the questions that a node holds. They have room of their own, so that partners take none from transactions.
+const maxQuestionBytes = 128 << 20
+
+// delta answers a client that compares one piece with its earlier copy.
+func (s *server) delta(c *call) error {
+	e, err := s.signedExport(c)
+	if err != nil {
+		return err
+	}
+	file, err := s.open(&e)
+	if err != nil {
+		return err
+	}
+	if query, err := c.query("offset", "length"); err != nil {
+		return err
+	} else if len(query) != 2 || c.r.ContentLength < 0 {
+		return base.Errorf(base.BadRequest, "a POST compares one piece with an earlier copy, and needs offset, length and Content-Length; use GET to download")
+	}
+	part, err := s.selectPart(c, &e)
+	if err != nil {
+		return err
+	}
+	leave, err := s.admitDownload(&e)
+	if err != nil {
+		return err
+	}
+	defer leave()
+
+	size := c.r.ContentLength
+	if size > delta.MaxMessageBytes {
+		drain(c)
+		return bodyTooLarge(delta.MaxMessageBytes)
+	}
+	if !s.questionBytes.take(size) {
+		drain(c)
+		return errTooManyBytes
+	}
+	defer s.questionBytes.give(size)
+	question := make([]byte, size)
+	if _, err := io.ReadFull(c.r.Body, question); err != nil {
+		return base.Errorf(base.BadRequest, "the request's body did not arrive whole: %v", err)
+	}
+
+	ctx, gotBytes := untilFirstByte(c.ctx())
+	defer gotBytes()
+	var length int
+	body := newDownloadBody(c, func() {
+		gotBytes()
+		c.w.Header().Set("Content-Length", strconv.Itoa(length))
+		writeHead(c.w, &e, part, columnar)
+	})
+	announce := func(bytes int) { length = bytes }
+	return s.endDownload(&e, body, file.SendDelta(ctx, body, part.start, part.end, exporterShown(c, &e), question, announce))
+}

@@ -1,0 +1,265 @@
+package api
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"mime"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/patch"
+)
+
+var contentTypes = [...]string{base.NDJSON: "application/x-ndjson", base.CSV: "text/csv; charset=utf-8"}
+
+// selection is the part of an export that a request asks for.
+type selection struct {
+	start, end int64
+	ranged     bool  // by a Range header
+	pageBytes  int64 // if not zero, end is yet to be found
+}
+
+// signedExport returns the export that a download URL opens. Its route has checked the signature.
+func (s *server) signedExport(c *call) (e meta.Export, err error) {
+	if c.view, err = s.Cluster.View(); err != nil {
+		return e, err
+	}
+	return s.findExport(c, meta.ExportID(c.r.PathValue("id")))
+}
+
+func (s *server) deleteByURL(c *call) error {
+	e, err := s.signedExport(c)
+	if err != nil {
+		return err
+	}
+	return s.release(c, &e, "")
+}
+
+func (s *server) download(c *call) error {
+	e, err := s.signedExport(c)
+	if err != nil {
+		return err
+	}
+	file, err := s.open(&e)
+	if err != nil {
+		return err
+	}
+	if err := checkValidators(c.r.Header, &e); err != nil {
+		return err
+	}
+	part, err := s.selectPart(c, &e)
+	if base.CodeOf(err) == base.RangeNotSatisfiable {
+		c.w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", file.Size()))
+	}
+	if err != nil {
+		return err
+	}
+	as := plain
+	if !part.ranged && takesZstd(c.r) {
+		as = compressed
+	}
+	if c.r.Method == http.MethodHead {
+		if err := file.Readable(c.ctx(), part.start); err != nil {
+			return err
+		}
+		writeHead(c.w, &e, part, as)
+		return nil
+	}
+	leave, err := s.admitDownload(&e)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	return s.send(c, &e, file, part, as)
+}
+
+// admitDownload counts a download against its export's and its key's limits, until leave is called.
+func (s *server) admitDownload(e *meta.Export) (leave func(), err error) {
+	if !s.perExport.take(e.ID) {
+		return nil, base.Errorf(base.Busy, "this export already has %d downloads on this node", maxDownloadsPerExport)
+	}
+	if !s.perOwner.take(e.Owner) {
+		s.perExport.give(e.ID)
+		return nil, base.Errorf(base.Busy, "the exports of this export's key already have %d downloads on this node", maxDownloadsPerKey)
+	}
+	return func() { s.perOwner.give(e.Owner); s.perExport.give(e.ID) }, nil
+}
+
+// takesZstd reports whether a body may be compressed. In HTTP/1.0, which nginx speaks to nodes by default, an aborted
+// body of unknown length looks whole. So there it goes only to a client that takes patches, and so checks each piece.
+func takesZstd(r *http.Request) bool {
+	return accepts(r.Header, "Accept-Encoding", "zstd") && (r.ProtoAtLeast(1, 1) || r.Header.Get(patch.AcceptHeader) != "")
+}
+
+func (s *server) send(c *call, e *meta.Export, file *export.File, part selection, as encoding) error {
+	ctx, gotBytes := untilFirstByte(c.ctx())
+	defer gotBytes()
+	var next [2]string // the header that follows a page
+	if part.pageBytes > 0 {
+		end, err := file.PageEnd(ctx, part.start, part.pageBytes)
+		if err != nil {
+			return err
+		}
+		part.end, part.pageBytes = end.Offset, 0
+		if next = [2]string{"Tidemark-Complete", "true"}; part.end < file.Size() {
+			next = [2]string{"Tidemark-Resume-Token", s.signer.token(e, end)}
+		}
+	}
+	consent, err := consentOf(c, e)
+	if err != nil {
+		return err
+	}
+	var sent export.Encoding
+	body := newDownloadBody(c, func() {
+		gotBytes()
+		if sent.Shape.Patched() {
+			c.w.Header().Set(patch.ShapeHeader, sent.Shape.String())
+			as = patched
+		}
+		if sent.Columns.Bytes > 0 {
+			c.w.Header().Set(piece.ColumnsHeader, sent.Columns.String())
+			as = columnar
+		}
+		if sent.Bytes > 0 {
+			c.w.Header().Set("Content-Length", strconv.FormatInt(sent.Bytes, 10))
+		}
+		if next[0] != "" {
+			c.w.Header().Set(next[0], next[1])
+		}
+		writeHead(c.w, e, part, as)
+	})
+	if consent != nil && as == compressed && next[0] == "" {
+		consent.Announce = func(encoding export.Encoding) { sent = encoding }
+		err = file.SendPiece(ctx, body, part.start, part.end, *consent)
+	} else {
+		err = file.Send(ctx, body, part.start, part.end, as == compressed)
+	}
+	return s.endDownload(e, body, err)
+}
+
+// endDownload finishes a response whose sending has ended with err.
+func (s *server) endDownload(e *meta.Export, body *downloadBody, err error) error {
+	switch {
+	case err == nil:
+		body.begin()
+	case body.begun:
+		// A response that ended cleanly here could pass for the whole file.
+		s.metrics.aborts.Inc()
+		s.Logger.Debug("download broken off", "export", e.ID, "error", err)
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+// consentOf returns nil unless the client takes columns or patches. It is given patches only if it shows a key
+// that could have made the export, because they show rows of other instants, and the URL by itself opens only one.
+func consentOf(c *call, e *meta.Export) (_ *export.Consent, err error) {
+	var consent export.Consent
+	if given := c.r.Header.Get(piece.AcceptColumnsHeader); given != "" {
+		has, err := piece.ParseProgress(given)
+		if err != nil {
+			return nil, base.Errorf(base.BadRequest, "%s: %v", piece.AcceptColumnsHeader, err)
+		}
+		consent.Columns = &has
+	}
+	if given := c.r.Header.Get(patch.AcceptHeader); given != "" {
+		if consent.Stack, err = patch.ParseProgress(given); err != nil {
+			return nil, base.Errorf(base.BadRequest, "%s: %v", patch.AcceptHeader, err)
+		}
+		consent.Key = exporterShown(c, e)
+	}
+	if consent.Key == 0 && consent.Columns == nil {
+		return nil, nil
+	}
+	return &consent, nil
+}
+
+// exporterShown returns the request's key if that could have made the export, or else zero.
+func exporterShown(c *call, e *meta.Export) meta.KeyID {
+	if key := c.view.Key(sha256.Sum256([]byte(bearer(c.r)))); key != nil && maySee(key, e) && mayUse(key, e.TableName) {
+		return key.ID
+	}
+	return 0
+}
+
+func (s *server) selectPart(c *call, e *meta.Export) (part selection, err error) {
+	query, err := c.query("offset", "resume", "length", "page_bytes")
+	if err != nil {
+		return part, err
+	}
+	ranges := c.r.Header.Values("Range")
+	switch {
+	case len(ranges) > 0 && len(query) > 0:
+		return part, base.Errorf(base.BadRequest, "a Range header cannot be combined with parameters")
+	case len(ranges) > 0:
+		part.ranged = true
+		part.start, part.end, err = parseRange(strings.Join(ranges, ","), e.Size.Bytes)
+		return part, err
+	case query.Has("offset") && query.Has("resume"):
+		return part, base.Errorf(base.BadRequest, "give offset or resume, not both")
+	case query.Has("length") && query.Has("page_bytes"):
+		return part, base.Errorf(base.BadRequest, "give length or page_bytes, not both")
+	}
+	if part.start, err = s.startIn(query, e); err != nil {
+		return part, err
+	}
+	rest := e.Size.Bytes - part.start
+	length, err := countIn(query, "length", rest)
+	if err != nil {
+		return part, err
+	}
+	if length > rest {
+		return part, base.Errorf(base.PastEnd, "only %d bytes follow offset %d in this export, not %d", rest, part.start, length)
+	}
+	pageBytes, err := countIn(query, "page_bytes", 0)
+	if err == nil && pageBytes == 0 && query.Has("page_bytes") {
+		err = base.Errorf(base.BadRequest, "page_bytes must be at least 1")
+	}
+	part.end, part.pageBytes = part.start+length, min(pageBytes, maxPageBytes)
+	return part, err
+}
+
+func (s *server) startIn(query url.Values, e *meta.Export) (int64, error) {
+	if query.Has("resume") {
+		at, err := s.signer.parseToken(e, query.Get("resume"))
+		return at.Offset, err
+	}
+	offset, err := countIn(query, "offset", 0)
+	if err != nil {
+		return 0, err
+	}
+	return offset, checkOffset(offset, e.Size.Bytes)
+}
+
+func writeHead(w http.ResponseWriter, e *meta.Export, part selection, as encoding) {
+	h := w.Header()
+	h.Set("Content-Type", contentTypes[e.Format])
+	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fileName(e)}))
+	h.Set("Accept-Ranges", "bytes")
+	h.Set("Cache-Control", "no-store, no-transform")
+	h.Set("Vary", "Accept-Encoding, Authorization, "+patch.AcceptHeader+", "+piece.AcceptColumnsHeader)
+	h.Set("X-Accel-Buffering", "no") // nginx would spool a gigabyte, and the export would look idle while a partner reads that
+	h.Set("X-Content-Type-Options", "nosniff")
+	h.Set("Tidemark-Checksum", checksumText(e.Size))
+	h.Set("ETag", etag(e, as))
+	switch {
+	case as == columnar:
+		h.Set("Content-Type", "application/octet-stream")
+	case as != plain:
+		h.Set("Content-Encoding", "zstd")
+	case part.pageBytes == 0:
+		h.Set("Content-Length", strconv.FormatInt(part.end-part.start, 10))
+	}
+	if part.ranged {
+		h.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", part.start, part.end-1, e.Size.Bytes))
+		w.WriteHeader(http.StatusPartialContent)
+		return
+	}
+	w.WriteHeader(http.StatusOK)
+}

@@ -1,0 +1,325 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/export"
+)
+
+const (
+	defaultLease = 8 * time.Hour
+	defaultIdle  = 30 * time.Minute
+	maxURLs      = 16
+	// usageTimeout is short because an export can be described without its figures.
+	usageTimeout = 2 * time.Second
+)
+
+func (s *server) createExport(c *call) error {
+	var req client.ExportRequest
+	if err := s.decode(c, &req); err != nil {
+		return err
+	}
+	spec, err := exportSpec(req, c.key)
+	if err != nil {
+		return err
+	}
+	if _, err := s.table(c, spec.Table); err != nil {
+		return err
+	}
+	// Taking the spec, and not the body, lets a repeat spell the same request another way.
+	spec.Repeat = repeatOf(c, fmt.Appendf(nil, "%q %s %q %d %d %d", spec.Table, spec.Format, spec.Snapshot, spec.Lease, spec.Idle, spec.Budget))
+	spec.Owner = c.key.ID
+	e, err := s.Cluster.CreateExport(c.ctx(), spec)
+	if err != nil {
+		return err
+	}
+	s.audit(c, "export created", "export", e.ID, "table", e.TableName, "format", e.Format.String(),
+		"snapshot_ts", e.TS.String(), "snapshot", e.Snapshot, "rows", e.Rows, "bytes", e.Size.Bytes)
+	return s.replyExport(c, http.StatusCreated, &e)
+}
+
+func exportSpec(req client.ExportRequest, key *meta.Key) (spec meta.ExportSpec, err error) {
+	spec = meta.ExportSpec{Table: req.Table, Snapshot: req.Snapshot}
+	if req.Table == "" {
+		return spec, base.Errorf(base.BadRequest, `an export needs a "table"`)
+	}
+	if spec.Format, err = base.ParseFormat(cmp.Or(req.Format, base.NDJSON.String())); err != nil {
+		return spec, err
+	}
+	if spec.Lease, err = leaseFor(key, "lease_s", req.LeaseSeconds, defaultLease); err != nil {
+		return spec, err
+	}
+	if spec.Idle, err = leaseFor(key, "idle_s", req.IdleSeconds, defaultIdle); err != nil {
+		return spec, err
+	}
+	if budget := req.StorageBudgetBytes; budget != nil {
+		if *budget < 0 {
+			return spec, base.Errorf(base.BadRequest, "storage_budget_bytes must not be negative, but is %d", *budget)
+		}
+		spec.Budget = max(*budget, 1) // zero would mean no limit, and no row fits in one byte either
+	}
+	return spec, nil
+}
+
+// leaseFor converts an optional lease or idle limit. A key's limit shortens the default, and refuses a longer request.
+func leaseFor(key *meta.Key, field string, given *float64, fallback time.Duration) (time.Duration, error) {
+	longest := key.LongestLease()
+	if longest == 0 {
+		return seconds(field, given, fallback)
+	}
+	if given != nil && *given > longest.Seconds() {
+		return 0, base.Errorf(base.BadRequest, "%s is %s, but the key %q may ask for at most %s seconds (its max_lease_s)",
+			field, humanize.Ftoa(*given), key.Name, humanize.Ftoa(longest.Seconds()))
+	}
+	return seconds(field, given, min(fallback, longest))
+}
+
+func (s *server) listExports(c *call) error {
+	if err := s.refresh(c); err != nil {
+		return err
+	}
+	usage := s.usageIfAny(c)
+	var list []client.Export
+	for i := range c.view.Exports {
+		if e := &c.view.Exports[i]; maySee(c.key, e) {
+			list = append(list, s.describeExport(c.view, e, usage))
+		}
+	}
+	return replyList(s, c, "exports", list)
+}
+
+func (s *server) getExport(c *call) error {
+	e, err := s.ownExport(c)
+	if err != nil {
+		return err
+	}
+	return s.replyExport(c, http.StatusOK, &e)
+}
+
+func (s *server) replyExport(c *call, status int, e *meta.Export) error {
+	if e.Ended != "" {
+		return c.reply(status, s.describeExport(c.view, e, nil))
+	}
+	described := s.describeExport(c.view, e, s.usageIfAny(c))
+	if t := c.view.TableByID(e.Table); t != nil {
+		described.Schema = new(t.Schema.Definition())
+	}
+	return c.reply(status, described)
+}
+
+// usageIfAny returns nil while the meta group cannot give its figures.
+func (s *server) usageIfAny(c *call) *meta.Usage {
+	ctx, cancel := context.WithTimeout(c.ctx(), usageTimeout)
+	defer cancel()
+	usage, err := s.Cluster.Usage(ctx)
+	if err != nil {
+		return nil
+	}
+	return &usage
+}
+
+func (s *server) describeExport(v *meta.View, e *meta.Export, usage *meta.Usage) client.Export {
+	urls := s.downloadURLs(v, e)
+	d := client.Export{
+		ID: string(e.ID), Table: e.TableName, Format: e.Format.String(), Owner: e.OwnerName,
+		State: stateOf(e), Reason: string(e.Ended),
+		SnapshotTS: e.TS, SnapshotTime: snapshotTime(e.TakenAt), Snapshot: e.Snapshot, ExpiresAt: e.ExpiresAt.UTC(),
+		Rows: e.Rows, Bytes: e.Size.Bytes, Checksum: checksumText(e.Size), SHA256: e.SHA256,
+		URL: urls[0], URLs: urls,
+		StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed, SentBytes: e.Confirmed,
+	}
+	if e.Ended != "" {
+		return d
+	}
+	left := time.Until(e.ExpiresAt)
+	if usage != nil {
+		left = e.Deadline.Sub(max(usage.Now, e.Created))
+		if i := slices.IndexFunc(usage.Exports, func(u meta.ExportUsage) bool { return u.ID == e.ID }); i >= 0 {
+			u := usage.Exports[i]
+			d.HeldBytes, d.SentBytes, d.BytesPerSecond = u.HeldBytes, sentBytes(e, u), u.Rate
+			d.LimitedBy = string(u.LimitedBy)
+		}
+	}
+	d.LeaseLeftSeconds = max(left, 0).Round(time.Millisecond).Seconds()
+	return d
+}
+
+// sentBytes does not fall below what the client has confirmed when a new meta leader counts from zero.
+func sentBytes(e *meta.Export, u meta.ExportUsage) int64 { return max(u.SentBytes, e.Confirmed) }
+
+func stateOf(e *meta.Export) string {
+	switch e.Ended {
+	case "":
+		return "active"
+	case base.EndReleased:
+		return "released"
+	}
+	return "expired"
+}
+
+func checksumText(size base.Size) string { return client.FormatChecksum(size.Checksum) }
+
+// downloadURLs lists the nodes that serve exports, and then one storage node if those are export nodes.
+// It begins with this node if that is one of them, and otherwise with one that the export's id picks.
+// The others follow in a circle, so that the clients of a large cluster do not all fall back on the same few.
+// Nodes that share a public URL appear once.
+func (s *server) downloadURLs(v *meta.View, e *meta.Export) (urls []string) {
+	self, path, live := s.Cluster.Self(), s.signer.downloadPath(e), s.Cluster.LiveNodes()
+	if me := v.Node(self); me != nil && !slices.Contains(live, *me) {
+		live = append(slices.Clip(live), *me)
+	}
+	add := func(nodes []meta.Node, most int) {
+		first := slices.IndexFunc(nodes, func(n meta.Node) bool { return n.ID == self })
+		if first < 0 {
+			first = int(crc32.ChecksumIEEE([]byte(e.ID)) >> 1)
+		}
+		for i := 0; i < len(nodes) && len(urls) < most; i++ {
+			if url := nodes[(first+i)%len(nodes)].PartnerURL() + path; !slices.Contains(urls, url) {
+				urls = append(urls, url)
+			}
+		}
+	}
+	exporters := meta.Exporters(live)
+	if len(exporters) > 0 && exporters[0].Role == meta.ExportNode {
+		add(exporters, maxURLs-1)
+		add(meta.StorageNode.Among(live), len(urls)+1)
+	} else {
+		add(exporters, maxURLs)
+	}
+	if len(urls) == 0 { // an export node that is draining, and sees no other node
+		urls = []string{partnerURL(v, self) + path}
+	}
+	return urls
+}
+
+// partnerURL is empty for a node that the view does not have.
+func partnerURL(v *meta.View, id base.NodeID) string {
+	if n := v.Node(id); n != nil {
+		return n.PartnerURL()
+	}
+	return ""
+}
+
+func (s *server) deleteExport(c *call) error {
+	e, err := s.ownExport(c)
+	if err != nil {
+		return err
+	}
+	query, err := c.query()
+	if err != nil {
+		return err
+	}
+	sum := query.Get("sha256")
+	if query.Has("sha256") && !sha256Pattern.MatchString(sum) {
+		return base.Errorf(base.BadRequest, "sha256 must be 64 hexadecimal digits, not %.100q", sum)
+	}
+	return s.release(c, &e, strings.ToLower(sum))
+}
+
+var sha256Pattern = regexp.MustCompile(`^[[:xdigit:]]{64}$`)
+
+func (s *server) release(c *call, e *meta.Export, sha256 string) error {
+	if e.Ended == "" {
+		if err := s.Cluster.ReleaseExport(c.ctx(), e.ID, sha256); err != nil {
+			return err
+		}
+		s.audit(c, "export deleted", "export", e.ID)
+	}
+	return c.replyDone(nil)
+}
+
+func (s *server) confirmProgress(c *call) error {
+	var req struct {
+		Offset *int64 `json:"offset"`
+	}
+	if err := s.decode(c, &req); err != nil {
+		return err
+	}
+	if req.Offset == nil || *req.Offset < 0 {
+		return base.Errorf(base.BadRequest, `progress needs an "offset" that is not negative`)
+	}
+	e, err := s.ownExport(c)
+	if err != nil {
+		return err
+	}
+	if e.Ended != "" {
+		return base.Expired(e.Ended)
+	}
+	if err := checkOffset(*req.Offset, e.Size.Bytes); err != nil {
+		return err
+	}
+	return c.replyDone(s.Cluster.ConfirmExport(c.ctx(), e.ID, *req.Offset))
+}
+
+func (s *server) getToken(c *call) error {
+	e, file, offset, err := s.openAtOffset(c)
+	if err != nil {
+		return err
+	}
+	at, err := file.PositionOf(c.ctx(), offset)
+	if err != nil {
+		return err
+	}
+	token := client.Token{Token: s.signer.token(&e, at), SnapshotTS: e.TS, Offset: offset}
+	if at.LastKey != nil {
+		if token.LastKey, err = file.Table().AppendKeyJSON(nil, at.LastKey); err != nil {
+			return err
+		}
+	}
+	return c.reply(http.StatusOK, token)
+}
+
+func (s *server) listPieces(c *call) error {
+	_, file, offset, err := s.openAtOffset(c)
+	if err != nil {
+		return err
+	}
+	pieces, err := file.Pieces(c.ctx(), offset)
+	if err != nil {
+		return err
+	}
+	list := make([]client.Piece, len(pieces))
+	for i, p := range pieces {
+		node := cmp.Or(p.Home.PartnerURL(), partnerURL(c.view, s.Cluster.Self()))
+		list[i] = client.Piece{Offset: p.Offset, Bytes: p.Size.Bytes, Checksum: checksumText(p.Size), Node: node}
+	}
+	return replyList(s, c, "pieces", list)
+}
+
+// openAtOffset opens the export that the path names, and reads the parameter "offset".
+func (s *server) openAtOffset(c *call) (e meta.Export, file *export.File, offset int64, err error) {
+	query, err := c.query("offset")
+	if err == nil {
+		offset, err = countIn(query, "offset", 0)
+	}
+	if err == nil {
+		e, err = s.ownExport(c)
+	}
+	if err == nil {
+		file, err = s.open(&e)
+	}
+	if err == nil {
+		err = checkOffset(offset, e.Size.Bytes)
+	}
+	return e, file, offset, err
+}
+
+func (s *server) open(e *meta.Export) (*export.File, error) {
+	if e.Ended != "" {
+		return nil, base.Expired(e.Ended)
+	}
+	return s.Exports.Open(e.ID)
+}

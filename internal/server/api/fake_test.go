@@ -1,0 +1,198 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/export/exporttest"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+)
+
+// fakeCluster keeps a real catalog, and records the calls that would change rows.
+type fakeCluster struct {
+	*exporttest.Node
+	data *exporttest.Cluster
+
+	mu      sync.Mutex
+	stale   *meta.View // if set, View gives it until the next Refresh
+	failure error      // if set, Commit and Usage give it
+	last    any        // the argument of the last Commit, CreateExport, SplitTable or RemoveNode
+
+	hold func(context.Context) // if set, Commit, Read and Refresh call it
+}
+
+func (f *fakeCluster) set(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+}
+
+func (f *fakeCluster) record(argument any) { f.set(func() { f.last = argument }) }
+
+func (f *fakeCluster) takeLast() (last any) {
+	f.set(func() { last, f.last = f.last, nil })
+	return last
+}
+
+func (f *fakeCluster) failed() (err error) {
+	f.set(func() { err = f.failure })
+	return err
+}
+
+func (f *fakeCluster) View() (stale *meta.View, _ error) {
+	if f.set(func() { stale = f.stale }); stale != nil {
+		return stale, nil
+	}
+	return f.Node.View()
+}
+
+func (f *fakeCluster) Refresh(ctx context.Context) (*meta.View, error) {
+	f.pause(ctx)
+	f.set(func() { f.stale = nil })
+	return f.Node.View()
+}
+
+func (f *fakeCluster) Ranges(base.TableID) []meta.Range { return f.data.Ranges() }
+
+func (f *fakeCluster) ReadAtOnce(key base.Key) (schema.Row, base.Timestamp, bool) {
+	row, version, leader, _ := f.find(key)
+	return row, version, leader == f.Self()
+}
+
+func (f *fakeCluster) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
+	f.pause(ctx)
+	return f.find(key)
+}
+
+func (f *fakeCluster) pause(ctx context.Context) {
+	var hold func(context.Context)
+	if f.set(func() { hold = f.hold }); hold != nil {
+		hold(ctx)
+	}
+}
+
+func (f *fakeCluster) find(key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
+	if key.Table() != exporttest.TableID {
+		return nil, 0, f.Self(), nil
+	}
+	holder, _ := f.Locate(key)
+	for _, row := range f.data.Rows {
+		if base.RowKey(exporttest.TableID, f.data.Table.AppendKey(nil, row)) == key {
+			return row, 1<<64 - 1, holder.Leader, nil
+		}
+	}
+	return nil, 0, holder.Leader, nil
+}
+
+func (f *fakeCluster) Commit(ctx context.Context, req txn.Request) (base.Timestamp, error) {
+	f.record(req)
+	f.pause(ctx)
+	return 42, f.failed()
+}
+
+func (f *fakeCluster) CreateExport(_ context.Context, spec meta.ExportSpec) (meta.Export, error) {
+	f.record(spec)
+	return f.data.Export(spec.Format, spec.Owner), nil
+}
+
+// LookupExport knows one export that has left the catalog.
+func (f *fakeCluster) LookupExport(_ context.Context, id meta.ExportID) (meta.Export, error) {
+	if id == longGone.ID {
+		return longGone, nil
+	}
+	return meta.Export{}, base.Errorf(base.ExportNotFound, "no such export")
+}
+
+var longGone = meta.Export{ID: "gone", TableName: "ledger", Ended: base.EndIdle}
+
+func (f *fakeCluster) ReleaseExport(_ context.Context, id meta.ExportID, sha256 string) error {
+	f.data.ChangeExport(id, func(e *meta.Export) { e.Ended, e.SHA256 = base.EndReleased, sha256 })
+	return nil
+}
+
+func (f *fakeCluster) ConfirmExport(_ context.Context, id meta.ExportID, offset int64) error {
+	f.data.ChangeExport(id, func(e *meta.Export) { e.Confirmed = offset })
+	return nil
+}
+
+func (f *fakeCluster) CreateSnapshot(_ context.Context, name string, _ []string, _ time.Duration) (s meta.Snapshot, created bool, _ error) {
+	s = meta.Snapshot{Name: name, TS: exporttest.TS, Tables: []base.TableID{exporttest.TableID}}
+	f.data.Change(func(c *meta.Catalog) {
+		if created = len(c.Snapshots) == 0; created {
+			c.Snapshots = append(c.Snapshots, s)
+		}
+	})
+	return s, created, nil
+}
+
+func (f *fakeCluster) DeleteSnapshot(_ context.Context, name string) error {
+	f.data.Change(func(c *meta.Catalog) {
+		c.Snapshots = slices.DeleteFunc(c.Snapshots, func(s meta.Snapshot) bool { return s.Name == name })
+	})
+	return nil
+}
+
+func (f *fakeCluster) Init(ctx context.Context, admin meta.Key) error { return f.CreateKey(ctx, admin) }
+
+func (f *fakeCluster) CreateTable(_ context.Context, def schema.Definition) (created bool, _ error) {
+	f.data.Change(func(c *meta.Catalog) {
+		if created = !slices.ContainsFunc(c.Tables, func(t meta.Table) bool { return t.Definition.Name == def.Name }); created {
+			c.Tables = append(c.Tables, meta.Table{ID: base.TableID(100 + c.Version), Definition: def})
+		}
+	})
+	return created, nil
+}
+
+func (f *fakeCluster) DeleteTable(_ context.Context, name string) error {
+	f.data.Change(func(c *meta.Catalog) {
+		c.Tables = slices.DeleteFunc(c.Tables, func(t meta.Table) bool { return t.Definition.Name == name })
+	})
+	return nil
+}
+
+func (f *fakeCluster) SplitTable(_ context.Context, keys []base.Key) error {
+	f.record(keys)
+	return nil
+}
+
+func (f *fakeCluster) CreateKey(_ context.Context, key meta.Key) (err error) {
+	f.data.Change(func(c *meta.Catalog) {
+		if slices.ContainsFunc(c.Keys, func(k meta.Key) bool { return k.Name == key.Name }) {
+			err = base.Errorf(base.AlreadyExists, "it exists")
+			return
+		}
+		key.ID = meta.KeyID(c.Version)
+		c.Keys = append(c.Keys, key)
+	})
+	return err
+}
+
+func (f *fakeCluster) DeleteKey(_ context.Context, name string) error {
+	f.data.Change(func(c *meta.Catalog) {
+		c.Keys = slices.DeleteFunc(c.Keys, func(k meta.Key) bool { return k.Name == name })
+	})
+	return nil
+}
+
+func (f *fakeCluster) RemoveNode(_ context.Context, id base.NodeID) error {
+	f.record(id)
+	return nil
+}
+
+func (f *fakeCluster) Usage(context.Context) (meta.Usage, error) {
+	usage := meta.Usage{Ranges: 9, HistoryBytes: 1234}
+	for _, n := range slices.Backward(f.LiveNodes()) { // nodes join in any order
+		usage.Nodes = append(usage.Nodes, meta.NodeUsage{ID: n.ID, URL: n.URL, State: meta.Up, Load: meta.Load{ReadP99: 1500 * time.Microsecond}})
+	}
+	if v, err := f.Node.View(); err == nil {
+		for _, e := range v.Exports {
+			usage.Exports = append(usage.Exports, meta.ExportUsage{ID: e.ID, HeldBytes: 77})
+		}
+	}
+	return usage, f.failed()
+}

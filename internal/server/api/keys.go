@@ -1,0 +1,108 @@
+package api
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"net/http"
+	"net/netip"
+	"slices"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+var everyRole = []meta.Role{meta.Admin, meta.Monitor, meta.Writer, meta.Partner}
+
+// newSecret gives a key a random secret, of which it keeps only the hash.
+// The secret has 130 bits, so a fast hash is enough.
+func newSecret(key *meta.Key) string {
+	secret := "tm_" + rand.Text()
+	key.Hash = sha256.Sum256([]byte(secret))
+	return secret
+}
+
+func (s *server) initCluster(c *call) error {
+	if !sameSecret(bearer(c.r), s.signer.initProof) && !fromThisMachine(c.r) {
+		return base.Errorf(base.Unauthorized, "from another machine, init needs proof of the cluster's secret: use tidemark init --secret-file")
+	}
+	admin := meta.Key{Name: "admin", Role: meta.Admin}
+	secret := newSecret(&admin)
+	if err := s.Cluster.Init(c.ctx(), admin); err != nil {
+		return err
+	}
+	s.audit(c, "cluster created")
+	return c.reply(http.StatusCreated, describeKey(admin, secret))
+}
+
+// fromThisMachine does not count a web page that a local browser runs: those name their origin.
+func fromThisMachine(r *http.Request) bool {
+	peer, err := netip.ParseAddrPort(r.RemoteAddr)
+	return err == nil && peer.Addr().IsLoopback() && r.Header.Get("Origin") == ""
+}
+
+func (s *server) createKey(c *call) error {
+	var req client.Key
+	if err := s.decode(c, &req); err != nil {
+		return err
+	}
+	key := meta.Key{Name: req.Name, Role: meta.Role(req.Role), Tables: distinct(req.Tables), MaxExports: req.MaxExports}
+	if err := checkName("key", key.Name); err != nil {
+		return err
+	}
+	switch {
+	case req.Key != "":
+		return base.Errorf(base.BadRequest, `"key" cannot be given: the server chooses the secret`)
+	case !slices.Contains(everyRole, key.Role):
+		return base.Errorf(base.BadRequest, "unknown role %.100q: use admin, monitor, writer or partner", key.Role)
+	case key.Role == meta.Partner && len(key.Tables) == 0:
+		return base.Errorf(base.BadRequest, `a partner's key needs at least one table in "tables"`)
+	case key.Role == meta.Admin && len(key.Tables) > 0:
+		return base.Errorf(base.BadRequest, `an admin's key cannot be limited to "tables"`)
+	case key.MaxExports < 0:
+		return base.Errorf(base.BadRequest, "max_exports must not be negative, but is %d", key.MaxExports)
+	case key.Role != meta.Partner && req.MaxLeaseSeconds != nil:
+		return base.Errorf(base.BadRequest, `only a partner's key can have a "max_lease_s"`)
+	}
+	var err error
+	if key.MaxLease, err = seconds("max_lease_s", req.MaxLeaseSeconds, 0); err != nil {
+		return err
+	}
+	if key.Role == meta.Partner && key.MaxExports == 0 {
+		key.MaxExports = defaultPartnerExports
+	}
+	secret := newSecret(&key)
+	if err := s.Cluster.CreateKey(c.ctx(), key); err != nil {
+		return err
+	}
+	s.audit(c, "key created", "name", key.Name, "role", key.Role, "tables", key.Tables)
+	return c.reply(http.StatusCreated, describeKey(key, secret))
+}
+
+func (s *server) listKeys(c *call) error {
+	if err := s.refresh(c); err != nil {
+		return err
+	}
+	var list []client.Key
+	for _, key := range c.view.Keys {
+		list = append(list, describeKey(key, ""))
+	}
+	return replyList(s, c, "keys", list)
+}
+
+func (s *server) deleteKey(c *call) error {
+	name := c.r.PathValue("name")
+	if err := s.Cluster.DeleteKey(c.ctx(), name); err != nil {
+		return err
+	}
+	s.audit(c, "key deleted", "name", name)
+	return c.replyDone(nil)
+}
+
+func describeKey(key meta.Key, secret string) client.Key {
+	described := client.Key{Name: key.Name, Role: string(key.Role), Tables: key.Tables, MaxExports: key.MaxExports, Key: secret}
+	if longest := key.LongestLease(); longest > 0 {
+		described.MaxLeaseSeconds = new(longest.Seconds())
+	}
+	return described
+}

@@ -1,0 +1,75 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+func (s *server) health(c *call) error {
+	if _, err := s.Cluster.View(); err != nil {
+		return err
+	}
+	return c.reply(http.StatusOK, map[string]string{"status": "ok"})
+}
+
+func (s *server) status(c *call) error {
+	usage, err := s.Cluster.Usage(c.ctx())
+	if err != nil {
+		return err
+	}
+	status := client.Status{
+		Nodes:  []client.Node{},
+		Ranges: usage.Ranges, UnderReplicated: usage.UnderReplicated, Snapshots: usage.Pins,
+		HistoryBytes: usage.HistoryBytes, CacheBytes: usage.CacheBytes,
+	}
+	for _, n := range usage.Nodes {
+		status.Nodes = append(status.Nodes, client.Node{
+			ID: uint32(n.ID), URL: n.URL, PublicURL: publicURL(c.view, n.ID), Role: n.Role.String(), State: string(n.State),
+			Replicas: n.Replicas, Leaders: n.Leaders, Oracle: n.Oracle,
+			DiskBytes: n.Load.DiskBytes, DiskFreeBytes: n.Load.DiskFree, DiskPressure: int(control.PressureOf(n.Load)),
+			ReadP99Millis: millis(n.Load.ReadP99), BaselineP99Millis: millis(n.Load.BaselineP99),
+			StartedAt: startedAt(n.Load), CPUSeconds: n.Load.CPU.Seconds(), ExportBytesPerSecond: n.Load.ExportRate,
+			ExportDiskBytes: n.Load.Budget.Limit, ExportDiskUsedBytes: n.Load.Budget.Used,
+		})
+	}
+	slices.SortFunc(status.Nodes, func(a, b client.Node) int { return cmp.Compare(a.ID, b.ID) })
+	return c.reply(http.StatusOK, status)
+}
+
+// publicURL is empty for a node that has none.
+func publicURL(v *meta.View, id base.NodeID) string {
+	if n := v.Node(id); n != nil {
+		return n.PublicURL
+	}
+	return ""
+}
+
+// startedAt is zero for a node that has not reported.
+func startedAt(load meta.Load) time.Time {
+	if load.Started == 0 {
+		return time.Time{}
+	}
+	return time.UnixMicro(load.Started).UTC()
+}
+
+func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+func (s *server) removeNode(c *call) error {
+	id, err := strconv.ParseUint(c.r.PathValue("id"), 10, 32)
+	if err != nil {
+		return base.Errorf(base.BadRequest, "a node's id is a number, not %.100q", c.r.PathValue("id"))
+	}
+	if err := s.Cluster.RemoveNode(c.ctx(), base.NodeID(id)); err != nil {
+		return err
+	}
+	s.audit(c, "node draining", "target", id)
+	return c.replyDone(nil)
+}

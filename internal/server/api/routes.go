@@ -1,0 +1,97 @@
+package api
+
+import (
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/format/stream"
+)
+
+const (
+	downloadPrefix  = "/download/"
+	downloadPattern = downloadPrefix + "{id}/{signature}/{name}"
+	readPattern     = "GET /v1/tables/{table}/row"
+	profilesPath    = "/debug/pprof/"
+)
+
+type route struct {
+	pattern  string
+	roles    []meta.Role // whose keys may call it; nil if it takes no key
+	signed   bool        // its path must carry an export's signature
+	handle   func(*call) error
+	download bool                // it may last for hours, so it has a limit of its own
+	observe  func(time.Duration) // optional
+}
+
+func (s *server) routes() []route {
+	var (
+		admins     = []meta.Role{meta.Admin}
+		monitors   = []meta.Role{meta.Admin, meta.Monitor}
+		writers    = []meta.Role{meta.Admin, meta.Writer}
+		partners   = []meta.Role{meta.Admin, meta.Partner}
+		tableUsers = []meta.Role{meta.Admin, meta.Writer, meta.Partner}
+	)
+	commit := s.commit
+	if s.Forward != nil {
+		commit = s.forwardCommit
+	}
+	return []route{
+		{pattern: "GET /{$}", handle: pageFile("index.html", "text/html")},
+		{pattern: "GET /status.css", handle: pageFile("status.css", "text/css")},
+		{pattern: "GET /status.js", handle: pageFile("status.js", "text/javascript")},
+		{pattern: "GET /healthz", handle: s.health},
+		{pattern: "POST /v1/init", handle: s.initCluster},
+
+		{pattern: "POST /v1/tables", roles: admins, handle: s.createTable},
+		{pattern: "GET /v1/tables", roles: tableUsers, handle: s.listTables},
+		{pattern: "GET /v1/tables/{table}", roles: tableUsers, handle: s.getTable},
+		{pattern: "DELETE /v1/tables/{table}", roles: admins, handle: s.deleteTable},
+		{pattern: "GET /v1/tables/{table}/ranges", roles: writers, handle: s.listRanges},
+		{pattern: "POST /v1/tables/{table}/split", roles: writers, handle: s.splitTable},
+		{pattern: readPattern, roles: writers, handle: s.readRow, observe: s.ObserveRead},
+		{pattern: TxnPattern, roles: writers, handle: commit},
+		{pattern: "GET " + stream.Path, roles: writers, handle: s.openStream},
+
+		{pattern: "POST /v1/exports", roles: partners, handle: s.createExport},
+		{pattern: "GET /v1/exports", roles: partners, handle: s.listExports},
+		{pattern: "GET /v1/exports/{id}", roles: partners, handle: s.getExport},
+		{pattern: "DELETE /v1/exports/{id}", roles: partners, handle: s.deleteExport},
+		{pattern: "POST /v1/exports/{id}/progress", roles: partners, handle: s.confirmProgress},
+		{pattern: "GET /v1/exports/{id}/token", roles: partners, handle: s.getToken},
+		{pattern: "GET /v1/exports/{id}/pieces", roles: partners, handle: s.listPieces},
+		{pattern: "GET " + downloadPattern, handle: s.download, signed: true, download: true},
+		{pattern: "POST " + downloadPattern, handle: s.delta, signed: true, download: true},
+		{pattern: "DELETE " + downloadPattern, handle: s.deleteByURL, signed: true},
+
+		{pattern: "POST /v1/snapshots", roles: admins, handle: s.createSnapshot},
+		{pattern: "GET /v1/snapshots", roles: partners, handle: s.listSnapshots},
+		{pattern: "DELETE /v1/snapshots/{name}", roles: admins, handle: s.deleteSnapshot},
+		{pattern: "POST /v1/schedules", roles: admins, handle: s.createSchedule},
+		{pattern: "GET /v1/schedules", roles: admins, handle: s.listSchedules},
+		{pattern: "DELETE /v1/schedules/{name}", roles: admins, handle: s.deleteSchedule},
+
+		{pattern: "POST /v1/keys", roles: admins, handle: s.createKey},
+		{pattern: "GET /v1/keys", roles: admins, handle: s.listKeys},
+		{pattern: "DELETE /v1/keys/{name}", roles: admins, handle: s.deleteKey},
+		{pattern: "DELETE /v1/nodes/{id}", roles: admins, handle: s.removeNode},
+		{pattern: "GET /v1/status", roles: monitors, handle: s.status},
+		{pattern: "GET /metrics", roles: monitors, handle: stock(promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{}).ServeHTTP)},
+
+		{pattern: "GET " + profilesPath + "{$}", roles: admins, handle: stock(pprof.Index)},
+		{pattern: "GET " + profilesPath + "{name}", roles: admins, handle: stock(pprof.Index)},
+		{pattern: "GET " + profilesPath + "profile", roles: admins, handle: stock(pprof.Profile)},
+		{pattern: "GET " + profilesPath + "trace", roles: admins, handle: stock(pprof.Trace)},
+	}
+}
+
+// stock adapts a library's handler, which writes its own errors.
+func stock(h http.HandlerFunc) func(*call) error {
+	return func(c *call) error {
+		h(c.w, c.r)
+		return nil
+	}
+}

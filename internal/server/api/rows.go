@@ -1,0 +1,79 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+)
+
+// These are the hot paths, so they write their replies by hand into pooled buffers.
+
+func (s *server) readRow(c *call) error {
+	query, err := c.query()
+	if err != nil {
+		return err
+	}
+	return s.onCurrentTables(c, func() error {
+		t, err := s.table(c, c.r.PathValue("table"))
+		if err != nil {
+			return err
+		}
+		primaryKey, err := t.Schema.ParseKeyQuery(query)
+		if err != nil {
+			return err
+		}
+		row, version, leader, err := s.fetchRow(c, base.RowKey(t.ID, primaryKey))
+		if err != nil {
+			return err
+		}
+		if url := nodeURL(c.view, leader); url != "" && leader != s.Cluster.Self() {
+			c.w.Header()["Tidemark-Leader"] = []string{url}
+		}
+		if row == nil {
+			return errNoRow
+		}
+		if size := int64(len(row)); size > smallBytes { // a client that is slow to take it holds it here
+			if !s.bodyBytes.take(size) {
+				return errTooManyBytes
+			}
+			defer s.bodyBytes.give(size)
+		}
+		small := smallBuffers.Get().(*[smallBytes]byte)
+		defer smallBuffers.Put(small)
+		b := t.Schema.AppendLine(append(small[:0], `{"row":`...), base.NDJSON, row)
+		c.replyWithTimestamp(append(b[:len(b)-1], `,"version":`...), version)
+		return nil
+	})
+}
+
+var errNoRow = base.Errorf(base.RowNotFound, "there is no row with that key")
+
+func (s *server) commit(c *call) error {
+	return s.withBody(c, maxTxnBytes, func(body []byte) error {
+		leave, err := awaitTurn(c, s.writing, weigh(body))
+		if err != nil {
+			return err
+		}
+		defer leave()
+		return s.onCurrentTables(c, func() error {
+			ops, err := s.parseOps(c, body)
+			if err != nil {
+				return err
+			}
+			ts, err := s.Cluster.Commit(c.ctx(), txn.Request{Ops: ops, Repeat: repeatOf(c, body)})
+			if err != nil {
+				return err
+			}
+			c.replyWithTimestamp(append(body[:0], `{"ts":`...), ts)
+			return nil
+		})
+	})
+}
+
+// replyWithTimestamp ends a JSON object whose last value is a timestamp, and sends it.
+func (c *call) replyWithTimestamp(object []byte, ts base.Timestamp) {
+	object = strconv.AppendUint(append(object, '"'), uint64(ts), 10)
+	c.replyEncoded(http.StatusOK, append(object, "\"}\n"...))
+}

@@ -1,0 +1,268 @@
+package api
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/exporttest"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+)
+
+const (
+	deleteOp = `{"op":"delete","table":"ledger","key":{"id":1}}`
+	transfer = `{"ops":[{"op":"add","table":"ledger","key":{"id":1},"column":"balance","delta":-250},
+		{"row":{"id":2,"balance":5,"memo":"é"},"if_version":"18446744073709551615","t\u0061ble":"ledg\u0065r","op":"put"},
+		{"op":"delete","table":"ledger","key":{"id":3},"if_version":"0","row":null}]}`
+)
+
+func opsOf(ops ...string) string { return `{"ops":[` + strings.Join(ops, ",") + `]}` }
+
+func TestReadRow(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	for id, leader := range map[int]string{1: "", 5: "", 30: "http://node2.test"} {
+		want := fmt.Sprintf(`{"row":%s,"version":"18446744073709551615"}`+"\n", bytes.TrimSpace(n.data.Lines(base.NDJSON)[id]))
+		n.do("GET", fmt.Sprint("/v1/tables/ledger/row?id=", id), "").want(200).wantBody([]byte(want)).wantHeader("Tidemark-Leader", leader)
+	}
+	eventually(t, "the reads were observed", func() bool { return n.reads.Load() == 3 })
+	n.do("GET", "/v1/tables/ledger/row?id=-1", "").wantError(404, base.RowNotFound, "no row")
+	n.do("GET", "/v1/tables/nope/row?id=1", "").wantError(404, base.TableNotFound, "nope")
+	for query, cause := range map[string]string{"": "id", "id=x": "id", "id=1&id=2": "twice", "id=1&memo=a": "memo", "id=%zz": "malformed"} {
+		n.do("GET", "/v1/tables/ledger/row?"+query, "").wantError(400, base.BadRequest, cause)
+	}
+}
+
+func TestCommit(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.do("POST", "/v1/txn", transfer).want(200).wantBody([]byte(`{"ts":"42"}` + "\n"))
+	req := n.cluster.takeLast().(txn.Request)
+	if len(req.Ops) != 3 || req.Repeat != "" {
+		t.Fatalf("got %+v", req)
+	}
+	for i, kind := range []txn.Kind{txn.Add, txn.Put, txn.Delete} {
+		if op := req.Ops[i]; op.Kind != kind || op.Key != base.RowKey(exporttest.TableID, n.data.Table.AppendKey(nil, n.data.Rows[i+1])) {
+			t.Errorf("operation %d is %+v", i, op)
+		}
+	}
+	add, put, del := req.Ops[0], req.Ops[1], req.Ops[2]
+	if add.Column != 1 || add.Delta != (schema.Number{Hi: -1, Lo: 1<<64 - 250}) || add.IfVersion != nil || *put.IfVersion != 1<<64-1 || *del.IfVersion != 0 {
+		t.Errorf("got %+v", req)
+	}
+	if got := string(put.Table.AppendLine(nil, base.NDJSON, put.Row)); got != `{"id":2,"balance":5,"memo":"é"}`+"\n" {
+		t.Errorf("the row is %s", got)
+	}
+}
+
+func TestABodyMayStartWithAByteOrderMark(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.do("POST", "/v1/txn", "\ufeff"+transfer+"\r\n").want(200).wantBody([]byte(`{"ts":"42"}` + "\n"))
+	n.do("POST", "/v1/exports", "\ufeff"+`{"table":"ledger"}`).want(201)
+}
+
+func TestRepeatsDependOnKeyHeaderAndBody(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	repeat := func(user *node, header, body string) string {
+		user.do("POST", "/v1/txn", body, "Idempotency-Key", header).want(200)
+		return n.cluster.takeLast().(txn.Request).Repeat
+	}
+	first := repeat(n, "a", transfer)
+	if len(first) != 16 || first != repeat(n, "a", transfer) {
+		t.Error("a repeat has another digest")
+	}
+	if first == repeat(n, "b", transfer) || first == repeat(n, "a", opsOf(deleteOp)) ||
+		first == repeat(n.withNewKey(`{"name":"w","role":"writer"}`), "a", transfer) {
+		t.Error("another transaction has the same digest")
+	}
+}
+
+var badTransactions = map[string]string{
+	``:                          "not valid JSON",
+	`[]`:                        "JSON object",
+	`{}`:                        "at least one",
+	`{"ops":[]}`:                "at least one",
+	`{"ops":{}}`:                "array",
+	`{"ops":[],"ops":[]}`:       "twice",
+	`{"opz":[]}`:                "opz",
+	`{"ops":[` + deleteOp:       "not valid JSON",
+	opsOf(deleteOp) + `{}`:      "goes on",
+	opsOf(deleteOp, ``):         "not valid JSON",
+	opsOf(deleteOp, `7`):        "ops[1]: an operation must be",
+	opsOf(`{"op":"put"}`):       `"table"`,
+	opsOf(`{"table":"ledger"}`): `"op"`,
+
+	opsOf(`{"op":"merge","table":"ledger"}`):                                        "merge",
+	opsOf(`{"op":"put","op":"put"}`):                                                "twice",
+	opsOf(`{"op":"put","table":"ledger"}`):                                          `needs "row"`,
+	opsOf(`{"op":"put","table":"ledger","row":{"id":1,"balance":1,"x":1}}`):         `"x"`,
+	opsOf(`{"op":"put","table":"ledger","row":{"id":1,"id":2,"balance":1}}`):        "id",
+	opsOf(`{"op":"put","table":"ledger","row":{"id":1,"memo":"` + "\xff" + `"}}`):   "UTF-8",
+	opsOf(`{"op":"delete","table":"ledger","key":{"id":1,"id":2}}`):                 "id",
+	opsOf(`{"op":"delete","table":"ledger","key":{"id":1},"delta":1}`):              `does not take "delta"`,
+	opsOf(`{"op":"delete","table":"ledger","key":{"id":1},"ifversion":"1"}`):        "ifversion",
+	opsOf(`{"op":"delete","table":"ledger","key":{"id":1},"if_version":1}`):         "if_version",
+	opsOf(`{"op":"delete","table":"ledger","key":{"id":1},"if_version":"-1"}`):      "if_version",
+	opsOf(`{"op":"add","table":"ledger","key":{"id":1},"column":"memo","delta":1}`): "memo",
+}
+
+func TestBadTransactionsWriteNothing(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	for body, cause := range badTransactions {
+		n.do("POST", "/v1/txn", body).wantError(400, base.BadRequest, cause)
+	}
+	n.do("POST", "/v1/txn", opsOf(deleteOp, `{"op":"delete","table":"nope","key":{}}`)).wantError(404, base.TableNotFound, "nope")
+
+	many := strings.Repeat(deleteOp+",", maxTxnOps-1) + deleteOp
+	n.do("POST", "/v1/txn", opsOf(many, deleteOp)).wantError(413, base.TooLarge, "10000")
+	bigRow := `{"op":"put","table":"ledger","row":{"id":1,"balance":1,"memo":"` + strings.Repeat("x", 1<<20+1) + `"}}`
+	n.do("POST", "/v1/txn", opsOf(bigRow)).wantError(413, base.TooLarge, "row")
+	largest := opsOf(many) + strings.Repeat(" ", maxTxnBytes-len(opsOf(many)))
+	n.do("POST", "/v1/txn", largest+" ").wantError(413, base.TooLarge, "16 MiB")
+	if last := n.cluster.takeLast(); last != nil {
+		t.Fatal("a bad transaction reached the cluster")
+	}
+	n.do("POST", "/v1/txn", largest).want(200)
+}
+
+func TestClusterErrorsKeepTheirMeaning(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	for code, status := range map[base.Code]int{base.ConditionFailed: 409, base.Overflow: 409, base.Conflict: 409, base.Busy: 429, base.Unavailable: 503, base.OutcomeUnknown: 504} {
+		n.cluster.set(func() { n.cluster.failure = base.Errorf(code, "because") })
+		r := n.do("POST", "/v1/txn", transfer).wantError(status, code, "because")
+		if (r.header.Get("Retry-After") != "") != (status == 429 || status == 503) {
+			t.Errorf("%s has Retry-After %q", code, r.header.Get("Retry-After"))
+		}
+	}
+}
+
+func TestLoadIsBounded(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	padded := transfer + strings.Repeat(" ", 100_000)
+
+	// A body that is promised, and does not come, holds no share of the budget.
+	promised, sender := io.Pipe()
+	stalled := httptest.NewRequest(http.MethodPost, "/v1/txn", promised)
+	stalled.ContentLength = maxTxnBytes
+	stalled.Header.Set("Authorization", "Bearer "+n.key)
+	go n.server.ServeHTTP(httptest.NewRecorder(), stalled)
+	if _, err := sender.Write([]byte("{")); err != nil || n.server.bodyBytes.used.Load() != 0 {
+		t.Errorf("a stalled body holds %d bytes; %v", n.server.bodyBytes.used.Load(), err)
+	}
+	sender.Close()
+
+	endless, w := httptest.NewRequest(http.MethodPost, "/v1/keys", io.MultiReader(strings.NewReader(strings.Repeat(padded, 20)))), httptest.NewRecorder()
+	endless.Header = stalled.Header
+	if n.server.ServeHTTP(w, endless); w.Code != 413 {
+		t.Errorf("a long body of unknown length: %d", w.Code)
+	}
+
+	for _, q := range []*quota{&n.server.bodyBytes, &n.server.calls} {
+		eventually(t, "the quota was given back", func() bool { return q.used.Load() == 0 })
+		q.take(q.limit)
+		n.do("POST", "/v1/txn", padded).wantError(429, base.Busy, "too many").wantHeader("Retry-After", "1")
+		q.give(q.limit)
+		n.do("POST", "/v1/txn", padded).want(200)
+	}
+}
+
+func TestHeavyTransactionsWaitAndLightOnesDoNot(t *testing.T) {
+	t.Parallel()
+	heavy := transfer + strings.Repeat(" ", 2*shortBody)
+	for name, exhaust := range map[string]func(*server) (*semaphore.Weighted, int64){
+		"bytes of requests":  func(s *server) (*semaphore.Weighted, int64) { return s.longBodies, maxLongBodyBytes },
+		"large transactions": func(s *server) (*semaphore.Weighted, int64) { return s.writing, maxWeightInFlight },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startNode(t, smallTable)
+			room, all := exhaust(n.server)
+			n.do("POST", "/v1/txn", heavy).want(200)
+			eventually(t, "the room was given back", func() bool { return room.TryAcquire(all) })
+			n.do("POST", "/v1/txn", transfer).want(200)
+			n.do("POST", "/v1/txn", heavy).wantError(429, base.Busy, name).wantHeader("Retry-After", "1")
+			time.AfterFunc(maxTurnWait/20, func() { room.Release(all) })
+			n.do("POST", "/v1/txn", heavy).want(200)
+			eventually(t, "the quota was given back", func() bool { return n.server.bodyBytes.used.Load() == 0 })
+		})
+	}
+}
+
+func TestTheGuessAtARowsWidth(t *testing.T) {
+	var w widths
+	for i, step := range []struct{ read, want int64 }{{0, 1}, {200, 1}, {800_000, 800_000}, {200, 700_000}, {750_000, 750_000}} {
+		if w.note(1, step.read); w.guess(1) != step.want || w.guess(2) != schema.MaxRowBytes {
+			t.Fatalf("after read %d the guesses are %d and %d, want %d and %d", i, w.guess(1), w.guess(2), step.want, schema.MaxRowBytes)
+		}
+	}
+	for range 30 {
+		w.note(1, 200)
+	}
+	if w.guess(1) >= lightWeight {
+		t.Errorf("after 30 narrow rows the guess is %d", w.guess(1))
+	}
+}
+
+func FuzzTransaction(f *testing.F) {
+	n := startNode(f, smallTable)
+	f.Add(transfer)
+	for body := range badTransactions {
+		f.Add(body)
+	}
+	f.Fuzz(func(t *testing.T, body string) {
+		r, w := httptest.NewRequest(http.MethodPost, "/v1/txn", strings.NewReader(body)), httptest.NewRecorder()
+		r.Header.Set("Authorization", "Bearer "+n.key)
+		n.server.ServeHTTP(w, r)
+		req, committed := n.cluster.takeLast().(txn.Request)
+		if committed != (w.Code == 200) || w.Code >= 500 {
+			t.Fatalf("committed: %v, but the answer is %d %s", committed, w.Code, w.Body)
+		}
+		if committed {
+			if want := decoded[struct{ Ops []struct{} }](response{t: t, body: bytes.TrimPrefix([]byte(body), byteOrderMark)}).Ops; len(req.Ops) != len(want) {
+				t.Fatalf("%d operations of %d", len(req.Ops), len(want))
+			}
+		}
+	})
+}
+
+// nullWriter leaves net/http's own costs out of a benchmark.
+type nullWriter struct{ header http.Header }
+
+func (w nullWriter) Header() http.Header       { return w.header }
+func (nullWriter) Write(p []byte) (int, error) { return len(p), nil }
+func (nullWriter) WriteHeader(status int) {
+	if status != http.StatusOK {
+		panic(status)
+	}
+}
+
+func BenchmarkHotPaths(b *testing.B) {
+	n := startNode(b, smallTable)
+	for name, call := range map[string][3]string{"read": {"GET", "/v1/tables/ledger/row?id=0"}, "commit": {"POST", "/v1/txn", transfer}} {
+		b.Run(name, func(b *testing.B) {
+			body := strings.NewReader(call[2])
+			r, w := httptest.NewRequest(call[0], call[1], body), nullWriter{http.Header{}}
+			r.Header.Set("Authorization", "Bearer "+n.key)
+			r.Header.Set("Idempotency-Key", "a")
+			b.ReportAllocs()
+			for b.Loop() {
+				body.Reset(call[2])
+				n.server.ServeHTTP(w, r)
+			}
+		})
+	}
+}

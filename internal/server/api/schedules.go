@@ -1,0 +1,86 @@
+package api
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/system/timetable"
+)
+
+func (s *server) createSchedule(c *call) error {
+	var req client.ScheduleRequest
+	if err := s.decode(c, &req); err != nil {
+		return err
+	}
+	wanted, err := scheduleOf(req)
+	if err != nil {
+		return err
+	}
+	schedule, created, err := s.Cluster.CreateSchedule(c.ctx(), wanted)
+	if err != nil {
+		return err
+	}
+	if created {
+		s.audit(c, "schedule created", "schedule", schedule.Name, "tables", schedule.Tables, "cron", schedule.Cron, "time_zone", schedule.TimeZone)
+	}
+	return c.reply(createdOrOK(created), describeSchedule(schedule))
+}
+
+func scheduleOf(req client.ScheduleRequest) (s meta.Schedule, err error) {
+	s = meta.Schedule{Name: req.Name, Tables: distinct(req.Tables), Cron: req.Cron, TimeZone: cmp.Or(req.TimeZone, "UTC")}
+	if err := checkName("schedule", s.Name); err != nil {
+		return s, err
+	}
+	if len(s.Tables) == 0 {
+		return s, base.Errorf(base.BadRequest, `a schedule needs at least one table in "tables"`)
+	}
+	if _, err := timetable.Parse(s.Cron, s.TimeZone); err != nil {
+		return s, err
+	}
+	s.Lease, err = seconds("lease_s", req.LeaseSeconds, defaultLease)
+	return s, err
+}
+
+func (s *server) listSchedules(c *call) error {
+	if err := s.refresh(c); err != nil {
+		return err
+	}
+	var list []client.Schedule
+	for _, schedule := range c.view.Schedules {
+		list = append(list, describeSchedule(schedule))
+	}
+	return replyList(s, c, "schedules", list)
+}
+
+func (s *server) deleteSchedule(c *call) error {
+	name := c.r.PathValue("name")
+	if err := s.Cluster.DeleteSchedule(c.ctx(), name); err != nil {
+		return err
+	}
+	s.audit(c, "schedule deleted", "schedule", name)
+	return c.replyDone(nil)
+}
+
+func describeSchedule(s meta.Schedule) client.Schedule {
+	d := client.Schedule{Name: s.Name, Tables: s.Tables, Cron: s.Cron, TimeZone: s.TimeZone, LeaseSeconds: s.Lease.Seconds()}
+	if times, err := timetable.Parse(s.Cron, s.TimeZone); err == nil { // only a zone that this machine lacks can fail
+		d.NextAt = times.Next(s.Last)
+	}
+	if s.HasFired() {
+		d.LastSnapshot = s.SnapshotName(s.Last)
+	}
+	return d
+}
+
+// overdueSchedules counts the schedules that have missed a time by over a minute.
+func overdueSchedules(v *meta.View, now time.Time) (overdue int64) {
+	for _, s := range v.Schedules {
+		if now.Sub(describeSchedule(s).NextAt) > time.Minute {
+			overdue++
+		}
+	}
+	return overdue
+}

@@ -1,0 +1,239 @@
+// Package api is a node's HTTP interface. It checks keys and input, and leaves the rest
+// to a [Cluster] and to the export service.
+//
+// Invariants:
+//   - Nothing is said not to exist until a fresh view has been asked.
+//   - A 2xx to a download means export bytes, and a failure after that aborts the connection.
+//   - Connections and requests are bounded in number, size and time.
+//   - Keys and download URLs never reach a log.
+package api
+
+import (
+	"context"
+	stdlog "log"
+	"log/slog"
+	"net/http"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/export/pace"
+)
+
+// Config is what the HTTP interface is built from.
+type Config struct {
+	Cluster Cluster
+	Exports *export.Service
+	Secret  []byte // the cluster's; it signs download URLs and resume tokens
+	Logger  *slog.Logger
+	Metrics *prometheus.Registry
+	// Forward, if set, takes every transaction to another node.
+	Forward Forwarder
+	// PublicPath is the path of the node's public URL, if that has one. Requests may begin with it.
+	PublicPath string
+	// ObserveRead, if set, is told how long each point read took.
+	ObserveRead func(time.Duration)
+	// Governor paces long lists. With many exports or nodes, one would hold up live requests on the link.
+	Governor pace.Governor
+}
+
+type server struct {
+	Config
+	signer  signer
+	metrics *metrics
+	mux     *http.ServeMux
+	entry   http.Handler // takes off the public path, and dispatches
+
+	calls, downloads, bodyBytes quota
+	questionBytes               quota
+	perExport                   quotas[meta.ExportID] // of downloads
+	perOwner                    quotas[meta.KeyID]    // of downloads
+	perPartner                  quotas[meta.KeyID]    // of calls
+
+	longBodies, writing, reading *semaphore.Weighted
+	widths                       widths
+	streams                      streams
+}
+
+// call is one request on its way through the server.
+type call struct {
+	w http.ResponseWriter
+	r *http.Request
+	// The rest is set once the caller is known, and not on public routes.
+	view *meta.View
+	key  *meta.Key
+}
+
+func (c *call) ctx() context.Context { return c.r.Context() }
+
+func (c *call) byPartner() bool { return c.key != nil && c.key.Role == meta.Partner }
+
+// Handler answers every path.
+type Handler interface {
+	http.Handler
+	// CloseStreams does for streams what [http.Server.Shutdown] does for other connections. It refuses
+	// new calls on them, and closes them once the calls in progress have been answered, or when ctx ends.
+	CloseStreams(ctx context.Context)
+}
+
+// New returns a node's handler. Serve it with [NewServer].
+func New(cfg Config) Handler {
+	s := &server{
+		Config:        cfg,
+		signer:        newSigner(cfg.Secret),
+		metrics:       newMetrics(cfg.Metrics, cfg.Cluster),
+		mux:           http.NewServeMux(),
+		calls:         quota{limit: maxCalls},
+		downloads:     quota{limit: maxDownloads},
+		questionBytes: quota{limit: maxQuestionBytes},
+		perExport:     quotas[meta.ExportID]{limit: maxDownloadsPerExport},
+		perOwner:      quotas[meta.KeyID]{limit: maxDownloadsPerKey},
+		perPartner:    quotas[meta.KeyID]{limit: maxCallsPerPartner},
+		bodyBytes:     quota{limit: maxBodyBytesInFlight},
+		writing:       semaphore.NewWeighted(maxWeightInFlight),
+		reading:       semaphore.NewWeighted(maxWeightInFlight),
+		longBodies:    semaphore.NewWeighted(maxLongBodyBytes),
+	}
+	handlers := map[string]http.HandlerFunc{}
+	for _, r := range s.routes() {
+		handlers[r.pattern] = s.handler(r)
+		s.mux.Handle(r.pattern, handlers[r.pattern])
+	}
+	s.streams = streams{read: handlers[readPattern], commit: handlers[TxnPattern], open: quota{limit: maxStreams}}
+	s.streams.alive, s.streams.closeAll = context.WithCancel(context.Background())
+	s.mux.Handle("/", s.handler(route{pattern: "other", handle: s.noRoute}))
+	s.entry = newPrefix(cfg.PublicPath, s.routes()).around(http.HandlerFunc(s.dispatch))
+	return s
+}
+
+// NewServer returns a server for a handler from [New], with the limits that keep
+// slow clients from holding it.
+func NewServer(h http.Handler, log *slog.Logger) *http.Server {
+	// Only on HTTP/1 does a download have a connection of its own, to watch and to abort.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	conns := newConnections(connectionLimit())
+	return &http.Server{
+		Handler:           h,
+		Protocols:         &protocols,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		WriteTimeout:      2 * time.Minute, // downloads lift it
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          stdlog.New(serverLog{log}, "", 0),
+		ConnContext:       conns.admit,
+		ConnState:         conns.forgetClosed,
+	}
+}
+
+// serverLog takes net/http's complaints.
+type serverLog struct{ *slog.Logger }
+
+func (l serverLog) Write(line []byte) (int, error) {
+	level, text := slog.LevelWarn, strings.TrimSpace(string(line))
+	if strings.HasPrefix(text, "http: TLS handshake error") {
+		level = slog.LevelDebug // anyone can cause one, and each TCP health check does
+	}
+	l.Log(context.Background(), level, text)
+	return len(line), nil
+}
+
+func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header()["Cache-Control"] = noStore // a proxy that kept a row, a 404 or a 410 would serve it after it had changed
+	s.entry.ServeHTTP(w, r)
+}
+
+func (s *server) dispatch(w http.ResponseWriter, r *http.Request) {
+	// The mux would redirect these.
+	if p := r.URL.Path; !strings.HasPrefix(p, "/") || path.Clean(p) != p && p != profilesPath {
+		s.fail(&call{w: w, r: r}, unknownPath(p))
+		return
+	}
+	s.mux.ServeHTTP(w, r)
+}
+
+func (s *server) handler(route route) http.HandlerFunc {
+	latency := s.metrics.latency.WithLabelValues(route.pattern)
+	return func(w http.ResponseWriter, r *http.Request) {
+		start := time.Now()
+		c := &call{w: w, r: r}
+		if err := s.serve(c, &route); err != nil {
+			s.fail(c, err)
+		}
+		took := time.Since(start)
+		latency.Observe(took.Seconds())
+		if route.observe != nil && c.key != nil {
+			route.observe(took)
+		}
+	}
+}
+
+// serve admits a call and runs it. Only callers who have shown a key or a signature count
+// against the node's quotas, so that strangers cannot use those up.
+func (s *server) serve(c *call, route *route) error {
+	limit := &s.calls
+	switch {
+	case route.roles != nil:
+		if err := s.authorize(c, route.roles); err != nil {
+			return err
+		}
+	case route.signed:
+		if !s.signer.opens(c.r) {
+			return errAlteredURL
+		}
+	default:
+		return route.handle(c)
+	}
+	conn := connectionOf(c.r)
+	if conn != nil {
+		conn.recognise()
+	}
+	if route.download {
+		limit = &s.downloads
+	}
+	if c.byPartner() {
+		if !s.perPartner.take(c.key.ID) {
+			return base.Errorf(base.Busy, "the key %q already has %d calls in progress on this node", c.key.Name, maxCallsPerPartner)
+		}
+		defer s.perPartner.give(c.key.ID)
+	}
+	if !limit.take(1) {
+		return base.Errorf(base.Busy, "this node has too many requests in progress")
+	}
+	defer limit.give(1)
+	if conn != nil {
+		conn.work()
+		defer conn.rest()
+	}
+	return route.handle(c)
+}
+
+// noRoute answers what no route matches, in JSON as the mux would not.
+func (s *server) noRoute(c *call) error {
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodDelete} {
+		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: c.r.URL}); pattern != "/" {
+			allowed = append(allowed, method)
+		}
+	}
+	if allowed == nil {
+		return unknownPath(c.r.URL.Path)
+	}
+	list := strings.Join(allowed, ", ")
+	c.w.Header().Set("Allow", list)
+	return base.Errorf(methodNotAllowed, "this path takes %s, not %.20s", list, c.r.Method)
+}
+
+func unknownPath(p string) error {
+	if strings.HasPrefix(p, downloadPrefix) {
+		return errAlteredURL
+	}
+	return base.Errorf(base.NotFound, "there is nothing at %.200q", p)
+}

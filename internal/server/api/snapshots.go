@@ -1,0 +1,76 @@
+package api
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+func (s *server) createSnapshot(c *call) error {
+	var req client.SnapshotRequest
+	if err := s.decode(c, &req); err != nil {
+		return err
+	}
+	if err := checkName("snapshot", req.Name); err != nil {
+		return err
+	}
+	lease, err := seconds("lease_s", req.LeaseSeconds, defaultLease)
+	if err != nil {
+		return err
+	}
+	if len(req.Tables) == 0 {
+		return base.Errorf(base.BadRequest, `a snapshot needs at least one table in "tables"`)
+	}
+	if err := s.refresh(c); err != nil {
+		return err
+	}
+	snapshot, created, err := s.Cluster.CreateSnapshot(c.ctx(), req.Name, distinct(req.Tables), lease)
+	if err != nil {
+		return err
+	}
+	if created {
+		s.audit(c, "snapshot created", "snapshot", snapshot.Name, "snapshot_ts", snapshot.TS.String(), "tables", req.Tables)
+	}
+	return c.reply(createdOrOK(created), describeSnapshot(c, snapshot))
+}
+
+func distinct(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+
+func (s *server) listSnapshots(c *call) error {
+	if err := s.refresh(c); err != nil {
+		return err
+	}
+	var list []client.Snapshot
+	for _, snapshot := range c.view.Snapshots {
+		if d := describeSnapshot(c, snapshot); len(d.Tables) > 0 {
+			list = append(list, d)
+		}
+	}
+	return replyList(s, c, "snapshots", list)
+}
+
+func (s *server) deleteSnapshot(c *call) error {
+	name := c.r.PathValue("name")
+	if err := s.Cluster.DeleteSnapshot(c.ctx(), name); err != nil {
+		return err
+	}
+	s.audit(c, "snapshot deleted", "snapshot", name)
+	return c.replyDone(nil)
+}
+
+// describeSnapshot leaves out the tables that the caller may not use.
+func describeSnapshot(c *call, s meta.Snapshot) client.Snapshot {
+	d := client.Snapshot{Name: s.Name, Tables: []string{}, SnapshotTS: s.TS, SnapshotTime: snapshotTime(s.TakenAt), ExpiresAt: s.ExpiresAt.UTC(), Schedule: s.Schedule}
+	for _, id := range s.Tables {
+		if t := c.view.TableByID(id); t != nil && mayUse(c.key, t.Schema.Definition().Name) {
+			d.Tables = append(d.Tables, t.Schema.Definition().Name)
+		}
+	}
+	return d
+}
+
+// snapshotTime keeps no more digits than Python and PostgreSQL can read.
+func snapshotTime(takenAt time.Time) time.Time { return takenAt.UTC().Truncate(time.Microsecond) }

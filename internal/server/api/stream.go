@@ -1,0 +1,198 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/stream"
+)
+
+const (
+	// streamSilence is how long a stream may bring nothing, or take nothing. It is far longer than any call.
+	streamSilence = 2 * time.Minute
+	// idleWorkers are kept for each stream, with their stacks and buffers.
+	idleWorkers = 16
+)
+
+var errStopping = base.Errorf(base.Unavailable, "this node is stopping")
+
+// streams is what a server's streams share. net/http knows nothing of them once they are open.
+type streams struct {
+	read, commit http.HandlerFunc
+	open         quota
+
+	alive    context.Context // when it ends, all streams are closed
+	closeAll context.CancelFunc
+
+	mu       sync.RWMutex // orders calls.Add before calls.Wait
+	draining bool
+	calls    sync.WaitGroup
+}
+
+// begin counts a call until calls.Done, unless the server is stopping.
+func (ss *streams) begin() bool {
+	ss.mu.RLock()
+	defer ss.mu.RUnlock()
+	if !ss.draining {
+		ss.calls.Add(1)
+	}
+	return !ss.draining
+}
+
+// CloseStreams implements [Handler].
+func (s *server) CloseStreams(ctx context.Context) {
+	ss := &s.streams
+	ss.mu.Lock()
+	ss.draining = true
+	ss.mu.Unlock()
+	defer context.AfterFunc(ctx, ss.closeAll)()
+	go func() {
+		ss.calls.Wait()
+		ss.closeAll()
+	}()
+	<-ss.alive.Done()
+}
+
+// openStream upgrades a connection, and serves it until it ends.
+func (s *server) openStream(c *call) error {
+	if !httpguts.HeaderValuesContainsToken(c.r.Header["Upgrade"], stream.Protocol) || c.r.Method != http.MethodGet {
+		return base.Errorf(base.BadRequest, "this call needs the header Upgrade: %s", stream.Protocol)
+	}
+	if !s.streams.open.take(1) {
+		return base.Errorf(base.Busy, "this node has too many streams: use plain requests")
+	}
+	defer s.streams.open.give(1)
+	conn, buffered, err := http.NewResponseController(c.w).Hijack()
+	if err != nil {
+		return err
+	}
+	if server, ok := c.ctx().Value(http.ServerContextKey).(*http.Server); ok && server.ConnState != nil {
+		defer server.ConnState(conn, http.StateClosed) // net/http does not report the end of a hijacked connection
+	}
+	ctx, end := context.WithCancel(s.streams.alive)
+	defer end()
+	context.AfterFunc(ctx, func() { _ = underTLS(conn).Close() })
+
+	early, _ := buffered.Peek(buffered.Reader.Buffered()) // these bytes are there already
+	sc := &streamConn{
+		server: s, conn: conn, source: io.MultiReader(bytes.NewReader(early), conn), ctx: ctx, end: end, authorization: c.r.Header["Authorization"],
+		out: stream.NewWriter(conn), slots: make(chan struct{}, stream.MaxCalls), commits: map[uint32]context.CancelFunc{},
+	}
+	sc.in = stream.NewReader(sc, stream.MaxCallBytes)
+	sc.extendDeadline()
+	const accepted = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + stream.Protocol + "\r\n\r\n"
+	if _, err := io.WriteString(conn, accepted); err == nil {
+		sc.appointReader()
+		<-ctx.Done()
+	}
+	return nil
+}
+
+// streamConn is a node's end of one stream. Its workers take turns as its reader. The reader runs each point read itself, and
+// appoints a successor as soon as one may have to wait. So a slow call holds up no other, and most reads wake nobody.
+//
+// A transaction goes to another worker instead. If the reader changed at each one, then on a busy
+// node the stream's later frames would wait in the scheduler's queue once for every transaction ahead of them.
+type streamConn struct {
+	server        *server
+	conn          net.Conn
+	ctx           context.Context // ends with the stream
+	end           context.CancelFunc
+	authorization []string // checked again for every call
+	out           *stream.Writer
+	slots         chan struct{} // has a token for each call whose worker is not the reader
+
+	// These belong to the reader.
+	source   io.Reader
+	in       *stream.Reader
+	extended time.Time // when the deadline was last set
+
+	mu      sync.Mutex
+	idle    []*streamWorker // the last used is last
+	commits map[uint32]context.CancelFunc
+}
+
+// Read is called once the frames that have arrived are used up. Their answers have been held, and now leave together.
+func (sc *streamConn) Read(p []byte) (int, error) {
+	if err := sc.out.Flush(); err != nil {
+		return 0, err
+	}
+	return sc.source.Read(p)
+}
+
+// extendDeadline does so once a second at most, since changing a timer costs a good part of a read.
+func (sc *streamConn) extendDeadline() {
+	if time.Since(sc.extended) > time.Second {
+		sc.extended = time.Now()
+		_ = sc.conn.SetDeadline(sc.extended.Add(streamSilence)) // if it is closed, its next use says so
+	}
+}
+
+// takeWorker returns a worker that waits for a task.
+func (sc *streamConn) takeWorker() (w *streamWorker) {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	if last := len(sc.idle) - 1; last >= 0 {
+		w, sc.idle = sc.idle[last], sc.idle[:last]
+	} else {
+		w = newStreamWorker(sc)
+		go w.run()
+	}
+	return w
+}
+
+// appointReader has a worker go on reading. The stream must have no other reader.
+func (sc *streamConn) appointReader() { sc.takeWorker().tasks <- streamTask{read: true} }
+
+// takeSlot waits until another call may run beside the reader. It reports false if the stream ends first.
+func (sc *streamConn) takeSlot() bool {
+	if len(sc.slots) == cap(sc.slots) {
+		_ = sc.out.Flush() // the next [streamConn.Read] meets the same error
+	}
+	select {
+	case sc.slots <- struct{}{}:
+		return true
+	case <-sc.ctx.Done():
+		return false
+	}
+}
+
+// rest frees the slot of a worker's call, and reports whether the worker is kept for another.
+func (sc *streamConn) rest(w *streamWorker) (kept bool) {
+	<-sc.slots
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	if kept = len(sc.idle) < idleWorkers; kept {
+		sc.idle = append(sc.idle, w)
+	}
+	return kept
+}
+
+// beginCommit returns the context of a transaction, which lasts until [streamConn.cancel].
+func (sc *streamConn) beginCommit(id uint32) (ctx context.Context) {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	if earlier := sc.commits[id]; earlier != nil { // the client has used an id twice
+		earlier()
+	}
+	ctx, sc.commits[id] = context.WithCancel(sc.ctx)
+	return ctx
+}
+
+// cancel does to a transaction what hanging up does to a plain request. It also forgets one that has ended.
+func (sc *streamConn) cancel(id uint32) {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	if cancel := sc.commits[id]; cancel != nil {
+		cancel()
+		delete(sc.commits, id)
+	}
+}

@@ -1,0 +1,119 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+const maxSplitKeys = 10_000
+
+func (s *server) createTable(c *call) error {
+	var def schema.Definition
+	if err := s.decode(c, &def); err != nil {
+		return err
+	}
+	table, err := schema.Compile(def)
+	if err != nil {
+		return err
+	}
+	created, err := s.Cluster.CreateTable(c.ctx(), table.Definition())
+	if err != nil {
+		return err
+	}
+	if created {
+		s.audit(c, "table created", "table", def.Name)
+	}
+	return c.reply(createdOrOK(created), table.Definition())
+}
+
+func (s *server) listTables(c *call) error {
+	if err := s.refresh(c); err != nil {
+		return err
+	}
+	var tables []client.Table
+	for _, t := range c.view.Tables {
+		if mayUse(c.key, t.Definition.Name) {
+			tables = append(tables, t.Definition)
+		}
+	}
+	return replyList(s, c, "tables", tables)
+}
+
+func (s *server) getTable(c *call) error {
+	if err := s.refresh(c); err != nil {
+		return err
+	}
+	t, err := s.table(c, c.r.PathValue("table"))
+	if err != nil {
+		return err
+	}
+	return c.reply(http.StatusOK, t.Schema.Definition())
+}
+
+func (s *server) deleteTable(c *call) error {
+	name := c.r.PathValue("table")
+	if err := s.Cluster.DeleteTable(c.ctx(), name); err != nil {
+		return err
+	}
+	s.audit(c, "table deleted", "table", name)
+	return c.replyDone(nil)
+}
+
+func (s *server) listRanges(c *call) error {
+	t, err := s.table(c, c.r.PathValue("table"))
+	if err != nil {
+		return err
+	}
+	var ranges []client.Range
+	for _, r := range s.Cluster.Ranges(t.ID) {
+		described := client.Range{Start: r.Descriptor.Span.Start.PrimaryKey(), Leader: nodeURL(c.view, r.Leader), Replicas: []string{}}
+		for _, replica := range r.Descriptor.Replicas {
+			if url := nodeURL(c.view, replica.ID.Node()); url != "" && !replica.Learner {
+				described.Replicas = append(described.Replicas, url)
+			}
+		}
+		ranges = append(ranges, described)
+	}
+	return replyList(s, c, "ranges", ranges)
+}
+
+func (s *server) splitTable(c *call) error {
+	var req struct {
+		Keys []json.RawMessage `json:"keys"`
+	}
+	if err := s.decode(c, &req); err != nil {
+		return err
+	}
+	if len(req.Keys) > maxSplitKeys {
+		return base.Errorf(base.TooLarge, "a split takes at most %d keys, not %d", maxSplitKeys, len(req.Keys))
+	}
+	t, err := s.table(c, c.r.PathValue("table"))
+	if err != nil {
+		return err
+	}
+	keys := make([]base.Key, len(req.Keys))
+	for i, object := range req.Keys {
+		primaryKey, err := t.Schema.ParseKey(object)
+		if err != nil {
+			return at("keys", i, err)
+		}
+		keys[i] = base.RowKey(t.ID, primaryKey)
+	}
+	if len(keys) == 0 {
+		return c.replyDone(nil)
+	}
+	return c.replyDone(s.Cluster.SplitTable(c.ctx(), keys))
+}
+
+// nodeURL is empty for a node that the view does not have.
+func nodeURL(v *meta.View, id base.NodeID) string {
+	if n := v.Node(id); n != nil {
+		return n.URL
+	}
+	return ""
+}

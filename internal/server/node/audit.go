@@ -1,0 +1,34 @@
+package node
+
+import (
+	"context"
+
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/api"
+)
+
+// logEndings completes the audit log. Every node logs every ending: were it left to the
+// meta leader, one that died just after committing it would take the record along.
+func (n *Node) logEndings(old, view *meta.View) {
+	for _, e := range view.Exports {
+		if was := old.Export(e.ID); e.Ended != "" && (was == nil || was.Ended == "") {
+			n.logEnding(e)
+		}
+	}
+	// When hundreds end at once, the catalog does not keep them all.
+	for _, was := range old.Exports {
+		if was.Ended == "" && view.Export(was.ID) == nil {
+			go func() {
+				if e, err := n.LookupExport(context.Background(), was.ID); err == nil {
+					was = e
+				}
+				n.logEnding(was)
+			}()
+		}
+	}
+}
+
+func (n *Node) logEnding(e meta.Export) {
+	api.Audit(n.Logger, "export ended", "export", e.ID, "owner", e.OwnerName, "table", e.TableName,
+		"snapshot_ts", e.TS.String(), "reason", e.Ended, "confirmed_bytes", e.Confirmed, "bytes", e.Size.Bytes)
+}

@@ -1,0 +1,158 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+const (
+	metaTime  = 10 * time.Second
+	claimTime = 25 * time.Second
+)
+
+func (n *Node) askMeta(ctx context.Context, req *control.Request) (control.Response, error) {
+	limit := metaTime
+	if req.Claim != nil {
+		limit = claimTime
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return n.meta.Call(ctx, req)
+}
+
+// change asks for a change to the catalog, and has this node see it before the user is answered.
+func (n *Node) change(ctx context.Context, req *control.Request) (meta.Result, error) {
+	resp, err := n.askMeta(ctx, req)
+	if err == nil {
+		_, _ = n.Refresh(ctx) // the change stands even if this fails
+	}
+	return resp.Result, err
+}
+
+func (n *Node) command(ctx context.Context, c meta.Command) error {
+	_, err := n.change(ctx, &control.Request{Command: &c})
+	return err
+}
+
+// CreateExport implements [api.Cluster]. The id follows from the request, so a repeat finds the same export.
+func (n *Node) CreateExport(ctx context.Context, spec meta.ExportSpec) (meta.Export, error) {
+	if spec.Repeat == "" {
+		spec.Repeat = rand.Text()
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %d %q %d %q %q", n.folder.id().Cluster, spec.Owner, spec.Table, spec.Format, spec.Snapshot, spec.Repeat))
+	spec.ID = meta.ExportID(hex.EncodeToString(digest[:10]))
+	result, err := n.change(ctx, &control.Request{Claim: &meta.Claim{Export: &spec, WallTime: time.Now()}})
+	if err != nil {
+		return meta.Export{}, err
+	}
+	return *result.Export, nil
+}
+
+// LookupExport implements [api.Cluster].
+func (n *Node) LookupExport(ctx context.Context, id meta.ExportID) (meta.Export, error) {
+	resp, err := n.askMeta(ctx, &control.Request{Export: id})
+	if err != nil || resp.Result.Export == nil {
+		return meta.Export{}, cmp.Or[error](err, base.Errorf(base.ExportNotFound, "an export's id cannot be empty"))
+	}
+	return *resp.Result.Export, nil
+}
+
+// ReleaseExport implements [api.Cluster].
+func (n *Node) ReleaseExport(ctx context.Context, id meta.ExportID, sha256 string) error {
+	return n.command(ctx, meta.Command{EndExport: &meta.EndExport{ID: id, Reason: base.EndReleased, SHA256: sha256}})
+}
+
+// ConfirmExport implements [api.Cluster].
+func (n *Node) ConfirmExport(ctx context.Context, id meta.ExportID, offset int64) error {
+	return n.command(ctx, meta.Command{Confirm: &meta.Confirm{ID: id, Offset: offset}})
+}
+
+// CreateSnapshot implements [api.Cluster].
+func (n *Node) CreateSnapshot(ctx context.Context, name string, tables []string, lease time.Duration) (meta.Snapshot, bool, error) {
+	spec := &meta.SnapshotSpec{Name: name, Tables: tables, Lease: lease}
+	result, err := n.change(ctx, &control.Request{Claim: &meta.Claim{Snapshot: spec, WallTime: time.Now()}})
+	if err != nil {
+		return meta.Snapshot{}, false, err
+	}
+	return *result.Snapshot, result.Created, nil
+}
+
+// DeleteSnapshot implements [api.Cluster].
+func (n *Node) DeleteSnapshot(ctx context.Context, name string) error {
+	return n.command(ctx, meta.Command{DeleteSnapshot: name})
+}
+
+// CreateSchedule implements [api.Cluster].
+func (n *Node) CreateSchedule(ctx context.Context, s meta.Schedule) (meta.Schedule, bool, error) {
+	result, err := n.change(ctx, &control.Request{CreateSchedule: &s})
+	if err != nil {
+		return meta.Schedule{}, false, err
+	}
+	return *result.Schedule, result.Created, nil
+}
+
+// DeleteSchedule implements [api.Cluster].
+func (n *Node) DeleteSchedule(ctx context.Context, name string) error {
+	return n.command(ctx, meta.Command{DeleteSchedule: name})
+}
+
+// CreateTable implements [api.Cluster].
+func (n *Node) CreateTable(ctx context.Context, def schema.Definition) (bool, error) {
+	table, err := schema.Compile(def)
+	if err != nil {
+		return false, err
+	}
+	result, err := n.change(ctx, &control.Request{CreateTable: new(table.Definition())})
+	return result.Created, err
+}
+
+// DeleteTable implements [api.Cluster].
+func (n *Node) DeleteTable(ctx context.Context, name string) error {
+	return n.command(ctx, meta.Command{DeleteTable: name, CloseFirst: true})
+}
+
+// CreateKey implements [api.Cluster].
+func (n *Node) CreateKey(ctx context.Context, key meta.Key) error {
+	return n.command(ctx, meta.Command{CreateKey: &key})
+}
+
+// DeleteKey implements [api.Cluster].
+func (n *Node) DeleteKey(ctx context.Context, name string) error {
+	return n.command(ctx, meta.Command{DeleteKey: name})
+}
+
+// RemoveNode implements [api.Cluster].
+func (n *Node) RemoveNode(ctx context.Context, id base.NodeID) error {
+	if id == 0 {
+		return base.Errorf(base.NotFound, "there is no node 0")
+	}
+	return n.command(ctx, meta.Command{Drain: id})
+}
+
+// Usage implements [api.Cluster].
+func (n *Node) Usage(ctx context.Context) (meta.Usage, error) {
+	resp, err := n.askMeta(ctx, &control.Request{Usage: true})
+	if err != nil {
+		return meta.Usage{}, err
+	}
+	return *resp.Usage, nil
+}
+
+// Sections implements [export.Source].
+func (n *Node) Sections(ctx context.Context, ts base.Timestamp, table base.TableID) ([]base.Extent, error) {
+	resp, err := n.askMeta(ctx, &control.Request{Sections: &control.SectionsOf{TS: ts, Table: table}})
+	if err == nil && resp.Sections == nil {
+		err = base.Errorf(base.Unavailable, "the instant %s is no longer pinned", ts)
+	}
+	return resp.Sections, err
+}

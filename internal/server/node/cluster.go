@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// The methods in this file make a member the [txn.Cluster] of its coordinator.
+
+const postTime = 5 * time.Second
+
+func (m *member) Now() base.Time                { return m.node.clock.now() }
+func (m *member) Random() uint64                { return rand.Uint64() }
+func (m *member) Locate(key base.Key) base.Span { return m.router.Locate(key) }
+
+func (m *member) Sleep(ctx context.Context, d time.Duration) error { return wait.For(ctx, d) }
+
+func (m *member) AskTimestamp() txn.PendingTimestamp {
+	pending := m.node.meta.AskTimestamp()
+	return func(ctx context.Context) (base.Timestamp, error) {
+		began := time.Now()
+		ts, err := pending(ctx)
+		m.steps.timestamp.Observe(time.Since(began).Seconds())
+		return ts, err
+	}
+}
+
+func (m *member) LastTimestamp() base.Timestamp { return m.node.meta.LastTimestamp() }
+
+func (m *member) Send(ctx context.Context, patience time.Duration, commands ...ranges.Command) []txn.Reply {
+	defer m.steps.observe(commands, time.Now())
+	return m.router.Send(ctx, m.Now(), patience, commands)
+}
+
+func (m *member) SendWithin(ctx context.Context, limit time.Duration, commands ...ranges.Command) []txn.Reply {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return m.Send(ctx, limit, commands...)
+}
+
+func (m *member) Post(commands ...ranges.Command) {
+	if len(commands) > 0 {
+		go within(postTime, func(ctx context.Context) { m.Send(ctx, postTime/2, commands...) })
+	}
+}

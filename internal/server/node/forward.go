@@ -1,0 +1,43 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/server/api"
+)
+
+// An export node coordinates no transaction, since rows would stay locked whenever it was slow or paused.
+// It passes each one to a storage node, which checks and answers it as if it had come from the client.
+
+// forwarder returns how this node passes transactions on, or nil if it runs them itself.
+func (n *Node) forwarder() api.Forwarder {
+	if n.folder.role == meta.StorageNode {
+		return nil
+	}
+	return n.forward
+}
+
+// acceptForwarded lets export nodes reach this node's handler of transactions.
+func (n *Node) acceptForwarded(handler http.Handler) {
+	if n.folder.role == meta.StorageNode {
+		n.transport.BulkMux().Handle(api.TxnPattern, handler)
+	}
+}
+
+// forward is an [api.Forwarder]. It tries the live storage nodes until one can be reached.
+func (n *Node) forward(ctx context.Context, request func(context.Context, string) *http.Request) (*http.Response, error) {
+	nodes := slices.DeleteFunc(meta.StorageNode.Among(n.LiveNodes()), func(m meta.Node) bool { return !n.book.Alive(m.ID) })
+	for _, i := range rand.Perm(len(nodes)) {
+		resp, err := n.transport.BulkClient().Do(request(ctx, "http://"+nodes[i].Addr))
+		if !errors.Is(err, transport.ErrNotSent) {
+			return resp, err
+		}
+	}
+	return nil, api.ErrNotForwarded
+}

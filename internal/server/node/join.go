@@ -1,0 +1,165 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	mathrand "math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	initTime = 20 * time.Second
+	// joinSample is how many addresses a new node asks at a time. Hundreds of nodes
+	// that each asked all the others would leave no time for the init command.
+	joinSample = 5
+	// maxSegmentBytes is the largest piece of an export. A resume renders one before its first byte.
+	maxSegmentBytes = 4 << 20
+)
+
+// founding asks a node that has no cluster to create one.
+type founding struct {
+	admin meta.Key
+	nodes int
+}
+
+var errExists = base.Errorf(base.AlreadyExists, "the cluster has already been created")
+
+func (n *Node) self() meta.Node {
+	return meta.Node{Addr: n.Addr, URL: n.URL, PublicURL: n.PublicURL.String(), Token: n.folder.id().Token, Role: n.folder.role}
+}
+
+// join gives a new store its id: from the cluster if there is one, or else by being told to found it.
+func (n *Node) join(ctx context.Context) error {
+	n.Logger.Info("waiting to join a cluster, or for the init command")
+	for {
+		addrs := n.addresses(n.folder.id().Members)
+		for _, t := range n.canvass(ctx, sample(addrs, joinSample)) {
+			if t.Cluster == "" {
+				continue
+			}
+			if err := n.folder.update(func(id *identity) { id.Members = t.Members }); err != nil {
+				return err
+			}
+			if resp, err := n.askMeta(ctx, &control.Request{Command: &meta.Command{Join: new(n.self())}}); err == nil {
+				return n.folder.update(func(id *identity) { id.Cluster, id.Node = t.Cluster, resp.Result.Node })
+			}
+			break
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case f := <-n.foundings:
+			return n.found(f)
+		case <-time.After(retryPause):
+		}
+	}
+}
+
+// sample shuffles some addresses, and returns up to count of them.
+func sample(addrs []string, count int) []string {
+	mathrand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return addrs[:min(count, len(addrs))]
+}
+
+// found makes this store the first member of a new cluster. The meta group's first state goes into
+// the identity, so that a crash cannot leave a member of a cluster that does not exist.
+func (n *Node) found(f founding) error {
+	segmentBytes := min(maxSegmentBytes, n.SplitBytes/4)
+	state := meta.Genesis(rand.Text(), n.self(), f.admin, min(f.nodes, meta.MaxReplicas), segmentBytes)
+	return n.folder.update(func(id *identity) {
+		id.Cluster, id.Members = state.Catalog.Cluster, state.Catalog.Nodes
+		id.Node, id.Genesis = state.Catalog.Nodes[0].ID, statemachine.Encode(nil, &state)
+	})
+}
+
+// bootstrapMeta creates the meta group, if this store founded the cluster and has yet to.
+func (n *Node) bootstrapMeta(m *member) error {
+	genesis := n.folder.id().Genesis
+	if genesis == nil {
+		return nil
+	}
+	var state meta.State
+	if _, err := state.UnmarshalMsg(genesis); err != nil {
+		return err
+	}
+	m.host.Bootstrap(state.Descriptor, genesis)
+	return n.folder.update(func(id *identity) { id.Genesis = nil })
+}
+
+// Init implements [api.Cluster]. Every node named at start must be there and have no cluster, and
+// the storage node with the lowest token founds it. So two inits at once cannot make two clusters.
+func (n *Node) Init(ctx context.Context, admin meta.Key) error {
+	if n.folder.id().Cluster != "" {
+		return errExists
+	}
+	ctx, cancel := context.WithTimeout(ctx, initTime)
+	defer cancel()
+	addrs := n.addresses(nil)
+	answers := n.canvass(ctx, addrs)
+	tokens, founder := map[string]bool{}, ""
+	for addr, t := range answers {
+		if t.Cluster != "" || len(t.Members) > 0 {
+			return errExists
+		}
+		if t.Role != meta.StorageNode {
+			continue
+		}
+		if tokens[t.Token] = true; founder == "" || t.Token < answers[founder].Token {
+			founder = addr
+		}
+	}
+	for _, addr := range addrs {
+		if _, ok := answers[addr]; !ok {
+			return base.Errorf(base.Unavailable, "the node at %s does not answer; it must be running, with the same secret", addr)
+		}
+	}
+	if founder == "" {
+		return base.Errorf(base.BadRequest, "a cluster needs a storage node, and this node's --join names none")
+	}
+	body, err := n.transport.Call(ctx, founder, route.MethodInit, append(statemachine.Encode(nil, &admin), byte(min(len(tokens), meta.MaxReplicas))))
+	if err != nil {
+		return err
+	}
+	if len(body) == 0 {
+		return errExists
+	}
+	// The key exists now, so it must be handed out even if the cluster is slow to form.
+	for wait.For(ctx, retryPause/4) == nil {
+		if u, err := n.Usage(ctx); err == nil && countStorage(u.Nodes) >= len(tokens) && u.UnderReplicated == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+func countStorage(nodes []meta.NodeUsage) int {
+	return len(slices.DeleteFunc(nodes, func(n meta.NodeUsage) bool { return n.Role != meta.StorageNode }))
+}
+
+// serveInit takes an admin key followed by the number of replicas. It answers with nothing if it is too late.
+func (n *Node) serveInit(body []byte, reply func([]byte, error)) {
+	var f founding
+	rest, err := f.admin.UnmarshalMsg(body)
+	if err != nil || len(rest) != 1 {
+		reply(nil, errors.Join(errors.New("malformed request"), err))
+		return
+	}
+	f.nodes = int(rest[0])
+	go func() {
+		select {
+		case n.foundings <- f:
+			reply([]byte{1}, nil)
+		case <-n.joined:
+			reply(nil, nil)
+		}
+	}()
+}

@@ -1,0 +1,228 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	keepEvery   = 200 * time.Millisecond
+	surveyEvery = 500 * time.Millisecond
+	// thoroughEvery is how often a round looks at replicas to which nothing seems to have happened.
+	thoroughEvery = time.Second
+	choreTime     = 5 * time.Second
+	// hurriesPerSecond bounds the early heartbeats of all nodes together, for when all have news at once.
+	hurriesPerSecond = 500
+	// unpinsPerSecond spreads the end of an instant over about a second in production. Each unpin saves three replicas,
+	// and live requests would queue behind a thousand at once.
+	unpinsPerSecond = 250
+	// A range with more than liveLoad has live traffic, and not just chores.
+	liveLoad = 20
+)
+
+// keeper looks after a node's replicas. It compares each with the catalog again and again, and
+// never relies on having seen an event, so a node that was down does its chores when it returns.
+type keeper struct {
+	*member
+	nudged chan struct{}
+	busy   sync.Map // the chores under way
+	unpins *rate.Limiter
+
+	wards      map[*replica.Replica]*ward
+	compared   versions // what all replicas were last compared with
+	comparedAt time.Duration
+	surveyedAt time.Duration
+	hurriedAt  time.Duration
+	shedAt     time.Duration
+
+	survey       atomic.Pointer[control.Survey] // waiting for the next heartbeat
+	historyBytes atomic.Int64
+	filling      meter // of the store
+	cpu          meter // of the process, in nanoseconds
+}
+
+// versions names one state of a node's copies of the catalog and the range map.
+// It leaves out the exports' progress, which changes all the time and can wait for the next thorough round.
+type versions struct {
+	catalog meta.CatalogVersion
+	ranges  meta.MapVersion
+}
+
+func (k *keeper) init(m *member) {
+	k.member, k.nudged, k.unpins = m, make(chan struct{}, 1), rate.NewLimiter(unpinsPerSecond, 1)
+}
+
+// nudge asks for a round, and a survey, now.
+func (k *keeper) nudge() { wait.Signal(k.nudged) }
+
+func (k *keeper) run() {
+	for {
+		urgent := false
+		select {
+		case <-k.nudged:
+			urgent = true
+		case <-time.After(keepEvery):
+		}
+		if view, err := k.node.View(); err == nil {
+			k.round(view, urgent)
+		} else {
+			k.learnAddresses()
+		}
+		time.Sleep(keepEvery / 10)
+	}
+}
+
+// learnAddresses lets a member of the meta group vote for a node that it has not been told of.
+func (k *keeper) learnAddresses() {
+	if r := k.host.Replica(base.MetaRange); r != nil {
+		r.Inspect(func(m statemachine.Machine) { k.node.book.Learn(m.(*meta.Machine).Catalog.Nodes) })
+	}
+}
+
+// chore runs f in the background, unless a chore with that name is running.
+func (k *keeper) chore(name any, f func(context.Context)) {
+	if _, running := k.busy.LoadOrStore(name, nil); !running {
+		go func() {
+			defer k.busy.Delete(name)
+			within(choreTime, f)
+		}()
+	}
+}
+
+func (k *keeper) round(view *meta.View, urgent bool) {
+	k.coordinator.Tidy(forgetWithin)
+	k.bootstrapTables(view)
+	k.chore("remember", func(context.Context) {
+		if err := k.node.remember(view); err != nil {
+			k.node.Logger.Warn("could not save the list of members", "error", err)
+		}
+	})
+
+	now := versions{view.Edition, meta.MapVersion(k.node.briefing.mapSeen.Load())}
+	thorough := urgent || now != k.compared || uptime()-k.comparedAt >= thoroughEvery
+	if thorough {
+		k.compared, k.comparedAt = now, uptime()
+		k.enrol(view)
+	}
+	var suspects []suspect
+	for r, w := range k.wards {
+		if thorough || !w.quiet(r) {
+			suspects = append(suspects, k.visit(view, r, w)...)
+		}
+	}
+	k.settle(view, suspects)
+
+	if urgent || uptime()-k.surveyedAt >= surveyEvery {
+		k.surveyedAt = uptime()
+		k.survey.Store(k.takeSurvey(view))
+	}
+	if urgent && uptime()-k.hurriedAt >= time.Duration(len(view.Nodes))*time.Second/hurriesPerSecond {
+		k.hurriedAt = uptime()
+		k.node.briefing.request()
+	}
+}
+
+// enrol makes the wards those of this node's replicas that should stay, and has the others removed.
+func (k *keeper) enrol(view *meta.View) {
+	wards := make(map[*replica.Replica]*ward, len(k.wards))
+	for _, r := range k.host.Replicas() {
+		switch d := r.Descriptor(); {
+		case d.Generation == 0: // just removed
+		case k.unwanted(view, r, d):
+			k.chore(r, func(context.Context) { k.host.Remove(r) })
+		case k.wards[r] != nil:
+			wards[r] = k.wards[r]
+		default:
+			wards[r] = newWard(r)
+		}
+	}
+	k.wards = wards
+}
+
+// visit does one replica's chores, and returns the attempts in it that may be orphans.
+func (k *keeper) visit(view *meta.View, r *replica.Replica, w *ward) []suspect {
+	if w.update(r); w.load > liveLoad {
+		k.node.governor.NoteTraffic()
+	}
+	d := r.Descriptor()
+	if d.ID == base.MetaRange || d.Generation == 0 || !r.Leads() {
+		return nil
+	}
+	k.tend(view, r, d, w)
+	return k.suspectsIn(r, w)
+}
+
+// bootstrapTables creates this node's replicas of new tables, even of one that has to be closed already.
+func (k *keeper) bootstrapTables(view *meta.View) {
+	for _, t := range slices.Concat(view.Tables, view.Closing) {
+		d, ok := firstRange(&k.node.ranges, t.ID)
+		if _, mine := d.On(k.host.Node); ok && mine && k.host.Replica(d.ID) == nil {
+			k.chore(d.ID, func(context.Context) { k.host.Bootstrap(d, ranges.EmptyState(d, t.Definition, view.SegmentBytes)) })
+		}
+	}
+}
+
+// firstRange returns the range that a table was created with, if the map still has it as it was then.
+// A remnant has the same generation, but a replica that began with fewer keys would apply the log differently.
+func firstRange(known *route.Map, table base.TableID) (base.Descriptor, bool) {
+	r, ok := known.Find(base.TableSpan(table).Start)
+	return r.Descriptor, ok && !r.Remnant && r.Descriptor.Generation == base.FirstGeneration
+}
+
+// unwanted reports whether a replica's table is gone, or its range has moved on without it.
+func (k *keeper) unwanted(view *meta.View, r *replica.Replica, d base.Descriptor) bool {
+	if d.ID != base.MetaRange && view.Purged(d.Span.Start.Table()) {
+		return true
+	}
+	known, ok := k.node.ranges.Find(d.Span.Start)
+	switch {
+	case !ok || known.Descriptor.ID != d.ID || known.Descriptor.Generation < d.Generation:
+		return false
+	case r.Observes():
+		return known.Descriptor.Observer != k.host.Node
+	}
+	return !slices.ContainsFunc(known.Descriptor.Replicas, func(m base.Replica) bool { return m.ID == r.ID() })
+}
+
+// tend has a range that this node leads drop the pins that have ended, or split.
+func (k *keeper) tend(view *meta.View, r *replica.Replica, d base.Descriptor, w *ward) {
+	command := ranges.Command{Key: d.Span.Start}
+	for _, pin := range w.report.Pins {
+		if view.Released(pin.TS, d.Span) {
+			command.Unpin = append(command.Unpin, pin.TS)
+		}
+	}
+	if command.Unpin == nil {
+		if !d.Span.Contains(w.report.Middle) || !k.splitPolicy(view, d).splits(w.report.Bytes, w.load) {
+			return
+		}
+		command = ranges.Command{Key: w.report.Middle, Split: &ranges.Split{Right: control.NewRangeID()}}
+		w.load = 0
+	}
+	// It goes to this replica and no other: another range may still need a pin that this one does not.
+	command.Now = k.Now()
+	k.chore(r, func(ctx context.Context) {
+		if command.Unpin != nil && k.unpins.Wait(ctx) != nil {
+			return // a later round tries again
+		}
+		done := make(chan struct{})
+		r.Propose(statemachine.Encode(nil, &command), true, func([]byte, error) { close(done) })
+		if <-done; command.Split != nil {
+			k.nudge()
+		}
+	})
+}

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// registerMetrics adds the figures of the layers below the HTTP interface.
+func (n *Node) registerMetrics(m *member) {
+	n.metrics.MustRegister(hostCollector{n.folder})
+	with := promauto.With(n.metrics)
+	counter := func(name, help string, value func() uint64) {
+		with.NewCounterFunc(prometheus.CounterOpts{Namespace: "tidemark", Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge := func(name, help string, value func() int64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "tidemark", Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	counter("peer_writes_total", "Writes to peers' sockets, bulk traffic apart.", func() uint64 { return n.transport.Stats().Writes })
+	counter("peer_frames_total", "Frames sent to peers.", func() uint64 { return n.transport.Stats().FramesSent })
+	counter("peer_bytes_total", "Bytes sent to peers, bulk traffic apart.", func() uint64 { return n.transport.Stats().BytesSent })
+	counter("log_syncs_total", "Synced appends to the Raft log, over the store's life.", m.host.Log.Seq)
+	counter("saved_state_bytes_total", "What replicas have written to the store of their own state, rows and history apart.", m.host.SavedStateBytes)
+	gauge("log_bytes", "Size of the Raft log.", m.host.Log.Size)
+	gauge("replicas", "Replicas on this node.", func() int64 { return int64(len(m.host.Replicas())) })
+	gauge("store_bytes", "Size of the store on disk.", func() int64 { return int64(m.host.Store.Metrics().DiskSpaceUsage()) })
+	gauge("store_history_bytes", "The part of the store that is old versions, freed or not.", func() int64 { return m.host.Store.DiskBytes(statemachine.HistorySpace[0]) })
+	gauge("store_compactions", "Compactions that are running.", func() int64 { return m.host.Store.Metrics().Compact.NumInProgress })
+	gauge("store_read_amplification", "Files that a point read may have to look in.", func() int64 { return int64(m.host.Store.Metrics().ReadAmp()) })
+	gauge("governor_share_millicores", "What exports and repair may use; negative for no limit.", func() int64 { return int64(1000 * n.governor.Report().Share) })
+	gauge("governor_used_millicores", "What exports and repair use.", func() int64 { return int64(1000 * n.governor.Report().Used) })
+	if m.feed != nil {
+		gauge("observers_missing", "Ranges that this export node should hold, and does not.", m.feed.Missing)
+		gauge("observer_lag_milliseconds", "How far its furthest observer may be behind.", func() int64 { return m.feed.Lag().Milliseconds() })
+		counter("observer_seeds_total", "Snapshots that it has received.", func() uint64 { return uint64(m.feed.Seeded()) })
+	}
+	gauge("disk_free_bytes", "Room left on the node's disk.", func() int64 { return n.diskLoad(m).DiskFree })
+	gauge("export_disk_limit_bytes", "The most that history and the cache may take together.", func() int64 { return n.ExportDiskBytes })
+	gauge("export_disk_used_bytes", "The files of history and of the cache.", func() int64 { return m.bursar.budget().Used })
+}

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/governor"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+)
+
+const (
+	snapshotPath = "/snapshot"
+	// repairCost is what either end is charged for a byte of a snapshot. That is a third of its true cost,
+	// because a range that lacks a replica is more urgent than any export.
+	repairCost = time.Nanosecond
+)
+
+var errNoAddress = errors.New("the node has no address")
+
+// network adapts a node to [replica.Network].
+type network struct{ *Node }
+
+func (n network) Send(to base.NodeID, frame []byte) bool {
+	addr := n.book.Addr(to)
+	return addr != "" && n.transport.Send(addr, route.MethodRaft, frame)
+}
+
+func (n network) Alive(id base.NodeID) bool { return n.book.Alive(id) }
+
+func (n network) Pace(ctx context.Context, bytes int) error {
+	return n.governor.Wait(ctx, governor.Everyone, time.Duration(bytes)*repairCost)
+}
+
+func (n network) Ask(ctx context.Context, to base.NodeID, frame []byte) ([]byte, error) {
+	addr := n.book.Addr(to)
+	if addr == "" {
+		return nil, errNoAddress
+	}
+	return n.transport.Call(ctx, addr, route.MethodObserve, frame)
+}
+
+func (n network) Post(ctx context.Context, to base.NodeID, body io.Reader) error {
+	addr := n.book.Addr(to)
+	if addr == "" {
+		return errNoAddress
+	}
+	return n.postBulk(ctx, addr+snapshotPath, body)
+}
+
+// postBulk posts to a peer's address and path.
+func (n *Node) postBulk(ctx context.Context, to string, body io.Reader) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+to, body)
+	if err != nil {
+		return err
+	}
+	resp, err := n.transport.BulkClient().Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		why, _ := io.ReadAll(io.LimitReader(resp.Body, 1024))
+		return fmt.Errorf("refused: %s", why)
+	}
+	return nil
+}

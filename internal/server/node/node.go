@@ -1,0 +1,281 @@
+// Package node puts one process together: its disk, its replicas, its HTTP interface,
+// and the loops that keep it in step with the meta group.
+//
+// Invariants:
+//   - A store takes part in no Raft group until its peers have vouched for it.
+//   - A store that is damaged, or has gone back in time, is set aside and never used again.
+//     The node carries on as a new member.
+//   - A node serves users only while it has heard from the meta leader lately.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/governor"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/server/api"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/store"
+)
+
+// Config is how a node is started.
+type Config struct {
+	Dir      string
+	Listener net.Listener
+	Addr     string // at which peers reach the listener
+	URL      string // at which clients do
+	Join     []string
+	Role     *meta.NodeRole // nil for the folder's own, or storage if the folder is new
+	Secret   []byte
+	TLS      *tls.Config // for clients; nil for plain text
+	Logger   *slog.Logger
+
+	// PublicURL, unless it is empty, is what partners are given in place of URL.
+	PublicURL url.URL
+
+	SplitBytes  int64
+	MaxExports  int
+	DeadAfter   time.Duration
+	CacheBytes  int64 // of rendered pieces on disk; zero for a share of the disk
+	MemoryBytes int64 // of rows in memory
+	// ExportDiskBytes bounds the files of history and of the cache together. Zero is a third of the disk, or all of an export node's.
+	ExportDiskBytes int64
+
+	// Die ends the process at once, or starts it again. It is for faults that nothing can unwind from.
+	Die func(restart bool)
+}
+
+// Node is one process. It is the [api.Cluster] and the [export.Source].
+type Node struct {
+	Config
+	started   time.Time
+	folder    *folder
+	transport *transport.Transport
+	book      *route.Book
+	meta      *control.Client
+	ranges    route.Map
+	exports   *export.Service
+	metrics   *prometheus.Registry
+	clock     clock
+	briefing  briefing
+	governor  *governor.Governor
+
+	log       atomic.Pointer[raftlog.Log]
+	member    atomic.Pointer[member] // once it has joined
+	foundings chan founding
+	joined    chan struct{}
+	failing   sync.Mutex // held for good by the first fatal fault
+	quit      context.CancelFunc
+}
+
+var errStarting = base.Errorf(base.Unavailable, "the node has not joined a cluster yet")
+
+const (
+	handOverTime = 3 * time.Second
+	drainTime    = 2 * time.Second
+)
+
+// Run runs a node until ctx ends, and then hands its work to others.
+func Run(ctx context.Context, cfg Config) error {
+	cfg.Logger = limitLog(cfg.Logger)
+	n := &Node{Config: cfg, started: time.Now(), metrics: prometheus.NewRegistry(), foundings: make(chan founding), joined: make(chan struct{})}
+	ctx, n.quit = context.WithCancel(ctx)
+	defer n.quit()
+	reserveDescriptors()
+	var err error
+	if n.folder, err = openFolder(cfg.Dir); err != nil {
+		return err
+	}
+	defer n.folder.lock.Close()
+	if err := n.folder.settleRole(cfg.Role); err != nil {
+		return err
+	}
+	if err := n.assemble(); err != nil {
+		return err
+	}
+	defer n.transport.Close()
+	defer n.exports.Close()
+
+	public := n.transport.Listen(cfg.Listener)
+	if cfg.TLS != nil {
+		public = tls.NewListener(public, cfg.TLS)
+	}
+	handler := api.New(api.Config{
+		Cluster: n, Exports: n.exports, Secret: cfg.Secret, Logger: cfg.Logger, Metrics: n.metrics,
+		ObserveRead: func(d time.Duration) { n.governor.Observe(governor.Read, d) }, Governor: n.governor,
+		Forward: n.forwarder(), PublicPath: cfg.PublicURL.Path,
+	})
+	n.acceptForwarded(handler)
+	server := api.NewServer(handler, cfg.Logger)
+	go func() { _ = server.Serve(public) }() // it ends only when it is closed
+	defer server.Close()
+
+	m, err := n.becomeMember(ctx)
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // being stopped is no failure
+	}
+	if err != nil {
+		return err
+	}
+	n.Logger.Info("started", "node", m.host.Node, "role", n.folder.role.String(), "url", cfg.URL)
+	<-ctx.Done()
+
+	n.Logger.Info("stopping")
+	within(handOverTime, m.host.Leave)
+	// Downloads are cut off after this, and resume elsewhere.
+	within(drainTime, func(ctx context.Context) {
+		var streams sync.WaitGroup
+		streams.Go(func() { handler.CloseStreams(ctx) })
+		_ = server.Shutdown(ctx)
+		streams.Wait()
+	})
+	// The log has everything, so this only shortens the next start, and a full disk must not hold it up.
+	withoutWaitingPast(drainTime, func() { m.host.Checkpoint() })
+	return nil
+}
+
+// withoutWaitingPast leaves f running if it takes longer than limit.
+func withoutWaitingPast(limit time.Duration, f func()) {
+	done := make(chan struct{})
+	go func() { f(); close(done) }()
+	select {
+	case <-done:
+	case <-time.After(limit):
+	}
+}
+
+func within(limit time.Duration, f func(context.Context)) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	f(ctx)
+}
+
+// assemble makes the parts that work before the node is a member.
+func (n *Node) assemble() (err error) {
+	if n.transport, err = transport.New(transport.Config{Addr: n.Addr, Secret: n.Secret, Logger: n.Logger}); err != nil {
+		return err
+	}
+	n.book = route.NewBook(n.transport)
+	n.meta = control.NewClient(n.transport, n.metaCandidates)
+	n.briefing.init()
+	local, _ := n.Listener.Addr().(*net.TCPAddr)
+	n.governor = governor.Start(context.Background(), governor.Config{
+		Dedicated: n.folder.role == meta.ExportNode, Loopback: local != nil && local.IP.IsLoopback(),
+	})
+	n.transport.OnRoundTrip(func(_ string, rtt time.Duration) { n.governor.Observe(governor.Peer, rtt) })
+	n.handlePeers()
+
+	if err := n.settleDiskLimits(); err != nil {
+		return err
+	}
+	// Disk format 1 may have left hard links here, which would keep deleted files on the disk.
+	if err := os.RemoveAll(filepath.Join(n.Dir, "checkpoints")); err != nil {
+		return err
+	}
+	n.exports, err = export.New(export.Config{
+		Source: n, Governor: n.governor, Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
+		CacheDir: filepath.Join(n.Dir, "cache"), CacheBytes: min(n.CacheBytes, n.ExportDiskBytes), Logger: n.Logger, Metrics: n.metrics,
+	})
+	return err
+}
+
+// becomeMember opens the node's store, or a new one if that cannot be trusted, and starts its replicas.
+func (n *Node) becomeMember(ctx context.Context) (*member, error) {
+	db, err := n.openData(ctx)
+	if n.curedByRebuilding(err) {
+		n.Logger.Error("setting this node's data aside, and rejoining with none", "error", err)
+		if err = n.folder.setAside(); err == nil {
+			db, err = n.openData(ctx)
+		}
+	}
+	if err == nil && n.folder.id().Node == 0 {
+		err = n.join(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	close(n.joined)
+	return n.startMember(db)
+}
+
+// curedByRebuilding reports whether err is the fault of this node's data, and there is a peer to rebuild that from.
+func (n *Node) curedByRebuilding(err error) bool {
+	return untrustworthy(err) && n.hasPeer()
+}
+
+// hasPeer reports whether some other node may be a storage node.
+func (n *Node) hasPeer() bool {
+	members := n.folder.id().Members
+	exportNodes := meta.ExportNode.Among(members)
+	return slices.ContainsFunc(n.addresses(members), func(addr string) bool {
+		return addr != n.Addr && !slices.ContainsFunc(exportNodes, func(m meta.Node) bool { return m.Addr == addr })
+	})
+}
+
+func untrustworthy(err error) bool {
+	return errors.Is(err, errDamaged) || errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, replica.ErrWentBack) || store.IsCorrupt(err)
+}
+
+func (n *Node) openData(ctx context.Context) (*store.Store, error) {
+	if err := n.folder.load(); err != nil {
+		return nil, err
+	}
+	id := n.folder.id()
+	if id.Removed {
+		return nil, fmt.Errorf("this node was removed from its cluster: empty %s to add it again", n.Dir)
+	}
+	disk, err := vfs.Default.GetDiskUsage(n.Dir)
+	if err != nil {
+		return nil, err
+	}
+	// A segment is allocated whole, so it must be small beside the room in which the disk guard acts.
+	log, err := raftlog.Open(vfs.Default, n.folder.data("log"), int64(min(max(disk.TotalBytes/256, 1<<20), 64<<20)))
+	if err != nil {
+		return nil, err
+	}
+	n.log.Store(log)
+	if id.Node != 0 {
+		err = n.proveCurrent(ctx)
+	}
+	if err == nil {
+		// Only peers of this release can have vouched, so a node that was upgraded alone can still go back.
+		err = n.folder.migrate()
+	}
+	var db *store.Store
+	if err == nil {
+		db, err = store.Open(store.Config{FS: vfs.Default, Dir: n.folder.data("store"), MustExist: id.Node != 0, CacheBytes: n.MemoryBytes, Logger: n.Logger, Fail: n.fail})
+	}
+	if err != nil {
+		n.log.Store(nil)
+		return nil, errors.Join(err, log.Close())
+	}
+	return db, nil
+}
+
+// fail stops the process. If its data is at fault it starts again, to be rebuilt from its peers.
+func (n *Node) fail(err error) {
+	n.failing.Lock()
+	n.Logger.Error("the node cannot go on", "error", err)
+	n.Die(n.curedByRebuilding(err) && n.folder.condemn() == nil)
+}

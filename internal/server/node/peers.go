@@ -1,0 +1,68 @@
+package node
+
+import (
+	"math/rand/v2"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+)
+
+// handlePeers sets the handlers of all that other nodes may send.
+func (n *Node) handlePeers() {
+	t := n.transport
+	t.Handle(route.MethodVouch, n.serveVouch)
+	t.Handle(route.MethodInit, n.serveInit)
+	t.Handle(route.MethodPoke, func([]byte, func([]byte, error)) { n.briefing.request() })
+	t.Handle(route.MethodMeta, func(body []byte, reply func([]byte, error)) { n.meta.Serve(body, reply, n.metaGuess) })
+	t.Handle(route.MethodRaft, func(frame []byte, _ func([]byte, error)) {
+		if m := n.member.Load(); m != nil {
+			m.host.Receive(frame)
+		}
+	})
+	t.Handle(route.MethodRange, func(body []byte, reply func([]byte, error)) {
+		if m := n.member.Load(); m != nil {
+			m.router.Serve(body, reply)
+		} else {
+			route.Decline(reply)
+		}
+	})
+	t.Handle(route.MethodObserve, func(frame []byte, reply func([]byte, error)) {
+		if m := n.member.Load(); m != nil {
+			go func() { reply(m.host.Answer(frame)) }()
+		} else {
+			reply(nil, errStarting)
+		}
+	})
+	t.Handle(route.MethodRunning, func(body []byte, reply func([]byte, error)) {
+		if m := n.member.Load(); m != nil {
+			reply(m.serveRunning(body))
+		} else {
+			reply(nil, errStarting)
+		}
+	})
+}
+
+// metaGuess returns the address of the meta leader, as far as this node knows.
+func (n *Node) metaGuess() string {
+	if m := n.member.Load(); m != nil {
+		if r := m.host.Replica(base.MetaRange); r != nil && r.Leadership().Node != 0 {
+			return n.book.Addr(r.Leadership().Node)
+		}
+	}
+	known, _ := n.ranges.Find("")
+	return n.book.Addr(known.Leader)
+}
+
+// metaCandidates returns the meta group's members, and one other node in case those have all changed.
+func (n *Node) metaCandidates() []string {
+	all := n.addresses(meta.StorageNode.Among(n.folder.id().Members))
+	addrs := []string{all[rand.IntN(len(all))]}
+	known, _ := n.ranges.Find("")
+	for _, r := range known.Descriptor.Replicas {
+		if n.book.Alive(r.ID.Node()) {
+			addrs = append(addrs, n.book.Addr(r.ID.Node()))
+		}
+	}
+	return addrs
+}

@@ -1,0 +1,23 @@
+package node
+
+import (
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+)
+
+//go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
+
+// testimony is what a node says to one that is starting.
+type testimony struct {
+	Token   string
+	Cluster string // empty if it has not joined one
+	Node    base.NodeID
+	Members []meta.Node
+	Serving bool   // it has heard from the meta group lately
+	Seen    uint64 // the furthest that it knows the asker's log to have come
+	Role    meta.NodeRole
+}
+
+// attempts asks a coordinator which of its attempts are running, and answers with those.
+type attempts []ranges.TxnID

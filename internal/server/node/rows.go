@@ -1,0 +1,114 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/export/render"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+)
+
+// The methods in this file are called only after a successful View, so the node is a member.
+
+const commitTime = 10 * time.Second
+
+// Self implements [api.Cluster].
+func (n *Node) Self() base.NodeID {
+	if m := n.member.Load(); m != nil {
+		return m.host.Node
+	}
+	return 0
+}
+
+// LiveNodes implements [api.Cluster].
+func (n *Node) LiveNodes() []meta.Node {
+	view, down := n.briefing.view.Load(), n.book.Down()
+	if view == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(view.Nodes), func(m meta.Node) bool { return m.Lost || slices.Contains(down, m.ID) })
+}
+
+// Ranges implements [api.Cluster].
+func (n *Node) Ranges(table base.TableID) []meta.Range { return n.ranges.Table(table) }
+
+// Locate implements [export.Source].
+func (n *Node) Locate(key base.Key) (meta.Range, bool) { return n.ranges.Find(key) }
+
+// Read implements [api.Cluster].
+func (n *Node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
+	version, servedBy, err := n.member.Load().router.Read(ctx, key)
+	return version.Row, version.TS, servedBy, err
+}
+
+// ReadAtOnce implements [api.Cluster].
+func (n *Node) ReadAtOnce(key base.Key) (schema.Row, base.Timestamp, bool) {
+	version, ok := n.member.Load().router.ReadAtOnce(key)
+	return version.Row, version.TS, ok
+}
+
+// Commit implements [api.Cluster]. If the client hangs up it finishes the attempt under way,
+// so as to leave no locks behind, but makes no other.
+func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, error) {
+	req.Wanted = func() bool { return client.Err() == nil }
+	if err := cmp.Or(n.checkRoom(req), n.checkBacklogs(req)); err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), commitTime)
+	defer cancel()
+	n.governor.NoteTraffic()
+	return n.member.Load().coordinator.Commit(ctx, req)
+}
+
+// checkBacklogs refuses a transaction that would only queue at a leader that cannot keep up.
+func (n *Node) checkBacklogs(req txn.Request) error {
+	swamped := n.member.Load().router.Swamped()
+	for i := 0; len(swamped) > 0 && i < len(req.Ops); i++ {
+		if r, _ := n.ranges.Find(req.Ops[i].Key); slices.Contains(swamped, r.Leader) {
+			n.governor.Refused()
+			return base.Errorf(base.Busy, "node %d has more writes than it can keep up with", r.Leader)
+		}
+	}
+	return nil
+}
+
+// checkRoom refuses a transaction that a range could not store on a majority of its disks.
+func (n *Node) checkRoom(req txn.Request) error {
+	full := *n.briefing.full.Load()
+	for i := 0; len(full) > 0 && i < len(req.Ops); i++ {
+		r, _ := n.ranges.Find(req.Ops[i].Key)
+		replicas := r.Descriptor.Replicas
+		roomy := slices.DeleteFunc(slices.Clone(replicas), func(m base.Replica) bool {
+			return slices.Contains(full, m.ID.Node()) || !n.book.Alive(m.ID.Node())
+		})
+		if len(roomy) <= len(replicas)/2 {
+			return base.Errorf(base.Unavailable, "the disk is full on nodes %v: writes resume when there is room", full)
+		}
+	}
+	return nil
+}
+
+// Pieces implements [export.Source].
+func (n *Node) Pieces(ctx context.Context, ts base.Timestamp, section base.Span) ([]base.Extent, error) {
+	return n.member.Load().router.Pieces(ctx, ts, section)
+}
+
+// Scan implements [export.Source].
+func (n *Node) Scan(ts base.Timestamp, span base.Span, read func(render.Rows) error) error {
+	err := render.ErrNotHere
+	scan := func(instant ranges.Instant, view statemachine.Scanner) {
+		span.End = min(span.End, instant.Span.End)
+		err = read(instant.Read(view, span))
+	}
+	if m := n.member.Load(); m != nil && !m.router.ReadAt(ts, span.Start, scan) && m.catchUp(span.Start) {
+		m.router.ReadAt(ts, span.Start, scan)
+	}
+	return err
+}

@@ -1,0 +1,94 @@
+// Package keylog remembers which keys of a range were written between its last few instants.
+//
+// History cannot say that: it has nothing of inserts, and goes with the earlier pin. A log lives only in memory, and is
+// no part of the replicated state. One that has been lost, or has grown too long, says so, and then exports scan instead.
+package keylog
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+const (
+	// A log may take so many bytes for each row of its range, but only this part of the rows' own size.
+	// With whole numbers for keys, that lasts while a quarter of the rows are written.
+	bytesPerRow, partOfRows = 2, 256
+	leastBytes              = 4 << 10
+	// maxGaps bounds the log of a range that is pinned, but seldom written.
+	maxGaps = 256
+)
+
+// Log has the keys that were written after each of some instants. Its zero value knows of none.
+type Log struct {
+	gaps []gap // oldest first, and none is missing in between
+	room int   // in bytes
+	used int
+}
+
+// gap has the writes that are later than an instant, but not than the next.
+type gap struct {
+	after  base.Timestamp
+	prefix base.Key // of all the range's keys
+	keys   []byte   // the rest of each, after its length; only ever appended to
+}
+
+// Begin adds an instant, which must be later than every write and instant so far. The range may shrink afterwards, but not grow.
+func (l *Log) Begin(ts base.Timestamp, of base.Extent) {
+	size := of.Totals
+	l.room = int(max(leastBytes, min(bytesPerRow*size.Rows, size.In[base.NDJSON].Bytes/partOfRows)))
+	l.gaps = append(l.gaps, gap{after: ts, prefix: of.Span.Prefix()})
+	l.trim()
+}
+
+// Add notes a write at ts. replaced is the version that it replaces, or zero.
+func (l *Log) Add(key base.Key, replaced, ts base.Timestamp) {
+	i := len(l.gaps) - 1
+	for i >= 0 && l.gaps[i].after >= ts {
+		i--
+	}
+	if i < 0 || replaced > l.gaps[i].after { // the gap has the key already, so a hot one costs no more than any
+		return
+	}
+	g := &l.gaps[i]
+	key, l.used = key[len(g.prefix):], l.used-len(g.keys)
+	g.keys = append(binary.AppendUvarint(g.keys, uint64(len(key))), key...)
+	l.used += len(g.keys)
+	l.trim()
+}
+
+// trim may drop even the last gap. So once instants stop coming, writes empty the log, and then cost nothing.
+func (l *Log) trim() {
+	for l.used > l.room || len(l.gaps) > maxGaps {
+		l.used -= len(l.gaps[0].keys)
+		l.gaps = slices.Delete(l.gaps, 0, 1)
+	}
+}
+
+// Clone returns a copy that may be read while l goes on changing. It shares the keys, and must not be added to.
+func (l *Log) Clone() Log { return Log{gaps: slices.Clone(l.gaps)} }
+
+// Between returns, in order, the keys of a span that were written after the earlier of two instants and not after the later,
+// as far as those writes have been added. It does not know them unless it still has both instants.
+func (l *Log) Between(a, b base.Timestamp, span base.Span) (keys []base.Key, known bool) {
+	find := func(ts base.Timestamp) int {
+		return slices.IndexFunc(l.gaps, func(g gap) bool { return g.after == ts })
+	}
+	first, end := find(min(a, b)), find(max(a, b))
+	if first < 0 || end < 0 {
+		return nil, false
+	}
+	for _, g := range l.gaps[first:end] {
+		key := []byte(g.prefix)
+		for rest := g.keys; len(rest) > 0; {
+			size, width := binary.Uvarint(rest)
+			key, rest = append(key[:len(g.prefix)], rest[width:][:size]...), rest[width:][size:]
+			if string(key) >= string(span.Start) && string(key) < string(span.End) {
+				keys = append(keys, base.Key(key))
+			}
+		}
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys), true
+}

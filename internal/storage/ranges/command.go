@@ -1,0 +1,148 @@
+package ranges
+
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+//msgp:vartuple Command OnePhase Prepare Decide Commit Split Write Add TxnID Bounds Result Clash
+
+// Command is one entry of a range's log. It goes to the range that holds Key,
+// and at most one of the fields after Now is set.
+type Command struct {
+	Key base.Key
+	Now base.Time // by the sender's copy of the cluster clock
+
+	OnePhase *OnePhase
+	Prepare  *Prepare
+	Decide   *Decide
+	Commit   *Commit
+	Abort    *TxnID
+	Forget   []TxnID // decisions that every participant has acted on
+
+	Arm   base.Timestamp   // start keeping what this instant can see
+	Seal  base.Timestamp   // answered once the instant is complete here
+	Unpin []base.Timestamp // these instants are over
+	Split *Split           // Key becomes the start of a range
+	Close bool             // the table has been deleted: take no more transactions
+}
+
+// TxnID names one attempt at a transaction.
+type TxnID struct {
+	Coordinator base.NodeID
+	Serial      uint64
+	Began       base.Time // only compared with a veto, so a wrong clock does no harm
+}
+
+// Age ranks transactions that want the same key: the lower is the older, and goes first.
+// All attempts at a transaction share one age, so each is the oldest in the end.
+type Age uint64
+
+// OnePhase commits a transaction whose keys all lie in one range, if none of them is locked.
+type OnePhase struct {
+	TS     base.Timestamp
+	Age    Age
+	Repeat string  // see Decide; its anchor is the command's Key
+	Writes []Write // in key order
+}
+
+// Prepare locks some keys and checks their conditions. It must be sent at most once,
+// unless it was refused: a copy that came after the commit would be applied again.
+type Prepare struct {
+	Txn    TxnID
+	Age    Age
+	Anchor base.Key // the range that holds this key decides the outcome
+	Writes []Write  // in key order
+	// Above promises that the attempt will commit, if at all, with a higher timestamp than this.
+	// Sharers at or below it need not wait for its outcome.
+	Above base.Timestamp
+	// Receipt, if not empty, is the transaction's Repeat. Its outcome is then kept under the first
+	// write's key as well as at its anchor, whose table may be deleted while this one stays.
+	Receipt string
+	// Linger is how much longer than usual its claims should last, since its coordinator will be slow to come back.
+	Linger time.Duration
+}
+
+// Decide settles an attempt at its anchor, which is the command's Key.
+// Whatever it asks for, the answer is the outcome that stands.
+type Decide struct {
+	Txn TxnID
+	// TS commits the attempt, if it is still prepared here. Zero aborts it.
+	TS           base.Timestamp
+	Participants []Bounds
+	// Repeat identifies a transaction that the client may send again. The first commit or
+	// Failure under it is recorded, and is the answer to all later attempts.
+	Repeat string
+	// Failure is also sent to the key of each receipt, and must wait while another attempt holds that.
+	Failure *base.Error
+}
+
+// Bounds are the first and the last key that an attempt prepared in one range.
+type Bounds struct{ First, Last base.Key }
+
+// Commit tells a participant that an attempt was decided.
+type Commit struct {
+	Txn TxnID
+	TS  base.Timestamp
+	// Await holds the answer until every write here is applied. Two attempts can each be waiting
+	// for the other's commit, so wait long for that only once all participants have been told.
+	Await bool
+}
+
+// Split cuts a range in two. The left half keeps the range's id.
+type Split struct{ Right base.RangeID }
+
+// Write is all that a transaction does to one row: check its version, add to it, then replace it.
+type Write struct {
+	Key       base.Key
+	IfVersion *base.Timestamp
+	Adds      []Add
+	Replace   bool
+	Row       []byte // with Replace; empty deletes the row
+}
+
+// Add adds to one column.
+type Add struct {
+	Column int
+	Delta  schema.Number
+}
+
+// Status says how a command went.
+type Status uint8
+
+// The statuses. Only OK, Repeated and Failed can have changed anything that a client sees.
+const (
+	OK       Status = iota
+	Moved           // the range does not hold all of the keys
+	Wait            // a younger transaction is in the way: keep other locks and try again
+	Die             // an older one is in the way: give up all locks and try again
+	Stale           // the timestamp is too low, or the attempt is under a veto: take a new one
+	Failed          // a condition does not hold, or the table is deleted; see Failure
+	Aborted         // the attempt is not prepared here, and will never commit from now on
+	Repeated        // the transaction was committed earlier, by the attempt in Txn
+	Refused         // the pin or split cannot be made now
+)
+
+// Result answers a command.
+type Result struct {
+	Status Status
+	Span   base.Span // of the range that answered
+	// TS is the commit timestamp or, after Prepare, a floor that the commit must exceed.
+	TS  base.Timestamp
+	Txn TxnID
+	// Waiting says, after Decide or Commit, that some of the writes here are not applied yet.
+	// After Close, it says that some participant may yet need to ask for a decision.
+	Waiting bool
+	Failure *base.Error
+	Section base.Extent // after Seal
+	Veto    base.Time   // after a stale Prepare: the next attempt must not begin before this
+	Clash   Clash       // after a Prepare that must wait or die
+}
+
+// Clash names a key that could not be locked, and the mode that was needed.
+type Clash struct {
+	Key  base.Key
+	Mode Mode
+}

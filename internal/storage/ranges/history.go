@@ -1,0 +1,129 @@
+package ranges
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+//msgp:vartuple Bucket
+
+// Shelf is a part of the history space that holds buckets. A range has one of its own until it splits.
+// No other range has records there, so one deletion can take many neighbouring buckets.
+// After a split the buckets stay where they are, and each half has its own keys in them.
+type Shelf string
+
+func shelfOf(id base.RangeID, splits uint32) Shelf {
+	return Shelf(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(id)), splits))
+}
+
+func (s *State) shelf() Shelf { return shelfOf(s.Descriptor.ID, s.Splits) }
+
+// commonShelf is shared by all ranges, under the id of the meta group, which keeps no history. There the versions that
+// the same pins see lie together on a node whatever their range, so they fill whole files, which go without being read.
+var commonShelf = shelfOf(base.MetaRange, 0)
+
+// fewPins is the most with which a range files a new bucket on the common shelf.
+// Each bucket there needs a deletion of its own, and their number grows with the square of the pins.
+const fewPins = 8
+
+func (s *State) shelfForNewBucket() Shelf {
+	if len(s.Pins) <= fewPins {
+		return commonShelf
+	}
+	return s.shelf()
+}
+
+func (s Shelf) whole() statemachine.Interval {
+	const never = ^base.Timestamp(0)
+	return statemachine.Interval{Start: Bucket{Shelf: s}.prefix(), End: Bucket{Shelf: s, Oldest: never, Newest: never}.prefix()}
+}
+
+// Bucket holds the replaced versions that are seen by just the pins from Oldest to Newest.
+// They all become useless at once, when the last of those pins ends, so releasing
+// them costs at most one range deletion however many there are.
+type Bucket struct {
+	Oldest, Newest base.Timestamp
+	// Bytes is the size of the versions as NDJSON. A split leaves the count with the left
+	// half: every pin in the bucket has both halves in one section, so they go together.
+	Bytes int64
+	Shelf Shelf
+}
+
+func (b Bucket) prefix() string {
+	key := append(append(make([]byte, 0, 32), statemachine.HistorySpace...), b.Shelf...)
+	return string(appendTimestamp(appendTimestamp(key, b.Newest), b.Oldest))
+}
+
+func (b Bucket) seenAt(ts base.Timestamp) bool { return b.Oldest <= ts && ts <= b.Newest }
+
+// compareBuckets gives the order of the buckets in a range's state, and on a shelf.
+func compareBuckets(a, b Bucket) int {
+	return cmp.Or(cmp.Compare(a.Newest, b.Newest), cmp.Compare(a.Oldest, b.Oldest))
+}
+
+// firstPinFrom returns the index of the first pin at or above ts.
+func (r *Range) firstPinFrom(ts base.Timestamp) int {
+	return sort.Search(len(r.state.Pins), func(i int) bool { return r.state.Pins[i].TS >= ts })
+}
+
+// keep copies a version that is replaced at ts to history, if any pin can see it.
+func (r *Range) keep(key base.Key, old Version, ts base.Timestamp, bytes int64) {
+	first, end := r.firstPinFrom(old.TS), r.firstPinFrom(ts)
+	seers := r.state.Pins[first:end]
+	if len(seers) == 0 {
+		return
+	}
+	bucket := Bucket{Oldest: seers[0].TS, Newest: seers[len(seers)-1].TS}
+	i, found := slices.BinarySearchFunc(r.state.Buckets, bucket, compareBuckets)
+	if !found {
+		bucket.Shelf = r.state.shelfForNewBucket()
+		r.state.Buckets = slices.Insert(r.state.Buckets, i, bucket)
+	}
+	r.state.Buckets[i].Bytes += bytes
+	if r.holdings != nil {
+		r.holdings.add(first, end, bytes)
+	}
+	r.store.Set(r.state.Buckets[i].prefix()+string(key), old.encode())
+}
+
+// dropUnseenBuckets uses as few deletions as it can: each slows the store's reads until it is compacted.
+func (r *Range) dropUnseenBuckets() {
+	own, extend := r.state.shelf(), false
+	var runs []statemachine.Interval
+	r.state.Buckets = slices.DeleteFunc(r.state.Buckets, func(b Bucket) bool {
+		i := r.firstPinFrom(b.Oldest)
+		unseen := i == len(r.state.Pins) || !b.seenAt(r.state.Pins[i].TS)
+		switch {
+		case !unseen:
+			extend = extend && b.Shelf != own
+		case b.Shelf != own:
+			r.drop(b.prefix())
+		case extend:
+			runs[len(runs)-1].End = within(b.prefix(), r.span()).End
+		default:
+			runs, extend = append(runs, within(b.prefix(), r.span())), true
+		}
+		return unseen
+	})
+	for _, run := range runs {
+		r.store.DeleteRange(run.Start, run.End)
+		r.save = true
+	}
+}
+
+// historyIntervals returns the parts of the store that hold this range's history.
+func (r *Range) historyIntervals() []statemachine.Interval {
+	own := r.state.shelf()
+	all := []statemachine.Interval{own.whole()}
+	for _, b := range r.state.Buckets {
+		if b.Shelf != own {
+			all = append(all, within(b.prefix(), r.span()))
+		}
+	}
+	return all
+}

@@ -1,0 +1,175 @@
+package ranges
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/keylog"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// Instant reads a range as it stood at a pin. The scanner that its methods are given must be a
+// fixed view of the store, opened before the range applies another command, and after any save that it has asked for.
+// After that, reading needs nothing of the range, and can run beside it.
+type Instant struct {
+	Range   base.RangeID
+	Span    base.Span
+	ts      base.Timestamp
+	buckets []Bucket         // all of the range's
+	unready []base.Timestamp // the pins that writes may still join
+	written keylog.Log
+}
+
+// At returns the range at ts, if that pin is ready here.
+func (r *Range) At(ts base.Timestamp) (Instant, bool) {
+	if p := r.pin(ts); p == nil || !p.Ready {
+		return Instant{}, false
+	}
+	in := Instant{Range: r.state.Descriptor.ID, Span: r.span(), ts: ts, buckets: slices.Clone(r.state.Buckets), written: r.written.Clone()}
+	for _, p := range r.state.Pins {
+		if !p.Ready {
+			in.unready = append(in.unready, p.TS)
+		}
+	}
+	return in, true
+}
+
+// Scan yields the rows of span, which must lie within the instant's, in key order.
+func (in Instant) Scan(view statemachine.Scanner, span base.Span, yield func(schema.Row) error) error {
+	return in.Read(view, span).Scan(span, func(_ base.Timestamp, row schema.Row) error { return yield(row) })
+}
+
+//msgp:ignore Reading
+
+// Reading is a span of an instant that can be scanned in parts.
+// It holds the span's history in memory, so the span should be no more than a piece.
+type Reading struct {
+	in   Instant
+	view statemachine.Scanner
+	span base.Span
+	old  []oldRow // nil until the first scan
+}
+
+// Read opens a span, which must lie within the instant's.
+func (in Instant) Read(view statemachine.Scanner, span base.Span) *Reading {
+	return &Reading{in: in, view: view, span: span}
+}
+
+// Span returns the keys that can be scanned.
+func (r *Reading) Span() base.Span { return r.span }
+
+// Scan yields the rows of a part of the span in key order, each with the timestamp of its version.
+func (r *Reading) Scan(part base.Span, yield func(base.Timestamp, schema.Row) error) (err error) {
+	if r.old == nil {
+		r.old = r.history(0)
+	}
+	old := r.old[r.oldBefore(part.Start):r.oldBefore(part.End)]
+	rows := within(statemachine.RowSpace, part)
+	r.view.Scan(rows.Start, rows.End, func(key, value []byte) bool {
+		for key = key[len(statemachine.RowSpace):]; len(old) > 0 && bytes.Compare(old[0].key, key) < 0; old = old[1:] {
+			if err = yield(old[0].TS, old[0].Row); err != nil {
+				return false
+			}
+		}
+		if v := decodeVersion(value); v.TS <= r.in.ts {
+			err = yield(v.TS, v.Row)
+		}
+		return err == nil
+	})
+	for ; err == nil && len(old) > 0; old = old[1:] {
+		err = yield(old[0].TS, old[0].Row)
+	}
+	return err
+}
+
+// LookUp yields some keys of the span, each with its row or nil. All were written between this instant and another.
+func (r *Reading) LookUp(keys []base.Key, other base.Timestamp, yield func(base.Key, schema.Row) error) error {
+	if other > r.in.ts {
+		other = 0
+	}
+	recent := Reading{in: r.in, view: r.view, span: r.span, old: r.history(other)}
+	for _, key := range keys {
+		if err := recent.lookUp(key, yield); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reading) lookUp(key base.Key, yield func(base.Key, schema.Row) error) (err error) {
+	if i := r.oldBefore(key); i < len(r.old) && string(r.old[i].key) == string(key) {
+		return yield(key, r.old[i].Row)
+	}
+	found := false
+	take := func(_ base.Timestamp, row schema.Row) error {
+		found = true
+		return yield(key, row)
+	}
+	// A version from before the instant that is current now was current then. Any other says nothing.
+	if peeker, ok := r.view.(statemachine.Peeker); ok {
+		peeker.Peek(statemachine.RowSpace+string(key), func(value []byte) {
+			if v := decodeVersion(value); v.TS <= r.in.ts {
+				err = take(v.TS, v.Row)
+			}
+		})
+	}
+	if !found {
+		err = r.Scan(base.Span{Start: key, End: key + "\x00"}, take)
+	}
+	if err == nil && !found {
+		return yield(key, nil)
+	}
+	return err
+}
+
+// Written returns, in order, the keys of the span that were written between this instant and another, if they are known.
+func (r *Reading) Written(other base.Timestamp) (keys []base.Key, known bool) {
+	if slices.Contains(r.in.unready, other) {
+		return nil, false
+	}
+	return r.in.written.Between(r.in.ts, other, r.span)
+}
+
+type oldRow struct {
+	key []byte
+	Version
+}
+
+func (r *Reading) oldBefore(key base.Key) int {
+	return sort.Search(len(r.old), func(i int) bool { return string(r.old[i].key) >= string(key) })
+}
+
+// history returns the replaced versions that the instant sees in the span: at most one for each key.
+// It leaves out those that a pin at or before since saw too, which among many pins is most of the buckets.
+// Collecting and sorting them needs one iterator, where a merge would need one for each bucket.
+func (r *Reading) history(since base.Timestamp) []oldRow {
+	const firstArenaBytes, arenaBytes = 4 << 10, 64 << 10
+	rows := []oldRow{}
+	arena := make([]byte, 0, firstArenaBytes)
+	for _, b := range r.in.buckets {
+		if !b.seenAt(r.in.ts) || b.Oldest <= since {
+			continue
+		}
+		r.scanBucket(b, func(key, value []byte) {
+			if need := len(key) + len(value); cap(arena) < need {
+				arena = make([]byte, 0, max(need, arenaBytes))
+			}
+			both := append(append(arena, key...), value...)
+			rows, arena = append(rows, oldRow{both[:len(key)], decodeVersion(both[len(key):])}), both[len(both):]
+		})
+	}
+	slices.SortFunc(rows, func(a, b oldRow) int { return bytes.Compare(a.key, b.key) })
+	return rows
+}
+
+func (r *Reading) scanBucket(b Bucket, yield func(key, value []byte)) {
+	prefix := b.prefix()
+	records := within(prefix, r.span)
+	r.view.Scan(records.Start, records.End, func(key, value []byte) bool {
+		yield(key[len(prefix):], value)
+		return true
+	})
+}

@@ -1,0 +1,181 @@
+// Package ranges is the state machine of one range: its rows, the transactions
+// prepared on them, and the instants at which they are pinned.
+//
+// Invariants:
+//   - The writes to one row are applied in timestamp order.
+//   - The segments tile the span, and their totals are those of the current rows.
+//   - An attempt that was found aborted at its anchor never commits.
+//   - A receipt has an outcome, or one undecided attempt that holds it, or neither.
+//   - A closed range makes no new decision.
+//   - A replaced version is kept in history if, and only if, a pin here can see it.
+//   - Once a pin is ready, no write at or below its timestamp is ever applied.
+//   - A range does not split between a pin's arming and its being ready.
+package ranges
+
+import (
+	"fmt"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/keylog"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
+//msgp:ignore Range Version Instant Report PinReport holdings Orphan receipt
+
+// Range is the state machine. It is not safe for concurrent use.
+type Range struct {
+	// state is current, except that its Prepared, Decisions and Claims live in the maps below.
+	state State
+	table *schema.Table
+	store statemachine.Store
+
+	prepared  map[TxnID]*Prepared
+	decisions map[TxnID]Decision
+	claims    map[base.Key]Claim
+	locks     map[base.Key]*lock
+	receipts  map[receipt]*Prepared // of the attempts that are undecided
+
+	nextSweep base.Time  // of claims; only saves work, so it need not agree between replicas
+	written   keylog.Log // likewise
+	holdings  *holdings  // follows from the buckets; nil from when the pins change until the next report
+	settled   bool       // the last settled layer that was saved still holds
+
+	// What the command being applied needs; see [statemachine.Outcome].
+	save, saveBeforeScan bool
+}
+
+// Open restores a range from what [Range.AppendState] or [Range.Layers] wrote.
+func Open(encoded []byte, store statemachine.Store) (*Range, error) {
+	r := &Range{store: store}
+	var err error
+	if r.state, err = decodeState(encoded); err != nil {
+		return nil, fmt.Errorf("decode range state: %w", err)
+	}
+	if r.table, err = schema.Compile(r.state.Table); err != nil {
+		return nil, fmt.Errorf("range %d: %w", r.state.Descriptor.ID, err)
+	}
+	r.index(r.state)
+	return r, nil
+}
+
+// Descriptor implements [statemachine.Machine].
+func (r *Range) Descriptor() base.Descriptor { return r.state.Descriptor }
+
+// SetMembers implements [statemachine.Machine].
+func (r *Range) SetMembers(replicas []base.Replica, observer base.NodeID) {
+	r.state.Descriptor.Replicas, r.state.Descriptor.Observer = replicas, observer
+	r.state.Descriptor.Generation++
+}
+
+// AppendState implements [statemachine.Machine].
+func (r *Range) AppendState(dst []byte) []byte {
+	s := r.gather()
+	return statemachine.Encode(dst, &s)
+}
+
+// Intervals implements [statemachine.Machine].
+func (r *Range) Intervals() []statemachine.Interval {
+	all := append(r.historyIntervals(), within(statemachine.RowSpace, r.span()))
+	for _, e := range r.state.Epochs {
+		all = append(all, within(e.prefix(), r.span()))
+	}
+	for _, p := range r.state.Pins {
+		all = append(all, within(piecePrefix(p.TS), r.span()))
+	}
+	return all
+}
+
+// Apply implements [statemachine.Machine].
+func (r *Range) Apply(_ uint64, encoded []byte) statemachine.Outcome {
+	var c Command
+	if _, err := c.UnmarshalMsg(encoded); err != nil {
+		panic(fmt.Sprintf("range %d: undecodable command in the log: %v", r.state.Descriptor.ID, err))
+	}
+	r.save, r.saveBeforeScan = false, false
+	r.advance(c.Now)
+	out := r.dispatch(&c)
+	out.Save, out.SaveBeforeScan = r.save, r.saveBeforeScan
+	return out
+}
+
+func (r *Range) dispatch(c *Command) statemachine.Outcome {
+	switch {
+	case !r.span().Contains(c.Key):
+		return r.answer(Result{Status: Moved})
+	case c.OnePhase != nil:
+		return r.answer(r.onePhase(c.Key, c.OnePhase))
+	case c.Prepare != nil:
+		return r.answer(r.prepare(c.Prepare))
+	case c.Decide != nil:
+		return r.answer(r.decide(c.Key, c.Decide))
+	case c.Commit != nil:
+		r.commit(c.Commit.Txn, c.Commit.TS)
+		return r.await(c.Key, func() (Result, bool) {
+			waiting := r.prepared[c.Commit.Txn] != nil
+			return Result{Waiting: waiting}, !waiting || !c.Commit.Await
+		})
+	case c.Abort != nil:
+		r.abort(*c.Abort)
+	case c.Forget != nil:
+		for _, txn := range c.Forget {
+			delete(r.decisions, txn)
+		}
+	case c.Arm != 0:
+		return r.answer(r.arm(c.Arm))
+	case c.Seal != 0:
+		r.seal(c.Seal)
+		return r.await(c.Key, func() (Result, bool) { return r.sealed(c.Seal) })
+	case c.Unpin != nil:
+		r.unpin(c.Unpin)
+	case c.Split != nil:
+		result, child := r.split(c.Key, c.Split.Right)
+		out := r.answer(result)
+		out.Child = child
+		return out
+	case c.Close:
+		return r.answer(r.close())
+	}
+	return r.answer(Result{})
+}
+
+func (r *Range) answer(result Result) statemachine.Outcome {
+	result.Span = r.span()
+	return statemachine.Outcome{Reply: &result}
+}
+
+// await answers once done says so, or once a split has taken key away.
+func (r *Range) await(key base.Key, done func() (Result, bool)) statemachine.Outcome {
+	poll := func() statemachine.Reply {
+		if !r.span().Contains(key) {
+			return r.answer(Result{Status: Moved}).Reply
+		}
+		if result, ok := done(); ok {
+			return r.answer(result).Reply
+		}
+		return nil
+	}
+	return statemachine.Outcome{Reply: poll(), Poll: poll}
+}
+
+// advance moves the range's clock, and drops what that has made obsolete.
+func (r *Range) advance(now base.Time) {
+	r.state.Now = max(r.state.Now, now)
+	r.dropOldEpochs()
+	r.sweepClaims()
+}
+
+func (r *Range) span() base.Span { return r.state.Descriptor.Span }
+
+// within returns the records that are filed under prefix by the keys of a span.
+func within(prefix string, s base.Span) statemachine.Interval {
+	return statemachine.Interval{Start: prefix + string(s.Start), End: prefix + string(s.End)}
+}
+
+// drop deletes this range's records under prefix.
+func (r *Range) drop(prefix string) {
+	in := within(prefix, r.span())
+	r.store.DeleteRange(in.Start, in.End)
+	r.save = true
+}

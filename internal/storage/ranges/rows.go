@@ -1,0 +1,122 @@
+package ranges
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// Version is a row with the timestamp of the transaction that wrote it.
+// The zero value is an absent row.
+type Version struct {
+	TS  base.Timestamp
+	Row schema.Row
+}
+
+const timestampLen = 8
+
+// Current returns the newest version of a row. get is a [statemachine.Store]'s Get.
+func Current(get func(key string) []byte, key base.Key) Version {
+	return decodeVersion(get(statemachine.RowSpace + string(key)))
+}
+
+func (v Version) encode() []byte {
+	return append(appendTimestamp(make([]byte, 0, timestampLen+len(v.Row)), v.TS), v.Row...)
+}
+
+func decodeVersion(value []byte) Version {
+	if value == nil {
+		return Version{}
+	}
+	return Version{base.Timestamp(binary.BigEndian.Uint64(value)), value[timestampLen:]}
+}
+
+func appendTimestamp(dst []byte, ts base.Timestamp) []byte {
+	return binary.BigEndian.AppendUint64(dst, uint64(ts))
+}
+
+// floor is the timestamp that the next write to a row must exceed.
+func (r *Range) floor(v Version) base.Timestamp {
+	if v.Row == nil {
+		return max(r.state.HighestDelete, r.state.LastSeal)
+	}
+	return max(v.TS, r.state.LastSeal)
+}
+
+// evaluate returns the row that w makes of old, or why it cannot be applied.
+func (r *Range) evaluate(w *Write, old Version) (schema.Row, *base.Error) {
+	if w.IfVersion != nil && *w.IfVersion != old.TS {
+		return nil, base.Errorf(base.ConditionFailed, "%s has version %s, not %s",
+			describe(r.table, w.Key), old.TS, *w.IfVersion)
+	}
+	row := old.Row
+	for _, add := range w.Adds {
+		var failure *base.Error
+		if row, failure = add.To(r.table, w.Key, row); failure != nil {
+			return nil, failure
+		}
+	}
+	switch {
+	case !w.Replace:
+		return row, nil
+	case len(w.Row) == 0:
+		return nil, nil
+	}
+	return w.Row, nil
+}
+
+// To returns row with the addition made. key is only for the message of a failure.
+func (a Add) To(table *schema.Table, key base.Key, row schema.Row) (schema.Row, *base.Error) {
+	if len(row) == 0 {
+		return nil, base.Errorf(base.ConditionFailed, "cannot add to %s: it does not exist", describe(table, key))
+	}
+	fail := func(code base.Code, why string) (schema.Row, *base.Error) {
+		return nil, base.Errorf(code, "cannot add to column %q of %s: %s",
+			table.Definition().Columns[a.Column].Name, describe(table, key), why)
+	}
+	value, ok := table.Number(row, a.Column)
+	if !ok {
+		return fail(base.ConditionFailed, "it is null")
+	}
+	if value, ok = table.Sum(a.Column, value, a.Delta); !ok {
+		return fail(base.Overflow, "the sum does not fit")
+	}
+	return table.WithNumber(row, a.Column, value), nil
+}
+
+func describe(table *schema.Table, key base.Key) string {
+	text, _ := table.AppendKeyJSON(nil, key.PrimaryKey()) // the key came from the same table
+	return fmt.Sprintf("row %s of %s", text, table.Definition().Name)
+}
+
+// replace is the only place where a row changes. A nil row deletes.
+func (r *Range) replace(key base.Key, old Version, ts base.Timestamp, row schema.Row) Version {
+	if ts <= old.TS {
+		panic(fmt.Sprintf("range %d: write at %s under version %s", r.state.Descriptor.ID, ts, old.TS))
+	}
+	r.state.HighestWrite = max(r.state.HighestWrite, ts)
+	r.written.Add(key, old.TS, ts)
+
+	var change base.Totals
+	var now Version
+	if row == nil {
+		r.state.HighestDelete = max(r.state.HighestDelete, ts)
+		r.store.Delete(statemachine.RowSpace + string(key))
+	} else {
+		change = r.table.Measure(row)
+		value := Version{ts, row}.encode()
+		r.store.Set(statemachine.RowSpace+string(key), value)
+		now = decodeVersion(value)
+	}
+	if old.Row != nil {
+		was := r.table.Measure(old.Row)
+		change.Sub(was)
+		r.keep(key, old, ts, was.In[base.NDJSON].Bytes)
+	}
+	r.countForPins(key, ts, change)
+	r.count(key, change)
+	return now
+}

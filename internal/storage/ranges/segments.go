@@ -1,0 +1,116 @@
+package ranges
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+//msgp:vartuple Segment
+
+// Segment is a few megabytes of a range's rows, from Start up to the next segment.
+// Keeping totals at this grain means that a split never scans more than one segment,
+// and that a byte offset in an export leads to within one segment of its row.
+type Segment struct {
+	Start  base.Key
+	Totals base.Totals
+}
+
+func (s Segment) bytes() int64 { return s.Totals.In[base.NDJSON].Bytes }
+
+// segmentOf returns the index of the segment that holds key.
+func segmentOf(segments []Segment, key base.Key) int {
+	return sort.Search(len(segments), func(i int) bool { return segments[i].Start > key }) - 1
+}
+
+// extentOf returns segment i with its end.
+func extentOf(segments []Segment, i int, end base.Key) base.Extent {
+	if i+1 < len(segments) {
+		end = segments[i+1].Start
+	}
+	return base.Extent{Span: base.Span{Start: segments[i].Start, End: end}, Totals: segments[i].Totals}
+}
+
+func sumOf(segments []Segment) (sum base.Totals) {
+	for _, s := range segments {
+		sum.Add(s.Totals)
+	}
+	return sum
+}
+
+// count records a change to one row, and halves its segment if that has grown too large.
+func (r *Range) count(key base.Key, change base.Totals) {
+	i := segmentOf(r.state.Segments, key)
+	s := &r.state.Segments[i]
+	s.Totals.Add(change)
+	if s.bytes() <= r.state.SegmentBytes || s.Totals.Rows < 2 {
+		return
+	}
+	whole := *s
+	left, at := r.measure(extentOf(r.state.Segments, i, r.span().End).Span, func(left base.Totals) bool {
+		return 2*left.In[base.NDJSON].Bytes >= whole.bytes() || left.Rows == whole.Totals.Rows-1
+	})
+	r.cut(i, at, left)
+	r.mergeSmallSegments()
+}
+
+// measure totals the rows of a span until it has enough. It returns the first key left out.
+func (r *Range) measure(span base.Span, enough func(base.Totals) bool) (sum base.Totals, next base.Key) {
+	in := within(statemachine.RowSpace, span)
+	r.store.Scan(in.Start, in.End, func(key, value []byte) bool {
+		if enough(sum) {
+			next = base.Key(key[len(statemachine.RowSpace):])
+			return false
+		}
+		sum.Add(r.table.Measure(decodeVersion(value).Row))
+		return true
+	})
+	return sum, next
+}
+
+// cut starts a new segment at a key inside segment i, given the totals to its left.
+func (r *Range) cut(i int, at base.Key, left base.Totals) {
+	right := Segment{Start: at, Totals: r.state.Segments[i].Totals}
+	right.Totals.Sub(left)
+	r.state.Segments[i].Totals = left
+	r.state.Segments = slices.Insert(r.state.Segments, i+1, right)
+}
+
+// boundaryAt makes key the start of a segment, and returns that segment's index.
+func (r *Range) boundaryAt(key base.Key) int {
+	i := segmentOf(r.state.Segments, key)
+	start := r.state.Segments[i].Start
+	if start == key {
+		return i
+	}
+	left, _ := r.measure(base.Span{Start: start, End: key}, func(base.Totals) bool { return false })
+	r.cut(i, key, left)
+	return i + 1
+}
+
+// mergeSmallSegments keeps a table that is used as a queue from collecting empty segments.
+func (r *Range) mergeSmallSegments() {
+	merged := r.state.Segments[:1]
+	for _, s := range r.state.Segments[1:] {
+		if last := &merged[len(merged)-1]; last.bytes()+s.bytes() <= r.state.SegmentBytes/4 {
+			last.Totals.Add(s.Totals)
+		} else {
+			merged = append(merged, s)
+		}
+	}
+	r.state.Segments = merged
+}
+
+// middle returns the segment boundary that best halves the range, or "" if there is none.
+func (r *Range) middle() base.Key {
+	segments := r.state.Segments
+	rest := sumOf(segments).In[base.NDJSON].Bytes / 2
+	for i := 1; i < len(segments); i++ {
+		if rest -= segments[i-1].bytes(); rest <= segments[i].bytes()/2 || i == len(segments)-1 {
+			return segments[i].Start
+		}
+	}
+	return ""
+}

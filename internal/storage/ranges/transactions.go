@@ -1,0 +1,196 @@
+package ranges
+
+import (
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+//msgp:vartuple Prepared Decision
+
+// Prepared is an attempt that holds locks in this range.
+type Prepared struct {
+	Txn    TxnID
+	Age    Age
+	Anchor base.Key
+	Since  base.Time
+	Serial uint64 // its place among the range's prepares
+	Writes []Write
+
+	TS      base.Timestamp // zero until it is known to have committed
+	Barrier uint64         // the last prepare before that became known
+	Above   base.Timestamp // see [Prepare]
+	Receipt string         // likewise
+
+	held int // writes that are not applied yet
+}
+
+// Decision records a commit until no participant can need to ask about it.
+type Decision struct {
+	Txn          TxnID
+	Anchor       base.Key
+	TS           base.Timestamp
+	Since        base.Time
+	Participants []Bounds
+}
+
+func (r *Range) holdsAll(writes []Write) bool {
+	return r.span().Contains(writes[0].Key) && r.span().Contains(writes[len(writes)-1].Key)
+}
+
+func (r *Range) onePhase(anchor base.Key, c *OnePhase) Result {
+	if !r.holdsAll(c.Writes) {
+		return Result{Status: Moved}
+	}
+	if earlier, ok := r.recall(anchor, c.Repeat); ok {
+		return earlier
+	}
+	if r.state.Closed {
+		return r.deleted()
+	}
+	for i := range c.Writes {
+		if status, _ := r.clash(&c.Writes[i], c.Age); status != OK || r.locks[c.Writes[i].Key] != nil {
+			return Result{Status: Wait}
+		}
+	}
+	olds, rows := make([]Version, len(c.Writes)), make([]schema.Row, len(c.Writes))
+	for i := range c.Writes {
+		olds[i] = r.current(c.Writes[i].Key)
+		if c.TS <= r.floor(olds[i]) {
+			return Result{Status: Stale}
+		}
+		var failure *base.Error
+		if rows[i], failure = r.evaluate(&c.Writes[i], olds[i]); failure != nil {
+			r.record(anchor, c.Repeat, Outcome{Failure: failure})
+			return Result{Status: Failed, Failure: failure}
+		}
+	}
+	for i := range c.Writes {
+		r.replace(c.Writes[i].Key, olds[i], c.TS, rows[i])
+	}
+	r.record(anchor, c.Repeat, Outcome{TS: c.TS})
+	return Result{TS: c.TS}
+}
+
+func (r *Range) prepare(c *Prepare) Result {
+	if !r.holdsAll(c.Writes) {
+		return Result{Status: Moved}
+	}
+	if r.state.Closed {
+		return r.deleted()
+	}
+	if earlier, ok := r.recall(c.Writes[0].Key, c.Receipt); ok {
+		return earlier
+	}
+	if c.Txn.Began < r.state.Veto && r.span().Contains(c.Anchor) {
+		return Result{Status: Stale, Veto: r.state.Veto}
+	}
+	if refusal := r.contend(c); refusal.Status != OK {
+		return refusal
+	}
+	r.unclaim(c.Writes, c.Age)
+
+	var floor base.Timestamp
+	olds := make([]Version, len(c.Writes))
+	for i := range c.Writes {
+		olds[i] = r.current(c.Writes[i].Key)
+		if _, failure := r.evaluate(&c.Writes[i], olds[i]); failure != nil {
+			return Result{Status: Failed, Failure: failure}
+		}
+		floor = max(floor, r.floor(olds[i]), r.locks[c.Writes[i].Key].highest())
+	}
+	r.state.Prepares++
+	txn := &Prepared{
+		Txn: c.Txn, Age: c.Age, Anchor: c.Anchor, Since: r.state.Now, Serial: r.state.Prepares, Writes: c.Writes,
+		Above: c.Above, Receipt: c.Receipt,
+	}
+	r.prepared[c.Txn] = txn
+	r.holdReceipt(txn)
+	for i := range txn.Writes {
+		r.hold(txn, &txn.Writes[i], olds[i])
+	}
+	return Result{TS: floor}
+}
+
+// contend returns the worst clash among a prepare's keys. One that is next in turn claims
+// them all, or a large transaction would find other keys taken at every try.
+func (r *Range) contend(c *Prepare) (worst Result) {
+	if rival := r.receipts[receipt{c.Writes[0].Key, c.Receipt}]; rival != nil {
+		worst = Result{Status: Wait, Clash: Clash{c.Writes[0].Key, c.Writes[0].mode()}}
+		if rival.Age < c.Age {
+			worst.Status = Die
+		}
+	}
+	for i := range c.Writes {
+		if status, mode := r.clash(&c.Writes[i], c.Age); status > worst.Status {
+			worst = Result{Status: status, Clash: Clash{c.Writes[i].Key, mode}}
+		}
+	}
+	if worst.Status == Wait {
+		for i := range c.Writes {
+			_, mode := r.clash(&c.Writes[i], c.Age)
+			r.claim(c.Writes[i].Key, c.Age, mode, c.Linger)
+		}
+	}
+	return worst
+}
+
+func (r *Range) decide(anchor base.Key, c *Decide) Result {
+	if d, ok := r.decisions[c.Txn]; ok {
+		return Result{TS: d.TS, Waiting: r.prepared[c.Txn] != nil}
+	}
+	if earlier, ok := r.recall(anchor, c.Repeat); ok {
+		r.abort(c.Txn)
+		return earlier
+	}
+	if c.Failure != nil {
+		if r.abort(c.Txn); r.receipts[receipt{anchor, c.Repeat}] != nil {
+			return Result{Status: Wait}
+		}
+		r.record(anchor, c.Repeat, Outcome{Failure: c.Failure})
+		return Result{Status: Failed, Failure: c.Failure}
+	}
+	if r.prepared[c.Txn] == nil {
+		r.state.Veto = max(r.state.Veto, c.Txn.Began+1)
+		return Result{Status: Aborted}
+	}
+	if c.TS == 0 {
+		r.abort(c.Txn)
+		return Result{Status: Aborted}
+	}
+	r.decisions[c.Txn] = Decision{Txn: c.Txn, Anchor: anchor, TS: c.TS, Since: r.state.Now, Participants: c.Participants}
+	r.record(anchor, c.Repeat, Outcome{TS: c.TS, Txn: c.Txn})
+	r.commit(c.Txn, c.TS)
+	return Result{TS: c.TS, Waiting: r.prepared[c.Txn] != nil}
+}
+
+func (r *Range) commit(id TxnID, ts base.Timestamp) {
+	txn := r.prepared[id]
+	if txn == nil || txn.TS != 0 {
+		return
+	}
+	txn.TS, txn.Barrier = ts, r.state.Prepares
+	r.record(txn.Writes[0].Key, txn.Receipt, Outcome{TS: ts, Txn: id})
+	delete(r.receipts, txn.receipt())
+	for i := range txn.Writes {
+		key := txn.Writes[i].Key
+		l := r.locks[key]
+		l.enqueue(txn, l.withdraw(txn))
+		r.drain(key)
+	}
+	r.readyPins()
+}
+
+func (r *Range) abort(id TxnID) {
+	txn := r.prepared[id]
+	if txn == nil || txn.TS != 0 {
+		return
+	}
+	delete(r.prepared, id)
+	delete(r.receipts, txn.receipt())
+	for i := range txn.Writes {
+		key := txn.Writes[i].Key
+		r.locks[key].withdraw(txn)
+		r.drain(key)
+	}
+	r.readyPins()
+}

@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// schedule queues committed entries, and makes sure that a worker will look at the replica.
+func (r *Replica) schedule(committed ...raftpb.Message) {
+	r.inboxMu.Lock()
+	defer r.inboxMu.Unlock()
+	r.committed = append(r.committed, committed...)
+	if !r.scheduled {
+		r.scheduled = true
+		r.host.toApply <- r
+	}
+}
+
+func (h *Host) applyLoop() {
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case r := <-h.toApply:
+			r.inboxMu.Lock()
+			committed := r.committed
+			r.committed = nil
+			r.inboxMu.Unlock()
+
+			r.apply(committed)
+
+			r.inboxMu.Lock()
+			if r.scheduled = len(r.committed) > 0; r.scheduled {
+				h.toApply <- r // to the back, so that a busy range does not keep a worker
+			}
+			r.inboxMu.Unlock()
+		}
+	}
+}
+
+func (r *Replica) apply(committed []raftpb.Message) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.stopped {
+		return
+	}
+	r.store.sharing = r.Leads() && len(r.Descriptor().Replicas) > 1
+	var changes []raftpb.ConfChange
+	var changed []func()
+	for i := range committed {
+		for j := range committed[i].Entries {
+			if change, announce := r.applyEntry(&committed[i].Entries[j]); announce != nil {
+				changes, changed = append(changes, change), append(changed, announce)
+			}
+		}
+	}
+	r.saveIfLarge()
+	r.pollWaiters()
+	r.log.Applied(r.applied.Index)
+
+	index, made := r.applied.Index, r.store.takeMade()
+	r.progress.Store(index)
+	r.store.passed(index)
+	r.host.steps.push(func() {
+		if g := r.group; g != nil {
+			for _, change := range changes {
+				g.raft.ApplyConfChange(change)
+			}
+			for i := range committed {
+				g.step(committed[i].Responses[0])
+			}
+			g.appliedIndex = index
+			g.share(made)
+		}
+		for _, announce := range changed {
+			announce()
+		}
+	})
+}
+
+// applyEntry applies the next entry. For a change of members, it returns what [Replica.applyChange] does.
+func (r *Replica) applyEntry(e *raftpb.Entry) (change raftpb.ConfChange, announce func()) {
+	r.reach(raftlog.Position{Index: e.Index, Term: e.Term})
+	if e.Type == raftpb.EntryConfChange {
+		return r.applyChange(e.Data)
+	}
+	if len(e.Data) > 0 {
+		r.applyCommand(e)
+	}
+	return change, nil
+}
+
+// reach moves to the next entry. The first of a new term proves that the proposals of older
+// terms are lost. It also ends the waiters: their answers could now run ahead of the new leader.
+func (r *Replica) reach(p raftlog.Position) {
+	if p.Term != r.applied.Term {
+		r.failPending(p.Term, ErrNotLeader)
+		r.failWaiters()
+	}
+	r.applied = p
+}
+
+func (r *Replica) applyCommand(e *raftpb.Entry) {
+	r.store.index = e.Index
+	out := r.machine.Apply(e.Term, e.Data[proposalIDLen:])
+	r.store.index = 0
+	switch {
+	case out.Child != nil:
+		r.split(out.Child)
+	case out.Save:
+		r.save()
+	case out.SaveBeforeScan:
+		r.saveBeforeScan = true
+	}
+	switch done := r.claim(binary.BigEndian.Uint64(e.Data)); {
+	case done == nil:
+	case out.Reply != nil:
+		done(statemachine.Encode(make([]byte, 0, 256), out.Reply), nil)
+	default:
+		r.waiters = append(r.waiters, waiter{out.Poll, done})
+	}
+}
+
+func (r *Replica) pollWaiters() {
+	still := r.waiters[:0]
+	for _, w := range r.waiters {
+		if reply := w.poll(); reply != nil {
+			w.done(statemachine.Encode(make([]byte, 0, 256), reply), nil)
+		} else {
+			still = append(still, w)
+		}
+	}
+	clear(r.waiters[len(still):])
+	if r.waiters = still; !r.Leads() {
+		r.failWaiters()
+	}
+}
+
+// failWaiters has the waiting commands sent again, which must therefore be harmless.
+func (r *Replica) failWaiters() {
+	for _, w := range r.waiters {
+		w.done(nil, ErrNotLeader)
+	}
+	r.waiters = nil
+}

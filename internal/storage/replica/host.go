@@ -1,0 +1,222 @@
+// Package replica runs all of a node's Raft groups, on one log and one store.
+//
+// Three kinds of goroutine share the work, so that none waits for another's disk:
+// one steps every group, one appends to the log, and a pool applies commands.
+//
+// Invariants:
+//   - A vote or an acknowledgement leaves only after the log has synced what it vouches for.
+//   - A command is answered only by the leader that proposed it, after applying it. So a
+//     leader that has applied the start of its term has applied all that was ever answered.
+//   - No two replicas on a node overlap.
+//   - The log is cut only below what the store has flushed.
+//   - Nothing that a voter does waits for an observer, and an observer applies only committed entries.
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
+)
+
+var (
+	// ErrNotLeader means that nothing was done, and that another replica should be asked.
+	ErrNotLeader = errors.New("this replica does not lead its range")
+	// ErrUnknown means that a command may yet be applied.
+	ErrUnknown = errors.New("the range lost its leader before the command was applied")
+	// ErrWentBack means that this node has lost something that it once acknowledged.
+	ErrWentBack = errors.New("this node's data is older than what it has told its peers")
+)
+
+// Network is how a host reaches its peers.
+type Network interface {
+	// Send delivers a frame to a peer's [Host.Receive], or loses it. It copies the frame.
+	Send(to base.NodeID, frame []byte) bool
+	// Alive is a guess, used only to act sooner or to save work.
+	Alive(base.NodeID) bool
+	// Post streams a body to a peer's [Host.ServeSnapshot].
+	Post(ctx context.Context, to base.NodeID, body io.Reader) error
+	// Ask passes a frame to a peer's [Host.Answer], and returns what that does.
+	Ask(ctx context.Context, to base.NodeID, frame []byte) ([]byte, error)
+	// Pace waits until some more bytes of a snapshot may be sent or stored.
+	Pace(ctx context.Context, bytes int) error
+}
+
+// Config is what a host is made of.
+type Config struct {
+	Node    base.NodeID
+	Log     *raftlog.Log
+	Store   *store.Store
+	Network Network
+	Logger  *slog.Logger
+	// Clock is what leases are timed on. It must never go back, and must go on while the machine is suspended.
+	Clock func() time.Duration
+	// LogBytes is how much log to keep for replicas that fall behind.
+	LogBytes int64
+	// Open restores a state machine.
+	Open func(id base.RangeID, state []byte, store statemachine.Store) (statemachine.Machine, error)
+	// Changed is told when a leader here may have something new to report. It must not block.
+	Changed func()
+	// Synced, if set, is told how long each write to the log took.
+	Synced func(time.Duration)
+	// Fail is called when the node must not go on. It must not return.
+	Fail func(error)
+}
+
+// Host holds a node's replicas.
+type Host struct {
+	Config
+	started time.Duration
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	steps      *queue[func()] // run by the Raft goroutine
+	raft       stepper        // owned by the Raft goroutine
+	writer     logWriter
+	toApply    chan *Replica
+	proposals  atomic.Uint64 // the last proposal id
+	sendSlots  chan struct{} // for snapshots
+	receiving  atomic.Int32  // snapshots
+	stateBytes atomic.Uint64 // saved since the start
+	seeding    sync.Mutex    // held while sending an observer its snapshot
+	leaving    atomic.Bool   // the node is shutting down, and wants no leadership
+
+	lifecycle sync.Mutex // held to add or remove a replica, other than by a split
+	mu        sync.RWMutex
+	byID      map[base.RangeID]*Replica
+	byKey     []*Replica // in key order, without the meta group
+}
+
+const (
+	snapshotSlots = 3
+	// maxReplicas bounds the apply queue, where each replica stands at most once.
+	maxReplicas = 1 << 16
+)
+
+// Start brings up the replicas that the store holds.
+func Start(cfg Config) (*Host, error) {
+	h := &Host{
+		Config:    cfg,
+		started:   cfg.Clock(),
+		steps:     newQueue[func()](),
+		toApply:   make(chan *Replica, maxReplicas),
+		sendSlots: make(chan struct{}, snapshotSlots),
+		byID:      map[base.RangeID]*Replica{},
+	}
+	h.ctx, h.stop = context.WithCancel(context.Background())
+	h.proposals.Store(rand.Uint64()) // so that commands from before a restart match nothing
+	h.raft.init(h)
+	h.writer.init(h)
+
+	h.running.Go(h.raft.run)
+	h.running.Go(h.writer.run)
+	for range min(2*runtime.GOMAXPROCS(0), 16) {
+		h.running.Go(h.applyLoop)
+	}
+	if err := h.load(); err != nil {
+		h.Close()
+		return nil, err
+	}
+	h.running.Go(h.upkeep)
+	return h, nil
+}
+
+// Close stops every replica. What they have not saved is in the log.
+func (h *Host) Close() {
+	h.stop()
+	h.running.Wait()
+}
+
+// now is the time since the host started.
+func (h *Host) now() time.Duration { return h.Clock() - h.started }
+
+// Replica returns this node's replica of a range, or nil.
+func (h *Host) Replica(id base.RangeID) *Replica {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.byID[id]
+}
+
+// Holding returns the replica on this node that holds a key, or nil.
+func (h *Host) Holding(key base.Key) *Replica {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	if i := h.firstEndingAfter(key); i < len(h.byKey) && h.byKey[i].Descriptor().Span.Contains(key) {
+		return h.byKey[i]
+	}
+	return nil
+}
+
+// Replicas returns all of this node's replicas.
+func (h *Host) Replicas() []*Replica {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	all := slices.Clone(h.byKey)
+	if m := h.byID[base.MetaRange]; m != nil {
+		all = append(all, m)
+	}
+	return all
+}
+
+func (h *Host) firstEndingAfter(key base.Key) int {
+	return sort.Search(len(h.byKey), func(i int) bool { return h.byKey[i].Descriptor().Span.End > key })
+}
+
+// overlapsOther reports whether a replica of another range holds some of d's keys.
+func (h *Host) overlapsOther(d base.Descriptor) bool {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	for _, r := range h.byKey[h.firstEndingAfter(d.Span.Start):] {
+		if !r.Descriptor().Span.Overlaps(d.Span) {
+			break
+		}
+		if r.rangeID != d.ID {
+			return true
+		}
+	}
+	return false
+}
+
+// register adds a replica to the indexes. The caller holds h.mu.
+func (h *Host) register(r *Replica) {
+	h.byID[r.rangeID] = r
+	if r.rangeID != base.MetaRange {
+		h.byKey = slices.Insert(h.byKey, h.firstEndingAfter(r.Descriptor().Span.Start), r)
+	}
+}
+
+func (h *Host) unregister(r *Replica) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.byID, r.rangeID)
+	h.byKey = slices.DeleteFunc(h.byKey, func(o *Replica) bool { return o == r })
+}
+
+// inRaft runs f on the Raft goroutine and waits for it.
+func (h *Host) inRaft(f func()) error {
+	done := make(chan struct{})
+	h.steps.push(func() { f(); close(done) })
+	return h.wait(done)
+}
+
+func (h *Host) wait(done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-h.ctx.Done():
+		return h.ctx.Err()
+	}
+}

@@ -1,0 +1,250 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// origin is where the log of a new range begins. It is not zero,
+// so that a replica with no state can never catch up from the log alone.
+var origin = raftlog.Position{Index: 1, Term: 1}
+
+// load starts the replicas that the store holds.
+func (h *Host) load() error {
+	records := map[base.RangeID]record{}
+	view := h.Store.View()
+	view.Scan(rangeKey(statemachine.StateSpace, 0), rangeKey(statemachine.StateSpace, math.MaxUint64), func(key, value []byte) bool {
+		id := base.RangeID(binary.BigEndian.Uint64(key[len(statemachine.StateSpace):]))
+		if rec := records[id]; string(key) == settledKey(id) {
+			rec.state = append(rec.state, value...)
+			records[id] = rec
+		} else {
+			records[id] = decodeRecord(bytes.Clone(value))
+		}
+		return true
+	})
+	view.Close()
+
+	// All are registered before any runs, or a split could land among replicas that are not there yet.
+	for id, rec := range records {
+		if !h.logReaches(id, rec) {
+			return fmt.Errorf("%w: the store of range %d is older than the start of its log", raftlog.ErrCorrupt, id)
+		}
+		h.add(id, rec)
+	}
+	for _, id := range h.Log.Groups() {
+		// A crash in the middle of Remove leaves a log that nothing would ever cut.
+		if _, stored := records[id]; !stored && h.wasRemoved(id, h.Log.Group(id).Replica()) {
+			h.dropLog(id, h.Log.Group(id).Replica())
+		}
+	}
+	for _, r := range h.Replicas() {
+		r.start(0)
+	}
+	return nil
+}
+
+// wasRemoved reports whether this node has removed a replica, or a later one of its range.
+func (h *Host) wasRemoved(id base.RangeID, replica base.ReplicaID) bool {
+	tombstone := h.Store.NewBuffer().Get(rangeKey(statemachine.TombstoneSpace, id))
+	return tombstone != nil && base.ReplicaID(binary.BigEndian.Uint64(tombstone)) >= replica
+}
+
+// logReaches reports whether the log has not been cut beyond where a record would resume.
+func (h *Host) logReaches(id base.RangeID, rec record) bool {
+	log := h.Log.Group(id)
+	first, _ := log.FirstIndex()
+	return log.Replica() != rec.id || first <= rec.applied.Index+1
+}
+
+// open makes a replica of a record that is in the store.
+func (h *Host) open(id base.RangeID, rec record) *Replica {
+	r := &Replica{
+		host: h, rangeID: id, id: rec.id, buffer: h.Store.NewBuffer(),
+		pending: map[uint64]proposal{}, applied: rec.applied, saved: rec.applied.Index,
+	}
+	r.store.Buffer = r.buffer
+	var err error
+	if r.machine, err = h.Open(id, rec.state, &r.store); err != nil {
+		h.Fail(err)
+	}
+	r.leadership.Store(&Leadership{})
+	r.progress.Store(rec.applied.Index)
+	r.publish()
+	return r
+}
+
+func (h *Host) add(id base.RangeID, rec record) *Replica {
+	r := h.open(id, rec)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.register(r)
+	return r
+}
+
+func (r *Replica) publish() {
+	d := r.machine.Descriptor()
+	r.descriptor.Store(&d)
+}
+
+// start joins a registered replica to its group. If the range is new,
+// heir is the node that may be elected at once, since nobody else can hold a lease on its keys.
+func (r *Replica) start(heir base.NodeID) {
+	h := r.host
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.stopped || r.Observes() || h.writer.exclusively(func() { heir = r.alignLog(heir) }) != nil {
+		return
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        uint64(r.id),
+		Storage:                   storage{r.log, r, r.applied},
+		Applied:                   r.applied.Index,
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             1,
+		AsyncStorageWrites:        true,
+		PreVote:                   true,
+		CheckQuorum:               true,
+		StepDownOnRemoval:         true,
+		DisableProposalForwarding: true,
+		MaxSizePerMsg:             1 << 20,
+		MaxInflightMsgs:           1024,
+		MaxInflightBytes:          8 << 20,
+		MaxCommittedSizePerReady:  4 << 20,
+		MaxUncommittedEntriesSize: 32 << 20,
+		Logger:                    raftLogger{h.Logger.With("range", r.rangeID)},
+	})
+	if err != nil {
+		h.Fail(err)
+	}
+	g := &group{
+		Replica: r, stepper: &h.raft, raft: node, appliedIndex: r.applied.Index,
+		hard: node.BasicStatus().HardState, ready: map[base.ReplicaID]bool{}, snapshots: map[base.ReplicaID]*shipment{},
+	}
+	h.steps.push(func() {
+		r.group, h.raft.groups[r.rangeID] = g, g
+		g.promise = promise{leader: heir, since: h.raft.now}
+		g.touch()
+		if heir == h.Node || len(r.Descriptor().Replicas) == 1 {
+			_ = node.Campaign() // a learner declines
+		} else if m, ok := h.raft.early[r.rangeID]; ok {
+			h.raft.deliver(&m)
+		}
+	})
+}
+
+// alignLog makes the log continue from the applied position. It does not if the state has
+// just come from a split or a snapshot. The term and the vote are kept in any case.
+func (r *Replica) alignLog(heir base.NodeID) base.NodeID {
+	r.log = r.host.Log.Group(r.rangeID)
+	var hard raftpb.HardState
+	if r.log.Replica() == r.id {
+		heir = 0 // it has run before, and may have made promises
+		if term, err := r.log.Term(r.applied.Index); err == nil && term == r.applied.Term {
+			return heir
+		}
+		hard = r.log.HardState()
+	}
+	if hard.Term < r.applied.Term {
+		hard = raftpb.HardState{Term: r.applied.Term}
+	}
+	hard.Commit = r.applied.Index
+	r.host.writer.append([]raftlog.Write{{Range: r.rangeID, Replica: r.id, Reset: &r.applied, HardState: hard}})
+	return heir
+}
+
+// Bootstrap creates this node's replica of a new range, unless it has or has had one.
+// Every member must be given the same state.
+func (h *Host) Bootstrap(d base.Descriptor, state []byte) {
+	h.lifecycle.Lock()
+	defer h.lifecycle.Unlock()
+	member, ok := d.On(h.Node)
+	rec := record{member.ID, origin, state}
+	if !ok || h.Replica(d.ID) != nil || h.admit(d, rec) != nil {
+		return
+	}
+	buffer := h.Store.NewBuffer()
+	buffer.Set(rangeKey(statemachine.StateSpace, d.ID), rec.encode())
+	buffer.Commit()
+	h.Store.Flush() // the log is of no use without the state that it starts from
+	h.add(d.ID, rec).start(d.Replicas[0].ID.Node())
+}
+
+// split saves a replica together with the range that it has split off, and starts that one.
+// The caller holds r.mu.
+func (r *Replica) split(c *statemachine.Child) {
+	h := r.host
+	rec := record{r.id, origin, c.State}
+	r.buffer.Set(rangeKey(statemachine.StateSpace, c.Descriptor.ID), rec.encode())
+	r.save()
+	child := h.open(c.Descriptor.ID, rec)
+	h.mu.Lock()
+	r.publish()
+	h.register(child)
+	h.mu.Unlock()
+	child.start(r.Leadership().Node)
+}
+
+// Remove deletes a replica for good. The caller must know that its range has done with it.
+func (h *Host) Remove(r *Replica) {
+	h.lifecycle.Lock()
+	defer h.lifecycle.Unlock()
+	if h.Replica(r.rangeID) != r || r.halt() != nil {
+		return
+	}
+	if r.Observes() { // it has no log, and may come back under the same id
+		r.erase()
+		return
+	}
+	r.buffer.Set(rangeKey(statemachine.TombstoneSpace, r.rangeID), binary.BigEndian.AppendUint64(nil, uint64(r.id)))
+	r.erase()
+	h.dropLog(r.rangeID, r.id)
+}
+
+func (h *Host) dropLog(id base.RangeID, replica base.ReplicaID) {
+	_ = h.writer.exclusively(func() { // fails only when the host stops
+		h.writer.append([]raftlog.Write{{Range: id, Replica: replica, Drop: true}})
+	})
+}
+
+// halt takes a replica out of its group.
+func (r *Replica) halt() error {
+	r.mu.Lock()
+	r.stopped = true
+	r.failWaiters()
+	r.mu.Unlock()
+	return r.host.inRaft(func() {
+		if g := r.group; g != nil {
+			g.dropLease()
+			r.group = nil
+			g.unthrottle()
+			delete(r.host.raft.groups, r.rangeID)
+		}
+		r.leadership.Store(&Leadership{})
+		r.failPending(math.MaxUint64, ErrUnknown)
+	})
+}
+
+// erase durably deletes a halted replica's records, but not its log.
+func (r *Replica) erase() {
+	intervals := r.machine.Intervals()
+	r.host.unregister(r)
+	// Readers check the span after reading, so this keeps them from seeing the rows vanish.
+	r.descriptor.Store(&base.Descriptor{ID: r.rangeID})
+	for _, in := range intervals {
+		r.buffer.DeleteRange(in.Start, in.End)
+	}
+	r.buffer.Delete(rangeKey(statemachine.StateSpace, r.rangeID))
+	r.buffer.Delete(settledKey(r.rangeID))
+	r.buffer.Commit()
+	r.host.Store.Flush()
+}

@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	// A leader applies nothing before its own log has it. So the node gives its leaderships away
+	// once one write takes stallTime, or slowWrites in a row each take slowTime.
+	slowWrites    = 3
+	slowTime      = 200 * time.Millisecond
+	stallTime     = 1500 * time.Millisecond
+	diskFullPause = 200 * time.Millisecond
+	maxWriteBytes = 16 << 20
+	// A sync costs much the same CPU however little it carries, and on a fast disk they would
+	// follow one another without a break. So once busyJobs share one, the next waits for syncEvery.
+	busyJobs = 3
+	// marksEvery is how often an idle log stores what it has witnessed of its peers.
+	marksEvery = time.Second
+)
+
+var syncEvery = 2 * time.Millisecond // a variable for the tests' sake
+
+// logWriter appends for every group. Whatever gathers during one sync shares the next.
+type logWriter struct {
+	host   *Host
+	jobs   *queue[logJob]
+	out    outbox
+	writes []raftlog.Write
+	// grown has a token when the log is due to be cut. That cannot wait for a timer: a bulk load
+	// could fill a small disk meanwhile, and cutting the log needs room to flush the store.
+	grown chan struct{}
+
+	slowInRow atomic.Int32
+	busySince atomic.Int64 // on the host's clock; zero when idle
+}
+
+// logJob is a group's append or, if alone is set, work that needs the log to itself.
+type logJob struct {
+	group     *group
+	write     bool // if not, the responses only have to wait for earlier writes
+	hard      raftpb.HardState
+	entries   []raftpb.Entry
+	responses []raftpb.Message
+
+	alone func()
+}
+
+func (w *logWriter) init(h *Host) {
+	w.host, w.jobs, w.out, w.grown = h, newQueue[logJob](), newOutbox(h), make(chan struct{}, 1)
+}
+
+func (w *logWriter) stalled(now time.Duration) bool {
+	since := time.Duration(w.busySince.Load())
+	return since != 0 && now-since > stallTime || w.slowInRow.Load() >= slowWrites
+}
+
+// exclusively runs f after the appends that are queued, and waits for it.
+func (w *logWriter) exclusively(f func()) error {
+	done := make(chan struct{})
+	w.jobs.push(logJob{alone: func() { f(); close(done) }})
+	return w.host.wait(done)
+}
+
+func (w *logWriter) run() {
+	marks := time.NewTicker(marksEvery)
+	defer marks.Stop()
+	var jobs []logJob
+	for {
+		select {
+		case <-w.host.ctx.Done():
+			return
+		case <-marks.C:
+			w.append(nil)
+		case <-w.jobs.ready:
+		}
+		began := time.Now()
+		jobs = w.jobs.take(jobs)
+		for rest := jobs; len(rest) > 0; {
+			rest = rest[w.runSome(rest):]
+		}
+		if len(jobs) >= busyJobs {
+			time.Sleep(syncEvery - time.Since(began))
+		}
+	}
+}
+
+// runSome does the first job, and as many more as can share its write. It returns their number.
+func (w *logWriter) runSome(jobs []logJob) int {
+	if jobs[0].alone != nil {
+		jobs[0].alone()
+		return 1
+	}
+	n := 0
+	for bytes := 0; n < len(jobs) && jobs[n].alone == nil && bytes < maxWriteBytes; n++ {
+		if job := &jobs[n]; job.write {
+			w.writes = append(w.writes, raftlog.Write{
+				Range: job.group.rangeID, Replica: job.group.id, HardState: job.hard, Entries: job.entries,
+			})
+			for i := range job.entries {
+				bytes += len(job.entries[i].Data)
+			}
+		}
+	}
+	began := w.host.now()
+	if len(w.writes) == 0 || w.append(w.writes) {
+		w.respond(jobs[:n])
+	}
+	took := w.host.now() - began
+	if len(w.writes) > 0 && w.host.Synced != nil {
+		w.host.Synced(took)
+	}
+	if took > slowTime {
+		w.slowInRow.Add(1)
+	} else if len(w.writes) > 0 {
+		w.slowInRow.Store(0)
+	}
+	if w.host.logIsLong() {
+		wait.Signal(w.grown)
+	}
+	clear(w.writes)
+	w.writes = w.writes[:0]
+	return n
+}
+
+// append writes and syncs. On a full disk it waits for room, and fails only if the host stops.
+func (w *logWriter) append(writes []raftlog.Write) bool {
+	w.busySince.Store(int64(w.host.now()))
+	defer w.busySince.Store(0)
+	for warned := false; w.host.ctx.Err() == nil; warned = true {
+		err := w.host.Log.Append(writes, true)
+		if err == nil {
+			return true
+		}
+		if !errors.Is(err, syscall.ENOSPC) {
+			w.host.Fail(fmt.Errorf("append to the log: %w", err))
+		}
+		if !warned {
+			w.host.Logger.Error("the disk is full: this node takes no writes until there is room")
+		}
+		time.Sleep(diskFullPause)
+	}
+	return false
+}
+
+// respond sends what was waiting for the jobs to be durable.
+func (w *logWriter) respond(jobs []logJob) {
+	type localResponses struct {
+		group    *group
+		messages []raftpb.Message
+	}
+	local := make([]localResponses, len(jobs))
+	for i, job := range jobs {
+		local[i] = localResponses{job.group, job.responses}
+		for j := range job.responses {
+			if m := &job.responses[j]; m.To != uint64(job.group.id) {
+				w.out.add(job.group.rangeID, plain, m)
+			}
+		}
+	}
+	w.out.flush()
+	w.host.steps.push(func() {
+		for _, l := range local {
+			for i := range l.messages {
+				if l.messages[i].To == uint64(l.group.id) {
+					l.group.step(l.messages[i])
+				}
+			}
+		}
+	})
+}

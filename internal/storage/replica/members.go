@@ -1,0 +1,257 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	// closeEnough is how many entries behind a follower may be and still count as caught up.
+	closeEnough = 1000
+	changeTime  = 5 * time.Second
+	pollEvery   = 10 * time.Millisecond
+)
+
+var errChanged = errors.New("the range changed meanwhile")
+
+// AddVoter gives the range a replica on a node. It returns once that has caught up and may vote.
+func (r *Replica) AddVoter(ctx context.Context, node base.NodeID) error {
+	for {
+		d := r.Descriptor()
+		member, present := d.On(node)
+		var err error
+		switch {
+		case !r.Leads():
+			return ErrNotLeader
+		case !present:
+			err = r.change(ctx, d, raftpb.ConfChangeAddLearnerNode, base.NewReplicaID(d.Generation+1, node))
+		case !member.Learner:
+			return nil
+		case !r.host.Network.Alive(node):
+			return fmt.Errorf("node %d is not answering", node)
+		case slices.Contains(r.CaughtUp(), member.ID):
+			err = r.change(ctx, d, raftpb.ConfChangeAddNode, member.ID)
+		default:
+			err = wait.For(ctx, pollEvery)
+		}
+		if err != nil && !errors.Is(err, errChanged) {
+			return err
+		}
+	}
+}
+
+// RemoveMember takes a node's replica out of the range, if enough working voters would remain.
+// Asked to remove itself, a leader hands over and returns [ErrNotLeader].
+func (r *Replica) RemoveMember(ctx context.Context, node base.NodeID) error {
+	d := r.Descriptor()
+	member, present := d.On(node)
+	switch {
+	case !r.Leads():
+		return ErrNotLeader
+	case !present:
+		return nil
+	case node == r.host.Node:
+		return errors.Join(r.HandOver(ctx, 0), ErrNotLeader)
+	}
+	caughtUp, voters, working := r.CaughtUp(), 0, 0
+	for _, other := range d.Replicas {
+		if other != member && !other.Learner {
+			if voters++; slices.Contains(caughtUp, other.ID) {
+				working++
+			}
+		}
+	}
+	if working <= voters/2 {
+		return fmt.Errorf("only %d of the other %d voters are working", working, voters)
+	}
+	return r.change(ctx, d, raftpb.ConfChangeRemoveNode, member.ID)
+}
+
+// change makes one change of members, provided that the range is still as d describes it.
+func (r *Replica) change(ctx context.Context, d base.Descriptor, kind raftpb.ConfChangeType, id base.ReplicaID) error {
+	return r.propose(ctx, raftpb.ConfChange{Type: kind, NodeID: uint64(id), Context: changeContext(d, d.Observer)})
+}
+
+// changeContext holds the generation that a change applies to (4 bytes), and the range's observer afterwards (4).
+func changeContext(d base.Descriptor, observer base.NodeID) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, d.Generation), uint32(observer))
+}
+
+func (r *Replica) propose(ctx context.Context, change raftpb.ConfChange) error {
+	proposal := r.host.proposals.Add(1)
+	change.ID = proposal
+	result := make(chan error, 1)
+	r.host.steps.push(func() {
+		r.submit(proposal, true, func(_ []byte, err error) { result <- err },
+			func(g *group) error { return g.raft.ProposeConfChange(change) })
+	})
+
+	// Raft drops a change without a word if another is under way.
+	ctx, cancel := context.WithTimeout(ctx, changeTime)
+	defer cancel()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		r.claim(proposal)
+		return ctx.Err()
+	}
+}
+
+// applyChange applies a change of members to the machine. It returns the change for Raft
+// to make, and a function that answers the proposer once Raft is ready for the next.
+func (r *Replica) applyChange(data []byte) (change raftpb.ConfChange, announce func()) {
+	if err := change.Unmarshal(data); err != nil {
+		r.host.Fail(fmt.Errorf("range %d: undecodable change of members: %w", r.rangeID, err))
+	}
+	if !r.Observes() {
+		r.recordCommit()
+	}
+	var outcome error
+	if d := r.machine.Descriptor(); d.Generation != binary.BigEndian.Uint32(change.Context) {
+		change.NodeID, outcome = raft.None, errChanged
+	} else {
+		id := base.ReplicaID(change.NodeID)
+		replicas := slices.DeleteFunc(slices.Clone(d.Replicas), func(m base.Replica) bool { return m.ID == id })
+		if change.Type != raftpb.ConfChangeRemoveNode {
+			replicas = append(replicas, base.Replica{ID: id, Learner: change.Type == raftpb.ConfChangeAddLearnerNode})
+		}
+		if len(change.Context) >= 8 { // the first release wrote only the generation
+			d.Observer = base.NodeID(binary.BigEndian.Uint32(change.Context[4:]))
+		}
+		r.machine.SetMembers(replicas, d.Observer)
+		r.publish()
+	}
+	done := r.claim(change.ID)
+	return change, func() {
+		if done != nil {
+			done(nil, outcome)
+			r.host.Changed()
+		}
+	}
+}
+
+// recordCommit syncs the commit index, which otherwise waits for the next entries. Members that
+// forgot a change in a power cut would wait for the vote of a replica that has since been deleted.
+func (r *Replica) recordCommit() {
+	index, w := r.applied.Index, &r.host.writer
+	_ = w.exclusively(func() { // fails only when the host stops
+		if hard := r.log.HardState(); hard.Commit < index {
+			hard.Commit = index
+			w.append([]raftlog.Write{{Range: r.rangeID, Replica: r.id, HardState: hard}})
+		}
+	})
+}
+
+// CaughtUp returns, on a leader, the members that are alive and close behind it, itself included.
+func (r *Replica) CaughtUp() []base.ReplicaID { return r.host.CaughtUp([]*Replica{r})[0] }
+
+// CaughtUp is [Replica.CaughtUp] for many replicas at once.
+func (h *Host) CaughtUp(replicas []*Replica) [][]base.ReplicaID {
+	found := make(chan [][]base.ReplicaID, 1)
+	h.steps.push(func() {
+		all := make([][]base.ReplicaID, len(replicas))
+		for i, r := range replicas {
+			if r.group != nil && r.group.leading {
+				r.group.eachCaughtUp(func(id base.ReplicaID, _ tracker.Progress) { all[i] = append(all[i], id) })
+			}
+		}
+		found <- all
+	})
+	select {
+	case all := <-found:
+		return all
+	case <-h.ctx.Done():
+		return make([][]base.ReplicaID, len(replicas))
+	}
+}
+
+func (g *group) eachCaughtUp(visit func(base.ReplicaID, tracker.Progress)) {
+	g.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, p tracker.Progress) {
+		id := base.ReplicaID(raftID)
+		near := p.State == tracker.StateReplicate && p.Match+closeEnough >= g.hard.Commit
+		if id == g.id || near && g.host.Network.Alive(id.Node()) && !g.isMissing(id) {
+			visit(id, p)
+		}
+	})
+}
+
+// HandOver passes leadership to the replica on a node or, given zero, to the best one.
+func (r *Replica) HandOver(ctx context.Context, to base.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*electionTicks*tick)
+	defer cancel()
+	for started := false; !started && r.Leads(); {
+		if err := r.withGroup(func(g *group) { started = g.leading && g.handOver(to) }); err != nil {
+			return err
+		}
+		if !started && wait.For(ctx, pollEvery) != nil {
+			return errors.New("no other replica is ready to lead")
+		}
+	}
+	for r.Leads() {
+		if err := wait.For(ctx, pollEvery); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *group) handOver(to base.NodeID) bool {
+	if g.raft.BasicStatus().LeadTransferee != raft.None {
+		return true
+	}
+	var best base.ReplicaID
+	var furthest uint64
+	g.eachCaughtUp(func(id base.ReplicaID, p tracker.Progress) {
+		if id != g.id && !p.IsLearner && g.ready[id] && (to == 0 || id.Node() == to) && p.Match > furthest {
+			best, furthest = id, p.Match
+		}
+	})
+	if g.wake(); best == 0 {
+		return false
+	}
+	g.lease.forfeited = true
+	g.leaseUntil.Store(0)
+	g.raft.TransferLeader(uint64(best))
+	return true
+}
+
+// Leave gives away every leadership, now and from now on.
+// It returns when the successors have been elected, or when ctx ends.
+func (h *Host) Leave(ctx context.Context) {
+	h.leaving.Store(true)
+	for handing := true; handing && wait.For(ctx, pollEvery) == nil; {
+		handing = false
+		err := h.inRaft(func() {
+			for _, g := range h.raft.groups {
+				if g.leading && g.hasLivePeer() {
+					g.handOver(0)
+					handing = true
+				} else if g.deposed != 0 && g.Leadership().Node == 0 {
+					handing = true // its successor may need its vote
+				}
+			}
+		})
+		if err != nil {
+			return
+		}
+	}
+}
+
+func (g *group) hasLivePeer() bool {
+	return slices.ContainsFunc(g.Descriptor().Replicas, func(r base.Replica) bool {
+		return r.ID != g.id && !r.Learner && g.host.Network.Alive(r.ID.Node())
+	})
+}

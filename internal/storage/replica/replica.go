@@ -1,0 +1,218 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
+)
+
+// Replica is this node's member of one Raft group.
+type Replica struct {
+	// Requests counts the work that it has been asked to do as a leader. It is for others to keep.
+	Requests atomic.Int64
+
+	host    *Host
+	rangeID base.RangeID
+	id      base.ReplicaID
+	log     *raftlog.Group
+	buffer  *store.Buffer
+	store   hintedStore // the same, as the machine sees it
+
+	descriptor atomic.Pointer[base.Descriptor]
+	leadership atomic.Pointer[Leadership]
+	leaseUntil atomic.Int64 // on the host's clock
+	lastRead   atomic.Int64 // likewise
+	progress   atomic.Uint64
+
+	group *group // owned by the Raft goroutine; nil until started, and once stopped
+
+	inboxMu   sync.Mutex
+	committed []raftpb.Message // waiting to be applied
+	scheduled bool             // a worker has the replica, or will
+	pending   map[uint64]proposal
+
+	mu      sync.Mutex // held while applying
+	machine statemachine.Machine
+	applied raftlog.Position
+	saved   uint64        // the applied index in the store
+	savedAt time.Duration // on the host's clock
+	waiters []waiter
+	stopped bool
+
+	saveBeforeScan bool // see [statemachine.Outcome]
+}
+
+// Leadership says who leads a range, as far as a replica knows.
+type Leadership struct {
+	Node base.NodeID // zero if unknown
+	Term uint64
+}
+
+// Done receives the answer to a command, once. It must not block.
+type Done func(reply []byte, err error)
+
+type proposal struct {
+	term uint64
+	done Done
+}
+
+// waiter is an applied command whose answer depends on later ones.
+type waiter struct {
+	poll func() statemachine.Reply
+	done Done
+}
+
+// proposalIDLen is the length of the id that precedes each command in the log.
+const proposalIDLen = 8
+
+// ID returns the replica's Raft id.
+func (r *Replica) ID() base.ReplicaID { return r.id }
+
+// Descriptor returns the range's descriptor, as of the last applied command.
+func (r *Replica) Descriptor() base.Descriptor { return *r.descriptor.Load() }
+
+// Leadership returns the range's leader.
+func (r *Replica) Leadership() Leadership { return *r.leadership.Load() }
+
+// Leads reports whether this replica believes that it leads. Only [Replica.Confirm] makes sure.
+func (r *Replica) Leads() bool { return r.Leadership().Node == r.host.Node }
+
+// Progress changes whenever the replica has applied something.
+func (r *Replica) Progress() uint64 { return r.progress.Load() }
+
+// Get reads a record as of the last applied command, without waiting for the next.
+func (r *Replica) Get(key string) []byte { return r.buffer.Get(key) }
+
+// Cached returns what Get would, if that is known without the disk.
+func (r *Replica) Cached(key string) (value []byte, known bool) { return r.buffer.Cached(key) }
+
+// Inspect calls f between commands, unless the replica has been removed.
+func (r *Replica) Inspect(f func(statemachine.Machine)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.stopped {
+		f(r.machine)
+	}
+}
+
+// Propose replicates and applies a command.
+//
+// A structural command is one that every replica should apply soon, or that changes which
+// keys the range holds. The followers of other commands learn of the commit with the next
+// append or heartbeat, which halves the messages.
+func (r *Replica) Propose(command []byte, structural bool, done Done) {
+	id := r.host.proposals.Add(1)
+	data := append(binary.BigEndian.AppendUint64(make([]byte, 0, proposalIDLen+len(command)), id), command...)
+	r.host.steps.push(func() {
+		g := r.group
+		switch {
+		case g != nil && len(data) < bulkBytes && !structural:
+			g.gather(data, done)
+		case g != nil && len(data) >= bulkBytes && g.outrunsFollowers():
+			g.wake()
+			g.throttled = append(g.throttled, throttled{g.stepper.now, func() { r.submit(id, structural, done, proposing(data)) }})
+		default:
+			r.submit(id, structural, done, proposing(data))
+		}
+	})
+}
+
+func proposing(data []byte) func(*group) error {
+	return func(g *group) error { return g.raft.Propose(data) }
+}
+
+// submit makes a proposal by itself. It runs on the Raft goroutine.
+func (r *Replica) submit(id uint64, structural bool, done Done, propose func(*group) error) {
+	g := r.group
+	if g == nil {
+		done(nil, ErrNotLeader)
+		return
+	}
+	g.rouse()
+	g.proposeGathered() // they came first
+	if !g.leading || propose(g) != nil {
+		done(nil, ErrNotLeader)
+		return
+	}
+	g.structural = g.structural || structural
+	r.inboxMu.Lock()
+	defer r.inboxMu.Unlock()
+	r.pending[id] = proposal{g.raft.BasicStatus().Term, done}
+}
+
+// claim returns whoever waits for a proposal, or nil.
+func (r *Replica) claim(id uint64) Done {
+	r.inboxMu.Lock()
+	defer r.inboxMu.Unlock()
+	p := r.pending[id]
+	delete(r.pending, id)
+	return p.done
+}
+
+// failPending fails the proposals that were made before a term.
+func (r *Replica) failPending(before uint64, err error) {
+	var failed []Done
+	r.inboxMu.Lock()
+	for id, p := range r.pending {
+		if p.term < before {
+			failed = append(failed, p.done)
+			delete(r.pending, id)
+		}
+	}
+	r.inboxMu.Unlock()
+	for _, done := range failed {
+		done(nil, err)
+	}
+}
+
+// HoldsLease reports, without waiting, what [Replica.Confirm] would make sure of.
+func (r *Replica) HoldsLease() bool {
+	now := int64(r.host.now())
+	if now-r.lastRead.Load() > int64(tick) {
+		r.lastRead.Store(now)
+	}
+	return now < r.leaseUntil.Load()
+}
+
+// Confirm returns nil once the replica has applied every command that was answered before the call.
+func (r *Replica) Confirm(ctx context.Context) error {
+	if r.HoldsLease() {
+		return nil
+	}
+	confirmed := make(chan error, 1)
+	r.host.steps.push(func() {
+		if g := r.group; g != nil {
+			g.rouse()
+			if g.leading {
+				g.lease.asking = append(g.lease.asking, confirmed)
+				return
+			}
+		}
+		confirmed <- ErrNotLeader
+	})
+	select {
+	case err := <-confirmed:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// withGroup runs f on the Raft goroutine and waits for it, if the replica is running.
+func (r *Replica) withGroup(f func(*group)) error {
+	return r.host.inRaft(func() {
+		if r.group != nil {
+			f(r.group)
+			r.group.touch()
+		}
+	})
+}

@@ -1,0 +1,307 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
+)
+
+const (
+	firstRange  = base.MetaRange + 1
+	secondRange = base.MetaRange + 2
+)
+
+// synctest's clock stands still while a goroutine waits for a mutex. A replica holds
+// its own while it waits for the log, so a pause in the log's writer might never end.
+func init() { syncEvery = 0 }
+
+// notebook is a machine with two commands. "KEY TEXT" adds to a key's value, so that a command
+// which is lost, or applied twice, shows. "split KEY" gives the keys from there on to secondRange.
+type notebook struct {
+	descriptor base.Descriptor
+	store      statemachine.Store
+}
+
+func openNotebook(_ base.RangeID, state []byte, s statemachine.Store) (statemachine.Machine, error) {
+	n := &notebook{store: s}
+	_, err := n.descriptor.UnmarshalMsg(state)
+	return n, err
+}
+
+func (n *notebook) Descriptor() base.Descriptor   { return n.descriptor }
+func (n *notebook) AppendState(dst []byte) []byte { return statemachine.Encode(dst, &n.descriptor) }
+
+func (n *notebook) SetMembers(replicas []base.Replica, observer base.NodeID) {
+	n.descriptor.Replicas, n.descriptor.Observer = replicas, observer
+	n.descriptor.Generation++
+}
+
+func (n *notebook) Intervals() []statemachine.Interval {
+	span := n.descriptor.Span
+	return []statemachine.Interval{{Start: statemachine.RowSpace + string(span.Start), End: statemachine.RowSpace + string(span.End)}}
+}
+
+func (n *notebook) Apply(_ uint64, command []byte) statemachine.Outcome {
+	out := statemachine.Outcome{Reply: &n.descriptor}
+	if word, rest, _ := strings.Cut(string(command), " "); word == "split" {
+		n.descriptor.Generation++
+		right := n.descriptor
+		right.ID, right.Span.Start, n.descriptor.Span.End = secondRange, base.Key(rest), base.Key(rest)
+		out.Child = &statemachine.Child{Descriptor: right, State: statemachine.Encode(nil, &right)}
+	} else {
+		n.store.Set(statemachine.RowSpace+word, slices.Concat(n.store.Get(statemachine.RowSpace+word), []byte(rest)))
+	}
+	return out
+}
+
+// rig is some hosts on disks that can crash, joined by a network that can lose chosen messages.
+// It runs on synctest's clock, so time passes only when nothing is left to do, however busy the machine.
+type rig struct {
+	t     *testing.T
+	disks map[base.NodeID]*vfs.MemFS
+	began time.Time
+
+	suspended atomic.Int64 // time that the hosts' clock has counted, and their timers have not
+
+	mu    sync.Mutex
+	hosts map[base.NodeID]*Host // those that are running
+	loses func(from, to base.NodeID, m *message) bool
+	// shipping, if set, is called while a snapshot is on its way.
+	shipping  func()
+	installed int // snapshots
+}
+
+// withRig starts nodes 1 to n. The first few hold firstRange, and node 1 leads it.
+func withRig(t *testing.T, nodes, members base.NodeID, test func(*testing.T, *rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{t: t, began: time.Now(), disks: map[base.NodeID]*vfs.MemFS{}, hosts: map[base.NodeID]*Host{}}
+		r.heal()
+		defer func() {
+			for id := range r.disks {
+				r.crash(id)
+			}
+		}()
+		d := base.Descriptor{ID: firstRange, Span: base.Span{Start: "a", End: "z"}, Generation: base.FirstGeneration}
+		for id := range members {
+			d.Replicas = append(d.Replicas, base.Replica{ID: base.NewReplicaID(base.FirstGeneration, id+1)})
+		}
+		for id := nodes; id > 0; id-- {
+			r.disks[id] = vfs.NewCrashableMem()
+			r.start(id)
+			r.host(id).Bootstrap(d, statemachine.Encode(nil, &d))
+		}
+		r.await("the first leader", r.host(1).Replica(firstRange).Leads)
+		time.Sleep(promiseTime) // so that no promise made at the start is still in force
+		test(t, r)
+	})
+}
+
+func (r *rig) clock() time.Duration { return time.Since(r.began) + time.Duration(r.suspended.Load()) }
+
+func (r *rig) check(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) start(id base.NodeID) {
+	r.t.Helper()
+	disk, logger, fail := r.disks[id], slog.New(slog.DiscardHandler), func(err error) { panic(err) }
+	log, err := raftlog.Open(disk, "/log", 16<<10)
+	r.check(err)
+	db, err := store.Open(store.Config{FS: disk, Dir: "/store", CacheBytes: 1 << 20, Logger: logger, Fail: fail})
+	r.check(err)
+	h, err := Start(Config{
+		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: logger, Clock: r.clock,
+		LogBytes: 32 << 10, Open: openNotebook, Changed: func() {}, Fail: fail,
+	})
+	r.check(err)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hosts[id] = h
+}
+
+// crash cuts the power of some nodes at one moment. Their disks keep only what was synced.
+func (r *rig) crash(ids ...base.NodeID) {
+	var dying []*Host
+	r.mu.Lock()
+	for _, id := range ids {
+		if h := r.hosts[id]; h != nil {
+			dying, r.disks[id] = append(dying, h), r.disks[id].CrashClone(vfs.CrashCloneCfg{})
+			delete(r.hosts, id)
+		}
+	}
+	r.mu.Unlock()
+	for _, h := range dying {
+		h.Close()
+	}
+	synctest.Wait() // for snapshots on their way in
+	for _, h := range dying {
+		r.check(errors.Join(h.Store.Close(), h.Log.Close()))
+	}
+}
+
+func (r *rig) host(id base.NodeID) *Host {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.hosts[id]
+}
+
+// lose has the network drop the messages that f picks. It may change the others. Calls of f take turns.
+func (r *rig) lose(f func(from, to base.NodeID, m *message) bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.loses = f
+}
+
+func (r *rig) heal() { r.lose(func(_, _ base.NodeID, _ *message) bool { return false }) }
+
+func (r *rig) isolate(id base.NodeID) {
+	r.lose(func(from, to base.NodeID, _ *message) bool { return from == id || to == id })
+}
+
+func (r *rig) await(what string, done func() bool) {
+	r.t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+// leader waits until one of some nodes leads the range that holds a key.
+func (r *rig) leader(key base.Key, among ...base.NodeID) (leader *Replica) {
+	r.t.Helper()
+	r.await("a leader of "+string(key), func() bool {
+		return slices.ContainsFunc(among, func(id base.NodeID) bool {
+			leader = r.host(id).Holding(key)
+			return leader != nil && leader.Leads()
+		})
+	})
+	return leader
+}
+
+// awaitValue waits until a node's own replica has applied a value.
+func (r *rig) awaitValue(id base.NodeID, key base.Key, want string) {
+	r.t.Helper()
+	r.await("the value of "+string(key), func() bool {
+		rep := r.host(id).Holding(key)
+		return rep != nil && value(rep, key) == want
+	})
+}
+
+// reads requires that a replica can confirm its leadership, and then has a value.
+func (r *rig) reads(rep *Replica, key base.Key, want string) {
+	r.t.Helper()
+	r.check(confirm(rep))
+	if got := value(rep, key); got != want {
+		r.t.Fatalf("%s is %q, want %q", key, got, want)
+	}
+}
+
+func value(rep *Replica, key base.Key) string {
+	return string(rep.Get(statemachine.RowSpace + string(key)))
+}
+
+func confirm(rep *Replica) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	return rep.Confirm(ctx)
+}
+
+func submit(rep *Replica, command string) <-chan error {
+	answer := make(chan error, 1)
+	rep.Propose([]byte(command), strings.HasPrefix(command, "split"), func(_ []byte, err error) { answer <- err })
+	return answer
+}
+
+func propose(rep *Replica, command string) error {
+	select {
+	case err := <-submit(rep, command):
+		return err
+	case <-time.After(5 * time.Second):
+		return context.DeadlineExceeded
+	}
+}
+
+// port is one node's [Network].
+type port struct {
+	*rig
+	from base.NodeID
+}
+
+func (p port) Alive(id base.NodeID) bool       { return p.host(id) != nil }
+func (p port) Pace(context.Context, int) error { return nil }
+
+func (p port) Send(to base.NodeID, frame []byte) bool {
+	_, _, messages, err := decodeFrame(nil, frame)
+	if err != nil {
+		panic(err)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.hosts[p.from] == nil || p.hosts[to] == nil {
+		return false
+	}
+	var kept []message
+	for _, m := range messages {
+		if !p.loses(p.from, to, &m) {
+			kept = append(kept, m)
+		}
+	}
+	p.hosts[to].Receive(frameOf(p.t, frame, kept))
+	return true
+}
+
+func (p port) Ask(ctx context.Context, to base.NodeID, frame []byte) ([]byte, error) {
+	_, _, questions, err := decodeFrame(nil, frame)
+	p.mu.Lock()
+	h, lost := p.hosts[to], slices.ContainsFunc(questions, func(m message) bool { return p.loses(p.from, to, &m) })
+	p.mu.Unlock()
+	if lost {
+		<-ctx.Done()
+	}
+	if err != nil || h == nil || lost {
+		return nil, errors.Join(err, io.ErrClosedPipe)
+	}
+	return h.Answer(frame)
+}
+
+func (p port) Post(_ context.Context, to base.NodeID, body io.Reader) error {
+	whole, err := io.ReadAll(body)
+	p.mu.Lock()
+	shipping := p.shipping
+	p.mu.Unlock()
+	if shipping != nil {
+		shipping()
+	}
+	h := p.host(to)
+	if err != nil || h == nil {
+		return errors.Join(err, io.ErrClosedPipe)
+	}
+	before := h.Replicas()
+	if err := h.receiveSnapshot(bytes.NewReader(whole)); err != nil || slices.Equal(before, h.Replicas()) {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.installed++
+	return nil
+}

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// A replica's writes wait in its buffer until there are saveBytes of them, or for saveEvery.
+// Nothing is at risk meanwhile, since the log has them.
+const (
+	saveBytes = 512 << 10
+	saveEvery = 5 * time.Second
+)
+
+// save writes the buffer, the state and the applied index in one batch. The caller holds r.mu.
+func (r *Replica) save() {
+	state, settled := statemachine.Layers(r.machine)
+	r.buffer.Set(rangeKey(statemachine.StateSpace, r.rangeID), record{r.id, r.applied, state}.encode())
+	if settled != nil {
+		r.buffer.Set(settledKey(r.rangeID), settled)
+	}
+	r.buffer.Commit()
+	r.saved, r.savedAt, r.saveBeforeScan = r.applied.Index, r.host.now(), false
+	r.host.stateBytes.Add(uint64(len(state) + len(settled)))
+}
+
+// InspectForScan is [Replica.Inspect] for a caller that will read the machine's records from a view of the store.
+func (r *Replica) InspectForScan(f func(statemachine.Machine)) {
+	r.Inspect(func(m statemachine.Machine) {
+		if r.saveBeforeScan {
+			r.save()
+		}
+		f(m)
+	})
+}
+
+// SavedStateBytes returns how much of their state the replicas have written to the store since the host started.
+func (h *Host) SavedStateBytes() uint64 { return h.stateBytes.Load() }
+
+// saveIfLarge saves a buffer that has reached saveBytes. The caller holds r.mu.
+func (r *Replica) saveIfLarge() {
+	if r.buffer.Bytes() >= saveBytes {
+		r.save()
+	}
+}
+
+// saveIfOlder saves what has waited for longer than age, and returns the index that is saved.
+func (r *Replica) saveIfOlder(age time.Duration) uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.stopped && r.saved != r.applied.Index && r.host.now()-r.savedAt >= age {
+		r.save()
+	}
+	return r.saved
+}
+
+// saveAll saves what has waited for longer than age, and returns how far each replica is saved.
+func (h *Host) saveAll(age time.Duration) indexes {
+	saved := indexes{}
+	for _, r := range h.Replicas() {
+		saved[r.rangeID] = r.saveIfOlder(age)
+	}
+	return saved
+}
+
+// Checkpoint makes all that is applied durable.
+func (h *Host) Checkpoint() { h.checkpoint() }
+
+func (h *Host) checkpoint() (durable indexes) {
+	durable = h.saveAll(0)
+	h.Store.Flush()
+	return durable
+}

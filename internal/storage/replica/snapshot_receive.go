@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
+)
+
+// maxSnapshotField allows for a state with many large prepared transactions.
+const maxSnapshotField = 1 << 30
+
+// ServeSnapshot takes a snapshot from a peer.
+func (h *Host) ServeSnapshot(w http.ResponseWriter, req *http.Request) {
+	control := http.NewResponseController(w)
+	err := h.receiveSnapshot(base.ReaderFunc(func(p []byte) (int, error) {
+		if err := control.SetReadDeadline(time.Now().Add(snapshotStall)); err != nil {
+			return 0, err
+		}
+		n, err := req.Body.Read(p)
+		return n, cmp.Or(err, h.Network.Pace(req.Context(), n))
+	}))
+	if err != nil {
+		w.Header().Set("Connection", "close")
+		http.Error(w, err.Error(), http.StatusConflict)
+	}
+}
+
+// errHasIt means that the replica here can reach a snapshot's state without it.
+var errHasIt = errors.New("the replica here has come that far")
+
+// receiveSnapshot returns nil if the addressee's log now durably reaches the snapshot's index, whether or not it took the snapshot.
+func (h *Host) receiveSnapshot(body io.Reader) error {
+	h.receiving.Add(1)
+	defer h.receiving.Add(-1)
+	if err := h.importSnapshot(body); !errors.Is(err, errHasIt) {
+		return err
+	}
+	return nil
+}
+
+func (h *Host) importSnapshot(body io.Reader) error {
+	in := fieldReader{Reader: bufio.NewReaderSize(body, snapshotSlice)}
+	descriptor, encoded := in.next(nil), in.next(nil)
+	if in.err != nil || len(encoded) < recordHeaderLen {
+		return errors.Join(errors.New("the snapshot has no header"), in.err)
+	}
+	var d base.Descriptor
+	if _, err := d.UnmarshalMsg(descriptor); err != nil {
+		return err
+	}
+	rec := decodeRecord(encoded)
+	if err := h.admit(d, rec); err != nil {
+		return err
+	}
+
+	files := h.Store.NewImport()
+	defer files.Discard()
+	var key, value []byte
+	for key = in.next(key); len(key) > 0; key = in.next(key) {
+		value = in.next(value)
+		if err := errors.Join(in.err, files.Set(key, value)); err != nil {
+			return err
+		}
+	}
+	if in.err != nil {
+		return in.err
+	}
+	if err := errors.Join(files.Set([]byte(rangeKey(statemachine.StateSpace, d.ID)), encoded), files.Finish()); err != nil {
+		return err
+	}
+	return h.install(d, rec, files)
+}
+
+// admit says whether this node can take on a replica's state.
+func (h *Host) admit(d base.Descriptor, rec record) error {
+	if rec.id.Node() != h.Node {
+		return fmt.Errorf("this is node %d, not %d", h.Node, rec.id.Node())
+	}
+	if h.overlapsOther(d) {
+		return errors.New("it overlaps a replica that has yet to split or be removed")
+	}
+	if h.wasRemoved(d.ID, rec.id) {
+		return errors.New("that replica has been removed")
+	}
+	old := h.Replica(d.ID)
+	switch {
+	case old != nil && old.id == rec.id && old.reaches(rec.applied):
+		return errHasIt
+	case old != nil && old.id > rec.id || !h.logReaches(d.ID, rec):
+		return errors.New("the replica here is further on")
+	}
+	return nil
+}
+
+// reaches reports whether a running replica has applied a committed entry, or has it in its log.
+func (r *Replica) reaches(p raftlog.Position) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.log == nil { // an observer has none, and a member has none until it starts
+		return r.Observes() && r.applied.Index >= p.Index
+	}
+	term, err := r.log.Term(p.Index)
+	return r.applied.Index >= p.Index || err == nil && term == p.Term
+}
+
+// install replaces whatever this node has of a range. If the node crashes halfway, the replica
+// is missing, but its log and its vote are not, and the leader sends another snapshot.
+func (h *Host) install(d base.Descriptor, rec record, files *store.Import) error {
+	h.lifecycle.Lock()
+	defer h.lifecycle.Unlock()
+	if err := h.admit(d, rec); err != nil {
+		return err
+	}
+	if old := h.Replica(d.ID); old == nil {
+		h.Store.Flush() // a split that made room for this must not be replayed over it
+	} else {
+		if err := old.halt(); err != nil {
+			return err
+		}
+		old.erase()
+		// It went on applying until it halted, so it may have split or overtaken the snapshot.
+		if err := h.admit(d, rec); err != nil {
+			return err
+		}
+	}
+	files.Commit()
+	h.add(d.ID, rec).start(0)
+	h.Logger.Info("installed a replica", "range", d.ID)
+	return nil
+}
+
+// fieldReader reads the fields of a snapshot. After an error, they are all empty.
+type fieldReader struct {
+	*bufio.Reader
+	err error
+}
+
+func (r *fieldReader) next(reuse []byte) []byte {
+	var size uint64
+	if r.err == nil {
+		size, r.err = binary.ReadUvarint(r)
+	}
+	if r.err == nil && size > maxSnapshotField {
+		r.err = fmt.Errorf("a field of %d bytes", size)
+	}
+	if r.err != nil {
+		return nil
+	}
+	field := slices.Grow(reuse[:0], int(size))[:size]
+	if _, r.err = io.ReadFull(r, field); r.err != nil {
+		return nil
+	}
+	return field
+}

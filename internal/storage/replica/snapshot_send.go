@@ -1,0 +1,204 @@
+package replica
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
+)
+
+// A snapshot is a replica's whole state, for one that the log cannot bring up to date.
+// It is a stream of fields, each preceded by its length as a uvarint:
+//
+//	the descriptor, the addressee's record, (key, value)*, an empty field
+const (
+	snapshotSlice = 64 << 10
+	// snapshotStall is how long either end waits for the other to make any progress.
+	snapshotStall = 15 * time.Second
+	// splitGrace is how long a missing member gets to create itself by applying a split.
+	splitGrace = time.Second
+	// noticeTime is how long a member counts as missing after its node has said so. It outlasts the pause between a candidate's tries.
+	noticeTime    = (2*electionTicks + 1) * tick
+	snapshotRetry = 300 * time.Millisecond
+)
+
+// shipment tracks a member that needs a snapshot.
+type shipment struct {
+	sending      bool
+	from         uint64 // once it has a slot, an index that the snapshot includes
+	notBefore    time.Duration
+	lastNoticeAt time.Duration // when its node last said that it has no such replica; zero if it has answered since
+}
+
+func (g *group) shipmentTo(to base.ReplicaID) *shipment {
+	if g.snapshots[to] == nil {
+		g.snapshots[to] = &shipment{}
+	}
+	return g.snapshots[to]
+}
+
+func (g *group) isMissing(id base.ReplicaID) bool {
+	s := g.snapshots[id]
+	return s != nil && s.lastNoticeAt != 0 && g.stepper.now-s.lastNoticeAt < noticeTime
+}
+
+// found notes that a member has spoken, so its node has it.
+func (g *group) found(id base.ReplicaID) {
+	if s := g.snapshots[id]; s != nil {
+		s.lastNoticeAt = 0
+	}
+}
+
+// missing handles the news that a member's node does not have it. A candidate acts on that too:
+// if most members have skipped the split that made the range, it can have no leader until they exist.
+func (g *group) missing(id base.ReplicaID) {
+	d := g.Descriptor()
+	member, ok := d.On(id.Node())
+	if !ok || member.ID != id || !g.leading && g.Leadership().Node != 0 {
+		return
+	}
+	g.wake()
+	s := g.shipmentTo(id)
+	if justAdded := member.Learner && id.Generation() == d.Generation; !justAdded && !g.isMissing(id) {
+		s.notBefore = g.stepper.now + splitGrace
+	}
+	s.lastNoticeAt = g.stepper.now
+	if g.stepper.now >= s.notBefore {
+		g.sendSnapshot(id)
+	}
+}
+
+func (g *group) sendSnapshot(to base.ReplicaID) {
+	s := g.shipmentTo(to)
+	if s.sending {
+		return
+	}
+	s.sending = true
+	h := g.host
+	h.running.Go(func() {
+		index, err := g.shipInTurn(to)
+		if err != nil {
+			h.Logger.Debug("could not send a snapshot", "range", g.rangeID, "node", to.Node(), "error", err)
+			time.Sleep(snapshotRetry)
+		}
+		h.steps.push(func() {
+			*s = shipment{notBefore: h.raft.now + snapshotRetry}
+			g.shipped(to, index, err)
+		})
+	})
+}
+
+// shipped tells Raft how a snapshot ended. Raft never sees a snapshot arrive, so this acknowledges it for the member.
+// Otherwise Raft would go on from where the member stood before, which the log may no longer reach, and ask for another.
+func (g *group) shipped(to base.ReplicaID, index uint64, err error) {
+	if g.halted() {
+		return
+	}
+	status := raft.SnapshotFailure
+	if err == nil && g.leading {
+		status = raft.SnapshotFinish
+		g.step(raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(to), To: uint64(g.id), Term: g.raft.BasicStatus().Term, Index: index})
+	}
+	g.raft.ReportSnapshot(uint64(to), status)
+	g.wake()
+}
+
+var errNotNeeded = errors.New("the member no longer needs it")
+
+// shipInTurn waits for a slot, and then sends a snapshot if the member still needs one.
+// Meanwhile it may have created itself by a split, and a snapshot would replace a working replica.
+func (g *group) shipInTurn(to base.ReplicaID) (index uint64, err error) {
+	h := g.host
+	select {
+	case h.sendSlots <- struct{}{}:
+		defer func() { <-h.sendSlots }()
+	case <-h.ctx.Done():
+		return 0, h.ctx.Err()
+	}
+	var needed atomic.Bool
+	err = h.inRaft(func() {
+		if !g.halted() && (g.isMissing(to) || g.raft.Status().Progress[uint64(to)].State == tracker.StateSnapshot) {
+			needed.Store(true)
+			g.shipmentTo(to).from = g.appliedIndex
+		}
+	})
+	if !needed.Load() {
+		return 0, cmp.Or(err, errNotNeeded)
+	}
+	return g.ship(to, h.Network.Pace)
+}
+
+// ship sends the replica's present state, and returns the index that the addressee has then reached.
+func (r *Replica) ship(to base.ReplicaID, pace func(ctx context.Context, bytes int) error) (index uint64, err error) {
+	h := r.host
+	var s snapshot
+	r.Inspect(func(m statemachine.Machine) {
+		if member, ok := m.Descriptor().On(to.Node()); ok && member.ID == to || isObserver(to) {
+			r.save()
+			s = snapshot{m.Descriptor(), record{to, r.applied, m.AppendState(nil)}, m.Intervals(), h.Store.View()}
+		}
+	})
+	if s.view == nil {
+		return 0, errChanged
+	}
+	defer s.view.Close()
+
+	ctx, cancel := context.WithCancel(h.ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(snapshotStall, cancel)
+	defer watchdog.Stop()
+
+	body, sink := io.Pipe()
+	posted := make(chan error, 1)
+	go func() {
+		posted <- h.Network.Post(ctx, to.Node(), body)
+		body.Close()
+	}()
+	sink.CloseWithError(s.writeTo(base.WriterFunc(func(p []byte) (int, error) {
+		watchdog.Stop()
+		err := pace(ctx, len(p))
+		if watchdog.Reset(snapshotStall); err != nil {
+			return 0, err
+		}
+		return sink.Write(p)
+	})))
+	return s.record.applied.Index, <-posted
+}
+
+type snapshot struct {
+	descriptor base.Descriptor
+	record     record
+	intervals  []statemachine.Interval
+	view       *store.View
+}
+
+func (s snapshot) writeTo(sink io.Writer) error {
+	w := bufio.NewWriterSize(sink, snapshotSlice)
+	field := func(b []byte) error { // the writer's errors are sticky, so the last tells all
+		_, _ = w.Write(binary.AppendUvarint(w.AvailableBuffer(), uint64(len(b))))
+		_, err := w.Write(b)
+		return err
+	}
+	if err := errors.Join(field(statemachine.Encode(nil, &s.descriptor)), field(s.record.encode()), w.Flush()); err != nil {
+		return err
+	}
+	slices.SortFunc(s.intervals, func(a, b statemachine.Interval) int { return strings.Compare(a.Start, b.Start) })
+	for _, in := range s.intervals {
+		s.view.Scan(in.Start, in.End, func(key, value []byte) bool { return field(key) == nil && field(value) == nil })
+	}
+	return errors.Join(field(nil), w.Flush())
+}

@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// outrun writes so much to a key that the log no longer holds what came before.
+func (r *rig) outrun(leader *Replica, key string) {
+	for range 40 {
+		r.check(propose(leader, key+" "+strings.Repeat(".", 4<<10)))
+	}
+	time.Sleep(time.Second)
+}
+
+// awaitWhole waits until a leader counts three members as caught up, and then checks how many snapshots that took.
+func (r *rig) awaitWhole(leader *Replica, snapshots int) {
+	r.t.Helper()
+	r.await("every member to catch up", func() bool { return len(leader.CaughtUp()) == 3 })
+	time.Sleep(5 * time.Second)
+	synctest.Wait()
+	must.Equal(r.t, "snapshots installed", r.installed, snapshots)
+}
+
+// takeSlots keeps a host's snapshots waiting until the result is called.
+func takeSlots(h *Host) (release func()) {
+	for range snapshotSlots {
+		h.sendSlots <- struct{}{}
+	}
+	return func() {
+		for range snapshotSlots {
+			<-h.sendSlots
+		}
+	}
+}
+
+func TestOneSnapshotIsEnough(t *testing.T) {
+	t.Run("for a range that was made while the node was down, and is now idle", func(t *testing.T) {
+		withRig(t, 3, 3, func(_ *testing.T, r *rig) {
+			left := r.leader("b", 1)
+			r.crash(3)
+			r.check(propose(left, "split m"))
+			right := r.leader("x", 1)
+			r.outrun(right, "x")
+			r.outrun(left, "b")
+			r.start(3)
+			r.awaitWhole(right, 2)
+		})
+	})
+	t.Run("if the log moves on while it waits for a slot", func(t *testing.T) {
+		withRig(t, 3, 3, func(_ *testing.T, r *rig) {
+			leader := r.leader("b", 1)
+			r.crash(3)
+			r.outrun(leader, "b")
+			release := takeSlots(r.host(1))
+			r.start(3)
+			time.Sleep(time.Second)
+			r.outrun(leader, "b")
+			release()
+			r.awaitWhole(leader, 1)
+		})
+	})
+	t.Run("if the log moves on while it is on its way", func(t *testing.T) {
+		withRig(t, 3, 3, func(_ *testing.T, r *rig) {
+			left := r.leader("b", 1)
+			r.check(propose(left, "split m"))
+			right := r.leader("x", 1)
+			r.awaitWhole(right, 0)
+			r.host(3).Checkpoint() // so that it starts with both ranges, and only the left one is behind
+			r.crash(3)
+			r.outrun(left, "b")
+			var begun atomic.Bool
+			r.shipping = func() {
+				if !begun.Swap(true) {
+					r.check(propose(left, "c 1"))
+					r.outrun(right, "x")
+				}
+			}
+			r.start(3)
+			r.awaitValue(3, "c", "1")
+			r.awaitWhole(left, 1)
+		})
+	})
+	t.Run("and a member that has its state acknowledges another", func(t *testing.T) {
+		withRig(t, 3, 3, func(_ *testing.T, r *rig) {
+			leader := r.leader("b", 1)
+			r.crash(3)
+			r.outrun(leader, "b")
+			r.start(3)
+			r.awaitWhole(leader, 1)
+			index, err := leader.ship(r.host(3).Replica(firstRange).ID(), leader.host.Network.Pace)
+			if err != nil || index != leader.Progress() {
+				t.Fatalf("a snapshot that the member has already gave %d, %v", index, err)
+			}
+			r.awaitWhole(leader, 1)
+		})
+	})
+}
+
+func TestAWaitingSnapshotDoesNotReplaceAReplicaThatASplitHasMade(t *testing.T) {
+	withRig(t, 3, 3, func(_ *testing.T, r *rig) {
+		release := takeSlots(r.host(1))
+		lose := func(id base.RangeID) {
+			r.lose(func(_, to base.NodeID, m *message) bool {
+				return to == 3 && m.rangeID == id && m.Type == raftpb.MsgApp
+			})
+		}
+		lose(firstRange)
+		r.check(propose(r.leader("b", 1), "split m"))
+		right := r.leader("x", 1)
+		time.Sleep(2 * splitGrace)
+		r.heal()
+		r.await("the split", func() bool { return r.host(3).Replica(secondRange) != nil })
+		time.Sleep(time.Second)
+		lose(secondRange) // so that the snapshot would be ahead of it
+		r.check(propose(right, "x 1"))
+		release()
+		time.Sleep(time.Second)
+		r.heal()
+		r.awaitValue(3, "x", "1")
+		r.awaitWhole(right, 0)
+	})
+}
+
+// Node 2 makes the majority for the split and is lost before it applies that. Node 3 gets a snapshot from after it.
+func TestARangeThatMostMembersSkippedGetsALeader(t *testing.T) {
+	withRig(t, 3, 3, func(_ *testing.T, r *rig) {
+		left := r.leader("b", 1)
+		r.check(propose(left, "x 1"))
+		r.crash(3)
+		r.outrun(left, "b")
+		committed := left.Progress()
+		r.lose(func(_, to base.NodeID, m *message) bool { return to == 2 && m.Commit > committed })
+		r.check(propose(left, "split m"))
+		r.crash(2)
+		r.heal()
+		r.start(3)
+		r.await("node 3 to catch up", func() bool { return r.host(3).Holding("x") == nil || r.host(3).Replica(secondRange) != nil })
+		r.check(errors.Join(propose(r.leader("b", 1, 3), "c 1"), propose(r.leader("x", 1, 3), "x 2")))
+		r.awaitValue(3, "x", "12")
+	})
+}
+
+func TestAFollowerThatNeverCatchesUpDoesNotKeepTheLogLong(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		leader, h := r.leader("b", 1), r.host(1)
+		r.lose(func(_, to base.NodeID, m *message) bool { return to == 3 && m.Type == raftpb.MsgApp })
+		var sizes []int64
+		for range 100 {
+			r.check(propose(leader, "b "+strings.Repeat(".", 4<<10)))
+			synctest.Wait()
+			sizes = append(sizes, h.Log.Size())
+		}
+		if most := slices.Max(sizes); most > 2*h.LogBytes {
+			t.Fatalf("the log grew to %d bytes", most)
+		}
+	})
+}

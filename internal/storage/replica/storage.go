@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+)
+
+// storage is a replica's [raft.Storage].
+type storage struct {
+	*raftlog.Group
+	replica *Replica
+	start   raftlog.Position // what was applied when the replica started
+}
+
+func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
+	hard := s.HardState()
+	hard.Commit = max(hard.Commit, s.start.Index)
+	var conf raftpb.ConfState
+	for _, r := range s.replica.Descriptor().Replicas {
+		if r.Learner {
+			conf.Learners = append(conf.Learners, uint64(r.ID))
+		} else {
+			conf.Voters = append(conf.Voters, uint64(r.ID))
+		}
+	}
+	return hard, conf, nil
+}
+
+func (s storage) Entries(lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
+	entries, err := s.Group.Entries(lo, hi, maxSize)
+	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
+		s.replica.host.Fail(fmt.Errorf("read the log of range %d: %w", s.replica.rangeID, err))
+	}
+	return entries, err
+}
+
+// Snapshot only tells Raft how far a snapshot would go at least. The real one is streamed apart.
+func (s storage) Snapshot() (raftpb.Snapshot, error) {
+	return raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{Index: s.replica.group.appliedIndex}}, nil
+}
+
+// raftLogger keeps the library's running commentary at the debug level.
+type raftLogger struct{ *slog.Logger }
+
+func (l raftLogger) Debug(...any)                {}
+func (l raftLogger) Debugf(string, ...any)       {}
+func (l raftLogger) Info(v ...any)               { l.Logger.Debug(fmt.Sprint(v...)) }
+func (l raftLogger) Infof(f string, v ...any)    { l.Logger.Debug(fmt.Sprintf(f, v...)) }
+func (l raftLogger) Warning(v ...any)            { l.Warn(fmt.Sprint(v...)) }
+func (l raftLogger) Warningf(f string, v ...any) { l.Warn(fmt.Sprintf(f, v...)) }
+func (l raftLogger) Error(v ...any)              { l.Logger.Error(fmt.Sprint(v...)) }
+func (l raftLogger) Errorf(f string, v ...any)   { l.Logger.Error(fmt.Sprintf(f, v...)) }
+func (l raftLogger) Fatal(v ...any)              { panic(fmt.Sprint(v...)) }
+func (l raftLogger) Fatalf(f string, v ...any)   { panic(fmt.Sprintf(f, v...)) }
+func (l raftLogger) Panic(v ...any)              { panic(fmt.Sprint(v...)) }
+func (l raftLogger) Panicf(f string, v ...any)   { panic(fmt.Sprintf(f, v...)) }

@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func TestLargeCommandsWaitWhileNoMajorityAppliesPromptly(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		leader, large := r.leader("b", 1), "b "+strings.Repeat(".", bulkBytes)
+		slow := func(nodes ...base.NodeID) {
+			r.lose(func(from, _ base.NodeID, m *message) bool {
+				if m.Type == raftpb.MsgHeartbeatResp && slices.Contains(nodes, from) {
+					m.kind = lagging
+				}
+				return false
+			})
+			time.Sleep(2 * tick)
+		}
+		wait := func(command string) time.Duration {
+			began := time.Now()
+			r.check(propose(leader, command))
+			return time.Since(began)
+		}
+		slow(2)
+		must.Equal(t, "the wait with one slow follower", wait(large), 0)
+		slow(2, 3)
+		must.Equal(t, "a small command's wait with two", wait("c 1"), 0)
+		must.Equal(t, "a large one's", wait(large).Truncate(time.Second), throttleTime)
+
+		answer, began := submit(leader, large), time.Now()
+		slow(2)
+		r.check(<-answer)
+		must.Equal(t, "its wait if one catches up", time.Since(began), 2*tick)
+
+		slow(2, 3)
+		answer = submit(leader, large)
+		r.host(1).Remove(leader)
+		must.Equal(t, "its answer if the replica is removed", <-answer, ErrNotLeader)
+	})
+}

@@ -1,0 +1,104 @@
+// Package statemachine is the contract between a replicated state machine and the
+// replica that runs it. A machine is deterministic: the same commands give the same
+// state and replies on every replica. It reads no clock and starts no goroutine.
+package statemachine
+
+import "github.com/quarrytide/tidemark/internal/base"
+
+// The first byte of a store key says what kind of record it is.
+const (
+	RowSpace       = "c" // current rows
+	HistorySpace   = "h" // old versions that a pin can see
+	RepeatSpace    = "i" // outcomes of transactions that may be repeated
+	MetaSpace      = "m" // the meta group's records
+	PieceSpace     = "p" // the pieces of each pinned instant
+	StateSpace     = "s" // one record for each replica, and a second if its machine is [Layered]
+	TombstoneSpace = "x" // replicas that were removed
+)
+
+// Scanner reads records in key order. Slices are valid only during the call to yield.
+type Scanner interface {
+	Scan(start, end string, yield func(key, value []byte) bool)
+}
+
+// Peeker is a fixed [Scanner] that has a quicker way to a record that was written lately.
+type Peeker interface {
+	// Peek yields a record, if there is one, as a scan would or as it has been at any time since.
+	Peek(key string, yield func(value []byte))
+}
+
+// Store is a machine's storage. Writes are visible to it at once, and reach the disk
+// together with the machine's state, or not at all. A store that cannot be read stops
+// the node, so there are no errors. Values are never empty, and never changed once set or got.
+type Store interface {
+	Scanner
+	Get(key string) []byte // nil if absent
+	Set(key string, value []byte)
+	Delete(key string)
+	DeleteRange(start, end string)
+}
+
+// Interval is the store keys from Start up to, but not including, End.
+type Interval struct{ Start, End string }
+
+// Machine is the replicated state of one Raft group.
+type Machine interface {
+	Descriptor() base.Descriptor
+	// SetMembers changes the replicas and the observer, and raises the generation.
+	SetMembers(replicas []base.Replica, observer base.NodeID)
+	// Apply carries out one committed command, proposed in the given Raft term.
+	Apply(term uint64, command []byte) Outcome
+	// AppendState encodes everything that the machine does not keep in its Store.
+	AppendState(dst []byte) []byte
+	// Intervals returns the disjoint parts of the Store that belong to this machine.
+	Intervals() []Interval
+}
+
+// Layered is a [Machine] with a large part of its state that seldom changes, and so is saved apart from the rest.
+type Layered interface {
+	// Layers encodes the state for saving. settled is nil if it is the same as at the last call.
+	// The machine can be opened from changing followed by the latest settled, as from what AppendState gives.
+	Layers() (changing, settled []byte)
+}
+
+// Layers returns what to save of any machine.
+func Layers(m Machine) (changing, settled []byte) {
+	if layered, ok := m.(Layered); ok {
+		return layered.Layers()
+	}
+	return m.AppendState(nil), nil
+}
+
+// Reply is a command's answer. It is encoded only where someone waits for it.
+type Reply interface {
+	MarshalMsg(dst []byte) ([]byte, error)
+}
+
+// Outcome is what applying a command led to.
+type Outcome struct {
+	// Reply is the answer. If it is nil, later commands will bring one about,
+	// and Poll returns it once they have.
+	Reply Reply
+	Poll  func() Reply
+	// Save asks for the state to be written to the store before anyone sees the result.
+	Save bool
+	// SaveBeforeScan asks for that only before the store is next read from outside the machine.
+	SaveBeforeScan bool
+	// Child is the state of a range that the command split off.
+	Child *Child
+}
+
+// Child is a new range. Its records are already in the store.
+type Child struct {
+	Descriptor base.Descriptor
+	State      []byte
+}
+
+// Encode appends a message to dst. Generated encoders cannot fail on our types.
+func Encode(dst []byte, message Reply) []byte {
+	dst, err := message.MarshalMsg(dst)
+	if err != nil {
+		panic(err)
+	}
+	return dst
+}

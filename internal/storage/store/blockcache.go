@@ -1,0 +1,36 @@
+package store
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	fitEvery = time.Second
+	// Indexes and filters come to much less than one part in blockShare of the store's files.
+	blockShare = 16
+	// The cache has four shards for each processor, and a whole filter must fit in one.
+	leastBytesPerProcessor = 8 << 20
+)
+
+// fitBlockCache keeps Pebble's cache to what indexes and filters need, however much memory there is.
+// Without cgo each cached block is three objects for the collector to mark, and requests wait while it does.
+// Rows that are wanted again come from the row cache anyway.
+func (s *Store) fitBlockCache(ctx context.Context, cache *pebble.Cache) {
+	least := int64(runtime.GOMAXPROCS(0)) * leastBytesPerProcessor
+	for ctx.Err() == nil {
+		m := s.db.Metrics()
+		blocks := max(m.Total().TablesSize/blockShare, least)
+		// Memtables count against the cache, and the next may come at any time.
+		held := m.MemTable.Size + m.MemTable.ZombieSize
+		memTables := int64(held + min(held, s.options.MemTableSize))
+		release := cache.Reserve(int(max(cache.MaxSize()-blocks-memTables, 0)))
+		_ = wait.For(ctx, fitEvery)
+		release()
+	}
+}

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// bridge replaces each run of sorted deletions that has no record between them by a single deletion, if it covers least bytes.
+//
+// Pebble drops a file without reading it only if one deletion covers it whole. But each replica deletes just its
+// own records, and between two replicas lie the keys of ranges that other nodes hold.
+func (s *Store) bridge(deleted []statemachine.Interval, least int64) (bridged []statemachine.Interval) {
+	view := s.View()
+	defer view.Close()
+	for len(deleted) > 0 {
+		run, n := deleted[0], 1
+		emptyTo := view.firstKey(statemachine.Interval{Start: run.Start, End: spaceOf(run.Start[0]).End})
+		for ; n < len(deleted) && deleted[n].End <= emptyTo; n++ {
+			run.End = max(run.End, deleted[n].End)
+		}
+		if n > 1 && s.estimate(run) >= least && s.deleteIfEmpty(run) {
+			bridged = append(bridged, run)
+		} else {
+			bridged = append(bridged, deleted[:n]...)
+		}
+		deleted = deleted[n:]
+	}
+	return bridged
+}
+
+// firstKey returns the first key in an interval, or its end if there is none.
+func (v *View) firstKey(in statemachine.Interval) string {
+	first := in.End
+	v.Scan(in.Start, in.End, func(key, _ []byte) bool {
+		first = string(key)
+		return false
+	})
+	return first
+}
+
+// deleteIfEmpty deletes an interval that has no records, so no reader can tell. Nor can one after a crash,
+// since the deletion is flushed no sooner than the batches that emptied the interval.
+func (s *Store) deleteIfEmpty(in statemachine.Interval) (deleted bool) {
+	w := &s.watch
+	w.importing.Lock()
+	defer w.importing.Unlock()
+	w.begin(in)
+	view := s.View()
+	empty := view.firstKey(in) == in.End
+	view.Close()
+
+	w.gate.Lock()
+	defer w.gate.Unlock()
+	if w.interval = (statemachine.Interval{}); !empty || w.written.Load() {
+		return false
+	}
+	s.check(s.db.DeleteRange([]byte(in.Start), []byte(in.End), pebble.NoSync))
+	return true
+}
+
+// watch notices commits to an interval while that is being searched, so that they need not wait for the search.
+type watch struct {
+	// importing is held by an import, and by a search. An import may wait for a
+	// flush, so if it shared the gate, a search that wanted that would hold up every commit.
+	importing sync.Mutex
+
+	gate     sync.RWMutex          // shared by commits
+	interval statemachine.Interval // changes only while the gate is held alone
+	written  atomic.Bool
+}
+
+func (w *watch) begin(in statemachine.Interval) {
+	w.gate.Lock()
+	defer w.gate.Unlock()
+	w.interval = in
+	w.written.Store(false)
+}
+
+// commit calls add, which adds some writes to the database.
+func (w *watch) commit(writes []keyedWrite, add func()) {
+	w.gate.RLock()
+	defer w.gate.RUnlock()
+	if in := w.interval; in.End != "" && slices.ContainsFunc(writes, func(k keyedWrite) bool { return in.Start <= k.key && k.key < in.End }) {
+		w.written.Store(true)
+	}
+	add()
+}

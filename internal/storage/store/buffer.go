@@ -1,0 +1,187 @@
+package store
+
+import (
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// Buffer is one replica's [statemachine.Store]. It holds writes in memory until Commit, so that a hot
+// row, or a counter, costs the database one write however often it has changed.
+//
+// Get, Cached and Load may be called from any goroutine; the other methods belong to one at a time.
+type Buffer struct {
+	store  *Store
+	cursor cursor
+
+	mu      sync.RWMutex // held by the owner only to change the next two fields
+	writes  map[string]write
+	cleared []statemachine.Interval
+	bytes   int
+	history int64 // the part of bytes that [unflushed] counts
+}
+
+// write is void if its key lies in an interval that was cleared after it.
+type write struct {
+	value []byte // nil for a deletion
+	after int    // this many of the cleared intervals
+}
+
+// NewBuffer returns an empty buffer.
+func (s *Store) NewBuffer() *Buffer {
+	return &Buffer{store: s, cursor: cursor{store: s}, writes: map[string]write{}}
+}
+
+// Get implements [statemachine.Store].
+func (b *Buffer) Get(key string) []byte {
+	if value, known := b.Cached(key); known {
+		return value
+	}
+	if key[:1] == statemachine.RowSpace {
+		return b.store.rows.fill(key, b.Load)
+	}
+	return b.Load(key)
+}
+
+// Load reads from the database a record that Cached does not know. It caches nothing,
+// so it suits a row that is about to be replaced.
+func (b *Buffer) Load(key string) []byte {
+	if key[:1] == statemachine.RowSpace {
+		return b.cursor.load(key)
+	}
+	return b.store.load(key)
+}
+
+// Cached returns what Get would, if that is known without asking the database.
+func (b *Buffer) Cached(key string) (value []byte, known bool) {
+	b.store.pacer.noteRequest()
+	b.mu.RLock()
+	w, buffered := b.writes[key]
+	cleared := covers(b.cleared[w.after:], key)
+	b.mu.RUnlock()
+	if cleared {
+		return nil, true
+	} else if buffered {
+		return w.value, true
+	}
+	return b.store.cached(key)
+}
+
+func covers(intervals []statemachine.Interval, key string) bool {
+	return slices.ContainsFunc(intervals, func(in statemachine.Interval) bool { return in.Start <= key && key < in.End })
+}
+
+// Set implements [statemachine.Store].
+func (b *Buffer) Set(key string, value []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	old, present := b.writes[key]
+	if !present {
+		b.bytes += len(key)
+	}
+	b.writes[key], b.bytes = write{value, len(b.cleared)}, b.bytes+len(value)-len(old.value)
+	if isHeld(key) {
+		b.history += int64(len(key) + len(value))
+		b.store.unflushed.bytes.Add(int64(len(key) + len(value)))
+	}
+}
+
+// Delete implements [statemachine.Store].
+func (b *Buffer) Delete(key string) { b.Set(key, nil) }
+
+// DeleteRange implements [statemachine.Store]. It takes constant time, since one command may call it thousands of times.
+func (b *Buffer) DeleteRange(start, end string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.cleared = append(b.cleared, statemachine.Interval{Start: start, End: end})
+}
+
+type keyedWrite struct {
+	key string
+	write
+}
+
+// sorted returns the buffered writes that keep accepts and that are not void, in key order.
+func (b *Buffer) sorted(keep func(key string) bool) []keyedWrite {
+	var writes []keyedWrite
+	for key, w := range b.writes {
+		if keep(key) {
+			writes = append(writes, keyedWrite{key, w})
+		}
+	}
+	slices.SortFunc(writes, func(a, b keyedWrite) int { return strings.Compare(a.key, b.key) })
+
+	const void = -1
+	for n, in := range b.cleared {
+		i := sort.Search(len(writes), func(i int) bool { return writes[i].key >= in.Start })
+		for ; i < len(writes) && writes[i].key < in.End; i++ {
+			if writes[i].after <= n {
+				writes[i].after = void
+			}
+		}
+	}
+	return slices.DeleteFunc(writes, func(w keyedWrite) bool { return w.after == void })
+}
+
+// Scan implements [statemachine.Store].
+func (b *Buffer) Scan(start, end string, yield func(key, value []byte) bool) {
+	writes := b.sorted(func(key string) bool { return start <= key && key < end })
+	more := true
+	yieldWrite := func() {
+		if w := writes[0]; w.value != nil {
+			more = yield([]byte(w.key), w.value)
+		}
+		writes = writes[1:]
+	}
+	view := b.store.View()
+	defer view.Close()
+	view.Scan(start, end, func(key, value []byte) bool {
+		for more && len(writes) > 0 && writes[0].key < string(key) {
+			yieldWrite()
+		}
+		replaced := len(writes) > 0 && writes[0].key == string(key)
+		if more && !replaced && (len(b.cleared) == 0 || !covers(b.cleared, string(key))) {
+			more = yield(key, value)
+		}
+		return more
+	})
+	for more && len(writes) > 0 {
+		yieldWrite()
+	}
+}
+
+// Bytes returns roughly how much is buffered.
+func (b *Buffer) Bytes() int { return b.bytes }
+
+// Commit writes the buffer to the store as one batch. It is durable after the next flush.
+func (b *Buffer) Commit() {
+	s := b.store
+	batch := s.db.NewBatchWithSize(b.bytes + 8*len(b.writes) + 1024)
+	defer batch.Close()
+	for _, in := range b.cleared {
+		s.check(batch.DeleteRange([]byte(in.Start), []byte(in.End), nil))
+	}
+	writes := b.sorted(func(string) bool { return true })
+	for _, w := range writes {
+		if w.value == nil {
+			s.check(batch.Delete([]byte(w.key), nil))
+		} else {
+			s.check(batch.Set([]byte(w.key), w.value, nil))
+		}
+	}
+	s.watch.commit(writes, func() { s.check(batch.Commit(pebble.NoSync)) })
+	s.committed(b.cleared, writes)
+	s.written.Add(int64(b.bytes))
+	s.reclaimer.note(b.cleared)
+	if b.history > 0 {
+		s.unflushed.commit(committedHistory{s.nextSeqNum() - 1, b.history})
+	}
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.writes, b.cleared, b.bytes, b.history = map[string]write{}, nil, 0, 0
+}

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// heldSpaces are the kinds of record that exist only for the sake of pinned instants.
+const heldSpaces = statemachine.HistorySpace + statemachine.PieceSpace
+
+func isHeld(key string) bool { return strings.IndexByte(heldSpaces, key[0]) >= 0 }
+
+// HistoryFileBytes returns how much of the store's files is old versions and lists of pieces, deleted ones included.
+func (s *Store) HistoryFileBytes() (bytes int64) {
+	for _, space := range []byte(heldSpaces) {
+		bytes += s.DiskBytes(space)
+	}
+	return bytes
+}
+
+// DeletedHistoryBytes returns the part of [Store.HistoryFileBytes] that has been deleted, and has yet to be given back.
+// It looks at the files once for each such deletion.
+func (s *Store) DeletedHistoryBytes() (bytes int64) {
+	for _, in := range s.reclaimer.outstanding() {
+		if isHeld(in.Start) {
+			bytes += s.estimate(in)
+		}
+	}
+	return bytes
+}
+
+// UnflushedHistoryBytes returns the size of the history in buffers and memtables, before compression.
+// A flush can add that much to the files at any moment.
+func (s *Store) UnflushedHistoryBytes() int64 { return s.unflushed.after(s.fresh.flushed.Load()) }
+
+// SetTight says whether history is short of room. While it is, deleted history is given back sooner, and for smaller gains.
+func (s *Store) SetTight(tight bool) {
+	if s.reclaimer.tight.Swap(tight) != tight {
+		s.reclaimer.nudge()
+	}
+}
+
+// unflushed counts history from when it is set in a buffer until a flush has passed its batch.
+type unflushed struct {
+	bytes atomic.Int64
+
+	mu      sync.Mutex
+	batches []committedHistory
+}
+
+type committedHistory struct {
+	lastSeqNum uint64
+	bytes      int64
+}
+
+func (u *unflushed) commit(batch committedHistory) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.batches = append(u.batches, batch)
+}
+
+// after forgets the batches up to a sequence number, and returns what is left.
+func (u *unflushed) after(flushed uint64) int64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.batches = slices.DeleteFunc(u.batches, func(batch committedHistory) bool {
+		if batch.lastSeqNum > flushed {
+			return false
+		}
+		u.bytes.Add(-batch.bytes)
+		return true
+	})
+	return u.bytes.Load()
+}

@@ -1,0 +1,129 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// importFileBytes keeps imported files small enough for compactions to work on.
+const importFileBytes = 32 << 20
+
+// Import collects records in files beside the store, and then adds them all at once.
+type Import struct {
+	store  *Store
+	paths  []string
+	writer *sstable.Writer
+	space  byte // of the writer's keys
+
+	firstRow, lastRow []byte   // for the row cache
+	outcomes          []uint64 // for the filter
+}
+
+// NewImport starts an import. The caller must Discard it in the end.
+func (s *Store) NewImport() *Import { return &Import{store: s} }
+
+// importDir is emptied at each start.
+func (cfg Config) importDir() string { return cfg.FS.PathJoin(cfg.Dir, "import") }
+
+func (s *Store) clearImports() error {
+	if err := s.cfg.FS.RemoveAll(s.cfg.importDir()); err != nil {
+		return err
+	}
+	return s.cfg.FS.MkdirAll(s.cfg.importDir(), 0o700)
+}
+
+// Set adds a record. Keys must rise.
+func (im *Import) Set(key, value []byte) error { return im.checkDisk(im.set(key, value)) }
+
+// checkDisk fails the store if err shows that its disk is broken. A full disk, or a bad record, fails only the import.
+func (im *Import) checkDisk(err error) error {
+	if _, fromSystem := errors.AsType[syscall.Errno](err); fromSystem && !isFull(err) {
+		im.store.cfg.Fail(fmt.Errorf("write a replica's files: %w", err))
+	}
+	return err
+}
+
+func (im *Import) set(key, value []byte) error {
+	if im.writer != nil && (key[0] != im.space || im.writer.Raw().EstimatedSize() > importFileBytes) {
+		if err := im.closeFile(); err != nil {
+			return err
+		}
+	}
+	if im.writer == nil {
+		s := im.store
+		path := s.cfg.FS.PathJoin(s.cfg.importDir(), fmt.Sprintf("%016x.sst", rand.Uint64()))
+		file, err := s.cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		file = vfs.NewSyncingFile(&yieldingFile{File: file, pacer: &s.pacer}, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
+		im.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(6, s.db.TableFormat()))
+		im.paths, im.space = append(im.paths, path), key[0]
+	}
+	switch string(key[:1]) {
+	case statemachine.RowSpace:
+		if im.lastRow = append(im.lastRow[:0], key...); im.firstRow == nil {
+			im.firstRow = bytes.Clone(key)
+		}
+	case statemachine.RepeatSpace:
+		im.outcomes = append(im.outcomes, im.store.repeats.hash(string(key)))
+	}
+	return im.writer.Set(key, value)
+}
+
+func (im *Import) closeFile() error {
+	w := im.writer
+	if im.writer = nil; w == nil {
+		return nil
+	}
+	return w.Close()
+}
+
+// Finish writes out the last file.
+func (im *Import) Finish() error { return im.checkDisk(im.closeFile()) }
+
+// Commit adds the finished records, atomically and durably. They become durable ahead of any
+// batch that is not yet flushed, so flush first if one of those must not be replayed over them.
+func (im *Import) Commit() {
+	if durable := im.store.ingest(im.paths); !durable {
+		im.store.Flush()
+	}
+	im.paths = nil
+	if im.firstRow != nil {
+		im.store.voidRows(statemachine.Interval{Start: string(im.firstRow), End: string(im.lastRow) + "\x00"})
+	}
+	im.store.repeats.add(im.outcomes)
+}
+
+// Discard removes whatever was not committed.
+func (im *Import) Discard() {
+	err := im.closeFile()
+	for _, path := range im.paths {
+		err = errors.Join(err, im.store.cfg.FS.Remove(path))
+	}
+	if err != nil {
+		im.store.cfg.Logger.Warn("could not discard an import", "error", err)
+	}
+}
+
+// ingest adds files to the store. Those that overlap a memtable only queue behind it, and are not durable until the next flush.
+func (s *Store) ingest(paths []string) (durable bool) {
+	s.watch.importing.Lock()
+	defer s.watch.importing.Unlock()
+	s.pacer.hurrying(func() { // it may wait for a flush
+		stats, err := s.db.IngestWithStats(context.Background(), paths)
+		s.check(err)
+		durable = stats.MemtableOverlappingFiles == 0
+	})
+	return durable
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// cached returns a committed record, if memory can tell. It mostly can for the two kinds that live traffic asks for.
+func (s *Store) cached(key string) (value []byte, known bool) {
+	switch key[:1] {
+	case statemachine.RowSpace:
+		value = s.rows.get(key)
+		return value, value != nil
+	case statemachine.RepeatSpace:
+		return nil, !s.repeats.mayHave(key)
+	}
+	return nil, false
+}
+
+func (s *Store) load(key string) []byte {
+	value, closer, err := s.db.Get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	s.check(err)
+	defer closer.Close()
+	return bytes.Clone(value)
+}
+
+// committed tells the shortcuts to rows and outcomes of a batch that the database has taken.
+func (s *Store) committed(cleared []statemachine.Interval, writes []keyedWrite) {
+	rows, next := spaceOf(statemachine.RowSpace[0]), s.nextSeqNum()
+	for _, in := range cleared {
+		if in.Start < rows.End && rows.Start < in.End {
+			s.voidRows(in)
+		}
+	}
+	var outcomes []uint64
+	for _, w := range writes {
+		switch w.key[:1] {
+		case statemachine.RowSpace:
+			raise(s.fresh.slot(w.key), next)
+			s.rows.set(w.key, w.value)
+		case statemachine.RepeatSpace:
+			outcomes = append(outcomes, s.repeats.hash(w.key))
+		}
+	}
+	s.repeats.add(outcomes)
+}
+
+// voidRows notes that any row of an interval may have changed in the database.
+func (s *Store) voidRows(in statemachine.Interval) {
+	raise(&s.fresh.all, s.nextSeqNum())
+	s.rows.void(in)
+}
+
+// spaceOf returns the interval of all records of one kind.
+func spaceOf(space byte) statemachine.Interval {
+	return statemachine.Interval{Start: string(space), End: string(space + 1)}
+}

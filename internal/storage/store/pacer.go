@@ -1,0 +1,106 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	paceEvery = 250 * time.Millisecond
+	// A rest follows each turn. The long one leaves a flush or a compaction about a fifth of a core.
+	longRest, shortRest = 4 * turnLength, turnLength
+	// Up to these many sublevels in L0, the rests are long, and short. Up to the last, writes go to the disk in steps.
+	calmSublevels, busySublevels, urgentSublevels = 4, 6, 12
+	// One memtable fills while another is flushed. With the most, the next to fill stops all writes.
+	calmMemTables, mostMemTables = 2, 4
+	// leastFillTime is how long a memtable must last for a flush with rests to keep up.
+	leastFillTime = 10 * time.Second
+	// This many units of free disk, and this share of it, keep the node well clear of its disk guard.
+	roomyUnits, roomyShare = 64, 50
+)
+
+// pacer slows flushes and compactions while there are requests to make way for, and nothing is pressing.
+// At full speed each takes a whole core for seconds, and on a busy node the requests queue for the rest.
+type pacer struct {
+	asked   atomic.Bool  // for a record, since the last look
+	waiters atomic.Int32 // for a flush or a compaction to end
+	rest    atomic.Int64 // a time.Duration
+	careful atomic.Bool  // with the disk
+}
+
+// pressure is what decides the pace.
+type pressure struct {
+	asked     bool
+	filling   bool // the memtables, and fast
+	memTables int  // how many full ones' worth of memory they have
+	diskShort bool
+	sublevels int
+}
+
+// careful reports whether work hands the disk one step at a time. That leaves it most of the disk, so even work in a hurry can.
+func (p pressure) careful() bool {
+	// A flush that somebody asks for adds a memtable too, and that is no sign of falling behind.
+	backedUp := p.memTables >= mostMemTables || p.filling && p.memTables > calmMemTables
+	return p.asked && !backedUp && !p.diskShort && p.sublevels <= urgentSublevels
+}
+
+func (p pressure) rest() time.Duration {
+	switch {
+	case !p.careful() || p.filling || p.memTables > calmMemTables || p.sublevels > busySublevels:
+		return 0
+	case p.sublevels > calmSublevels:
+		return shortRest
+	}
+	return longRest
+}
+
+func (p *pacer) noteRequest() {
+	if !p.asked.Load() {
+		p.asked.Store(true)
+	}
+}
+
+// hurrying calls f, which waits for background work, and has that work take no rests meanwhile.
+func (p *pacer) hurrying(f func()) {
+	p.waiters.Add(1)
+	defer p.waiters.Add(-1)
+	f()
+}
+
+// restNow returns how long to rest after a turn.
+func (p *pacer) restNow() time.Duration {
+	if p == nil || p.waiters.Load() > 0 {
+		return 0
+	}
+	return time.Duration(p.rest.Load())
+}
+
+func (p *pacer) stepping() bool { return p != nil && p.careful.Load() }
+
+func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
+	defer p.set(pressure{})
+	// Replicas save in bursts, a few seconds apart, so the rate of writing is judged over longer than that.
+	var written [leastFillTime / paceEvery]int64
+	for i := 0; wait.For(ctx, paceEvery) == nil; i = (i + 1) % len(written) {
+		now, total := pressure{asked: p.asked.Swap(false)}, s.Written()
+		if now.asked {
+			m := s.db.Metrics()
+			disk, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
+			size := s.options.MemTableSize
+			now.filling, now.memTables = total-written[i] > int64(size), int((m.MemTable.Size+size-1)/size)
+			now.diskShort = err != nil || disk.AvailBytes < max(uint64(roomyUnits*unit), disk.TotalBytes/roomyShare)
+			now.sublevels = int(m.Levels[0].Sublevels)
+		}
+		written[i] = total
+		p.set(now)
+		setReadahead(s.options.Local.ReadaheadConfig, now.careful())
+	}
+}
+
+func (p *pacer) set(now pressure) {
+	p.rest.Store(int64(now.rest()))
+	p.careful.Store(now.careful())
+}

@@ -1,0 +1,193 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	// reclaimPause lets deletions gather, and lets the database drop the files that they cover whole.
+	reclaimPause = 500 * time.Millisecond
+	// Giving space back takes a flush, and every few flushes the store rewrites a whole level, however small
+	// they were. So deletions that cover little gather for longer: under traffic, even if they stop coming.
+	quietAfter, gatherLimit = 3 * time.Second, 30 * time.Second
+	// burstTime is how long a node's replicas may take to apply one release. Deletions that are taken together can be bridged.
+	burstTime = 2 * time.Second
+	// hurryAfter is how long a round's compactions may take rests.
+	hurryAfter = 10 * time.Second
+	// A stretch is compacted if that frees minGainBytes, and a byte for every rewriteRatio that it reads.
+	minGainBytes = 256 << 10
+	rewriteRatio = 4
+	// tightRewriteRatio replaces it while history is short of room, so that at most a sixteenth of its files is deleted records.
+	tightRewriteRatio = 16
+	// maxDeletions is how many a stretch may have, however little they cover: each slows reads.
+	maxDeletions = 1024
+)
+
+// reclaimer gives the disk back after range deletions. Left alone, the database frees only the
+// files that lie wholly under one, in a lower level; the rest waits for writes that may never come.
+//
+// It keeps its work in memory, and finds it again in the store's files after a restart.
+type reclaimer struct {
+	store *Store
+	wake  chan struct{}
+
+	stretchBytes int64 // bounds one compaction, and so the spare disk that it needs
+	edgeBytes    int64 // about how far the files at a stretch's two ends reach beyond it
+
+	tight atomic.Bool // see [Store.SetTight]
+
+	mu    sync.Mutex
+	fresh []statemachine.Interval
+	taken []statemachine.Interval // by the loop, and not yet given back
+
+	waiting []statemachine.Interval // deleted, and not yet worth compacting; the loop's own
+}
+
+// stretch is a part of the store with some deletions close together.
+type stretch struct {
+	statemachine.Interval
+	deleted []statemachine.Interval
+}
+
+func newReclaimer(s *Store, unit int64) *reclaimer {
+	return &reclaimer{store: s, wake: make(chan struct{}, 1), stretchBytes: 2 * unit, edgeBytes: unit / 2}
+}
+
+func (r *reclaimer) run(ctx context.Context) {
+	r.note(r.store.leftovers(ctx))
+	for ctx.Err() == nil {
+		select {
+		case <-r.wake:
+			r.round(ctx)
+		case <-ctx.Done():
+		}
+	}
+}
+
+// note takes deletions that have been committed.
+func (r *reclaimer) note(deleted []statemachine.Interval) {
+	if len(deleted) > 0 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.fresh = append(r.fresh, deleted...)
+		r.nudge()
+	}
+}
+
+// outstanding returns the deletions whose room may not have been given back.
+func (r *reclaimer) outstanding() []statemachine.Interval {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Concat(r.fresh, r.taken)
+}
+
+func (r *reclaimer) nudge() {
+	wait.Signal(r.wake)
+}
+
+func (r *reclaimer) round(ctx context.Context) {
+	if r.gather(ctx) != nil {
+		return
+	}
+	slices.SortFunc(r.waiting, func(a, b statemachine.Interval) int { return strings.Compare(a.Start, b.Start) })
+	r.waiting = r.store.bridge(r.waiting, r.edgeBytes)
+	stretches := r.stretches()
+	if !slices.ContainsFunc(stretches, r.worthwhile) {
+		return
+	}
+	ended := make(chan struct{})
+	defer close(ended)
+	patience := hurryAfter
+	if r.tight.Load() {
+		patience = 0
+	}
+	defer time.AfterFunc(patience, func() { r.store.pacer.hurrying(func() { <-ended }) }).Stop()
+	if r.dropCoveredFiles(ctx) != nil {
+		return
+	}
+	r.waiting = nil
+	for _, s := range stretches {
+		if !r.worthwhile(s) {
+			r.waiting = append(r.waiting, s.deleted...)
+		} else if r.store.db.Compact(ctx, []byte(s.Start), []byte(s.End), false) != nil {
+			r.note(s.deleted) // the disk is full, or the store is closing; any other error fails the store
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.taken = slices.Clone(r.waiting)
+}
+
+// dropCoveredFiles flushes the deletions, and gives the database time to drop the files that they cover whole.
+// A compaction that came sooner would read those files.
+func (r *reclaimer) dropCoveredFiles(ctx context.Context) error {
+	flushed, err := r.store.db.AsyncFlush()
+	r.store.check(err)
+	select {
+	case <-flushed:
+	case <-ctx.Done():
+	}
+	return wait.For(ctx, reclaimPause)
+}
+
+// gather moves deletions to waiting until they stop coming, cover much, or have waited long.
+func (r *reclaimer) gather(ctx context.Context) error {
+	var covered int64
+	var last time.Time
+	for began := time.Now(); ; {
+		if err := wait.For(ctx, reclaimPause); err != nil {
+			return err
+		}
+		r.mu.Lock()
+		fresh := r.fresh
+		r.fresh, r.taken = nil, append(r.taken, fresh...)
+		r.mu.Unlock()
+		for _, in := range fresh {
+			r.waiting, covered, last = append(r.waiting, in), covered+r.store.estimate(in), time.Now()
+		}
+		quiet := time.Since(last) >= quietAfter && (last.IsZero() || r.store.pacer.restNow() == 0)
+		much := (covered >= r.edgeBytes || r.tight.Load()) && (len(fresh) == 0 || time.Since(began) >= burstTime)
+		if much || quiet || time.Since(began) >= gatherLimit {
+			return nil
+		}
+	}
+}
+
+func (r *reclaimer) stretches() (all []stretch) {
+	for _, in := range r.waiting {
+		if len(all) == 0 || !r.reaches(all[len(all)-1].Start, in.End) {
+			all = append(all, stretch{Interval: in})
+		}
+		last := &all[len(all)-1]
+		last.End, last.deleted = max(last.End, in.End), append(last.deleted, in)
+	}
+	return all
+}
+
+// reaches reports whether one stretch may run from start to end. No file has two kinds of record.
+func (r *reclaimer) reaches(start, end string) bool {
+	return start[0] == end[0] && r.store.estimate(statemachine.Interval{Start: start, End: end}) <= r.stretchBytes
+}
+
+func (r *reclaimer) worthwhile(s stretch) bool {
+	if len(s.deleted) > maxDeletions {
+		return true
+	}
+	var gain int64
+	for _, in := range s.deleted {
+		gain += r.store.estimate(in)
+	}
+	read := min(r.store.estimate(s.Interval)+r.edgeBytes, r.store.DiskBytes(s.Start[0]))
+	if r.tight.Load() && isHeld(s.Start) {
+		return gain > read/tightRewriteRatio
+	}
+	return gain >= max(minGainBytes, read/rewriteRatio)
+}

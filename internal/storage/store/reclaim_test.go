@@ -1,0 +1,83 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+const records, recordBytes = 8000, 1000
+
+func recordKey(i int) string { return fmt.Sprintf("h%05d", i) }
+
+// fileBytes is what du shows for a store.
+func fileBytes(fs vfs.FS, dir string) (bytes int64) {
+	for _, name := range must.Get(fs.List(dir)) {
+		if info, err := fs.Stat(fs.PathJoin(dir, name)); err == nil { // or else it has just been deleted
+			bytes += info.Size()
+		}
+	}
+	return bytes
+}
+
+// storeRecords leaves records that do not compress in the store's lowest level.
+func storeRecords(t *testing.T, s *Store) {
+	b, random := s.NewBuffer(), rand.NewChaCha8([32]byte{})
+	for i := range records {
+		value := make([]byte, recordBytes)
+		_, _ = random.Read(value)
+		b.Set(recordKey(i), value)
+	}
+	b.Commit()
+	compactAll(t, s)
+}
+
+// deleteMost deletes nine records in ten, and covers no file whole.
+func deleteMost(s *Store) {
+	b := s.NewBuffer()
+	for i := 0; i < records; i += 100 {
+		b.DeleteRange(recordKey(i), recordKey(i+90))
+	}
+	b.Commit()
+}
+
+func leftByDeleteMost(i int) bool { return i%100 >= 90 }
+
+// awaitTenth waits until the files have little more than a tenth of the records, and checks which those are.
+func awaitTenth(t *testing.T, s *Store, left func(i int) bool) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); fileBytes(s.cfg.FS, s.cfg.Dir) > records*recordBytes/8; time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("a tenth of the records take %d bytes", fileBytes(s.cfg.FS, s.cfg.Dir))
+		}
+	}
+	for i := range records {
+		if kept := s.load(recordKey(i)) != nil; kept != left(i) {
+			t.Fatalf("record %d: kept is %v", i, kept)
+		}
+	}
+}
+
+func TestDeletedRecordsLeaveAnIdleDisk(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem())
+	storeRecords(t, s)
+	deleteMost(s)
+	awaitTenth(t, s, leftByDeleteMost)
+}
+
+func TestDeletedRecordsLeaveTheDiskAfterARestart(t *testing.T) {
+	t.Parallel()
+	fs := vfs.NewCrashableMem()
+	s := open(t, fs)
+	storeRecords(t, s)
+	s.stop() // so that the crash comes before the reclaimer has done anything
+	deleteMost(s)
+	s.Flush()
+	awaitTenth(t, open(t, fs.CrashClone(vfs.CrashCloneCfg{})), leftByDeleteMost)
+}

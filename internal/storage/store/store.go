@@ -1,0 +1,131 @@
+// Package store keeps the state of all of a node's replicas in one Pebble database.
+//
+// The database has no write-ahead log: the Raft log is that. A crash loses a suffix of the
+// batches, each of which holds a replica's records together with its applied index, and the
+// replicas apply those commands again.
+//
+// A row is looked for in its replica's buffer, then in the row cache, and then in the database,
+// through the replica's cursor if the files are known to have its latest version.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// Config says where a store lives.
+type Config struct {
+	FS         vfs.FS
+	Dir        string
+	MustExist  bool  // an empty folder is damage, and not a new store
+	CacheBytes int64 // for memtables, blocks and rows together
+	Logger     *slog.Logger
+	// Fail is called when the store cannot be read or written, other than for want of room. It must not return.
+	Fail func(error)
+}
+
+// Store is a node's database.
+type Store struct {
+	cfg       Config
+	options   *pebble.Options
+	db        *pebble.DB
+	rows      *rowCache
+	fresh     *freshness
+	repeats   *repeatFilter
+	reclaimer *reclaimer
+	pacer     pacer
+	watch     watch
+	written   atomic.Int64
+	unflushed unflushed
+
+	running    context.Context // ends on Close
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+// IsCorrupt reports whether err means that stored data is damaged.
+func IsCorrupt(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, errIncomplete) || errors.Is(err, errBadBlock)
+}
+
+var errIncomplete = errors.New("a file is missing or cut short")
+
+// markIncomplete marks the errors with which Pebble refuses to open a damaged store without calling it corrupt.
+func markIncomplete(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) || strings.Contains(err.Error(), "object size mismatch") {
+		return fmt.Errorf("%w: %w", errIncomplete, err)
+	}
+	return err
+}
+
+// Open opens or creates a store.
+func Open(cfg Config) (*Store, error) {
+	unit := unitBytes(cfg)
+	s := &Store{cfg: cfg, repeats: newRepeatFilter()}
+	s.options = options(cfg, unit, &s.pacer)
+	s.rows, s.reclaimer = newRowCache(cfg.CacheBytes-s.options.CacheSize), newReclaimer(s, unit)
+	s.fresh = newFreshness(s.options.MemTableSize)
+	s.options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
+		s.fresh.noteFlush(info)
+		s.unflushed.after(s.fresh.flushed.Load())
+		s.reclaimer.nudge()
+	}
+	s.options.Cache = pebble.NewCache(s.options.CacheSize)
+	defer s.options.Cache.Unref() // the database has its own reference
+	var err error
+	if s.db, err = pebble.Open(cfg.Dir, s.options); err != nil {
+		return nil, fmt.Errorf("open the store: %w", markIncomplete(err))
+	}
+	if err := s.clearImports(); err != nil {
+		return nil, fmt.Errorf("open the store: %w", err)
+	}
+	s.running, s.stop = context.WithCancel(context.Background())
+	s.background.Go(func() { s.reclaimer.run(s.running) })
+	s.background.Go(func() { s.repeats.run(s.running, s) })
+	s.background.Go(func() { s.pacer.run(s.running, s, unit) })
+	s.background.Go(func() { s.fitBlockCache(s.running, s.options.Cache) })
+	return s, nil
+}
+
+// Written returns how many bytes buffers have committed since the store was opened.
+func (s *Store) Written() int64 { return s.written.Load() }
+
+// DiskBytes estimates how much of the store's files one kind of record takes, deleted ones included.
+func (s *Store) DiskBytes(space byte) int64 { return s.estimate(spaceOf(space)) }
+
+func (s *Store) estimate(in statemachine.Interval) int64 {
+	bytes, err := s.db.EstimateDiskUsage([]byte(in.Start), []byte(in.End))
+	s.check(err)
+	return int64(bytes)
+}
+
+// Flush makes everything that has been committed durable.
+func (s *Store) Flush() { s.pacer.hurrying(func() { s.check(s.db.Flush()) }) }
+
+// Close closes the store. What was not flushed is lost.
+func (s *Store) Close() error {
+	s.stop()
+	s.background.Wait()
+	s.rows.release()
+	return s.db.Close()
+}
+
+// Metrics returns the database's own figures.
+func (s *Store) Metrics() *pebble.Metrics { return s.db.Metrics() }
+
+func (s *Store) check(err error) {
+	if err != nil {
+		s.cfg.Fail(err)
+	}
+}

@@ -1,0 +1,99 @@
+package store
+
+import (
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// turnLength is how long background work keeps a core. The kernel would leave it for 3 ms, and Go for 10.
+const turnLength = 200 * time.Microsecond
+
+// diskStep is the most that background work asks of the disk at once.
+// A request that needs the disk may have to wait for that: 2 ms at 30 MB/s.
+const diskStep = 64 << 10
+
+const (
+	// A turn that waits for the disk lasts longer, and so does its rest, up to this many times.
+	mostStretch = 20
+	// A step of writing lasts at least so many rests. With long ones, that is 13 MB/s.
+	restsPerStep = 6
+)
+
+// turn lets long work give way to the requests that are queued behind it. On an idle core that costs it nothing.
+type turn struct {
+	began time.Time
+	pacer *pacer // nil for work that never rests
+}
+
+func (t *turn) endIfDue() {
+	took := time.Since(t.began)
+	if took <= turnLength {
+		return
+	}
+	if rest := t.pacer.restNow(); rest > 0 {
+		time.Sleep(rest * min(took/turnLength, mostStretch))
+	} else {
+		runtime.Gosched()
+		wait.YieldThread()
+	}
+	t.began = time.Now()
+}
+
+// yieldingFS has flushes and compactions take turns. Their writes are the only place where they call our code.
+type yieldingFS struct {
+	vfs.FS
+	pacer *pacer
+}
+
+func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || category != "pebble-compaction" && category != "pebble-memtable-flush" {
+		return file, err
+	}
+	return &yieldingFile{File: file, pacer: fs.pacer, turn: turn{time.Now(), fs.pacer}}, nil
+}
+
+func (fs yieldingFS) Unwrap() vfs.FS { return fs.FS }
+
+type yieldingFile struct {
+	vfs.File
+	pacer *pacer
+	turn  turn
+
+	written, handed int64 // the disk has been handed the bytes up to there
+	handedAt        time.Time
+	onlySyncs       bool // the system cannot hand them over without a whole sync
+}
+
+func (f *yieldingFile) Write(p []byte) (total int, _ error) {
+	for step := range slices.Chunk(p, diskStep) { // a block may hold a row of many steps
+		f.turn.endIfDue()
+		n, err := f.File.Write(step)
+		if f.written += int64(n); err == nil && f.written-f.handed >= diskStep && !f.onlySyncs {
+			err = f.handOver()
+		}
+		if total += n; err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+// handOver gives the disk a step, once it has taken the last. Pebble would give it up to 1.5 MiB at once.
+func (f *yieldingFile) handOver() (err error) {
+	if !f.pacer.stepping() {
+		return nil
+	}
+	worked := time.Since(f.turn.began)
+	time.Sleep(restsPerStep*f.turn.pacer.restNow() - time.Since(f.handedAt))
+	f.handed = f.written / diskStep * diskStep
+	f.handedAt = time.Now()
+	f.onlySyncs, err = f.SyncTo(f.handed)
+	f.turn.began = f.handedAt.Add(-worked) // waiting for room was no part of the turn
+	return err
+}

@@ -1,0 +1,199 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+)
+
+const (
+	// lockedPatience is how long an attempt that holds locks looks for a range's leader.
+	// It is short, so that one range's outage does not spread to hot rows elsewhere.
+	lockedPatience = 100 * time.Millisecond
+	// maxWait is how long an attempt waits for younger ones. Sharers that wait for their turn
+	// can close a cycle that wait-die does not see, and this breaks it.
+	maxWait = 300 * time.Millisecond
+	// turnPatience is how long a commit waits for its turn before every participant is known to have it.
+	turnPatience = 200 * time.Millisecond
+	// It waits turnRounds of the attempt's own rounds longer, up to longestTurn. Giving up costs two more
+	// entries in a log, so with a fixed limit, a cluster that had become slow would give itself more to do.
+	turnRounds  = 4
+	longestTurn = 2 * time.Second
+	// Its claims last lingerRounds longer too, or on a slow cluster each would lapse before the next try.
+	lingerRounds  = 2
+	longestLinger = time.Second
+)
+
+// attempt is one try at committing a transaction in two phases.
+type attempt struct {
+	*transaction
+	id      ranges.TxnID
+	locked  []ranges.Bounds // where it is prepared
+	unsure  []ranges.Bounds // where it may be, since no answer came
+	above   base.Timestamp  // what it promises the ranges to exceed
+	floor   base.Timestamp  // what they require it to exceed
+	failure *base.Error     // a condition that does not hold
+	earlier *ranges.Result  // a receipt for another attempt's commit
+}
+
+// since allows for the cluster's clock being set back.
+func (a *attempt) since(began base.Time) time.Duration { return max(a.cluster.Now().Sub(began), 0) }
+
+// prepare locks every key, or returns why it could not.
+func (a *attempt) prepare(ctx context.Context) error {
+	batches := byRange(a.cluster, a.writes)
+	if a.troubled != "" {
+		i := slices.IndexFunc(batches, func(b []ranges.Write) bool { return boundsOf(b).Last >= a.troubled })
+		a.troubled = ""
+		if err := a.prepareAll(ctx, fullPatience, [][]ranges.Write{batches[i]}); err != nil {
+			return err
+		}
+		batches = slices.Delete(batches, i, i+1)
+	}
+	return a.prepareAll(ctx, lockedPatience, batches)
+}
+
+func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batches [][]ranges.Write) error {
+	var waited time.Duration
+	for pause := time.Millisecond; len(batches) > 0; pause = min(2*pause, maxBackoff) {
+		commands := make([]ranges.Command, len(batches))
+		for i, batch := range batches {
+			commands[i] = ranges.Command{Key: batch[0].Key, Prepare: &ranges.Prepare{
+				Txn: a.id, Age: a.age, Anchor: a.anchor, Writes: batch, Above: a.above, Receipt: a.receiptIn(batch),
+				Linger: min(lingerRounds*a.round, longestLinger),
+			}}
+		}
+		var again [][]ranges.Write
+		var obstacle error
+		began := a.cluster.Now()
+		replies := a.cluster.Send(ctx, patience, commands...)
+		a.round = a.since(began)
+		for i, reply := range replies {
+			switch {
+			case reply.Err != nil:
+				if !errors.Is(reply.Err, ErrNotApplied) {
+					a.unsure = append(a.unsure, boundsOf(batches[i]))
+				}
+				a.troubled, obstacle = batches[i][0].Key, reply.Err
+			case reply.Status == ranges.OK:
+				a.locked, a.floor = append(a.locked, boundsOf(batches[i])), max(a.floor, reply.TS)
+			case reply.Status == ranges.Failed:
+				a.failure, obstacle = reply.Failure, reply.Failure
+			case reply.Status == ranges.Repeated:
+				a.earlier, obstacle = new(reply.Result), errRetry
+			case reply.Status == ranges.Stale:
+				a.heed(reply.Veto)
+				obstacle = errGivenUp
+			case reply.Status == ranges.Die || waited > maxWait:
+				a.troubled, a.clash, obstacle = reply.Clash.Key, reply.Clash, errContended
+			default:
+				again = append(again, byRange(a.cluster, batches[i])...)
+			}
+		}
+		if batches = again; obstacle != nil || len(batches) == 0 {
+			return obstacle
+		}
+		if waited += pause; a.cluster.Sleep(ctx, pause) != nil {
+			return errContended
+		}
+	}
+	return nil
+}
+
+// chooseTimestamp returns the timestamp that was asked for beside the prepares, or
+// a new one if some row was written, or some instant sealed, above it meanwhile.
+func (a *attempt) chooseTimestamp(ctx context.Context, early PendingTimestamp) (base.Timestamp, error) {
+	floor := max(a.floor, a.above)
+	ts, err := a.receive(ctx, early)
+	if err == nil && ts <= floor {
+		ts, err = a.timestamp(ctx)
+	}
+	if err == nil && ts <= floor {
+		return 0, errors.New("the oracle issued a timestamp below one in use")
+	}
+	return ts, err
+}
+
+// decide asks the anchor to commit, and acts on the outcome that stands.
+func (a *attempt) decide(ctx context.Context, ts base.Timestamp) (base.Timestamp, error) {
+	decide := &ranges.Decide{Txn: a.id, TS: ts, Participants: a.locked, Repeat: a.repeat}
+	began := a.cluster.Now()
+	reply, doubt := a.insist(ctx, ranges.Command{Key: a.anchor, Decide: decide})
+	a.round = min(a.round, a.since(began)) // the slower may have waited for an election
+	if reply.Err == nil && reply.Status == ranges.OK {
+		return a.apply(ctx, reply.Result)
+	}
+	a.end(a.id)
+	// After a lost answer, even "aborted" may mean committed, settled by others and forgotten.
+	a.doubt = a.doubt || doubt
+	if reply.Err == nil && reply.Txn != a.id || !doubt {
+		a.abort()
+	}
+	switch {
+	case reply.Err != nil:
+		return a.retry(reply.Err)
+	case reply.Status == ranges.Aborted:
+		return a.retry(errGivenUp)
+	case reply.Status == ranges.Failed: // the copy that recorded it may have got no further
+		a.failure = reply.Failure
+		return a.fail(ctx)
+	}
+	return a.earlierOutcome(ctx, reply.Result)
+}
+
+// abort releases the locks of an attempt that will never commit. Any that it misses are orphans from
+// this moment: the transaction may go on to wait for an earlier copy that those very locks hold up.
+func (a *attempt) abort() {
+	a.end(a.id)
+	a.cluster.Post(a.aborts(slices.Concat(a.locked, a.unsure))...)
+	a.locked, a.unsure = nil, nil
+}
+
+// withdraw is abort for a transaction that will try again. It waits for the ranges that have just
+// answered, or each try could leave locks behind for the next, and for everyone else, to wait on.
+func (a *attempt) withdraw(ctx context.Context) {
+	var missed []ranges.Bounds
+	for i, reply := range a.cluster.Send(ctx, lockedPatience, a.aborts(a.locked)...) {
+		if reply.Err != nil || reply.Status == ranges.Moved {
+			missed = append(missed, a.locked[i])
+		}
+	}
+	a.locked = missed
+	a.abort()
+}
+
+func (a *attempt) aborts(where []ranges.Bounds) []ranges.Command {
+	commands := make([]ranges.Command, len(where))
+	for i, b := range where {
+		commands[i] = ranges.Command{Key: b.First, Abort: &a.id}
+	}
+	return commands
+}
+
+// apply has a decided attempt applied wherever the decision itself did not do that.
+//
+// One round nearly always does, in which each range answers once the writes have had their turn.
+// Any range that does not is left to applyAt, which cannot be caught in a cycle of such waits.
+func (a *attempt) apply(ctx context.Context, decision ranges.Result) (base.Timestamp, error) {
+	covers := func(r ranges.Result, b ranges.Bounds) bool {
+		return r.Span.Contains(b.First) && r.Span.Contains(b.Last)
+	}
+	unapplied := slices.DeleteFunc(a.locked, func(b ranges.Bounds) bool { return !decision.Waiting && covers(decision, b) })
+	await := ranges.Commit{Txn: a.id, TS: decision.TS, Await: true}
+	commands := make([]ranges.Command, len(unapplied))
+	for i, b := range unapplied {
+		commands[i] = ranges.Command{Key: b.First, Commit: &await}
+	}
+	var missed []ranges.Bounds
+	for i, reply := range a.cluster.SendWithin(ctx, min(turnPatience+turnRounds*a.round, longestTurn), commands...) {
+		if reply.Err != nil || reply.Status != ranges.OK || !covers(reply.Result, unapplied[i]) {
+			missed = append(missed, unapplied[i])
+		}
+	}
+	a.end(a.id) // a participant that we cannot reach may now ask the anchor itself
+	return a.applyAt(ctx, missed, ranges.Commit{Txn: a.id, TS: decision.TS}, func() { a.finish(finished{txn: a.id, anchor: a.anchor}) })
+}

@@ -1,0 +1,166 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+)
+
+const (
+	maxBackoff = 16 * time.Millisecond // well under the time for which a range keeps a claim
+	ageNoise   = 1 << 16               // nanoseconds, to tell apart transactions that start together
+)
+
+// transaction is what all attempts at one request share.
+type transaction struct {
+	*Coordinator
+	writes []ranges.Write
+	anchor base.Key
+	repeat string
+	age    ranges.Age
+	wanted func() bool
+	// receipts are the keys under which its other tables keep its outcome. There are none without a repeat.
+	receipts []base.Key
+
+	// doubt says that an attempt may have committed without our hearing of it.
+	// Only the record under repeat can then tell, so without one there are no more attempts.
+	doubt bool
+	// troubled is a key that was taken, or had no leader. The next attempt tries it before locking others.
+	troubled base.Key
+	clash    ranges.Clash  // what the last attempt was refused
+	place    *place        // in the line for a key
+	round    time.Duration // how long ranges have lately taken to answer it
+	obstacle error         // why the last attempt failed
+}
+
+var (
+	errRetry     = errors.New("the attempt did not commit")
+	errContended = errors.New("other transactions kept its rows locked")
+	errGivenUp   = errors.New("a range gave up waiting for it")
+)
+
+// Commit runs a transaction until it has an outcome or ctx ends.
+func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, error) {
+	writes, failure := fold(req.Ops)
+	if failure != nil {
+		return 0, failure
+	}
+	t := &transaction{
+		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted,
+		age: ranges.Age(c.cluster.Now()) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
+	}
+	if t.repeat != "" {
+		t.receipts, t.age = receiptKeys(writes, t.anchor), c.seniority.take(t.repeat, t.age)
+	}
+	defer t.leaveLine()
+	if len(byRange(c.cluster, writes)) == 1 {
+		if ts, err := t.onePhase(ctx); !errors.Is(err, errRetry) {
+			return ts, err
+		}
+	}
+	for backoff := time.Millisecond; !t.doubt || t.repeat != ""; backoff = min(2*backoff, maxBackoff) {
+		if ts, err := t.twoPhase(ctx); !errors.Is(err, errRetry) {
+			return ts, err
+		}
+		if !t.awaitTurn(ctx, backoff/2+time.Duration(c.cluster.Random()%uint64(backoff/2))) {
+			break
+		}
+	}
+	if t.repeat != "" {
+		c.seniority.keep(t.repeat, t.age)
+	}
+	return 0, t.giveUp()
+}
+
+func (t *transaction) giveUp() error {
+	switch {
+	case t.doubt:
+		return base.Errorf(base.OutcomeUnknown, "the transaction may have committed: %v", t.obstacle)
+	case errors.Is(t.obstacle, errContended):
+		return base.Errorf(base.Conflict, "the transaction was not committed: %v", t.obstacle)
+	}
+	return base.Errorf(base.Unavailable, "the transaction was not committed: %v", t.obstacle)
+}
+
+// retry notes why an attempt failed.
+func (t *transaction) retry(obstacle error) (base.Timestamp, error) {
+	t.obstacle = obstacle
+	return 0, errRetry
+}
+
+func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
+	ts, err := t.timestamp(ctx)
+	if err != nil {
+		return t.retry(err)
+	}
+	reply := t.cluster.Send(ctx, fullPatience, ranges.Command{
+		Key: t.anchor, OnePhase: &ranges.OnePhase{TS: ts, Age: t.age, Repeat: t.repeat, Writes: t.writes},
+	})[0]
+	switch {
+	case reply.Err != nil:
+		t.doubt = !errors.Is(reply.Err, ErrNotApplied)
+		return t.retry(reply.Err)
+	case reply.Status == ranges.OK:
+		return ts, nil
+	case reply.Status == ranges.Failed:
+		return 0, reply.Failure
+	case reply.Status == ranges.Repeated:
+		return t.earlierOutcome(ctx, reply.Result)
+	}
+	return t.retry(errContended)
+}
+
+func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
+	if t.oracleLost.Load() { // find it before taking locks that would be held meanwhile
+		if _, err := t.timestamp(ctx); err != nil {
+			return t.retry(err)
+		}
+	}
+	a := &attempt{transaction: t, id: t.begin(), above: t.cluster.LastTimestamp()}
+	defer t.end(a.id)
+	early := t.cluster.AskTimestamp()
+
+	var ts base.Timestamp
+	err := a.prepare(ctx)
+	if err == nil {
+		t.leaveLine()
+		ts, err = a.chooseTimestamp(ctx, early)
+	}
+	switch {
+	case a.failure != nil:
+		a.abort()
+		return a.fail(ctx)
+	case a.earlier != nil:
+		a.abort()
+		return t.earlierOutcome(ctx, *a.earlier)
+	case err != nil:
+		a.withdraw(ctx)
+		return t.retry(err)
+	}
+	return a.decide(ctx, ts)
+}
+
+// applyAt tells the participants that do not know of a commit, calls told, and then waits
+// for those where it has to take its turn behind other sharers of a key.
+func (t *transaction) applyAt(ctx context.Context, untold []ranges.Bounds, commit ranges.Commit, told func()) (base.Timestamp, error) {
+	var waiting []base.Span
+	err := Broadcast(ctx, t.cluster, spansOf(untold), ranges.Command{Commit: &commit}, func(r ranges.Result) {
+		if r.Waiting {
+			waiting = append(waiting, r.Span)
+		}
+	})
+	if err == nil {
+		told()
+		await := commit
+		await.Await = true
+		err = Broadcast(ctx, t.cluster, waiting, ranges.Command{Commit: &await}, nil)
+	}
+	if err != nil {
+		t.doubt, t.obstacle = true, err
+		return 0, t.giveUp()
+	}
+	return commit.TS, nil
+}

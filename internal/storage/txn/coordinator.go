@@ -1,0 +1,133 @@
+// Package txn commits transactions across ranges.
+//
+// A transaction on one range takes a timestamp and commits in one Raft round. Any other
+// prepares everywhere while it takes its timestamp, is decided at the range of its first key, and
+// is applied everywhere before the client hears of it. So a read never waits for a lock.
+//
+// The coordinator holds nothing that matters: if it dies, ranges settle what it left.
+// It has no clock, socket or goroutine of its own, so a simulation can drive it.
+package txn
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+)
+
+// ErrNotApplied means that a command certainly has not been applied, and never will be.
+// After any other error it may have been, or may yet be.
+var ErrNotApplied = errors.New("no leader took the command")
+
+// Reply is a range's answer, or why there is none.
+type Reply struct {
+	ranges.Result
+	Err error
+}
+
+// PendingTimestamp waits for a timestamp that has been asked for.
+type PendingTimestamp func(context.Context) (base.Timestamp, error)
+
+// Cluster is the world as a coordinator sees it.
+type Cluster interface {
+	Now() base.Time
+	Random() uint64
+	Sleep(ctx context.Context, d time.Duration) error
+	// AskTimestamp asks for one that is issued after the call began. It does not wait.
+	AskTimestamp() PendingTimestamp
+	// LastTimestamp returns one that was issued before the call began, the later the better, or zero.
+	LastTimestamp() base.Timestamp
+	// Locate returns the span of the range that holds a key. It may be too wide.
+	Locate(key base.Key) base.Span
+	// Send delivers commands side by side, each at most once. It looks for each range's leader for
+	// as long as patience allows. After a [ranges.Moved], Locate knows better.
+	Send(ctx context.Context, patience time.Duration, commands ...ranges.Command) []Reply
+	// SendWithin is Send that waits no longer than limit, for leaders or for their answers.
+	SendWithin(ctx context.Context, limit time.Duration, commands ...ranges.Command) []Reply
+	// Post sends commands in the background. They may be lost.
+	Post(commands ...ranges.Command)
+}
+
+// Coordinator runs transactions for one node. It is safe for concurrent use.
+type Coordinator struct {
+	node    base.NodeID
+	cluster Cluster
+
+	lines      lines
+	seniority  seniority
+	oracleLost atomic.Bool // the last request for a timestamp failed
+
+	mu       sync.Mutex
+	serial   uint64
+	veto     base.Time // the highest that any range has answered with
+	running  map[ranges.TxnID]struct{}
+	finished []finished // for Tidy
+}
+
+// NewCoordinator returns a coordinator whose attempts differ from those of the node's earlier lives.
+func NewCoordinator(node base.NodeID, cluster Cluster) *Coordinator {
+	return &Coordinator{node: node, cluster: cluster, serial: cluster.Random() >> 1, running: map[ranges.TxnID]struct{}{}}
+}
+
+// Running reports whether an attempt is still in this coordinator's hands.
+func (c *Coordinator) Running(id ranges.TxnID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, ok := c.running[id]
+	return ok
+}
+
+func (c *Coordinator) begin() ranges.TxnID {
+	now := c.cluster.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.serial++
+	id := ranges.TxnID{Coordinator: c.node, Serial: c.serial, Began: max(now, c.veto)}
+	c.running[id] = struct{}{}
+	return id
+}
+
+// heed makes later attempts pass a range's veto, even if this node's clock is behind.
+func (c *Coordinator) heed(veto base.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.veto = max(c.veto, veto)
+}
+
+func (c *Coordinator) end(id ranges.TxnID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.running, id)
+}
+
+func (c *Coordinator) timestamp(ctx context.Context) (base.Timestamp, error) {
+	return c.receive(ctx, c.cluster.AskTimestamp())
+}
+
+func (c *Coordinator) receive(ctx context.Context, pending PendingTimestamp) (base.Timestamp, error) {
+	ts, err := pending(ctx)
+	c.oracleLost.Store(err != nil)
+	return ts, err
+}
+
+// insist sends a decision until it is answered or ctx ends.
+// doubt says that some copy other than the answered one may have been applied.
+func (c *Coordinator) insist(ctx context.Context, command ranges.Command) (reply Reply, doubt bool) {
+	for patience := lockedPatience; ; patience = fullPatience {
+		reply = c.cluster.Send(ctx, patience, command)[0]
+		if reply.Err == nil && reply.Status != ranges.Moved {
+			return reply, doubt
+		}
+		if reply.Err != nil {
+			c.end(command.Decide.Txn) // others may reach its anchor when we cannot
+		}
+		doubt = doubt || reply.Err != nil && !errors.Is(reply.Err, ErrNotApplied)
+		if err := c.cluster.Sleep(ctx, retryPause); err != nil {
+			return Reply{Err: err}, doubt
+		}
+	}
+}

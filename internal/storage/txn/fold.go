@@ -1,0 +1,65 @@
+package txn
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+)
+
+// fold turns operations into one write for each key, in key order. A failure here follows
+// from the operations alone, such as an add after a delete, so no attempt could ever commit.
+func fold(ops []Op) ([]ranges.Write, *base.Error) {
+	byKey := func(a, b Op) int { return cmp.Compare(a.Key, b.Key) }
+	if !slices.IsSortedFunc(ops, byKey) {
+		ops = slices.Clone(ops)
+		slices.SortStableFunc(ops, byKey)
+	}
+	writes := make([]ranges.Write, 0, len(ops))
+	for _, op := range ops {
+		if len(writes) == 0 || writes[len(writes)-1].Key != op.Key {
+			writes = append(writes, ranges.Write{Key: op.Key})
+		}
+		if failure := absorb(&writes[len(writes)-1], op); failure != nil {
+			return nil, failure
+		}
+	}
+	return writes, nil
+}
+
+func absorb(w *ranges.Write, op Op) (failure *base.Error) {
+	if op.IfVersion != nil {
+		if w.IfVersion != nil && *w.IfVersion != *op.IfVersion {
+			return base.Errorf(base.ConditionFailed, "one row cannot have both version %s and version %s", *w.IfVersion, *op.IfVersion)
+		}
+		w.IfVersion = op.IfVersion
+	}
+	add := ranges.Add{Column: op.Column, Delta: op.Delta}
+	switch {
+	case op.Kind == Put:
+		w.Replace, w.Row = true, op.Row
+	case op.Kind == Delete:
+		w.Replace, w.Row = true, nil
+	case w.Replace:
+		w.Row, failure = add.To(op.Table, op.Key, w.Row)
+	default:
+		w.Adds = append(w.Adds, add)
+	}
+	return failure
+}
+
+// byRange cuts writes, which are in key order, into one batch for each range.
+func byRange(cluster Cluster, writes []ranges.Write) [][]ranges.Write {
+	var batches [][]ranges.Write
+	for len(writes) > 0 {
+		end := cluster.Locate(writes[0].Key).End
+		n, _ := slices.BinarySearchFunc(writes, end, func(w ranges.Write, k base.Key) int { return cmp.Compare(w.Key, k) })
+		batches, writes = append(batches, writes[:n]), writes[n:]
+	}
+	return batches
+}
+
+func boundsOf(batch []ranges.Write) ranges.Bounds {
+	return ranges.Bounds{First: batch[0].Key, Last: batch[len(batch)-1].Key}
+}

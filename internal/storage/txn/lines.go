@@ -1,0 +1,104 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+)
+
+const (
+	// maxLine is how many transactions on one node may wait for one key. More get a conflict.
+	maxLine = 256
+	// turnTime is a low guess at how long each one ahead will take.
+	turnTime     = time.Millisecond
+	longestPause = 50 * time.Millisecond
+)
+
+// lines queues a node's transactions by the key that they were refused, oldest first.
+// Each try costs an entry in that range's log, so if all of them kept trying, the
+// refusals would crowd out the commits. Only those at the front try.
+type lines struct {
+	mu    sync.Mutex
+	byKey map[base.Key][]*place
+}
+
+type place struct {
+	ranges.Clash
+	age ranges.Age
+}
+
+// join adds a place to its key's line, unless that is full.
+func (l *lines) join(p *place) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	line := l.byKey[p.Key]
+	if len(line) >= maxLine {
+		return false
+	}
+	if l.byKey == nil {
+		l.byKey = map[base.Key][]*place{}
+	}
+	i, _ := slices.BinarySearchFunc(line, p, func(a, b *place) int { return cmp.Compare(a.age, b.age) })
+	l.byKey[p.Key] = slices.Insert(line, i, p)
+	return true
+}
+
+func (l *lines) leave(p *place) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	line := slices.DeleteFunc(l.byKey[p.Key], func(o *place) bool { return o == p })
+	if l.byKey[p.Key] = line; len(line) == 0 {
+		delete(l.byKey, p.Key)
+	}
+}
+
+// ahead counts the older transactions in a line that cannot share the key with p.
+func (l *lines) ahead(p *place) (count int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, o := range l.byKey[p.Key] {
+		if o == p {
+			break
+		}
+		if !o.Mode.SharesWith(p.Mode) {
+			count++
+		}
+	}
+	return count
+}
+
+// awaitTurn pauses before another attempt, and reports whether there should be one.
+func (t *transaction) awaitTurn(ctx context.Context, pause time.Duration) bool {
+	if t.clash.Key != "" && (t.place == nil || t.place.Clash != t.clash) {
+		t.leaveLine()
+		p := &place{t.clash, t.age}
+		if !t.lines.join(p) {
+			return false
+		}
+		t.place = p
+	}
+	t.clash = ranges.Clash{}
+	for t.cluster.Sleep(ctx, pause) == nil && (t.wanted == nil || t.wanted()) {
+		if t.place == nil {
+			return true
+		}
+		ahead := t.lines.ahead(t.place)
+		if ahead == 0 {
+			return true
+		}
+		pause = min(time.Duration(ahead)*turnTime, longestPause)
+	}
+	return false
+}
+
+func (t *transaction) leaveLine() {
+	if t.place != nil {
+		t.lines.leave(t.place)
+		t.place = nil
+	}
+}

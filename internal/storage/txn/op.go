@@ -1,0 +1,37 @@
+package txn
+
+import (
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// Kind is what an operation does to its row.
+type Kind uint8
+
+// The kinds of operation.
+const (
+	Put Kind = iota
+	Delete
+	Add
+)
+
+// Op is one operation, already checked against its table.
+type Op struct {
+	Kind      Kind
+	Table     *schema.Table
+	Key       base.Key
+	Row       schema.Row    // for Put
+	Column    int           // for Add
+	Delta     schema.Number // for Add
+	IfVersion *base.Timestamp
+}
+
+// Request is a transaction.
+type Request struct {
+	Ops []Op // at least one
+	// Repeat is a digest of the API key, the idempotency key and the body.
+	// It is empty if the client gave no idempotency key.
+	Repeat string
+	// Wanted, if not nil, is asked between attempts whether anyone still waits for the answer.
+	Wanted func() bool
+}

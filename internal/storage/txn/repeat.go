@@ -1,0 +1,77 @@
+package txn
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+)
+
+// receiptKeys returns the lowest key in each table other than the anchor's. Every copy of a
+// transaction finds the same key in a table, whatever has become of the others.
+func receiptKeys(writes []ranges.Write, anchor base.Key) (keys []base.Key) {
+	for i := range writes {
+		if table := writes[i].Key.Table(); table != anchor.Table() && (i == 0 || table != writes[i-1].Key.Table()) {
+			keys = append(keys, writes[i].Key)
+		}
+	}
+	return keys
+}
+
+// receiptIn returns the [ranges.Prepare.Receipt] for a batch. A table's lowest key always begins one.
+func (t *transaction) receiptIn(batch []ranges.Write) string {
+	if _, found := slices.BinarySearch(t.receipts, batch[0].Key); found {
+		return t.repeat
+	}
+	return ""
+}
+
+// fail answers for an attempt that was aborted because a range would not have it.
+//
+// A condition may have failed because an earlier copy committed. If not, the failure is recorded in every
+// table, so that no copy can commit after this answer. Key order takes the oldest table first: if any
+// is left of those that an earlier copy knew, that one is.
+func (a *attempt) fail(ctx context.Context) (base.Timestamp, error) {
+	if a.repeat == "" {
+		return 0, a.failure
+	}
+	if a.failure.Code == base.TableNotFound { // it settles nothing, since the name may come back
+		if a.doubt {
+			a.obstacle = a.failure
+			return 0, a.giveUp()
+		}
+		return 0, a.failure
+	}
+	keys := append(slices.Clone(a.receipts), a.anchor)
+	slices.Sort(keys)
+	for len(keys) > 0 {
+		decide := &ranges.Decide{Txn: a.id, Repeat: a.repeat, Failure: a.failure}
+		reply, _ := a.insist(ctx, ranges.Command{Key: keys[0], Decide: decide})
+		switch {
+		case reply.Err != nil:
+			return a.retry(reply.Err)
+		case reply.Status == ranges.Failed:
+			a.failure, keys = reply.Failure, keys[1:]
+		case reply.Status != ranges.Wait:
+			return a.earlierOutcome(ctx, reply.Result)
+		case a.cluster.Sleep(ctx, maxBackoff) != nil:
+			return a.retry(errContended)
+		}
+	}
+	return 0, a.failure
+}
+
+// earlierOutcome answers with a commit that is on record. It may not have been applied
+// everywhere yet, and must be before the client is told.
+func (t *transaction) earlierOutcome(ctx context.Context, record ranges.Result) (base.Timestamp, error) {
+	if record.Txn == (ranges.TxnID{}) {
+		return record.TS, nil
+	}
+	var everywhere []ranges.Bounds
+	for _, batch := range byRange(t.cluster, t.writes) {
+		everywhere = append(everywhere, boundsOf(batch))
+	}
+	// Its decision is left to its own coordinator, or its range: it may have had other tables than this copy has.
+	return t.applyAt(ctx, everywhere, ranges.Commit{Txn: record.Txn, TS: record.TS}, func() {})
+}

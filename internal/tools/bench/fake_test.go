@@ -1,0 +1,209 @@
+package bench
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// bugs are what a fake cluster can get wrong. Its totals always agree with the bytes that it sends,
+// so only the bench's own record can expose it.
+type bugs struct {
+	lines      func([][]byte) [][]byte // changes the first export's lines
+	torn       bool                    // the first export lacks one row's part of the last transfer
+	lostWrite  bool                    // one transaction is acknowledged and not applied
+	staleReads bool                    // reads give the version before the newest
+	slowAnswer bool                    // not a bug: one transaction commits, and its answer never comes
+}
+
+type fakeRow struct {
+	row      schema.Row
+	version  base.Timestamp
+	previous *fakeRow
+}
+
+// fake is the naive cluster: one map, one lock, and exports that are whole files.
+type fake struct {
+	bugs
+	url string
+
+	mu       sync.Mutex
+	table    *schema.Table
+	rows     map[string]*fakeRow
+	now      base.Timestamp
+	seen     map[string]base.Timestamp // by idempotency key
+	lastAdd  string                    // the key last added to
+	transfer int                       // how many have been committed
+	files    [][]byte
+}
+
+func startFake(t *testing.T, b bugs) client.Config {
+	f := &fake{bugs: b, rows: map[string]*fakeRow{}, seen: map[string]base.Timestamp{}}
+	mux := http.NewServeMux()
+	answer := func(v any) func(*http.Request) (any, error) {
+		return func(*http.Request) (any, error) { return v, nil }
+	}
+	for pattern, h := range map[string]func(*http.Request) (any, error){
+		"GET /healthz":                  answer(map[string]string{"status": "ok"}),
+		"GET /v1/tables/{table}/ranges": answer(map[string][]client.Range{"ranges": {}}),
+		"GET /v1/exports":               answer(map[string][]client.Export{"exports": {}}),
+		"GET /v1/status":                answer(client.Status{Nodes: []client.Node{{}}}),
+		"POST /v1/keys":                 answer(client.Key{Key: "partner"}),
+		"POST /v1/tables":               f.createTable,
+		"GET /v1/tables/{table}":        f.getTable,
+		"GET /v1/tables/{table}/row":    f.get,
+		"POST /v1/txn":                  f.commit,
+		"POST /v1/exports":              f.export,
+		"GET /v1/exports/{id}/pieces":   f.pieces,
+	} {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			f.mu.Lock()
+			v, err := h(r)
+			f.mu.Unlock()
+			if errors.Is(err, errNoAnswer) {
+				<-r.Context().Done()
+				return
+			} else if err != nil {
+				w.Header().Set("Tidemark-Error", string(base.CodeOf(err)))
+				w.WriteHeader(http.StatusNotFound)
+				v = map[string]any{"error": base.AsError(err)}
+			}
+			_ = json.NewEncoder(w).Encode(v)
+		})
+	}
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	mux.HandleFunc("GET /download/{id}", f.download)
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	f.url = server.URL
+	return client.Config{URLs: []string{server.URL}, Key: "admin"}
+}
+
+var errNoAnswer = errors.New("no answer")
+
+func body[T any](r *http.Request) (v T) {
+	err := json.NewDecoder(r.Body).Decode(&v)
+	return must.Get(v, err)
+}
+
+func (f *fake) createTable(r *http.Request) (any, error) {
+	f.table = must.Get(schema.Compile(body[client.Table](r)))
+	return f.getTable(r)
+}
+
+func (f *fake) getTable(*http.Request) (any, error) {
+	if f.table == nil {
+		return nil, base.Errorf(base.TableNotFound, "no table")
+	}
+	return f.table.Definition(), nil
+}
+
+func (f *fake) get(r *http.Request) (any, error) {
+	row := f.rows[string(must.Get(f.table.ParseKeyQuery(r.URL.Query())))]
+	if row == nil {
+		return nil, base.Errorf(base.RowNotFound, "no row")
+	}
+	if f.staleReads && row.previous != nil {
+		row = row.previous
+	}
+	return client.Row{Row: f.table.AppendLine(nil, base.NDJSON, row.row), Version: row.version}, nil
+}
+
+func (f *fake) commit(r *http.Request) (any, error) {
+	ops, id := body[struct{ Ops []client.Op }](r).Ops, r.Header.Get("Idempotency-Key")
+	if ts, ok := f.seen[id]; ok {
+		return map[string]string{"ts": ts.String()}, nil
+	}
+	f.now++
+	f.seen[id] = f.now
+	chosen := false
+	if ops[0].Op == "add" {
+		f.transfer++
+		chosen = f.transfer == 5
+	}
+	if chosen && f.lostWrite {
+		ops = nil
+	}
+	for _, op := range ops {
+		key := string(must.Get(f.table.RoutingKey(append(op.Key, op.Row...))))
+		switch old := f.rows[key]; op.Op {
+		case "put":
+			f.rows[key] = &fakeRow{must.Get(f.table.ParseRow(nil, op.Row)), f.now, old}
+		case "delete":
+			delete(f.rows, key)
+		case "add":
+			column, delta, err := f.table.ParseDelta(op.Column, op.Delta)
+			n, _ := f.table.Number(old.row, must.Get(column, err))
+			n, _ = f.table.Sum(column, n, delta)
+			f.rows[key], f.lastAdd = &fakeRow{f.table.WithNumber(old.row, column, n), f.now, old}, key
+		}
+	}
+	if chosen && f.slowAnswer {
+		return nil, errNoAnswer
+	}
+	return map[string]string{"ts": f.now.String()}, nil
+}
+
+func (f *fake) export(r *http.Request) (any, error) {
+	format, _ := base.ParseFormat(body[client.ExportRequest](r).Format)
+	first := len(f.files) == 0
+	var lines [][]byte
+	for _, key := range slices.Sorted(maps.Keys(f.rows)) {
+		row := f.rows[key]
+		if first && f.torn && key == f.lastAdd {
+			row = row.previous
+		}
+		lines = append(lines, f.table.AppendLine(nil, format, row.row))
+	}
+	if first && f.lines != nil {
+		lines = f.lines(lines)
+	}
+	file := slices.Concat(f.table.Header(format), bytes.Join(lines, nil))
+	id := strconv.Itoa(len(f.files))
+	f.files = append(f.files, file)
+	url := f.url + "/download/" + id
+	return client.Export{
+		ID: id, Format: format.String(), SnapshotTS: f.now, URL: url, URLs: []string{url},
+		Rows: int64(len(lines)), Bytes: int64(len(file)), Checksum: checksum(file),
+	}, nil
+}
+
+func checksum(lines []byte) string { return fmt.Sprintf("%016x", schema.Checksum(lines)) }
+
+func (f *fake) pieces(r *http.Request) (any, error) {
+	offset := must.Get(strconv.ParseInt(r.FormValue("offset"), 10, 64))
+	var pieces []client.Piece
+	lines := slices.Collect(bytes.Lines(f.files[must.Get(strconv.Atoi(r.PathValue("id")))][offset:]))
+	for run := range slices.Chunk(lines, 100) {
+		piece := bytes.Join(run, nil)
+		pieces = append(pieces, client.Piece{Offset: offset, Bytes: int64(len(piece)), Checksum: checksum(piece), Node: f.url})
+		offset += int64(len(piece))
+	}
+	return map[string]any{"pieces": pieces}, nil
+}
+
+func (f *fake) download(w http.ResponseWriter, r *http.Request) {
+	f.mu.Lock()
+	file := f.files[must.Get(strconv.Atoi(r.PathValue("id")))]
+	f.mu.Unlock()
+	if strings.Contains(r.URL.RawQuery, "length=") {
+		file = file[must.Get(strconv.Atoi(r.FormValue("offset"))):][:must.Get(strconv.Atoi(r.FormValue("length")))]
+	}
+	w.Header().Set("Tidemark-Checksum", "0000000000000000") // clients only look whether it is there
+	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(file))
+}

@@ -1,0 +1,83 @@
+package bench
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/system/wait"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+// Disturbance plants a fault in a night. It calls struck at the moment of the fault.
+type Disturbance func(ctx context.Context, struck func()) error
+
+// Crash kills a node some time after dusk, and restarts it once it has been down for a while.
+func Crash(n *localcluster.Node, after, down time.Duration, logf func(string, ...any)) Disturbance {
+	return func(ctx context.Context, struck func()) error {
+		if err := wait.For(ctx, after); err != nil {
+			return err
+		}
+		logf("Killing node %d", n.Number)
+		struck()
+		n.Kill()
+		if err := wait.For(ctx, down); err != nil {
+			return err
+		}
+		logf("Restarting node %d", n.Number)
+		return n.Restart(ctx)
+	}
+}
+
+const probeEvery, probeTimeout = 100 * time.Millisecond, 2 * time.Second
+
+// faultLog collects the times of planted faults.
+type faultLog struct {
+	mu     sync.Mutex
+	struck []time.Duration
+	losses []time.Duration // of nodes, planted or not
+}
+
+func (f *faultLog) note(list *[]time.Duration, at time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	*list = append(*list, at)
+}
+
+// watch notes each time that a node stops answering. The time is that of the last probe that it answered.
+func (f *faultLog) watch(ctx context.Context, d *direct, url string, now func() time.Duration) {
+	var up bool
+	var answered time.Duration
+	for ; ctx.Err() == nil; _ = wait.For(ctx, probeEvery) {
+		sent := now()
+		probe, cancel := context.WithTimeout(ctx, probeTimeout)
+		status, _, _, err := d.get(probe, url+"/healthz")
+		cancel()
+		wasUp := up
+		if up = err == nil && status == http.StatusOK; up {
+			answered = sent
+		} else if wasUp && ctx.Err() == nil {
+			f.note(&f.losses, answered)
+		}
+	}
+}
+
+// planted returns the faults between dusk and dawn that were announced, and how many announced ones did not come.
+// A node's loss beyond the expected number was not planted, and excuses nothing.
+func (f *faultLog) planted(cfg Faults, dusk, dawn time.Duration) (times []time.Duration, missing int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	inNight := func(all []time.Duration) []time.Duration {
+		return slices.DeleteFunc(slices.Sorted(slices.Values(all)), func(at time.Duration) bool { return at < dusk || at >= dawn })
+	}
+	var named []time.Duration
+	for _, after := range cfg.At {
+		named = append(named, dusk+after)
+	}
+	named = inNight(named)
+	losses := inNight(f.losses)
+	losses = losses[:min(len(losses), cfg.Losses)]
+	return inNight(slices.Concat(f.struck, named, losses)), len(cfg.At) - len(named) + cfg.Losses - len(losses)
+}

@@ -1,0 +1,101 @@
+package bench
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrytide/tidemark/internal/system/wait"
+	"github.com/quarrytide/tidemark/internal/tools/latency"
+)
+
+// runPhases takes a worker through the baseline, the night and the second baseline, and sets dawn.
+func (w *worker) runPhases(ctx context.Context, partners []*partner, r *Report) error {
+	defer background(ctx, func(ctx context.Context) { w.rec.Readings[w.index] = w.readSelf(ctx) })()
+	m := &monitor{client: w.client, table: w.cfg.Table, now: w.rec.now}
+	if w.index == 0 {
+		defer background(ctx, m.run)()
+		defer background(ctx, w.observe)()
+	}
+	w.env.Logf("Running the live load alone for %v", w.cfg.dusk())
+	if err := wait.For(ctx, w.cfg.dusk()-w.rec.now()); err != nil {
+		return err
+	}
+	if err := w.runNight(ctx, partners, m, r); err != nil {
+		return err
+	}
+	dawn, err := w.team.barrier(int64(w.seen.night.After.End)) // only worker 0 knows it
+	if err != nil {
+		return err
+	}
+	w.dawn.Store(dawn)
+	w.env.Logf("Running the live load alone again for %v", w.cfg.After)
+	err = wait.For(ctx, time.Duration(dawn)-w.rec.now())
+	r.Samples = m.series()
+	night := &w.seen.night
+	night.Faults, w.seen.missingFaults = w.seen.faults.planted(w.cfg.Faults, w.cfg.dusk(), night.After.Start)
+	return err
+}
+
+// runNight runs the partners and whatever is planted. Worker 0 also waits for the cleanup, and notes when each phase was.
+func (w *worker) runNight(ctx context.Context, partners []*partner, m *monitor, r *Report) error {
+	cfg, seen := w.cfg, &w.seen
+	if cfg.isControl() {
+		w.env.Logf("Beginning a control night of %v", cfg.Duration)
+	} else {
+		w.env.Logf("Exporting while the load goes on")
+	}
+
+	all, ctx := errgroup.WithContext(ctx)
+	var busy errgroup.Group // the night before its cleanup
+	busy.Go(func() error { return wait.For(ctx, cfg.dusk()+cfg.Duration-w.rec.now()) })
+	if w.env.Disturb != nil {
+		busy.Go(func() error { return w.env.Disturb(ctx, func() { seen.faults.note(&seen.faults.struck, w.rec.now()) }) })
+	}
+	busy.Go(func() error {
+		var pulls sync.WaitGroup
+		for _, p := range partners {
+			pulls.Go(func() { p.run(ctx) })
+		}
+		pulls.Wait()
+		_, err := w.team.barrier(0)
+		if seen.exportsEnded = w.rec.now(); err == nil && w.index == 0 {
+			all.Go(func() (err error) {
+				r.Cleanup, err = m.awaitCleanup(ctx, cfg.dusk())
+				return err
+			})
+		}
+		return err
+	})
+	hogging, stopHog := context.WithCancel(ctx)
+	defer stopHog()
+	if w.env.Hog != nil {
+		all.Go(func() error { return w.env.Hog(hogging) })
+	}
+	var ended time.Duration
+	all.Go(func() error {
+		defer stopHog()
+		err := busy.Wait()
+		ended = w.rec.now()
+		w.env.Logf("Waiting for the cleanup")
+		return err
+	})
+	if err := all.Wait(); err != nil || w.index != 0 {
+		return err
+	}
+
+	if !cfg.isControl() {
+		ended = seen.exportsEnded // so that --duration cannot dilute the night
+	}
+	clean := cfg.wholeWindows(w.rec.now())
+	seen.night = latency.Night{
+		Window:   cfg.Window,
+		Baseline: latency.Span{Start: cfg.Warmup, End: cfg.dusk()},
+		Exports:  latency.Span{Start: cfg.dusk(), End: latency.RoundUp(ended, w.rec.step())},
+		After:    latency.Span{Start: clean, End: clean + cfg.After},
+		Control:  cfg.isControl(), ControlDrift: Number(cfg.ControlDrift),
+	}
+	return nil
+}

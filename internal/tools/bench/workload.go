@@ -1,0 +1,153 @@
+package bench
+
+import (
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/ledger"
+)
+
+// workload makes up one stream's requests. The same seed gives the same ones.
+// No transaction writes a row twice, and none has a condition that can fail.
+type workload struct {
+	ledger *ledger.Ledger
+	load   Load
+	rng    *rand.Rand
+	ranks  zipf
+
+	flipped        map[int64]bool // transient rows that this stream has inserted or deleted an odd number of times
+	nextID, idStep int64          // for appends; workers interleave
+}
+
+func newWorkload(l *ledger.Ledger, load Load, rng *rand.Rand, nextID, idStep int64) *workload {
+	return &workload{
+		ledger: l, load: load, rng: rng, ranks: newZipf(l.Accounts(), load.Skew),
+		flipped: map[int64]bool{}, nextID: nextID, idStep: idStep,
+	}
+}
+
+// ranked scatters ranks over the accounts. The multiplier is a prime above any number of rows,
+// so no two ranks share an account.
+func (w *workload) ranked(rank int64) int64 {
+	const prime = 1<<61 - 1
+	hi, lo := bits.Mul64(uint64(rank+1), prime)
+	return w.ledger.Account(int64(bits.Rem64(hi, lo, uint64(w.ledger.Accounts()))))
+}
+
+func (w *workload) account() int64 { return w.ranked(w.ranks.next(w.rng)) }
+
+func (w *workload) transient() int64 {
+	return w.ledger.Transient(w.rng.Int64N(w.ledger.Transients()))
+}
+
+// flip returns a transient row that is probably not yet in the wanted state.
+func (w *workload) flip(present bool) int64 {
+	for range 8 {
+		if id := w.transient(); (w.ledger.Initial(id) != w.flipped[id]) != present {
+			w.flipped[id] = !w.flipped[id]
+			return id
+		}
+	}
+	return w.transient()
+}
+
+func (w *workload) appended() int64 {
+	w.nextID += w.idStep
+	return w.nextID - w.idStep
+}
+
+// read returns the id of a row to read. Now and then it is one that may be absent.
+func (w *workload) read() int64 {
+	if w.rng.IntN(32) == 0 {
+		return w.transient()
+	}
+	return w.account()
+}
+
+// transaction returns one of the mix.
+func (w *workload) transaction() []write {
+	n, mix := 1+w.rng.IntN(w.load.TxnRows), w.load.Mix
+	switch pick := w.rng.IntN(mix.total()); {
+	case pick < mix.Transfer:
+		return w.transfer(distinct(n, w.account))
+	case pick < mix.Transfer+mix.Update:
+		return w.put(distinct(n, w.account))
+	case pick < mix.Transfer+mix.Update+mix.Insert:
+		return w.put(distinct(n, func() int64 { return w.flip(true) }))
+	case pick < mix.Transfer+mix.Update+mix.Insert+mix.Delete:
+		writes := distinct(n, func() int64 { return w.flip(false) })
+		for i := range writes {
+			writes[i].Change = remove
+		}
+		return writes
+	default:
+		return w.put(distinct(n, w.appended))
+	}
+}
+
+// hotTransfer returns a transfer between the most popular account and any other.
+func (w *workload) hotTransfer() []write {
+	return w.transfer([]write{{ID: w.ranked(1 + w.rng.Int64N(w.ledger.Accounts()-1))}, {ID: w.ranked(0)}})
+}
+
+// largeTransfer returns a transfer among accounts all over the table.
+func (w *workload) largeTransfer() []write {
+	writes := make([]write, w.load.LargeRows)
+	step := w.ledger.Accounts() / int64(len(writes))
+	for i := range writes {
+		writes[i].ID = w.ledger.Account(int64(i)*step + w.rng.Int64N(step))
+	}
+	return w.transfer(writes)
+}
+
+// distinct returns writes to n different rows, or to fewer if so many are hard to find.
+func distinct(n int, pick func() int64) []write {
+	writes := make([]write, 0, n)
+	for tries := 8 * n; len(writes) < n && tries > 0; tries-- {
+		if id := pick(); !slices.ContainsFunc(writes, func(w write) bool { return w.ID == id }) {
+			writes = append(writes, write{ID: id})
+		}
+	}
+	return writes
+}
+
+// transfer makes the first row pay the others. One alone makes a withdrawal.
+func (w *workload) transfer(writes []write) []write {
+	var sum int64
+	for i := range writes {
+		writes[i].Change, writes[i].Value = add, 1+w.rng.Int64N(10_000)
+		if i > 0 || len(writes) == 1 {
+			sum += writes[i].Value
+		}
+	}
+	writes[0].Value = -sum
+	return writes
+}
+
+func (w *workload) put(writes []write) []write {
+	for i := range writes {
+		writes[i].Change, writes[i].Value = put, 1+w.rng.Int64N(math.MaxUint16)
+	}
+	return writes
+}
+
+// operations returns the request that makes the writes.
+func operations(l *ledger.Ledger, table string, writes []write) []client.Op {
+	ops := make([]client.Op, len(writes))
+	for i, w := range writes {
+		switch w.Change {
+		case put:
+			ops[i] = client.Put(table, l.AppendJSON(make([]byte, 0, l.Width*9/8), l.Row(w.ID, uint32(w.Value))))
+		case add:
+			ops[i] = client.Add(table, keyOf(l, w.ID), ledger.BalanceColumn, w.Value)
+		case remove:
+			ops[i] = client.Delete(table, keyOf(l, w.ID))
+		}
+	}
+	return ops
+}
+
+func keyOf(l *ledger.Ledger, id int64) []byte { return l.AppendKey(make([]byte, 0, 48), id) }

@@ -1,0 +1,318 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/system/host"
+	"github.com/quarrytide/tidemark/internal/tools/bench"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+// maxHogs keeps a slip of the finger from locking up the machine.
+const maxHogs = 1024
+
+// benchCommand holds the flags of the bench command.
+type benchCommand struct {
+	night      bench.Config
+	nightFlags *pflag.FlagSet
+	client     *clientFlags
+	jsonFile   string
+	series     bool
+
+	worker      string
+	coordinator string
+
+	dev                localcluster.Config
+	nodes              *nodeSettings
+	killNode           int
+	killAfter, killFor time.Duration
+	hogs               int
+
+	storageCPUs, exportCPUs, loadCPUs, partnerCPUs host.Cores
+}
+
+func newBenchCommand() *cobra.Command {
+	b := &benchCommand{night: bench.DefaultConfig(), nodes: newNodeSettings(sharedMemory)}
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure a night of exports under live load, and check every answer",
+		Long: `Bench loads a ledger, runs live traffic alone for a baseline, and then has partners pull
+the table over links that drop. It checks every copy and read against its own replay of the
+acknowledged transactions, and reports the longest wait for a copy. It needs an admin key.
+
+It exits with 1 if the night fails a gate, and with 4 if the night is void because its
+baselines were disturbed. docs/benchmark.md has the method.`,
+		Example: `  tidemark bench --dev 5 --export-nodes 2
+  tidemark bench --dev 5 --control 1m
+  tidemark bench --dev 5 --start mixed --compare --kill-node 2
+  tidemark bench --rows 50000000 --worker 1/8 --coordinator load0:7300`,
+		Args: cobra.NoArgs,
+		RunE: b.run,
+	}
+	b.client, b.nightFlags = addClientFlags(cmd), nightFlags(&b.night)
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.AddFlagSet(b.nightFlags)
+	flags.StringVar(&b.jsonFile, "json-file", "", "also write the report as JSON to this `file`")
+	flags.BoolVar(&b.series, "series", false, "also print each window's read p99, write p99 and MB/s on the wire")
+	flags.StringVar(&b.worker, "worker", "", "be worker `I/N` (from 0) of N that are all started with the same flags")
+	flags.StringVar(&b.coordinator, "coordinator", "", "`HOST:PORT` at which worker 0 waits for the others")
+	flags.IntVar(&b.dev.Nodes, "dev", 0, "start a local cluster of `N` storage nodes, rather than use --url")
+	flags.IntVar(&b.dev.ExportNodes, "export-nodes", 0, "with --dev: start `M` export nodes too")
+	flags.StringVar(&b.dev.Dir, "dir", "", "with --dev: keep the cluster in this `folder` (default: a temporary one)")
+	flags.IntVar(&b.dev.Port, "port", 0, "with --dev: the first node's port (default: a free one)")
+	flags.BoolVar(&b.dev.TLS, "tls", false, "with --dev: the nodes serve HTTPS")
+	flags.IntVar(&b.killNode, "kill-node", 0, "with --dev: kill node `N` (from 1; export nodes come last) in the night, and restart it")
+	flags.DurationVar(&b.killAfter, "kill-after", 3*time.Second, "how far into the night")
+	flags.DurationVar(&b.killFor, "kill-for", 5*time.Second, "how long it stays down")
+	flags.IntVar(&b.hogs, "hog", 0, "with --dev: keep `N` processes spinning on the storage nodes' cores in the night, to see the gates fail")
+	flags.StringVar((*string)(&b.storageCPUs), "storage-cpus", "", "with --dev: the storage nodes' `cores`, such as 0-15 (needs Linux's taskset)")
+	flags.StringVar((*string)(&b.exportCPUs), "export-cpus", "", "with --dev: the export nodes' `cores` (default: those of the storage nodes)")
+	flags.StringVar((*string)(&b.loadCPUs), "load-cpus", "", "the live load's `cores`")
+	flags.StringVar((*string)(&b.partnerCPUs), "partner-cpus", "", "the partners' `cores`")
+	flags.AddFlagSet(b.nodes.flags)
+	return cmd
+}
+
+// nightFlags are those that all workers must agree on.
+func nightFlags(c *bench.Config) *pflag.FlagSet {
+	f := pflag.NewFlagSet("night", pflag.ContinueOnError)
+	f.SortFlags = false
+	f.StringVar(&c.Table, "table", c.Table, "the table's `name`; one that an earlier run left is used again")
+	f.BoolVar(&c.Reload, "reload", c.Reload, "delete that table first")
+	f.Uint64Var(&c.Ledger.Seed, "seed", c.Ledger.Seed, "seed of the rows, the requests and the drops")
+	f.Int64Var(&c.Ledger.Rows, "rows", c.Ledger.Rows, "rows in the table")
+	f.IntVar(&c.Ledger.Width, "width", c.Ledger.Width, "mean `bytes` in a row, as NDJSON")
+	f.StringVar((*string)(&c.Ledger.Key), "key-shape", string(c.Ledger.Key), "int, string or composite")
+	f.IntVar(&c.Ranges, "ranges", c.Ranges, "ranges to split a new table into (default: by its size and the cluster's)")
+
+	l := &c.Load
+	f.Float64Var(&l.Reads, "reads", l.Reads, "point reads a second")
+	f.Float64Var(&l.PlainReads, "plain-reads", l.PlainReads, "the `share` of them, from 0 to 1, that goes to random nodes over plain HTTP")
+	f.Float64Var(&l.Writes, "writes", l.Writes, "rows written a second")
+	f.IntVar(&l.TxnRows, "txn-rows", l.TxnRows, "a transaction writes from 1 to this many rows")
+	f.Float64Var(&l.Skew, "skew", l.Skew, "Zipf exponent, below 1; 0 is uniform")
+	f.Var(&l.Mix, "mix", "weights of transfer, update, insert, delete and append")
+	f.Float64Var(&l.Hot, "hot", l.Hot, "further transfers a second that all involve one account")
+	f.DurationVar(&l.LargeEvery, "large-every", l.LargeEvery, "send a large transaction this often")
+	f.IntVar(&l.LargeRows, "large-rows", l.LargeRows, "rows in a large transaction")
+	f.DurationVar(&l.SurgeAfter, "surge-after", l.SurgeAfter, "double the live load this far into the night")
+	f.DurationVar(&l.Timeout, "timeout", l.Timeout, "a request fails this long after it was due")
+
+	p := &c.Partners
+	f.IntVar(&p.Count, "partners", p.Count, "scored partners")
+	f.StringVar(&p.Start, "start", p.Start, "rush (within a second), staggered, or mixed (half each)")
+	f.DurationVar(&p.Spread, "spread", p.Spread, "of staggered starts (default: the time of a write for every fifth row)")
+	f.StringVar(&p.Format, "format", p.Format, "ndjson, csv, or mixed (half each)")
+	f.IntVar(&p.Plain, "plain", p.Plain, "how many partners download as curl does")
+	f.DurationVar(&p.Slow, "slow", p.Slow, "add an unscored partner that takes this long")
+	f.IntVar(&p.Drops, "drops", p.Drops, "times that a link drops during a copy")
+	f.Float64Var(&p.LinkMBps, "link-mb", p.LinkMBps, "each partner's link speed in MB/s (default: unlimited)")
+	f.Float64Var(&p.BaseChanged, "base-changed", p.BaseChanged, "run a second night: partners have an earlier copy, in which this `share` of the rows differs")
+	f.DurationVar(&p.Hold, "hold", p.Hold, "wait this long between creating an export and downloading it")
+	f.BoolVar(&p.NoDownload, "no-download", p.NoDownload, "only hold the instants")
+	f.BoolVar(&p.Compare, "compare", p.Compare, "compare each resumed copy with an unbroken download too")
+
+	f.DurationVar(&c.Warmup, "warmup", c.Warmup, "live load that is not measured")
+	f.DurationVar(&c.Baseline, "baseline", c.Baseline, "live load that is measured before the night; about as long as the night, from 1m to 5m")
+	f.DurationVar(&c.After, "after", c.After, "the second baseline, after the cleanup (default: 1m, or --baseline if that is less)")
+	f.DurationVar(&c.Control, "control", c.Control, "run a control night of this length, with no exports")
+	f.Float64Var(&c.ControlDrift, "control-drift", c.ControlDrift, "the read drift of a control night beside this one; above 1.3, a slower second baseline is not lingering harm")
+	f.IntVar(&c.Faults.Losses, "expect-losses", c.Faults.Losses, "`N` nodes will be killed, paused or cut off from outside in the night; a window after each is exempt")
+	f.DurationSliceVar(&c.Faults.At, "fault-at", c.Faults.At, "other faults will be planted from outside at these `times` into the night; a window after each is exempt")
+	f.DurationVar(&c.Duration, "duration", c.Duration, "least length of the night")
+	f.DurationVar(&c.Window, "window", c.Window, "p99 is checked in every window of this length")
+	f.IntVar(&c.LoadWorkers, "load-workers", c.LoadWorkers, "workers that send the live load; the rest are partners (default: half)")
+	return f
+}
+
+// validate returns this worker's number.
+func (b *benchCommand) validate(ctx context.Context) (worker int, err error) {
+	b.night.Workers = 2 // this process and its partners
+	if b.worker != "" {
+		if _, err := fmt.Sscanf(b.worker+"\n", "%d/%d\n", &worker, &b.night.Workers); err != nil || worker < 0 || worker >= b.night.Workers {
+			return 0, fmt.Errorf("--worker must be I/N, with I from 0 to N-1, not %q", b.worker)
+		}
+	}
+	switch {
+	case b.worker != "" && b.night.Workers > 1 && b.coordinator == "":
+		return 0, errors.New("--worker needs --coordinator")
+	case b.worker == "" && b.coordinator != "":
+		return 0, errors.New("--coordinator needs --worker")
+	case b.dev.Nodes < 0 || b.dev.Nodes > 0 && (b.coordinator != "" || b.client.url != ""):
+		return 0, errors.New("--dev takes a number of nodes, and goes with neither --url nor --coordinator")
+	case b.dev.ExportNodes < 0 || b.dev.ExportNodes > 0 && b.dev.Nodes == 0:
+		return 0, errors.New("--export-nodes takes a number of nodes, and needs --dev")
+	case b.dev.Nodes == 0 && (b.dev.Dir != "" || b.dev.Port != 0 || b.dev.TLS || b.hogs != 0 || b.storageCPUs != "" || b.exportCPUs != "" || len(changedArgs(b.nodes.flags)) > 0):
+		return 0, errors.New("--dir, --port, --tls, --hog and the nodes' flags need --dev")
+	case b.killNode < 0 || b.killNode > b.dev.Nodes+b.dev.ExportNodes:
+		return 0, errors.New("--kill-node must name one of the nodes of --dev")
+	case b.hogs < 0 || b.hogs > maxHogs:
+		return 0, fmt.Errorf("--hog must be from 0 to %d", maxHogs)
+	case b.worker != "" && (b.loadCPUs != "" || b.partnerCPUs != ""):
+		return 0, errors.New("--load-cpus and --partner-cpus do not go with --worker; start each worker under taskset")
+	case b.loadCPUs != "" && (b.partnerCPUs == "" || b.dev.Nodes > 0 && b.storageCPUs == ""):
+		return 0, errors.New("--load-cpus needs --partner-cpus, and with --dev the nodes' cores too, or they would all share the load's")
+	}
+	for _, cores := range []host.Cores{b.storageCPUs, b.exportCPUs, b.loadCPUs, b.partnerCPUs} {
+		if err := cores.Check(ctx); err != nil {
+			return 0, err
+		}
+	}
+	return worker, errors.Join(b.nodes.check(), b.night.Validate())
+}
+
+func (b *benchCommand) run(cmd *cobra.Command, _ []string) (err error) {
+	ctx, cancel := context.WithCancelCause(cmd.Context())
+	defer cancel(nil)
+	env := bench.Env{Coordinator: b.coordinator, Calm: host.DeferCollections}
+	if env.Worker, err = b.validate(ctx); err != nil {
+		return usageError{err}
+	}
+	if env.Worker == 0 {
+		env.Logf = func(format string, args ...any) { fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) }
+	}
+
+	if err := b.loadCPUs.Confine(ctx); err != nil {
+		return err
+	}
+	if b.dev.Nodes > 0 {
+		stop, err := b.startCluster(ctx, &env, cancel)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	} else if env.Cluster, err = b.client.config(); err != nil {
+		return err
+	}
+
+	if env.Worker == 0 && b.night.Workers > 1 {
+		if b.worker == "" {
+			env.Coordinator = "127.0.0.1:0"
+		}
+		if env.Listener, err = net.Listen("tcp", env.Coordinator); err != nil {
+			return err
+		}
+		defer env.Listener.Close()
+	}
+	if b.worker == "" {
+		wait, err := b.startPartners(ctx, cmd, env, cancel)
+		if err != nil {
+			return err
+		}
+		defer wait()
+	}
+
+	// The partners' heap is small and busy. Without this floor under it, they would collect garbage many times a second.
+	defer runtime.KeepAlive(make([]byte, 256<<20))
+
+	report, err := bench.Run(ctx, b.night, env)
+	if err != nil {
+		cancel(err)
+		return err
+	}
+	if report == nil {
+		return nil
+	}
+	return b.print(cmd, report)
+}
+
+// startCluster starts the cluster of --dev, and points env at it.
+func (b *benchCommand) startCluster(ctx context.Context, env *bench.Env, fail func(error)) (stop func(), err error) {
+	cfg := b.dev
+	cfg.NodeFlags = changedArgs(b.nodes.flags)
+	cfg.OnExit = func(n *localcluster.Node, _ error) { fail(n.ExitError()) }
+	cfg.OnNew = func(n *localcluster.Node) error {
+		cores := b.storageCPUs
+		if n.Export {
+			cores = cmp.Or(b.exportCPUs, cores)
+		}
+		n.Command = cores.Command(n.Command...)
+		return nil
+	}
+	if b.hogs > 0 {
+		env.Hog = func(ctx context.Context) error { return b.storageCPUs.Hog(ctx, b.hogs) }
+	}
+	c, err := localcluster.Start(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	env.Cluster = client.Config{URLs: c.URLs(), Key: c.AdminKey(), RetryFor: b.client.retryFor, TLS: c.ClientTLS()}
+	b.client.caFile = c.CAFile() // for the partners' process
+	for _, n := range c.AllNodes() {
+		if n.Number == b.killNode {
+			env.Disturb = bench.Crash(n, b.killAfter, b.killFor, env.Logf)
+		}
+	}
+	if b.killNode > 0 && env.Disturb == nil {
+		c.Kill()
+		return nil, usageErrorf("--kill-node %d was removed from this cluster", b.killNode)
+	}
+	return c.Kill, nil
+}
+
+// startPartners starts this program again as worker 1 of 2, at the lowest priority. Partners that shared
+// a Go scheduler or a core with the live load would add their own work to the latency that it measures.
+func (b *benchCommand) startPartners(ctx context.Context, cmd *cobra.Command, env bench.Env, fail func(error)) (wait func(), err error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	args := b.partnerCPUs.Command(append([]string{
+		"nice", "-n", "19", self, "bench", "--worker=1/2", "--coordinator=" + env.Listener.Addr().String(),
+		"--ca-file=" + b.client.caFile, "--retry-for=" + b.client.retryFor.String(),
+	}, changedArgs(b.nightFlags)...)...)
+	child := exec.CommandContext(ctx, args[0], args[1:]...)
+	child.Env = append(os.Environ(), "TIDEMARK_URL="+strings.Join(env.Cluster.URLs, ","), "TIDEMARK_KEY="+env.Cluster.Key)
+	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) } // it has keys to delete
+	var complaint strings.Builder
+	child.Stderr = &complaint
+	if err := child.Start(); err != nil {
+		return nil, fmt.Errorf("starting the partners: %w", err)
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if err := child.Wait(); err != nil && ctx.Err() == nil {
+			fmt.Fprint(cmd.ErrOrStderr(), complaint.String())
+			fail(fmt.Errorf("the partners' process failed: %w", err))
+		}
+	}()
+	return func() { <-done }, nil
+}
+
+func (b *benchCommand) print(cmd *cobra.Command, report *bench.Report) (err error) {
+	if b.client.json {
+		err = printJSON(cmd.OutOrStdout(), report)
+	} else {
+		if b.series {
+			err = report.PrintSeries(cmd.OutOrStdout())
+		}
+		err = errors.Join(err, report.Print(cmd.OutOrStdout()))
+	}
+	if b.jsonFile != "" {
+		f, createErr := os.Create(b.jsonFile)
+		if createErr != nil {
+			return createErr
+		}
+		err = errors.Join(err, printJSON(f, report), f.Close())
+	}
+	if err != nil {
+		return err
+	}
+	return report.Verdict.Err()
+}

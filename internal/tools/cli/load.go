@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"errors"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrytide/tidemark/internal/tools/load"
+)
+
+// apiKeyShape tells the two uses of --key apart.
+var apiKeyShape = regexp.MustCompile(`^tm_[A-Z2-7]{26,}$`)
+
+// loadFlags are the flags of load that need checking before they are options.
+type loadFlags struct {
+	create                       bool
+	key                          repeatedFlag
+	decimalMark, dateOrder, zone string
+}
+
+func newLoadCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "load TABLE FILE",
+		Short: "Load an NDJSON or CSV file into a table",
+		Long: `Load puts the rows of FILE (- is stdin) into TABLE. The file may be compressed with gzip or zstd.
+Each row replaces the one with its key, so it is safe to load a file again.
+
+A file is checked first: if a line is bad, nothing is loaded. From a pipe, the rows before that line are.`,
+		Example: `  tidemark load ledger ledger.ndjson.zst
+  tidemark load accounts accounts.csv --create --key tenant,id --dry-run
+  psql -c 'COPY ledger TO STDOUT CSV HEADER' | tidemark load ledger -`,
+		Args: exactArgs("TABLE", "FILE"),
+	}
+	var opts load.Options
+	var own loadFlags
+	common := addClientFlags(cmd)
+	key := cmd.PersistentFlags().Lookup("key")
+	key.Value, key.Usage = &own.key, key.Usage+"; with --create, also the primary key's comma-separated columns"
+	flags := cmd.Flags()
+	flags.BoolVar(&own.create, "create", false, "create the table from the file, unless it exists")
+	flags.BoolVar(&opts.KeepLast, "keep-last", false, "with --create, let a key repeat, and keep its last row")
+	flags.BoolVar(&opts.Verbatim, "verbatim", false, "load lines that look like no data as rows, and keep doubtful values as text")
+	flags.BoolVar(&opts.DryRun, "dry-run", false, "check the file and change nothing; with --create, print the table")
+	flags.StringVar(&opts.Format, "format", "", "`ndjson` or csv (default: by the content)")
+	flags.IntVar(&opts.SkipLines, "skip-lines", 0, "ignore the first `N` lines")
+	flags.BoolVar(&opts.NoHeader, "no-header", false, "the CSV has no header, and the table's columns in order")
+	flags.BoolVar(&opts.SkipUnknown, "skip-unknown", false, "leave out columns that the table lacks")
+	flags.StringVar(&opts.Null, "null", "", "unquoted CSV `text` that means null, such as NULL")
+	flags.BoolVar(&opts.KeepEmpty, "keep-empty", false, `"" is the empty string even in a CSV that quotes every field`)
+	flags.StringVar(&own.decimalMark, "decimal-mark", "", "the `mark` in numbers, . or , (default: by the content)")
+	flags.StringVar(&own.dateOrder, "date-order", "", "`dmy` or mdy, for dates such as 01/02/2027 (default: by the content)")
+	flags.StringVar(&own.zone, "time-zone", "UTC", "the `zone` of times that name none, such as Europe/Berlin")
+
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := own.apply(&opts, common); err != nil {
+			return err
+		}
+		c, err := common.connect()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		input, done, err := openInput(cmd, args[1])
+		if err != nil {
+			return err
+		}
+		defer done()
+
+		start, progress := time.Now(), newLoadProgress(cmd.ErrOrStderr())
+		opts.OnProgress = progress.show
+		report, err := load.Load(cmd.Context(), c, args[0], input, opts)
+		progress.clear()
+		if common.json {
+			return errors.Join(err, printLoadJSON(cmd.OutOrStdout(), report, err, time.Since(start)))
+		}
+		return printLoadReport(cmd, report, err, opts.DryRun, time.Since(start))
+	}
+	return cmd
+}
+
+func (f *loadFlags) apply(opts *load.Options, common *clientFlags) (err error) {
+	for _, value := range f.key {
+		if !f.create || apiKeyShape.MatchString(strings.TrimSpace(value)) {
+			common.key = value
+		} else {
+			opts.CreateKey = append(opts.CreateKey, strings.Split(value, ",")...)
+		}
+	}
+	if f.create && len(opts.CreateKey) == 0 {
+		return usageErrorf("--create needs the primary key: pass --key COLUMNS")
+	}
+	switch opts.DateOrder = load.DateOrder(f.dateOrder); {
+	case opts.DateOrder != "" && opts.DateOrder != load.DayFirst && opts.DateOrder != load.MonthFirst:
+		return usageErrorf("--date-order is dmy or mdy, not %q", f.dateOrder)
+	case opts.Format != "" && opts.Format != "ndjson" && opts.Format != "csv":
+		return usageErrorf("--format is ndjson or csv, not %q", opts.Format)
+	case opts.SkipLines < 0:
+		return usageErrorf("--skip-lines cannot be negative")
+	case f.decimalMark == "." || f.decimalMark == ",":
+		opts.DecimalMark = f.decimalMark[0]
+	case f.decimalMark != "":
+		return usageErrorf("--decimal-mark is a point or a comma, not %q", f.decimalMark)
+	}
+	if opts.Zone, err = time.LoadLocation(f.zone); err != nil {
+		return usageErrorf("--time-zone: %v", err)
+	}
+	return nil
+}
+
+// repeatedFlag keeps every value of a flag. Were only the last of --key a --key b kept,
+// rows that differ in a would replace each other.
+type repeatedFlag []string
+
+func (r *repeatedFlag) String() string { return strings.Join(*r, ",") }
+func (r *repeatedFlag) Type() string   { return "string" }
+func (r *repeatedFlag) Set(value string) error {
+	*r = append(*r, value)
+	return nil
+}

@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const drainPollEvery = 500 * time.Millisecond
+
+func newNodesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "nodes",
+		Short: "List the nodes, or remove one",
+		Example: `  tidemark nodes
+  tidemark nodes remove 4`,
+	}
+	flags := addClientFlags(cmd)
+	listing(cmd, flags, func(cmd *cobra.Command, c *client.Client) error {
+		status, err := c.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return printNodes(cmd, flags, status.Nodes)
+	})
+	cmd.AddCommand(newNodesRemoveCommand(flags))
+	return cmd
+}
+
+func printNodes(cmd *cobra.Command, flags *clientFlags, nodes []client.Node) error {
+	header := []string{"ID", "URL", "ROLE", "STATE", "REPLICAS", "LEADERS", "DISK", "FREE", "READ P99", "EXPORTING"}
+	return printList(cmd, flags, "nodes", nodes, header, func(n client.Node) []string {
+		state := n.State
+		if n.Oracle {
+			state += ", oracle"
+		}
+		if n.DiskPressure > 0 {
+			state += ", disk low"
+		}
+		row := []string{fmt.Sprint(n.ID), n.URL, n.Role, state, strconv.Itoa(n.Replicas), strconv.Itoa(n.Leaders)}
+		if n.State == "down" {
+			return append(row, "-", "-", "-", "-")
+		}
+		return append(row, size(n.DiskBytes), size(n.DiskFreeBytes), fmt.Sprintf("%.1f ms", n.ReadP99Millis), size(n.ExportBytesPerSecond)+"/s")
+	})
+}
+
+func newNodesRemoveCommand(flags *clientFlags) *cobra.Command {
+	var noWait bool
+	cmd := &cobra.Command{
+		Use:   "remove ID",
+		Short: "Move a node's replicas away and take it out of the cluster",
+		Long: `Remove drains a node and waits until it has left the cluster. Then it can be switched off.
+The draining goes on if this command is interrupted.`,
+		Example: `  tidemark nodes remove 4`,
+		Args:    exactArgs("ID"),
+	}
+	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the draining has started")
+	cmd.RunE = flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
+		id, err := strconv.ParseUint(args[0], 10, 32)
+		if err != nil {
+			return usageErrorf("%q is not a node's ID; 'tidemark nodes' lists them", args[0])
+		}
+		if err := c.RemoveNode(cmd.Context(), uint32(id)); err != nil {
+			return err
+		}
+		if noWait {
+			return printDone(cmd, flags, map[string]uint64{"draining": id}, "node %d is draining", id)
+		}
+		if err := awaitRemoval(cmd, c, uint32(id)); err != nil {
+			return err
+		}
+		return printDone(cmd, flags, map[string]uint64{"removed": id}, "node %d has left the cluster", id)
+	})
+	return cmd
+}
+
+func awaitRemoval(cmd *cobra.Command, c *client.Client, id uint32) error {
+	for reported := ""; ; {
+		status, err := c.Status(cmd.Context())
+		if err != nil {
+			return fmt.Errorf("node %d is draining, but its progress is unknown: %w", id, err)
+		}
+		i := slices.IndexFunc(status.Nodes, func(n client.Node) bool { return n.ID == id })
+		if i < 0 {
+			return nil
+		}
+		report := fmt.Sprintf("node %d: %d replicas left", id, status.Nodes[i].Replicas)
+		if down := slices.IndexFunc(status.Nodes, func(n client.Node) bool { return n.ID != id && n.State == "down" }); down >= 0 {
+			report += fmt.Sprintf("; node %d is down, and they may need it to move", status.Nodes[down].ID)
+		}
+		if report != reported {
+			fmt.Fprintln(cmd.ErrOrStderr(), report)
+			reported = report
+		}
+		if err := wait.For(cmd.Context(), drainPollEvery); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrytide/tidemark/internal/tools/pull"
+)
+
+const (
+	pullRetryFor    = time.Hour
+	maxPullParallel = 64
+)
+
+// foreignEndings promise a kind of file that pull does not write.
+var foreignEndings = []string{".gz", ".bz2", ".xz", ".zip", ".tsv", ".xls", ".xlsx"}
+
+type pullCommand struct {
+	*clientFlags
+	exportFlags
+	output    string
+	base      string
+	zstd      bool
+	parallel  int
+	limitRate byteSize
+}
+
+func newPullCommand() *cobra.Command {
+	p := new(pullCommand)
+	cmd := &cobra.Command{
+		Use:   "pull TABLE -o FILE",
+		Short: "Download a table as it stands now",
+		Long: `Pull creates an export, downloads it, verifies it and deletes it.
+
+FILE appears only when it is whole and verified. After any interruption, the same
+command goes on with the same export. The name of FILE sets the format, unless
+--format does: .csv, .parquet or else NDJSON, and .zst after it compresses.
+
+With -o -, a stream that fails ends with bytes that a CSV, JSON or zstd reader
+refuses, so a part of a table cannot pass for all of it.
+
+Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the snapshot expired during this
+run (the next run starts a new export).`,
+		Example: `  tidemark pull ledger -o ledger.ndjson
+  tidemark pull ledger -o ledger.csv.zst --snapshot nightly-0105 --limit-rate 20MB
+  tidemark pull ledger -o ledger.csv --base ledger.csv
+  tidemark pull ledger -o ledger.parquet --json
+  tidemark pull ledger -o - --format csv | perl -pe 's/^\\\./"$&"/; s/\0/\xff/' |
+    psql -c "COPY ledger FROM STDIN (FORMAT csv, HEADER, ENCODING 'UTF8')"`,
+		Args: exactArgs("TABLE"),
+		RunE: p.run,
+	}
+	p.clientFlags = addClientFlags(cmd)
+	p.setRetryDefault(cmd, pullRetryFor)
+	p.addExportFlags(cmd, "ndjson", "csv", "parquet")
+	flags := cmd.Flags()
+	flags.StringVarP(&p.output, "output", "o", "", "the `file` to write, or - for stdout")
+	flags.StringVar(&p.base, "base", "", "an earlier copy in the same format, which may be the -o `file`; only rows that differ from it are fetched")
+	flags.BoolVar(&p.zstd, "zstd", false, "compress the output, whatever its name")
+	flags.IntVar(&p.parallel, "parallel", 0, "pieces to fetch at once (by default it adapts)")
+	flags.Var(&p.limitRate, "limit-rate", "most bytes a second to take from the network, such as 20MB")
+	return cmd
+}
+
+func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
+	job, err := p.job(cmd, args[0])
+	if err != nil {
+		return err
+	}
+	to, err := findTarget(p.output)
+	if err != nil {
+		return err
+	}
+	bar := newProgressBar(cmd.ErrOrStderr())
+	defer bar.close()
+	if ending := strings.ToLower(filepath.Ext(p.output)); slices.Contains(foreignEndings, ending) {
+		bar.println(fmt.Sprintf("Note: %s will not be a %s file. Pull writes .ndjson and .csv, either with .zst, and .parquet.", p.output, ending))
+	}
+	job.Notify, job.Progress = bar.println, bar.set
+	p.onRetry = bar.waiting
+	if job.Client, err = p.connect(); err != nil {
+		return err
+	}
+	defer job.Client.Close()
+
+	start := time.Now()
+	result, err := to.receive(cmd.Context(), job, cmd.OutOrStdout())
+	bar.close()
+	if err != nil {
+		return err
+	}
+	took := time.Since(start)
+	if p.json {
+		report := cmd.OutOrStdout()
+		if to.fd == stdoutFD {
+			report = cmd.ErrOrStderr()
+		}
+		return printJSON(report, struct {
+			pull.Result
+			File    string  `json:"file"`
+			Seconds float64 `json:"seconds"`
+		}{result, p.output, took.Seconds()})
+	}
+	if bar.terminal {
+		bar.println(fmt.Sprintf("%s: %s rows, %s at snapshot %s, verified, in %s",
+			result.Table, count(result.Rows), size(result.Bytes), result.SnapshotTS, took.Round(100*time.Millisecond)))
+	}
+	return nil
+}
+
+// job checks the flags and turns them into a job that still lacks its client and callbacks.
+func (p *pullCommand) job(cmd *cobra.Command, table string) (pull.Job, error) {
+	job := pull.Job{Container: pull.Plain, Base: p.base, Parallel: p.parallel, BytesPerSecond: int64(p.limitRate)}
+	if p.output == "" {
+		return job, usageErrorf("say where to write: -o FILE, or -o - for stdout")
+	}
+	if p.parallel < 0 || p.parallel > maxPullParallel {
+		return job, usageErrorf("--parallel must be from 1 to %d", maxPullParallel)
+	}
+	name, compressed := strings.CutSuffix(strings.ToLower(p.output), ".zst")
+	if compressed || p.zstd {
+		job.Container = pull.Zstd
+	}
+	p.format = cmp.Or(p.format, map[string]string{".csv": "csv", ".parquet": "parquet"}[filepath.Ext(name)])
+
+	var err error
+	if job.Request, err = p.request(cmd, table); err != nil {
+		return job, err
+	}
+	if job.Request.Format == "parquet" {
+		if job.Container == pull.Zstd {
+			return job, usageErrorf("Parquet is compressed already: leave out .zst and --zstd")
+		}
+		job.Request.Format, job.Container = "ndjson", pull.Parquet
+	}
+	return job, nil
+}

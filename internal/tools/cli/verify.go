@@ -1,0 +1,192 @@
+package cli
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/pull"
+)
+
+type verifyCommand struct {
+	*clientFlags
+	export   string
+	checksum string
+	sha256   string
+	bytes    int64
+}
+
+// evidence is the strongest thing that a copy was compared with.
+type evidence string
+
+const (
+	byChecksum evidence = "checksum"
+	byDigests  evidence = "digests"
+	bySHA256   evidence = "sha256"
+)
+
+// verdict is what verify found, beside what it was to find.
+type verdict struct {
+	File         string   `json:"file"`
+	OK           bool     `json:"ok"`
+	CheckedBy    evidence `json:"checked_by"`
+	Bytes        int64    `json:"bytes"`
+	Checksum     string   `json:"checksum"`
+	SHA256       string   `json:"sha256"` // of the file as it is stored
+	WantBytes    *int64   `json:"expected_bytes,omitempty"`
+	WantChecksum string   `json:"expected_checksum,omitempty"`
+}
+
+// expectation is what is known of the right copy. Each field may be absent.
+type expectation struct {
+	bytes    *int64
+	checksum string
+	sha256   pull.Sums
+	pieces   *client.Checker
+}
+
+func newVerifyCommand() *cobra.Command {
+	v := new(verifyCommand)
+	cmd := &cobra.Command{
+		Use:   "verify FILE (--export ID | --sha256 HEX | --checksum HEX)",
+		Short: "Check that a file is a copy of an export",
+		Long: `Verify reads an NDJSON or CSV copy, plain or compressed with zstd (- is stdin), and
+exits with 1 unless it is the export. A Parquet file from pull counts as the NDJSON that its
+rows make.
+
+--export checks each piece's digest while the export is active, and afterwards the SHA-256
+that pull left with the cluster; with neither, it fails. --sha256 and --checksum need no cluster.
+The checksum by itself misses reordered lines, and about one in ten thousand swaps of two values.`,
+		Example: `  tidemark verify ledger.ndjson --export "$ID"
+  tidemark verify ledger.parquet --sha256 "$(jq -r .sha256 pull.json)"
+  tidemark verify ledger.csv.zst --checksum 017d8c2a41e09b3f --bytes 12800000000`,
+		Args: exactArgs("FILE"),
+		RunE: v.run,
+	}
+	v.clientFlags = addClientFlags(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&v.export, "export", "", "the export's `ID`")
+	flags.StringVar(&v.sha256, "sha256", "", "the file's SHA-256, in `hex`, as pull --json gives it")
+	flags.StringVar(&v.checksum, "checksum", "", "the export's checksum, in `hex`")
+	flags.Int64Var(&v.bytes, "bytes", 0, "the export's length, to check beside --checksum or --sha256")
+	cmd.MarkFlagsMutuallyExclusive("export", "checksum")
+	cmd.MarkFlagsMutuallyExclusive("export", "bytes")
+	return cmd
+}
+
+func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
+	want, err := v.expectedByFlags(cmd)
+	if err != nil {
+		return err
+	}
+	text := io.Discard
+	if v.export != "" {
+		c, err := v.connect()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		export, err := c.Export(cmd.Context(), v.export)
+		if err != nil {
+			return err
+		}
+		want.bytes, want.checksum, want.sha256.Export = &export.Bytes, export.Checksum, export.SHA256
+		if export.State == "active" {
+			want.pieces = c.NewChecker(cmd.Context(), export)
+			defer want.pieces.Close()
+			text = want.pieces
+		}
+	}
+	in, done, err := openInput(cmd, args[0])
+	if err != nil {
+		return err
+	}
+	defer done()
+	got, err := pull.Measure(cmd.Context(), in, text)
+	if err != nil {
+		return fmt.Errorf("checking %s: %w", args[0], err)
+	}
+	return v.report(cmd, args[0], got, want)
+}
+
+func (v *verifyCommand) expectedByFlags(cmd *cobra.Command) (want expectation, err error) {
+	if v.export == "" && v.checksum == "" && v.sha256 == "" {
+		return want, usageErrorf("say what to check against: --export ID, --sha256 HEX or --checksum HEX")
+	}
+	// An empty value is more likely a script's unset variable than a wish for a weaker check.
+	if cmd.Flags().Changed("sha256") {
+		sum, err := hex.DecodeString(v.sha256)
+		if err != nil || len(sum) != sha256.Size {
+			return want, usageErrorf("%.100q is not a SHA-256 of 64 hexadecimal digits", v.sha256)
+		}
+		want.sha256.File = hex.EncodeToString(sum)
+	}
+	if cmd.Flags().Changed("checksum") {
+		sum, err := client.ParseChecksum(v.checksum)
+		if err != nil {
+			return want, usageError{err}
+		}
+		want.checksum = client.FormatChecksum(sum)
+	}
+	if cmd.Flags().Changed("bytes") {
+		want.bytes = &v.bytes
+	}
+	return want, nil
+}
+
+func (v *verifyCommand) report(cmd *cobra.Command, file string, got pull.Measurement, want expectation) (err error) {
+	mismatch := want.mismatch(got)
+	unproven := v.export != "" && want.evidence() == byChecksum
+	result := verdict{
+		File: file, OK: mismatch == nil && !unproven, CheckedBy: want.evidence(),
+		Bytes: got.Bytes, Checksum: client.FormatChecksum(got.Checksum), SHA256: got.SHA256.File,
+		WantBytes: want.bytes, WantChecksum: want.checksum,
+	}
+	if v.json {
+		err = printJSON(cmd.OutOrStdout(), result)
+	} else if result.OK {
+		also := map[evidence]string{byDigests: ", and the right digests", bySHA256: ", and the right SHA-256"}[result.CheckedBy]
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: OK, %s bytes with checksum %s%s\n", file, count(result.Bytes), result.Checksum, also)
+	}
+	if mismatch != nil {
+		return errors.Join(fmt.Errorf("%s is not the export: %w", file, mismatch), err)
+	}
+	if unproven {
+		return errors.Join(fmt.Errorf("%s cannot be verified: the cluster no longer has the digests of all of this export, and only the checksum matches. "+
+			"Verify before you confirm progress or delete an export. To accept the checksum alone, pass --checksum %s --bytes %d in place of --export",
+			file, want.checksum, *want.bytes), err)
+	}
+	return err
+}
+
+// mismatch returns the first way in which a copy differs, or nil.
+func (e expectation) mismatch(got pull.Measurement) error {
+	switch checksum := client.FormatChecksum(got.Checksum); {
+	case e.bytes != nil && got.Bytes != *e.bytes:
+		return fmt.Errorf("it has %d bytes, not %d", got.Bytes, *e.bytes)
+	case e.checksum != "" && checksum != e.checksum:
+		return fmt.Errorf("its checksum is %s, not %s", checksum, e.checksum)
+	case e.sha256.File != "" && got.SHA256.File != e.sha256.File:
+		return fmt.Errorf("its SHA-256 is %s, not %s", got.SHA256.File, e.sha256.File)
+	case e.sha256.Export != "" && got.SHA256.Export != e.sha256.Export:
+		return fmt.Errorf("the SHA-256 of its text is %s, not %s", got.SHA256.Export, e.sha256.Export)
+	case e.pieces != nil:
+		return e.pieces.Mismatch()
+	}
+	return nil
+}
+
+func (e expectation) evidence() evidence {
+	switch {
+	case e.sha256 != pull.Sums{}:
+		return bySHA256
+	case e.pieces != nil && e.pieces.Checked() == *e.bytes:
+		return byDigests
+	}
+	return byChecksum
+}

@@ -1,0 +1,141 @@
+// Package ledger makes up a table of accounts for benchmarks and demos.
+//
+// A row is a pure function of the seed, its id, its revision and its balance, so a table of any size
+// can be rendered again without being stored. Keys sort as ids do, whatever their shape.
+//
+// The package writes rows with its own code, not with the server's: it is the reference that
+// exports are checked against.
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// KeyShape is the form of the primary key.
+type KeyShape string
+
+// The key shapes.
+const (
+	IntKey       KeyShape = "int"       // id
+	StringKey    KeyShape = "string"    // id, as text such as "acct-000000000042"
+	CompositeKey KeyShape = "composite" // tenant, id
+)
+
+// Limits on a [Spec].
+const (
+	MinRows  = 100
+	MaxRows  = 100_000_000_000
+	MinWidth = 240
+	MaxWidth = 900_000 // so that the widest row, an eighth above the mean, fits in 1 MiB
+)
+
+// Spec describes a ledger.
+type Spec struct {
+	Seed  uint64   `json:"seed"`
+	Rows  int64    `json:"rows"`  // at the start
+	Width int      `json:"width"` // the mean length of an NDJSON line
+	Key   KeyShape `json:"key"`
+}
+
+// Ledger renders the rows of one [Spec]. It is safe for concurrent use.
+type Ledger struct {
+	Spec
+	memoLen int
+}
+
+// New returns the ledger that spec describes.
+func New(spec Spec) (*Ledger, error) {
+	switch {
+	case spec.Rows < MinRows || spec.Rows > MaxRows:
+		return nil, fmt.Errorf("a ledger has %d to %d rows, not %d", MinRows, MaxRows, spec.Rows)
+	case spec.Width < MinWidth || spec.Width > MaxWidth:
+		return nil, fmt.Errorf("a row is %d to %d bytes wide, not %d", MinWidth, MaxWidth, spec.Width)
+	case spec.Key != IntKey && spec.Key != StringKey && spec.Key != CompositeKey:
+		return nil, fmt.Errorf("unknown key shape %q: use int, string or composite", spec.Key)
+	}
+	l := &Ledger{Spec: spec}
+	const samples = 64
+	var lines []byte
+	for i := range int64(samples) {
+		lines = l.AppendJSON(lines, l.Row(i*l.End()/samples, 0))
+	}
+	l.memoLen = spec.Width - len("\n") - len(lines)/samples
+	return l, nil
+}
+
+// Table returns the definition of a table that holds the ledger.
+func (l *Ledger) Table(name string) schema.Definition {
+	def := schema.Definition{Name: name, PrimaryKey: []string{"id"}, Columns: []schema.Column{
+		{Name: "id", Type: schema.Int64},
+		{Name: "revision", Type: schema.Int64},
+		{Name: BalanceColumn, Type: schema.Int64},
+		{Name: "tenant", Type: schema.String},
+		{Name: "currency", Type: schema.String},
+		{Name: "status", Type: schema.String},
+		{Name: "updated_at", Type: schema.Timestamp},
+		{Name: "reference", Type: schema.String},
+		{Name: "memo", Type: schema.String},
+	}}
+	switch l.Key {
+	case StringKey:
+		def.Columns[0].Type = schema.String
+	case CompositeKey:
+		def.PrimaryKey = []string{"tenant", "id"}
+	}
+	return def
+}
+
+// BalanceColumn is the column that transfers add to.
+const BalanceColumn = "balance"
+
+// Row is all that distinguishes one row of a ledger from another.
+type Row struct {
+	ID       int64
+	Revision uint32 // 0 at the start; the other columns follow from it
+	Balance  int64
+}
+
+// Row returns a row with the opening balance of its revision.
+func (l *Ledger) Row(id int64, revision uint32) Row {
+	r := l.random(id, revision)
+	return Row{ID: id, Revision: revision, Balance: int64(r.below(100_000_000))}
+}
+
+// Ids come in groups. Most of a group are accounts, which always exist, so a transfer never fails.
+// The last two are transient, for inserts and deletes in mid-table: one starts present, one absent.
+const (
+	groupIDs        = 32
+	groupRows       = 31
+	groupAccounts   = 30
+	groupTransients = groupIDs - groupAccounts
+)
+
+// ID returns the id of the nth row at the start.
+func (l *Ledger) ID(n int64) int64 { return n/groupRows*groupIDs + n%groupRows }
+
+// End returns an id above those of all rows at the start.
+func (l *Ledger) End() int64 { return l.ID(l.Rows) }
+
+// Initial reports whether a row exists at the start.
+func (l *Ledger) Initial(id int64) bool { return id < l.End() && id%groupIDs < groupRows }
+
+// IsAccount reports whether a row is one of those that are never deleted.
+func (l *Ledger) IsAccount(id int64) bool { return id < l.End() && id%groupIDs < groupAccounts }
+
+// Accounts returns the number of accounts.
+func (l *Ledger) Accounts() int64 {
+	return l.Rows/groupRows*groupAccounts + l.Rows%groupRows
+}
+
+// Account returns the id of the nth account.
+func (l *Ledger) Account(n int64) int64 { return n/groupAccounts*groupIDs + n%groupAccounts }
+
+// Transients returns the number of ids, spread among the accounts, whose rows may come and go.
+func (l *Ledger) Transients() int64 { return l.Rows / groupRows * groupTransients }
+
+// Transient returns the nth of those ids.
+func (l *Ledger) Transient(n int64) int64 {
+	return n/groupTransients*groupIDs + groupAccounts + n%groupTransients
+}

@@ -1,0 +1,236 @@
+package load
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// row is a row that is ready to send.
+type row struct {
+	key  []byte // encoded
+	json []byte
+}
+
+// block is the rows of a chunk.
+type block struct {
+	extent
+	text chunk
+	rows []row
+}
+
+var (
+	errNotBool  = errors.New("is not true or false")
+	errNotUTF8  = errors.New("is invalid UTF-8: convert the file with iconv, or save it as UTF-8")
+	errNotWhole = errors.New("is not an integer")
+
+	booleans = map[string]string{
+		"true": "true", "t": "true", "yes": "true", "y": "true", "1": "true",
+		"false": "false", "f": "false", "no": "false", "n": "false", "0": "false",
+	}
+	nullSpellings = []string{`\N`, "NULL", "null", "NA", "N/A", "n/a", "None"}
+)
+
+// convert returns the rows of a chunk. With an error it returns those before the bad one.
+func (r *reading) convert(text chunk) (block, error) {
+	c := r.newConverter()
+	b := block{extent: text.extent(), text: text, rows: make([]row, 0, r.layout.countLines(text.text)+1)}
+	var arena []byte
+	err := r.layout.eachRecord(text, func(record []byte) error {
+		asItIs, err := c.parse(record)
+		if err != nil {
+			if !errors.Is(err, errStray) && r.layout.filler(record) {
+				return nil
+			}
+			return err
+		}
+		// A new arena is cheaper than a grown one, which the earlier rows would not use.
+		if cap(arena)-len(arena) < 4*len(record) {
+			arena = make([]byte, 0, max(chunkBytes/4, 4*len(record)))
+		}
+		arena = r.table.AppendKey(arena[len(arena):], c.row)
+		next := row{key: arena, json: record}
+		if !asItIs {
+			arena = r.table.AppendLine(arena[len(arena):], base.NDJSON, c.row)
+			next.json = arena[:len(arena)-1]
+		}
+		b.rows = append(b.rows, next)
+		return nil
+	})
+	return b, err
+}
+
+// blame returns err as the fault of a chunk's i-th row.
+func (r *reading) blame(text chunk, i int, err error) error {
+	c := r.newConverter()
+	return r.layout.eachRecord(text, func(record []byte) error {
+		if _, notRow := c.parse(record); notRow == nil {
+			if i--; i < 0 {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// converter turns records into rows. Each value is first tried as an export would write it.
+// Once that has failed for a column, or a JSON line, the wider reading is used at once;
+// the two agree wherever both succeed.
+type converter struct {
+	*reading
+	splitter *splitter
+	builder  *schema.Builder
+	row      schema.Row
+	scratch  []byte
+
+	exactJSON bool
+	exact     []bool   // by column
+	textKey   []bool   // by column: it is a string in the key
+	lastNames [][]byte // by field, with the columns that they meant
+	lastFound []int
+}
+
+func (r *reading) newConverter() *converter {
+	c := &converter{
+		reading:   r,
+		splitter:  r.layout.newSplitter(r.opts),
+		builder:   r.table.NewBuilder(),
+		exactJSON: r.layout.csv == nil,
+	}
+	for i, column := range r.def.Columns {
+		inDoubt := r.habits[i].doubtPoint && (column.Type == schema.Decimal || column.Type == schema.Float64)
+		c.exact, c.exactJSON = append(c.exact, !inDoubt), c.exactJSON && !inDoubt
+		c.textKey = append(c.textKey, column.Type == schema.String && slices.Contains(r.def.PrimaryKey, column.Name))
+	}
+	return c
+}
+
+// parse sets c.row, and reports whether the server would take the record as it is.
+func (c *converter) parse(record []byte) (asItIs bool, err error) {
+	if c.exactJSON {
+		if c.row, err = c.table.ParseRow(c.row[:0], record); err == nil {
+			return true, c.table.CheckWritable(c.row)
+		}
+		c.exactJSON = c.layout.filler(record)
+	}
+	fields, err := c.splitter.split(record)
+	if err != nil {
+		return false, err
+	}
+	c.builder.Reset()
+	for i, f := range fields {
+		if column := c.find(i, f.name); column != noColumn {
+			err = c.set(column, f)
+		} else if !c.opts.SkipUnknown && (!blank(f.name) || !blank(f.text)) {
+			err = c.unknownColumn(f.name)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	if c.row, err = c.builder.AppendRow(c.row[:0]); err != nil {
+		return false, err
+	}
+	return false, cmp.Or(c.table.CheckWritable(c.row), c.refuseStray(record, fields))
+}
+
+// find returns the column for the name of field i, which is mostly what it was in the last record.
+func (c *converter) find(i int, name []byte) int {
+	if i >= len(c.lastNames) || !bytes.Equal(c.lastNames[i], name) {
+		c.lastNames, c.lastFound = append(c.lastNames[:i], name), append(c.lastFound[:i], c.names.find(name))
+	}
+	return c.lastFound[i]
+}
+
+func (c *converter) set(i int, f field) error {
+	column := &c.def.Columns[i]
+	switch {
+	case f.form == null:
+		return c.builder.SetNull(i)
+	case f.form == jsonNested, f.form == jsonLiteral && (column.Type == schema.String || column.Type == schema.Timestamp):
+		return fmt.Errorf("column %q is a %s, and cannot take the JSON %.64s", column.Name, column.Type, f.text)
+	case column.Type == schema.String:
+		return c.setString(i, f)
+	case f.form != jsonString && blank(f.text):
+		if !column.Nullable {
+			return fmt.Errorf("column %q is empty, and cannot be null", column.Name)
+		}
+		return c.builder.SetNull(i)
+	case c.exact[i] && c.builder.Set(i, f.text) == nil:
+		return nil
+	}
+	c.exact[i] = false
+	text, err := c.respell(column.Type, c.habits[i].of(f), f)
+	if err == nil {
+		return c.builder.Set(i, text)
+	}
+	if column.Nullable && f.form == csvText && slices.Contains(nullSpellings, string(f.text)) {
+		err = fmt.Errorf("%w (if it means null, pass --null '%s')", err, f.text)
+	}
+	return valueError(column, f, err)
+}
+
+func (c *converter) setString(i int, f field) error {
+	column := &c.def.Columns[i]
+	// Many programs write the empty string as nothing, so that is taken where null cannot be meant,
+	// or has a spelling of its own. In a key it is more likely a line of totals.
+	switch {
+	case len(f.text) > 0:
+	case f.form == csvNothing && c.quotesAll:
+		return fmt.Errorf(`column %q is empty without quotes, in a file that seemed to write null as "": pass --keep-empty`, column.Name)
+	case column.Nullable && (f.form == csvNothing && c.opts.Null == "" || c.quotesAll):
+		return c.builder.SetNull(i)
+	case f.form == csvNothing && c.textKey[i]:
+		return fmt.Errorf(`key column %q is empty (write "" for the empty string)`, column.Name)
+	}
+	err := c.builder.Set(i, f.text)
+	if err != nil && !utf8.Valid(f.text) {
+		return valueError(column, f, errNotUTF8)
+	}
+	return err
+}
+
+// respell writes a value that is not a string as an export would.
+func (c *converter) respell(kind schema.Type, h habits, f field) (text []byte, err error) {
+	switch kind {
+	case schema.Bool:
+		word, ok := booleans[string(bytes.ToLower(bytes.TrimSpace(f.text)))]
+		if !ok {
+			return nil, errNotBool
+		}
+		c.scratch = append(c.scratch[:0], word...)
+	case schema.Timestamp:
+		var t time.Time
+		if t, err = h.instant(string(f.text)); err == nil && !schema.WritableTime(t) {
+			err = schema.ErrTimeRange
+		}
+		c.scratch = t.AppendFormat(c.scratch[:0], time.RFC3339Nano)
+	default:
+		n, err := h.numeral(string(f.text), kind == schema.Int64)
+		switch {
+		case err != nil:
+			return nil, err
+		case kind == schema.Float64:
+			c.scratch = n.appendFloat(c.scratch[:0])
+		default:
+			if c.scratch, err = n.appendExact(c.scratch[:0]); err != nil {
+				return nil, err
+			}
+			if kind == schema.Int64 && slices.Contains(c.scratch, '.') {
+				return nil, errNotWhole
+			}
+		}
+	}
+	return c.scratch, err
+}
+
+func valueError(column *schema.Column, f field, cause error) error {
+	return fmt.Errorf("column %q: %s %w", column.Name, schema.Excerpt(f.text), cause)
+}

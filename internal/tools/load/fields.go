@@ -1,0 +1,175 @@
+package load
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// form is how a value was written.
+type form uint8
+
+const (
+	csvNothing form = iota // an empty field, without quotes
+	csvText
+	null
+	jsonString
+	jsonLiteral // a number or a boolean
+	jsonNested
+)
+
+// field is a named value in a record of either format.
+type field struct {
+	name []byte
+	text []byte // without quotes or escapes
+	form form
+}
+
+var (
+	errNotObject   = errors.New("the line is not a JSON object")
+	errAfterObject = errors.New("more follows the JSON object: a line holds one object, and no comma after it")
+	errOpenObject  = errors.New("the JSON object does not end on its line (jq -c puts each on one)")
+
+	errNullOrText   = errors.New(`\N could be text or null: pass --null '\N' for null, or --verbatim for text`)
+	errEscapeOrText = errors.New("could be text, or have the escapes of PostgreSQL's and MySQL's text format: " +
+		"export the table as CSV instead, or pass --verbatim to keep the backslashes")
+
+	// onlyEscapes matches text in which every backslash starts an escape of that format.
+	onlyEscapes = regexp.MustCompile(`^([^\\]|\\[\\bfnrtv0]|\\$)*$`)
+)
+
+// splitter divides records into fields, which last until the next call.
+type splitter struct {
+	*layout
+	null string
+	// doubtNull and doubtEscapes say that backslashes may mean what they do in the text format of PostgreSQL and MySQL.
+	doubtNull, doubtEscapes bool
+
+	fields    []field
+	csvFields []schema.Field
+	json      bytes.Buffer
+	decoder   jsontext.Decoder
+}
+
+func (l *layout) newSplitter(opts Options) *splitter {
+	s := &splitter{layout: l, null: opts.Null}
+	if l.csv != nil && !opts.Verbatim {
+		// An export writes the string \N as it is, and must load back.
+		mayBeExport := l.csv.Delimiter == ',' && l.headerLine != nil && !opts.creating()
+		s.doubtNull, s.doubtEscapes = !mayBeExport, l.csv.Delimiter == '\t'
+	}
+	return s
+}
+
+func (s *splitter) split(record []byte) ([]field, error) {
+	s.fields = s.fields[:0]
+	var err error
+	if s.csv != nil {
+		err = s.splitCSV(record)
+	} else if err = s.splitJSON(record); errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errOpenObject
+	} else if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		err = fmt.Errorf("invalid JSON at byte %d: %w", syntax.ByteOffset+1, syntax.Err)
+		if name := syntax.JSONPointer.LastToken(); name != "" {
+			err = fmt.Errorf("column %s: %w", schema.Excerpt(name), err)
+		}
+	}
+	return s.fields, err
+}
+
+func (s *splitter) splitCSV(record []byte) (err error) {
+	s.csvFields, err = s.csv.Split(s.csvFields[:0], record)
+	switch n := len(s.csvFields); {
+	case err != nil && n < len(s.header):
+		return fmt.Errorf("column %s: %w", schema.Excerpt(s.header[n]), err)
+	case err != nil:
+		return err
+	case n < len(s.header):
+		return fmt.Errorf("the row ends before column %s: it has %d of %d fields", schema.Excerpt(s.header[n]), n, len(s.header))
+	case n > len(s.header):
+		// Even empty ones: an unquoted 1,234 may have pushed the rest along.
+		return fmt.Errorf("the row has %d fields, not %d: a value with %q in it needs quotes", n, len(s.header), s.csv.Delimiter)
+	}
+	for i, f := range s.csvFields {
+		kind := csvText
+		switch {
+		case f.Quoted:
+		case len(f.Text) == 0:
+			kind = csvNothing
+		case string(f.Text) == s.null:
+			kind = null
+		case s.doubtNull && string(f.Text) == `\N`:
+			return fmt.Errorf("column %s: %w", schema.Excerpt(s.header[i]), errNullOrText)
+		case s.doubtEscapes && bytes.IndexByte(f.Text, '\\') >= 0 && onlyEscapes.Match(f.Text):
+			return fmt.Errorf("column %s: %s %w", schema.Excerpt(s.header[i]), schema.Excerpt(f.Text), errEscapeOrText)
+		}
+		s.fields = append(s.fields, field{s.header[i], f.Text, kind})
+	}
+	return nil
+}
+
+func (s *splitter) splitJSON(record []byte) error {
+	// Values read from a bytes.Buffer point into it, so they outlive the next read.
+	s.json = *bytes.NewBuffer(record)
+	s.decoder.Reset(&s.json)
+	if open, err := s.decoder.ReadToken(); err != nil || open.Kind() != '{' {
+		return errNotObject
+	}
+	for s.decoder.PeekKind() != '}' {
+		name, err := s.decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		value, err := s.decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		f := field{name: unquote(name), text: value, form: jsonLiteral}
+		switch value.Kind() {
+		case '"':
+			f.text, f.form = unquote(value), jsonString
+		case 'n':
+			f.form = null
+		case '{', '[':
+			f.form = jsonNested
+		}
+		s.fields = append(s.fields, f)
+	}
+	if _, err := s.decoder.ReadToken(); err != nil {
+		return err
+	}
+	if !blank(s.decoder.UnreadBuffer()) {
+		return errAfterObject
+	}
+	return nil
+}
+
+// unquote returns the text of a JSON string that the decoder has checked.
+func unquote(quoted []byte) []byte {
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return quoted[1 : len(quoted)-1]
+	}
+	text, _ := jsontext.AppendUnquote(nil, quoted)
+	return text
+}
+
+// filler reports whether a record holds no value: it is spaces, delimiters and empty quotes, the header
+// again, or PostgreSQL's end mark. Some tables can have such a row, so ask only once it has failed as one.
+func (l *layout) filler(record []byte) bool {
+	if l.csv == nil {
+		return blank(record)
+	}
+	fields, err := l.csv.Split(nil, record)
+	for _, f := range fields {
+		if !blank(f.Text) {
+			return string(record) == `\.` || l.repeatsHeader(record)
+		}
+	}
+	return err == nil
+}

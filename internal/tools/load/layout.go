@@ -1,0 +1,157 @@
+package load
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// headerSearchLines is how far down a CSV header may be.
+const headerSearchLines = 50
+
+var (
+	delimiters = []byte{',', ';', '\t', '|'}
+
+	// No CSV header looks like these: a field with a quote in it starts with one.
+	jsonObjectStart = regexp.MustCompile(`^\s*\{\s*"`)
+	jsonArrayStart  = regexp.MustCompile(`^\s*\[\s*\{\s*"`)
+
+	simpleName = regexp.MustCompile(`^[\pL\pN_ ]+$`)
+
+	errJSONArray = errors.New("the input is one JSON array, not one object a line: convert it with jq -c '.[]'")
+)
+
+// layout says where the records of a text are, and how they divide into fields.
+type layout struct {
+	start   position // of the first record
+	newline byte
+
+	csv      *schema.Dialect // nil for NDJSON
+	header   [][]byte        // a name for each CSV field
+	headerAt position
+	// headerLine is the header as it was written, or nil if it was assumed.
+	headerLine []byte
+}
+
+// repeatsHeader reports whether a record is the header again, as it is where files were joined.
+func (l *layout) repeatsHeader(record []byte) bool {
+	return l.headerLine != nil && bytes.Equal(bytes.TrimPrefix(record, []byte(byteOrderMark)), l.headerLine)
+}
+
+// semicolons reports whether the file has the delimiter of countries that write a decimal comma.
+func (l *layout) semicolons() bool { return l.csv != nil && l.csv.Delimiter == ';' }
+
+func (l *layout) recordLen(text []byte) int {
+	if l.csv != nil {
+		return l.csv.RecordLen(text)
+	}
+	return bytes.IndexByte(text, l.newline) + 1
+}
+
+// findLayout studies the head of the input. A CSV header is the line that has most of the given names.
+func findLayout(in *input, known *names, opts Options) (*layout, error) {
+	l := &layout{start: in.top, newline: in.newline, headerAt: in.top}
+	text := in.head[in.top.offset:]
+	switch {
+	case opts.Format != "csv" && jsonArrayStart.Match(text):
+		return nil, errJSONArray
+	case opts.Format == "ndjson", opts.Format == "" && jsonObjectStart.Match(text):
+		return l, nil
+	case in.whole && blank(text):
+		return l, nil // as an empty table exports
+	case opts.NoHeader:
+		l.assumeHeader(text, known)
+		return l, nil
+	}
+
+	best := 0
+	for at := in.top; at.line < in.top.line+headerSearchLines && at.offset < int64(len(in.head)); {
+		line := trimLineEnd(in.line(at))
+		next, err := in.nextLine(at)
+		if err != nil {
+			break
+		}
+		for _, delimiter := range delimiters {
+			dialect, header := splitHeader(line, schema.Dialect{Delimiter: delimiter, Newline: in.newline}, known)
+			// A title such as "Account" names as many known columns as the header below it, if only the key is known.
+			belowTitle := opts.creating() && len(l.header) == 1 && len(header) > 1
+			if score := known.count(header); score > best || score == best && belowTitle {
+				best, l.csv, l.start = score, &dialect, next
+				l.header, l.headerAt, l.headerLine = header, at, line
+			}
+		}
+		at = next
+	}
+	if best > 0 {
+		return l, nil
+	}
+	first := trimLineEnd(in.line(in.top))
+	if !utf8.Valid(first) || bytes.IndexByte(first, 0) >= 0 {
+		return nil, notText(first)
+	}
+	advice := "for CSV without a header pass --no-header, and for other text above the rows --skip-lines"
+	if opts.creating() {
+		advice = "the key must be among the columns of a header"
+	}
+	return nil, &LineError{in.top.line, fmt.Errorf("%s is neither a JSON object nor a CSV header with the table's columns: %s", schema.Excerpt(first), advice)}
+}
+
+// splitHeader divides a line into names, and notices a space after every delimiter.
+func splitHeader(line []byte, d schema.Dialect, known *names) (schema.Dialect, [][]byte) {
+	fields, err := d.Split(nil, line)
+	// A column's own name may start with a space.
+	unpadded := func(f schema.Field) bool {
+		return f.Quoted || known.has(f.Text) || len(f.Text) > 0 && f.Text[0] != ' '
+	}
+	if d.Padded = len(fields) > 1 && bytes.HasPrefix(fields[1].Text, []byte(" ")) && !slices.ContainsFunc(fields[1:], unpadded); d.Padded {
+		fields, err = d.Split(nil, line)
+	}
+	if err != nil {
+		return d, nil
+	}
+	header := make([][]byte, len(fields))
+	for i, f := range fields {
+		header[i] = f.Text
+	}
+	return d, header
+}
+
+// quotesAll reports whether every field in the head of a CSV is quoted, and a name needlessly.
+// That is never so in an export.
+func (l *layout) quotesAll(in *input) bool {
+	all := l.start != l.headerAt && slices.ContainsFunc(l.header, simpleName.Match)
+	end := l.start.offset + int64(len(in.headChunk(l).text))
+	_ = l.eachRecord(chunk{l.headerAt, in.head[l.headerAt.offset:end]}, func(record []byte) error {
+		if all && (l.repeatsHeader(record) || !l.filler(record)) {
+			fields, _ := l.csv.Split(nil, record) // a bad record is reported when its turn comes
+			all = !slices.ContainsFunc(fields, func(f schema.Field) bool { return !f.Quoted })
+		}
+		return nil
+	})
+	return all
+}
+
+// assumeHeader takes the table's columns as the header, with the delimiter that gives as many fields.
+func (l *layout) assumeHeader(text []byte, known *names) {
+	for _, name := range known.list {
+		l.header = append(l.header, []byte(name))
+	}
+	l.csv = &schema.Dialect{Delimiter: delimiters[0], Newline: l.newline}
+	text = bytes.TrimLeft(text, "\r\n")
+	for _, delimiter := range delimiters {
+		d := schema.Dialect{Delimiter: delimiter, Newline: l.newline}
+		first := text
+		if n := d.RecordLen(text); n > 0 {
+			first = text[:n]
+		}
+		if fields, err := d.Split(nil, trimLineEnd(first)); err == nil && len(fields) == len(l.header) {
+			l.csv = &d
+			return
+		}
+	}
+}

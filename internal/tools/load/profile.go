@@ -1,0 +1,273 @@
+package load
+
+import (
+	"bytes"
+	"errors"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// spellings checks that a column writes no value in two ways, such as 1.1 and 1.10, which a type
+// other than string would make equal. It need not remember the values: equal ones are in the same
+// class, and if all in a class have the same shape, equal values have the same text.
+type spellings struct {
+	ruledOut bool // a value is not of the type, or two in a class differ in shape
+	shapes   map[class]string
+}
+
+// class is the same for equal values. The fields are named for numbers.
+type class struct {
+	negative          bool
+	magnitude, digits int
+}
+
+func (s *spellings) add(c class, shape []byte) {
+	if known, ok := s.shapes[c]; ok {
+		s.ruledOut = s.ruledOut || known != string(shape)
+		return
+	}
+	if s.shapes == nil {
+		s.shapes = map[class]string{}
+	}
+	s.shapes[c] = string(shape)
+}
+
+func (s *spellings) merge(o spellings) {
+	s.ruledOut = s.ruledOut || o.ruledOut
+	for c, shape := range o.shapes {
+		s.add(c, []byte(shape))
+	}
+}
+
+// numbers sums up a column's values as read with one decimal mark.
+type numbers struct {
+	spellings
+	whole, scale int  // the most digits before and after the mark
+	leastScale   int  // the fewest after it
+	grouped      bool // some value has a thousands separator
+	groupedWhole bool // and no fraction
+	scientific   bool
+	notInt64     bool
+	notFloat64   bool
+}
+
+func (ns *numbers) add(text string, mark byte, fromJSON bool) {
+	if ns.ruledOut {
+		return
+	}
+	n, ok := readNumeral(text, mark)
+	if !ok || !fromJSON && isCode(text, n) {
+		ns.ruledOut = true
+		return
+	}
+	ns.whole, ns.scale, ns.leastScale = max(ns.whole, len(n.whole)), max(ns.scale, len(n.fraction)), min(ns.leastScale, len(n.fraction))
+	if !strings.Contains(text, n.whole) {
+		ns.grouped, ns.groupedWhole = true, ns.groupedWhole || n.fraction == ""
+	}
+	ns.scientific = ns.scientific || n.scientific
+	ns.notInt64 = ns.notInt64 || !n.fitsInt64()
+	ns.notFloat64 = ns.notFloat64 || !n.fitsFloat64()
+	if fromJSON {
+		return // in JSON, 1.0 and 1 are one value
+	}
+	var buf [64]byte
+	shape := append(buf[:0], text...)
+	for i := 0; i < len(shape) && shape[i]|0x20 != 'e'; i++ {
+		if isDigit(shape[i]) {
+			shape[i] = '0'
+		}
+	}
+	digits, magnitude := n.significant()
+	ns.spellings.add(class{n.negative && digits != "", magnitude, len(digits)}, shape)
+}
+
+// isCode reports whether text, which reads as n, may well be something else: 007, +4930123, 12E4, (1), 20- or "1.".
+func isCode(text string, n numeral) bool {
+	return len(n.whole) > 1 && n.whole[0] == '0' || text[0] == '+' || !isDigit(text[len(text)-1]) ||
+		n.scientific && !strings.ContainsAny(text[1:], ".,+-")
+}
+
+func isDigit(b byte) bool { return b-'0' <= 9 }
+
+func (ns *numbers) merge(o numbers) {
+	ns.spellings.merge(o.spellings)
+	ns.whole, ns.scale, ns.leastScale = max(ns.whole, o.whole), max(ns.scale, o.scale), min(ns.leastScale, o.leastScale)
+	ns.grouped, ns.groupedWhole = ns.grouped || o.grouped, ns.groupedWhole || o.groupedWhole
+	ns.scientific = ns.scientific || o.scientific
+	ns.notInt64, ns.notFloat64 = ns.notInt64 || o.notInt64, ns.notFloat64 || o.notFloat64
+}
+
+// significant returns n's digits without the zeros at either end, and how many places before
+// the decimal mark they start. Equal numbers have equal results.
+func (n numeral) significant() (digits string, magnitude int) {
+	digits = strings.TrimLeft(n.whole+n.fraction, "0")
+	if digits == "" {
+		return "", 0
+	}
+	return strings.TrimRight(digits, "0"), len(digits) - len(n.fraction) + n.exponent
+}
+
+func (n numeral) fitsInt64() bool {
+	const safeDigits = 18
+	if n.scientific || strings.Trim(n.fraction, "0") != "" {
+		return false
+	}
+	if len(n.whole) <= safeDigits {
+		return true
+	}
+	n.fraction = ""
+	_, err := strconv.ParseInt(string(n.appendDigits(nil)), 10, 64)
+	return err == nil
+}
+
+// fitsFloat64 reports whether a float64 column would export the same number.
+func (n numeral) fitsFloat64() bool {
+	const safeDigits, safeMagnitude = 15, 300
+	digits, magnitude := n.significant()
+	if len(digits) <= safeDigits && -safeMagnitude <= magnitude && magnitude <= safeMagnitude {
+		return true
+	}
+	f, err := strconv.ParseFloat(string(n.appendFloat(nil)), 64)
+	if err != nil {
+		return false
+	}
+	exported, _ := readNumeral(strconv.FormatFloat(f, 'e', -1, 64), '.')
+	exportedDigits, exportedMagnitude := exported.significant()
+	return exportedDigits == digits && exportedMagnitude == magnitude
+}
+
+// forms is a set of the ways in which a column's values were written.
+type forms uint8
+
+func formsOf(list ...form) (set forms) {
+	for _, f := range list {
+		set |= 1 << f
+	}
+	return set
+}
+
+func (s forms) hasAll(list ...form) bool { return s&formsOf(list...) == formsOf(list...) }
+
+// profile sums up the values of one column. Nothing in it depends on another column.
+type profile struct {
+	name   string
+	values int64 // that are not null
+	forms  forms
+	// emptyQuotes says that a CSV field was "", which may differ from a field with nothing in it.
+	emptyQuotes bool
+
+	point, comma numbers
+	bools, times spellings
+	texture
+}
+
+func newProfile(name string) *profile {
+	const unseen = maxRecordBytes
+	return &profile{name: name, point: numbers{leastScale: unseen}, comma: numbers{leastScale: unseen}}
+}
+
+// add takes in a value. The habits hold only what the options say.
+func (p *profile) add(f field, h habits, verbatim bool) {
+	p.forms |= formsOf(f.form)
+	p.emptyQuotes = p.emptyQuotes || f.form == csvText && len(f.text) == 0
+	if f.form == null || f.form != jsonString && blank(f.text) {
+		return
+	}
+	p.values++
+	if p.point.ruledOut && p.comma.ruledOut && p.bools.ruledOut && p.times.ruledOut {
+		return
+	}
+	text := string(f.text)
+	if f.form == csvText {
+		text = strings.TrimSpace(text)
+	} else if text != strings.TrimSpace(text) {
+		text = "" // spaces in a JSON string are meant, and only a string keeps them
+	}
+	p.point.add(text, '.', f.form == jsonLiteral)
+	p.comma.add(text, ',', f.form == jsonLiteral)
+	p.addBool(text, f.form)
+	p.addTime(text, h, verbatim)
+}
+
+func (p *profile) addBool(text string, f form) {
+	isTrue := strings.EqualFold(text, "true") || text == "t"
+	if f == jsonString || !isTrue && !strings.EqualFold(text, "false") && text != "f" {
+		p.bools.ruledOut = true
+	} else if !p.bools.ruledOut {
+		p.bools.add(class{negative: !isTrue}, []byte(text))
+	}
+}
+
+// isBool leaves out a column of only t, or only f, since those may be letters.
+func (p *profile) isBool() bool {
+	isTrue, isFalse := p.bools.shapes[class{}], p.bools.shapes[class{negative: true}]
+	return !p.bools.ruledOut && len(isTrue)+len(isFalse) > 1
+}
+
+// versionOrCode matches what loads as a date but is as likely something else: 2027.1.10, 1234-5-6 or 20270131.
+var versionOrCode = regexp.MustCompile(`^(\d{4}\.|\d{4}-\d-|\d{4}-\d\d-\d$|\d{8}$)`)
+
+// addTime counts a date that has two readings as a date, so that loading it asks which is meant.
+func (p *profile) addTime(text string, h habits, verbatim bool) {
+	if p.times.ruledOut {
+		return
+	}
+	t, err := h.instant(text)
+	inDoubt := !verbatim && (errors.Is(err, errWhichOrder) || errors.Is(err, errOtherOrder) || errors.Is(err, errClockChange))
+	date, _, zone := cutInstant(text)
+	padded := len(date) == len(time.DateOnly) && date[4] == '-'
+	if err != nil && !inDoubt || err == nil && !schema.WritableTime(t) || !padded && versionOrCode.MatchString(date) {
+		p.times.ruledOut = true
+		return
+	}
+	// A time that names no zone is not known to be the instant that one with a zone is.
+	p.times.add(class{}, strconv.AppendBool(nil, zone != ""))
+}
+
+func (p *profile) merge(o *profile) {
+	p.values += o.values
+	p.forms |= o.forms
+	p.emptyQuotes = p.emptyQuotes || o.emptyQuotes
+	p.point.merge(o.point)
+	p.comma.merge(o.comma)
+	p.bools.merge(o.bools)
+	p.times.merge(o.times)
+	p.texture.merge(o.texture)
+}
+
+// profiles sums up some records.
+type profiles struct {
+	records   int64
+	firstLine int64
+	columns   []*profile // as first seen
+	byName    map[string]*profile
+	remarks   sightings // records with nothing but some words in their first field
+}
+
+func newProfiles() *profiles { return &profiles{byName: map[string]*profile{}} }
+
+func (ps *profiles) column(name []byte) *profile {
+	name = bytes.TrimSpace(name)
+	p, ok := ps.byName[string(name)]
+	if !ok {
+		p = newProfile(string(name))
+		ps.byName[p.name], ps.columns = p, append(ps.columns, p)
+	}
+	return p
+}
+
+// merge takes in the records that follow.
+func (ps *profiles) merge(o *profiles) {
+	if ps.records == 0 {
+		ps.firstLine = o.firstLine
+	}
+	ps.records += o.records
+	ps.remarks.merge(o.remarks)
+	for _, p := range o.columns {
+		ps.column([]byte(p.name)).merge(p)
+	}
+}

@@ -1,0 +1,216 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// propose makes up a table from all of a file. A column gets a type other than string only if that
+// keeps each of its values, and keeps different ones different. The notes name columns that came close.
+func propose(ctx context.Context, in *input, table string, opts Options) (def schema.Definition, notes []string, err error) {
+	def.Name = table
+	if opts.NoHeader {
+		return def, nil, errors.New("without a header the columns have no names: create the table first")
+	}
+	l, err := findLayout(in, newNames(opts.CreateKey), opts)
+	if err != nil {
+		return def, nil, err
+	}
+	all, err := studyAll(ctx, in, l, opts)
+	if err != nil {
+		return def, nil, err
+	}
+	if def.PrimaryKey, err = all.findKey(opts.CreateKey); err != nil {
+		return def, nil, err
+	}
+	if !opts.Verbatim {
+		if err := all.refuseStrays(def.PrimaryKey); err != nil {
+			return def, nil, err
+		}
+	}
+	for _, p := range all.columns {
+		inKey := slices.Contains(def.PrimaryKey, p.name)
+		c, err := p.column(inKey, l, opts)
+		if err != nil {
+			return def, nil, fmt.Errorf("column %q %w", p.name, err)
+		}
+		c.Nullable = !inKey && p.values < all.records
+		def.Columns = append(def.Columns, c)
+		if c.Type == schema.String && p.mostlyFigures() {
+			notes = append(notes, p.whyText())
+		}
+	}
+	return def, notes, nil
+}
+
+func studyAll(ctx context.Context, in *input, l *layout, opts Options) (*profiles, error) {
+	all := newProfiles()
+	for _, name := range l.header {
+		all.column(name)
+	}
+	for part, err := range inParallel(ctx, in.chunks(l), func(c chunk) (*profiles, error) { return study(c, l, opts) }) {
+		if err != nil {
+			return nil, err
+		}
+		if all.merge(part); len(all.columns) > schema.MaxColumns {
+			return nil, fmt.Errorf("the input has more than %d columns", schema.MaxColumns)
+		}
+		opts.OnProgress(Progress{Checking: true, Rows: all.records})
+	}
+	if all.records == 0 {
+		return nil, errors.New("the input has no rows to tell the columns' types from")
+	}
+	all.columns = slices.DeleteFunc(all.columns, func(p *profile) bool { return p.name == "" })
+	return all, nil
+}
+
+func study(c chunk, l *layout, opts Options) (*profiles, error) {
+	part, s, h := newProfiles(), l.newSplitter(opts), habits{order: opts.DateOrder, zone: opts.Zone}
+	return part, l.eachRecord(c, func(record []byte) error {
+		fields, err := s.split(record)
+		suspect := err != nil || l.repeatsHeader(record) || string(record) == `\.` ||
+			!slices.ContainsFunc(fields, func(f field) bool { return !blank(f.text) })
+		if suspect && l.filler(record) {
+			return nil
+		}
+		line := func() int64 { return l.lineOf(c, record) }
+		if part.records++; part.records == 1 {
+			part.firstLine = line()
+		}
+		if l.csv != nil && isRemark(fields) {
+			part.remarks.add(fields[0].text, line)
+		}
+		for _, f := range fields {
+			p := part.column(f.name)
+			if p.add(f, h, opts.Verbatim); f.form == csvText && !blank(f.text) {
+				p.texture.add(f.text, line)
+			}
+		}
+		return err
+	})
+}
+
+// findKey returns the columns that the user's names mean.
+func (ps *profiles) findKey(wanted []string) (key []string, err error) {
+	var list []string
+	for _, p := range ps.columns {
+		list = append(list, p.name)
+	}
+	known := newNames(list)
+	for n, name := range wanted {
+		i := known.find([]byte(name))
+		if i == noColumn { // the name is not repeated: it may be an API key, given by mistake
+			return nil, fmt.Errorf("key column %d is not among the input's columns, %q", n+1, list)
+		}
+		key = append(key, list[i])
+	}
+	return key, nil
+}
+
+var (
+	errNested      = errors.New("holds a JSON object or array, which no type takes: make it a string, as jq's tojson does")
+	errMixedJSON   = errors.New("has JSON strings beside numbers or booleans, and no type keeps 1 apart from \"1\": make them alike, or create the table first")
+	errNoJSONType  = errors.New("has JSON numbers or booleans that no one type keeps exactly: make them strings, or create the table first")
+	errJSONKey     = errors.New("is in the key, so its JSON values must be strings, or integers that fit in an int64")
+	errCommaOrList = errors.New("has values such as 3,7 that could be numbers or lists: pass --decimal-mark ',' for numbers, or --verbatim for text")
+)
+
+// column picks the column's type. It is a string if no other will do, or an error for JSON that is not strings.
+func (p *profile) column(inKey bool, l *layout, opts Options) (schema.Column, error) {
+	c := schema.Column{Name: p.name, Type: schema.String}
+	literals := p.forms.hasAll(jsonLiteral)
+	switch {
+	case p.forms.hasAll(jsonNested):
+		return c, errNested
+	case literals && p.forms.hasAll(jsonString):
+		return c, errMixedJSON
+	case p.values == 0, p.emptyQuotes && p.forms.hasAll(csvNothing):
+		return c, nil
+	case !p.times.ruledOut:
+		c.Type = schema.Timestamp
+		return c, nil
+	case p.isBool() && !inKey:
+		c.Type = schema.Bool
+		return c, nil
+	}
+	n, err := p.numbers(l, opts)
+	if err != nil && !inKey {
+		return c, err
+	}
+	if n != nil {
+		if c.Type = n.narrowest(p.forms, inKey); c.Type == schema.Decimal {
+			c.Scale = new(n.scale)
+		}
+	}
+	switch {
+	case !literals || c.Type != schema.String:
+		return c, nil
+	case inKey:
+		return c, errJSONKey
+	}
+	return c, errNoJSONType
+}
+
+// numbers returns the reading by which the column holds numbers, or nil.
+func (p *profile) numbers(l *layout, opts Options) (*numbers, error) {
+	point, comma := &p.point, &p.comma
+	switch {
+	case p.forms.hasAll(jsonLiteral), opts.DecimalMark == '.':
+		return point, nil
+	case opts.DecimalMark == ',':
+		return comma, nil
+	// Without a fraction, 100,200,300 is as likely a list, and 192.168.100.200 an address.
+	case !point.ruledOut && !point.groupedWhole:
+		return point, nil
+	case comma.ruledOut || comma.scale == 0 || opts.Verbatim || l.csv == nil:
+		return nil, nil
+	case !point.ruledOut:
+		return comma, nil // such as 1,234, so loading it asks which is meant
+	case !l.semicolons():
+		return nil, nil
+	case comma.leastScale != comma.scale || comma.scale < 2:
+		return nil, errCommaOrList
+	}
+	return comma, nil
+}
+
+// narrowest returns the narrowest type that keeps the numbers exactly.
+func (ns *numbers) narrowest(written forms, inKey bool) schema.Type {
+	const groupDigits = 3
+	literals := written.hasAll(jsonLiteral)
+	fitsDecimal := !ns.scientific && ns.whole+ns.scale <= schema.MaxDigits && !inKey
+	switch {
+	case ns.ruledOut:
+		return schema.String
+	case written.hasAll(jsonString):
+		// JSON could have made them numbers. Only decimals, as an export writes them, are taken back.
+		if fitsDecimal && !ns.grouped && ns.scale > 0 && ns.scale == ns.leastScale {
+			return schema.Decimal
+		}
+		return schema.String
+	// Data frames write the ids 1 and 2 as 1.0 and 2.0. But 1.000 may be a thousand.
+	case !ns.notInt64 && (ns.scale == 0 || inKey && (literals || ns.scale < groupDigits)):
+		return schema.Int64
+	case !ns.notFloat64 && !inKey && (ns.scientific || literals && ns.scale > 0):
+		return schema.Float64
+	case fitsDecimal:
+		return schema.Decimal
+	}
+	return schema.String
+}
+
+// whyText explains a string column that looks like numbers or dates.
+func (p *profile) whyText() string {
+	if p.words.count > 0 {
+		return fmt.Sprintf("column %q is text, since line %d has %s (--null names a word that means null)", p.name, p.words.line, p.words.text)
+	}
+	advice := "to choose another type, create the table first"
+	if !p.comma.ruledOut && p.comma.scale > 0 {
+		advice = "if its commas are decimal marks, pass --decimal-mark ','"
+	}
+	return fmt.Sprintf("column %q is text, since no other type is sure to keep its values as they are meant (%s)", p.name, advice)
+}

@@ -1,0 +1,101 @@
+package load
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// reading is all that is decided about an input before its rows are read.
+// It does not change afterwards, so a row means the same in whichever chunk it falls.
+type reading struct {
+	table  *schema.Table
+	def    schema.Definition
+	names  *names
+	layout *layout
+	habits []habits // by column
+	opts   Options
+	// quotesAll says that the file quotes every field, so that it has only "" for null.
+	quotesAll bool
+}
+
+// newReading fits the input to a table. The notes tell of what is left out or assumed.
+func newReading(in *input, def schema.Definition, opts Options) (_ *reading, notes []string, err error) {
+	r := &reading{opts: opts}
+	if r.table, err = schema.Compile(def); err != nil {
+		return nil, nil, err
+	}
+	r.def = r.table.Definition()
+	var list []string
+	for _, c := range r.def.Columns {
+		list = append(list, c.Name)
+	}
+	r.names = newNames(list)
+	if r.layout, err = findLayout(in, r.names, opts); err != nil {
+		return nil, nil, err
+	}
+	r.habits = r.learnHabits(in)
+	if r.layout.csv == nil {
+		return r, nil, nil
+	}
+	if notes, err = r.checkHeader(); err != nil {
+		return nil, nil, &LineError{r.layout.headerAt.line, err}
+	}
+	if r.layout.headerAt != in.top {
+		notes = append(notes, fmt.Sprintf("skipped the text above the header on line %d", r.layout.headerAt.line))
+	}
+	optional := func(c schema.Column) bool { return c.Nullable && c.Type == schema.String }
+	if r.quotesAll = !opts.KeepEmpty && opts.Null == "" && slices.ContainsFunc(r.def.Columns, optional) && r.layout.quotesAll(in); r.quotesAll {
+		notes = append(notes, `every field is quoted, so "" is read as null where that is allowed (--keep-empty prevents it)`)
+	}
+	return r, notes, r.checkTitle(in)
+}
+
+func (r *reading) checkHeader() (notes []string, err error) {
+	given := make([]bool, len(r.def.Columns))
+	for _, name := range r.layout.header {
+		switch i := r.names.find(name); {
+		case i != noColumn && given[i]:
+			return nil, fmt.Errorf("the header has column %q twice", r.def.Columns[i].Name)
+		case i != noColumn:
+			given[i] = true
+		case r.opts.SkipUnknown:
+			notes = append(notes, fmt.Sprintf("skipped column %s, which the table lacks", schema.Excerpt(name)))
+		case !blank(name):
+			return nil, r.unknownColumn(name)
+		}
+	}
+	for i, c := range r.def.Columns {
+		if !given[i] && !c.Nullable {
+			return nil, fmt.Errorf("the header lacks column %q, which cannot be null", c.Name)
+		} else if !given[i] {
+			notes = append(notes, fmt.Sprintf("the header lacks column %q, so it is null in every row", c.Name))
+		}
+	}
+	return notes, nil
+}
+
+// checkTitle makes sure that what lies above the header is not rows, as it is in a sorted file.
+func (r *reading) checkTitle(in *input) error {
+	c := r.newConverter()
+	return r.layout.eachRecord(chunk{in.top, in.head[in.top.offset:r.layout.headerAt.offset]}, func(record []byte) error {
+		if _, err := c.parse(record); err == nil && !r.layout.filler(record) {
+			line := r.layout.headerAt.line
+			return fmt.Errorf("this looks like a row, but the header is on line %d: move that up, or pass --skip-lines %d", line, line-1)
+		}
+		return nil
+	})
+}
+
+func blank(text []byte) bool { return len(bytes.TrimSpace(text)) == 0 }
+
+func (r *reading) unknownColumn(name []byte) error {
+	const advice = "pass --skip-unknown to leave it out"
+	if blank(name) {
+		return errors.New("a column without a name has a value: " + advice)
+	}
+	return fmt.Errorf("column %s is not in table %q: rename it, or %s", schema.Excerpt(name), r.def.Name, advice)
+}

@@ -1,0 +1,183 @@
+package pull
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// asParquet returns a stream as a file with its size, if it is a file that ends as Parquet does. An export ends with a line feed.
+func asParquet(stream io.Reader) (_ io.ReaderAt, size int64) {
+	file, ok := stream.(*os.File)
+	if !ok {
+		return nil, 0
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0
+	}
+	var end [4]byte
+	if n, _ := file.ReadAt(end[:], info.Size()-int64(len(end))); string(end[:n]) != "PAR1" {
+		return nil, 0
+	}
+	return file, info.Size()
+}
+
+// unpackParquet writes the NDJSON export that a Parquet file was made from.
+// It goes by the names, types and values that any reader of the file would see.
+func unpackParquet(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // the library panics on some damaged footers
+			err = fmt.Errorf("the Parquet file is damaged: %v", cause)
+		}
+	}()
+	opened, err := parquet.OpenFile(file, size)
+	if err != nil {
+		return err
+	}
+	for _, group := range opened.Metadata().RowGroups {
+		for _, chunk := range group.Columns {
+			// One wrong bit can name LZ4, whose decoder answers bad input by taking ever more memory.
+			if codec := chunk.MetaData.Codec; codec != format.Zstd {
+				return fmt.Errorf("the file is compressed with %v, which pull does not write", codec)
+			}
+		}
+	}
+	lines, err := newRenderer(opened.Schema().Fields())
+	if err != nil {
+		return err
+	}
+	reader := parquet.NewReader(opened)
+	defer reader.Close()
+	text := bufio.NewWriterSize(w, copyBufferBytes)
+	for rows := make([]parquet.Row, 64); ctx.Err() == nil; {
+		n, readErr := reader.ReadRows(rows)
+		for _, row := range rows[:n] {
+			line, err := lines.render(row)
+			if err != nil {
+				return err
+			}
+			if _, err := text.Write(line); err != nil {
+				return err
+			}
+		}
+		if errors.Is(readErr, io.EOF) {
+			return text.Flush()
+		} else if readErr != nil {
+			return readErr
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// renderer turns Parquet rows into an export's lines, with the code that the cluster uses.
+//
+// That code wants a primary key, which the file does not name and the lines do not depend on.
+// Any column will do that could be a key in every row, as each column of the real key could.
+type renderer struct {
+	columns []schema.Column
+	key     int // the column that stands in for the key
+	table   *schema.Table
+	builder *schema.Builder
+
+	text, row, line []byte // kept for their room
+}
+
+func newRenderer(fields []parquet.Field) (*renderer, error) {
+	r := &renderer{key: -1}
+	for _, field := range fields {
+		column, ok := columnOf(field)
+		if !ok {
+			return nil, fmt.Errorf("column %q has a type that pull does not write", field.Name())
+		}
+		r.columns = append(r.columns, column)
+	}
+	return r, r.nextKey()
+}
+
+// columnOf is the inverse of [parquetType].
+func columnOf(field parquet.Field) (schema.Column, bool) {
+	if !field.Leaf() || field.Repeated() {
+		return schema.Column{}, false
+	}
+	column := schema.Column{Name: field.Name(), Nullable: field.Optional()}
+	if logical := field.Type().LogicalType(); logical != nil {
+		if decimal, ok := logical.Value.(*format.DecimalType); ok {
+			column.Scale = new(int(decimal.Scale))
+		}
+	}
+	for _, column.Type = range []schema.Type{schema.Int64, schema.Decimal, schema.Float64, schema.Bool, schema.String, schema.Timestamp} {
+		if node, err := parquetType(column); err == nil && parquet.EqualTypes(node.Type(), field.Type()) {
+			return column, true
+		}
+	}
+	return schema.Column{}, false
+}
+
+func (r *renderer) nextKey() (err error) {
+	for r.key++; r.key < len(r.columns); r.key++ {
+		r.table, err = schema.Compile(schema.Definition{Name: "copy", Columns: r.columns, PrimaryKey: []string{r.columns[r.key].Name}})
+		if err == nil {
+			r.builder = r.table.NewBuilder()
+			return nil
+		}
+	}
+	return errors.Join(errors.New("no table could hold these rows"), err)
+}
+
+// render returns a line that is good until the next call.
+func (r *renderer) render(values parquet.Row) ([]byte, error) {
+	r.builder.Reset()
+	for _, v := range values {
+		if v.IsNull() {
+			continue
+		}
+		r.text = appendText(r.text[:0], r.columns[v.Column()], v)
+		if err := r.builder.Set(v.Column(), r.text); err != nil {
+			return nil, err
+		}
+	}
+	row, err := r.builder.AppendRow(r.row[:0])
+	if base.CodeOf(err) == base.TooLarge && r.nextKey() == nil {
+		return r.render(values)
+	} else if err != nil {
+		return nil, err
+	}
+	r.row, r.line = row, r.table.AppendLine(r.line[:0], base.NDJSON, row)
+	return r.line, nil
+}
+
+// appendText is the inverse of [parquetValue].
+func appendText(dst []byte, c schema.Column, v parquet.Value) []byte {
+	switch c.Type {
+	case schema.Int64:
+		return strconv.AppendInt(dst, v.Int64(), 10)
+	case schema.Float64:
+		return strconv.AppendFloat(dst, v.Double(), 'g', -1, 64)
+	case schema.Bool:
+		return strconv.AppendBool(dst, v.Boolean())
+	case schema.Timestamp:
+		return time.UnixMicro(v.Int64()).UTC().AppendFormat(dst, time.RFC3339Nano)
+	case schema.Decimal:
+		n := new(big.Int).SetBytes(v.ByteArray())
+		if n.BitLen() == 8*decimalBytes {
+			n.Sub(n, twosComplement)
+		}
+		unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(*c.Scale)), nil)
+		return append(dst, new(big.Rat).SetFrac(n, unit).FloatString(*c.Scale)...)
+	default:
+		return append(dst, v.ByteArray()...)
+	}
+}

@@ -1,0 +1,59 @@
+package pull
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func TestAReplacedFileKeepsItsPermissions(t *testing.T) {
+	for _, mode := range []os.FileMode{0o600, 0o640, 0o666, 0o750} {
+		t.Run(mode.String(), func(t *testing.T) {
+			p := newPullTest(t)
+			p.must(os.WriteFile(p.paths.target, []byte("yesterday\n"), 0o600))
+			p.must(os.Chmod(p.paths.target, mode))
+			p.job.Progress = func(int64, int64) {
+				must.Equal(t, "the part's mode", must.Get(os.Stat(p.paths.part)).Mode().Perm(), 0o600)
+			}
+			p.finish(1, "")
+			must.Equal(t, "the file's mode", must.Get(os.Stat(p.paths.target)).Mode().Perm(), mode)
+		})
+	}
+}
+
+func TestAReplacedFileKeepsItsOwner(t *testing.T) {
+	p := newPullTest(t)
+	p.must(os.WriteFile(p.paths.target, []byte("yesterday\n"), 0o600))
+	if err := os.Chown(p.paths.target, 1234, 5678); err != nil {
+		t.Skip("this user cannot give files away:", err)
+	}
+	p.finish(1, "")
+	owner := must.Get(os.Stat(p.paths.target)).Sys().(*syscall.Stat_t)
+	must.Equal(t, "the owner and the group", [2]uint32{owner.Uid, owner.Gid}, [2]uint32{1234, 5678})
+}
+
+func TestAReplacedFileKeepsItsExtendedAttributes(t *testing.T) {
+	p := newPullTest(t)
+	p.must(os.WriteFile(p.paths.target, []byte("yesterday\n"), 0o600))
+	if err := unix.Setxattr(p.paths.target, "user.team", []byte("risk"), 0); err != nil {
+		t.Skip("this file system has no extended attributes:", err)
+	}
+	p.finish(1, "")
+	value := make([]byte, 16)
+	must.Equal(t, "the attribute", string(value[:must.Get(unix.Getxattr(p.paths.target, "user.team", value))]), "risk")
+}
+
+func TestTheLongestNameCanBePulled(t *testing.T) {
+	p := newPullTest(t)
+	dir := t.TempDir()
+	p.job.Container, p.paths = Parquet, must.Get(pathsFor(filepath.Join(dir, strings.Repeat("é", 127))))
+	p.interrupt()
+	p.finish(1, "")
+	must.Equal(t, "the files in the folder", len(must.Get(os.ReadDir(dir))), 1)
+}

@@ -1,0 +1,163 @@
+package pull
+
+import (
+	"bytes"
+	"context"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+var readers = map[string]func(text []byte) error{
+	"csv": func(text []byte) error {
+		_, err := csv.NewReader(bytes.NewReader(text)).ReadAll()
+		return err
+	},
+	"ndjson": func(text []byte) (err error) {
+		for d := json.NewDecoder(bytes.NewReader(text)); err == nil; {
+			err = d.Decode(new(any))
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	},
+}
+
+var samples = map[string]string{
+	"csv":    "id,memo,note\n1,plain,x\n2,\"two\nlines, and \"\"quotes\"\"\",\n3,,\"last\n\"\n",
+	"ndjson": `{"id":1,"memo":"a \"b\" \\","note":null}` + "\n" + `{"id":2,"memo":"","note":true}` + "\n",
+}
+
+func TestAMarkerIsRefusedWhereverTheStreamWasCut(t *testing.T) {
+	for format, text := range samples {
+		job := Job{Request: client.ExportRequest{Format: format}, Container: Plain}
+		must.Do(readers[format]([]byte(text)))
+		for cut := range len(text) + 1 {
+			stream := []byte(text[:cut] + job.markerFor(nil).stored)
+			if readers[format](stream) == nil {
+				t.Errorf("%q passes as %s", stream, format)
+			}
+		}
+		job.Container = Zstd
+		frame := zstd.EncodeTo(nil, []byte(text))
+		for cut := range len(frame) + 1 {
+			if _, err := zstd.DecodeTo(nil, slices.Concat(frame[:cut], []byte(job.markerFor(nil).stored))); err == nil {
+				t.Errorf("the marker passes after %d bytes of a frame", cut)
+			}
+		}
+	}
+}
+
+func TestAZstdMarkerBetweenBlocksReachesTheTextsReader(t *testing.T) {
+	var stream, text bytes.Buffer
+	must.Get(flushingWriter{must.Get(zstd.NewWriter(&stream))}.Write([]byte(samples["ndjson"])))
+	stream.WriteString(Job{Container: Zstd}.markerFor(nil).stored)
+	if unpackZstd(&text, &stream) == nil {
+		t.Error("it passes as zstd")
+	}
+	must.Equal(t, "the text", text.String(), samples["ndjson"]+ndjsonMarker)
+}
+
+func TestAStreamEndsInsideARowUntilItIsWhole(t *testing.T) {
+	for name, pieces := range map[string][]string{
+		"csv":    {"id,memo\n1,a\n", "2,b\n3,\"two\nlines\"\n", "4,\"\n\"\n"},
+		"ndjson": slices.Collect(strings.Lines(samples["ndjson"])),
+	} {
+		var got bytes.Buffer
+		rows := &withholder{w: &got, format: must.Get(base.ParseFormat(name))}
+		for _, piece := range pieces {
+			if must.Get(rows.Write([]byte(piece))); readers[name](got.Bytes()) == nil {
+				t.Errorf("%q passes as whole", &got)
+			}
+		}
+		must.Do(rows.flush())
+		must.Equal(t, "the whole stream", got.String(), strings.Join(pieces, ""))
+	}
+}
+
+func TestAWholeStream(t *testing.T) {
+	for _, container := range []Container{Plain, Zstd, Parquet} {
+		t.Run(string(container), func(t *testing.T) {
+			p := newPullTest(t)
+			p.job.Container = container
+			var got bytes.Buffer
+			result := must.Get(p.job.ToWriter(t.Context(), &got))
+			wantMeasured(t, got.Bytes(), p.want)
+			must.Equal(t, "the stream's SHA-256", result.SHA256, sha256Of(got.Bytes()))
+			export := p.cluster.Exports()[0]
+			must.Equal(t, "the export", export.State+" "+export.SHA256, "released "+sha256Of(p.want))
+		})
+	}
+}
+
+func TestAFailedStreamEndsWithTheMarker(t *testing.T) {
+	for name, spoil := range map[string]func(p *pullTest, interrupt func()){
+		"no export":   func(p *pullTest, _ func()) { p.job.Request.Table = "missing" },
+		"expired":     func(p *pullTest, _ func()) { p.atHalf(func() { p.cluster.Expire(base.EndLease) }) },
+		"interrupted": func(p *pullTest, interrupt func()) { p.atHalf(interrupt) },
+	} {
+		for _, container := range []Container{Plain, Zstd} {
+			t.Run(name+"/"+string(container), func(t *testing.T) {
+				p := newPullTest(t)
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				p.job.Container, p.job.Parallel = container, 1
+				spoil(p, cancel)
+				var got bytes.Buffer
+				if _, err := p.job.ToWriter(ctx, &got); err == nil {
+					t.Fatal("it succeeded")
+				}
+				text := got.Bytes()
+				if container == Zstd {
+					var unpacked bytes.Buffer
+					if unpackZstd(&unpacked, &got) == nil {
+						t.Error("it passes as zstd")
+					}
+					text = unpacked.Bytes()
+				}
+				if rows, marked := bytes.CutSuffix(text, []byte(ndjsonMarker)); !marked || !bytes.HasPrefix(p.want, rows) {
+					t.Errorf("its %d bytes are not a right prefix and the marker", len(text))
+				}
+				for _, export := range p.cluster.Exports() {
+					if export.State == "active" || export.SHA256 != "" {
+						t.Errorf("it left %+v", export)
+					}
+				}
+			})
+		}
+	}
+}
+
+func (p *pullTest) atHalf(do func()) {
+	p.job.Progress = func(done, total int64) {
+		if done > total/2 {
+			do()
+		}
+	}
+}
+
+func TestAStreamToAFailingDiskFailsAndEndsItsExport(t *testing.T) {
+	for _, operation := range []string{"write", "sync"} {
+		t.Run(operation, func(t *testing.T) {
+			p := newPullTest(t)
+			f := must.Get(os.Create(p.paths.target))
+			defer f.Close()
+			if _, err := p.job.ToWriter(t.Context(), &faultyFile{File: f, fails: operation}); !errors.Is(err, errDisk) {
+				t.Errorf("got %v", err)
+			}
+			must.Equal(t, "the export's state", p.cluster.Exports()[0].State, "released")
+		})
+	}
+}
