@@ -41,7 +41,7 @@ These are rushes with four export nodes, one night each. Every copy was right.
 | [Columns](columns.md) (`47f8db9`), 2.0 GB a copy | 82 s | Eight partner machines, 77% busy at 2.8 s of CPU for each GB |
 | Twenty partner machines | 75 s | Partners in step waited for rendering, and the rate came in waves. |
 | Scans on all processors but one, and rendering further ahead (`d7e3207`) | 74 s | We expected much more. The export nodes were 72 to 76% busy. |
-MORE
+| Rendering twice as far ahead (`3938e4a`) | 78 s | No gain. The export nodes were 81% busy. |
 | Eight export nodes (`0cd99cf`, which also renders twice as far ahead) | 40 s | The same: the busiest was 73% busy. |
 
 With columns the links would allow about 39 s, so the floor is now CPU. An export node spent 0.87 of a core on rendering, 0.36 on applying the log and 0.3 on sending,
@@ -55,10 +55,13 @@ and the network's tunnels and the kernel took most of the rest. At that cost fou
 | Staggered, with columns | `0cd99cf` | 38 s; median 19 s | 0.99, 1.15, 1.17 | Passed |
 | A storage node killed after 35 s | Near `6038a59` | 69 s | 0.95, 1.01, 0.97 | Passed |
 | An export node killed after 35 s | The same | 116 s | 1.07, 1.20, 1.18 | Passed |
-OTHER
+| The same, rendering further ahead | `aae922a` | 130 s | 1.07, 1.24, 1.11 | Passed |
+| Uniform keys | `aae922a` | 102 s | 1.42, **1.55**, **2.01** | Failed. Writes were at 1.80, 4.2 and 5.5. |
+| Wide rows | `0cd99cf` | 105 s | 1.45, **1.82**, 1.20 | Void. One machine lost half of its CPU to its host. |
+| No export nodes | `0cd99cf` | 481 s | 1.11, 1.38, 1.49 | Void |
 
 When an export node dies, voters render its quarter of the table at their governed pace, and partners in key order wait for each such range.
-`42d034a` doubled how far ahead pieces are rendered, so that more voters work at once.
+`42d034a` doubled how far ahead pieces are rendered, so that more voters would work at once, and that did not help.
 
 ## What the measuring taught us
 

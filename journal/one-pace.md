@@ -58,6 +58,9 @@ These had four storage nodes of 4 cores on separate machines, and no export node
 | | `0cd99cf` | 56 s | 1.46, **1.59**, **12.5** | 1.77, **4.6**, **12.5** | Void |
 | | Again | 63 s | 1.38, 1.49, **6.7** | 1.64, **2.7**, **8.3** | Failed |
 | | `aae922a`, with a limit for sending alone | 60 s | 1.23, 1.28, 1.19 | 1.51, 1.56, 1.52 | Passed |
+| | Again | 68 s | 1.18, 1.32, 1.25 | 1.27, 1.51, 1.74 | Void |
+| | Again, with a disturbed baseline | 50 s | 0.58, 0.61, 0.40 | 1.17, 1.19, 1.67 | Void |
+| | `3938e4a` | 70 s | 0.88, 0.92, 0.99 | 1.30, 1.39, 1.71 | Void |
 | Disks of 30 MiB/s, with 1.4 GB of memory | `1dd3f3f` | 83 s | | 46 ms over the night; 74 ms in the worst 5 s | Void |
 | | `6d01e53` | 110 s | | 69 ms against 29; 176 ms in the worst 5 s | Void |
 | | Near `6038a59` | 109 s | 1.13, 1.23, 1.20 | 1.26, 1.35, 1.44 | Passed |
@@ -65,6 +68,7 @@ These had four storage nodes of 4 cores on separate machines, and no export node
 **One I/O limit for all work was a mistake, which columns exposed.** They made sending a small part of the work, so the limit grew while rendering filled it, far past what the link could carry.
 When the rendering paused, all of it went to sending, and one window had reads at 39 to 107 ms. We inferred this from the limits in the nodes' logs, and a model of it is now a test.
 Sending now also passes a second limit of the same kind, which grows only while sending fills it. So the link ramp had been doing a real job.
+An independent check then found that senders who had passed the link's limit gathered behind the pace, and left together. In its model 40 senders let out 4.4 MB in 10 ms, where the limit allowed 0.3. With `3938e4a` they let out 0.4.
 
 The first disk night judged a period by the 80th percentile of its syncs. A rationed disk stops for most of a period, which makes one sync very slow and leaves the rest quick, so the governor saw nothing.
 It now takes the worst sync, and needs two such periods in a row.
