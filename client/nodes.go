@@ -49,8 +49,8 @@ type node struct {
 	nextProbe time.Time
 }
 
-// shun keeps the node out of use for a while, however well it answers probes.
-func (n *node) shun() {
+// quarantine keeps the node out of use for a while, however well it answers probes.
+func (n *node) quarantine() {
 	if !n.foreign.Swap(true) {
 		time.AfterFunc(shunFor, func() { n.foreign.Store(false) })
 	}

@@ -45,7 +45,7 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	// node that the caller named can say that the key, or a signed URL, is no good.
 	stranger := !n.given && (f.disowned || f.code == "" && !f.transient)
 	if stranger {
-		n.shun()
+		n.quarantine()
 	} else if !f.transient {
 		return f.err
 	}

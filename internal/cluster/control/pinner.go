@@ -28,10 +28,10 @@ type pinner struct {
 	wake chan struct{}
 
 	mu      sync.Mutex
-	waiting []*wish
+	waiting []*pinRequest
 }
 
-type wish struct {
+type pinRequest struct {
 	claim  meta.Claim
 	tables []base.TableID
 	came   time.Time
@@ -44,7 +44,7 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	if c.Export != nil && c.Export.Snapshot != "" {
 		c.WallTime = c.WallTime.Add(l.awaitFiring(ctx, c.Export.Snapshot))
 	}
-	w := &wish{claim: c, came: time.Now(), answer: make(chan meta.Result, 1)}
+	w := &pinRequest{claim: c, came: time.Now(), answer: make(chan meta.Result, 1)}
 	var answer *meta.Result
 	var a application
 	l.inspect(func(m *meta.Machine) {
@@ -73,7 +73,7 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	return meta.Result{}, errDeposed
 }
 
-func (p *pinner) add(w *wish) bool {
+func (p *pinner) add(w *pinRequest) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.waiting) >= maxWaiting {
@@ -96,10 +96,10 @@ func (p *pinner) due() (tables []base.TableID, left time.Duration) {
 }
 
 // take removes the requests that a pin of some tables would satisfy.
-func (p *pinner) take(tables []base.TableID) (taken []*wish) {
+func (p *pinner) take(tables []base.TableID) (taken []*pinRequest) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.waiting = slices.DeleteFunc(p.waiting, func(w *wish) bool {
+	p.waiting = slices.DeleteFunc(p.waiting, func(w *pinRequest) bool {
 		covered := !slices.ContainsFunc(w.tables, func(t base.TableID) bool { return !slices.Contains(tables, t) })
 		if covered {
 			taken = append(taken, w)
@@ -131,10 +131,10 @@ func (l *Leader) pinFor(tables []base.TableID) {
 
 	ts, err := l.arm(ctx, tables)
 	// Whoever asks up to the cut may share the instant: it is later than all that they have seen.
-	wishes := l.pinner.take(tables)
+	pinRequests := l.pinner.take(tables)
 	var results []meta.Result
 	if err == nil {
-		results, err = l.complete(ctx, ts, tables, wishes)
+		results, err = l.complete(ctx, ts, tables, pinRequests)
 	}
 	if err != nil {
 		if !l.abandonPin() {
@@ -145,9 +145,9 @@ func (l *Leader) pinFor(tables []base.TableID) {
 		if refusal.Code == base.Unavailable {
 			refusal = base.Errorf(base.Unavailable, "could not pin an instant: %v", err)
 		}
-		results = slices.Repeat([]meta.Result{{Err: refusal}}, len(wishes))
+		results = slices.Repeat([]meta.Result{{Err: refusal}}, len(pinRequests))
 	}
-	for i, w := range wishes {
+	for i, w := range pinRequests {
 		w.answer <- results[i]
 	}
 }
@@ -172,7 +172,7 @@ func (l *Leader) arm(ctx context.Context, tables []base.TableID) (base.Timestamp
 	return begun.TS, txn.Arm(ctx, l.inWaves(), begun.TS, tables)
 }
 
-func (l *Leader) complete(ctx context.Context, ts base.Timestamp, tables []base.TableID, wishes []*wish) ([]meta.Result, error) {
+func (l *Leader) complete(ctx context.Context, ts base.Timestamp, tables []base.TableID, pinRequests []*pinRequest) ([]meta.Result, error) {
 	if _, err := l.mustApply(ctx, &meta.Command{Cut: ts}); err != nil {
 		return nil, err
 	}
@@ -188,13 +188,13 @@ func (l *Leader) complete(ctx context.Context, ts base.Timestamp, tables []base.
 	for _, s := range sections {
 		finish.Sections = append(finish.Sections, s)
 	}
-	for _, w := range wishes {
+	for _, w := range pinRequests {
 		w.claim.WallTime, w.claim.TakenAt = w.claim.WallTime.Add(time.Since(w.came)), takenAt
 		finish.Claims = append(finish.Claims, w.claim)
 	}
 	// From here on the exports may exist, so the attempt's deadline no longer counts.
 	result, err := l.mustApply(l.ctx, &meta.Command{FinishPin: finish})
-	l.poke()
+	l.requestHeartbeats()
 	return result.Claims, err
 }
 

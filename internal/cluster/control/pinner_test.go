@@ -9,7 +9,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-func wishFor(tables ...base.TableID) *wish { return &wish{tables: tables, came: time.Now()} }
+func pinRequestFor(tables ...base.TableID) *pinRequest {
+	return &pinRequest{tables: tables, came: time.Now()}
+}
 
 func TestRequestsGatherForABoundedTime(t *testing.T) {
 	const ms = time.Millisecond
@@ -18,7 +20,7 @@ func TestRequestsGatherForABoundedTime(t *testing.T) {
 			var p pinner
 			began := time.Now()
 			for {
-				p.add(wishFor(1))
+				p.add(pinRequestFor(1))
 				if _, wait := p.due(); wait < gap {
 					if got := time.Since(began) + wait; got != want {
 						t.Errorf("with requests %v apart, the first waits for %v, want %v", gap, got, want)
@@ -33,11 +35,11 @@ func TestRequestsGatherForABoundedTime(t *testing.T) {
 
 func TestAPinAnswersOnlyTheRequestsThatItCovers(t *testing.T) {
 	var p pinner
-	wishes := []*wish{wishFor(1, 2), wishFor(2, 3), wishFor(2), wishFor(3)}
-	for _, w := range wishes {
+	pinRequests := []*pinRequest{pinRequestFor(1, 2), pinRequestFor(2, 3), pinRequestFor(2), pinRequestFor(3)}
+	for _, w := range pinRequests {
 		p.add(w)
 	}
-	for _, want := range [][]*wish{{wishes[0], wishes[2]}, {wishes[1], wishes[3]}, nil} {
+	for _, want := range [][]*pinRequest{{pinRequests[0], pinRequests[2]}, {pinRequests[1], pinRequests[3]}, nil} {
 		tables, _ := p.due()
 		if got := p.take(tables); !slices.Equal(got, want) {
 			t.Fatalf("a pin of %v takes %v, want %v", tables, got, want)

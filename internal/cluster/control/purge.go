@@ -38,7 +38,7 @@ func (p *purger) round() {
 		if p.close(ranges, p.finished[table]) {
 			_, _ = p.propose(p.ctx, &meta.Command{PurgeTable: table}) // else the next round, or leader, does
 			delete(p.finished, table)
-			p.poke()
+			p.requestHeartbeats()
 		}
 	}
 }

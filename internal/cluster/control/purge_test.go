@@ -18,7 +18,7 @@ func TestOnlyNodesThatAreGoneForGoodAreNotWaitedFor(t *testing.T) {
 	}{
 		"down for a day":                   {meta.Node{}, 24 * time.Hour, true},
 		"draining":                         {meta.Node{Draining: true}, 0, true},
-		"draining, and silent for a spell": {meta.Node{Draining: true}, 2 * downAfter, true},
+		"draining, and silent for a while": {meta.Node{Draining: true}, 2 * downAfter, true},
 		"removed, and dead":                {meta.Node{Draining: true}, 2 * time.Hour, false},
 		"replaced":                         {meta.Node{Lost: true}, 0, false},
 	} {

@@ -73,7 +73,7 @@ func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, err
 	if err != nil || result.Err != nil || c.Confirm != nil {
 		return result, err
 	}
-	l.poke()
+	l.requestHeartbeats()
 	if c.CreateTable != nil || c.DeleteTable != "" {
 		// A node that took a name for the old table's would acknowledge writes that nobody can read.
 		err = l.awaitNodes(ctx)
@@ -81,8 +81,8 @@ func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, err
 	return result, err
 }
 
-// poke asks every node for a heartbeat now, so that it hears of a change at once.
-func (l *Leader) poke() {
+// requestHeartbeats asks every node for a heartbeat now, so that it hears of a change at once.
+func (l *Leader) requestHeartbeats() {
 	for _, n := range l.members() {
 		if !n.Lost {
 			l.Book.Transport.Send(n.Addr, route.MethodPoke, nil)

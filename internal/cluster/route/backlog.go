@@ -58,8 +58,8 @@ func (r *Router) counting(to base.NodeID, done func(response)) func(response) {
 	}
 }
 
-// Swamped returns the leaders that should be given no new transaction until they have caught up.
-func (r *Router) Swamped() (nodes []base.NodeID) {
+// Overloaded returns the leaders that should be given no new transaction until they have caught up.
+func (r *Router) Overloaded() (nodes []base.NodeID) {
 	r.backlogs.mu.Lock()
 	defer r.backlogs.mu.Unlock()
 	for node := range r.backlogs.swamped {

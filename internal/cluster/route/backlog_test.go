@@ -20,12 +20,12 @@ func TestOnlyALeaderWithManySlowCommandsIsSwamped(t *testing.T) {
 		r.backlogs.ended(node, took)
 	}
 	for range 10 {
-		if got := r.Swamped(); !slices.Equal(got, []base.NodeID{slow}) {
+		if got := r.Overloaded(); !slices.Equal(got, []base.NodeID{slow}) {
 			t.Fatalf("swamped: %v", got)
 		}
 		r.backlogs.ended(slow, time.Millisecond)
 	}
-	if got := r.Swamped(); got != nil {
+	if got := r.Overloaded(); got != nil {
 		t.Errorf("still swamped after catching up: %v", got)
 	}
 }

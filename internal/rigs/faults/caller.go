@@ -43,8 +43,8 @@ func (c *caller) setNodes(urls []string) {
 	c.nodes = urls
 }
 
-// tour returns the nodes in a random order.
-func (c *caller) tour() []string {
+// shuffledNodes returns the nodes in a random order.
+func (c *caller) shuffledNodes() []string {
 	c.mu.Lock()
 	nodes := slices.Clone(c.nodes)
 	c.mu.Unlock()
@@ -120,7 +120,7 @@ func (c *caller) once(ctx context.Context, node string, timeout time.Duration, r
 func (c *caller) rounds(ctx context.Context) func(yield func(string, time.Duration) bool) {
 	return func(yield func(string, time.Duration) bool) {
 		for timeout := firstTimeout; ctx.Err() == nil; {
-			for _, node := range c.tour() {
+			for _, node := range c.shuffledNodes() {
 				began := time.Now()
 				if !yield(node, timeout) || !sleep(ctx, retryPause) {
 					return

@@ -114,7 +114,7 @@ func (w *workload) pull(ctx context.Context, rng *rand.Rand, d *download, maxRes
 
 // probe asks any node for a few bytes from anywhere in an export.
 func (w *workload) probe(ctx context.Context, rng *rand.Rand, d *download) *leg {
-	l := w.fetch(ctx, w.tour()[0], firstTimeout, d.byRange(rng.Int64N(d.Bytes), 2000), io.Discard)
+	l := w.fetch(ctx, w.shuffledNodes()[0], firstTimeout, d.byRange(rng.Int64N(d.Bytes), 2000), io.Discard)
 	w.record.Add(history.Event{Fetch: &l.Fetch})
 	return l
 }

@@ -17,7 +17,7 @@ import (
 
 // newClient returns a Go client with its default transport, which knows of the present nodes.
 func (w *workload) newClient(retryFor time.Duration) *client.Client {
-	c, err := client.New(client.Config{URLs: w.tour(), Key: w.key, RetryFor: retryFor, DialContext: w.wire.dial})
+	c, err := client.New(client.Config{URLs: w.shuffledNodes(), Key: w.key, RetryFor: retryFor, DialContext: w.wire.dial})
 	if err != nil {
 		panic(err) // the plain requests use the same URLs
 	}

@@ -238,7 +238,7 @@ func corrupt(pattern string) func(*nemesis, context.Context, *blow) error {
 		b.lost = true
 		for end := time.Now().Add(10 * time.Second); time.Now().Before(end) && sleep(ctx, 200*time.Millisecond); {
 			var s status
-			n.once(ctx, n.tour()[0], firstTimeout, request{path: "/v1/status", into: &s})
+			n.once(ctx, n.shuffledNodes()[0], firstTimeout, request{path: "/v1/status", into: &s})
 			for _, node := range s.Nodes {
 				if n.member(node.URL) == b.node && !slices.Contains(b.stores, node.ID) {
 					return nil

@@ -157,8 +157,8 @@ func (w *workload) doomedPartner(ctx context.Context, rng *rand.Rand) {
 	}
 }
 
-// mourner keeps asking every node for exports that have ended.
-func (w *workload) mourner(ctx context.Context, rng *rand.Rand) {
+// probeEndedExports keeps asking every node for exports that have ended.
+func (w *workload) probeEndedExports(ctx context.Context, rng *rand.Rand) {
 	for sleep(ctx, 25*time.Millisecond) {
 		if d, ok := w.ended.pick(rng); ok {
 			w.probe(ctx, rng, d)

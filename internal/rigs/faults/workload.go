@@ -76,7 +76,7 @@ func (w *workload) run(ctx context.Context, during func()) error {
 	defer w.shared.Close()
 
 	busy, stop := context.WithCancel(ctx)
-	clients := []func(context.Context, *rand.Rand){w.repeater, w.splitter, w.mourner, w.slowPartner, w.namedPartner, w.doomedPartner, w.doomedPartner, w.partner, w.partner}
+	clients := []func(context.Context, *rand.Rand){w.repeater, w.splitter, w.probeEndedExports, w.slowPartner, w.namedPartner, w.doomedPartner, w.doomedPartner, w.partner, w.partner}
 	for range writerCount {
 		clients = append(clients, w.writer)
 	}
@@ -137,7 +137,7 @@ func (w *workload) splitter(ctx context.Context, rng *rand.Rand) {
 			key = receipt(anyRegister(rng), w.serial.Load())
 		}
 		split := request{method: http.MethodPost, path: "/v1/tables/" + w.tables[key.Table] + "/split", body: fmt.Appendf(nil, `{"keys":[{"id":%d}]}`, key.ID)}
-		if call := w.once(ctx, w.tour()[0], maxTimeout, split); call.Final() && !call.OK() {
+		if call := w.once(ctx, w.shuffledNodes()[0], maxTimeout, split); call.Final() && !call.OK() {
 			w.complain(split, call)
 		}
 	}

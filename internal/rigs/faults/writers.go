@@ -92,7 +92,7 @@ func (w *workload) registerOp(ctx context.Context, rng *rand.Rand, txn int64) hi
 		op.Delta = anyDelta(rng)
 	}
 	if rng.IntN(3) == 0 {
-		op.IfVersion = new(w.read(ctx, w.tour()[0], op.Key))
+		op.IfVersion = new(w.read(ctx, w.shuffledNodes()[0], op.Key))
 	}
 	return op
 }
@@ -154,7 +154,7 @@ func (w *workload) keepReading(ctx context.Context, rng *rand.Rand, read func(no
 		if rng.IntN(3) == 0 {
 			key = anyAccount(rng)
 		}
-		for _, node := range w.tour() {
+		for _, node := range w.shuffledNodes() {
 			pending <- struct{}{}
 			reads.Go(func() {
 				read(node, key)

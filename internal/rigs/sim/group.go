@@ -134,12 +134,12 @@ func (g *group) elect() {
 	term := g.term
 	g.after(g.upTo(pick(g.world, 5*time.Millisecond, 50*time.Millisecond, 400*time.Millisecond)), func() {
 		if g.term == term {
-			g.inaugurate(pick(g.world, g.replicas[:]...))
+			g.becomeLeader(pick(g.world, g.replicas[:]...))
 		}
 	})
 }
 
-func (g *group) inaugurate(r *replica) {
+func (g *group) becomeLeader(r *replica) {
 	if r.machine == nil {
 		g.elect()
 		return

@@ -80,7 +80,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	w.build()
 	w.storm()
 	w.heal()
-	w.quieten()
+	w.letAllExpire()
 	w.history.check(w.keys)
 	w.checkNothingLeft()
 	return result, nil
@@ -176,8 +176,8 @@ func (w *world) rush() {
 	}
 }
 
-// quieten lets all leases end, and all outcomes grow too old to keep.
-func (w *world) quieten() {
+// letAllExpire lets all leases end, and all outcomes grow too old to keep.
+func (w *world) letAllExpire() {
 	w.runFor(healTime, nil)
 	w.origin = w.origin.Add(time.Hour)
 	for _, g := range w.rangeGroups() {

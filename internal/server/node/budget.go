@@ -36,23 +36,23 @@ func (n *Node) settleDiskLimits() error {
 	return err
 }
 
-// bursar keeps the files that a node holds for exports within its ExportDiskBytes. The cache gets what history leaves.
+// diskBudget keeps the files that a node holds for exports within its ExportDiskBytes. The cache gets what history leaves.
 // The rest is for the meta leader, which hears how much history is needed. See journal/disk-budget.md.
-type bursar struct {
+type diskBudget struct {
 	*member
 	last    atomic.Pointer[meta.Budget]
 	noCache atomic.Bool // there is no room for one
 }
 
-func (b *bursar) init(m *member) {
+func (b *diskBudget) init(m *member) {
 	b.member = m
 	b.last.Store(&meta.Budget{Limit: m.node.ExportDiskBytes})
 }
 
-func (b *bursar) budget() meta.Budget { return *b.last.Load() }
+func (b *diskBudget) budget() meta.Budget { return *b.last.Load() }
 
 // run has a goroutine to itself, since it may wait for a flush.
-func (b *bursar) run() {
+func (b *diskBudget) run() {
 	for ; ; time.Sleep(budgetEvery) {
 		was, now := b.budget(), b.balance()
 		if b.last.Store(&now); now.Excess() > 0 && was.Excess() <= 0 {
@@ -62,7 +62,7 @@ func (b *bursar) run() {
 }
 
 // balance sets the cache's limit, and measures the budget.
-func (b *bursar) balance() meta.Budget {
+func (b *diskBudget) balance() meta.Budget {
 	n, db := b.node, b.host.Store
 	needing := func(history int64) meta.Budget { return meta.Budget{Limit: n.ExportDiskBytes, History: history} }
 
@@ -93,7 +93,7 @@ func (b *bursar) balance() meta.Budget {
 // leaving is the history, as NDJSON, of pins that have been released but that the ranges have yet to drop.
 func (k *keeper) heldPins(view *meta.View) (live []ranges.PinReport, leaving int64) {
 	sums := map[base.Timestamp]ranges.PinReport{}
-	for r, w := range k.wards {
+	for r, w := range k.replicas {
 		span := r.Descriptor().Span
 		for _, pin := range w.report.Pins {
 			switch sum := sums[pin.TS]; {
@@ -112,7 +112,7 @@ func (k *keeper) heldPins(view *meta.View) (live []ranges.PinReport, leaving int
 
 // guardBudget returns the pins that must end for this node's history to fit its budget. An export node drops an observer instead.
 func (k *keeper) guardBudget(view *meta.View) []base.Timestamp {
-	switch budget := k.bursar.budget(); {
+	switch budget := k.diskBudget.budget(); {
 	case budget.Excess() <= 0:
 	case k.feed != nil:
 		k.shedObserver(2*budgetEvery, func(r ranges.Report) int64 { return r.HistoryBytes })

@@ -55,7 +55,7 @@ func (z attempts) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 7
 	// string "Token"
@@ -98,7 +98,7 @@ func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -183,7 +183,7 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *testimony) Msgsize() (s int) {
+func (z *peerInfo) Msgsize() (s int) {
 	s = 1 + 6 + msgp.StringPrefixSize + len(z.Token) + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()

@@ -195,8 +195,8 @@ func (f *folder) write(id identity) error {
 	return nil
 }
 
-// condemn marks the data, so that the next start sets it aside.
-func (f *folder) condemn() error {
+// markDamaged marks the data, so that the next start sets it aside.
+func (f *folder) markDamaged() error {
 	return errors.Join(os.WriteFile(f.data("condemned"), nil, 0o600), syncPath(f.data()))
 }
 

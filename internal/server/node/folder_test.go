@@ -27,7 +27,7 @@ func TestADamagedFolderIsNeverTakenForANewOne(t *testing.T) {
 		"half an identity": func(f *folder) error { return os.Truncate(f.data("identity.json"), 20) },
 		"no log":           func(f *folder) error { return os.Remove(f.data("log")) },
 		"no store":         func(f *folder) error { return os.Remove(f.data("store")) },
-		"condemned":        (*folder).condemn,
+		"condemned":        (*folder).markDamaged,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := memberFolder(t)
@@ -75,7 +75,7 @@ func TestACopyIsNoticed(t *testing.T) {
 func TestSetAsideDataStaysUntilTheClusterHasDoneWithIt(t *testing.T) {
 	f := memberFolder(t)
 	old := f.id()
-	must.Do(f.condemn(), f.setAside(), f.load())
+	must.Do(f.markDamaged(), f.setAside(), f.load())
 	if id := f.id(); id.Node != 0 || id.Token == old.Token || !slices.Equal(id.Members, old.Members) || exists(f.data("log")) {
 		t.Fatalf("the new store is %+v", id)
 	}

@@ -150,10 +150,10 @@ func (n *Node) diskLoad(m *member) meta.Load {
 func (n *Node) load(m *member) meta.Load {
 	load, room := n.diskLoad(m), n.governor.Report()
 	load.ReadP99, load.BaselineP99, load.Crowded = room.ReadP99, room.BaselineP99, room.Crowded
-	load.ExportRate, load.CacheBytes, load.Budget = n.exports.WireRate(), n.exports.CacheBytes(), m.bursar.budget()
+	load.ExportRate, load.CacheBytes, load.Budget = n.exports.WireRate(), n.exports.CacheBytes(), m.diskBudget.budget()
 	load.Started, load.Replicas = n.started.UnixMicro(), len(m.host.Replicas())
 	load.CPU = processCPU()
-	load.Saturated, load.DiskBound = room.Saturated, room.DiskBound || m.bursar.noCache.Load()
+	load.Saturated, load.DiskBound = room.Saturated, room.DiskBound || m.diskBudget.noCache.Load()
 	if m.feed != nil { // an export node has no pace but that of its cores
 		load.Saturated = time.Duration(m.keeper.cpu.rate.Load()) > time.Duration(runtime.GOMAXPROCS(0))*saturatedCore
 	}

@@ -42,7 +42,7 @@ func (n *Node) join(ctx context.Context) error {
 	n.Logger.Info("waiting to join a cluster, or for the init command")
 	for {
 		addrs := n.addresses(n.folder.id().Members)
-		for _, t := range n.canvass(ctx, sample(addrs, joinSample)) {
+		for _, t := range n.askPeers(ctx, sample(addrs, joinSample)) {
 			if t.Cluster == "" {
 				continue
 			}
@@ -104,7 +104,7 @@ func (n *Node) Init(ctx context.Context, admin meta.Key) error {
 	ctx, cancel := context.WithTimeout(ctx, initTime)
 	defer cancel()
 	addrs := n.addresses(nil)
-	answers := n.canvass(ctx, addrs)
+	answers := n.askPeers(ctx, addrs)
 	tokens, founder := map[string]bool{}, ""
 	for addr, t := range answers {
 		if t.Cluster != "" || len(t.Members) > 0 {

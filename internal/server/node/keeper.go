@@ -24,25 +24,25 @@ const (
 	surveyEvery = 500 * time.Millisecond
 	// thoroughEvery is how often a round looks at replicas to which nothing seems to have happened.
 	thoroughEvery = time.Second
-	choreTime     = 5 * time.Second
+	taskTime      = 5 * time.Second
 	// hurriesPerSecond bounds the early heartbeats of all nodes together, for when all have news at once.
 	hurriesPerSecond = 500
 	// unpinsPerSecond spreads the end of an instant over about a second in production. Each unpin saves three replicas,
 	// and live requests would queue behind a thousand at once.
 	unpinsPerSecond = 250
-	// A range with more than liveLoad has live traffic, and not just chores.
+	// A range with more than liveLoad has live traffic, and not just upkeep.
 	liveLoad = 20
 )
 
 // keeper looks after a node's replicas. It compares each with the catalog again and again, and
-// never relies on having seen an event, so a node that was down does its chores when it returns.
+// never relies on having seen an event, so a node that was down does its upkeep when it returns.
 type keeper struct {
 	*member
 	nudged chan struct{}
-	busy   sync.Map // the chores under way
+	busy   sync.Map // the tasks under way
 	unpins *rate.Limiter
 
-	wards      map[*replica.Replica]*ward
+	replicas   map[*replica.Replica]*replicaStats
 	compared   versions // what all replicas were last compared with
 	comparedAt time.Duration
 	surveyedAt time.Duration
@@ -93,12 +93,12 @@ func (k *keeper) learnAddresses() {
 	}
 }
 
-// chore runs f in the background, unless a chore with that name is running.
-func (k *keeper) chore(name any, f func(context.Context)) {
+// startTask runs f in the background, unless a task with that name is running.
+func (k *keeper) startTask(name any, f func(context.Context)) {
 	if _, running := k.busy.LoadOrStore(name, nil); !running {
 		go func() {
 			defer k.busy.Delete(name)
-			within(choreTime, f)
+			within(taskTime, f)
 		}()
 	}
 }
@@ -106,7 +106,7 @@ func (k *keeper) chore(name any, f func(context.Context)) {
 func (k *keeper) round(view *meta.View, urgent bool) {
 	k.coordinator.Tidy(forgetWithin)
 	k.bootstrapTables(view)
-	k.chore("remember", func(context.Context) {
+	k.startTask("remember", func(context.Context) {
 		if err := k.node.remember(view); err != nil {
 			k.node.Logger.Warn("could not save the list of members", "error", err)
 		}
@@ -116,10 +116,10 @@ func (k *keeper) round(view *meta.View, urgent bool) {
 	thorough := urgent || now != k.compared || uptime()-k.comparedAt >= thoroughEvery
 	if thorough {
 		k.compared, k.comparedAt = now, uptime()
-		k.enrol(view)
+		k.syncReplicas(view)
 	}
 	var suspects []suspect
-	for r, w := range k.wards {
+	for r, w := range k.replicas {
 		if thorough || !w.quiet(r) {
 			suspects = append(suspects, k.visit(view, r, w)...)
 		}
@@ -136,25 +136,25 @@ func (k *keeper) round(view *meta.View, urgent bool) {
 	}
 }
 
-// enrol makes the wards those of this node's replicas that should stay, and has the others removed.
-func (k *keeper) enrol(view *meta.View) {
-	wards := make(map[*replica.Replica]*ward, len(k.wards))
+// syncReplicas starts tracking the replicas that should stay on this node, and has the others removed.
+func (k *keeper) syncReplicas(view *meta.View) {
+	replicas := make(map[*replica.Replica]*replicaStats, len(k.replicas))
 	for _, r := range k.host.Replicas() {
 		switch d := r.Descriptor(); {
 		case d.Generation == 0: // just removed
 		case k.unwanted(view, r, d):
-			k.chore(r, func(context.Context) { k.host.Remove(r) })
-		case k.wards[r] != nil:
-			wards[r] = k.wards[r]
+			k.startTask(r, func(context.Context) { k.host.Remove(r) })
+		case k.replicas[r] != nil:
+			replicas[r] = k.replicas[r]
 		default:
-			wards[r] = newWard(r)
+			replicas[r] = newReplicaStats(r)
 		}
 	}
-	k.wards = wards
+	k.replicas = replicas
 }
 
-// visit does one replica's chores, and returns the attempts in it that may be orphans.
-func (k *keeper) visit(view *meta.View, r *replica.Replica, w *ward) []suspect {
+// visit does one replica's upkeep, and returns the attempts in it that may be orphans.
+func (k *keeper) visit(view *meta.View, r *replica.Replica, w *replicaStats) []suspect {
 	if w.update(r); w.load > liveLoad {
 		k.node.governor.NoteTraffic()
 	}
@@ -162,7 +162,7 @@ func (k *keeper) visit(view *meta.View, r *replica.Replica, w *ward) []suspect {
 	if d.ID == base.MetaRange || d.Generation == 0 || !r.Leads() {
 		return nil
 	}
-	k.tend(view, r, d, w)
+	k.unpinOrSplit(view, r, d, w)
 	return k.suspectsIn(r, w)
 }
 
@@ -171,7 +171,7 @@ func (k *keeper) bootstrapTables(view *meta.View) {
 	for _, t := range slices.Concat(view.Tables, view.Closing) {
 		d, ok := firstRange(&k.node.ranges, t.ID)
 		if _, mine := d.On(k.host.Node); ok && mine && k.host.Replica(d.ID) == nil {
-			k.chore(d.ID, func(context.Context) { k.host.Bootstrap(d, ranges.EmptyState(d, t.Definition, view.SegmentBytes)) })
+			k.startTask(d.ID, func(context.Context) { k.host.Bootstrap(d, ranges.EmptyState(d, t.Definition, view.SegmentBytes)) })
 		}
 	}
 }
@@ -198,8 +198,8 @@ func (k *keeper) unwanted(view *meta.View, r *replica.Replica, d base.Descriptor
 	return !slices.ContainsFunc(known.Descriptor.Replicas, func(m base.Replica) bool { return m.ID == r.ID() })
 }
 
-// tend has a range that this node leads drop the pins that have ended, or split.
-func (k *keeper) tend(view *meta.View, r *replica.Replica, d base.Descriptor, w *ward) {
+// unpinOrSplit has a range that this node leads drop the pins that have ended, or split.
+func (k *keeper) unpinOrSplit(view *meta.View, r *replica.Replica, d base.Descriptor, w *replicaStats) {
 	command := ranges.Command{Key: d.Span.Start}
 	for _, pin := range w.report.Pins {
 		if view.Released(pin.TS, d.Span) {
@@ -215,7 +215,7 @@ func (k *keeper) tend(view *meta.View, r *replica.Replica, d base.Descriptor, w 
 	}
 	// It goes to this replica and no other: another range may still need a pin that this one does not.
 	command.Now = k.Now()
-	k.chore(r, func(ctx context.Context) {
+	k.startTask(r, func(ctx context.Context) {
 		if command.Unpin != nil && k.unpins.Wait(ctx) != nil {
 			return // a later round tries again
 		}

@@ -78,13 +78,13 @@ func TestASmallRangeSplitsWhenItIsHot(t *testing.T) {
 
 	var k keeper
 	k.init(&member{host: host, node: &Node{Config: Config{SplitBytes: 256 << 20}}})
-	view, w := meta.NewView(meta.Catalog{Nodes: []meta.Node{{ID: 1}}}), newWard(r)
+	view, w := meta.NewView(meta.Catalog{Nodes: []meta.Node{{ID: 1}}}), newReplicaStats(r)
 	after := func(requests int64) {
 		r.Requests.Add(requests)
 		w.loadAt = uptime() - loadEvery
 		w.update(r)
-		k.tend(view, r, d, w)
-		poll(t, "the chore", func() bool { _, busy := k.busy.Load(r); return !busy })
+		k.unpinOrSplit(view, r, d, w)
+		poll(t, "the task", func() bool { _, busy := k.busy.Load(r); return !busy })
 	}
 	after(hotLoad)
 	must.Equal(t, "ranges under a light load", len(host.Replicas()), 1)

@@ -27,7 +27,7 @@ type member struct {
 	router      *route.Router
 	coordinator *txn.Coordinator
 	keeper      keeper
-	bursar      bursar
+	diskBudget  diskBudget
 	steps       stepTimes
 }
 
@@ -42,7 +42,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	}
 	m := &member{node: n, steps: newStepTimes(n.metrics)}
 	m.keeper.init(m)
-	m.bursar.init(m)
+	m.diskBudget.init(m)
 	m.host, err = replica.Start(replica.Config{
 		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger, Clock: boottime.Now,
 		LogBytes: int64(min(disk.TotalBytes/32, 512<<20)),
@@ -70,7 +70,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	})
 	go n.heartbeatLoop(m)
 	go m.keeper.run()
-	go m.bursar.run()
+	go m.diskBudget.run()
 	return m, nil
 }
 

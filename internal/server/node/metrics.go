@@ -37,5 +37,5 @@ func (n *Node) registerMetrics(m *member) {
 	}
 	gauge("disk_free_bytes", "Room left on the node's disk.", func() int64 { return n.diskLoad(m).DiskFree })
 	gauge("export_disk_limit_bytes", "The most that history and the cache may take together.", func() int64 { return n.ExportDiskBytes })
-	gauge("export_disk_used_bytes", "The files of history and of the cache.", func() int64 { return m.bursar.budget().Used })
+	gauge("export_disk_used_bytes", "The files of history and of the cache.", func() int64 { return m.diskBudget.budget().Used })
 }

@@ -277,5 +277,5 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 func (n *Node) fail(err error) {
 	n.failing.Lock()
 	n.Logger.Error("the node cannot go on", "error", err)
-	n.Die(n.curedByRebuilding(err) && n.folder.condemn() == nil)
+	n.Die(n.curedByRebuilding(err) && n.folder.markDamaged() == nil)
 }

@@ -39,7 +39,7 @@ func (d directory) Voters(key base.Key) (voters []base.NodeID) {
 func (d directory) Assigned() []base.Descriptor { return d.node.ranges.ObservedBy(d.host.Node) }
 
 func (d directory) Room() replica.Room {
-	budget := d.bursar.budget()
+	budget := d.diskBudget.budget()
 	switch pressure := control.PressureOf(d.node.diskLoad(d.member)); {
 	case pressure == control.Roomy && budget.History <= budget.Limit/2: // or an observer dropped for its history would come straight back
 		return replica.RoomForSeeds
@@ -61,7 +61,7 @@ func (m *member) catchUp(key base.Key) (fetched bool) {
 // It is seeded again once there is room.
 func (k *keeper) shedObserver(pause time.Duration, sizeOf func(ranges.Report) int64) {
 	var observers []*replica.Replica
-	for r := range k.wards {
+	for r := range k.replicas {
 		if r.Descriptor().Generation != 0 {
 			observers = append(observers, r)
 		}
@@ -69,10 +69,10 @@ func (k *keeper) shedObserver(pause time.Duration, sizeOf func(ranges.Report) in
 	if len(observers) == 0 || uptime()-k.shedAt < pause {
 		return
 	}
-	size := func(r *replica.Replica) int64 { return sizeOf(k.wards[r].report) }
+	size := func(r *replica.Replica) int64 { return sizeOf(k.replicas[r].report) }
 	largest := slices.MaxFunc(observers, func(a, b *replica.Replica) int { return cmp.Compare(size(a), size(b)) })
 	k.shedAt = uptime()
-	k.chore("shed", func(context.Context) {
+	k.startTask("shed", func(context.Context) {
 		k.node.Logger.Warn("dropping an observer to free disk space", "range", largest.Descriptor().ID)
 		k.host.Remove(largest)
 	})

@@ -32,7 +32,7 @@ type suspect struct {
 	in *replica.Replica
 }
 
-func (k *keeper) suspectsIn(r *replica.Replica, w *ward) (suspects []suspect) {
+func (k *keeper) suspectsIn(r *replica.Replica, w *replicaStats) (suspects []suspect) {
 	if w.report.InFlight {
 		now := k.Now()
 		r.Inspect(func(m statemachine.Machine) {
@@ -61,13 +61,13 @@ func (k *keeper) settle(view *meta.View, suspects []suspect) {
 		where ranges.Bounds
 	}
 	for coordinator, suspects := range byCoordinator {
-		k.chore(coordinator, func(ctx context.Context) {
+		k.startTask(coordinator, func(ctx context.Context) {
 			running, took := k.askRunning(ctx, coordinator, suspects)
 			for _, o := range suspects {
 				if running[o.Txn] {
 					continue
 				}
-				k.chore(settling{o.Txn, o.Here[0]}, func(ctx context.Context) {
+				k.startTask(settling{o.Txn, o.Here[0]}, func(ctx context.Context) {
 					if time.Sleep(min(asksPerAbort*took, longestAbort)); o.remains() {
 						_ = k.coordinator.Settle(ctx, o.Orphan, view) // if it fails, the next round finds the orphan again
 					}

@@ -8,8 +8,8 @@ import (
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
 
-// testimony is what a node says to one that is starting.
-type testimony struct {
+// peerInfo is what a node says to one that is starting.
+type peerInfo struct {
 	Token   string
 	Cluster string // empty if it has not joined one
 	Node    base.NodeID

@@ -69,9 +69,9 @@ func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, 
 
 // checkBacklogs refuses a transaction that would only queue at a leader that cannot keep up.
 func (n *Node) checkBacklogs(req txn.Request) error {
-	swamped := n.member.Load().router.Swamped()
-	for i := 0; len(swamped) > 0 && i < len(req.Ops); i++ {
-		if r, _ := n.ranges.Find(req.Ops[i].Key); slices.Contains(swamped, r.Leader) {
+	overloaded := n.member.Load().router.Overloaded()
+	for i := 0; len(overloaded) > 0 && i < len(req.Ops); i++ {
+		if r, _ := n.ranges.Find(req.Ops[i].Key); slices.Contains(overloaded, r.Leader) {
 			n.governor.Refused()
 			return base.Errorf(base.Busy, "node %d has more writes than it can keep up with", r.Leader)
 		}

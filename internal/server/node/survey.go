@@ -17,7 +17,7 @@ import (
 func (k *keeper) takeSurvey(view *meta.View) *control.Survey {
 	var led []*replica.Replica
 	var history int64
-	for r, w := range k.wards {
+	for r, w := range k.replicas {
 		if history += w.report.HistoryBytes; r.Leads() {
 			led = append(led, r)
 		}
@@ -35,7 +35,7 @@ func (k *keeper) takeSurvey(view *meta.View) *control.Survey {
 	survey := &control.Survey{Evict: k.guardDisk(view), OverBudget: k.guardBudget(view)}
 	held := map[meta.ExportID]int64{}
 	for i, caughtUp := range k.host.CaughtUp(led) {
-		w, report := k.wards[led[i]], control.Led{Range: route.Describe(led[i])}
+		w, report := k.replicas[led[i]], control.Led{Range: route.Describe(led[i])}
 		d := report.Range.Descriptor
 		if report.Range.Leader != k.host.Node || d.Generation == 0 {
 			continue
@@ -68,7 +68,7 @@ func (k *keeper) guardDisk(view *meta.View) (evict []base.Timestamp) {
 	if pressure() < control.EvictingPins {
 		return nil
 	}
-	k.node.exports.SetCacheLimit(0) // the bursar may not have looked yet
+	k.node.exports.SetCacheLimit(0) // the diskBudget may not have looked yet
 	size := func(r ranges.Report) int64 { return r.Bytes + r.HistoryBytes }
 	switch now := pressure(); {
 	case now < control.EvictingPins:

@@ -31,21 +31,21 @@ func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 	go func() {
 		id := n.folder.id()
 		_, stale := n.View()
-		t := testimony{id.Token, id.Cluster, id.Node, id.Members, stale == nil, log.Witnessed(asker), n.folder.role}
+		t := peerInfo{id.Token, id.Cluster, id.Node, id.Members, stale == nil, log.Witnessed(asker), n.folder.role}
 		reply(statemachine.Encode(nil, &t), nil)
 	}()
 }
 
-// canvass asks some addresses side by side, and returns the answers by address.
-func (n *Node) canvass(ctx context.Context, addrs []string) map[string]testimony {
+// askPeers asks some addresses side by side, and returns the answers by address.
+func (n *Node) askPeers(ctx context.Context, addrs []string) map[string]peerInfo {
 	ctx, cancel := context.WithTimeout(ctx, vouchTime)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	answers := map[string]testimony{}
+	answers := map[string]peerInfo{}
 	for _, addr := range addrs {
 		asking.Go(func() {
-			var t testimony
+			var t peerInfo
 			body, err := n.transport.Call(ctx, addr, route.MethodVouch, statemachine.Encode(nil, n.folder.id().Node))
 			if err == nil {
 				_, err = t.UnmarshalMsg(body)
@@ -69,7 +69,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 	members := id.Members
 	for round := 1; ; round++ {
 		heard, serving, grew := map[base.NodeID]bool{id.Node: true}, false, false
-		for _, t := range n.canvass(ctx, n.addresses(meta.StorageNode.Among(members))) {
+		for _, t := range n.askPeers(ctx, n.addresses(meta.StorageNode.Among(members))) {
 			if t.Cluster != id.Cluster || t.Node == id.Node || t.Role != meta.StorageNode {
 				continue
 			}

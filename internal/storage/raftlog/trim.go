@@ -18,7 +18,7 @@ func (l *Log) Trim(keepBytes int64, durable func(base.RangeID) uint64) error {
 	if l.files.err != nil {
 		return l.files.err
 	}
-	candidates, groups := l.survey(keepBytes, durable)
+	candidates, groups := l.trimCandidates(keepBytes, durable)
 	for _, step := range planTrim(candidates, l.files.segmentSize) {
 		if err := l.raiseFloor(l.files.floor+segmentID(step), groups); err != nil {
 			return err
@@ -33,7 +33,7 @@ func (l *Log) Shed(durable func(base.RangeID) uint64) error {
 	if l.files.err != nil {
 		return l.files.err
 	}
-	oldest, groups := l.survey(l.Size()-1, durable)
+	oldest, groups := l.trimCandidates(l.Size()-1, durable)
 	if len(oldest) == 0 || oldest[0].needed > oldest[0].total/shedRatio {
 		return nil
 	}
@@ -43,8 +43,8 @@ func (l *Log) Shed(durable func(base.RangeID) uint64) error {
 // shedRatio is how many bytes Shed must free for each that it rewrites.
 const shedRatio = 64
 
-// survey returns the segments, from the floor on, that must go for the log to come down to keepBytes.
-func (l *Log) survey(keepBytes int64, durable func(base.RangeID) uint64) (candidates []usage, groups []trimmedGroup) {
+// trimCandidates returns the segments, from the floor on, that must go for the log to come down to keepBytes.
+func (l *Log) trimCandidates(keepBytes int64, durable func(base.RangeID) uint64) (candidates []usage, groups []trimmedGroup) {
 	f := l.files
 	for id, size := f.floor, l.Size(); id < f.active.id && size > keepBytes; id++ {
 		candidates = append(candidates, usage{total: f.segments[id].end})

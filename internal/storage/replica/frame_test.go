@@ -26,7 +26,7 @@ func frameOf(t testing.TB, header []byte, messages []message) []byte {
 func FuzzFrame(f *testing.F) {
 	f.Add(frameOf(f, []byte("nodesequence"), []message{
 		{7, plain, raftpb.Message{Type: raftpb.MsgApp, To: 2, Term: 3, Entries: []raftpb.Entry{{Index: 9, Data: []byte("row")}}}},
-		{8, goodnight, raftpb.Message{Type: raftpb.MsgHeartbeat, Commit: 4}},
+		{8, sleepNotice, raftpb.Message{Type: raftpb.MsgHeartbeat, Commit: 4}},
 	}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		from, seq, messages, err := decodeFrame(nil, frame)

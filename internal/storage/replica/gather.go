@@ -16,7 +16,7 @@ type gathered struct {
 
 // gather has a command proposed by the end of the round. Its data begins with its id.
 func (g *group) gather(data []byte, done Done) {
-	g.rouse()
+	g.wakeForRequest()
 	all := &g.gathered
 	all.entries, all.dones = append(all.entries, raftpb.Entry{Data: data}), append(all.dones, done)
 	if all.bytes += len(data); all.bytes >= bulkBytes { // Raft takes or drops them all, by their size

@@ -87,7 +87,7 @@ func (g *group) receive(m *message) {
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if !g.mayVote(m) {
-			g.rouse()
+			g.wakeForRequest()
 			return
 		}
 	case raftpb.MsgTimeoutNow:
@@ -104,7 +104,7 @@ func (g *group) receive(m *message) {
 	}
 	g.step(m.Message)
 	switch {
-	case m.kind == goodnight:
+	case m.kind == sleepNotice:
 		g.followToSleep(m)
 	case m.Type != raftpb.MsgHeartbeatResp:
 		g.wake()
@@ -125,7 +125,7 @@ func (g *group) checkLog(m *message) {
 func (g *group) tick(diskStalled bool) {
 	g.unthrottle()
 	if g.sleep.asleep {
-		g.stir()
+		g.wakeIfNeeded()
 		return
 	}
 	if g.leading && g.fallAsleep() {

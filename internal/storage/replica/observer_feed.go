@@ -103,7 +103,7 @@ func (f *Feed) CatchUp(ctx context.Context, key base.Key) bool {
 		c := catchUp{f.host.now(), make(chan struct{})}
 		f.steps.push(func() {
 			if f.observers[r] == nil {
-				f.enrol()
+				f.syncObservers()
 			}
 			if o := f.observers[r]; o != nil && o.source != 0 {
 				o.waiters = append(o.waiters, c)
@@ -132,7 +132,7 @@ func (f *Feed) run() {
 			return
 		case <-ticker.C:
 			f.room = f.directory.Room()
-			f.enrol()
+			f.syncObservers()
 			f.seeder.look()
 		case <-f.steps.ready:
 			steps = f.steps.take(steps)
@@ -144,8 +144,8 @@ func (f *Feed) run() {
 	}
 }
 
-// enrol tracks the observers that the host has now, and chooses their sources.
-func (f *Feed) enrol() {
+// syncObservers tracks the observers that the host has now, and chooses their sources.
+func (f *Feed) syncObservers() {
 	now, lag := f.host.now(), time.Duration(0)
 	observers := make(map[*Replica]*tracked, len(f.observers))
 	for _, r := range f.host.Replicas() {

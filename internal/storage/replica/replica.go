@@ -137,7 +137,7 @@ func (r *Replica) submit(id uint64, structural bool, done Done, propose func(*gr
 		done(nil, ErrNotLeader)
 		return
 	}
-	g.rouse()
+	g.wakeForRequest()
 	g.proposeGathered() // they came first
 	if !g.leading || propose(g) != nil {
 		done(nil, ErrNotLeader)
@@ -191,7 +191,7 @@ func (r *Replica) Confirm(ctx context.Context) error {
 	confirmed := make(chan error, 1)
 	r.host.steps.push(func() {
 		if g := r.group; g != nil {
-			g.rouse()
+			g.wakeForRequest()
 			if g.leading {
 				g.lease.asking = append(g.lease.asking, confirmed)
 				return

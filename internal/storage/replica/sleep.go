@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	idleTicks = 20 // before a leader puts its group to sleep
-	stirTicks = 3  // between a sleeping group's looks at which nodes are alive
+	idleTicks     = 20 // before a leader puts its group to sleep
+	livenessTicks = 3  // between a sleeping group's looks at which nodes are alive
 )
 
 // sleep lets an idle group stop ticking, so that thousands of them cost nothing.
@@ -28,24 +28,24 @@ func (g *group) wake() {
 	g.touch()
 }
 
-// rouse wakes the group for a request. A follower also wakes its leader: if that
+// wakeForRequest wakes the group for a request. A follower also wakes its leader: if that
 // does not answer, the follower's timer runs out in the ordinary way.
-func (g *group) rouse() {
+func (g *group) wakeForRequest() {
 	if g.sleep.asleep && !g.leading {
 		g.stepper.out.add(g.rangeID, wakeUp, &raftpb.Message{From: uint64(g.id), To: g.raft.BasicStatus().Lead})
 	}
 	g.wake()
 }
 
-// stir wakes a sleeping group if its leader has gone, or a lagging follower has returned.
-func (g *group) stir() {
+// wakeIfNeeded wakes a sleeping group if its leader has gone, or a lagging follower has returned.
+func (g *group) wakeIfNeeded() {
 	alive := g.host.Network.Alive
 	switch {
-	case g.stepper.ticks%stirTicks != 0:
+	case g.stepper.ticks%livenessTicks != 0:
 	case g.leading && (g.host.leaving.Load() || slices.ContainsFunc(g.sleep.behind, alive)):
 		g.wake()
 	case !g.leading && !alive(g.promise.leader):
-		g.rouse()
+		g.wakeForRequest()
 	}
 }
 
@@ -73,7 +73,7 @@ func (g *group) fallAsleep() bool {
 	}
 	for _, id := range level {
 		if id != status.ID {
-			g.stepper.out.add(g.rangeID, goodnight, &raftpb.Message{
+			g.stepper.out.add(g.rangeID, sleepNotice, &raftpb.Message{
 				Type: raftpb.MsgHeartbeat, From: status.ID, To: id, Term: status.Term, Commit: status.Commit,
 			})
 		}

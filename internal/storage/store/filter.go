@@ -18,17 +18,17 @@ const (
 // repeatFilter knows which outcomes the database cannot have. Each transaction asks for its own on
 // three replicas, and almost never finds one, which is the database's slowest answer: it tries every level.
 //
-// It is a Bloom filter, so it cannot forget or grow. When it is full, a survey of the database makes a new one.
+// It is a Bloom filter, so it cannot forget or grow. When it is full, a scan of the database makes a new one.
 // It learns of a key after the database has it, and before the writer's buffer forgets it.
 type repeatFilter struct {
 	seed maphash.Seed
-	full chan struct{} // has a token when a survey is due
+	full chan struct{} // has a token when a rebuild is due
 
-	mu        sync.RWMutex
-	words     bloomWords // nil until the first survey ends
-	room      int        // for more keys
-	surveying bool
-	meanwhile []uint64 // the hashes that were added during the survey
+	mu         sync.RWMutex
+	words      bloomWords // nil until the first rebuild ends
+	room       int        // for more keys
+	rebuilding bool
+	meanwhile  []uint64 // the hashes that were added during the rebuild
 }
 
 type bloomWords []uint64
@@ -69,7 +69,7 @@ func (f *repeatFilter) add(hashes []uint64) {
 	if f.words != nil {
 		f.words.add(hashes)
 	}
-	if f.surveying {
+	if f.rebuilding {
 		f.meanwhile = append(f.meanwhile, hashes...)
 	} else if f.room -= len(hashes); f.room < 0 {
 		wait.Signal(f.full)
@@ -80,17 +80,17 @@ func (f *repeatFilter) run(ctx context.Context, s *Store) {
 	for {
 		select {
 		case <-f.full:
-			f.survey(ctx, s)
+			f.rebuild(ctx, s)
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// survey leaves room for as many keys again as it finds, so each key is surveyed about twice in its life.
-func (f *repeatFilter) survey(ctx context.Context, s *Store) {
+// rebuild leaves room for as many keys again as it finds, so each key is scanned about twice in its life.
+func (f *repeatFilter) rebuild(ctx context.Context, s *Store) {
 	f.mu.Lock()
-	f.surveying = true
+	f.rebuilding = true
 	f.mu.Unlock()
 
 	var found []uint64
@@ -113,5 +113,5 @@ func (f *repeatFilter) survey(ctx context.Context, s *Store) {
 	defer f.mu.Unlock()
 	words.add(f.meanwhile)
 	f.words, f.room = words, len(words)*keysPerWord-len(found)-len(f.meanwhile)
-	f.surveying, f.meanwhile = false, nil
+	f.rebuilding, f.meanwhile = false, nil
 }

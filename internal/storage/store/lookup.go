@@ -55,7 +55,7 @@ func (s *Store) committed(cleared []statemachine.Interval, writes []keyedWrite) 
 // voidRows notes that any row of an interval may have changed in the database.
 func (s *Store) voidRows(in statemachine.Interval) {
 	raise(&s.fresh.all, s.nextSeqNum())
-	s.rows.void(in)
+	s.rows.invalidate(in)
 }
 
 // spaceOf returns the interval of all records of one kind.

@@ -17,13 +17,13 @@ import (
 
 func TestASlowReadDoesNotCacheWhatWasReplacedMeanwhile(t *testing.T) {
 	for name, change := range map[string]func(*rowCache){
-		"set":     func(c *rowCache) { c.set("c1", []byte("new")) },
-		"deleted": func(c *rowCache) { c.set("c1", nil) },
-		"voided":  func(c *rowCache) { c.void(statemachine.Interval{Start: "c0", End: "c2"}) },
-		"voided among many": func(c *rowCache) {
-			c.void(statemachine.Interval{Start: "c0", End: "c2"})
+		"set":         func(c *rowCache) { c.set("c1", []byte("new")) },
+		"deleted":     func(c *rowCache) { c.set("c1", nil) },
+		"invalidated": func(c *rowCache) { c.invalidate(statemachine.Interval{Start: "c0", End: "c2"}) },
+		"invalidated among many": func(c *rowCache) {
+			c.invalidate(statemachine.Interval{Start: "c0", End: "c2"})
 			for range maxVoids {
-				c.void(statemachine.Interval{Start: "c8", End: "c9"})
+				c.invalidate(statemachine.Interval{Start: "c8", End: "c9"})
 			}
 		},
 	} {
@@ -41,7 +41,7 @@ func TestASlowReadDoesNotCacheWhatWasReplacedMeanwhile(t *testing.T) {
 func TestACachedRowOutlivesTheVoidingOfOthers(t *testing.T) {
 	c := newRowCache(1)
 	c.set("c1", []byte("cached"))
-	c.void(statemachine.Interval{Start: "c2", End: "c3"})
+	c.invalidate(statemachine.Interval{Start: "c2", End: "c3"})
 	if got := c.get("c1"); string(got) != "cached" {
 		t.Errorf("got %q", got)
 	}
@@ -67,7 +67,7 @@ func TestImportedRecordsAreFound(t *testing.T) {
 	b.Set("c1", []byte("old"))
 	b.Set("c2", []byte("old"))
 	b.Commit()
-	awaitSurvey(t, s)
+	awaitFilter(t, s)
 
 	files := s.NewImport()
 	defer files.Discard()
@@ -109,8 +109,8 @@ func TestAnImportAmongUnflushedRecordsSurvivesACrash(t *testing.T) {
 	must.Equal(t, "the records", scanStore(restarted), []string{"h1=imported", "h2=live", "h3=imported"})
 }
 
-// awaitSurvey returns once the filter rules out some key.
-func awaitSurvey(t *testing.T, s *Store) {
+// awaitFilter returns once the filter rules out some key.
+func awaitFilter(t *testing.T, s *Store) {
 	for began := time.Now(); s.repeats.mayHave(fmt.Sprint("i", time.Now())); time.Sleep(time.Millisecond) {
 		if time.Since(began) > time.Minute {
 			t.Fatal("the filter rules nothing out")
@@ -131,7 +131,7 @@ func TestNoOutcomeIsMissedWhileTheFilterGrowsOrAfterARestart(t *testing.T) {
 	b.Commit()
 	s.Flush()
 	restarted := open(t, fs.CrashClone(vfs.CrashCloneCfg{}))
-	awaitSurvey(t, restarted)
+	awaitFilter(t, restarted)
 
 	passed := 0
 	for i := range outcomes {

@@ -32,8 +32,8 @@ type rowCache struct {
 	seed    maphash.Seed
 	stripes [cacheStripe]stripe
 
-	voidMu sync.Mutex // held to replace voids
-	voids  atomic.Pointer[voids]
+	invalidateMu  sync.Mutex // held to replace invalidations
+	invalidations atomic.Pointer[invalidations]
 }
 
 // stripe orders the changes to some keys against the reads that would fill in an older value.
@@ -42,23 +42,23 @@ type stripe struct {
 	changes atomic.Uint64
 }
 
-// voids lists the intervals that have changed wholesale, since the cache cannot search by key order.
+// invalidations lists the intervals that have changed wholesale, since the cache cannot search by key order.
 // An entry's stamp says how many there had been when its value was known to be current.
-type voids struct {
+type invalidations struct {
 	forgotten uint64
 	intervals []statemachine.Interval
 }
 
-func (v *voids) stamp() uint64 { return v.forgotten + uint64(len(v.intervals)) }
+func (v *invalidations) stamp() uint64 { return v.forgotten + uint64(len(v.intervals)) }
 
-func (v *voids) spare(key string, stamp uint64) bool {
+func (v *invalidations) spare(key string, stamp uint64) bool {
 	return stamp >= v.forgotten && !covers(v.intervals[stamp-v.forgotten:], key)
 }
 
 // newRowCache leaves an eighth of its memory for fastcache's index. The rest is never less than 32 MiB.
 func newRowCache(bytes int64) *rowCache {
 	c := &rowCache{entries: fastcache.New(int(max(bytes-bytes/8, 1))), seed: maphash.MakeSeed()}
-	c.voids.Store(&voids{})
+	c.invalidations.Store(&invalidations{})
 	return c
 }
 
@@ -68,7 +68,7 @@ func (c *rowCache) stripeOf(key string) *stripe {
 
 // get returns a row, or nil if it is not cached.
 func (c *rowCache) get(key string) []byte {
-	if entry := c.entries.Get(nil, []byte(key)); entry != nil && c.voids.Load().spare(key, binary.LittleEndian.Uint64(entry)) {
+	if entry := c.entries.Get(nil, []byte(key)); entry != nil && c.invalidations.Load().spare(key, binary.LittleEndian.Uint64(entry)) {
 		return entry[stampLen:]
 	}
 	return nil
@@ -77,7 +77,7 @@ func (c *rowCache) get(key string) []byte {
 // fill returns what load reads from the database, and keeps it unless the row has changed meanwhile.
 func (c *rowCache) fill(key string, load func(key string) []byte) []byte {
 	s := c.stripeOf(key)
-	changes, stamp := s.changes.Load(), c.voids.Load().stamp()
+	changes, stamp := s.changes.Load(), c.invalidations.Load().stamp()
 	value := load(key)
 	if value != nil {
 		s.Lock()
@@ -95,7 +95,7 @@ func (c *rowCache) set(key string, value []byte) {
 	s.Lock()
 	defer s.Unlock()
 	s.changes.Add(1)
-	c.put(key, value, c.voids.Load().stamp())
+	c.put(key, value, c.invalidations.Load().stamp())
 }
 
 func (c *rowCache) put(key string, value []byte, stamp uint64) {
@@ -107,15 +107,15 @@ func (c *rowCache) put(key string, value []byte, stamp uint64) {
 	c.entries.Set([]byte(key), append(binary.LittleEndian.AppendUint64(scratch[:0], stamp), value...))
 }
 
-// void notes that any row of an interval may have changed in the database.
-func (c *rowCache) void(in statemachine.Interval) {
-	c.voidMu.Lock()
-	defer c.voidMu.Unlock()
-	old := c.voids.Load()
+// invalidate notes that any row of an interval may have changed in the database.
+func (c *rowCache) invalidate(in statemachine.Interval) {
+	c.invalidateMu.Lock()
+	defer c.invalidateMu.Unlock()
+	old := c.invalidations.Load()
 	if len(old.intervals) == maxVoids {
-		c.voids.Store(&voids{forgotten: old.stamp() + 1})
+		c.invalidations.Store(&invalidations{forgotten: old.stamp() + 1})
 	} else {
-		c.voids.Store(&voids{old.forgotten, append(slices.Clip(old.intervals), in)})
+		c.invalidations.Store(&invalidations{old.forgotten, append(slices.Clip(old.intervals), in)})
 	}
 }
 

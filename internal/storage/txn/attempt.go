@@ -86,7 +86,7 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 			case reply.Status == ranges.Repeated:
 				a.earlier, obstacle = new(reply.Result), errRetry
 			case reply.Status == ranges.Stale:
-				a.heed(reply.Veto)
+				a.noteVeto(reply.Veto)
 				obstacle = errGivenUp
 			case reply.Status == ranges.Die || waited > maxWait:
 				a.troubled, a.clash, obstacle = reply.Clash.Key, reply.Clash, errContended

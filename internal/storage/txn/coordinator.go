@@ -91,8 +91,8 @@ func (c *Coordinator) begin() ranges.TxnID {
 	return id
 }
 
-// heed makes later attempts pass a range's veto, even if this node's clock is behind.
-func (c *Coordinator) heed(veto base.Time) {
+// noteVeto makes later attempts pass a range's veto, even if this node's clock is behind.
+func (c *Coordinator) noteVeto(veto base.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.veto = max(c.veto, veto)

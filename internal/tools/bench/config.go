@@ -182,5 +182,5 @@ func (c Config) workerRole(index int) string {
 
 func (c Config) wholeWindows(d time.Duration) time.Duration { return latency.RoundUp(d, c.Window) }
 
-// dusk is when the night begins, counted from the start of the load.
-func (c Config) dusk() time.Duration { return c.Warmup + c.Baseline }
+// nightStart is when the night begins, counted from the start of the load.
+func (c Config) nightStart() time.Duration { return c.Warmup + c.Baseline }

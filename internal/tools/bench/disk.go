@@ -18,7 +18,7 @@ const (
 	otherSlack = 1 << 20
 )
 
-// Disk is what the files in all nodes' folders took. All but Before are counted above the level at dusk.
+// Disk is what the files in all nodes' folders took. All but Before are counted above the level at nightStart.
 type Disk struct {
 	Before      int64            `json:"before_bytes"`
 	Peak        int64            `json:"peak_above_bytes"`
@@ -40,10 +40,10 @@ func measureDisk(cfg Config, seen *observed) *Disk {
 		return nil
 	}
 	night, step, nodes := seen.night, cfg.Window/latency.StepsPerWindow, int64(len(seen.nodes))
-	dusk, ended := night.Exports.Start, seen.exportsEnded
-	before, beforeByRole := seen.filesAt(dusk)
+	nightStart, ended := night.Exports.Start, seen.exportsEnded
+	before, beforeByRole := seen.filesAt(nightStart)
 	lowest, highest := int64(math.MaxInt64), int64(0)
-	for t := night.Baseline.Start; t <= dusk; t += step {
+	for t := night.Baseline.Start; t <= nightStart; t += step {
 		all, _ := seen.filesAt(t)
 		lowest, highest = min(lowest, all.Store), max(highest, all.Store)
 	}
@@ -53,11 +53,11 @@ func measureDisk(cfg Config, seen *observed) *Disk {
 	}
 	// The table's own churn is at most its swing in the baseline, and a new version of every row that was written since.
 	churn := func(t time.Duration) int64 {
-		return highest - lowest + nodes*storeSlack + int64(cfg.rowsWritten(t-dusk)*float64(cfg.Ledger.Width)*float64(copies))
+		return highest - lowest + nodes*storeSlack + int64(cfg.rowsWritten(t-nightStart)*float64(cfg.Ledger.Width)*float64(copies))
 	}
 
 	d := &Disk{Before: before.total(), PeakByRole: map[string]int64{}, Cleanup: latency.Infinite, WatchedTime: seconds(night.After.End - ended)}
-	for t := dusk; t <= night.After.End; t += step {
+	for t := nightStart; t <= night.After.End; t += step {
 		all, byRole := seen.filesAt(t)
 		d.LeftStore, d.LeftOther, d.StoreChurn = all.Store-before.Store, all.Other-before.Other, churn(t)
 		d.Peak, d.PeakStore, d.PeakOther = max(d.Peak, all.total()-d.Before), max(d.PeakStore, d.LeftStore), max(d.PeakOther, d.LeftOther)

@@ -14,7 +14,7 @@ import (
 // Disturbance plants a fault in a night. It calls struck at the moment of the fault.
 type Disturbance func(ctx context.Context, struck func()) error
 
-// Crash kills a node some time after dusk, and restarts it once it has been down for a while.
+// Crash kills a node some time after nightStart, and restarts it once it has been down for a while.
 func Crash(n *localcluster.Node, after, down time.Duration, logf func(string, ...any)) Disturbance {
 	return func(ctx context.Context, struck func()) error {
 		if err := wait.For(ctx, after); err != nil {
@@ -64,17 +64,17 @@ func (f *faultLog) watch(ctx context.Context, d *direct, url string, now func() 
 	}
 }
 
-// planted returns the faults between dusk and dawn that were announced, and how many announced ones did not come.
+// planted returns the faults between nightStart and nightEnd that were announced, and how many announced ones did not come.
 // A node's loss beyond the expected number was not planted, and excuses nothing.
-func (f *faultLog) planted(cfg Faults, dusk, dawn time.Duration) (times []time.Duration, missing int) {
+func (f *faultLog) planted(cfg Faults, nightStart, nightEnd time.Duration) (times []time.Duration, missing int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	inNight := func(all []time.Duration) []time.Duration {
-		return slices.DeleteFunc(slices.Sorted(slices.Values(all)), func(at time.Duration) bool { return at < dusk || at >= dawn })
+		return slices.DeleteFunc(slices.Sorted(slices.Values(all)), func(at time.Duration) bool { return at < nightStart || at >= nightEnd })
 	}
 	var named []time.Duration
 	for _, after := range cfg.At {
-		named = append(named, dusk+after)
+		named = append(named, nightStart+after)
 	}
 	named = inNight(named)
 	losses := inNight(f.losses)

@@ -91,13 +91,13 @@ func (r *Report) measureServers(night latency.Night) {
 		r.PeakHistoryBytes = max(r.PeakHistoryBytes, s.HistoryBytes)
 		r.PeakCacheBytes = max(r.PeakCacheBytes, s.CacheBytes)
 	}
-	warm, dusk, dawn := sampleAt(r.Samples, seconds(night.Baseline.Start)), sampleAt(r.Samples, seconds(night.Exports.Start)), sampleAt(r.Samples, seconds(night.After.Start))
-	r.BaselineCores = (dusk.CPU - warm.CPU) / (dusk.At - warm.At)
-	r.NightCores = (dawn.CPU - dusk.CPU) / (dawn.At - dusk.At)
+	warm, nightStart, nightEnd := sampleAt(r.Samples, seconds(night.Baseline.Start)), sampleAt(r.Samples, seconds(night.Exports.Start)), sampleAt(r.Samples, seconds(night.After.Start))
+	r.BaselineCores = (nightStart.CPU - warm.CPU) / (nightStart.At - warm.At)
+	r.NightCores = (nightEnd.CPU - nightStart.CPU) / (nightEnd.At - nightStart.At)
 	switch extraCores := r.NightCores - r.BaselineCores; {
 	case len(r.Copies) == 0:
 	case extraCores > 0:
-		r.CPUPerCopy = extraCores * (dawn.At - dusk.At) / Number(len(r.Copies))
+		r.CPUPerCopy = extraCores * (nightEnd.At - nightStart.At) / Number(len(r.Copies))
 	default: // the live load cost less than in the baseline, as when a node is down or compactions have ended
 		r.CPUPerCopy = latency.Unknown
 	}

@@ -108,10 +108,10 @@ func (m *monitor) series() []Sample {
 	return slices.Clip(m.samples)
 }
 
-// awaitCleanup returns how long it took, from now, until the cluster held no more than at dusk.
-func (m *monitor) awaitCleanup(ctx context.Context, dusk time.Duration) (Number, error) {
+// awaitCleanup returns how long it took, from now, until the cluster held no more than at nightStart.
+func (m *monitor) awaitCleanup(ctx context.Context, nightStart time.Duration) (Number, error) {
 	began := m.now()
-	before := sampleAt(m.series(), seconds(dusk))
+	before := sampleAt(m.series(), seconds(nightStart))
 	for m.now()-began < cleanupTimeout {
 		if err := wait.For(ctx, sampleEvery/4); err != nil {
 			return 0, err

@@ -37,9 +37,9 @@ type Env struct {
 
 	// Logf, if set, is told of each step.
 	Logf func(format string, args ...any)
-	// Disturb, if set, is run from dusk on. The night lasts at least until it returns.
+	// Disturb, if set, is run from nightStart on. The night lasts at least until it returns.
 	Disturb Disturbance
-	// Hog, if set, is run from dusk on, until its context ends with the exports. The gates make no allowance for it.
+	// Hog, if set, is run from nightStart on, until its context ends with the exports. The gates make no allowance for it.
 	Hog func(context.Context) error
 	// Midway, if set, is called as each of this worker's partners passes the middle of its copy,
 	// with the HOST:PORT that has sent it the most.
@@ -50,18 +50,18 @@ type Env struct {
 
 // worker is one process of a run.
 type worker struct {
-	cfg    Config
-	env    Env
-	index  int
-	ledger *ledger.Ledger
-	client *client.Client // of the storage nodes
-	direct *direct
-	plain  *plainReader
-	seen   observed
-	team   *team
-	rec    *recorder
-	nextID int64        // above every id in the table when the load starts
-	dawn   atomic.Int64 // when the second baseline and the load end, as a Duration from its start
+	cfg      Config
+	env      Env
+	index    int
+	ledger   *ledger.Ledger
+	client   *client.Client // of the storage nodes
+	direct   *direct
+	plain    *plainReader
+	seen     observed
+	team     *team
+	rec      *recorder
+	nextID   int64        // above every id in the table when the load starts
+	nightEnd atomic.Int64 // when the second baseline and the load end, as a Duration from its start
 }
 
 // Run plays one worker's part in a night. Only worker 0 gets a report.
@@ -146,7 +146,7 @@ func (w *worker) run(ctx context.Context) (*Report, error) {
 	}
 
 	w.rec.start = time.Now()
-	w.dawn.Store(math.MaxInt64)
+	w.nightEnd.Store(math.MaxInt64)
 	g, night := errgroup.WithContext(ctx)
 	g.Go(func() error { return w.runTraffic(night, w.nextID) })
 	g.Go(func() error { return w.runPhases(night, partners, r) })

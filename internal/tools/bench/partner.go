@@ -77,7 +77,7 @@ func (c *Copy) check(t truth) error {
 type partner struct {
 	Copy
 	worker  *worker
-	start   time.Duration // after dusk
+	start   time.Duration // after nightStart
 	rng     *mathrand.Rand
 	link    *link
 	client  *client.Client
@@ -140,14 +140,14 @@ func (p *partner) run(ctx context.Context) {
 
 func (p *partner) pull(ctx context.Context) (err error) {
 	cfg, rec := p.worker.cfg, p.worker.rec
-	if err := wait.For(ctx, cfg.dusk()+p.start-rec.now()); err != nil {
+	if err := wait.For(ctx, cfg.nightStart()+p.start-rec.now()); err != nil {
 		return err
 	}
 	req := client.ExportRequest{Table: cfg.Table, Format: p.Format}
 	if hold := cfg.Partners.Hold; hold > 0 {
 		req.IdleSeconds = new((hold + partnerPatience).Seconds())
 	}
-	p.Floor, p.Asked = rec.newestAcked(), seconds(cfg.dusk()+p.start)
+	p.Floor, p.Asked = rec.newestAcked(), seconds(cfg.nightStart()+p.start)
 	export, err := p.client.CreateExport(ctx, req)
 	if err != nil {
 		return fmt.Errorf("creating the export: %w", err)

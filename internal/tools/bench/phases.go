@@ -11,7 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/latency"
 )
 
-// runPhases takes a worker through the baseline, the night and the second baseline, and sets dawn.
+// runPhases takes a worker through the baseline, the night and the second baseline, and sets nightEnd.
 func (w *worker) runPhases(ctx context.Context, partners []*partner, r *Report) error {
 	defer background(ctx, func(ctx context.Context) { w.rec.Readings[w.index] = w.readSelf(ctx) })()
 	m := &monitor{client: w.client, table: w.cfg.Table, now: w.rec.now}
@@ -19,23 +19,23 @@ func (w *worker) runPhases(ctx context.Context, partners []*partner, r *Report) 
 		defer background(ctx, m.run)()
 		defer background(ctx, w.observe)()
 	}
-	w.env.Logf("Running the live load alone for %v", w.cfg.dusk())
-	if err := wait.For(ctx, w.cfg.dusk()-w.rec.now()); err != nil {
+	w.env.Logf("Running the live load alone for %v", w.cfg.nightStart())
+	if err := wait.For(ctx, w.cfg.nightStart()-w.rec.now()); err != nil {
 		return err
 	}
 	if err := w.runNight(ctx, partners, m, r); err != nil {
 		return err
 	}
-	dawn, err := w.team.barrier(int64(w.seen.night.After.End)) // only worker 0 knows it
+	nightEnd, err := w.team.barrier(int64(w.seen.night.After.End)) // only worker 0 knows it
 	if err != nil {
 		return err
 	}
-	w.dawn.Store(dawn)
+	w.nightEnd.Store(nightEnd)
 	w.env.Logf("Running the live load alone again for %v", w.cfg.After)
-	err = wait.For(ctx, time.Duration(dawn)-w.rec.now())
+	err = wait.For(ctx, time.Duration(nightEnd)-w.rec.now())
 	r.Samples = m.series()
 	night := &w.seen.night
-	night.Faults, w.seen.missingFaults = w.seen.faults.planted(w.cfg.Faults, w.cfg.dusk(), night.After.Start)
+	night.Faults, w.seen.missingFaults = w.seen.faults.planted(w.cfg.Faults, w.cfg.nightStart(), night.After.Start)
 	return err
 }
 
@@ -50,7 +50,7 @@ func (w *worker) runNight(ctx context.Context, partners []*partner, m *monitor, 
 
 	all, ctx := errgroup.WithContext(ctx)
 	var busy errgroup.Group // the night before its cleanup
-	busy.Go(func() error { return wait.For(ctx, cfg.dusk()+cfg.Duration-w.rec.now()) })
+	busy.Go(func() error { return wait.For(ctx, cfg.nightStart()+cfg.Duration-w.rec.now()) })
 	if w.env.Disturb != nil {
 		busy.Go(func() error { return w.env.Disturb(ctx, func() { seen.faults.note(&seen.faults.struck, w.rec.now()) }) })
 	}
@@ -63,7 +63,7 @@ func (w *worker) runNight(ctx context.Context, partners []*partner, m *monitor, 
 		_, err := w.team.barrier(0)
 		if seen.exportsEnded = w.rec.now(); err == nil && w.index == 0 {
 			all.Go(func() (err error) {
-				r.Cleanup, err = m.awaitCleanup(ctx, cfg.dusk())
+				r.Cleanup, err = m.awaitCleanup(ctx, cfg.nightStart())
 				return err
 			})
 		}
@@ -92,8 +92,8 @@ func (w *worker) runNight(ctx context.Context, partners []*partner, m *monitor, 
 	clean := cfg.wholeWindows(w.rec.now())
 	seen.night = latency.Night{
 		Window:   cfg.Window,
-		Baseline: latency.Span{Start: cfg.Warmup, End: cfg.dusk()},
-		Exports:  latency.Span{Start: cfg.dusk(), End: latency.RoundUp(ended, w.rec.step())},
+		Baseline: latency.Span{Start: cfg.Warmup, End: cfg.nightStart()},
+		Exports:  latency.Span{Start: cfg.nightStart(), End: latency.RoundUp(ended, w.rec.step())},
 		After:    latency.Span{Start: clean, End: clean + cfg.After},
 		Control:  cfg.isControl(), ControlDrift: Number(cfg.ControlDrift),
 	}

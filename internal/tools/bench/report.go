@@ -226,6 +226,6 @@ func (r *Report) measureCopies() {
 		slices.Sort(waits)
 		r.LongestWait, r.MedianWait = waits[len(waits)-1], waits[len(waits)/2]
 		r.BytesPerCopy, r.WireBytesPerCopy = bytes/int64(len(waits)), wireBytes/int64(len(waits))
-		r.ExportRate = Number(bytes) / max(lastDone-seconds(r.Config.dusk()), 1e-3)
+		r.ExportRate = Number(bytes) / max(lastDone-seconds(r.Config.nightStart()), 1e-3)
 	}
 }

@@ -99,7 +99,7 @@ func (w *worker) exportTo(ctx context.Context, sink io.Writer) (client.Export, e
 }
 
 func (w *worker) adoptTable(ctx context.Context) error {
-	a := &adopter{ledger: w.ledger, writes: &w.rec.Writes}
+	a := &recordRebuilder{ledger: w.ledger, writes: &w.rec.Writes}
 	if _, err := w.exportTo(ctx, a); err != nil {
 		return err
 	}
@@ -108,9 +108,9 @@ func (w *worker) adoptTable(ctx context.Context) error {
 	return a.err
 }
 
-// adopter rebuilds the record of an earlier run from an export: every way in which
+// recordRebuilder rebuilds the record of an earlier run from an export: every way in which
 // the table differs from a fresh ledger becomes a write at timestamp 0.
-type adopter struct {
+type recordRebuilder struct {
 	ledger *ledger.Ledger
 	writes *chunks[write]
 	lines  lineSplitter
@@ -123,12 +123,12 @@ type adopter struct {
 // fail early: every copy of the night is compared in full anyway.
 const spotCheckEvery = 64
 
-func (a *adopter) Write(p []byte) (int, error) {
+func (a *recordRebuilder) Write(p []byte) (int, error) {
 	err := a.lines.split(p, a.row)
 	return len(p), errors.Join(err, a.err)
 }
 
-func (a *adopter) row(line []byte) {
+func (a *recordRebuilder) row(line []byte) {
 	row, err := ledger.ParseJSON(line)
 	if err != nil || row.ID < a.next || row.ID > ledger.MaxRows*2 || row.Revision == 0 && !a.ledger.Initial(row.ID) {
 		a.refuse("it has the row %.80q", line)
@@ -150,7 +150,7 @@ func (a *adopter) row(line []byte) {
 }
 
 // skipTo notes that the table has no more rows below id.
-func (a *adopter) skipTo(id int64) {
+func (a *recordRebuilder) skipTo(id int64) {
 	for ; a.next < min(id, a.ledger.End()) && a.err == nil; a.next++ {
 		if a.ledger.IsAccount(a.next) {
 			a.refuse("account %d is missing", a.next)
@@ -161,7 +161,7 @@ func (a *adopter) skipTo(id int64) {
 	a.next = max(a.next, id)
 }
 
-func (a *adopter) refuse(format string, args ...any) {
+func (a *recordRebuilder) refuse(format string, args ...any) {
 	if a.err == nil {
 		a.err = fmt.Errorf("the table is not a whole ledger of this seed, size and width (%s); --reload replaces it",
 			fmt.Sprintf(format, args...))

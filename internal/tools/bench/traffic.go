@@ -45,7 +45,7 @@ type request struct {
 	writes []write
 }
 
-// runTraffic sends this worker's share of the live load until w.dawn. nextID is above every id in the table.
+// runTraffic sends this worker's share of the live load until w.nightEnd. nextID is above every id in the table.
 func (w *worker) runTraffic(ctx context.Context, nextID int64) error {
 	load, share := w.cfg.Load, float64(w.cfg.LoadWorkers)
 	rates := [streams]float64{
@@ -96,13 +96,13 @@ func (w *worker) runStream(ctx context.Context, s stream, rate float64, source *
 		gap := source.rng.ExpFloat64() / rate
 		if s == largeStream {
 			gap = 1 / rate
-		} else if after := w.cfg.Load.SurgeAfter; after > 0 && due >= w.cfg.dusk()+after {
+		} else if after := w.cfg.Load.SurgeAfter; after > 0 && due >= w.cfg.nightStart()+after {
 			gap /= 2
 		}
 		due += time.Duration(min(gap, 1e6) * float64(time.Second))
 		req := source.request(s, due)
 		for {
-			if ctx.Err() != nil || min(due, w.rec.now()) >= time.Duration(w.dawn.Load()) {
+			if ctx.Err() != nil || min(due, w.rec.now()) >= time.Duration(w.nightEnd.Load()) {
 				return context.Cause(ctx)
 			}
 			early := due - w.rec.now()

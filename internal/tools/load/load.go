@@ -170,7 +170,7 @@ func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 	}
 	j.report.Notes = append(j.report.Notes, notes...)
 
-	var found survey
+	var found keyIndex
 	if j.input.file != nil || j.opts.DryRun {
 		if err := j.check(ctx, &found); err != nil || j.opts.DryRun {
 			return err
@@ -211,7 +211,7 @@ func (j *job) firstPass(ctx context.Context) iter.Seq2[block, error] {
 	}
 }
 
-func (j *job) check(ctx context.Context, found *survey) error {
+func (j *job) check(ctx context.Context, found *keyIndex) error {
 	var checked int64
 	for b, err := range j.firstPass(ctx) {
 		if err != nil {

@@ -109,7 +109,7 @@ func TestASortedFileIsSpreadEvenly(t *testing.T) {
 
 func TestASortedFileIsReadAllOverAtOnce(t *testing.T) {
 	const chunks = 5000
-	var s survey
+	var s keyIndex
 	for i := range chunks {
 		key := fmt.Appendf(nil, "%05d", i)
 		s.add(block{extent: extent{position: position{offset: int64(i)}}, rows: []row{{key: key}}})

@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// maxRuns bounds the quadratic work of [survey.order].
+// maxRuns bounds the quadratic work of [keyIndex.order].
 const maxRuns = 1024
 
 // keySpan is the least and the greatest of some keys. Its zero value is empty.
@@ -30,19 +30,19 @@ func (s keySpan) overlaps(o keySpan) bool {
 	return bytes.Compare(s.first, o.last) <= 0 && bytes.Compare(o.first, s.last) <= 0
 }
 
-// survey is what checking a file learns about its keys.
-type survey struct {
-	chunks []surveyed
+// keyIndex is what checking a file learns about its keys.
+type keyIndex struct {
+	chunks []indexedChunk
 	sample sample
 }
 
-type surveyed struct {
+type indexedChunk struct {
 	extent
 	keys keySpan
 }
 
-func (s *survey) add(b block) {
-	c := surveyed{extent: b.extent}
+func (s *keyIndex) add(b block) {
+	c := indexedChunk{extent: b.extent}
 	for _, r := range b.rows {
 		c.keys.include(r.key)
 		s.sample.add(r)
@@ -56,7 +56,7 @@ func (s *survey) add(b block) {
 // The file is cut into runs of chunks. A run goes in the first wave after those of all earlier
 // runs that it overlaps, so a sorted file is one wave, and a shuffled one has a wave for each run.
 // The runs of a wave take turns.
-func (s *survey) order() []extent {
+func (s *keyIndex) order() []extent {
 	type run struct {
 		keys keySpan
 		wave int

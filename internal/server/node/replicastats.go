@@ -11,8 +11,8 @@ import (
 // loadEvery is the time over which a replica's load is measured.
 const loadEvery = 2 * time.Second
 
-// ward is what the keeper last saw of a replica.
-type ward struct {
+// replicaStats is what the keeper last saw of a replica.
+type replicaStats struct {
 	progress uint64
 	report   ranges.Report // empty for the meta group
 
@@ -21,19 +21,19 @@ type ward struct {
 	load     int64 // requests a second
 }
 
-func newWard(r *replica.Replica) *ward {
-	w := &ward{loadAt: uptime()}
+func newReplicaStats(r *replica.Replica) *replicaStats {
+	w := &replicaStats{loadAt: uptime()}
 	w.inspect(r)
 	return w
 }
 
 // quiet reports whether the replica can need nothing that it did not need at the last update.
 // Thousands may be, so it looks at no more of the replica than one word.
-func (w *ward) quiet(r *replica.Replica) bool {
+func (w *replicaStats) quiet(r *replica.Replica) bool {
 	return w.load == 0 && !w.report.InFlight && w.progress == r.Progress()
 }
 
-func (w *ward) update(r *replica.Replica) {
+func (w *replicaStats) update(r *replica.Replica) {
 	if w.progress != r.Progress() {
 		w.inspect(r)
 	}
@@ -44,7 +44,7 @@ func (w *ward) update(r *replica.Replica) {
 	}
 }
 
-func (w *ward) inspect(r *replica.Replica) {
+func (w *replicaStats) inspect(r *replica.Replica) {
 	w.progress = r.Progress()
 	r.Inspect(func(m statemachine.Machine) {
 		if rng, ok := m.(*ranges.Range); ok {
