@@ -106,13 +106,17 @@ func (f *pullFixture) startSlowPull(t *testing.T, file string, beyond int64, fla
 	t.Helper()
 	cmd := command(t, f.cluster, append([]string{"pull", "ledger", "-o", file, "--limit-rate", "120kB", "--parallel", "1"}, flags...)...)
 	cmd.Stderr = t.Output()
+	return cmd, startUntilSaved(t, cmd, file, beyond)
+}
+
+func startUntilSaved(t *testing.T, cmd *exec.Cmd, file string, beyond int64) (state pullState) {
+	t.Helper()
 	noError(t, cmd.Start())
-	var state pullState
 	await(t, "pull to save some progress", func() bool {
 		data, _ := os.ReadFile(file + ".part.json")
 		return json.Unmarshal(data, &state) == nil && state.Mark.Offset > beyond
 	})
-	return cmd, state
+	return state
 }
 
 func killPull(t *testing.T, cmd *exec.Cmd, file string) {

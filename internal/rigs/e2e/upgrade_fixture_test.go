@@ -1,0 +1,209 @@
+package e2e
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+// firstRelease is the commit that was released first. Its programs are built from the repository's history.
+const firstRelease = "1dd3f3fc412c5b0228961b3f7c4655c6da73238b"
+
+var errNoHistory = errors.New("this checkout has no git history, from which the first release is built")
+
+// buildFirstRelease returns a folder with that release's "tidemark", and "transfers" built with its Go client.
+var buildFirstRelease = sync.OnceValues(func() (string, error) {
+	git := func(args ...string) (string, error) {
+		out, err := exec.Command("git", append([]string{"-C", "../../.."}, args...)...).CombinedOutput()
+		return strings.TrimSpace(string(out)), err
+	}
+	source, programs := filepath.Join(buildDir, "first-source"), filepath.Join(buildDir, "first")
+	if out, err := git("archive", "--output", source+".tar", firstRelease); err != nil {
+		shallow, _ := git("rev-parse", "--is-shallow-repository")
+		commits, _ := git("rev-list", "--count", "HEAD")
+		if _, missing := os.Stat("../../../.git"); missing != nil || shallow == "true" || commits == "1" {
+			return "", errNoHistory
+		}
+		return "", fmt.Errorf("git archive: %w\n%s", err, out)
+	}
+	if err := os.CopyFS(filepath.Join(source, "cmd", "transfers"), os.DirFS("testdata/transfers")); err != nil {
+		return "", err
+	}
+	for _, args := range [][]string{{"tar", "-xf", source + ".tar"}, {"go", "build", "-buildvcs=false", "-o", programs + "/", "./cmd/tidemark", "./cmd/transfers"}} {
+		cmd := exec.Command(args[0], args[1:]...)
+		cmd.Dir = source
+		if out, err := cmd.CombinedOutput(); err != nil {
+			return "", fmt.Errorf("%v: %w\n%s", cmd, err, out)
+		}
+	}
+	return programs, nil
+})
+
+const upgradeAccounts, upgradeRanges = 12_000, 12
+
+// upgrade is a cluster that began under the first release, with a table "ledger" and a record of all that was written to it.
+type upgrade struct {
+	*rig
+	first, today string // the two executables
+	program      string // "transfers"
+	admin        *client.Client
+	memos        []string
+
+	mu        sync.Mutex
+	transfers []transfer
+}
+
+type transfer struct {
+	ts       client.Timestamp
+	from, to int
+}
+
+func startFirstRelease(t *testing.T) *upgrade {
+	t.Helper()
+	needLongTests(t)
+	t.Parallel()
+	programs, err := buildFirstRelease()
+	if errors.Is(err, errNoHistory) {
+		t.Skip(err)
+	} else if err != nil {
+		t.Fatalf("the first release, commit %s, cannot be built, so the upgrade from it is untested: %v", firstRelease, err)
+	}
+	u := &upgrade{first: filepath.Join(programs, "tidemark"), today: binary(t), program: filepath.Join(programs, "transfers")}
+	u.rig = &rig{Cluster: startWatched(t, localcluster.Config{Binary: u.first, Nodes: 3, OnNew: func(n *localcluster.Node) error {
+		if n.Export {
+			n.Command[0] = u.today
+		}
+		return nil
+	}}), t: t}
+	u.admin = newClient(t, u.Cluster, client.Config{})
+
+	u.via().post("/v1/tables", accountsTable("ledger")).is(201)
+	random := rand.New(rand.NewPCG(1, 2))
+	for range upgradeAccounts {
+		u.memos = append(u.memos, fmt.Sprintf("%x%x%x", random.Uint64(), random.Uint64(), random.Uint64()))
+	}
+	const step = upgradeAccounts / upgradeRanges
+	for first := 0; first < upgradeAccounts; first += step {
+		var ops []client.Op
+		for id := first; id < first+step; id++ {
+			ops = append(ops, client.Put("ledger", u.row(id, 0)))
+		}
+		noError(t, u.admin.SplitTable(t.Context(), "ledger", []json.RawMessage{fmt.Appendf(nil, `{"id":%d}`, first)}))
+		_, err := u.admin.Commit(t.Context(), ops...)
+		noError(t, err)
+	}
+	u.awaitWhole()
+	return u
+}
+
+func (u *upgrade) row(id, balance int) []byte {
+	return fmt.Appendf(nil, `{"id":%d,"balance":%d,"memo":%q}`+"\n", id, balance, u.memos[id])
+}
+
+// command is like the function of that name, for any executable.
+func (u *upgrade) command(executable string, args ...string) *exec.Cmd {
+	cmd := command(u.t, u.Cluster, args...)
+	cmd.Path, cmd.Stderr = executable, u.t.Output()
+	return cmd
+}
+
+// install kills some nodes, and starts them with another executable. It does not wait for them to serve.
+func (u *upgrade) install(executable string, nodes ...*localcluster.Node) {
+	u.t.Helper()
+	killNodes(nodes...)
+	for _, n := range nodes {
+		n.Command[0] = executable
+		noError(u.t, n.Start())
+	}
+}
+
+// startTransfers runs a program with the first release's Go client. Once finish has returned, the record has all that it wrote.
+func (u *upgrade) startTransfers() (finish func()) {
+	u.t.Helper()
+	cmd := u.command(u.program, strconv.Itoa(upgradeAccounts))
+	stdin, err := cmd.StdinPipe()
+	noError(u.t, err)
+	stdout, err := cmd.StdoutPipe()
+	noError(u.t, errors.Join(err, cmd.Start()))
+	read := make(chan error, 1)
+	go func() {
+		for lines := bufio.NewReader(stdout); ; {
+			var done transfer
+			if _, err := fmt.Fscanln(lines, &done.ts, &done.from, &done.to); err != nil {
+				read <- err
+				return
+			}
+			u.mu.Lock()
+			u.transfers = append(u.transfers, done)
+			u.mu.Unlock()
+		}
+	}()
+	return func() {
+		u.t.Helper()
+		noError(u.t, stdin.Close())
+		if err := <-read; !errors.Is(err, io.EOF) {
+			u.t.Fatal(err)
+		}
+		noError(u.t, cmd.Wait())
+	}
+}
+
+func (u *upgrade) committed() []transfer {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.Clone(u.transfers)
+}
+
+func (u *upgrade) awaitTransfers() {
+	u.t.Helper()
+	want := len(u.committed()) + 200
+	await(u.t, "more transfers to commit", func() bool { return len(u.committed()) >= want })
+}
+
+// replay returns the table as the record has it at an instant.
+func (u *upgrade) replay(instant client.Timestamp) (file []byte) {
+	balances := make([]int, upgradeAccounts)
+	for _, done := range u.committed() {
+		if done.ts <= instant {
+			balances[done.from]--
+			balances[done.to]++
+		}
+	}
+	for id, balance := range balances {
+		file = append(file, u.row(id, balance)...)
+	}
+	return file
+}
+
+// pulls checks that an executable's pull gives the table as the record has it at an instant.
+func (u *upgrade) pulls(executable string, instant client.Timestamp, flags ...string) {
+	u.t.Helper()
+	file := filepath.Join(u.t.TempDir(), "ledger.ndjson")
+	noError(u.t, u.command(executable, append([]string{"pull", "ledger", "-o", file}, flags...)...).Run())
+	wantFile(u.t, file, u.replay(instant))
+}
+
+// awaitOwnData waits until the cluster is whole. A node that could not read its data would be rebuilt under a new id, which no answer shows.
+func (u *upgrade) awaitOwnData() {
+	u.t.Helper()
+	u.awaitWhole()
+	for _, n := range u.Nodes() {
+		if id := u.storeID(n); id > len(u.Nodes()) {
+			u.t.Fatalf("node %d gave up its data, and joined again as %d", n.Number, id)
+		}
+	}
+}
