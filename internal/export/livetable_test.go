@@ -28,6 +28,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/api"
+	"github.com/quarrytide/tidemark/internal/server/listener"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
@@ -98,7 +99,7 @@ func newLiveTable(t testing.TB, o liveOptions) *liveTable {
 		cfg := export.Config{Source: n, Governor: &n.governor, Peers: peers.Client(), Mux: mux, CacheDir: n.cacheDir, CacheBytes: o.cacheBytes, Logger: quiet, Metrics: n.metrics}
 		n.service = must.Get(export.New(cfg))
 		n.service.StopSweeping()
-		web.Config = api.NewServer(api.New(api.Config{Cluster: n, Exports: n.service, Governor: &n.governor, Secret: []byte("secret"), Logger: quiet, Metrics: n.metrics}), quiet)
+		web.Config = listener.NewServer(api.New(api.Config{Cluster: n, Exports: n.service, Governor: &n.governor, Secret: []byte("secret"), Logger: quiet, Metrics: n.metrics}), quiet, listener.ConnectionLimit())
 		web.Start()
 		t.Cleanup(func() { web.Close(); peers.Close(); n.service.Close() })
 		l.nodes[i], catalog.Nodes = n, append(catalog.Nodes, meta.Node{ID: n.id, Addr: peers.Listener.Addr().String(), URL: web.URL})

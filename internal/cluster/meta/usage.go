@@ -104,3 +104,6 @@ type Activity struct {
 	SentBytes int64         // since the last report
 	Stalled   time.Duration // likewise: how long it had requests on the node, and none was writing to its client
 }
+
+// SentBytes returns how much of the export has been sent. It does not fall below what the client has confirmed when a new meta leader counts from zero.
+func (e *Export) SentBytes(u ExportUsage) int64 { return max(u.SentBytes, e.Confirmed) }

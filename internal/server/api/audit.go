@@ -1,18 +1,6 @@
 package api
 
-import (
-	"context"
-	"log/slog"
-	"time"
-)
-
-// Audit logs an event of the audit trail. No log level silences it.
-func Audit(log *slog.Logger, what string, details ...any) {
-	record := slog.NewRecord(time.Now(), slog.LevelInfo, what, 0)
-	record.Add("audit", true)
-	record.Add(details...)
-	_ = log.Handler().Handle(context.Background(), record) // a log that fails has nowhere to say so
-}
+import "github.com/quarrytide/tidemark/internal/server/logging"
 
 // audit logs who did something that changes access to data.
 func (s *server) audit(c *call, what string, details ...any) {
@@ -20,5 +8,5 @@ func (s *server) audit(c *call, what string, details ...any) {
 	if c.key != nil {
 		who = append(who, "by", c.key.Name)
 	}
-	Audit(s.Logger, what, append(who, details...)...)
+	logging.Audit(s.Logger, what, append(who, details...)...)
 }

@@ -3,13 +3,13 @@ package api
 import (
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"syscall"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/digest"
+	"github.com/quarrytide/tidemark/internal/server/listener"
 )
 
 // firstByteTimeout bounds all the steps between finding an export and its first byte.
@@ -37,26 +37,14 @@ type downloadBody struct {
 
 func newDownloadBody(c *call, writeHead func()) *downloadBody {
 	b := &downloadBody{w: c.w, control: http.NewResponseController(c.w), writeHead: writeHead}
-	if conn := connectionOf(c.r); conn != nil {
-		if tcp := tcpOf(conn.Conn); tcp != nil {
-			b.socket, _ = tcp.SyscallConn() // which fails only for nil
-			limitUnsent(b.socket)
+	if conn := listener.ConnOf(c.r); conn != nil {
+		if b.socket = conn.Socket(); b.socket != nil {
+			listener.LimitUnsent(b.socket)
 		}
 	}
 	// The export's idle limit ends a stalled download. A server without deadlines has none to lift.
 	_ = b.control.SetWriteDeadline(time.Time{})
 	return b
-}
-
-// tcpOf looks through wrappers such as TLS.
-func tcpOf(conn net.Conn) *net.TCPConn {
-	switch conn := conn.(type) {
-	case *net.TCPConn:
-		return conn
-	case interface{ NetConn() net.Conn }:
-		return tcpOf(conn.NetConn())
-	}
-	return nil
 }
 
 func (b *downloadBody) begin() {
@@ -94,7 +82,7 @@ func (b *downloadBody) Delivered() uint64 {
 	if b.socket == nil {
 		return 0
 	}
-	return acknowledged(b.socket)
+	return listener.Acknowledged(b.socket)
 }
 
 func (b *downloadBody) Interrupt() { _ = b.control.SetWriteDeadline(time.Unix(1, 0)) }

@@ -124,7 +124,7 @@ func TestAnExportsEndBreaksOffAStalledDownload(t *testing.T) {
 	e, file := n.export("ndjson"), n.data.File(base.NDJSON)
 	body := n.open(t.Context(), e.URL, "identity")
 	n.data.ChangeExport(meta.ExportID(e.ID), func(e *meta.Export) { e.Ended = base.EndReleased })
-	eventually(t, "the stalled download was ended", func() bool { return n.server.downloads.used.Load() == 0 })
+	eventually(t, "the stalled download was ended", func() bool { return n.server.downloads.Used() == 0 })
 	if got, err := io.ReadAll(body); err == nil || !bytes.HasPrefix(file, got) {
 		t.Fatalf("got %d of %d bytes and %v; want a right prefix and an error", len(got), len(file), err)
 	}

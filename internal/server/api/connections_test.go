@@ -3,22 +3,23 @@ package api
 import (
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
-	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/server/listener"
 )
 
 func TestIdleConnectionsMakeRoomAndWorkingOnesStay(t *testing.T) {
 	t.Parallel()
 	const limit = 8
-	n, conns := startNode(t, smallTable), newConnections(limit)
+	n := startNode(t, smallTable)
 	n.web = httptest.NewUnstartedServer(n.server)
-	n.web.Config.ConnContext, n.web.Config.ConnState = conns.admit, conns.forgetClosed
+	capped := listener.NewServer(n.server, n.server.Logger, limit) // without its timeouts, so that only the cap closes a connection
+	n.web.Config.ConnContext, n.web.Config.ConnState = capped.ConnContext, capped.ConnState
 	n.web.Start()
 	t.Cleanup(n.web.Close)
 	send := func(request string) net.Conn {
@@ -35,7 +36,7 @@ func TestIdleConnectionsMakeRoomAndWorkingOnesStay(t *testing.T) {
 
 	const body = `{"ops":[{"op":"delete","table":"ledger","key":{"id":1}}]}`
 	working := send(fmt.Sprintf("POST /v1/txn HTTP/1.0\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", n.key, len(body)))
-	eventually(t, "the call was admitted", func() bool { return n.server.calls.used.Load() == 1 })
+	eventually(t, "the call was admitted", func() bool { return n.server.calls.Used() == 1 })
 	var stalled []net.Conn
 	for range limit {
 		stalled = append(stalled,
@@ -54,22 +55,5 @@ func TestIdleConnectionsMakeRoomAndWorkingOnesStay(t *testing.T) {
 	_, _ = io.WriteString(working, body)
 	if got, err := io.ReadAll(working); !strings.HasPrefix(string(got), "HTTP/1.0 200") {
 		t.Errorf("the call in progress got %q, %v", got, err)
-	}
-	for _, conn := range stalled {
-		conn.Close()
-	}
-	n.web.Client().Transport.(*http.Transport).CloseIdleConnections()
-	eventually(t, "closed connections were forgotten", func() bool {
-		conns.mu.Lock()
-		defer conns.mu.Unlock()
-		return len(conns.open) == 0
-	})
-}
-
-func TestNoLevelSilencesTheAuditLog(t *testing.T) {
-	var log strings.Builder
-	Audit(slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelError})), "key deleted", "name", "acme")
-	if !strings.HasSuffix(log.String(), `msg="key deleted" audit=true name=acme`+"\n") {
-		t.Errorf("got %q", &log)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/delta"
+	"github.com/quarrytide/tidemark/internal/server/admission"
 )
 
 // maxQuestionBytes bounds the questions that a node holds. They have room of their own, so that partners take none from transactions.
@@ -41,11 +42,11 @@ func (s *server) delta(c *call) error {
 		drain(c)
 		return bodyTooLarge(delta.MaxMessageBytes)
 	}
-	if !s.questionBytes.take(size) {
+	if !s.questionBytes.Take(size) {
 		drain(c)
-		return errTooManyBytes
+		return admission.ErrTooManyBytes
 	}
-	defer s.questionBytes.give(size)
+	defer s.questionBytes.Give(size)
 	question := make([]byte, size)
 	if _, err := io.ReadFull(c.r.Body, question); err != nil {
 		return base.Errorf(base.BadRequest, "the request's body did not arrive whole: %v", err)

@@ -14,6 +14,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/server/input"
+	"github.com/quarrytide/tidemark/internal/server/signing"
 )
 
 var contentTypes = [...]string{base.NDJSON: "application/x-ndjson", base.CSV: "text/csv; charset=utf-8"}
@@ -81,14 +83,14 @@ func (s *server) download(c *call) error {
 
 // admitDownload counts a download against its export's and its key's limits, until leave is called.
 func (s *server) admitDownload(e *meta.Export) (leave func(), err error) {
-	if !s.perExport.take(e.ID) {
+	if !s.perExport.Take(e.ID) {
 		return nil, base.Errorf(base.Busy, "this export already has %d downloads on this node", maxDownloadsPerExport)
 	}
-	if !s.perOwner.take(e.Owner) {
-		s.perExport.give(e.ID)
+	if !s.perOwner.Take(e.Owner) {
+		s.perExport.Give(e.ID)
 		return nil, base.Errorf(base.Busy, "the exports of this export's key already have %d downloads on this node", maxDownloadsPerKey)
 	}
-	return func() { s.perOwner.give(e.Owner); s.perExport.give(e.ID) }, nil
+	return func() { s.perOwner.Give(e.Owner); s.perExport.Give(e.ID) }, nil
 }
 
 // takesZstd reports whether a body may be compressed. In HTTP/1.0, which nginx speaks to nodes by default, an aborted
@@ -108,7 +110,7 @@ func (s *server) send(c *call, e *meta.Export, file *export.File, part selection
 		}
 		part.end, part.pageBytes = end.Offset, 0
 		if next = [2]string{"Tidemark-Complete", "true"}; part.end < file.Size() {
-			next = [2]string{"Tidemark-Resume-Token", s.signer.token(e, end)}
+			next = [2]string{"Tidemark-Resume-Token", s.signer.Token(e, end)}
 		}
 	}
 	consent, err := consentOf(c, e)
@@ -199,7 +201,7 @@ func (s *server) selectPart(c *call, e *meta.Export) (part selection, err error)
 		return part, base.Errorf(base.BadRequest, "a Range header cannot be combined with parameters")
 	case len(ranges) > 0:
 		part.ranged = true
-		part.start, part.end, err = parseRange(strings.Join(ranges, ","), e.Size.Bytes)
+		part.start, part.end, err = input.ParseRange(strings.Join(ranges, ","), e.Size.Bytes)
 		return part, err
 	case query.Has("offset") && query.Has("resume"):
 		return part, base.Errorf(base.BadRequest, "give offset or resume, not both")
@@ -210,14 +212,14 @@ func (s *server) selectPart(c *call, e *meta.Export) (part selection, err error)
 		return part, err
 	}
 	rest := e.Size.Bytes - part.start
-	length, err := countIn(query, "length", rest)
+	length, err := input.CountIn(query, "length", rest)
 	if err != nil {
 		return part, err
 	}
 	if length > rest {
 		return part, base.Errorf(base.PastEnd, "only %d bytes follow offset %d in this export, not %d", rest, part.start, length)
 	}
-	pageBytes, err := countIn(query, "page_bytes", 0)
+	pageBytes, err := input.CountIn(query, "page_bytes", 0)
 	if err == nil && pageBytes == 0 && query.Has("page_bytes") {
 		err = base.Errorf(base.BadRequest, "page_bytes must be at least 1")
 	}
@@ -227,20 +229,20 @@ func (s *server) selectPart(c *call, e *meta.Export) (part selection, err error)
 
 func (s *server) startIn(query url.Values, e *meta.Export) (int64, error) {
 	if query.Has("resume") {
-		at, err := s.signer.parseToken(e, query.Get("resume"))
+		at, err := s.signer.ParseToken(e, query.Get("resume"))
 		return at.Offset, err
 	}
-	offset, err := countIn(query, "offset", 0)
+	offset, err := input.CountIn(query, "offset", 0)
 	if err != nil {
 		return 0, err
 	}
-	return offset, checkOffset(offset, e.Size.Bytes)
+	return offset, input.CheckOffset(offset, e.Size.Bytes)
 }
 
 func writeHead(w http.ResponseWriter, e *meta.Export, part selection, as encoding) {
 	h := w.Header()
 	h.Set("Content-Type", contentTypes[e.Format])
-	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fileName(e)}))
+	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": signing.FileName(e)}))
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("Cache-Control", "no-store, no-transform")
 	h.Set("Vary", "Accept-Encoding, Authorization, "+patch.AcceptHeader+", "+piece.AcceptColumnsHeader)

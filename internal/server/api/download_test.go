@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/format/digest"
+	"github.com/quarrytide/tidemark/internal/server/signing"
 )
 
 // largeTable does not fit in a connection's buffers.
@@ -146,7 +147,7 @@ func TestAnyChangeToTheURLIsRefused(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
 	url := n.export("csv").URL
-	for i := len(n.web.URL + downloadPrefix); i < len(url); i++ {
+	for i := len(n.web.URL + signing.DownloadPrefix); i < len(url); i++ {
 		n.do("GET", url[:i]+"A"+url[i+1:], "").wantError(403, base.Forbidden, "altered")
 		n.do("DELETE", url[:i], "").wantError(403, base.Forbidden, "altered")
 	}
@@ -188,7 +189,7 @@ func TestRetryableErrorsCannotBeSavedAsTheFile(t *testing.T) {
 		n.do("GET", e.URL, "", "Range", "bytes=5-").wantError(status, code, "").wantHeader("Content-Range", "")
 	}
 	for range maxDownloadsPerExport {
-		n.server.perExport.take(meta.ExportID(e.ID))
+		n.server.perExport.Take(meta.ExportID(e.ID))
 	}
 	check(429, base.Busy)
 	n.do("GET", n.export("ndjson").URL, "").want(200)
@@ -233,8 +234,8 @@ func TestOnlyAClientThatReadsIsActive(t *testing.T) {
 		})
 	}
 	n.do("DELETE", e.URL, "").want(204)
-	eventually(t, "the stalled download was ended", func() bool { return n.server.downloads.used.Load() == 0 })
-	if log := n.log.String(); !strings.Contains(log, "broken off") || strings.Contains(log, downloadPrefix) {
+	eventually(t, "the stalled download was ended", func() bool { return n.server.downloads.Used() == 0 })
+	if log := n.log.String(); !strings.Contains(log, "broken off") || strings.Contains(log, signing.DownloadPrefix) {
 		t.Errorf("the log:\n%s", log)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/server/input"
 )
 
 const (
@@ -78,13 +79,13 @@ func exportSpec(req client.ExportRequest, key *meta.Key) (spec meta.ExportSpec, 
 func leaseFor(key *meta.Key, field string, given *float64, fallback time.Duration) (time.Duration, error) {
 	longest := key.LongestLease()
 	if longest == 0 {
-		return seconds(field, given, fallback)
+		return input.Seconds(field, given, fallback)
 	}
 	if given != nil && *given > longest.Seconds() {
 		return 0, base.Errorf(base.BadRequest, "%s is %s, but the key %q may ask for at most %s seconds (its max_lease_s)",
 			field, humanize.Ftoa(*given), key.Name, humanize.Ftoa(longest.Seconds()))
 	}
-	return seconds(field, given, min(fallback, longest))
+	return input.Seconds(field, given, min(fallback, longest))
 }
 
 func (s *server) listExports(c *call) error {
@@ -149,16 +150,13 @@ func (s *server) describeExport(v *meta.View, e *meta.Export, usage *meta.Usage)
 		left = e.Deadline.Sub(max(usage.Now, e.Created))
 		if i := slices.IndexFunc(usage.Exports, func(u meta.ExportUsage) bool { return u.ID == e.ID }); i >= 0 {
 			u := usage.Exports[i]
-			d.HeldBytes, d.SentBytes, d.BytesPerSecond = u.HeldBytes, sentBytes(e, u), u.Rate
+			d.HeldBytes, d.SentBytes, d.BytesPerSecond = u.HeldBytes, e.SentBytes(u), u.Rate
 			d.LimitedBy = string(u.LimitedBy)
 		}
 	}
 	d.LeaseLeftSeconds = max(left, 0).Round(time.Millisecond).Seconds()
 	return d
 }
-
-// sentBytes does not fall below what the client has confirmed when a new meta leader counts from zero.
-func sentBytes(e *meta.Export, u meta.ExportUsage) int64 { return max(u.SentBytes, e.Confirmed) }
 
 func stateOf(e *meta.Export) string {
 	switch e.Ended {
@@ -177,7 +175,7 @@ func checksumText(size base.Size) string { return client.FormatChecksum(size.Che
 // The others follow in a circle, so that the clients of a large cluster do not all fall back on the same few.
 // Nodes that share a public URL appear once.
 func (s *server) downloadURLs(v *meta.View, e *meta.Export) (urls []string) {
-	self, path, live := s.Cluster.Self(), s.signer.downloadPath(e), s.Cluster.LiveNodes()
+	self, path, live := s.Cluster.Self(), s.signer.DownloadPath(e), s.Cluster.LiveNodes()
 	if me := v.Node(self); me != nil && !slices.Contains(live, *me) {
 		live = append(slices.Clip(live), *me)
 	}
@@ -258,7 +256,7 @@ func (s *server) confirmProgress(c *call) error {
 	if e.Ended != "" {
 		return base.Expired(e.Ended)
 	}
-	if err := checkOffset(*req.Offset, e.Size.Bytes); err != nil {
+	if err := input.CheckOffset(*req.Offset, e.Size.Bytes); err != nil {
 		return err
 	}
 	return c.replyDone(s.Cluster.ConfirmExport(c.ctx(), e.ID, *req.Offset))
@@ -273,7 +271,7 @@ func (s *server) getToken(c *call) error {
 	if err != nil {
 		return err
 	}
-	token := client.Token{Token: s.signer.token(&e, at), SnapshotTS: e.TS, Offset: offset}
+	token := client.Token{Token: s.signer.Token(&e, at), SnapshotTS: e.TS, Offset: offset}
 	if at.LastKey != nil {
 		if token.LastKey, err = file.Table().AppendKeyJSON(nil, at.LastKey); err != nil {
 			return err
@@ -303,7 +301,7 @@ func (s *server) listPieces(c *call) error {
 func (s *server) openAtOffset(c *call) (e meta.Export, file *export.File, offset int64, err error) {
 	query, err := c.query("offset")
 	if err == nil {
-		offset, err = countIn(query, "offset", 0)
+		offset, err = input.CountIn(query, "offset", 0)
 	}
 	if err == nil {
 		e, err = s.ownExport(c)
@@ -312,7 +310,7 @@ func (s *server) openAtOffset(c *call) (e meta.Export, file *export.File, offset
 		file, err = s.open(&e)
 	}
 	if err == nil {
-		err = checkOffset(offset, e.Size.Bytes)
+		err = input.CheckOffset(offset, e.Size.Bytes)
 	}
 	return e, file, offset, err
 }

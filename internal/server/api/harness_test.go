@@ -20,6 +20,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
+	"github.com/quarrytide/tidemark/internal/server/listener"
 )
 
 var (
@@ -66,7 +67,7 @@ func startNode(t testing.TB, o exporttest.Options) *node {
 		Governor: &n.cluster.Governor,
 	}).(*server)
 	n.web = httptest.NewUnstartedServer(nil)
-	n.web.Config = NewServer(n.server, logger)
+	n.web.Config = listener.NewServer(n.server, logger, listener.ConnectionLimit())
 	n.web.Start()
 	t.Cleanup(n.web.Close)
 	n.data.Change(func(c *meta.Catalog) { c.Nodes[0].URL = n.web.URL })

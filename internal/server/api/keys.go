@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/input"
 )
 
 var everyRole = []meta.Role{meta.Admin, meta.Monitor, meta.Writer, meta.Partner}
@@ -23,7 +24,7 @@ func newSecret(key *meta.Key) string {
 }
 
 func (s *server) initCluster(c *call) error {
-	if !sameSecret(bearer(c.r), s.signer.initProof) && !fromThisMachine(c.r) {
+	if !s.signer.ProvesInit(bearer(c.r)) && !fromThisMachine(c.r) {
 		return base.Errorf(base.Unauthorized, "from another machine, init needs proof of the cluster's secret: use tidemark init --secret-file")
 	}
 	admin := meta.Key{Name: "admin", Role: meta.Admin}
@@ -47,7 +48,7 @@ func (s *server) createKey(c *call) error {
 		return err
 	}
 	key := meta.Key{Name: req.Name, Role: meta.Role(req.Role), Tables: distinct(req.Tables), MaxExports: req.MaxExports}
-	if err := checkName("key", key.Name); err != nil {
+	if err := input.CheckName("key", key.Name); err != nil {
 		return err
 	}
 	switch {
@@ -65,7 +66,7 @@ func (s *server) createKey(c *call) error {
 		return base.Errorf(base.BadRequest, `only a partner's key can have a "max_lease_s"`)
 	}
 	var err error
-	if key.MaxLease, err = seconds("max_lease_s", req.MaxLeaseSeconds, 0); err != nil {
+	if key.MaxLease, err = input.Seconds("max_lease_s", req.MaxLeaseSeconds, 0); err != nil {
 		return err
 	}
 	if key.Role == meta.Partner && key.MaxExports == 0 {

@@ -54,10 +54,10 @@ func TestOnePartnerCannotFillANode(t *testing.T) {
 	e := greedy.export("csv")
 	owner := must.Get(n.cluster.View()).Export(meta.ExportID(e.ID)).Owner
 	for range maxDownloadsPerKey {
-		n.server.perOwner.take(owner)
+		n.server.perOwner.Take(owner)
 	}
 	for range maxCallsPerPartner {
-		n.server.perPartner.take(owner)
+		n.server.perPartner.Take(owner)
 	}
 	greedy.do("GET", e.URL, "").want(429)
 	greedy.do("GET", "/v1/exports", "").wantError(429, base.Busy, "greedy")

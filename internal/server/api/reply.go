@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/server/signing"
 )
 
 const methodNotAllowed base.Code = "method_not_allowed"
@@ -77,7 +78,7 @@ func (c *call) replyError(e *base.Error) {
 // wouldSaveBody reports whether a download tool would take an error's body for the start
 // of the file, and append to it when it tries again.
 func wouldSaveBody(r *http.Request) bool {
-	return strings.HasPrefix(r.URL.Path, downloadPrefix) && r.Method != http.MethodDelete &&
+	return strings.HasPrefix(r.URL.Path, signing.DownloadPrefix) && r.Method != http.MethodDelete &&
 		r.Header.Get("Range") == "" && !accepts(r.Header, "Accept", "application/json")
 }
 

@@ -9,11 +9,12 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/stream"
+	"github.com/quarrytide/tidemark/internal/server/signing"
+	"github.com/quarrytide/tidemark/internal/server/statuspage"
 )
 
 const (
-	downloadPrefix  = "/download/"
-	downloadPattern = downloadPrefix + "{id}/{signature}/{name}"
+	downloadPattern = signing.DownloadPrefix + "{id}/{signature}/{name}"
 	readPattern     = "GET /v1/tables/{table}/row"
 	profilesPath    = "/debug/pprof/"
 )
@@ -40,9 +41,9 @@ func (s *server) routes() []route {
 		commit = s.forwardCommit
 	}
 	return []route{
-		{pattern: "GET /{$}", handle: pageFile("index.html", "text/html")},
-		{pattern: "GET /status.css", handle: pageFile("status.css", "text/css")},
-		{pattern: "GET /status.js", handle: pageFile("status.js", "text/javascript")},
+		{pattern: "GET /{$}", handle: stock(statuspage.Index)},
+		{pattern: "GET /status.css", handle: stock(statuspage.Style)},
+		{pattern: "GET /status.js", handle: stock(statuspage.Script)},
 		{pattern: "GET /healthz", handle: s.health},
 		{pattern: "POST /v1/init", handle: s.initCluster},
 

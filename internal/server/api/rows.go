@@ -5,6 +5,10 @@ import (
 	"strconv"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/server/admission"
+	"github.com/quarrytide/tidemark/internal/server/input"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
@@ -35,10 +39,10 @@ func (s *server) readRow(c *call) error {
 			return errNoRow
 		}
 		if size := int64(len(row)); size > smallBytes { // a client that is slow to take it holds it here
-			if !s.bodyBytes.take(size) {
-				return errTooManyBytes
+			if !s.bodyBytes.Take(size) {
+				return admission.ErrTooManyBytes
 			}
-			defer s.bodyBytes.give(size)
+			defer s.bodyBytes.Give(size)
 		}
 		small := smallBuffers.Get().(*[smallBytes]byte)
 		defer smallBuffers.Put(small)
@@ -52,13 +56,13 @@ var errNoRow = base.Errorf(base.RowNotFound, "there is no row with that key")
 
 func (s *server) commit(c *call) error {
 	return s.withBody(c, maxTxnBytes, func(body []byte) error {
-		leave, err := awaitTurn(c, s.writing, weigh(body))
+		leave, err := s.writing.Enter(c.ctx(), admission.Weigh(body))
 		if err != nil {
 			return err
 		}
 		defer leave()
 		return s.onCurrentTables(c, func() error {
-			ops, err := s.parseOps(c, body)
+			ops, err := input.ParseOps(body, func(name string) (*meta.OpenTable, error) { return s.table(c, name) })
 			if err != nil {
 				return err
 			}
@@ -76,4 +80,23 @@ func (s *server) commit(c *call) error {
 func (c *call) replyWithTimestamp(object []byte, ts base.Timestamp) {
 	object = strconv.AppendUint(append(object, '"'), uint64(ts), 10)
 	c.replyEncoded(http.StatusOK, append(object, "\"}\n"...))
+}
+
+// fetchRow keeps wide rows from filling the links to other nodes, which also carry the heartbeats.
+func (s *server) fetchRow(c *call, key base.Key) (row schema.Row, version base.Timestamp, leader base.NodeID, _ error) {
+	if c.streamReader() != nil { // which has one row in hand at most, and takes none from another node
+		if row, version, ok := s.Cluster.ReadAtOnce(key); ok {
+			return row, version, s.Cluster.Self(), nil
+		}
+		c.mayWait()
+	}
+	leave, err := s.reading.Enter(c.ctx(), s.widths.Guess(key.Table()))
+	if err != nil {
+		return nil, 0, 0, err
+	}
+	defer leave()
+	if row, version, leader, err = s.Cluster.Read(c.ctx(), key); err == nil {
+		s.widths.Note(key.Table(), int64(len(row)))
+	}
+	return row, version, leader, err
 }

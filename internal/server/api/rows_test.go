@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/server/admission"
+	"github.com/quarrytide/tidemark/internal/server/input"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
@@ -125,7 +125,7 @@ func TestBadTransactionsWriteNothing(t *testing.T) {
 	}
 	n.do("POST", "/v1/txn", opsOf(deleteOp, `{"op":"delete","table":"nope","key":{}}`)).wantError(404, base.TableNotFound, "nope")
 
-	many := strings.Repeat(deleteOp+",", maxTxnOps-1) + deleteOp
+	many := strings.Repeat(deleteOp+",", input.MaxOps-1) + deleteOp
 	n.do("POST", "/v1/txn", opsOf(many, deleteOp)).wantError(413, base.TooLarge, "10000")
 	bigRow := `{"op":"put","table":"ledger","row":{"id":1,"balance":1,"memo":"` + strings.Repeat("x", 1<<20+1) + `"}}`
 	n.do("POST", "/v1/txn", opsOf(bigRow)).wantError(413, base.TooLarge, "row")
@@ -160,8 +160,8 @@ func TestLoadIsBounded(t *testing.T) {
 	stalled.ContentLength = maxTxnBytes
 	stalled.Header.Set("Authorization", "Bearer "+n.key)
 	go n.server.ServeHTTP(httptest.NewRecorder(), stalled)
-	if _, err := sender.Write([]byte("{")); err != nil || n.server.bodyBytes.used.Load() != 0 {
-		t.Errorf("a stalled body holds %d bytes; %v", n.server.bodyBytes.used.Load(), err)
+	if _, err := sender.Write([]byte("{")); err != nil || n.server.bodyBytes.Used() != 0 {
+		t.Errorf("a stalled body holds %d bytes; %v", n.server.bodyBytes.Used(), err)
 	}
 	sender.Close()
 
@@ -171,49 +171,40 @@ func TestLoadIsBounded(t *testing.T) {
 		t.Errorf("a long body of unknown length: %d", w.Code)
 	}
 
-	for _, q := range []*quota{&n.server.bodyBytes, &n.server.calls} {
-		eventually(t, "the quota was given back", func() bool { return q.used.Load() == 0 })
-		q.take(q.limit)
+	for _, q := range []*admission.Quota{&n.server.bodyBytes, &n.server.calls} {
+		eventually(t, "the quota was given back", func() bool { return q.Used() == 0 })
+		q.Take(q.Limit)
 		n.do("POST", "/v1/txn", padded).wantError(429, base.Busy, "too many").wantHeader("Retry-After", "1")
-		q.give(q.limit)
+		q.Give(q.Limit)
 		n.do("POST", "/v1/txn", padded).want(200)
 	}
 }
 
 func TestHeavyTransactionsWaitAndLightOnesDoNot(t *testing.T) {
 	t.Parallel()
-	heavy := transfer + strings.Repeat(" ", 2*shortBody)
-	for name, exhaust := range map[string]func(*server) (*semaphore.Weighted, int64){
-		"bytes of requests":  func(s *server) (*semaphore.Weighted, int64) { return s.longBodies, maxLongBodyBytes },
-		"large transactions": func(s *server) (*semaphore.Weighted, int64) { return s.writing, maxWeightInFlight },
+	heavy := transfer + strings.Repeat(" ", 2*admission.ShortBody)
+	for name, exhaust := range map[string]func(*server) (free func(), ok bool){
+		"bytes of requests": func(s *server) (func(), bool) {
+			room := s.bodies.Room()
+			return room.Free, room.Grow(t.Context(), admission.MaxLongBodyBytes, admission.MaxLongBodyBytes)
+		},
+		"large transactions": func(s *server) (func(), bool) {
+			leave, err := s.writing.Enter(t.Context(), admission.MaxWeightInFlight)
+			return leave, err == nil
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := startNode(t, smallTable)
-			room, all := exhaust(n.server)
+			var free func()
 			n.do("POST", "/v1/txn", heavy).want(200)
-			eventually(t, "the room was given back", func() bool { return room.TryAcquire(all) })
+			eventually(t, "the room was given back", func() (ok bool) { free, ok = exhaust(n.server); return ok })
 			n.do("POST", "/v1/txn", transfer).want(200)
 			n.do("POST", "/v1/txn", heavy).wantError(429, base.Busy, name).wantHeader("Retry-After", "1")
-			time.AfterFunc(maxTurnWait/20, func() { room.Release(all) })
+			time.AfterFunc(admission.MaxTurnWait/20, free)
 			n.do("POST", "/v1/txn", heavy).want(200)
-			eventually(t, "the quota was given back", func() bool { return n.server.bodyBytes.used.Load() == 0 })
+			eventually(t, "the quota was given back", func() bool { return n.server.bodyBytes.Used() == 0 })
 		})
-	}
-}
-
-func TestTheGuessAtARowsWidth(t *testing.T) {
-	var w widths
-	for i, step := range []struct{ read, want int64 }{{0, 1}, {200, 1}, {800_000, 800_000}, {200, 700_000}, {750_000, 750_000}} {
-		if w.note(1, step.read); w.guess(1) != step.want || w.guess(2) != schema.MaxRowBytes {
-			t.Fatalf("after read %d the guesses are %d and %d, want %d and %d", i, w.guess(1), w.guess(2), step.want, schema.MaxRowBytes)
-		}
-	}
-	for range 30 {
-		w.note(1, 200)
-	}
-	if w.guess(1) >= lightWeight {
-		t.Errorf("after 30 narrow rows the guess is %d", w.guess(1))
 	}
 }
 

@@ -2,11 +2,11 @@ package api
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/input"
 	"github.com/quarrytide/tidemark/internal/system/timetable"
 )
 
@@ -31,7 +31,7 @@ func (s *server) createSchedule(c *call) error {
 
 func scheduleOf(req client.ScheduleRequest) (s meta.Schedule, err error) {
 	s = meta.Schedule{Name: req.Name, Tables: distinct(req.Tables), Cron: req.Cron, TimeZone: cmp.Or(req.TimeZone, "UTC")}
-	if err := checkName("schedule", s.Name); err != nil {
+	if err := input.CheckName("schedule", s.Name); err != nil {
 		return s, err
 	}
 	if len(s.Tables) == 0 {
@@ -40,7 +40,7 @@ func scheduleOf(req client.ScheduleRequest) (s meta.Schedule, err error) {
 	if _, err := timetable.Parse(s.Cron, s.TimeZone); err != nil {
 		return s, err
 	}
-	s.Lease, err = seconds("lease_s", req.LeaseSeconds, defaultLease)
+	s.Lease, err = input.Seconds("lease_s", req.LeaseSeconds, defaultLease)
 	return s, err
 }
 
@@ -73,14 +73,4 @@ func describeSchedule(s meta.Schedule) client.Schedule {
 		d.LastSnapshot = s.SnapshotName(s.Last)
 	}
 	return d
-}
-
-// overdueSchedules counts the schedules that have missed a time by over a minute.
-func overdueSchedules(v *meta.View, now time.Time) (overdue int64) {
-	for _, s := range v.Schedules {
-		if now.Sub(describeSchedule(s).NextAt) > time.Minute {
-			overdue++
-		}
-	}
-	return overdue
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/server/monitoring"
 )
 
 var scheduleCreated = time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
@@ -44,7 +45,7 @@ func TestSchedules(t *testing.T) {
 		{Name: "nightly", Tables: []string{"ledger"}, Cron: "0 2 * * *", TimeZone: "Europe/Berlin", LeaseSeconds: 28800, NextAt: next},
 	})
 	view := must.Get(n.cluster.View())
-	must.Equal(t, "overdue schedules", []int64{overdueSchedules(view, next), overdueSchedules(view, next.Add(time.Hour))}, []int64{0, 1})
+	must.Equal(t, "overdue schedules", []int64{monitoring.OverdueSchedules(view, next), monitoring.OverdueSchedules(view, next.Add(time.Hour))}, []int64{0, 1})
 	n.do("DELETE", "/v1/schedules/nightly", "").want(204)
 }
 

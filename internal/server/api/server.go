@@ -10,7 +10,6 @@ package api
 
 import (
 	"context"
-	stdlog "log"
 	"log/slog"
 	"net/http"
 	"path"
@@ -18,12 +17,14 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/server/admission"
+	"github.com/quarrytide/tidemark/internal/server/listener"
+	"github.com/quarrytide/tidemark/internal/server/signing"
 )
 
 // Config is what the HTTP interface is built from.
@@ -45,20 +46,21 @@ type Config struct {
 
 type server struct {
 	Config
-	signer  signer
+	signer  signing.Signer
 	metrics *metrics
 	mux     *http.ServeMux
 	entry   http.Handler // takes off the public path, and dispatches
 
-	calls, downloads, bodyBytes quota
-	questionBytes               quota
-	perExport                   quotas[meta.ExportID] // of downloads
-	perOwner                    quotas[meta.KeyID]    // of downloads
-	perPartner                  quotas[meta.KeyID]    // of calls
+	calls, downloads, bodyBytes admission.Quota
+	questionBytes               admission.Quota
+	perExport                   admission.Quotas[meta.ExportID] // of downloads
+	perOwner                    admission.Quotas[meta.KeyID]    // of downloads
+	perPartner                  admission.Quotas[meta.KeyID]    // of calls
 
-	longBodies, writing, reading *semaphore.Weighted
-	widths                       widths
-	streams                      streams
+	bodies           admission.Bodies
+	writing, reading admission.Gate
+	widths           admission.Widths
+	streams          streams
 }
 
 // call is one request on its way through the server.
@@ -82,67 +84,34 @@ type Handler interface {
 	CloseStreams(ctx context.Context)
 }
 
-// New returns a node's handler. Serve it with [NewServer].
+// New returns a node's handler. Serve it with [listener.NewServer].
 func New(cfg Config) Handler {
 	s := &server{
 		Config:        cfg,
-		signer:        newSigner(cfg.Secret),
+		signer:        signing.New(cfg.Secret),
 		metrics:       newMetrics(cfg.Metrics, cfg.Cluster),
 		mux:           http.NewServeMux(),
-		calls:         quota{limit: maxCalls},
-		downloads:     quota{limit: maxDownloads},
-		questionBytes: quota{limit: maxQuestionBytes},
-		perExport:     quotas[meta.ExportID]{limit: maxDownloadsPerExport},
-		perOwner:      quotas[meta.KeyID]{limit: maxDownloadsPerKey},
-		perPartner:    quotas[meta.KeyID]{limit: maxCallsPerPartner},
-		bodyBytes:     quota{limit: maxBodyBytesInFlight},
-		writing:       semaphore.NewWeighted(maxWeightInFlight),
-		reading:       semaphore.NewWeighted(maxWeightInFlight),
-		longBodies:    semaphore.NewWeighted(maxLongBodyBytes),
+		calls:         admission.Quota{Limit: maxCalls},
+		downloads:     admission.Quota{Limit: maxDownloads},
+		questionBytes: admission.Quota{Limit: maxQuestionBytes},
+		perExport:     admission.Quotas[meta.ExportID]{Limit: maxDownloadsPerExport},
+		perOwner:      admission.Quotas[meta.KeyID]{Limit: maxDownloadsPerKey},
+		perPartner:    admission.Quotas[meta.KeyID]{Limit: maxCallsPerPartner},
+		bodyBytes:     admission.Quota{Limit: maxBodyBytesInFlight},
+		writing:       admission.NewGate(),
+		reading:       admission.NewGate(),
 	}
+	s.bodies = admission.NewBodies(&s.bodyBytes)
 	handlers := map[string]http.HandlerFunc{}
 	for _, r := range s.routes() {
 		handlers[r.pattern] = s.handler(r)
 		s.mux.Handle(r.pattern, handlers[r.pattern])
 	}
-	s.streams = streams{read: handlers[readPattern], commit: handlers[TxnPattern], open: quota{limit: maxStreams}}
+	s.streams = streams{read: handlers[readPattern], commit: handlers[TxnPattern], open: admission.Quota{Limit: maxStreams}}
 	s.streams.alive, s.streams.closeAll = context.WithCancel(context.Background())
 	s.mux.Handle("/", s.handler(route{pattern: "other", handle: s.noRoute}))
 	s.entry = newPrefix(cfg.PublicPath, s.routes()).around(http.HandlerFunc(s.dispatch))
 	return s
-}
-
-// NewServer returns a server for a handler from [New], with the limits that keep
-// slow clients from holding it.
-func NewServer(h http.Handler, log *slog.Logger) *http.Server {
-	// Only on HTTP/1 does a download have a connection of its own, to watch and to abort.
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	conns := newConnections(connectionLimit())
-	return &http.Server{
-		Handler:           h,
-		Protocols:         &protocols,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       time.Minute,
-		WriteTimeout:      2 * time.Minute, // downloads lift it
-		IdleTimeout:       2 * time.Minute,
-		ErrorLog:          stdlog.New(serverLog{log}, "", 0),
-		ConnContext:       conns.admit,
-		ConnState:         conns.forgetClosed,
-	}
-}
-
-// serverLog takes net/http's complaints.
-type serverLog struct{ *slog.Logger }
-
-func (l serverLog) Write(line []byte) (int, error) {
-	level, text := slog.LevelWarn, strings.TrimSpace(string(line))
-	if strings.HasPrefix(text, "http: TLS handshake error") {
-		level = slog.LevelDebug // anyone can cause one, and each TCP health check does
-	}
-	l.Log(context.Background(), level, text)
-	return len(line), nil
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -185,32 +154,32 @@ func (s *server) serve(c *call, route *route) error {
 			return err
 		}
 	case route.signed:
-		if !s.signer.opens(c.r) {
-			return errAlteredURL
+		if !s.signer.Opens(c.r) {
+			return signing.ErrAlteredURL
 		}
 	default:
 		return route.handle(c)
 	}
-	conn := connectionOf(c.r)
+	conn := listener.ConnOf(c.r)
 	if conn != nil {
-		conn.recognise()
+		conn.MarkAuthenticated()
 	}
 	if route.download {
 		limit = &s.downloads
 	}
 	if c.byPartner() {
-		if !s.perPartner.take(c.key.ID) {
+		if !s.perPartner.Take(c.key.ID) {
 			return base.Errorf(base.Busy, "the key %q already has %d calls in progress on this node", c.key.Name, maxCallsPerPartner)
 		}
-		defer s.perPartner.give(c.key.ID)
+		defer s.perPartner.Give(c.key.ID)
 	}
-	if !limit.take(1) {
+	if !limit.Take(1) {
 		return base.Errorf(base.Busy, "this node has too many requests in progress")
 	}
-	defer limit.give(1)
+	defer limit.Give(1)
 	if conn != nil {
-		conn.work()
-		defer conn.rest()
+		conn.MarkBusy()
+		defer conn.MarkIdle()
 	}
 	return route.handle(c)
 }
@@ -232,8 +201,8 @@ func (s *server) noRoute(c *call) error {
 }
 
 func unknownPath(p string) error {
-	if strings.HasPrefix(p, downloadPrefix) {
-		return errAlteredURL
+	if strings.HasPrefix(p, signing.DownloadPrefix) {
+		return signing.ErrAlteredURL
 	}
 	return base.Errorf(base.NotFound, "there is nothing at %.200q", p)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/signing"
 )
 
 const otherTable = `{"name":"other","primary_key":["k"],"columns":[{"name":"k","type":"string"},{"name":"d","type":"decimal"}]}`
@@ -48,7 +49,7 @@ func TestRoles(t *testing.T) {
 		for _, r := range n.server.routes() {
 			call := regexp.MustCompile(`\{\w+\}`).ReplaceAllString(strings.TrimSuffix(r.pattern, "{$}"), "ledger")
 			method, path, _ := strings.Cut(call, " ")
-			if slices.Contains(public, call) || strings.HasPrefix(path, downloadPrefix) {
+			if slices.Contains(public, call) || strings.HasPrefix(path, signing.DownloadPrefix) {
 				continue
 			}
 			n.as("").do(method, path, "").wantError(401, base.Unauthorized, "Authorization")

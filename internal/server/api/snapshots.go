@@ -7,6 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/input"
 )
 
 func (s *server) createSnapshot(c *call) error {
@@ -14,10 +15,10 @@ func (s *server) createSnapshot(c *call) error {
 	if err := s.decode(c, &req); err != nil {
 		return err
 	}
-	if err := checkName("snapshot", req.Name); err != nil {
+	if err := input.CheckName("snapshot", req.Name); err != nil {
 		return err
 	}
-	lease, err := seconds("lease_s", req.LeaseSeconds, defaultLease)
+	lease, err := input.Seconds("lease_s", req.LeaseSeconds, defaultLease)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,8 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/stream"
+	"github.com/quarrytide/tidemark/internal/server/admission"
+	"github.com/quarrytide/tidemark/internal/server/listener"
 )
 
 const (
@@ -27,7 +29,7 @@ var errStopping = base.Errorf(base.Unavailable, "this node is stopping")
 // streams is what a server's streams share. net/http knows nothing of them once they are open.
 type streams struct {
 	read, commit http.HandlerFunc
-	open         quota
+	open         admission.Quota
 
 	alive    context.Context // when it ends, all streams are closed
 	closeAll context.CancelFunc
@@ -66,10 +68,10 @@ func (s *server) openStream(c *call) error {
 	if !httpguts.HeaderValuesContainsToken(c.r.Header["Upgrade"], stream.Protocol) || c.r.Method != http.MethodGet {
 		return base.Errorf(base.BadRequest, "this call needs the header Upgrade: %s", stream.Protocol)
 	}
-	if !s.streams.open.take(1) {
+	if !s.streams.open.Take(1) {
 		return base.Errorf(base.Busy, "this node has too many streams: use plain requests")
 	}
-	defer s.streams.open.give(1)
+	defer s.streams.open.Give(1)
 	conn, buffered, err := http.NewResponseController(c.w).Hijack()
 	if err != nil {
 		return err
@@ -79,7 +81,7 @@ func (s *server) openStream(c *call) error {
 	}
 	ctx, end := context.WithCancel(s.streams.alive)
 	defer end()
-	context.AfterFunc(ctx, func() { _ = underTLS(conn).Close() })
+	context.AfterFunc(ctx, func() { _ = listener.UnderTLS(conn).Close() })
 
 	early, _ := buffered.Peek(buffered.Reader.Buffered()) // these bytes are there already
 	sc := &streamConn{

@@ -169,7 +169,7 @@ func TestASlowCallHoldsUpNoOtherAndEndsWhenItsClientGivesUp(t *testing.T) {
 	}
 	s.Close()
 	eventually(t, "a hang-up ends the call, and frees the stream's place", func() bool {
-		return second.Err() != nil && n.server.calls.used.Load() == 0 && n.server.streams.open.used.Load() == 0
+		return second.Err() != nil && n.server.calls.Used() == 0 && n.server.streams.open.Used() == 0
 	})
 }
 
@@ -231,7 +231,7 @@ func TestStreamsAreRefusedOrClosedBeyondTheirLimits(t *testing.T) {
 	if err := s.frames.Next(&pong); err != nil || pong.Kind != stream.Ping {
 		t.Errorf("the answer to a ping is %+v, %v", pong, err)
 	}
-	n.server.streams.open.used.Add(maxStreams)
+	n.server.streams.open.Give(-maxStreams) // unlike Take, this fills the quota while the streams above are still closing
 	n.askForStream().answer().wantError(429, base.Busy, "streams")
 }
 

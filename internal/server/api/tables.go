@@ -8,6 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/server/input"
 )
 
 const maxSplitKeys = 10_000
@@ -100,7 +101,7 @@ func (s *server) splitTable(c *call) error {
 	for i, object := range req.Keys {
 		primaryKey, err := t.Schema.ParseKey(object)
 		if err != nil {
-			return at("keys", i, err)
+			return input.At("keys", i, err)
 		}
 		keys[i] = base.RowKey(t.ID, primaryKey)
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/server/api"
+	"github.com/quarrytide/tidemark/internal/server/logging"
 )
 
 // logEndings completes the audit log. Every node logs every ending: were it left to the
@@ -29,6 +29,6 @@ func (n *Node) logEndings(old, view *meta.View) {
 }
 
 func (n *Node) logEnding(e meta.Export) {
-	api.Audit(n.Logger, "export ended", "export", e.ID, "owner", e.OwnerName, "table", e.TableName,
+	logging.Audit(n.Logger, "export ended", "export", e.ID, "owner", e.OwnerName, "table", e.TableName,
 		"snapshot_ts", e.TS.String(), "reason", e.Ended, "confirmed_bytes", e.Confirmed, "bytes", e.Size.Bytes)
 }

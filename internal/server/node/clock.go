@@ -8,12 +8,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
-// processStart anchors the monotonic clock.
-var processStart = time.Now()
-
-// uptime paces upkeep. It stands still while the machine is suspended, so no lease may use it.
-func uptime() time.Duration { return time.Since(processStart) }
-
 // clock is a node's copy of the cluster's time. It runs on [boottime.Now] between heartbeats.
 type clock struct{ offset atomic.Int64 }
 

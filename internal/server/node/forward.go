@@ -17,7 +17,7 @@ import (
 
 // forwarder returns how this node passes transactions on, or nil if it runs them itself.
 func (n *Node) forwarder() api.Forwarder {
-	if n.folder.role == meta.StorageNode {
+	if n.folder.Role() == meta.StorageNode {
 		return nil
 	}
 	return n.forward
@@ -25,7 +25,7 @@ func (n *Node) forwarder() api.Forwarder {
 
 // acceptForwarded lets export nodes reach this node's handler of transactions.
 func (n *Node) acceptForwarded(handler http.Handler) {
-	if n.folder.role == meta.StorageNode {
+	if n.folder.Role() == meta.StorageNode {
 		n.transport.BulkMux().Handle(api.TxnPattern, handler)
 	}
 }

@@ -3,16 +3,13 @@ package node
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
@@ -21,8 +18,6 @@ const (
 	// heartbeatsPerSecond is about what the meta leader gets from a cluster large enough to slow down.
 	heartbeatsPerSecond = 400
 	heartbeatTime       = time.Second
-	// saturatedCore is how much of each second a core is busy, on a node that can do no more.
-	saturatedCore = 800 * time.Millisecond
 )
 
 func (n *Node) heartbeatLoop(m *member) {
@@ -55,10 +50,10 @@ func (n *Node) heartbeatLoop(m *member) {
 
 // heartbeat reports to the meta leader, and says whether that heard, and whether the node is now up to date.
 func (n *Node) heartbeat(m *member, activity []meta.Activity) (heard, current bool) {
-	id, sent := n.folder.id(), boottime.Now()
+	id, sent := n.folder.Identity(), boottime.Now()
 	hb := &control.Heartbeat{
 		Cluster: id.Cluster, Node: id.Node, Seq: m.host.Log.Seq(), Wall: time.Now(), Clock: n.clock.now(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
-		Load: n.load(m), Survey: m.keeper.survey.Swap(nil), Activity: activity,
+		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity,
 	}
 	old := n.briefing.view.Load()
 	if old != nil {
@@ -71,7 +66,7 @@ func (n *Node) heartbeat(m *member, activity []meta.Activity) (heard, current bo
 	case base.CodeOf(err) == base.Forbidden:
 		n.fail(err)
 	case err != nil:
-		m.keeper.survey.CompareAndSwap(nil, hb.Survey)
+		m.keeper.ReturnSurvey(hb.Survey)
 		return false, false
 	case resp.Briefing.Stranger:
 		n.leave(old)
@@ -116,7 +111,7 @@ func (n *Node) absorb(m *member, b *control.Briefing) {
 	if old == nil || !sameTables(old, view) {
 		n.ranges.Prune(b.Catalog)
 		n.briefing.request() // the leader waits to hear that every node knows
-		m.keeper.nudge()
+		m.keeper.Nudge()
 	}
 }
 
@@ -128,47 +123,31 @@ func sameTables(a, b *meta.View) bool {
 // leave handles the news that this store is no longer a member. It does not return.
 func (n *Node) leave(last *meta.View) {
 	if last == nil || last.Node(n.Self()) == nil || !last.Node(n.Self()).Draining {
-		n.fail(fmt.Errorf("%w: the cluster has given it up", errDamaged))
+		n.fail(fmt.Errorf("%w: the cluster has given it up", folder.ErrDamaged))
 	}
 	n.Logger.Info("this node has been drained and removed")
-	if err := n.folder.update(func(id *identity) { id.Removed = true }); err != nil {
+	if err := n.folder.Update(func(id *folder.Identity) { id.Removed = true }); err != nil {
 		n.fail(err)
 	}
 	n.quit()
 	select {}
 }
 
-// diskLoad returns the part of the node's load that [control.PressureOf] looks at.
-func (n *Node) diskLoad(m *member) meta.Load {
-	load := meta.Load{HistoryBytes: m.keeper.historyBytes.Load(), DiskFilling: m.keeper.filling.rate.Load()}
-	if disk, err := vfs.Default.GetDiskUsage(n.Dir); err == nil {
-		load.DiskBytes, load.DiskFree = int64(disk.TotalBytes), int64(disk.AvailBytes)
-	}
-	return load
-}
-
 func (n *Node) load(m *member) meta.Load {
-	load, room := n.diskLoad(m), n.governor.Report()
+	load, room := m.keeper.Load(), n.governor.Report()
 	load.ReadP99, load.BaselineP99, load.Crowded = room.ReadP99, room.BaselineP99, room.Crowded
-	load.ExportRate, load.CacheBytes, load.Budget = n.exports.WireRate(), n.exports.CacheBytes(), m.diskBudget.budget()
+	load.ExportRate, load.CacheBytes = n.exports.WireRate(), n.exports.CacheBytes()
 	load.Started, load.Replicas = n.started.UnixMicro(), len(m.host.Replicas())
-	load.CPU = processCPU()
-	load.Saturated, load.DiskBound = room.Saturated, room.DiskBound || m.diskBudget.noCache.Load()
-	if m.feed != nil { // an export node has no pace but that of its cores
-		load.Saturated = time.Duration(m.keeper.cpu.rate.Load()) > time.Duration(runtime.GOMAXPROCS(0))*saturatedCore
+	load.Saturated, load.DiskBound = room.Saturated, room.DiskBound || load.DiskBound
+	if m.feed != nil { // only its cores limit an export node
+		load.Saturated = m.keeper.CoresSaturated()
 	}
 	return load
-}
-
-func processCPU() time.Duration {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only on a bad argument
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // remember keeps on disk what the node will need to find its cluster, and the time, after a restart.
 func (n *Node) remember(view *meta.View) error {
-	id, epoch := n.folder.id(), n.clock.epoch()
+	id, epoch := n.folder.Identity(), n.clock.epoch()
 	if me := view.Node(id.Node); me != nil && (me.Addr != n.Addr || me.URL != n.URL || me.PublicURL != n.PublicURL.String()) {
 		if _, err := n.askMeta(context.Background(), &control.Request{Command: &meta.Command{Join: new(n.self())}}); err != nil {
 			return err
@@ -177,8 +156,8 @@ func (n *Node) remember(view *meta.View) error {
 	if slices.Equal(id.Members, view.Nodes) && epoch.Sub(id.Epoch).Abs() < time.Second/2 {
 		return nil
 	}
-	if err := n.folder.sweep(view); err != nil {
+	if err := n.folder.Sweep(view); err != nil {
 		return err
 	}
-	return n.folder.update(func(id *identity) { id.Members, id.Epoch = view.Nodes, epoch })
+	return n.folder.Update(func(id *folder.Identity) { id.Members, id.Epoch = view.Nodes, epoch })
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -34,23 +35,23 @@ type founding struct {
 var errExists = base.Errorf(base.AlreadyExists, "the cluster has already been created")
 
 func (n *Node) self() meta.Node {
-	return meta.Node{Addr: n.Addr, URL: n.URL, PublicURL: n.PublicURL.String(), Token: n.folder.id().Token, Role: n.folder.role}
+	return meta.Node{Addr: n.Addr, URL: n.URL, PublicURL: n.PublicURL.String(), Token: n.folder.Identity().Token, Role: n.folder.Role()}
 }
 
 // join gives a new store its id: from the cluster if there is one, or else by being told to found it.
 func (n *Node) join(ctx context.Context) error {
 	n.Logger.Info("waiting to join a cluster, or for the init command")
 	for {
-		addrs := n.addresses(n.folder.id().Members)
+		addrs := n.addresses(n.folder.Identity().Members)
 		for _, t := range n.askPeers(ctx, sample(addrs, joinSample)) {
 			if t.Cluster == "" {
 				continue
 			}
-			if err := n.folder.update(func(id *identity) { id.Members = t.Members }); err != nil {
+			if err := n.folder.Update(func(id *folder.Identity) { id.Members = t.Members }); err != nil {
 				return err
 			}
 			if resp, err := n.askMeta(ctx, &control.Request{Command: &meta.Command{Join: new(n.self())}}); err == nil {
-				return n.folder.update(func(id *identity) { id.Cluster, id.Node = t.Cluster, resp.Result.Node })
+				return n.folder.Update(func(id *folder.Identity) { id.Cluster, id.Node = t.Cluster, resp.Result.Node })
 			}
 			break
 		}
@@ -75,7 +76,7 @@ func sample(addrs []string, count int) []string {
 func (n *Node) found(f founding) error {
 	segmentBytes := min(maxSegmentBytes, n.SplitBytes/4)
 	state := meta.Genesis(rand.Text(), n.self(), f.admin, min(f.nodes, meta.MaxReplicas), segmentBytes)
-	return n.folder.update(func(id *identity) {
+	return n.folder.Update(func(id *folder.Identity) {
 		id.Cluster, id.Members = state.Catalog.Cluster, state.Catalog.Nodes
 		id.Node, id.Genesis = state.Catalog.Nodes[0].ID, statemachine.Encode(nil, &state)
 	})
@@ -83,7 +84,7 @@ func (n *Node) found(f founding) error {
 
 // bootstrapMeta creates the meta group, if this store founded the cluster and has yet to.
 func (n *Node) bootstrapMeta(m *member) error {
-	genesis := n.folder.id().Genesis
+	genesis := n.folder.Identity().Genesis
 	if genesis == nil {
 		return nil
 	}
@@ -92,13 +93,13 @@ func (n *Node) bootstrapMeta(m *member) error {
 		return err
 	}
 	m.host.Bootstrap(state.Descriptor, genesis)
-	return n.folder.update(func(id *identity) { id.Genesis = nil })
+	return n.folder.Update(func(id *folder.Identity) { id.Genesis = nil })
 }
 
 // Init implements [api.Cluster]. Every node named at start must be there and have no cluster, and
 // the storage node with the lowest token founds it. So two inits at once cannot make two clusters.
 func (n *Node) Init(ctx context.Context, admin meta.Key) error {
-	if n.folder.id().Cluster != "" {
+	if n.folder.Identity().Cluster != "" {
 		return errExists
 	}
 	ctx, cancel := context.WithTimeout(ctx, initTime)

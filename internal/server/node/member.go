@@ -11,12 +11,14 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // member is the parts of a node that need an id.
@@ -26,14 +28,13 @@ type member struct {
 	feed        *replica.Feed // nil on a storage node
 	router      *route.Router
 	coordinator *txn.Coordinator
-	keeper      keeper
-	diskBudget  diskBudget
+	keeper      *upkeep.Keeper
 	steps       stepTimes
 }
 
 // startMember starts the replicas and the loops. They run for as long as the process.
 func (n *Node) startMember(db *store.Store) (*member, error) {
-	id := n.folder.id()
+	id := n.folder.Identity()
 	n.book.Learn(id.Members)
 	n.clock.resume(id.Epoch)
 	disk, err := vfs.Default.GetDiskUsage(n.Dir)
@@ -41,22 +42,26 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		return nil, err
 	}
 	m := &member{node: n, steps: newStepTimes(n.metrics)}
-	m.keeper.init(m)
-	m.diskBudget.init(m)
+	nudged := make(chan struct{}, 1)
 	m.host, err = replica.Start(replica.Config{
 		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger, Clock: boottime.Now,
 		LogBytes: int64(min(disk.TotalBytes/32, 512<<20)),
-		Open:     openMachine, Changed: m.keeper.nudge, Fail: n.fail,
+		Open:     openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail,
 		Synced: func(d time.Duration) { n.governor.Observe(governor.Sync, d) },
 	})
 	if err != nil {
 		n.fail(err)
 	}
-	if n.folder.role == meta.ExportNode {
-		m.feed = m.host.StartFeed(directory{m})
-	}
 	m.router = route.New(&n.ranges, m.host, n.book)
 	m.coordinator = txn.NewCoordinator(id.Node, m)
+	m.keeper = upkeep.New(upkeep.Config{
+		Role: n.folder.Role(), Host: m.host, Coordinator: m.coordinator, Ranges: &n.ranges, Book: n.book, Transport: n.transport,
+		Governor: n.governor, Exports: n.exports, Logger: n.Logger,
+		Dir: n.Dir, SplitBytes: n.SplitBytes, CacheBytes: n.CacheBytes, ExportDiskBytes: n.ExportDiskBytes,
+		Nudged: nudged, Now: n.clock.now, View: n.View, RequestHeartbeat: n.briefing.request, Remember: n.remember,
+		MapVersion: func() meta.MapVersion { return meta.MapVersion(n.briefing.mapSeen.Load()) },
+	})
+	m.feed = m.keeper.Feed()
 	if err := n.bootstrapMeta(m); err != nil {
 		return nil, err
 	}
@@ -69,8 +74,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		MaxExports: n.MaxExports, DeadAfter: n.DeadAfter,
 	})
 	go n.heartbeatLoop(m)
-	go m.keeper.run()
-	go m.diskBudget.run()
+	m.keeper.Start()
 	return m, nil
 }
 

@@ -4,12 +4,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/quarrytide/tidemark/internal/server/monitoring"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // registerMetrics adds the figures of the layers below the HTTP interface.
 func (n *Node) registerMetrics(m *member) {
-	n.metrics.MustRegister(hostCollector{n.folder})
+	n.metrics.MustRegister(monitoring.Machine(n.folder))
 	with := promauto.With(n.metrics)
 	counter := func(name, help string, value func() uint64) {
 		with.NewCounterFunc(prometheus.CounterOpts{Namespace: "tidemark", Name: name, Help: help}, func() float64 { return float64(value()) })
@@ -35,7 +36,7 @@ func (n *Node) registerMetrics(m *member) {
 		gauge("observer_lag_milliseconds", "How far its furthest observer may be behind.", func() int64 { return m.feed.Lag().Milliseconds() })
 		counter("observer_seeds_total", "Snapshots that it has received.", func() uint64 { return uint64(m.feed.Seeded()) })
 	}
-	gauge("disk_free_bytes", "Room left on the node's disk.", func() int64 { return n.diskLoad(m).DiskFree })
+	gauge("disk_free_bytes", "Room left on the node's disk.", func() int64 { return m.keeper.Load().DiskFree })
 	gauge("export_disk_limit_bytes", "The most that history and the cache may take together.", func() int64 { return n.ExportDiskBytes })
-	gauge("export_disk_used_bytes", "The files of history and of the cache.", func() int64 { return m.diskBudget.budget().Used })
+	gauge("export_disk_used_bytes", "The files of history and of the cache.", func() int64 { return m.keeper.Load().Budget.Used })
 }

@@ -9,6 +9,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -34,6 +35,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/server/api"
+	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/server/listener"
+	"github.com/quarrytide/tidemark/internal/server/logging"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/store"
@@ -70,7 +74,7 @@ type Config struct {
 type Node struct {
 	Config
 	started   time.Time
-	folder    *folder
+	folder    *folder.Folder
 	transport *transport.Transport
 	book      *route.Book
 	meta      *control.Client
@@ -98,17 +102,17 @@ const (
 
 // Run runs a node until ctx ends, and then hands its work to others.
 func Run(ctx context.Context, cfg Config) error {
-	cfg.Logger = limitLog(cfg.Logger)
+	cfg.Logger = logging.Limit(cfg.Logger)
 	n := &Node{Config: cfg, started: time.Now(), metrics: prometheus.NewRegistry(), foundings: make(chan founding), joined: make(chan struct{})}
 	ctx, n.quit = context.WithCancel(ctx)
 	defer n.quit()
 	reserveDescriptors()
 	var err error
-	if n.folder, err = openFolder(cfg.Dir); err != nil {
+	if n.folder, err = folder.Open(cfg.Dir); err != nil {
 		return err
 	}
-	defer n.folder.lock.Close()
-	if err := n.folder.settleRole(cfg.Role); err != nil {
+	defer n.folder.Close()
+	if err := n.folder.SettleRole(cfg.Role); err != nil {
 		return err
 	}
 	if err := n.assemble(); err != nil {
@@ -127,7 +131,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Forward: n.forwarder(), PublicPath: cfg.PublicURL.Path,
 	})
 	n.acceptForwarded(handler)
-	server := api.NewServer(handler, cfg.Logger)
+	server := listener.NewServer(handler, cfg.Logger, listener.ConnectionLimit())
 	go func() { _ = server.Serve(public) }() // it ends only when it is closed
 	defer server.Close()
 
@@ -138,7 +142,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	n.Logger.Info("started", "node", m.host.Node, "role", n.folder.role.String(), "url", cfg.URL)
+	n.Logger.Info("started", "node", m.host.Node, "role", n.folder.Role().String(), "url", cfg.URL)
 	<-ctx.Done()
 
 	n.Logger.Info("stopping")
@@ -181,7 +185,7 @@ func (n *Node) assemble() (err error) {
 	n.briefing.init()
 	local, _ := n.Listener.Addr().(*net.TCPAddr)
 	n.governor = governor.Start(context.Background(), governor.Config{
-		Dedicated: n.folder.role == meta.ExportNode, Loopback: local != nil && local.IP.IsLoopback(),
+		Dedicated: n.folder.Role() == meta.ExportNode, Loopback: local != nil && local.IP.IsLoopback(),
 	})
 	n.transport.OnRoundTrip(func(_ string, rtt time.Duration) { n.governor.Observe(governor.Peer, rtt) })
 	n.handlePeers()
@@ -205,11 +209,11 @@ func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 	db, err := n.openData(ctx)
 	if n.curedByRebuilding(err) {
 		n.Logger.Error("setting this node's data aside, and rejoining with none", "error", err)
-		if err = n.folder.setAside(); err == nil {
+		if err = n.folder.SetAside(); err == nil {
 			db, err = n.openData(ctx)
 		}
 	}
-	if err == nil && n.folder.id().Node == 0 {
+	if err == nil && n.folder.Identity().Node == 0 {
 		err = n.join(ctx)
 	}
 	if err != nil {
@@ -226,7 +230,7 @@ func (n *Node) curedByRebuilding(err error) bool {
 
 // hasPeer reports whether some other node may be a storage node.
 func (n *Node) hasPeer() bool {
-	members := n.folder.id().Members
+	members := n.folder.Identity().Members
 	exportNodes := meta.ExportNode.Among(members)
 	return slices.ContainsFunc(n.addresses(members), func(addr string) bool {
 		return addr != n.Addr && !slices.ContainsFunc(exportNodes, func(m meta.Node) bool { return m.Addr == addr })
@@ -234,14 +238,14 @@ func (n *Node) hasPeer() bool {
 }
 
 func untrustworthy(err error) bool {
-	return errors.Is(err, errDamaged) || errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, replica.ErrWentBack) || store.IsCorrupt(err)
+	return errors.Is(err, folder.ErrDamaged) || errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, replica.ErrWentBack) || store.IsCorrupt(err)
 }
 
 func (n *Node) openData(ctx context.Context) (*store.Store, error) {
-	if err := n.folder.load(); err != nil {
+	if err := n.folder.Load(); err != nil {
 		return nil, err
 	}
-	id := n.folder.id()
+	id := n.folder.Identity()
 	if id.Removed {
 		return nil, fmt.Errorf("this node was removed from its cluster: empty %s to add it again", n.Dir)
 	}
@@ -250,7 +254,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 		return nil, err
 	}
 	// A segment is allocated whole, so it must be small beside the room in which the disk guard acts.
-	log, err := raftlog.Open(vfs.Default, n.folder.data("log"), int64(min(max(disk.TotalBytes/256, 1<<20), 64<<20)))
+	log, err := raftlog.Open(vfs.Default, n.folder.Data("log"), int64(min(max(disk.TotalBytes/256, 1<<20), 64<<20)))
 	if err != nil {
 		return nil, err
 	}
@@ -260,11 +264,11 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	}
 	if err == nil {
 		// Only peers of this release can have vouched, so a node that was upgraded alone can still go back.
-		err = n.folder.migrate()
+		err = n.folder.Migrate()
 	}
 	var db *store.Store
 	if err == nil {
-		db, err = store.Open(store.Config{FS: vfs.Default, Dir: n.folder.data("store"), MustExist: id.Node != 0, CacheBytes: n.MemoryBytes, Logger: n.Logger, Fail: n.fail})
+		db, err = store.Open(store.Config{FS: vfs.Default, Dir: n.folder.Data("store"), MustExist: id.Node != 0, CacheBytes: n.MemoryBytes, Logger: n.Logger, Fail: n.fail})
 	}
 	if err != nil {
 		n.log.Store(nil)
@@ -277,5 +281,17 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 func (n *Node) fail(err error) {
 	n.failing.Lock()
 	n.Logger.Error("the node cannot go on", "error", err)
-	n.Die(n.curedByRebuilding(err) && n.folder.markDamaged() == nil)
+	n.Die(n.curedByRebuilding(err) && n.folder.MarkDamaged() == nil)
+}
+
+// settleDiskLimits fills in the defaults. The cache's leaves room for rows, on a disk that is already part full.
+func (n *Node) settleDiskLimits() error {
+	disk, err := vfs.Default.GetDiskUsage(n.Dir)
+	total, free := int64(disk.TotalBytes), int64(disk.AvailBytes)
+	exports, cache := total/3, min(total/5, free/3)
+	if n.folder.Role() == meta.ExportNode {
+		exports, cache = total, free/3*2
+	}
+	n.ExportDiskBytes, n.CacheBytes = cmp.Or(n.ExportDiskBytes, exports), cmp.Or(n.CacheBytes, cache)
+	return err
 }

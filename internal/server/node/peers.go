@@ -36,7 +36,7 @@ func (n *Node) handlePeers() {
 	})
 	t.Handle(route.MethodRunning, func(body []byte, reply func([]byte, error)) {
 		if m := n.member.Load(); m != nil {
-			reply(m.serveRunning(body))
+			reply(m.keeper.ServeRunning(body))
 		} else {
 			reply(nil, errStarting)
 		}
@@ -56,7 +56,7 @@ func (n *Node) metaGuess() string {
 
 // metaCandidates returns the meta group's members, and one other node in case those have all changed.
 func (n *Node) metaCandidates() []string {
-	all := n.addresses(meta.StorageNode.Among(n.folder.id().Members))
+	all := n.addresses(meta.StorageNode.Among(n.folder.Identity().Members))
 	addrs := []string{all[rand.IntN(len(all))]}
 	known, _ := n.ranges.Find("")
 	for _, r := range known.Descriptor.Replicas {

@@ -3,7 +3,6 @@ package node
 import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
@@ -18,6 +17,3 @@ type peerInfo struct {
 	Seen    uint64 // the furthest that it knows the asker's log to have come
 	Role    meta.NodeRole
 }
-
-// attempts asks a coordinator which of its attempts are running, and answers with those.
-type attempts []ranges.TxnID

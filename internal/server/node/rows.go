@@ -112,3 +112,14 @@ func (n *Node) Scan(ts base.Timestamp, span base.Span, read func(render.Rows) er
 	}
 	return err
 }
+
+// catchUpTime is how long a scan waits for an observer that has yet to apply a pin, before a voter is asked instead.
+const catchUpTime = time.Second
+
+// catchUp tries to bring this node's observer of a key up to date, and reports whether it is worth another look.
+func (m *member) catchUp(key base.Key) (fetched bool) {
+	if m.feed != nil {
+		within(catchUpTime, func(ctx context.Context) { fetched = m.feed.CatchUp(ctx, key) })
+	}
+	return fetched
+}

@@ -29,9 +29,9 @@ func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 		return
 	}
 	go func() {
-		id := n.folder.id()
+		id := n.folder.Identity()
 		_, stale := n.View()
-		t := peerInfo{id.Token, id.Cluster, id.Node, id.Members, stale == nil, log.Witnessed(asker), n.folder.role}
+		t := peerInfo{id.Token, id.Cluster, id.Node, id.Members, stale == nil, log.Witnessed(asker), n.folder.Role()}
 		reply(statemachine.Encode(nil, &t), nil)
 	}()
 }
@@ -46,7 +46,7 @@ func (n *Node) askPeers(ctx context.Context, addrs []string) map[string]peerInfo
 	for _, addr := range addrs {
 		asking.Go(func() {
 			var t peerInfo
-			body, err := n.transport.Call(ctx, addr, route.MethodVouch, statemachine.Encode(nil, n.folder.id().Node))
+			body, err := n.transport.Call(ctx, addr, route.MethodVouch, statemachine.Encode(nil, n.folder.Identity().Node))
 			if err == nil {
 				_, err = t.UnmarshalMsg(body)
 			}
@@ -65,7 +65,7 @@ func (n *Node) askPeers(ctx context.Context, addrs []string) map[string]peerInfo
 // saw it have. A store that has gone back may have forgotten a vote or an entry that it
 // acknowledged, so it must never act under its old name again.
 func (n *Node) proveCurrent(ctx context.Context) error {
-	id, seq, isCopy := n.folder.id(), n.log.Load().Seq(), n.folder.isCopy()
+	id, seq, isCopy := n.folder.Identity(), n.log.Load().Seq(), n.folder.IsCopy()
 	members := id.Members
 	for round := 1; ; round++ {
 		heard, serving, grew := map[base.NodeID]bool{id.Node: true}, false, false
@@ -85,7 +85,10 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		}
 		if !grew && (serving || enoughWitnesses(members, heard, isCopy)) {
 			n.book.Learn(members)
-			return n.acceptCopy(isCopy)
+			if isCopy {
+				return n.folder.AcceptCopy()
+			}
+			return nil
 		}
 		if round%50 == 0 {
 			n.Logger.Warn("waiting for peers to confirm that this node's data is current", "heard", len(heard)-1, "copied", isCopy)
@@ -108,16 +111,6 @@ func enoughWitnesses(members []meta.Node, heard map[base.NodeID]bool, isCopy boo
 		}
 	}
 	return missing == 0 || !isCopy && missing <= all/2 && missing < all-1
-}
-
-func (n *Node) acceptCopy(isCopy bool) error {
-	if !isCopy {
-		return nil
-	}
-	if err := n.folder.touchBirthmark(); err != nil {
-		return err
-	}
-	return n.folder.update(func(id *identity) { id.Birthmark = n.folder.birthmark() })
 }
 
 // addresses returns those of some members and of the nodes named at start, without repeats.

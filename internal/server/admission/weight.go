@@ -1,0 +1,56 @@
+package admission
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/server/input"
+)
+
+// A transaction is copied many times on its way to three stores, and those that are prepared at once slow
+// each other down until none ends in time. So a node runs only as many as keep it busy, by weight.
+const (
+	MaxWeightInFlight = 32 << 20 // of transactions, and as much again of reads
+	// opWeight is what an operation costs beyond its bytes.
+	opWeight = 1 << 10
+	// Lighter calls than this never wait behind heavy ones. The node's limit on calls bounds them.
+	lightWeight = 16 << 10
+)
+
+// MaxTurnWait evens out a burst, and keeps a client that ignores Retry-After from sending at full speed.
+const MaxTurnWait = 2 * time.Second
+
+var errTooMuchWeight = base.Errorf(base.Busy, "this node has too many large transactions or rows in progress")
+
+// acquire waits in line for a share of something, but not for long.
+func acquire(ctx context.Context, from *semaphore.Weighted, share int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, MaxTurnWait)
+	defer cancel()
+	return from.Acquire(ctx, share) == nil
+}
+
+// Weigh judges a transaction before it is parsed. Each operation opens two objects.
+func Weigh(body []byte) int64 {
+	return int64(len(body) + opWeight*min(bytes.Count(body, []byte("{"))/2, input.MaxOps))
+}
+
+// Gate admits work up to a total weight. A node has one for transactions and one for reads.
+type Gate struct{ room *semaphore.Weighted }
+
+// NewGate returns a gate with no work behind it.
+func NewGate() Gate { return Gate{semaphore.NewWeighted(MaxWeightInFlight)} }
+
+// Enter returns once there is room for work of some weight. The caller leaves when that has ended.
+func (g Gate) Enter(ctx context.Context, weight int64) (leave func(), _ error) {
+	switch {
+	case weight < lightWeight:
+		return func() {}, nil
+	case acquire(ctx, g.room, weight):
+		return func() { g.room.Release(weight) }, nil
+	}
+	return nil, errTooMuchWeight
+}

@@ -1,0 +1,145 @@
+package listener
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// connections caps a server's open connections. At the cap it closes those that have been idle longest,
+// rather than refuse new ones: otherwise anyone could shut others out by connecting and saying nothing.
+// A connection is idle unless it carries a call with a valid key, a stream or a download.
+type connections struct {
+	limit int
+	clock func() time.Duration // monotonic and positive
+
+	mu                   sync.Mutex
+	open                 map[net.Conn]*Conn
+	unauthenticatedBytes int // the sum of the connections' charges
+}
+
+// Conn is one client's connection.
+type Conn struct {
+	net.Conn
+	idleSince atomic.Int64 // zero while it is working
+	known     atomic.Bool  // it has shown a key or a signature
+	charge    int          // for what it sent before that; guarded by all.mu
+	all       *connections
+}
+
+// connectionKey finds a request's connection in its context.
+type connectionKey struct{}
+
+func newConnections(limit int) *connections {
+	began := time.Now()
+	return &connections{limit: limit, clock: func() time.Duration { return time.Since(began) + 1 }, open: map[net.Conn]*Conn{}}
+}
+
+// ConnectionLimit returns how many connections a node may keep open. It leaves half of the process's file descriptors to its store and its peers.
+func ConnectionLimit() int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return maxConnections
+	}
+	return int(min(maxConnections, files.Cur/2))
+}
+
+// admit is an [http.Server.ConnContext].
+func (cs *connections) admit(ctx context.Context, conn net.Conn) context.Context {
+	c := &Conn{Conn: conn, all: cs}
+	c.MarkIdle()
+	if socket, ok := UnderTLS(conn).(metered); ok {
+		socket.Meter(c.received)
+	}
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.open[conn] = c; len(cs.open) > cs.limit {
+		cs.evict(func(*Conn) bool { return true })
+	}
+	return context.WithValue(ctx, connectionKey{}, c)
+}
+
+// forgetClosed is an [http.Server.ConnState].
+func (cs *connections) forgetClosed(conn net.Conn, state http.ConnState) {
+	if state == http.StateClosed {
+		cs.mu.Lock()
+		defer cs.mu.Unlock()
+		cs.forget(conn)
+	}
+}
+
+// forget needs cs.mu.
+func (cs *connections) forget(conn net.Conn) {
+	if c := cs.open[conn]; c != nil {
+		c.setCharge(0)
+		delete(cs.open, conn)
+	}
+}
+
+// evict closes several of the chosen connections, so that few arrivals pay for the search.
+// The newest goes only if all others are working. The caller holds cs.mu.
+func (cs *connections) evict(chosen func(*Conn) bool) {
+	type candidate struct {
+		conn  net.Conn
+		since int64
+	}
+	var idle []candidate
+	for conn, c := range cs.open {
+		if since := c.idleSince.Load(); since != 0 && chosen(c) {
+			idle = append(idle, candidate{conn, since})
+		}
+	}
+	slices.SortFunc(idle, func(a, b candidate) int { return cmp.Compare(a.since, b.since) })
+	for _, c := range idle[:1+len(idle)/64] {
+		cs.forget(c.conn)
+		_ = UnderTLS(c.conn).Close() // TLS's own farewell could block
+	}
+}
+
+// UnderTLS returns the connection beneath TLS, whose Close never blocks.
+func UnderTLS(conn net.Conn) net.Conn {
+	if secure, ok := conn.(*tls.Conn); ok {
+		return secure.NetConn()
+	}
+	return conn
+}
+
+// ConnOf returns a request's connection, or nil for a request that did not come through [NewServer].
+func ConnOf(r *http.Request) *Conn {
+	c, _ := r.Context().Value(connectionKey{}).(*Conn)
+	return c
+}
+
+// MarkBusy protects the connection from being closed to make room, until [Conn.MarkIdle].
+func (c *Conn) MarkBusy() { c.idleSince.Store(0) }
+
+// MarkIdle notes that the connection carries no call.
+func (c *Conn) MarkIdle() { c.idleSince.Store(int64(c.all.clock())) }
+
+// tcpOf looks through wrappers such as TLS.
+func tcpOf(conn net.Conn) *net.TCPConn {
+	switch conn := conn.(type) {
+	case *net.TCPConn:
+		return conn
+	case interface{ NetConn() net.Conn }:
+		return tcpOf(conn.NetConn())
+	}
+	return nil
+}
+
+// Socket returns the connection's TCP socket, or nil if it has none.
+func (c *Conn) Socket() syscall.RawConn {
+	tcp := tcpOf(c.Conn)
+	if tcp == nil {
+		return nil
+	}
+	socket, _ := tcp.SyscallConn() // which fails only for nil
+	return socket
+}

@@ -1,0 +1,21 @@
+package listener
+
+import (
+	"net"
+	"net/http"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func TestClosedConnectionsAreForgotten(t *testing.T) {
+	conns := newConnections(8)
+	conn, other := net.Pipe()
+	defer other.Close()
+	conns.admit(t.Context(), conn)
+	conns.open[conn].received(100)
+	conns.forgetClosed(conn, http.StateIdle)
+	must.Equal(t, "connections and their bytes while one is open", []int{len(conns.open), conns.unauthenticatedBytes}, []int{1, 100})
+	conns.forgetClosed(conn, http.StateClosed)
+	must.Equal(t, "connections and their bytes once it has closed", []int{len(conns.open), conns.unauthenticatedBytes}, []int{0, 0})
+}

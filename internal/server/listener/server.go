@@ -1,0 +1,51 @@
+// Package listener runs a node's HTTP server. It bounds the number of connections, the time that a slow client
+// may hold one, and the memory that clients without a key may take. It knows nothing of routes.
+package listener
+
+import (
+	"context"
+	stdlog "log"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// maxConnections is well above the calls and downloads together, so that some are always idle.
+const maxConnections = 16384
+
+// maxHeaderBytes has room for the longest key. A URL with a 2 KiB key takes 6 KiB if that is a string, and over 12 KiB if it is 256 timestamps.
+const maxHeaderBytes = 16 << 10
+
+// NewServer returns a server that keeps at most maxOpen connections open, and gives up on slow clients.
+// The handler tells it which connections are in use, through [ConnOf].
+func NewServer(h http.Handler, log *slog.Logger, maxOpen int) *http.Server {
+	// Only on HTTP/1 does a download have a connection of its own, to watch and to abort.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	conns := newConnections(maxOpen)
+	return &http.Server{
+		Handler:           h,
+		Protocols:         &protocols,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		WriteTimeout:      2 * time.Minute, // downloads lift it
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          stdlog.New(serverLog{log}, "", 0),
+		ConnContext:       conns.admit,
+		ConnState:         conns.forgetClosed,
+	}
+}
+
+// serverLog takes net/http's complaints.
+type serverLog struct{ *slog.Logger }
+
+func (l serverLog) Write(line []byte) (int, error) {
+	level, text := slog.LevelWarn, strings.TrimSpace(string(line))
+	if strings.HasPrefix(text, "http: TLS handshake error") {
+		level = slog.LevelDebug // anyone can cause one, and each TCP health check does
+	}
+	l.Log(context.Background(), level, text)
+	return len(line), nil
+}

@@ -1,0 +1,44 @@
+package listener
+
+// An unauthenticated connection is one that has yet to show a key or a signature. net/http limits a header's bytes
+// but not its lines, and short lines take up to thirty times their size in memory until the header ends.
+// So such connections share a budget for what they have sent. Past it, the oldest are closed.
+const (
+	maxUnauthenticatedBytes = 16 << 20
+	// maxCharge is the most that net/http reads of one header, but for what it has read ahead. It holds only one at a time.
+	maxCharge = maxHeaderBytes + 4<<10
+)
+
+// metered is a connection that reports what is read from it, as those of the node's listener do.
+type metered interface{ Meter(count func(bytes int)) }
+
+func (c *Conn) received(bytes int) {
+	if c.known.Load() {
+		return
+	}
+	cs := c.all
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if c.known.Load() || cs.open[c.Conn] == nil {
+		return
+	}
+	c.setCharge(min(c.charge+bytes, maxCharge))
+	for cs.unauthenticatedBytes > maxUnauthenticatedBytes { // such a connection is never busy, so each round closes some
+		cs.evict(func(c *Conn) bool { return c.charge > 0 })
+	}
+}
+
+// MarkAuthenticated notes that a connection has shown a key or a signature.
+func (c *Conn) MarkAuthenticated() {
+	if !c.known.Swap(true) {
+		c.all.mu.Lock()
+		defer c.all.mu.Unlock()
+		c.setCharge(0)
+	}
+}
+
+// setCharge needs c.all.mu.
+func (c *Conn) setCharge(bytes int) {
+	c.all.unauthenticatedBytes += bytes - c.charge
+	c.charge = bytes
+}

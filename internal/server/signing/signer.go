@@ -1,0 +1,116 @@
+// Package signing makes and checks what clients carry in place of a key: download URLs, resume tokens, and the proof that init needs.
+package signing
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/export"
+)
+
+// DownloadPrefix begins the path of every download URL.
+const DownloadPrefix = "/download/"
+
+const macLen = 16
+
+// The errors for a download URL and for a resume token that do not check out.
+var (
+	ErrAlteredURL = base.Errorf(base.Forbidden, "this download URL has been altered or cut short")
+	ErrBadToken   = base.Errorf(base.BadToken, "the resume token has been altered, or is from another export")
+)
+
+// Signer holds the signing keys. Every node derives the same keys
+// from the cluster's secret, one for each purpose.
+type Signer struct {
+	urlKey, tokenKey []byte
+	initProof        string // what POST /v1/init takes as its bearer
+}
+
+// New derives the keys from the cluster's secret.
+func New(secret []byte) Signer {
+	return Signer{
+		urlKey:    hmacOf(secret, []byte("download url")),
+		tokenKey:  hmacOf(secret, []byte("resume token")),
+		initProof: hex.EncodeToString(hmacOf(secret, []byte("init"))),
+	}
+}
+
+func hmacOf(key, message []byte) []byte {
+	h := hmac.New(sha256.New, key)
+	h.Write(message)
+	return h.Sum(nil)
+}
+
+// mac binds a message to an export.
+func mac(key []byte, id meta.ExportID, message []byte) []byte {
+	bound := binary.BigEndian.AppendUint32(nil, uint32(len(id)))
+	return hmacOf(key, append(append(bound, id...), message...))[:macLen]
+}
+
+func sameSecret(a, b string) bool { return hmac.Equal([]byte(a), []byte(b)) }
+
+// FileName returns the name under which an export is downloaded.
+func FileName(e *meta.Export) string { return fmt.Sprintf("%s-%s.%s", e.TableName, e.ID, e.Format) }
+
+// signature covers the file name too, so that no part of a URL can be changed.
+func (s Signer) signature(id meta.ExportID, name string) string {
+	return hex.EncodeToString(mac(s.urlKey, id, []byte(name)))
+}
+
+// Opens reports whether a request for a download URL bears the right signature.
+func (s Signer) Opens(r *http.Request) bool {
+	return sameSecret(r.PathValue("signature"), s.signature(meta.ExportID(r.PathValue("id")), r.PathValue("name")))
+}
+
+// ProvesInit reports whether a bearer token shows that the caller knows the cluster's secret.
+func (s Signer) ProvesInit(bearer string) bool { return sameSecret(bearer, s.initProof) }
+
+// DownloadPath returns the signed path of an export's download URL.
+func (s Signer) DownloadPath(e *meta.Export) string {
+	name := FileName(e)
+	return DownloadPrefix + url.PathEscape(string(e.ID)) + "/" + s.signature(e.ID, name) + "/" + url.PathEscape(name)
+}
+
+// A resume token is these fields in unpadded URL-safe base64, with numbers as big-endian 64-bit words:
+//
+//	version byte | snapshot timestamp | offset | bytes past the last whole row | that row's key | MAC
+const (
+	tokenVersion   = 1
+	tokenHeaderLen = 1 + 3*8
+)
+
+// Token returns the resume token for a position in an export.
+func (s Signer) Token(e *meta.Export, at export.Position) string {
+	b := []byte{tokenVersion}
+	for _, word := range []uint64{uint64(e.TS), uint64(at.Offset), uint64(at.Past)} {
+		b = binary.BigEndian.AppendUint64(b, word)
+	}
+	b = append(b, at.LastKey...)
+	return base64.RawURLEncoding.EncodeToString(append(b, mac(s.tokenKey, e.ID, b)...))
+}
+
+// ParseToken checks a resume token, and returns its position.
+func (s Signer) ParseToken(e *meta.Export, token string) (export.Position, error) {
+	b, err := base64.RawURLEncoding.DecodeString(token)
+	if err != nil || len(b) < tokenHeaderLen+macLen {
+		return export.Position{}, ErrBadToken
+	}
+	at := export.Position{
+		Offset:  int64(binary.BigEndian.Uint64(b[9:])),
+		Past:    int64(binary.BigEndian.Uint64(b[17:])),
+		LastKey: b[tokenHeaderLen : len(b)-macLen],
+	}
+	// Making the token again checks its version, timestamp, MAC and spelling in one step.
+	if !sameSecret(token, s.Token(e, at)) {
+		return export.Position{}, ErrBadToken
+	}
+	return at, nil
+}

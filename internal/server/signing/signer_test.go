@@ -1,0 +1,64 @@
+package signing
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/export"
+)
+
+// Clients hold these across an upgrade, so they must never change.
+const (
+	goldenToken = "AQAAAAAAAAPoAAABAAAAAAAAAAAAAAAAEYBrZXnSmcugROcPA1qVjtPrFVX8"
+	goldenPath  = "/download/abc123/798a9c83c3e0e47fdb8efc53ea9c47e8/ledger-abc123.ndjson"
+)
+
+var (
+	goldenExport   = &meta.Export{ID: "abc123", TableName: "ledger", TS: 1000}
+	goldenPosition = export.Position{Offset: 1 << 40, Past: 17, LastKey: []byte("\x80key")}
+)
+
+func TestGoldenTokenAndURL(t *testing.T) {
+	s := New(testSecret)
+	if got := s.Token(goldenExport, goldenPosition); got != goldenToken {
+		t.Errorf("the token is %s", got)
+	}
+	if got, err := s.ParseToken(goldenExport, goldenToken); err != nil || fmt.Sprint(got) != fmt.Sprint(goldenPosition) {
+		t.Errorf("the token reads as %v, %v", got, err)
+	}
+	if got := s.DownloadPath(goldenExport); got != goldenPath {
+		t.Errorf("the path is %s", got)
+	}
+}
+
+func FuzzTokenIsUnforgeable(f *testing.F) {
+	for i := range goldenToken {
+		f.Add(goldenToken[:i])
+		f.Add(goldenToken[:i] + "_" + goldenToken[i+1:])
+	}
+	f.Add(goldenToken + "\n")
+	s := New(testSecret)
+	f.Fuzz(func(t *testing.T, token string) {
+		if _, err := s.ParseToken(goldenExport, token); (err == nil) != (token == goldenToken) {
+			t.Errorf("%q: %v", token, err)
+		}
+	})
+}
+
+func FuzzTokenRoundTrip(f *testing.F) {
+	f.Add(int64(0), int64(0), []byte(nil))
+	f.Add(int64(1<<63-1), int64(5), []byte("\x00\xff"))
+	s, urlSafe := New(testSecret), regexp.MustCompile(`^[\w-]+$`)
+	f.Fuzz(func(t *testing.T, offset, past int64, key []byte) {
+		token := s.Token(goldenExport, export.Position{Offset: offset, Past: past, LastKey: key})
+		got, err := s.ParseToken(goldenExport, token)
+		if err != nil || got.Offset != offset || got.Past != past || !bytes.Equal(got.LastKey, key) || !urlSafe.MatchString(token) {
+			t.Errorf("%s reads as %v, %v", token, got, err)
+		}
+	})
+}
+
+var testSecret = []byte("a secret for tests only")

@@ -1,0 +1,117 @@
+package upkeep
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+)
+
+const (
+	budgetEvery = 250 * time.Millisecond
+	// The cache leaves this part of the budget free, for what history gains between two looks.
+	budgetMarginPart = 20
+	// Unflushed history counts at its size before compression. Near the limit, it is flushed once it is this part of the budget.
+	budgetDoubtPart = 40
+)
+
+// diskBudget keeps the files that a node holds for exports within its ExportDiskBytes. The cache gets what history leaves.
+// The rest is for the meta leader, which hears how much history is needed. See journal/disk-budget.md.
+type diskBudget struct {
+	keeper  *Keeper
+	last    atomic.Pointer[meta.Budget]
+	noCache atomic.Bool // there is no room for one
+}
+
+func (b *diskBudget) budget() meta.Budget { return *b.last.Load() }
+
+// run has a goroutine to itself, since it may wait for a flush.
+func (b *diskBudget) run() {
+	for ; ; time.Sleep(budgetEvery) {
+		was, now := b.budget(), b.balance()
+		if b.last.Store(&now); now.Excess() > 0 && was.Excess() <= 0 {
+			b.keeper.Nudge()
+		}
+	}
+}
+
+// balance sets the cache's limit, and measures the budget.
+func (b *diskBudget) balance() meta.Budget {
+	k, db := b.keeper, b.keeper.Host.Store
+	needing := func(history int64) meta.Budget { return meta.Budget{Limit: k.ExportDiskBytes, History: history} }
+
+	unflushed := db.UnflushedHistoryBytes() // first, so that a flush in between is counted twice and not missed
+	files := db.HistoryFileBytes()
+	room := min(k.CacheBytes, k.ExportDiskBytes-k.ExportDiskBytes/budgetMarginPart-files-unflushed)
+	if control.PressureOf(k.diskLoad()) >= control.NoCache {
+		room = 0
+	}
+	k.Exports.SetCacheLimit(max(room, 0))
+	b.noCache.Store(room <= 0)
+
+	budget := needing(files + unflushed)
+	if db.SetTight(budget.Full()); budget.Full() {
+		// Now the figure decides something, so it must not count what is deleted, or what compression will save.
+		flushed := func() meta.Budget { return needing(db.HistoryFileBytes() - db.DeletedHistoryBytes()) }
+		budget = flushed()
+		if unflushed > k.ExportDiskBytes/budgetDoubtPart && budget.Excess() <= 0 && needing(budget.History+unflushed).Full() {
+			k.Host.Checkpoint()
+			budget = flushed()
+		}
+	}
+	budget.Used = db.HistoryFileBytes() + k.Exports.CacheBytes()
+	return budget
+}
+
+// heldPins returns the live pins that take room on this node, the one whose end would free most first.
+// leaving is the history, as NDJSON, of pins that have been released but that the ranges have yet to drop.
+func (k *Keeper) heldPins(view *meta.View) (live []ranges.PinReport, leaving int64) {
+	sums := map[base.Timestamp]ranges.PinReport{}
+	for r, w := range k.replicas {
+		span := r.Descriptor().Span
+		for _, pin := range w.report.Pins {
+			switch sum := sums[pin.TS]; {
+			case pin.Held == 0:
+			case span.Start == "" || view.Released(pin.TS, span):
+				leaving += pin.Alone
+			default:
+				sums[pin.TS] = ranges.PinReport{TS: pin.TS, Held: sum.Held + pin.Held, Alone: sum.Alone + pin.Alone}
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(sums), func(a, b ranges.PinReport) int {
+		return cmp.Or(cmp.Compare(b.Alone, a.Alone), cmp.Compare(b.Held, a.Held), cmp.Compare(a.TS, b.TS))
+	}), leaving
+}
+
+// guardBudget returns the pins that must end for this node's history to fit its budget. An export node drops an observer instead.
+func (k *Keeper) guardBudget(view *meta.View) []base.Timestamp {
+	switch budget := k.diskBudget.budget(); {
+	case budget.Excess() <= 0:
+	case k.feed != nil:
+		k.shedObserver(2*budgetEvery, func(r ranges.Report) int64 { return r.HistoryBytes })
+	default:
+		live, leaving := k.heldPins(view)
+		excess := float64(budget.Excess()) / float64(budget.History) * float64(k.historyBytes.Load())
+		return enoughPins(live, int64(math.Ceil(excess))-leaving)
+	}
+	return nil
+}
+
+// enoughPins returns the fewest of the first pins whose end is sure to free some bytes of history, as NDJSON, or else all of them.
+func enoughPins(pins []ranges.PinReport, bytes int64) (enough []base.Timestamp) {
+	for _, pin := range pins {
+		if bytes <= 0 {
+			break
+		}
+		enough, bytes = append(enough, pin.TS), bytes-pin.Alone
+	}
+	return enough
+}

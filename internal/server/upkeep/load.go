@@ -1,0 +1,62 @@
+package upkeep
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+// saturatedCore is how much of each second a core is busy, on a node that can do no more.
+const saturatedCore = 800 * time.Millisecond
+
+// Load returns the figures of the node's load that the keeper measures: its disk, its budget for exports, and its CPU time.
+func (k *Keeper) Load() meta.Load {
+	load := k.diskLoad()
+	load.Budget, load.DiskBound, load.CPU = k.diskBudget.budget(), k.diskBudget.noCache.Load(), processCPU()
+	return load
+}
+
+// CoresSaturated reports whether the process kept all of its cores busy in about the last second.
+func (k *Keeper) CoresSaturated() bool {
+	return time.Duration(k.cpu.rate.Load()) > time.Duration(runtime.GOMAXPROCS(0))*saturatedCore
+}
+
+// diskLoad returns the part of the node's load that [control.PressureOf] looks at.
+func (k *Keeper) diskLoad() meta.Load {
+	load := meta.Load{HistoryBytes: k.historyBytes.Load(), DiskFilling: k.filling.rate.Load()}
+	if disk, err := vfs.Default.GetDiskUsage(k.Dir); err == nil {
+		load.DiskBytes, load.DiskFree = int64(disk.TotalBytes), int64(disk.AvailBytes)
+	}
+	return load
+}
+
+func processCPU() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only on a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// processStart anchors the monotonic clock.
+var processStart = time.Now()
+
+// uptime paces upkeep. It stands still while the machine is suspended, so no lease may use it.
+func uptime() time.Duration { return time.Since(processStart) }
+
+// meter turns the readings of a counter into its growth in about the last second.
+type meter struct {
+	rate  atomic.Int64
+	count int64
+	at    time.Duration
+}
+
+func (m *meter) read(count int64, now time.Duration) {
+	if since := now - m.at; since >= time.Second {
+		m.rate.Store(int64(float64(count-m.count) / since.Seconds()))
+		m.count, m.at = count, now
+	}
+}

@@ -1,0 +1,67 @@
+package upkeep
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+)
+
+// shedEvery gives the disk time to show what dropping an observer has freed.
+const shedEvery = 2 * time.Second
+
+// directory implements [replica.Directory] with an export node's copy of the range map.
+type directory struct{ *Keeper }
+
+func (d directory) Voters(key base.Key) (voters []base.NodeID) {
+	r, _ := d.Ranges.Find(key)
+	for _, member := range r.Descriptor.Replicas {
+		switch node := member.ID.Node(); {
+		case key == "" || member.Learner: // an observer that is being removed has no key
+		case node == r.Leader:
+			voters = slices.Insert(voters, 0, node)
+		default:
+			voters = append(voters, node)
+		}
+	}
+	return voters
+}
+
+func (d directory) Assigned() []base.Descriptor { return d.Ranges.ObservedBy(d.Host.Node) }
+
+func (d directory) Room() replica.Room {
+	budget := d.diskBudget.budget()
+	switch pressure := control.PressureOf(d.diskLoad()); {
+	case pressure == control.Roomy && budget.History <= budget.Limit/2: // or an observer dropped for its history would come straight back
+		return replica.RoomForSeeds
+	case pressure < control.NoPins:
+		return replica.RoomForEntries
+	}
+	return replica.NoRoom
+}
+
+// shedObserver drops the largest observer of an export node that is short of room, unless one was dropped within a pause.
+// It is seeded again once there is room.
+func (k *Keeper) shedObserver(pause time.Duration, sizeOf func(ranges.Report) int64) {
+	var observers []*replica.Replica
+	for r := range k.replicas {
+		if r.Descriptor().Generation != 0 {
+			observers = append(observers, r)
+		}
+	}
+	if len(observers) == 0 || uptime()-k.shedAt < pause {
+		return
+	}
+	size := func(r *replica.Replica) int64 { return sizeOf(k.replicas[r].report) }
+	largest := slices.MaxFunc(observers, func(a, b *replica.Replica) int { return cmp.Compare(size(a), size(b)) })
+	k.shedAt = uptime()
+	k.startTask("shed", func(context.Context) {
+		k.Logger.Warn("dropping an observer to free disk space", "range", largest.Descriptor().ID)
+		k.Host.Remove(largest)
+	})
+}

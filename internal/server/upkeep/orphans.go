@@ -1,0 +1,114 @@
+package upkeep
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+const (
+	// These only say when to ask the coordinator. A slow transaction is left alone while that answers.
+	preparedTooLong = 250 * time.Millisecond
+	decidedTooLong  = 5 * time.Second
+	// forgetWithin is how long a coordinator keeps a finished decision. It is well under decidedTooLong.
+	forgetWithin = 2500 * time.Millisecond
+	// askTime is for a coordinator that is only slow. The transport gives up a silent one within a second.
+	askTime = 3 * time.Second
+	// The aborts of an attempt that has ended may still be on their way. They get
+	// so many times as long as the question took, since a busy node is slow at both.
+	asksPerAbort, longestAbort = 4, 500 * time.Millisecond
+)
+
+// suspect is an attempt that has been in a replica for long.
+type suspect struct {
+	ranges.Orphan
+	in *replica.Replica
+}
+
+func (k *Keeper) suspectsIn(r *replica.Replica, w *replicaStats) (suspects []suspect) {
+	if w.report.InFlight {
+		now := k.Now()
+		r.Inspect(func(m statemachine.Machine) {
+			for _, o := range m.(*ranges.Range).Orphans(now.Add(-preparedTooLong), now.Add(-decidedTooLong)) {
+				suspects = append(suspects, suspect{o, r})
+			}
+		})
+	}
+	return suspects
+}
+
+// remains looks again. On a busy node, most suspects end while their coordinators are being asked.
+func (s suspect) remains() (remains bool) {
+	s.in.Inspect(func(m statemachine.Machine) { remains = m.(*ranges.Range).Holds(s.Orphan) })
+	return remains
+}
+
+// settle finishes the attempts that their coordinators have abandoned, or cannot speak for.
+func (k *Keeper) settle(view *meta.View, suspects []suspect) {
+	byCoordinator := map[base.NodeID][]suspect{}
+	for _, o := range suspects {
+		byCoordinator[o.Txn.Coordinator] = append(byCoordinator[o.Txn.Coordinator], o)
+	}
+	type settling struct {
+		txn   ranges.TxnID
+		where ranges.Bounds
+	}
+	for coordinator, suspects := range byCoordinator {
+		k.startTask(coordinator, func(ctx context.Context) {
+			running, took := k.askRunning(ctx, coordinator, suspects)
+			for _, o := range suspects {
+				if running[o.Txn] {
+					continue
+				}
+				k.startTask(settling{o.Txn, o.Here[0]}, func(ctx context.Context) {
+					if time.Sleep(min(asksPerAbort*took, longestAbort)); o.remains() {
+						_ = k.Coordinator.Settle(ctx, o.Orphan, view) // if it fails, the next round finds the orphan again
+					}
+				})
+			}
+		})
+	}
+}
+
+// askRunning returns the attempts that a coordinator still runs, and how long it took to say so. Without an answer, both are zero.
+func (k *Keeper) askRunning(ctx context.Context, coordinator base.NodeID, suspects []suspect) (map[ranges.TxnID]bool, time.Duration) {
+	addr := k.Book.Addr(coordinator)
+	if addr == "" {
+		return nil, 0
+	}
+	var ids attempts
+	for _, o := range suspects {
+		ids = append(ids, o.Txn)
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
+	began := time.Now()
+	body, err := k.Transport.Call(ctx, addr, route.MethodRunning, statemachine.Encode(nil, ids))
+	if err == nil {
+		_, err = ids.UnmarshalMsg(body)
+	}
+	if err != nil {
+		return nil, 0
+	}
+	running := map[ranges.TxnID]bool{}
+	for _, id := range ids {
+		running[id] = true
+	}
+	return running, time.Since(began)
+}
+
+// ServeRunning tells a peer which of some attempts this node still coordinates.
+func (k *Keeper) ServeRunning(body []byte) ([]byte, error) {
+	var ids attempts
+	if _, err := ids.UnmarshalMsg(body); err != nil {
+		return nil, err
+	}
+	return statemachine.Encode(nil, slices.DeleteFunc(ids, func(id ranges.TxnID) bool { return !k.Coordinator.Running(id) })), nil
+}

@@ -1,0 +1,54 @@
+package upkeep
+
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// loadEvery is the time over which a replica's load is measured.
+const loadEvery = 2 * time.Second
+
+// replicaStats is what the keeper last saw of a replica.
+type replicaStats struct {
+	progress uint64
+	report   ranges.Report // empty for the meta group
+
+	requests int64
+	loadAt   time.Duration
+	load     int64 // requests a second
+}
+
+func newReplicaStats(r *replica.Replica) *replicaStats {
+	w := &replicaStats{loadAt: uptime()}
+	w.inspect(r)
+	return w
+}
+
+// quiet reports whether the replica can need nothing that it did not need at the last update.
+// Thousands may be, so it looks at no more of the replica than one word.
+func (w *replicaStats) quiet(r *replica.Replica) bool {
+	return w.load == 0 && !w.report.InFlight && w.progress == r.Progress()
+}
+
+func (w *replicaStats) update(r *replica.Replica) {
+	if w.progress != r.Progress() {
+		w.inspect(r)
+	}
+	if since := uptime() - w.loadAt; since >= loadEvery {
+		requests := r.Requests.Load()
+		w.load = int64(float64(requests-w.requests) / since.Seconds())
+		w.requests, w.loadAt = requests, uptime()
+	}
+}
+
+func (w *replicaStats) inspect(r *replica.Replica) {
+	w.progress = r.Progress()
+	r.Inspect(func(m statemachine.Machine) {
+		if rng, ok := m.(*ranges.Range); ok {
+			w.report = rng.Report()
+		}
+	})
+}

@@ -1,0 +1,90 @@
+package upkeep
+
+import (
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+)
+
+// makeSurvey describes the ranges that this node leads, for the meta leader.
+func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
+	var led []*replica.Replica
+	var history int64
+	for r, w := range k.replicas {
+		if history += w.report.HistoryBytes; r.Leads() {
+			led = append(led, r)
+		}
+	}
+	k.historyBytes.Store(history)
+	k.filling.read(k.Host.Store.Written(), uptime())
+	k.cpu.read(int64(processCPU()), uptime())
+
+	exportsAt := map[base.Timestamp][]*meta.Export{}
+	for i := range view.Exports {
+		if e := &view.Exports[i]; e.Ended == "" {
+			exportsAt[e.TS] = append(exportsAt[e.TS], e)
+		}
+	}
+	survey := &control.Survey{Evict: k.guardDisk(view), OverBudget: k.guardBudget(view)}
+	held := map[meta.ExportID]int64{}
+	for i, caughtUp := range k.Host.CaughtUp(led) {
+		w, report := k.replicas[led[i]], control.Led{Range: route.Describe(led[i])}
+		d := report.Range.Descriptor
+		if report.Range.Leader != k.Host.Node || d.Generation == 0 {
+			continue
+		}
+		for _, member := range d.Replicas {
+			if !member.Learner && slices.Contains(caughtUp, member.ID) {
+				report.CaughtUp++
+			}
+		}
+		report.Load = w.load
+		survey.Led = append(survey.Led, report)
+		for _, pin := range w.report.Pins {
+			for _, e := range exportsAt[pin.TS] {
+				if e.Table == d.Span.Start.Table() && e.Needs < d.Span.End {
+					held[e.ID] += pin.Held
+				}
+			}
+		}
+	}
+	for id, bytes := range held {
+		survey.Held = append(survey.Held, control.Held{Export: id, Bytes: bytes})
+	}
+	return survey
+}
+
+// guardDisk acts when this node's disk runs low, and the cache has gone. A storage node
+// returns the pins that take room here, by how much their end would free. An export node drops observers.
+func (k *Keeper) guardDisk(view *meta.View) (evict []base.Timestamp) {
+	pressure := func() control.Pressure { return control.PressureOf(k.diskLoad()) }
+	if pressure() < control.EvictingPins {
+		return nil
+	}
+	k.Exports.SetCacheLimit(0) // the diskBudget may not have looked yet
+	size := func(r ranges.Report) int64 { return r.Bytes + r.HistoryBytes }
+	switch now := pressure(); {
+	case now < control.EvictingPins:
+	case k.feed == nil:
+		live, _ := k.heldPins(view)
+		for _, pin := range live {
+			evict = append(evict, pin.TS)
+		}
+	case now < control.NoPins:
+		k.shedObserver(shedEvery, size)
+	default:
+		k.shedObserver(0, size)
+	}
+	return evict
+}
+
+// TakeSurvey returns the survey that waits for a heartbeat, or nil if there is none.
+func (k *Keeper) TakeSurvey() *control.Survey { return k.survey.Swap(nil) }
+
+// ReturnSurvey puts back a survey that could not be sent, unless there is a newer one.
+func (k *Keeper) ReturnSurvey(s *control.Survey) { k.survey.CompareAndSwap(nil, s) }
