@@ -64,6 +64,9 @@ SIGTERM hands its work to other nodes and stops it. SIGHUP reloads its TLS certi
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Dir, "dir", "", "`folder` for all of the node's data")
+	// Export nodes make a night several times quicker, and keep its work away from live traffic. The role is not the default
+	// because a cluster needs storage nodes first, and export nodes hold a fourth copy of the rows. Add them wherever
+	// partners pull beside live traffic. journal/export-nodes.md has the numbers.
 	flags.StringVar(&f.role, "role", "", "storage, or export for a node that only serves exports (default: the folder's, or storage if it is new)")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7400", "`host:port` to listen on")
 	flags.StringVar(&f.advertise, "advertise", "", "`host`, or host:port, at which others reach this node (default as --listen)")

@@ -61,6 +61,9 @@ run (the next run starts a new export).`,
 	p.addExportFlags(cmd, "ndjson", "csv", "parquet")
 	flags := cmd.Flags()
 	flags.StringVarP(&p.output, "output", "o", "", "the `file` to write, or - for stdout")
+	// A base cuts the bytes on the wire to about the share of the rows that changed. It is off by default because it
+	// costs both ends CPU, so that a whole copy is quicker on a fast link. Use it when the link is what you wait for,
+	// and under about 60% of the rows have changed. journal/second-night.md has the numbers.
 	flags.StringVar(&p.base, "base", "", "an earlier copy in the same format, which may be the -o `file`; only rows that differ from it are fetched")
 	flags.BoolVar(&p.zstd, "zstd", false, "compress the output, whatever its name")
 	flags.IntVar(&p.parallel, "parallel", 0, "pieces to fetch at once (by default it adapts)")
