@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -123,12 +124,13 @@ func FuzzStrings(f *testing.F) {
 	table := madeUpSample("", 1, 0, noise(0)).table
 	var e Encoder
 	f.Fuzz(func(t *testing.T, joined string, repeats uint8) {
+		if !utf8.ValidString(joined) {
+			t.Skip("not UTF-8")
+		}
 		s, values := sample{table: table}, bytes.Split([]byte(joined), []byte("|"))
 		for i := range min(len(values)*(1+int(repeats)), 2000) {
 			b := table.NewBuilder()
-			if must.Do(b.Set(0, []byte("1"))); b.Set(1, values[i%len(values)]) != nil {
-				t.Skip("not UTF-8")
-			}
+			must.Do(b.Set(0, []byte("1")), b.Set(1, values[i%len(values)]))
 			s.rows = append(s.rows, must.Get(b.AppendRow(nil)))
 		}
 		wantSameText(t, s, &e)
