@@ -1,6 +1,10 @@
 package piece
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/quarrytide/tidemark/internal/format/patch"
+)
 
 // A client asks for a piece as frames of columns with one header, and learns from another that it has got them.
 const (
@@ -26,21 +30,13 @@ type Progress struct {
 	Of    Tag
 }
 
-func (p Progress) String() string {
-	if p.Bytes == 0 {
-		return "0"
-	}
-	return fmt.Sprint(p.Bytes, "/", p.Of)
-}
+func (p Progress) String() string { return patch.FormatPlace(p.Bytes, p.Of) }
 
 // ParseProgress is the inverse of [Progress.String], for a run that is not complete.
-func ParseProgress(text string) (p Progress, err error) {
-	if text == p.String() {
-		return p, nil
-	}
-	_, err = fmt.Sscanf(text, "%d/"+tagFormat, &p.Bytes, &p.Of.Bytes, &p.Of.Sum)
-	if err != nil || p.Bytes < 0 || p.Bytes >= p.Of.Bytes || p.String() != text {
+func ParseProgress(text string) (Progress, error) {
+	bytes, of, ok := patch.ParsePlace(text, ParseTag, func(t Tag) int64 { return t.Bytes })
+	if !ok {
 		return Progress{}, fmt.Errorf("%.100q is neither 0 nor a place in a piece's columns", text)
 	}
-	return p, nil
+	return Progress{bytes, of}, nil
 }

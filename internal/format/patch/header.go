@@ -26,24 +26,34 @@ type Progress struct {
 	Of    Shape
 }
 
-func (p Progress) String() string {
-	if p.Bytes == 0 {
-		return "0"
-	}
-	return fmt.Sprint(p.Bytes, "/", p.Of)
-}
+func (p Progress) String() string { return FormatPlace(p.Bytes, p.Of) }
 
 // ParseProgress is the inverse of [Progress.String], for a stack that is not complete.
-func ParseProgress(text string) (p Progress, err error) {
-	if text == p.String() {
-		return p, nil
-	}
-	var shape string
-	if _, err = fmt.Sscanf(text, "%d/%s", &p.Bytes, &shape); err == nil {
-		p.Of, err = ParseShape(shape)
-	}
-	if err != nil || p.Bytes < 0 || p.Bytes >= p.Of.Total || p.String() != text {
+func ParseProgress(text string) (Progress, error) {
+	bytes, of, ok := ParsePlace(text, ParseShape, func(s Shape) int64 { return s.Total })
+	if !ok {
 		return Progress{}, fmt.Errorf("%.100q is neither 0 nor a place in a patched piece", text)
 	}
-	return p, nil
+	return Progress{bytes, of}, nil
+}
+
+// FormatPlace writes how much a client has of a body, for a header: "0", or "BYTES/BODY", where BODY identifies the body.
+func FormatPlace(bytes int64, body fmt.Stringer) string {
+	if bytes == 0 {
+		return "0"
+	}
+	return fmt.Sprint(bytes, "/", body)
+}
+
+// ParsePlace is the inverse of [FormatPlace]. It refuses a place at or past the body's length.
+func ParsePlace[Body fmt.Stringer](text string, parse func(string) (Body, error), length func(Body) int64) (bytes int64, body Body, ok bool) {
+	if text == "0" {
+		return 0, body, true
+	}
+	var name string
+	_, err := fmt.Sscanf(text, "%d/%s", &bytes, &name)
+	if err == nil {
+		body, err = parse(name)
+	}
+	return bytes, body, err == nil && bytes > 0 && bytes < length(body) && FormatPlace(bytes, body) == text
 }

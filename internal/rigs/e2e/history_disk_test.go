@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,13 +20,19 @@ const (
 	smallReserve = smallDisk / 5
 )
 
-// churnOnSmallDisk starts one node on a file system of its own, if this process may mount one.
-func churnOnSmallDisk(t *testing.T, rows, width int) *churn {
-	dir := t.TempDir()
-	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=256m,mode=700", "tmpfs", dir).CombinedOutput(); err != nil {
+// mountSmallDisk puts a file system of smallDisk bytes at dir. It skips the test if this process may not mount one.
+func mountSmallDisk(t *testing.T, dir string) {
+	t.Helper()
+	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", fmt.Sprint("mode=700,size=", smallDisk), "tmpfs", dir).CombinedOutput(); err != nil {
 		t.Skipf("cannot mount a small disk: %v: %s", err, out)
 	}
 	t.Cleanup(func() { noError(t, exec.Command("umount", "--lazy", dir).Run()) })
+}
+
+// churnOnSmallDisk starts one node on a file system of its own, if this process may mount one.
+func churnOnSmallDisk(t *testing.T, rows, width int) *churn {
+	dir := t.TempDir()
+	mountSmallDisk(t, dir)
 	cluster := startWatched(t, localcluster.Config{Dir: dir, Nodes: 1})
 	c := newChurn(t, cluster, rows, width, 4, 0)
 

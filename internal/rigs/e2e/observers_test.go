@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -144,10 +143,7 @@ func TestAFullExportNodeDropsItsObserversAndRefusesNothing(t *testing.T) {
 	o := newObserved(t, 1)
 	victim := o.ExportNodes()[0]
 	victim.Kill()
-	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=256m,mode=700", "tmpfs", victim.Dir).CombinedOutput(); err != nil {
-		t.Skipf("cannot mount a small disk: %v: %s", err, out)
-	}
-	t.Cleanup(func() { noError(t, exec.Command("umount", "--lazy", victim.Dir).Run()) })
+	mountSmallDisk(t, victim.Dir)
 	noError(t, victim.Start())
 	o.awaitShares(4, victim)
 	held, ballast := o.export(""), filepath.Join(victim.Dir, "ballast")

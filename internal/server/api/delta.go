@@ -14,11 +14,7 @@ const maxQuestionBytes = 128 << 20
 
 // delta answers a client that compares one piece with its earlier copy.
 func (s *server) delta(c *call) error {
-	e, err := s.signedExport(c)
-	if err != nil {
-		return err
-	}
-	file, err := s.open(&e)
+	e, file, err := s.signedFile(c)
 	if err != nil {
 		return err
 	}

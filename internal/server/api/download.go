@@ -35,6 +35,14 @@ func (s *server) signedExport(c *call) (e meta.Export, err error) {
 	return s.findExport(c, meta.ExportID(c.r.PathValue("id")))
 }
 
+// signedFile also opens that export's file, which fails if the export has ended.
+func (s *server) signedFile(c *call) (e meta.Export, file *export.File, err error) {
+	if e, err = s.signedExport(c); err == nil {
+		file, err = s.open(&e)
+	}
+	return e, file, err
+}
+
 func (s *server) deleteByURL(c *call) error {
 	e, err := s.signedExport(c)
 	if err != nil {
@@ -44,11 +52,7 @@ func (s *server) deleteByURL(c *call) error {
 }
 
 func (s *server) download(c *call) error {
-	e, err := s.signedExport(c)
-	if err != nil {
-		return err
-	}
-	file, err := s.open(&e)
+	e, file, err := s.signedFile(c)
 	if err != nil {
 		return err
 	}
