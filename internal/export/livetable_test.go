@@ -32,6 +32,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
 
@@ -99,7 +100,7 @@ func newLiveTable(t testing.TB, o liveOptions) *liveTable {
 		cfg := export.Config{Source: n, Governor: &n.governor, Peers: peers.Client(), Mux: mux, CacheDir: n.cacheDir, CacheBytes: o.cacheBytes, Logger: quiet, Metrics: n.metrics}
 		n.service = must.Get(export.New(cfg))
 		n.service.StopSweeping()
-		web.Config = listener.NewServer(api.New(api.Config{Cluster: n, Exports: n.service, Governor: &n.governor, Secret: []byte("secret"), Logger: quiet, Metrics: n.metrics}), quiet, listener.ConnectionLimit())
+		web.Config = listener.NewServer(api.New(api.Config{Cluster: n, Exports: n.service, Governor: &n.governor, Secret: []byte("secret"), Logger: quiet, Metrics: n.metrics}), quiet, listener.ConnectionLimit(), memory.Scale{})
 		web.Start()
 		t.Cleanup(func() { web.Close(); peers.Close(); n.service.Close() })
 		l.nodes[i], catalog.Nodes = n, append(catalog.Nodes, meta.Node{ID: n.id, Addr: peers.Listener.Addr().String(), URL: web.URL})

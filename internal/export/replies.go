@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/quarrytide/tidemark/internal/format/digest"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 const (
@@ -34,9 +35,9 @@ type reply struct {
 // replies keeps the last outlines and answers. All partners on an instant ask for the same outlines,
 // and those who also shared the last night's instant ask the same questions.
 type replies struct {
-	mu     sync.Mutex
-	recent *simplelru.LRU[replyID, *sharedReply]
-	bytes  int
+	mu           sync.Mutex
+	recent       *simplelru.LRU[replyID, *sharedReply]
+	bytes, limit int
 }
 
 type sharedReply struct {
@@ -46,8 +47,8 @@ type sharedReply struct {
 	bytes int // that it counts for; guarded by mu
 }
 
-func newReplies() (r *replies, err error) {
-	r = new(replies)
+func newReplies(scale memory.Scale) (r *replies, err error) {
+	r = &replies{limit: scale.Count(keptReplyBytes)}
 	r.recent, err = simplelru.NewLRU(math.MaxInt, func(_ replyID, s *sharedReply) { r.bytes -= s.bytes })
 	return r, err
 }
@@ -86,7 +87,7 @@ func (r *replies) get(ctx context.Context, id replyID, produce func() (reply, er
 
 // grow is called with mu held.
 func (r *replies) grow(s *sharedReply, bytes int) {
-	for s.bytes, r.bytes = s.bytes+bytes, r.bytes+bytes; r.bytes > keptReplyBytes; {
+	for s.bytes, r.bytes = s.bytes+bytes, r.bytes+bytes; r.bytes > r.limit; {
 		r.recent.RemoveOldest()
 	}
 }

@@ -21,7 +21,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
 
@@ -35,6 +34,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/export/supply"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -46,6 +46,7 @@ type Config struct {
 	Mux        *http.ServeMux // only peers may reach it
 	CacheDir   string         // emptied at the start
 	CacheBytes int64
+	Memory     memory.Scale
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
 }
@@ -95,29 +96,29 @@ func New(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	replies, err := newReplies()
+	replies, err := newReplies(cfg.Memory)
 	if err != nil {
 		return nil, err
 	}
 	s := &Service{
 		replies:     replies,
-		comparisons: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
+		comparisons: semaphore.NewWeighted(render.Slots(cfg.Memory)),
 		source:      cfg.Source,
 		log:         cfg.Logger,
 		codec:       codec,
-		unpacker:    unpacker{codec: codec},
-		layouts:     layout.New(cfg.Source),
-		reading:     piece.NewPool(readingPieces),
-		ahead:       piece.NewPool(aheadPieces),
+		unpacker:    unpacker{codec: codec, memory: cfg.Memory},
+		layouts:     layout.New(cfg.Source, cfg.Memory),
+		reading:     piece.NewPool(cfg.Memory.Bytes(readingPieces)),
+		ahead:       piece.NewPool(cfg.Memory.Bytes(aheadPieces)),
 		maxWait:     24 * time.Second,
 		views:       make(chan *meta.View, 1),
 	}
 	s.metrics = metrics.New(cfg.Metrics, s.CacheBytes)
 	s.pacer = pace.New(cfg.Governor, s.metrics)
-	s.renderer = render.New(cfg.Source, codec, s.pacer, s.metrics)
+	s.renderer = render.New(cfg.Source, codec, s.pacer, s.metrics, cfg.Memory)
 	s.supplier, err = supply.New(supply.Config{
 		Source: cfg.Source, Renderer: s.renderer, Pacer: s.pacer, Metrics: s.metrics,
-		Peers: cfg.Peers, Mux: cfg.Mux, CacheDir: cfg.CacheDir, CacheBytes: cfg.CacheBytes, Logger: cfg.Logger,
+		Peers: cfg.Peers, Mux: cfg.Mux, CacheDir: cfg.CacheDir, CacheBytes: cfg.CacheBytes, Memory: cfg.Memory, Logger: cfg.Logger,
 	})
 	if err != nil {
 		return nil, err

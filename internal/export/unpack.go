@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // unpackedFrames is how many frames a node keeps decompressed: about 45 MiB, and 128 MiB at the very most.
@@ -15,11 +16,12 @@ const unpackedFrames = 1024
 // unpacker decompresses frames for clients that take plain bytes, and remembers the last ones.
 // Whoever is ahead pays for the others, who therefore catch up, so partners come to move together.
 type unpacker struct {
-	codec *piece.Codec
+	codec  *piece.Codec
+	memory memory.Scale
 
 	mu      sync.Mutex
 	clients int
-	slots   atomic.Pointer[[unpackedFrames]unpacked] // nil unless there are several clients
+	slots   atomic.Pointer[[]unpacked] // nil unless there are several clients
 }
 
 type unpacked struct {
@@ -32,7 +34,7 @@ func (u *unpacker) join() (leave func()) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.clients++; u.clients > 1 && u.slots.Load() == nil {
-		u.slots.Store(new([unpackedFrames]unpacked))
+		u.slots.Store(new(make([]unpacked, u.memory.Count(unpackedFrames))))
 	}
 	return func() {
 		u.mu.Lock()
@@ -59,7 +61,7 @@ func (u *unpacker) appendPlain(dst, frame []byte, plainLen int64) (_ []byte, wor
 	}
 	// A frame is known by its whole content, so it is shared between instants, and never mistaken.
 	// It ends with a hash of that.
-	slot := &slots[binary.LittleEndian.Uint32(frame[len(frame)-4:])%unpackedFrames]
+	slot := &(*slots)[binary.LittleEndian.Uint32(frame[len(frame)-4:])%uint32(len(*slots))]
 	slot.mu.Lock()
 	defer slot.mu.Unlock()
 	if worked = !bytes.Equal(slot.frame, frame); worked {

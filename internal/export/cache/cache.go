@@ -25,18 +25,23 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/metrics"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
+
+// mostEntries bounds the index, which would otherwise grow with pieces times instants: a patch takes little disk.
+const mostEntries = 400_000
 
 // Cache keeps renderings on disk, and drops the least recently used.
 // Its index lives only in memory, so nothing is ever synced.
 type Cache struct {
-	prefix string
-	log    *slog.Logger
-	disk   *disk
-	hot    *hotSet
-	hits   prometheus.Counter
-	turns  turns
+	prefix      string
+	log         *slog.Logger
+	disk        *disk
+	hot         *hotSet
+	hits        prometheus.Counter
+	turns       turns
+	mostEntries int
 
 	mu     sync.Mutex
 	pieces map[piece.ID][]*Entry // by instant
@@ -47,19 +52,19 @@ type Cache struct {
 }
 
 // New returns a cache whose files' paths begin with prefix.
-func New(prefix string, limit int64, pacer *pace.Pacer, metrics *metrics.Set, log *slog.Logger) (*Cache, error) {
+func New(prefix string, limit int64, scale memory.Scale, pacer *pace.Pacer, metrics *metrics.Set, log *slog.Logger) (*Cache, error) {
 	recent, err := simplelru.NewLRU[*Entry, time.Time](math.MaxInt, nil)
 	if err != nil {
 		return nil, err
 	}
-	hot, err := newHotSet()
+	hot, err := newHotSet(scale)
 	if err != nil {
 		return nil, err
 	}
 	return &Cache{
 		// Frames are bound to their file's name, so no other run or node may use the same.
 		prefix: prefix + rand.Text()[:13] + "-", log: log, disk: &disk{pacer}, hits: metrics.CacheHits, hot: hot, limit: limit,
-		pieces: map[piece.ID][]*Entry{}, recent: recent,
+		mostEntries: scale.Count(mostEntries), pieces: map[piece.ID][]*Entry{}, recent: recent,
 	}, nil
 }
 
@@ -207,7 +212,10 @@ func (c *Cache) insert(e *Entry) (unused []*cacheFile) {
 		unused = c.forget(nil, c.pieces[e.piece][i])
 	}
 	c.pieces[e.piece] = slices.Insert(c.pieces[e.piece], i, e)
-	c.recent.Add(e, time.Now())
+	if c.recent.Add(e, time.Now()); c.recent.Len() > c.mostEntries {
+		oldest, _, _ := c.recent.GetOldest()
+		unused = c.forget(unused, oldest)
+	}
 	return unused
 }
 

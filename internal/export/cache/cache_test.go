@@ -18,6 +18,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // gate is a governor that lets one piece of work go for each value that it is sent. A nil gate is always open.
@@ -36,7 +37,7 @@ func (gate) Limited() bool { return false }
 
 func newTestCache(t *testing.T, g gate) *Cache {
 	m := metrics.New(nil, nil)
-	return must.Get(New(filepath.Join(t.TempDir(), "home-"), 1<<20, pace.New(g, m), m, slog.Default()))
+	return must.Get(New(filepath.Join(t.TempDir(), "home-"), 1<<20, memory.Scale{}, pace.New(g, m), m, slog.Default()))
 }
 
 func TestFramesOfAnEarlierRunAreNotTakenForThisOnes(t *testing.T) {
@@ -45,7 +46,7 @@ func TestFramesOfAnEarlierRunAreNotTakenForThisOnes(t *testing.T) {
 	b := &piece.Buffer{Frames: codec.AppendFrame(nil, []byte("1,old\n"))}
 	layout := patch.Layout{{End: int64(len(b.Frames))}}
 	firstFile := func() *cacheFile {
-		return newCacheFile(must.Get(New(prefix, 1<<20, nil, new(metrics.Set), nil)).prefix, 1)
+		return newCacheFile(must.Get(New(prefix, 1<<20, memory.Scale{}, nil, new(metrics.Set), nil)).prefix, 1)
 	}
 	check := func(f *cacheFile) error { return must.Get(f.readFrames(t.Context(), nil, layout, disk)).Check(6) }
 
@@ -57,7 +58,7 @@ func TestFramesOfAnEarlierRunAreNotTakenForThisOnes(t *testing.T) {
 }
 
 func TestSharedPieceOutlastsItsPlaceInMemory(t *testing.T) {
-	hot, buffers, e := must.Get(newHotSet()), piece.NewPool(2), new(Entry)
+	hot, buffers, e := must.Get(newHotSet(memory.Scale{})), piece.NewPool(2), new(Entry)
 	first, second := buffers.TryGet(), buffers.TryGet()
 	first.Frames = piece.Frames("a piece")
 	if hot.keep(e, first); !hot.lend(e, second) {

@@ -7,6 +7,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // hotBytes bounds the renderings that stay in memory after use.
@@ -15,13 +16,13 @@ const hotBytes = 48 << 20
 // hotSet keeps the last renderings in memory, so that partners who move together
 // share one read of the disk, one check and one copy.
 type hotSet struct {
-	mu     sync.Mutex
-	recent *simplelru.LRU[*Entry, *piece.SharedFrames]
-	bytes  int
+	mu           sync.Mutex
+	recent       *simplelru.LRU[*Entry, *piece.SharedFrames]
+	bytes, limit int
 }
 
-func newHotSet() (h *hotSet, err error) {
-	h = new(hotSet)
+func newHotSet(scale memory.Scale) (h *hotSet, err error) {
+	h = &hotSet{limit: scale.Count(hotBytes)}
 	h.recent, err = simplelru.NewLRU(math.MaxInt, func(_ *Entry, s *piece.SharedFrames) {
 		h.bytes -= s.Bytes()
 		s.LetGo()
@@ -49,7 +50,7 @@ func (h *hotSet) keep(e *Entry, b *piece.Buffer) {
 	}
 	shared := b.Share()
 	h.recent.Add(e, shared)
-	for h.bytes += shared.Bytes(); h.bytes > hotBytes; {
+	for h.bytes += shared.Bytes(); h.bytes > h.limit; {
 		h.recent.RemoveOldest()
 	}
 }

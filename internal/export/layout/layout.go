@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 const (
@@ -57,10 +58,10 @@ type Layouts struct {
 }
 
 // New returns layouts that ask source for what they lack.
-func New(source Source) *Layouts {
-	pieces, err := lru.New[part, *Tiling](keptSections)
+func New(source Source, scale memory.Scale) *Layouts {
+	pieces, err := lru.New[part, *Tiling](scale.Count(keptSections))
 	if err != nil {
-		panic(err) // the size is a constant
+		panic(err) // the size is above zero
 	}
 	return &Layouts{source: source, pieces: pieces}
 }

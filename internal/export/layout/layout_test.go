@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // onePiece has one piece in each section, and counts how often it is asked for that.
@@ -21,7 +22,7 @@ func (s *onePiece) Pieces(_ context.Context, _ base.Timestamp, section base.Span
 
 func TestOnlyTheLastSectionsPiecesAreKept(t *testing.T) {
 	source := new(onePiece)
-	l := New(source)
+	l := New(source, memory.Scale{})
 	visit := func(ts base.Timestamp) {
 		must.Get(l.Pieces(t.Context(), Instant{ts, 1}, base.Extent{Span: base.TableSpan(1)}))
 	}

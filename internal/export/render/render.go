@@ -18,6 +18,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // BlockBytes is how much text makes a block. Smaller ones compress worse, but a changed row spoils less.
@@ -36,8 +37,16 @@ type Renderer struct {
 }
 
 // New returns a renderer that scans on all processors but one, which is left for requests and for observers to catch up.
-func New(source Source, codec *piece.Codec, pacer *pace.Pacer, metrics *metrics.Set) *Renderer {
-	return &Renderer{source, codec, pacer, metrics, semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1)))}
+func New(source Source, codec *piece.Codec, pacer *pace.Pacer, metrics *metrics.Set, scale memory.Scale) *Renderer {
+	return &Renderer{source, codec, pacer, metrics, semaphore.NewWeighted(Slots(scale))}
+}
+
+// mostSlots bounds the pieces that a node with many cores works on at once. Each takes about 20 MB.
+const mostSlots = 32
+
+// Slots returns how many pieces a node scans at once, or compares at once.
+func Slots(scale memory.Scale) int64 {
+	return int64(max(1, min(runtime.GOMAXPROCS(0)-1, scale.Count(mostSlots))))
 }
 
 // Render scans this node's replica, and appends to b the rows from req.From up to the piece's end

@@ -22,6 +22,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // Source is what a [Supplier] needs to know of the cluster.
@@ -50,6 +51,7 @@ type Config struct {
 	Mux        *http.ServeMux // only peers may reach it
 	CacheDir   string         // emptied at the start
 	CacheBytes int64
+	Memory     memory.Scale
 	Logger     *slog.Logger
 }
 
@@ -82,11 +84,11 @@ func New(cfg Config) (*Supplier, error) {
 		return nil, fmt.Errorf("emptying the export cache: %w", err)
 	}
 	borrowedBytes := borrowedPart(cfg.CacheBytes)
-	own, err := cache.New(filepath.Join(cfg.CacheDir, "home-"), cfg.CacheBytes-borrowedBytes, cfg.Pacer, cfg.Metrics, cfg.Logger)
+	own, err := cache.New(filepath.Join(cfg.CacheDir, "home-"), cfg.CacheBytes-borrowedBytes, cfg.Memory, cfg.Pacer, cfg.Metrics, cfg.Logger)
 	if err != nil {
 		return nil, err
 	}
-	borrowed, err := cache.New(filepath.Join(cfg.CacheDir, "borrowed-"), borrowedBytes, cfg.Pacer, cfg.Metrics, cfg.Logger)
+	borrowed, err := cache.New(filepath.Join(cfg.CacheDir, "borrowed-"), borrowedBytes, cfg.Memory, cfg.Pacer, cfg.Metrics, cfg.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -94,8 +96,8 @@ func New(cfg Config) (*Supplier, error) {
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
 		cache: own, borrowed: borrowed, peers: &peers{client: cfg.Peers},
 	}
-	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(piece.NewPool(homePieces), s.servePiece))
-	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(piece.NewPool(renderPieces), s.renderer.Render))
+	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(homePieces)), s.servePiece))
+	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(renderPieces)), s.renderer.Render))
 	return s, nil
 }
 

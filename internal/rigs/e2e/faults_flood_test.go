@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -39,6 +41,13 @@ type flood struct {
 	paused  int           // nodes that are frozen meanwhile
 	spread  bool          // over all nodes, and not only the first
 	delay   time.Duration // of the links between nodes meanwhile
+	limit   int64         // the nodes' --memory-limit; zero for none
+}
+
+func TestANodeKeepsToTheLeastMemoryLimitInAFlood(t *testing.T) {
+	flood{clients: 128, act: (*deluge).writeLarge, limit: memory.LeastLimit}.run(t, func(d *deluge) {
+		await(t, "commits and a refusal", func() bool { return d.answered(200) >= 8 && d.answered(429) > 0 })
+	})
 }
 
 func TestAFloodIsRefusedInBoundedMemoryAndLosesNothing(t *testing.T) {
@@ -86,11 +95,13 @@ func TestHeadersOfShortLinesAreHeldInBoundedMemory(t *testing.T) {
 }
 
 // TestEveryFlood logs the figures for the docs. It runs only if TIDEMARK_FLOOD says how long each lasts, as in 15s.
+// TIDEMARK_FLOOD_LIMIT_MIB gives the nodes a --memory-limit.
 func TestEveryFlood(t *testing.T) {
 	length, err := time.ParseDuration(os.Getenv("TIDEMARK_FLOOD"))
 	if err != nil {
 		t.Skip("set TIDEMARK_FLOOD to a duration")
 	}
+	limit, _ := strconv.ParseInt(os.Getenv("TIDEMARK_FLOOD_LIMIT_MIB"), 10, 64)
 	for _, f := range []flood{
 		{name: "small transactions, few clients", clients: 256, act: (*deluge).writeSmall},
 		{name: "small transactions", clients: 9000, act: (*deluge).writeSmall},
@@ -110,6 +121,7 @@ func TestEveryFlood(t *testing.T) {
 		{name: "endless headers of short lines", clients: 15000, act: (*deluge).stallInHeaderLines},
 		{name: "slow bodies", clients: 4000, act: (*deluge).stallInBody},
 	} {
+		f.limit = limit << 20
 		t.Run(f.name, func(t *testing.T) { f.run(t, func(*deluge) { time.Sleep(length) }) })
 	}
 }
@@ -138,6 +150,10 @@ func (f flood) run(t *testing.T, during func(*deluge)) {
 		t.Skip("peak memory is read from /proc")
 	}
 	cfg, slow := localcluster.Config{Nodes: 3, NodeFlags: []string{"--memory-bytes", fmt.Sprint(floodRowMemory)}}, func(time.Duration) {}
+	most := uint64(floodMemoryCap)
+	if f.limit > 0 {
+		cfg.NodeFlags, most = []string{"--memory-limit", fmt.Sprint(f.limit)}, uint64(f.limit)
+	}
 	if f.delay > 0 {
 		var stop func()
 		slow, stop = faults.SlowLinks(&cfg)
@@ -173,7 +189,7 @@ func (f flood) run(t *testing.T, during func(*deluge)) {
 	settled := time.Since(ended)
 
 	t.Logf("answers %v; %.1f a second were 200; a new write took %.1f s, and the last in doubt %.1f s; peak MiB %v",
-		d.answers, float64(served)/ended.Sub(began).Seconds(), recovered.Seconds(), settled.Seconds(), d.checkPeaks())
+		d.answers, float64(served)/ended.Sub(began).Seconds(), recovered.Seconds(), settled.Seconds(), d.checkPeaks(most))
 	var want strings.Builder
 	for id := range accountRows {
 		fmt.Fprintf(&want, `{"id":%d,"balance":%d,"memo":"%0200d"}`+"\n", id, 1+d.added[id].Load(), id)
@@ -197,14 +213,14 @@ func wideRow(id int) string { return fmt.Sprintf(`{"id":%d,"balance":0,"memo":"%
 func putWide(id int) string { return putOp("wide", wideRow(id)) }
 
 // checkPeaks returns the most memory that each node has had resident, in MiB.
-func (d *deluge) checkPeaks() (peaks []uint64) {
+func (d *deluge) checkPeaks(most uint64) (peaks []uint64) {
 	for _, n := range d.Nodes() {
 		process, err := procfs.NewProc(n.PID())
 		noError(d.t, err)
 		status, err := process.NewStatus()
 		noError(d.t, err)
-		if peaks = append(peaks, status.VmHWM>>20); status.VmHWM > floodMemoryCap {
-			d.t.Errorf("node %d had %d MiB resident, over the cap of %d", n.Number, status.VmHWM>>20, floodMemoryCap>>20)
+		if peaks = append(peaks, status.VmHWM>>20); status.VmHWM > most {
+			d.t.Errorf("node %d had %d MiB resident, over the cap of %d", n.Number, status.VmHWM>>20, most>>20)
 		}
 	}
 	return peaks

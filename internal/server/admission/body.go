@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // Bounds on the memory of bodies.
@@ -14,6 +15,8 @@ const (
 	// nothing. Then it waits for room for all of it, or many would each get a part and none the whole.
 	ShortBody        = 128 << 10
 	MaxLongBodyBytes = 96 << 20
+	// leastLongBodyBytes is two of the longest, so that one slow upload does not stop all others.
+	leastLongBodyBytes = 32 << 20
 )
 
 // ErrTooManyBytes refuses a request for which there is no memory.
@@ -26,7 +29,9 @@ type Bodies struct {
 }
 
 // NewBodies charges short bodies to a quota that the caller may use for other things too.
-func NewBodies(short *Quota) Bodies { return Bodies{short, semaphore.NewWeighted(MaxLongBodyBytes)} }
+func NewBodies(short *Quota, scale memory.Scale) Bodies {
+	return Bodies{short, semaphore.NewWeighted(max(scale.Bytes(MaxLongBodyBytes), leastLongBodyBytes))}
+}
 
 // Room returns an empty room for one body. The caller must free it.
 func (b Bodies) Room() BodyRoom { return BodyRoom{all: b} }

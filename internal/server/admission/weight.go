@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/server/input"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // A transaction is copied many times on its way to three stores, and those that are prepared at once slow
@@ -39,14 +40,21 @@ func Weigh(body []byte) int64 {
 }
 
 // Gate admits work up to a total weight. A node has one for transactions and one for reads.
-type Gate struct{ room *semaphore.Weighted }
+type Gate struct {
+	room *semaphore.Weighted
+	size int64
+}
 
 // NewGate returns a gate with no work behind it.
-func NewGate() Gate { return Gate{semaphore.NewWeighted(MaxWeightInFlight)} }
+func NewGate(scale memory.Scale) Gate {
+	size := scale.Bytes(MaxWeightInFlight)
+	return Gate{semaphore.NewWeighted(size), size}
+}
 
 // Enter returns once there is room for work of some weight. The caller leaves when that has ended.
+// Work that is heavier than the whole room runs alone.
 func (g Gate) Enter(ctx context.Context, weight int64) (leave func(), _ error) {
-	switch {
+	switch weight = min(weight, g.size); {
 	case weight < lightWeight:
 		return func() {}, nil
 	case acquire(ctx, g.room, weight):

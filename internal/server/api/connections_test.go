@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/server/listener"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 func TestIdleConnectionsMakeRoomAndWorkingOnesStay(t *testing.T) {
@@ -18,7 +19,7 @@ func TestIdleConnectionsMakeRoomAndWorkingOnesStay(t *testing.T) {
 	const limit = 8
 	n := startNode(t, smallTable)
 	n.web = httptest.NewUnstartedServer(n.server)
-	capped := listener.NewServer(n.server, n.server.Logger, limit) // without its timeouts, so that only the cap closes a connection
+	capped := listener.NewServer(n.server, n.server.Logger, limit, memory.Scale{}) // without its timeouts, so that only the cap closes a connection
 	n.web.Config.ConnContext, n.web.Config.ConnState = capped.ConnContext, capped.ConnState
 	n.web.Start()
 	t.Cleanup(n.web.Close)

@@ -92,7 +92,7 @@ func (s *server) admitDownload(e *meta.Export) (leave func(), err error) {
 	}
 	if !s.perOwner.Take(e.Owner) {
 		s.perExport.Give(e.ID)
-		return nil, base.Errorf(base.Busy, "the exports of this export's key already have %d downloads on this node", maxDownloadsPerKey)
+		return nil, base.Errorf(base.Busy, "the exports of this export's key already have %d downloads on this node", s.perOwner.Limit)
 	}
 	return func() { s.perOwner.Give(e.Owner); s.perExport.Give(e.ID) }, nil
 }

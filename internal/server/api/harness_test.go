@@ -21,6 +21,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/server/listener"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 var (
@@ -67,7 +68,7 @@ func startNode(t testing.TB, o exporttest.Options) *node {
 		Governor: &n.cluster.Governor,
 	}).(*server)
 	n.web = httptest.NewUnstartedServer(nil)
-	n.web.Config = listener.NewServer(n.server, logger, listener.ConnectionLimit())
+	n.web.Config = listener.NewServer(n.server, logger, listener.ConnectionLimit(), memory.Scale{})
 	n.web.Start()
 	t.Cleanup(n.web.Close)
 	n.data.Change(func(c *meta.Catalog) { c.Nodes[0].URL = n.web.URL })

@@ -25,6 +25,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/listener"
 	"github.com/quarrytide/tidemark/internal/server/signing"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // Config is what the HTTP interface is built from.
@@ -42,6 +43,8 @@ type Config struct {
 	ObserveRead func(time.Duration)
 	// Governor paces long lists. With many exports or nodes, one would hold up live requests on the link.
 	Governor pace.Governor
+	// Memory sizes what the node takes on at once.
+	Memory memory.Scale
 }
 
 type server struct {
@@ -91,23 +94,23 @@ func New(cfg Config) Handler {
 		signer:        signing.New(cfg.Secret),
 		metrics:       newMetrics(cfg.Metrics, cfg.Cluster),
 		mux:           http.NewServeMux(),
-		calls:         admission.Quota{Limit: maxCalls},
-		downloads:     admission.Quota{Limit: maxDownloads},
-		questionBytes: admission.Quota{Limit: maxQuestionBytes},
+		calls:         admission.Quota{Limit: cfg.Memory.Bytes(maxCalls)},
+		downloads:     admission.Quota{Limit: cfg.Memory.Bytes(maxDownloads)},
+		questionBytes: admission.Quota{Limit: cfg.Memory.Bytes(maxQuestionBytes)},
 		perExport:     admission.Quotas[meta.ExportID]{Limit: maxDownloadsPerExport},
-		perOwner:      admission.Quotas[meta.KeyID]{Limit: maxDownloadsPerKey},
-		perPartner:    admission.Quotas[meta.KeyID]{Limit: maxCallsPerPartner},
-		bodyBytes:     admission.Quota{Limit: maxBodyBytesInFlight},
-		writing:       admission.NewGate(),
-		reading:       admission.NewGate(),
+		perOwner:      admission.Quotas[meta.KeyID]{Limit: cfg.Memory.Count(maxDownloadsPerKey)},
+		perPartner:    admission.Quotas[meta.KeyID]{Limit: cfg.Memory.Count(maxCallsPerPartner)},
+		bodyBytes:     admission.Quota{Limit: cfg.Memory.Bytes(maxBodyBytesInFlight)},
+		writing:       admission.NewGate(cfg.Memory),
+		reading:       admission.NewGate(cfg.Memory),
 	}
-	s.bodies = admission.NewBodies(&s.bodyBytes)
+	s.bodies = admission.NewBodies(&s.bodyBytes, cfg.Memory)
 	handlers := map[string]http.HandlerFunc{}
 	for _, r := range s.routes() {
 		handlers[r.pattern] = s.handler(r)
 		s.mux.Handle(r.pattern, handlers[r.pattern])
 	}
-	s.streams = streams{read: handlers[readPattern], commit: handlers[TxnPattern], open: admission.Quota{Limit: maxStreams}}
+	s.streams = streams{read: handlers[readPattern], commit: handlers[TxnPattern], open: admission.Quota{Limit: cfg.Memory.Bytes(maxStreams)}}
 	s.streams.alive, s.streams.closeAll = context.WithCancel(context.Background())
 	s.mux.Handle("/", s.handler(route{pattern: "other", handle: s.noRoute}))
 	s.entry = newPrefix(cfg.PublicPath, s.routes()).around(http.HandlerFunc(s.dispatch))
@@ -169,7 +172,7 @@ func (s *server) serve(c *call, route *route) error {
 	}
 	if c.byPartner() {
 		if !s.perPartner.Take(c.key.ID) {
-			return base.Errorf(base.Busy, "the key %q already has %d calls in progress on this node", c.key.Name, maxCallsPerPartner)
+			return base.Errorf(base.Busy, "the key %q already has %d calls in progress on this node", c.key.Name, s.perPartner.Limit)
 		}
 		defer s.perPartner.Give(c.key.ID)
 	}

@@ -11,14 +11,16 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // connections caps a server's open connections. At the cap it closes those that have been idle longest,
 // rather than refuse new ones: otherwise anyone could shut others out by connecting and saying nothing.
 // A connection is idle unless it carries a call with a valid key, a stream or a download.
 type connections struct {
-	limit int
-	clock func() time.Duration // monotonic and positive
+	limit, unauthenticatedLimit int
+	clock                       func() time.Duration // monotonic and positive
 
 	mu                   sync.Mutex
 	open                 map[net.Conn]*Conn
@@ -37,9 +39,12 @@ type Conn struct {
 // connectionKey finds a request's connection in its context.
 type connectionKey struct{}
 
-func newConnections(limit int) *connections {
+func newConnections(limit int, scale memory.Scale) *connections {
 	began := time.Now()
-	return &connections{limit: limit, clock: func() time.Duration { return time.Since(began) + 1 }, open: map[net.Conn]*Conn{}}
+	return &connections{
+		limit: min(limit, scale.Count(maxConnections)), unauthenticatedLimit: scale.Count(maxUnauthenticatedBytes),
+		clock: func() time.Duration { return time.Since(began) + 1 }, open: map[net.Conn]*Conn{},
+	}
 }
 
 // ConnectionLimit returns how many connections a node may keep open. It leaves half of the process's file descriptors to its store and its peers.

@@ -6,10 +6,11 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 func TestClosedConnectionsAreForgotten(t *testing.T) {
-	conns := newConnections(8)
+	conns := newConnections(8, memory.Scale{})
 	conn, other := net.Pipe()
 	defer other.Close()
 	conns.admit(t.Context(), conn)

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // maxConnections is well above the calls and downloads together, so that some are always idle.
@@ -19,11 +21,11 @@ const maxHeaderBytes = 16 << 10
 
 // NewServer returns a server that keeps at most maxOpen connections open, and gives up on slow clients.
 // The handler tells it which connections are in use, through [ConnOf].
-func NewServer(h http.Handler, log *slog.Logger, maxOpen int) *http.Server {
+func NewServer(h http.Handler, log *slog.Logger, maxOpen int, scale memory.Scale) *http.Server {
 	// Only on HTTP/1 does a download have a connection of its own, to watch and to abort.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	conns := newConnections(maxOpen)
+	conns := newConnections(maxOpen, scale)
 	return &http.Server{
 		Handler:           h,
 		Protocols:         &protocols,

@@ -23,7 +23,7 @@ func (c *Conn) received(bytes int) {
 		return
 	}
 	c.setCharge(min(c.charge+bytes, maxCharge))
-	for cs.unauthenticatedBytes > maxUnauthenticatedBytes { // such a connection is never busy, so each round closes some
+	for cs.unauthenticatedBytes > cs.unauthenticatedLimit { // such a connection is never busy, so each round closes some
 		cs.evict(func(c *Conn) bool { return c.charge > 0 })
 	}
 }

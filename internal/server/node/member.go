@@ -45,8 +45,9 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	nudged := make(chan struct{}, 1)
 	m.host, err = replica.Start(replica.Config{
 		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger, Clock: boottime.Now,
-		LogBytes: int64(min(disk.TotalBytes/32, 512<<20)),
-		Open:     openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail,
+		// Each entry of the log has a place in an index in memory.
+		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
+		Open: openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail,
 		Synced: func(d time.Duration) { n.governor.Observe(governor.Sync, d) },
 	})
 	if err != nil {

@@ -41,6 +41,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // Config is how a node is started.
@@ -58,11 +59,11 @@ type Config struct {
 	// PublicURL, unless it is empty, is what partners are given in place of URL.
 	PublicURL url.URL
 
-	SplitBytes  int64
-	MaxExports  int
-	DeadAfter   time.Duration
-	CacheBytes  int64 // of rendered pieces on disk; zero for a share of the disk
-	MemoryBytes int64 // of rows in memory
+	SplitBytes int64
+	MaxExports int
+	DeadAfter  time.Duration
+	CacheBytes int64 // of rendered pieces on disk; zero for a share of the disk
+	Memory     memory.Plan
 	// ExportDiskBytes bounds the files of history and of the cache together. Zero is a third of the disk, or all of an export node's.
 	ExportDiskBytes int64
 
@@ -128,10 +129,10 @@ func Run(ctx context.Context, cfg Config) error {
 	handler := api.New(api.Config{
 		Cluster: n, Exports: n.exports, Secret: cfg.Secret, Logger: cfg.Logger, Metrics: n.metrics,
 		ObserveRead: func(d time.Duration) { n.governor.Observe(governor.Read, d) }, Governor: n.governor,
-		Forward: n.forwarder(), PublicPath: cfg.PublicURL.Path,
+		Forward: n.forwarder(), PublicPath: cfg.PublicURL.Path, Memory: cfg.Memory.Scale,
 	})
 	n.acceptForwarded(handler)
-	server := listener.NewServer(handler, cfg.Logger, listener.ConnectionLimit())
+	server := listener.NewServer(handler, cfg.Logger, listener.ConnectionLimit(), cfg.Memory.Scale)
 	go func() { _ = server.Serve(public) }() // it ends only when it is closed
 	defer server.Close()
 
@@ -142,7 +143,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	n.Logger.Info("started", "node", m.host.Node, "role", n.folder.Role().String(), "url", cfg.URL)
+	n.Logger.Info("started", "node", m.host.Node, "role", n.folder.Role().String(), "url", cfg.URL, "memory_limit", cfg.Memory.Limit)
 	<-ctx.Done()
 
 	n.Logger.Info("stopping")
@@ -199,7 +200,8 @@ func (n *Node) assemble() (err error) {
 	}
 	n.exports, err = export.New(export.Config{
 		Source: n, Governor: n.governor, Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
-		CacheDir: filepath.Join(n.Dir, "cache"), CacheBytes: min(n.CacheBytes, n.ExportDiskBytes), Logger: n.Logger, Metrics: n.metrics,
+		CacheDir: filepath.Join(n.Dir, "cache"), CacheBytes: min(n.CacheBytes, n.ExportDiskBytes), Memory: n.Memory.Scale,
+		Logger: n.Logger, Metrics: n.metrics,
 	})
 	return err
 }
@@ -258,6 +260,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	log.Shrink(n.Memory.Scale)
 	n.log.Store(log)
 	if id.Node != 0 {
 		err = n.proveCurrent(ctx)
@@ -268,7 +271,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	}
 	var db *store.Store
 	if err == nil {
-		db, err = store.Open(store.Config{FS: vfs.Default, Dir: n.folder.Data("store"), MustExist: id.Node != 0, CacheBytes: n.MemoryBytes, Logger: n.Logger, Fail: n.fail})
+		db, err = store.Open(store.Config{FS: vfs.Default, Dir: n.folder.Data("store"), MustExist: id.Node != 0, CacheBytes: n.Memory.Rows, Logger: n.Logger, Fail: n.fail})
 	}
 	if err != nil {
 		n.log.Store(nil)

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 const (
@@ -21,6 +22,9 @@ const (
 	maxReadGap = 4 << 10
 	maxRead    = 1 << 20
 )
+
+// Shrink gives the cache of entries its share of a node's memory. It must come before the first append.
+func (l *Log) Shrink(scale memory.Scale) { l.cacheLimit = scale.Bytes(defaultCacheLimit) }
 
 // Group is one Raft group's part of the log. It has the methods of [raft.Storage] that concern
 // entries, and is safe for concurrent use.

@@ -29,6 +29,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 var (
@@ -65,6 +66,8 @@ type Config struct {
 	Clock func() time.Duration
 	// LogBytes is how much log to keep for replicas that fall behind.
 	LogBytes int64
+	// Memory sizes the write buffers.
+	Memory memory.Scale
 	// Open restores a state machine.
 	Open func(id base.RangeID, state []byte, store statemachine.Store) (statemachine.Machine, error)
 	// Changed is told when a leader here may have something new to report. It must not block.

@@ -40,7 +40,7 @@ func (h *Host) SavedStateBytes() uint64 { return h.stateBytes.Load() }
 
 // saveIfLarge saves a buffer that has reached saveBytes. The caller holds r.mu.
 func (r *Replica) saveIfLarge() {
-	if r.buffer.Bytes() >= saveBytes {
+	if r.buffer.Bytes() >= r.host.Memory.Count(saveBytes) {
 		r.save()
 	}
 }

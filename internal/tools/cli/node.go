@@ -21,10 +21,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node"
 )
 
-const (
-	minSecretBytes = 16
-	maxGCHeadroom  = 512 << 20
-)
+const minSecretBytes = 16
 
 // nodeFlags are the flags that do not go into a [node.Config] as they are.
 type nodeFlags struct {
@@ -57,8 +54,7 @@ SIGTERM hands its work to other nodes and stops it. SIGHUP reloads its TLS certi
 			}
 			go hangups.each(cmd.Context(), func() { f.cert.reload(cfg.Logger) })
 			runtime.MemProfileRate = 8 << 20 // the default's stack traces cost a busy node 1% of its CPU
-			go node.RelaxCollector(min(cfg.MemoryBytes/2, maxGCHeadroom))
-			go node.LimitGarbage(cfg.MemoryBytes)
+			go cfg.Memory.Keep(cfg.Logger)
 			return node.Run(cmd.Context(), cfg)
 		},
 	}
@@ -95,7 +91,7 @@ func (f *nodeFlags) complete(cfg *node.Config) error {
 		return err
 	}
 	cfg.SplitBytes, cfg.MaxExports, cfg.DeadAfter = int64(s.splitBytes), s.maxExports, s.deadAfter
-	cfg.CacheBytes, cfg.MemoryBytes = int64(s.cacheBytes), cmp.Or(int64(s.memoryBytes), node.DefaultMemoryBytes())
+	cfg.CacheBytes, cfg.Memory = int64(s.cacheBytes), s.memory
 	cfg.PublicURL, cfg.ExportDiskBytes = s.publicURL.URL, int64(s.exportDiskBytes)
 	secret, err := os.ReadFile(f.secretFile)
 	if err != nil {

@@ -9,21 +9,24 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/host"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 const minSplitBytes, minExportDiskBytes = 64 << 10, 1_000_000
 
-// What --memory-bytes is by default, in a node's help and in that of a local cluster.
+// What --memory-limit is by default, in a node's help and in that of a local cluster.
 const (
-	ownMemory    = "an eighth of the machine's"
-	sharedMemory = "the nodes share " + ownMemory
+	ownMemory    = "half of the machine's"
+	sharedMemory = "none, but the nodes' rows share an eighth of the machine's"
 )
 
 // nodeSettings are the flags that tune a node. The commands that start nodes check them, and hand them on.
 type nodeSettings struct {
 	flags                               *pflag.FlagSet
 	splitBytes, cacheBytes, memoryBytes byteSize
-	exportDiskBytes                     byteSize
+	exportDiskBytes, memoryLimit        byteSize
+	memory                              memory.Plan // made by check
 	maxExports                          int
 	deadAfter                           time.Duration
 	publicURL                           urlValue
@@ -38,13 +41,14 @@ func newNodeSettings(defaultMemory string) *nodeSettings {
 	s.flags.DurationVar(&s.deadAfter, "dead-after", time.Minute, "rebuild a node's replicas once it has been silent this long")
 	s.flags.Var(&s.exportDiskBytes, "export-disk-bytes", "the most disk that a node spends on exports, history and cache together (default: a third of the disk, or all of an export node's)")
 	s.flags.Var(&s.cacheBytes, "cache-bytes", "the most of that which goes to the cache (default: up to a fifth of the disk, or two thirds of an export node's)")
-	s.flags.Var(&s.memoryBytes, "memory-bytes", "a node's memory for recently used rows (default: "+defaultMemory+")")
+	s.flags.Var(&s.memoryLimit, "memory-limit", "the most memory that a node holds, at least 512MiB (default: "+defaultMemory+")")
+	s.flags.Var(&s.memoryBytes, "memory-bytes", "the part of that for recently used rows; by itself it limits nothing else (default: a quarter)")
 	s.flags.Var(&s.publicURL, "public-url", "what partners are given in place of a node's own address, such as a load balancer's URL; it may have a path")
 	s.flags.TextVar(&s.level, "log-level", slog.LevelInfo, "`level` of a node's log: debug, info, warn or error")
 	return s
 }
 
-func (s *nodeSettings) check() error {
+func (s *nodeSettings) check() (err error) {
 	switch {
 	case s.splitBytes < minSplitBytes:
 		return usageErrorf("--split-bytes must be at least %d", minSplitBytes)
@@ -54,6 +58,9 @@ func (s *nodeSettings) check() error {
 		return usageErrorf("--max-exports must be at least 1")
 	case s.deadAfter < 2*time.Second:
 		return usageErrorf("--dead-after must be at least 2s")
+	}
+	if s.memory, err = memory.NewPlan(host.Memory(), int64(s.memoryLimit), int64(s.memoryBytes)); err != nil {
+		return usageErrorf("--memory-limit: %v", err)
 	}
 	return nil
 }

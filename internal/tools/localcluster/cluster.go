@@ -28,7 +28,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/quarrytide/tidemark/internal/server/node"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // Config describes a cluster to start.
@@ -161,9 +161,8 @@ func (c *Cluster) newNode(i int) (*Node, error) {
 		n.Command = append(n.Command, "--tls-cert", c.path(certFile), "--tls-key", c.path(keyFile))
 	}
 	// A node's own default assumes that it has the machine to itself.
-	const memoryFlag = "--memory-bytes"
-	if !slices.ContainsFunc(c.cfg.NodeFlags, func(flag string) bool { return strings.HasPrefix(flag, memoryFlag) }) {
-		n.Command = append(n.Command, memoryFlag, strconv.FormatInt(node.DefaultMemoryBytes()/int64(c.layout.Nodes), 10))
+	if !slices.ContainsFunc(c.cfg.NodeFlags, func(flag string) bool { return strings.HasPrefix(flag, "--memory-") }) {
+		n.Command = append(n.Command, "--memory-bytes", strconv.FormatInt(memory.SharedRows(c.layout.Nodes), 10))
 	}
 	n.Command = append(n.Command, c.cfg.NodeFlags...)
 	if c.cfg.OnNew != nil {

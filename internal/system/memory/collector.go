@@ -1,0 +1,87 @@
+package memory
+
+import (
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	// mostHeadroom bounds the garbage that the collector waits for in a small heap.
+	mostHeadroom = 512 << 20
+	// marginPart of the limit is kept free, for what is allocated during a collection and between two looks.
+	marginPart = 8
+	// The process is looked at more often once it has half of its limit.
+	lookEvery, lookCloselyEvery = time.Second, 100 * time.Millisecond
+	warnEvery                   = time.Minute
+)
+
+// usage is what the process holds.
+type usage struct {
+	resident int64 // zero if the system does not say
+	runtime  int64 // what Go has taken from the system, and not given back
+	live     int64 // of the heap, at the last collection
+	overhead int64 // stacks and the runtime's own records
+}
+
+// Keep sets the garbage collector by what the process holds, for ever. GOGC and GOMEMLIMIT override it.
+func (p Plan) Keep(log *slog.Logger) {
+	runtime.GC()
+	var warned time.Time
+	for {
+		u := measure()
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(p.gcPercent(u))
+		}
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(p.runtimeLimit(u))
+		}
+		if u.resident > p.Limit && time.Since(warned) > warnEvery {
+			log.Warn("the node holds more than its --memory-limit", "resident_bytes", u.resident, "live_heap_bytes", u.live, "limit_bytes", p.Limit)
+			warned = time.Now()
+		}
+		if u.resident > p.Limit/2 {
+			time.Sleep(lookCloselyEvery)
+		} else {
+			time.Sleep(lookEvery)
+		}
+	}
+}
+
+// gcPercent has the collector wait for a good amount of new garbage. A node's heap is small and busy,
+// so by default it would collect many times a second, and each collection shows in the latency of reads.
+func (p Plan) gcPercent(u usage) int {
+	headroom := min(p.Rows/2, mostHeadroom)
+	return int(max(100, 100*headroom/max(u.live, headroom/8, 1)))
+}
+
+// runtimeLimit returns what is left for Go's runtime beside the program's text, the row cache, and the store's blocks in a build with cgo.
+func (p Plan) runtimeLimit(u usage) int64 {
+	outside := u.resident - u.runtime
+	if u.resident <= p.Limit/2 { // the rows may fill up before the next look
+		outside = max(outside, p.Rows)
+	}
+	// A limit close to what is alive would have the collector run without a break.
+	return max(p.Limit-p.Limit/marginPart-max(outside, 0), u.live+u.live/4+u.overhead)
+}
+
+func measure() (u usage) {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/metadata/other:bytes"},
+	}
+	metrics.Read(samples)
+	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	u = usage{runtime: value(0) - value(1), live: value(2), overhead: value(3) + value(4)}
+	if self, err := procfs.Self(); err == nil {
+		if stat, err := self.Statm(); err == nil {
+			u.resident = int64(stat.Resident) * int64(os.Getpagesize())
+		}
+	}
+	return u
+}
