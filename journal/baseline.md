@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `38ff094`, tagged `baseline`, is the first whole Tidemark. It renders each piece once for each instant, and
+Commit `38ff094` is the first whole Tidemark. It renders each piece once for each instant, and
 bounds concurrent scans, but has no governor and shares nothing between instants. Later figures are measured against it.
 
 ## The rush

@@ -92,13 +92,13 @@ open files, while `socketpair` kept its Go processor. The node now grows the tab
 
 ## Earlier runs
 
-### Against the tag `baseline`
+### Against the baseline, `38ff094`
 
 The rush with `pull` alone, on a machine that ran nothing else, alternately, each time on a newly loaded table. The `cmd/versus` of `94b32d8` drove both.
 
 | | Seconds | CPU s a copy | Baseline read p99, ms | Ratio over the night | In the worst 5 s | Baseline write p99, ms | Ratio over the night | Cores kept waiting, s |
 |---|---|---|---|---|---|---|---|---|
-| `baseline`, which has no governor | 22.7, 18.4, 19.2 | 1.21, 1.03, 1.10 | 0.95, 0.74, 0.68 | 307, 259, 298 | 331, 270, 370 | 4.9, 3.9, 3.5 | 610, 349, 206 | 9.0, 0.9, 1.1 |
+| `38ff094`, which has no governor | 22.7, 18.4, 19.2 | 1.21, 1.03, 1.10 | 0.95, 0.74, 0.68 | 307, 259, 298 | 331, 270, 370 | 4.9, 3.9, 3.5 | 610, 349, 206 | 9.0, 0.9, 1.1 |
 | `94b32d8` | 27.4, 26.5, 24.7 | 1.76, 1.80, 1.72 | 0.67, 0.68, 0.65 | 2.10, 2.95, 1.50 | 8.40, 24.6, 2.19 | 8.1, 7.9, 7.9 | 1.20, 1.33, 1.18 | 1.9, 1.6, 2.1 |
 
 So the rush takes 1.4 times as long as it did, and 1.6 times the CPU, and does less than a hundredth of the harm to reads.

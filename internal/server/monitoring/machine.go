@@ -11,7 +11,7 @@ var (
 	hostCPUDesc = prometheus.NewDesc("tidemark_machine_cpu_seconds_total",
 		"Time of all of the machine's cores: busy, idle, or stolen by the host of a virtual machine.", []string{"mode"}, nil)
 	fileBytesDesc = prometheus.NewDesc("tidemark_file_bytes",
-		"Sizes of the files in the node's folder: the store, the Raft log, and the other files, which are mostly cached pieces and checkpoints.",
+		"Sizes of the files in the node's folder: the store, the Raft log, and the other files, which are mostly cached pieces.",
 		[]string{"part"}, nil)
 )
 
