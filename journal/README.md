@@ -1,9 +1,97 @@
 # Journal
 
-One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+The journal has one entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+An entry describes the product as it was when the decision was made, and its figures belong to the commits that it names. [The docs](../docs/architecture.md) describe the product as it is now.
+The last column below says where an entry describes a mechanism that has since been removed or replaced.
 
-Figures marked *experiment* come from throwaway programs written before the product. Commit `8f126ca` holds
-their code, raw results and methods, under `experiments/`. They ran on a 32-core KVM guest that other jobs
-shared, mostly once each, so gaps under about 30% mean little.
+| Term | Meaning |
+|---|---|
+| The baseline | Commit `38ff094`, the first whole Tidemark |
+| The first release | Commit `1dd3f3f` |
+| The reference cluster | The machines of [the performance page](../docs/performance.md), with its table and load |
+| *Experiment* | A figure from a throwaway program that was written before the product. Commit `8f126ca` holds the code, raw results and methods, under `experiments/`. They ran on a 32-core KVM guest that other jobs shared, mostly once each, so gaps under about 30% mean little. |
+| The worker | A child process at idle priority that rendered and sent exports. It [has been removed](one-pace.md#what-went-and-what-each-was-worth). |
+| A transaction's home | The older name for its anchor. *Home* now means only the node that caches a piece. |
 
-The *reference cluster* is the 16 machines of [the performance page](../docs/performance.md), with its table and load.
+## The job, and how it is judged
+
+| Entry | Subject | Since removed or replaced |
+|---|---|---|
+| [main-job](main-job.md) | The nightly pull, and what other systems do with it | |
+| [baseline](baseline.md) | The first whole product, and its figures | It describes only `38ff094`. |
+| [latency-gates](latency-gates.md) | Telling harm to live traffic from noise | |
+| [checking-copies](checking-copies.md) | Checking forty copies without keeping one | |
+| [simulation](simulation.md) | Running the protocols in virtual time, and the bugs that this found | |
+| [fault-runs](fault-runs.md) | Long runs of the fault suite, and checks by hand | |
+| [versus-postgresql](versus-postgresql.md) | One node beside PostgreSQL | Its figures were taken with the worker. [one-machine](one-machine.md) has later ones. |
+| [one-machine](one-machine.md) | Nights on a single machine | |
+| [scale](scale.md) | Hundreds of nodes, and tens of thousands of ranges | Its way of limiting a node's peers was replaced by [replica sets](replica-sets.md). |
+| [production-counts](production-counts.md) | What pins, progress and saved state cost at production's counts | |
+
+## Exports
+
+| Entry | Subject | Since removed or replaced |
+|---|---|---|
+| [virtual-file](virtual-file.md) | Serving an export as a file that stock tools can resume | |
+| [export-nodes](export-nodes.md) | Moving the partners' work off the storage nodes | |
+| [learners](learners.md) | Observers, which are the copies of ranges on export nodes | |
+| [serving-pieces](serving-pieces.md) | Rendering, caching and sending pieces | The parts about the worker |
+| [sharing-scans](sharing-scans.md) | Patches, with which different instants share one rendering | The parts about the worker and about second homes |
+| [columns](columns.md) | Typed columns on the wire | |
+| [second-night](second-night.md) | Fetching only the rows that differ from an earlier copy | |
+| [piece-digests](piece-digests.md) | A digest that sees what the checksum misses | |
+| [schedules](schedules.md) | One scheduled instant for all partners | |
+| [admission](admission.md) | Admitting exports by a forecast | |
+
+## Protecting live traffic
+
+| Entry | Subject | Since removed or replaced |
+|---|---|---|
+| [one-pace](one-pace.md) | The governor's single pace, and what it replaced | |
+| [isolation](isolation.md) | The first governor, and the worker | **All of it**, by [one pace](one-pace.md) and export nodes |
+| [slow-links-and-disks](slow-links-and-disks.md) | Links and disks that fill before the CPU does | **The link's ramp and the judges of disks**, by [the I/O limit](one-pace.md) |
+| [disk-ration](disk-ration.md) | Disks that stop once they have used an allowance | **The shared ration**, by the same I/O limit |
+| [quick-reads](quick-reads.md) | Garbage collections, and partners who all start at once | The parts about the worker |
+| [background-work](background-work.md) | Pacing flushes, compactions and the trimming of the log | The flush for the worker's checkpoint |
+| [overload](overload.md) | Bounding memory under floods of requests | |
+| [guarding-a-node](guarding-a-node.md) | Bounding idle connections | |
+
+## Transactions and replication
+
+| Entry | Subject | Since removed or replaced |
+|---|---|---|
+| [ranges-or-hashing](ranges-or-hashing.md) | Why tables are split into ranges | |
+| [timestamps](timestamps.md) | The oracle, and how an instant is pinned | |
+| [hot-keys](hot-keys.md) | Writes that share a key | |
+| [slow-commits](slow-commits.md) | Keeping a slow cluster from making more work for itself | |
+| [forgetting-decisions](forgetting-decisions.md) | When an anchor drops a decision | |
+| [deleting-tables](deleting-tables.md) | Deleting a table that transactions are using | |
+| [leases](leases.md) | Leader leases, and suspended machines | |
+| [replica-sets](replica-sets.md) | Placing replicas on a ring | |
+| [catching-up](catching-up.md) | Catching up by snapshot | |
+| [transport](transport.md) | A transport of our own, in place of gRPC | |
+| [cut-link](cut-link.md) | Passing calls around one cut link | |
+| [live-path](live-path.md), [live-cost](live-cost.md) | Where live traffic spends its CPU and packets | |
+| [wake-ups](wake-ups.md) | What thread wake-ups cost a point read | **Connections for reads alone**, by [streams](live-cost.md) |
+
+## Storage
+
+| Entry | Subject | Since removed or replaced |
+|---|---|---|
+| [row-encoding](row-encoding.md) | How a row is stored | |
+| [version-layout](version-layout.md), [history-buckets](history-buckets.md) | Where old versions are kept, and how they are grouped | |
+| [freeing-files](freeing-files.md) | Giving the disk back after a release | |
+| [disk-budget](disk-budget.md) | A limit on the files that exports take | |
+| [raft-log](raft-log.md) | One log for all of a node's Raft groups | |
+| [write-buffer](write-buffer.md) | A buffer between each replica and the store | |
+| [row-cache](row-cache.md), [old-rows](old-rows.md) | Finding the row that a write replaces | |
+| [old-disks](old-disks.md), [disk-errors](disk-errors.md) | Disks that have gone back in time, or give errors | |
+
+## Clients and tools
+
+| Entry | Subject | Since removed or replaced |
+|---|---|---|
+| [client-failover](client-failover.md) | Leaving a bad node quickly | |
+| [proxies](proxies.md) | Working behind load balancers | The option `Connection: tidemark-reads`, by streams |
+| [pull-failures](pull-failures.md) | What a failed or doubled `pull` leaves behind | |
+| [load-order](load-order.md), [load-guessing](load-guessing.md) | The order in which `load` writes a file, and how much it guesses | |

@@ -67,3 +67,17 @@ and a `Range` cannot be combined with it.
 `tidemark bench --url PROXY --rows 200000 --partners 10 --plain 2 --reads 1000 --writes 1000 --link-mb 5`, with short baselines, ran once through each proxy with its defaults and a public path.
 One of three nodes was killed during the downloads, and started again after 2 s. Both times all 10 copies equalled the replay, all 39,829 reads were right, and all 7,815 transactions committed.
 Latency could not be judged on that machine.
+
+## One address for several export nodes
+
+A piece is cached on one export node. Behind one shared public URL, a request reaches that node only by chance, and any other must borrow the piece first.
+
+| Option | Against |
+|---|---|
+| One shared URL | With four export nodes, three requests in four need a second hop. |
+| A host name or port for each export node | Partners' firewalls need every one of them, and curl cannot leave a dead node. |
+| Have the proxy hash the request | The proxy would have to know where each piece is cached. |
+| **A path for each export node**, which the proxy maps to that node and takes off | Each new export node needs two more lines in the proxy's configuration. |
+
+The last needed no change to the product. `TestTheDocumentedProxyForExportNodesWorks` runs the documented configuration, and kills the export nodes one after the other.
+We chose by reasoning, and have not measured what the second hop costs a night.

@@ -14,7 +14,7 @@ import (
 
 const publicPath = "/tidemark"
 
-// proxied is a cluster of three nodes whose public URL is that of a real proxy.
+// proxied is a cluster of three storage nodes whose public URL is that of a real proxy.
 type proxied struct {
 	*pullFixture
 	addr, url string // of the proxy
@@ -54,26 +54,31 @@ func writeConfig(t *testing.T, dir, config string) string {
 	return path
 }
 
-// startProxied puts a proxy, configured for the documented machines, in front of a new cluster.
-func startProxied(t *testing.T, program proxyProgram, config string, tls bool) *proxied {
+// proxiedStorageNodes is how many storage nodes the documented configurations have.
+const proxiedStorageNodes = 3
+
+// startProxied puts a proxy, configured for the documented machines, in front of a new cluster with cfg's TLS and export nodes.
+func startProxied(t *testing.T, program proxyProgram, config string, cfg localcluster.Config) *proxied {
 	tool, dir, p := needTool(t, program.name), t.TempDir(), new(proxied)
-	cluster := startWatched(t, localcluster.Config{Nodes: 3, TLS: tls, OnNew: func(n *localcluster.Node) error {
+	cfg.Nodes = proxiedStorageNodes
+	cfg.OnNew = func(n *localcluster.Node) error {
 		if first := netip.MustParseAddrPort(n.Addr); n.Number == 1 { // the ports after a node's own are spare
 			p.addr = netip.AddrPortFrom(first.Addr(), first.Port()+5).String()
 			p.url = strings.Replace(n.URL, n.Addr, p.addr, 1) + publicPath
 		}
-		n.Command = append(n.Command, "--public-url", p.url)
+		n.Command = append(n.Command, "--public-url", p.publicURL(n))
 		return nil
-	}})
+	}
+	cluster := startWatched(t, cfg)
 	p.pullFixture = fillPullFixture(t, cluster)
 
-	if tls {
+	if cfg.TLS {
 		both := readText(t, filepath.Join(cluster.Dir(), "cert.pem")) + readText(t, filepath.Join(cluster.Dir(), "key.pem"))
 		noError(t, os.WriteFile(filepath.Join(cluster.Dir(), "public.pem"), []byte(both), 0o600))
 	}
 	local := []string{"bind :443", "bind " + p.addr, "listen 443", "listen " + p.addr, "/etc/tidemark", cluster.Dir(), "db.example.com", "localhost"}
-	for _, n := range cluster.Nodes() {
-		local = append(local, fmt.Sprintf("db%d:7400", n.Number), n.Addr)
+	for _, n := range cluster.AllNodes() {
+		local = append(local, documentedHost(n)+":7400", n.Addr)
 	}
 	proxy := exec.CommandContext(t.Context(), tool, program.command(t, dir, strings.NewReplacer(local...).Replace(config))...)
 	proxy.Stderr = t.Output()
@@ -81,6 +86,22 @@ func startProxied(t *testing.T, program proxyProgram, config string, tls bool) *
 	t.Cleanup(func() { _ = proxy.Wait() }) // the end of the test's context has killed it
 	awaitListening(t, p.addr)
 	return p
+}
+
+// documentedHost returns the name that the documented configurations have for a node.
+func documentedHost(n *localcluster.Node) string {
+	if n.Export {
+		return fmt.Sprint("export", n.Number-proxiedStorageNodes)
+	}
+	return fmt.Sprint("db", n.Number)
+}
+
+// publicURL gives each export node a path of its own.
+func (p *proxied) publicURL(n *localcluster.Node) string {
+	if n.Export {
+		return p.url + "/" + documentedHost(n)
+	}
+	return p.url
 }
 
 // through returns the command with an environment that knows only the proxy.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
 func TestEverythingWorksThroughAProxyWithItsDefaults(t *testing.T) {
@@ -24,7 +26,7 @@ func TestEverythingWorksThroughAProxyWithItsDefaults(t *testing.T) {
 	for _, program := range proxyPrograms {
 		t.Run(program.name, func(t *testing.T) {
 			t.Parallel()
-			p := startProxied(t, program, program.defaults, false)
+			p := startProxied(t, program, program.defaults, localcluster.Config{})
 			p.checkLoad(t, 300_000)
 			p.checkStatusPage(t)
 			p.checkCommitsAcrossACrash(t)
@@ -42,11 +44,62 @@ func TestTheDocumentedProxyConfigurationsWork(t *testing.T) {
 		t.Run(program.name, func(t *testing.T) {
 			t.Parallel()
 			heading := map[string]string{"haproxy": "HAProxy", "nginx": "nginx"}[program.name]
-			p := startProxied(t, program, codeUnder(t, "proxies.md", heading), true)
+			p := startProxied(t, program, codeUnder(t, "proxies.md", heading), localcluster.Config{TLS: true})
 			p.checkLoad(t, 1<<20-20)
 			p.checkCommitsAcrossACrash(t)
 			p.checkPull(t)
 		})
+	}
+}
+
+func TestTheDocumentedProxyForExportNodesWorks(t *testing.T) {
+	t.Parallel()
+	haproxy := proxyPrograms[0]
+	p := startProxied(t, haproxy, codeUnder(t, "proxies.md", "In front of export nodes"), localcluster.Config{TLS: true, ExportNodes: 2})
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: p.cluster.ClientTLS(), DisableKeepAlives: true}}
+	get := func(url string) []byte {
+		req := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil))
+		req.Header.Set("Authorization", "Bearer "+p.cluster.AdminKey())
+		resp, err := web.Do(req)
+		if err != nil {
+			return nil
+		}
+		defer resp.Body.Close()
+		body, _ := io.ReadAll(resp.Body)
+		return body
+	}
+	// Each export node's path gets another number of requests for nothing, which the node that answers them counts.
+	for i, n := range p.cluster.ExportNodes() {
+		await(t, "the proxy has found both export nodes", func() bool {
+			return bytes.Contains(get(p.publicURL(n)+"/metrics"), []byte("tidemark_observers_missing"))
+		})
+		for range 5 + i {
+			get(p.publicURL(n) + "/v1/absent")
+		}
+	}
+	for i, n := range p.cluster.ExportNodes() {
+		if want := fmt.Appendf(nil, `tidemark_http_errors_total{code="not_found"} %d`, 5+i); !bytes.Contains(get(n.URL+"/metrics"), want) {
+			t.Errorf("%s did not get exactly the requests for its own path", documentedHost(n))
+		}
+	}
+
+	export := must.Get(p.client.CreateExport(t.Context(), client.ExportRequest{Table: "ledger"}))
+	await(t, "an export's URLs name both export nodes and the storage nodes", func() bool {
+		export = must.Get(p.client.Export(t.Context(), export.ID))
+		return len(export.URLs) == 3
+	})
+	checkDownloads := func() {
+		for _, url := range export.URLs {
+			await(t, "the file at "+url, func() bool { return bytes.Equal(get(url), p.content()) })
+		}
+		file := filepath.Join(t.TempDir(), "ledger.ndjson")
+		p.succeed(t, command(t, p.cluster, "pull", "ledger", "-o", file), p.cluster.AdminKey())
+		wantFile(t, file, p.content())
+	}
+	checkDownloads()
+	for _, n := range p.cluster.ExportNodes() {
+		n.Kill()
+		checkDownloads()
 	}
 }
 
