@@ -15,8 +15,8 @@ import (
 const (
 	// columnBlockBytes of text make a block of columns. Nearly every piece is shorter, and so is one block.
 	columnBlockBytes = 6 << 20
-	// One slice of a block's text in sampleEvery is compressed, to see whether columns are clearly shorter.
-	sampleEvery = 16
+	// A block's worth of text is compressed every sampleStride bytes, to see whether columns are clearly shorter.
+	sampleStride = 1 << 20
 )
 
 var spareEncoders = sync.Pool{New: func() any { return new(columns.Encoder) }}
@@ -34,7 +34,7 @@ func (r *job) renderColumns(ctx context.Context, span base.Span) error {
 		if paced = len(text); r.done.Size.Bytes > r.req.Want.Size.Bytes {
 			return errSurplus
 		}
-		return r.pacer.Wait(ctx, pace.Rendering, bytes)
+		return r.pacer.Wait(ctx, pace.Formatting, bytes)
 	}
 	endBlock := func() error {
 		if err := count(); err != nil {
@@ -96,25 +96,25 @@ func (n *Renderer) PackLines(ctx context.Context, table *schema.Table, format ba
 func (r *job) packBlock(ctx context.Context, encoder *columns.Encoder, text []byte) (err error) {
 	unpaced := 0
 	worked := func(bytes int) {
-		if unpaced += bytes; unpaced >= piece.SliceBytes && err == nil {
+		if unpaced += bytes; unpaced >= BlockBytes && err == nil {
 			err, unpaced = r.pacer.Charge(ctx, pace.Rendering, int64(unpaced)), 0
 		}
 	}
 	start := len(r.out.Frames)
 	frames := r.out.Frames.Append(len(text), func(dst []byte) []byte { return encoder.AppendBlock(dst, worked) })
 	end := len(frames)
-	// compress puts every nth slice of the text after the block, and returns how much text that is.
-	compress := func(n int) (taken int) {
+	// compress puts slices of the text after the block, and returns how much text that is.
+	compress := func(length, stride int) (taken int) {
 		frames = frames[:end]
-		for at := 0; at < len(text); at += n * piece.SliceBytes {
-			slice := text[at:min(at+piece.SliceBytes, len(text))]
+		for at := 0; at < len(text); at += stride {
+			slice := text[at:min(at+length, len(text))]
 			frames, taken = r.codec.AppendFrame(frames, slice), taken+len(slice)
 			worked(len(slice))
 		}
 		return taken
 	}
-	if taken := compress(sampleEvery); 4*(end-start)*taken > 3*(len(frames)-end)*len(text) {
-		if compress(1); len(frames)-end < end-start {
+	if taken := compress(BlockBytes, sampleStride); 4*(end-start)*taken > 3*(len(frames)-end)*len(text) {
+		if compress(piece.SliceBytes, piece.SliceBytes); len(frames)-end < end-start {
 			frames = slices.Delete(frames, start, end)
 			end = len(frames)
 		}

@@ -9,7 +9,7 @@
 //	       | strings                  see strings.go
 //
 // Counts and lengths are unsigned LEB128. integers.go describes integers, and bytes.go the runs of bytes that everything ends in.
-// The encoder tries the encodings that the values allow, and keeps the shortest. It gives the same block for the same rows.
+// The encoder tries the encodings that samples of the values favour, and keeps the shortest. It gives the same block for the same rows.
 //
 // The decoder trusts nothing: for any bytes it gives text or an error, in memory that is bounded by the length of the text.
 // A block has no checksum of its own, so the caller checks the text.

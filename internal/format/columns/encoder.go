@@ -1,6 +1,12 @@
 package columns
 
 import (
+	"bytes"
+	"iter"
+
+	"github.com/klauspost/compress/huff0"
+	"github.com/klauspost/compress/zstd"
+
 	"encoding/binary"
 	"slices"
 
@@ -10,80 +16,90 @@ import (
 // Encoder gathers rows, and packs them. It is not safe for concurrent use, and it keeps its memory from block to block.
 type Encoder struct {
 	table   *schema.Table
-	columns []gathered
-	values  []schema.Value
+	columns []schema.Column
+	vectors []schema.Vector
 	rows    int
 	packer  packer
 }
 
-// gathered is the cells of one column. A null has an entry in nulls, and no other.
-type gathered struct {
-	schema.Column
-	nulls, low, high []int64
-	texts            texts
+// packer is the encoder's working memory.
+type packer struct {
+	pace    func(bytes int)
+	unpaced int
+
+	zstd      *zstd.Encoder
+	frame     bytes.Buffer
+	huffman   huff0.Scratch
+	plane     []byte
+	numbering numbering
+	// These have what is made for the column that is being packed, so that a block leaves little garbage.
+	scratch     arena[int64]
+	textScratch arena[byte]
+}
+
+// paceBytes is the least work that is reported at once.
+const paceBytes = 16 << 10
+
+// worked counts work that took about as long as zstd takes over so many bytes of text.
+func (p *packer) worked(bytes int) {
+	if p.unpaced += bytes; p.unpaced >= paceBytes {
+		p.pace(p.unpaced)
+		p.unpaced = 0
+	}
+}
+
+// steps cuts a loop over values into short ones, and counts a byte's work for so many values.
+func (p *packer) steps(values []int64, valuesPerByte int) iter.Seq[[]int64] {
+	return func(yield func([]int64) bool) {
+		for step := range slices.Chunk(values, paceBytes) {
+			if !yield(step) {
+				return
+			}
+			p.worked(len(step) / valuesPerByte)
+		}
+	}
 }
 
 // Reset forgets all rows, and makes ready for those of a table.
 func (e *Encoder) Reset(table *schema.Table) {
 	if e.rows = 0; e.table != table {
-		e.table = table
-		columns := table.Definition().Columns
-		e.columns = make([]gathered, len(columns))
-		for i, c := range columns {
-			e.columns[i].Column = c
-		}
+		e.table, e.columns = table, table.Definition().Columns
+		e.vectors = make([]schema.Vector, len(e.columns))
 	}
-	for i := range e.columns {
-		c := &e.columns[i]
-		c.nulls, c.low, c.high, c.texts = c.nulls[:0], c.low[:0], c.high[:0], texts{c.texts.data[:0], c.texts.ends[:0]}
+	for i := range e.vectors {
+		e.vectors[i].Reset()
 	}
 }
 
 // Add copies the next row.
 func (e *Encoder) Add(row schema.Row) {
 	e.rows++
-	e.values = e.table.AppendValues(e.values[:0], row)
-	for i, v := range e.values {
-		c := &e.columns[i]
-		if v.Null {
-			c.nulls = append(c.nulls, 1)
-			continue
-		}
-		if c.Nullable {
-			c.nulls = append(c.nulls, 0)
-		}
-		if c.Type == schema.String {
-			c.texts.add(v.Text)
-			continue
-		}
-		low := int64(v.Number.Lo)
-		if c.low = append(c.low, low); c.Type == schema.Decimal {
-			c.high = append(c.high, v.Number.Hi-low>>63)
-		}
-	}
+	e.table.Scatter(e.vectors, row)
 }
 
-// AppendBlock appends the block of the rows since the last Reset. That takes tens of milliseconds for a few megabytes,
-// so it calls worked after each step of a millisecond or two, with the number of bytes that the step has dealt with.
+// AppendBlock appends the block of the rows since the last Reset. That takes milliseconds for a few megabytes, so it calls
+// worked after each step of a fraction of one, with how many bytes of text zstd would compress in about as long.
 func (e *Encoder) AppendBlock(dst []byte, worked func(bytes int)) []byte {
 	p := &e.packer
-	p.worked = worked
-	defer func() { p.worked = nil }()
+	p.pace = worked
+	defer func() { p.pace = nil }()
 	dst = appendCount(append(dst, Mark), e.rows)
-	for i := range e.columns {
-		c := &e.columns[i]
+	for i, c := range e.columns {
+		v := &e.vectors[i]
+		p.textScratch.reset()
 		if p.scratch.reset(); c.Nullable {
-			dst = appendCount(p.appendIntegers(dst, c.nulls), len(c.low)+c.texts.len())
+			dst = appendCount(p.appendIntegers(dst, v.Nulls), len(v.Low))
 		}
 		switch c.Type {
 		case schema.String:
-			dst = p.appendStrings(dst, c.texts)
+			v.Text = slices.Grow(v.Text, textPadding)
+			dst = p.appendStrings(dst, texts{v.Text, v.Low})
 		case schema.Float64:
-			dst = p.appendFloats(dst, c.low)
+			dst = p.appendFloats(dst, v.Low)
 		case schema.Decimal:
-			dst = p.appendIntegers(p.appendValues(dst, c.low), c.high)
+			dst = p.appendIntegers(p.appendValues(dst, v.Low), v.High)
 		default:
-			dst = p.appendValues(dst, c.low)
+			dst = p.appendValues(dst, v.Low)
 		}
 	}
 	return dst

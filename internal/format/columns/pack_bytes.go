@@ -1,35 +1,36 @@
 package columns
 
 import (
-	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/zstd"
 )
 
-// packer is the encoder's working memory.
-type packer struct {
-	worked  func(bytes int)
-	zstd    *zstd.Encoder
-	frame   bytes.Buffer
-	huffman huff0.Scratch
-	plane   []byte
-	words   wordTable
-	// scratch has the integers of the column that is being packed, so that a block leaves little garbage.
-	scratch arena[int64]
-}
+// zstdStep takes up to a millisecond.
+const zstdStep = 32 << 10
+
+// leastSampled is the length up to which zstd is always tried, since a table of codes weighs so much there.
+const leastSampled = 256
+
+// zstdUse says how hard to try zstd on a run of bytes.
+type zstdUse bool
+
+const (
+	tried   zstdUse = false // on all of it, since text may repeat itself from afar
+	sampled zstdUse = true  // only if it wins on a sample; it is slow on planes and vocabularies, and seldom wins there
+)
 
 // appendBytes takes a way that is slower to read only if it is clearly shorter.
-// zstd is slow on a plane of integers, and seldom wins there, so it has to win on a sample first.
-func (p *packer) appendBytes(dst, data []byte, isPlane bool) []byte {
+func (p *packer) appendBytes(dst, data []byte, use zstdUse) []byte {
 	if len(data) == 0 {
 		return dst
 	}
 	start := len(dst)
 	if len(data) >= leastPacked {
 		dst = p.appendHuffman(append(dst, huffmanBytes), data)
-		if size := len(dst) - start; !isPlane || len(data) <= 2*planeSample || p.estimate(data, planeSample) < size {
+		if size := len(dst) - start; use == tried || p.zstdMayWin(data, size) {
 			if frame := p.compress(data); len(frame) < size-size/16 {
 				dst = append(appendCount(append(dst[:start], zstdBytes), len(frame)), frame...)
 			}
@@ -39,6 +40,43 @@ func (p *packer) appendBytes(dst, data []byte, isPlane bool) []byte {
 		}
 	}
 	return append(append(dst[:start], rawBytes), data...)
+}
+
+// zstdMayWin looks at a sample of data, of which Huffman codes made so many bytes.
+func (p *packer) zstdMayWin(data []byte, size int) bool {
+	if len(data) <= leastSampled {
+		return true
+	}
+	p.worked(planeSample / 8)
+	return repeats(middle(data, planeSample), 8*size/len(data)) && (len(data) <= 2*planeSample || p.estimateZstd(data, planeSample) < size)
+}
+
+// repeats reports whether a sixteenth of a sample has been seen before in it, in stretches long enough to be worth a reference
+// where a byte takes about so many bits. It takes a tenth of the time that zstd would.
+func repeats(sample []byte, byteBits int) bool {
+	const referenceBits, tableBits = 24, 11
+	var seen [1 << tableBits]uint32
+	unused, missing := 64-8*min(referenceBits/max(byteBits, 1)+1, 8), len(sample)/16
+	for ; len(sample) >= 8; sample = sample[1:] {
+		hash := binary.LittleEndian.Uint64(sample) << (unused & 63) >> (unused & 63) * goldenRatio
+		slot, mark := &seen[hash>>(64-tableBits)], uint32(hash>>(32-tableBits))
+		if *slot == mark {
+			missing--
+		}
+		*slot = mark
+	}
+	return missing < 0
+}
+
+func middle(data []byte, n int) []byte {
+	n = min(n, len(data))
+	return data[(len(data)-n)/2:][:n]
+}
+
+// estimateHuffman returns how long Huffman codes would make data, if all were like a sample.
+func (p *packer) estimateHuffman(data []byte) int {
+	p.plane = p.appendHuffman(p.plane[:0], middle(data, planeSample))
+	return len(p.plane) * len(data) / planeSample
 }
 
 func (p *packer) appendHuffman(dst, data []byte) []byte {
@@ -54,9 +92,9 @@ func (p *packer) appendHuffman(dst, data []byte) []byte {
 	return dst
 }
 
-// estimate returns how long zstd would make data, if all were like so many bytes in its middle.
-func (p *packer) estimate(data []byte, sample int) int {
-	return len(p.compress(data[(len(data)-sample)/2:][:sample])) * len(data) / sample
+// estimateZstd returns how long zstd would make data, if all were like so many bytes in its middle.
+func (p *packer) estimateZstd(data []byte, sample int) int {
+	return len(p.compress(middle(data, sample))) * len(data) / sample
 }
 
 // compress returns a zstd frame, which is valid until the next call.
@@ -66,11 +104,11 @@ func (p *packer) compress(data []byte) []byte {
 	}
 	p.frame.Reset()
 	p.zstd.ResetContentSize(&p.frame, int64(len(data)))
-	for step := range slices.Chunk(data, stepBytes) {
-		if mustSucceed(p.zstd.Write(step)); len(data) > stepBytes {
-			mustSucceed(0, p.zstd.Flush()) // or it would gather two steps, and take twice as long over them
+	for step := range slices.Chunk(data, zstdStep) {
+		if mustSucceed(p.zstd.Write(step)); len(data) > zstdStep {
+			mustSucceed(0, p.zstd.Flush()) // or it would gather several steps, and do them all at once
 		}
-		p.worked(len(step))
+		p.worked(2 * len(step)) // this level is slower than that of text
 	}
 	mustSucceed(0, p.zstd.Close())
 	return p.frame.Bytes()

@@ -2,49 +2,50 @@ package columns
 
 import (
 	"encoding/binary"
-	"maps"
 	"math"
 	"math/bits"
 	"slices"
 )
 
-// allDistinct reports whether the first values of a long run have been so unlike that a dictionary is not worth pursuing.
-func allDistinct(distinct, seen, total int) bool {
-	return seen == max(total/16, 512) && distinct == seen
-}
-
 // appendValues is appendIntegers for a column's own values, which may be a few large ones over and over.
 func (p *packer) appendValues(dst []byte, values []int64) []byte {
 	start := len(dst)
 	dst = p.appendIntegers(dst, values)
-	if len(dst)-start <= len(values)/2 {
-		return dst
-	}
-	places := map[int64]int64{}
-	for i, v := range values {
-		if places[v] = 0; len(places) > len(values)/dictionaryShare || allDistinct(len(places), i+1, len(values)) {
-			return dst
+	fill := func(keys []key, from int) {
+		for i := range keys {
+			keys[i] = key{low: uint64(values[from+i])}
 		}
 	}
-	distinct, indexes := slices.Sorted(maps.Keys(places)), p.scratch.take(len(values))
-	for i, v := range distinct {
-		places[v] = int64(i)
+	if len(dst)-start <= len(values)/2 || !p.numberValues(len(values), dictionaryShare, fill) {
+		return dst
 	}
-	for i, v := range values {
-		indexes[i] = places[v]
+	n := &p.numbering
+	distinct, places := p.scratch.take(len(n.distinct)), p.scratch.take(len(n.distinct))
+	for i, k := range n.distinct {
+		distinct[i] = int64(k.low) ^ math.MinInt64 // so that its bytes sort as it does
 	}
+	distinct = p.radixSort(distinct, 0)
+	for place := range distinct {
+		distinct[place] ^= math.MinInt64
+		places[*slotOf(n.slots, n.distinct, key{low: uint64(distinct[place])})-1] = int64(place)
+	}
+	p.renumber(places)
 	second := len(dst)
 	dst = p.appendIntegers(appendCount(append(dst, dictionaryIntegers), len(distinct)), distinct)
-	return keepShorter(p.appendOffsets(dst, indexes), start, second)
+	return keepShorter(p.appendOffsets(dst, n.indexes), start, second)
 }
 
+// appendIntegers writes values as they are or as differences.
 func (p *packer) appendIntegers(dst []byte, values []int64) []byte {
 	if len(values) == 0 {
 		return dst
 	}
 	start := len(dst)
-	dst = p.appendOffsets(append(dst, plainIntegers), values)
-	if !deltasAreSmaller(values) {
+	mayHelp, sureToHelp := deltasHelp(values)
+	if !sureToHelp {
+		dst = p.appendOffsets(append(dst, plainIntegers), values)
+	}
+	if !mayHelp {
 		return dst
 	}
 	deltas := p.scratch.take(len(values))
@@ -57,53 +58,98 @@ func (p *packer) appendIntegers(dst []byte, values []int64) []byte {
 	return keepShorter(p.appendOffsets(dst, deltas), start, second)
 }
 
-// deltasAreSmaller reports whether the differences between values have clearly fewer bits than the values' own offsets.
-func deltasAreSmaller(values []int64) bool {
-	least, offsetBits, deltaBits := slices.Min(values), 0, 0
-	for i, v := range values[1:] {
-		delta := v - values[i]
-		offsetBits += bits.Len64(uint64(v - least))
-		deltaBits += bits.Len64(uint64(delta<<1 ^ delta>>63))
+// deltasHelp judges by a sample. Differences may help if they have clearly fewer bits than the values' own offsets.
+// They are sure to if neighbours are also far nearer to each other than to values from elsewhere in the run.
+func deltasHelp(values []int64) (may, sure bool) {
+	const samples, farBits = 512, 6
+	least, stride := values[0], len(values)/samples|1
+	for i := 1; i < len(values); i += stride {
+		least = min(least, values[i])
 	}
-	return deltaBits < offsetBits-offsetBits/16
+	signedBits := func(n int64) int { return bits.Len64(uint64(n<<1 ^ n>>63)) }
+	var offsets, near, far int
+	for i := 1; i < len(values); i += stride {
+		offsets += bits.Len64(uint64(values[i] - least))
+		near += signedBits(values[i] - values[i-1])
+		far += signedBits(values[i]-values[i/2]) - farBits
+	}
+	may = near < offsets-offsets/16
+	return may, may && near < far
 }
 
 // appendOffsets takes at least one value.
 func (p *packer) appendOffsets(dst []byte, values []int64) []byte {
-	least := slices.Min(values)
-	var step, most uint64
-	for _, v := range values {
-		offset := uint64(v - least)
-		for most = max(most, offset); step != 1 && offset != 0; { // Euclid's algorithm
-			step, offset = offset, step%offset
-		}
+	least, greatest := values[0], values[0]
+	for some := range p.steps(values, 8) {
+		least, greatest = bounds(some, least, greatest)
 	}
+	step, most := p.commonStep(values, least), uint64(greatest-least)
 	if step > 1 {
 		scaled := p.scratch.take(len(values))
-		for i, v := range values {
-			scaled[i] = least + int64(uint64(v-least)/step)
+		copy(scaled, values)
+		for some := range p.steps(scaled, 2) {
+			for i, v := range some {
+				some[i] = least + int64(uint64(v-least)/step)
+			}
 		}
 		values, most = scaled, most/step
 	}
 	width := (bits.Len64(most) + 7) / 8
 	dst = append(binary.AppendUvarint(binary.AppendVarint(dst, least), step), byte(width))
-	p.plane = slices.Grow(p.plane[:0], len(values))[:len(values)]
-	plane := p.plane
 	for shift := 0; shift < 8*width; shift += 8 {
-		for i, v := range values {
-			plane[i] = byte((v - least) >> (shift & 63))
+		p.plane = slices.Grow(p.plane[:0], len(values))
+		for some := range p.steps(values, 16) {
+			p.plane = appendPlane(p.plane, some, least, shift)
 		}
-		p.worked(len(values) / 4)
-		dst = p.appendBytes(dst, p.plane, true)
+		dst = p.appendBytes(dst, p.plane, sampled)
 	}
 	return dst
+}
+
+// bounds and appendPlane are kept apart so that their few variables stay in registers.
+//
+//go:noinline
+func bounds(values []int64, least, greatest int64) (_, _ int64) {
+	for _, v := range values {
+		least, greatest = min(least, v), max(greatest, v)
+	}
+	return least, greatest
+}
+
+//go:noinline
+func appendPlane(plane []byte, values []int64, least int64, shift int) []byte {
+	added := plane[len(plane):][:len(values)]
+	for i, v := range values {
+		added[i] = byte((v - least) >> (shift & 63))
+	}
+	return plane[:len(plane)+len(values)]
+}
+
+// commonStep returns the greatest common divisor of the values' offsets.
+func (p *packer) commonStep(values []int64, least int64) (step uint64) {
+	for some := range p.steps(values, 4) {
+		for _, v := range some {
+			for offset := uint64(v - least); offset != 0; { // Euclid's algorithm
+				if step != 0 {
+					offset %= step
+				}
+				if offset != 0 {
+					step, offset = offset, step
+				}
+			}
+			if step == 1 {
+				return 1
+			}
+		}
+	}
+	return step
 }
 
 // appendFloats takes the floats' bits.
 func (p *packer) appendFloats(dst []byte, floats []int64) []byte {
 	scaled := p.scratch.take(len(floats))
 	for places := range maxPlaces + 1 {
-		if scale(scaled, floats, math.Pow10(places)) {
+		if p.scale(scaled, floats, math.Pow10(places)) {
 			return p.appendValues(appendCount(dst, places), scaled)
 		}
 	}
@@ -111,12 +157,15 @@ func (p *packer) appendFloats(dst []byte, floats []int64) []byte {
 }
 
 // scale multiplies floats by a power of ten, and reports whether dividing gives every one of them back.
-func scale(scaled, floats []int64, power float64) bool {
-	for i, bits := range floats {
-		product := math.Round(math.Float64frombits(uint64(bits)) * power)
-		if scaled[i] = int64(product); math.Abs(product) > 1<<53 || unscale(scaled[i], power) != bits {
-			return false
+func (p *packer) scale(scaled, floats []int64, power float64) bool {
+	for some := range p.steps(floats, 2) {
+		for i, bits := range some {
+			product := math.Round(math.Float64frombits(uint64(bits)) * power)
+			if scaled[i] = int64(product); math.Abs(product) > 1<<53 || unscale(scaled[i], power) != bits {
+				return false
+			}
 		}
+		scaled = scaled[len(some):]
 	}
 	return true
 }

@@ -1,6 +1,9 @@
 package columns
 
-import "slices"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // digitValues gives each case's value of a byte, or 0xff if that is no digit.
 var digitValues = func() (values [2][256]byte) {
@@ -12,56 +15,76 @@ var digitValues = func() (values [2][256]byte) {
 	return values
 }()
 
-// patternOf returns the pattern that all of the strings have, if there is one.
-func patternOf(t texts) (_ pattern, ok bool) {
-	first := t.at(0)
-	if len(first) == 0 || len(first) > maxPatternBytes {
-		return pattern{}, false
+// templateOf returns the first string with a zero in each place where another differs, or nil unless all have one short length.
+func (p *packer) templateOf(t texts) []byte {
+	length := t.ends[0]
+	if length == 0 || length > maxPatternBytes {
+		return nil
 	}
-	varies := make([]byte, len(first))
-	for i := range t.len() {
-		text := t.at(i)
-		if len(text) != len(first) {
-			return pattern{}, false
-		}
-		for j, b := range text {
-			varies[j] |= b ^ first[j]
+	for i, end := range t.ends {
+		if end != int64(i+1)*length {
+			return nil
 		}
 	}
-	p := pattern{template: slices.Clone(first)}
-	for j := range varies {
-		if varies[j] != 0 {
-			p.template[j] = 0
+	template, data := slices.Clone(t.at(0)), t.padded()
+	for at := 0; at < len(template); at += 8 {
+		first, varies := binary.LittleEndian.Uint64(data[at:]), uint64(0)
+		for i := at; i < len(t.data); i += len(template) {
+			varies |= binary.LittleEndian.Uint64(data[i:]) ^ first
 		}
-	}
-	holes := p.holes()
-	for p.letterCase = range hexDigits {
-		var seen byte
-		for text := range slices.Chunk(t.data, len(first)) {
-			for _, j := range holes {
-				seen |= digitValues[p.letterCase][text[j]]
+		for j := at; j < min(at+8, len(template)); j, varies = j+1, varies>>8 {
+			if byte(varies) != 0 {
+				template[j] = 0
 			}
 		}
-		if seen < 16 {
-			return p, true
-		}
+		p.worked(t.len() / 8)
 	}
-	return pattern{}, false
+	return template
 }
 
-func (p *packer) appendPattern(dst []byte, pattern pattern, t texts) []byte {
-	dst = append(append(appendCount(dst, len(pattern.template)), pattern.template...), byte(pattern.letterCase))
-	numbers, values := p.scratch.take(t.len()), &digitValues[pattern.letterCase]
-	for holes := range slices.Chunk(pattern.holes(), numberDigits) {
-		for i := range numbers {
-			text, number := t.at(i), int64(0)
-			for _, j := range holes {
-				number = number<<4 | int64(values[text[j]])
+// appendPattern appends nothing unless all of the strings have one pattern.
+func (p *packer) appendPattern(dst []byte, t texts) []byte {
+	pattern := pattern{template: p.templateOf(t)}
+	if pattern.template == nil {
+		return dst
+	}
+	for letterCase := range hexDigits {
+		if groups, ok := p.digitGroups(t, pattern.holes(), &digitValues[letterCase]); ok {
+			dst = append(append(appendCount(append(dst, patternStrings), len(pattern.template)), pattern.template...), byte(letterCase))
+			for _, numbers := range groups {
+				dst = p.appendIntegers(dst, numbers)
 			}
-			numbers[i] = number
+			break
 		}
-		p.worked(t.len() * len(holes) / 4)
-		dst = p.appendIntegers(dst, numbers)
 	}
 	return dst
+}
+
+// digitGroups returns the numbers that the strings have in some places, unless a byte there is no digit.
+func (p *packer) digitGroups(t texts, holes []int, values *[256]byte) (groups [][]int64, ok bool) {
+	length := int(t.ends[0])
+	for group := range slices.Chunk(holes, numberDigits) {
+		numbers, data := p.scratch.take(t.len()), t.data
+		for step := range p.steps(numbers, 1) {
+			if !readNumbers(step, data, length, group, values) {
+				return nil, false
+			}
+			data = data[len(step)*length:]
+		}
+		groups = append(groups, numbers)
+	}
+	return groups, true
+}
+
+func readNumbers(numbers []int64, data []byte, length int, holes []int, values *[256]byte) (ok bool) {
+	var seen byte
+	for i := range numbers {
+		text, number := data[i*length:], int64(0)
+		for _, j := range holes {
+			value := values[text[j]]
+			number, seen = number<<4|int64(value), seen|value
+		}
+		numbers[i] = number
+	}
+	return seen < 16
 }

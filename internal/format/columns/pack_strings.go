@@ -1,9 +1,25 @@
 package columns
 
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
+)
+
 // texts is a run of strings.
 type texts struct {
 	data []byte
 	ends []int64
+}
+
+// textPadding is the room after a run of strings, for loads that read a little past its end.
+const textPadding = 64
+
+// newTexts returns room for so many strings, of so many bytes in all. It lasts until the next column.
+func (p *packer) newTexts(count, bytes int) texts {
+	return texts{p.textScratch.take(bytes + textPadding)[:0], p.scratch.take(count)[:0]}
 }
 
 func (t *texts) add(text []byte) {
@@ -13,12 +29,17 @@ func (t *texts) add(text []byte) {
 
 func (t *texts) len() int { return len(t.ends) }
 
-func (t *texts) at(i int) []byte {
+func (t *texts) start(i int) int64 {
 	if i == 0 {
-		return t.data[:t.ends[0]]
+		return 0
 	}
-	return t.data[t.ends[i-1]:t.ends[i]]
+	return t.ends[i-1]
 }
+
+func (t *texts) at(i int) []byte { return t.data[t.start(i):t.ends[i]] }
+
+// padded returns the bytes, and textPadding more of any value.
+func (t *texts) padded() []byte { return t.data[:len(t.data)+textPadding] }
 
 func (p *packer) appendStrings(dst []byte, t texts) []byte {
 	if t.len() == 0 {
@@ -38,55 +59,96 @@ func (p *packer) appendStrings(dst []byte, t texts) []byte {
 
 // dictionaryOf returns the distinct strings, and each string's index among them, unless over half are distinct.
 func (p *packer) dictionaryOf(t texts) (distinct texts, indexes []int64, ok bool) {
-	p.words.reset()
-	for i := range t.len() {
-		if p.words.add(t.at(i), p.worked); p.words.distinct.len() > t.len()/2 || allDistinct(p.words.distinct.len(), i+1, t.len()) {
-			return texts{}, nil, false
+	data := t.padded()
+	fill := func(keys []key, from int) {
+		start := t.start(from)
+		for i, end := range t.ends[from:][:len(keys)] {
+			if end-start <= maxWordBytes {
+				keys[i] = keyOfWord((*word)(data[start:]), int(end-start))
+			} else {
+				hash := xxh3.Hash128(data[start:end])
+				keys[i] = key{hash.Lo, hash.Hi | 1<<63} // which no word's length has
+				p.worked(int(end-start) / 64)
+			}
+			start = end
 		}
 	}
-	return p.words.sorted(p.worked), append(p.scratch.take(t.len())[:0], p.words.indexes...), true
+	if !p.numberValues(t.len(), 2, fill) {
+		return texts{}, nil, false
+	}
+	n := &p.numbering
+	distinct = p.newTexts(len(n.distinct), len(t.data))
+	for i, index := range n.indexes {
+		if int(index) == distinct.len() {
+			distinct.add(t.at(i))
+		} else if n.distinct[index].high >= 1<<63 && !bytes.Equal(t.at(i), distinct.at(int(index))) {
+			return texts{}, nil, false // two strings have one hash
+		}
+	}
+	distinct = p.sortNumbered(distinct)
+	return distinct, append(p.scratch.take(t.len())[:0], n.indexes...), true
 }
 
 // appendDistinct writes strings that seldom repeat as a whole.
 func (p *packer) appendDistinct(dst []byte, t texts) []byte {
-	if pattern, ok := patternOf(t); ok {
-		return p.appendPattern(append(dst, patternStrings), pattern, t)
-	}
 	start := len(dst)
-	dst = p.appendWords(dst, t)
-	second := len(dst)
-	// zstd is most of the encoder's time, so it is not tried on all if words take under three fifths of what it makes of a sample.
-	if second > start && len(t.data) > 2*stepBytes && 5*(second-start) < 3*p.estimate(t.data, stepBytes) {
+	if dst = p.appendPattern(dst, t); len(dst) > start {
 		return dst
 	}
-	return keepShorter(p.appendLiterally(dst, t), start, second)
+	dst = p.appendWords(dst, t)
+	second := len(dst)
+	if second > start && p.wordsSuffice(second-start, t.data) {
+		return dst
+	}
+	return keepShorter(p.appendLiterally(dst, t, tried), start, second)
+}
+
+// wordsSuffice reports whether words, which took so many bytes, are sure enough to be shortest. Trying zstd would take three times as long as they did.
+func (p *packer) wordsSuffice(size int, data []byte) bool {
+	if len(data) <= 2*planeSample {
+		return false
+	}
+	if !p.hasPhrases() && 8*size < 7*p.estimateHuffman(data) {
+		return true
+	}
+	return len(data) > 2*stepBytes && 5*size < 3*p.estimateZstd(data, stepBytes)
 }
 
 // appendLiterally leaves out what each string has of the one before, if that is much, as it is with keys.
-func (p *packer) appendLiterally(dst []byte, t texts) []byte {
-	shared, total := p.scratch.take(t.len()), 0
-	shared[0] = 0
-	for i := 1; i < t.len(); i++ {
-		before, text, n := t.at(i-1), t.at(i), 0
-		for n < min(len(before), len(text)) && before[n] == text[n] {
-			n++
-		}
-		shared[i], total = int64(n), total+n
+func (p *packer) appendLiterally(dst []byte, t texts, zstd zstdUse) []byte {
+	shared, total, data := p.scratch.take(t.len()), 0, t.padded()
+	var before, start int64
+	for i, end := range t.ends {
+		n := sharedLen(data[before:], data[start:], int(min(start-before, end-start)))
+		shared[i], total, before, start = int64(n), total+n, start, end
+		p.worked(1 + n/32)
 	}
 	if total <= len(t.data)/4 {
-		return p.appendPlain(append(dst, plainStrings), t)
+		return p.appendPlain(append(dst, plainStrings), t, zstd)
 	}
-	rests := texts{make([]byte, 0, len(t.data)-total), p.scratch.take(t.len())[:0]}
+	rests := p.newTexts(t.len(), len(t.data)-total)
 	for i, n := range shared {
 		rests.add(t.at(i)[n:])
+		p.worked(1)
 	}
-	return p.appendPlain(appendCount(p.appendIntegers(append(dst, prefixedStrings), shared), total), rests)
+	return p.appendPlain(appendCount(p.appendIntegers(append(dst, prefixedStrings), shared), total), rests, zstd)
 }
 
-func (p *packer) appendPlain(dst []byte, t texts) []byte {
-	lengths := p.scratch.take(t.len())
-	for i := range lengths {
-		lengths[i] = int64(len(t.at(i)))
+// sharedLen returns how many of their first bytes, up to most, a and b have in common. Both have eight more than that.
+func sharedLen(a, b []byte, most int) int {
+	for n := 0; n < most; n += 8 {
+		if differ := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differ != 0 {
+			return min(n+bits.TrailingZeros64(differ)/8, most)
+		}
 	}
-	return p.appendBytes(appendCount(p.appendIntegers(dst, lengths), len(t.data)), t.data, false)
+	return most
+}
+
+func (p *packer) appendPlain(dst []byte, t texts, zstd zstdUse) []byte {
+	lengths := p.scratch.take(t.len())
+	var start int64
+	for i, end := range t.ends {
+		lengths[i], start = end-start, end
+	}
+	return p.appendBytes(appendCount(p.appendIntegers(dst, lengths), len(t.data)), t.data, zstd)
 }

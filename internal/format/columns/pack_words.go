@@ -1,134 +1,120 @@
 package columns
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"math/bits"
-	"slices"
-
-	"github.com/zeebo/xxh3"
 )
 
-// isLetter holds for the bytes of ASCII's letters and digits, and for all bytes of other scripts.
-var isLetter = func() (table [256]bool) {
-	for b := range table {
-		table[b] = b >= 0x80 || '0' <= b && b <= '9' || 'a' <= b|0x20 && b|0x20 <= 'z'
-	}
-	return table
-}()
+// A word is some letters, and the spaces and punctuation after them. The bytes of ASCII's
+// letters and digits, and all bytes of other scripts, count as letters.
 
-// wordLen returns the length of the first word, which includes the spaces and punctuation after it.
-func wordLen(text []byte) (n int) {
-	text = text[:min(len(text), maxWordBytes)]
-	for n < len(text) && isLetter[text[n]] {
-		n++
+// lettersOf returns a bit for each of eight bytes, which is set if that is a letter.
+func lettersOf(eight uint64) uint64 {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	// Each sum carries into a byte's high bit if the byte is at least so large.
+	ascii := eight &^ highs
+	lower := ascii | ones*0x20
+	digits := (ascii + ones*(0x80-'0')) &^ (ascii + ones*(0x80-'9'-1))
+	letters := (lower + ones*(0x80-'a')) &^ (lower + ones*(0x80-'z'-1))
+	return ((eight | digits | letters) & highs) * 0x0002040810204081 >> 56
+}
+
+// wordStarts returns a bit for each byte of the strings, and for their end, which is set where a word starts.
+func (p *packer) wordStarts(t texts) []int64 {
+	starts, data := p.scratch.take(len(t.data)/64+1), t.padded()
+	var lastLetter uint64
+	for step := range p.steps(starts, 1) {
+		for i := range step {
+			var letters uint64
+			for j, bytes := 0, (*[64]byte)(data); j < 64; j += 8 {
+				letters |= lettersOf(binary.LittleEndian.Uint64(bytes[j:])) << j
+			}
+			step[i], lastLetter, data = int64(letters&^(letters<<1|lastLetter)), letters>>63, data[64:]
+		}
 	}
-	for n < len(text) && !isLetter[text[n]] {
-		n++
+	starts[len(starts)-1] &= 1<<(len(t.data)%64) - 1
+	for _, end := range t.ends {
+		starts[end>>6] |= 1 << (end & 63)
 	}
-	return n
+	starts[0] &^= 1 // so each bit also ends a word
+	return starts
+}
+
+// numberWords numbers the strings' words, and returns how many each string has. It returns nil if too many are distinct.
+func (p *packer) numberWords(t texts) (counts []int64) {
+	n, ends, data := &p.numbering, p.wordStarts(t), t.padded()
+	n.reset(min(len(t.data)/32, maxWords/4-1))
+	keys, start := n.batch[:0], 0
+	for i := range ends {
+		for left := uint64(ends[i]); left != 0; left &= left - 1 {
+			end := 64*i + bits.TrailingZeros64(left)
+			for ; end-start > maxWordBytes; start += maxWordBytes {
+				ends[(start+maxWordBytes)>>6] |= 1 << ((start + maxWordBytes) & 63)
+				if keys = append(keys, keyOfWord((*word)(data[start:]), maxWordBytes)); len(keys) >= keyBatch-64 {
+					if keys = p.addWords(keys); keys == nil {
+						return nil
+					}
+				}
+			}
+			keys, start = append(keys, keyOfWord((*word)(data[start:]), end-start)), end
+		}
+		if len(keys) >= keyBatch-64 || i == len(ends)-1 {
+			if keys = p.addWords(keys); keys == nil {
+				return nil
+			}
+		}
+	}
+	counts = p.scratch.take(t.len())
+	var at, before, last int64 // before counts the bits in ends[:at]
+	for i, end := range t.ends {
+		for ; at < end>>6; at++ {
+			before += int64(bits.OnesCount64(uint64(ends[at])))
+		}
+		total := before + int64(bits.OnesCount64(uint64(ends[at])<<(63-end&63)))
+		counts[i], last = total-last, total
+	}
+	return counts
+}
+
+// addWords returns the batch emptied, or nil if the vocabulary has grown too large.
+func (p *packer) addWords(keys []key) []key {
+	p.numbering.add(keys)
+	if p.worked(2 * len(keys)); len(p.numbering.distinct) > maxWords {
+		return nil
+	}
+	return keys[:0]
 }
 
 // appendWords appends nothing if the strings have too many distinct words.
 func (p *packer) appendWords(dst []byte, t texts) []byte {
-	table, counts := &p.words, p.scratch.take(t.len())
-	clear(counts)
-	table.reset()
-	for i := range counts {
-		for text := t.at(i); len(text) > 0; counts[i]++ {
-			n := wordLen(text)
-			if table.add(text[:n], p.worked); table.distinct.len() > maxWords {
-				return dst
-			}
-			text = text[n:]
-		}
-	}
-	if len(table.indexes) <= wordUses*table.distinct.len() {
+	n, counts := &p.numbering, p.numberWords(t)
+	if counts == nil || len(n.indexes) <= wordUses*len(n.distinct) {
 		return dst
 	}
-	dst = p.appendLiterally(appendCount(append(dst, wordStrings), table.distinct.len()), table.sorted(p.worked))
-	return p.appendIntegers(appendCount(p.appendIntegers(dst, counts), len(table.indexes)), table.indexes)
-}
-
-// wordTable numbers the distinct strings that it is given. Go's map takes three times as long.
-type wordTable struct {
-	distinct texts
-	uses     []int   // of each distinct string
-	indexes  []int64 // of each string that was given
-	slots    []int32 // an index into distinct plus one, or zero; found by hash, and at most a quarter full
-	order    []ranked
-	unpaced  int
-}
-
-type ranked struct {
-	rank  uint64 // how rare it is, and then its first seven bytes
-	index int
-}
-
-func (w *wordTable) reset() {
-	w.distinct, w.uses, w.indexes = texts{w.distinct.data[:0], w.distinct.ends[:0]}, w.uses[:0], w.indexes[:0]
-	w.resize(256)
-}
-
-func (w *wordTable) resize(slots int) {
-	w.slots = slices.Grow(w.slots[:0], slots)[:slots]
-	clear(w.slots)
-	for i := range w.distinct.len() {
-		*w.slotOf(w.distinct.at(i)) = int32(i + 1)
+	vocabulary := p.newTexts(len(n.distinct), len(n.distinct)*len(word{}))
+	for _, k := range n.distinct {
+		end := len(vocabulary.data) + int(k.high>>56)
+		vocabulary.data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(vocabulary.data, k.low), k.high)[:end]
+		vocabulary.ends = append(vocabulary.ends, int64(end))
 	}
+	dst = p.appendLiterally(appendCount(append(dst, wordStrings), vocabulary.len()), p.sortNumbered(vocabulary), sampled)
+	return p.appendIntegers(appendCount(p.appendIntegers(dst, counts), len(n.indexes)), n.indexes)
 }
 
-// slotOf returns the slot that a string has, or else the empty one that it should take.
-func (w *wordTable) slotOf(text []byte) *int32 {
-	for at := xxh3.Hash(text); ; at++ {
-		if slot := &w.slots[at&uint64(len(w.slots)-1)]; *slot == 0 || bytes.Equal(w.distinct.at(int(*slot-1)), text) {
-			return slot
+// hasPhrases reports whether the words that have been numbered often follow each other in the same way.
+// Only then can zstd, which refers back to whole phrases, do much that a vocabulary cannot.
+func (p *packer) hasPhrases() bool {
+	indexes := p.numbering.indexes
+	hashBits := max(bits.Len(uint(len(indexes)))+4, 6) // so at most one pair in 32 seems to repeat by chance
+	seen := p.scratch.take(1 << (hashBits - 6))
+	clear(seen)
+	var repeats, last int64
+	for step := range p.steps(indexes, 4) {
+		for _, index := range step {
+			hash := uint64(last<<16|index) * goldenRatio >> ((64 - hashBits) & 63)
+			repeats, last = repeats+seen[hash>>6]>>(hash&63)&1, index
+			seen[hash>>6] |= 1 << (hash & 63)
 		}
 	}
-}
-
-func (w *wordTable) add(text []byte, worked func(int)) {
-	slot := w.slotOf(text)
-	if *slot == 0 {
-		w.distinct.add(text)
-		w.uses, *slot = append(w.uses, 0), int32(w.distinct.len())
-	}
-	w.uses[*slot-1]++
-	if w.indexes = append(w.indexes, int64(*slot-1)); 4*w.distinct.len() > len(w.slots) {
-		w.resize(4 * len(w.slots))
-	}
-	if w.unpaced += len(text) + 1; w.unpaced >= stepBytes {
-		worked(w.unpaced / 2)
-		w.unpaced = 0
-	}
-}
-
-// sorted returns the distinct strings in a new order, and renumbers the indexes to suit. Common strings come first,
-// so that the high bytes of indexes compress. Those that are about as common are in alphabetical order, so that they share prefixes.
-func (w *wordTable) sorted(worked func(int)) texts {
-	w.order = slices.Grow(w.order[:0], w.distinct.len())[:w.distinct.len()]
-	order := w.order
-	for i := range order {
-		var rank [8]byte
-		rank[0] = byte(bits.LeadingZeros(uint(w.uses[i])) / 2)
-		copy(rank[1:], w.distinct.at(i))
-		order[i] = ranked{binary.BigEndian.Uint64(rank[:]), i}
-	}
-	slices.SortFunc(order, func(a, b ranked) int {
-		if a.rank != b.rank {
-			return cmp.Compare(a.rank, b.rank)
-		}
-		return bytes.Compare(w.distinct.at(a.index), w.distinct.at(b.index))
-	})
-	worked(16 * len(order))
-	sorted, places := texts{make([]byte, 0, len(w.distinct.data)), make([]int64, 0, len(order))}, make([]int64, len(order))
-	for place, e := range order {
-		sorted.add(w.distinct.at(e.index))
-		places[e.index] = int64(place)
-	}
-	for i, index := range w.indexes {
-		w.indexes[i] = places[index]
-	}
-	return sorted
+	return repeats > int64(len(indexes)/8)
 }

@@ -16,35 +16,6 @@ type Value struct {
 	Text   []byte // a string's; it points into the row
 }
 
-// AppendValues appends the cells of a row, in table order.
-func (t *Table) AppendValues(dst []Value, row Row) []Value {
-	for i := range t.columns {
-		c := &t.columns[i]
-		var v Value
-		var ok bool
-		switch row, ok = c.present(row); {
-		case !ok:
-			v.Null = true
-		case c.kind == kindString:
-			v.Text, _, row = readString(row)
-		case c.kind == kindDecimal:
-			v.Number, row = readDecimal(row)
-		case c.kind == kindFloat64:
-			var f float64
-			f, row = readFloat(row)
-			v.Number = numberOf(int64(math.Float64bits(f)))
-		case c.kind == kindBool:
-			v.Number, row = numberOf(int64(row[0])), row[1:]
-		default:
-			var n int64
-			n, row = readInt(row)
-			v.Number = numberOf(n)
-		}
-		dst = append(dst, v)
-	}
-	return dst
-}
-
 // Printer writes one column's values as the lines of an export hold them. It lets a line be
 // put together from values that are not in a [Row], with the same bytes as [Table.AppendLine].
 //

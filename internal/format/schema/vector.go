@@ -1,0 +1,63 @@
+package schema
+
+import (
+	"encoding/binary"
+)
+
+// Vector is one column's cells from many rows. A null has an entry in Nulls, and no other.
+type Vector struct {
+	Nulls []int64 // 1 for a null and 0 for a value, if the column is nullable
+	// Low is [Value.Number]'s low half, or where a string ends in Text.
+	Low  []int64
+	High []int64 // a decimal's high half, less the sign of the low
+	Text []byte
+}
+
+// Reset empties v, and keeps its memory.
+func (v *Vector) Reset() { *v = Vector{v.Nulls[:0], v.Low[:0], v.High[:0], v.Text[:0]} }
+
+// Scatter adds each of a row's cells to its column's vector.
+func (t *Table) Scatter(vectors []Vector, row Row) {
+	vectors = vectors[:len(t.columns)]
+	for i := range t.columns {
+		c, v := &t.columns[i], &vectors[i]
+		if c.nullable {
+			null := row[0] != cellPresent
+			if row = row[1:]; null {
+				v.Nulls = append(v.Nulls, 1)
+				continue
+			}
+			v.Nulls = append(v.Nulls, 0)
+		}
+		var low int64
+		switch c.kind {
+		case kindString:
+			var text []byte
+			text, _, row = readString(row)
+			v.Text = appendShort(v.Text, text)
+			low = int64(len(v.Text))
+		case kindDecimal:
+			var n Number
+			n, row = readDecimal(row)
+			low = int64(n.Lo)
+			v.High = append(v.High, n.Hi-low>>63)
+		case kindFloat64:
+			low, row = int64(binary.LittleEndian.Uint64(row)), row[float64Bytes:]
+		case kindBool:
+			low, row = int64(row[0]), row[1:]
+		default:
+			low, row = readInt(row)
+		}
+		v.Low = append(v.Low, low)
+	}
+}
+
+// appendShort is append without its call for up to sixteen bytes. It may overwrite that much of dst's spare capacity.
+func appendShort(dst, text []byte) []byte {
+	const move = 16
+	if len(text) > move || cap(text) < move || cap(dst)-len(dst) < move {
+		return append(dst, text...)
+	}
+	*(*[move]byte)(dst[len(dst):][:move]) = *(*[move]byte)(text[:move])
+	return dst[:len(dst)+len(text)]
+}
