@@ -20,12 +20,8 @@ type frameWriter struct {
 	frames  [][]byte
 }
 
-func newFrameWriter(w io.Writer, container Container) (*frameWriter, error) {
-	level := zstd.SpeedDefault
-	if container == Parquet {
-		level = zstd.SpeedFastest // these frames are kept only until they have been converted
-	}
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithWindowSize(zstdWindowBytes), zstd.WithZeroFrames(true),
+func newFrameWriter(w io.Writer) (*frameWriter, error) {
+	encoder, err := zstd.NewWriter(nil, zstd.WithWindowSize(zstdWindowBytes), zstd.WithZeroFrames(true),
 		zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), maxCompressors)))
 	return &frameWriter{w: w, encoder: encoder}, err
 }

@@ -12,7 +12,7 @@ import (
 
 func TestEachWriteEndsAFrame(t *testing.T) {
 	var stored, want bytes.Buffer
-	w := must.Get(newFrameWriter(&stored, Zstd))
+	w := must.Get(newFrameWriter(&stored))
 	for _, size := range []int{0, 3*zstdWindowBytes + 5, 1, zstdWindowBytes, zstdWindowBytes + 1} {
 		start := want.Len()
 		for want.Len() < start+size {

@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/parquetfile"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -38,7 +39,7 @@ func Measure(ctx context.Context, stored io.Reader, text io.Writer) (m Measureme
 			if _, err := io.Copy(io.Discard, stored); err != nil { // for the file's own hash
 				return err
 			}
-			return unpackParquet(ctx, w, file, size)
+			return parquetfile.Unpack(ctx, w, file, size)
 		}
 	}
 	var checksum schema.Summer

@@ -3,8 +3,8 @@ package pull
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"math"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -37,6 +38,7 @@ func TestParquetKeepsTypesOrderAndValues(t *testing.T) {
 	p.job.Container = Parquet
 	p.finish(1, "")
 	written := p.read(p.paths.target)
+	wantMeasured(t, written, []byte(everyValue))
 
 	var streamed bytes.Buffer
 	_, err := p.job.ToWriter(t.Context(), &streamed)
@@ -68,48 +70,38 @@ func TestParquetKeepsTypesOrderAndValues(t *testing.T) {
 	}
 }
 
-func TestParquetRefusesRowsThatDoNotFitTheExport(t *testing.T) {
-	row, _, _ := strings.Cut(everyValue, "\n")
-	for name, lines := range map[string]string{
-		"too few rows":     "",
-		"an open line":     row + "\n{",
-		"a missing column": `{"id":1}` + "\n",
-		"another column":   strings.Replace(row, "rate", "fee", 1) + "\n",
-		"another type":     strings.Replace(row, "true", `"yes"`, 1) + "\n",
-	} {
-		w, err := newParquetWriter(io.Discard, client.Export{Rows: 1, Schema: &everyType})
-		if err != nil {
-			t.Fatal(err)
-		}
-		if _, err := io.WriteString(w, lines); err == nil && w.Close() == nil {
-			t.Errorf("%s was accepted", name)
-		}
+func TestAnInterruptedParquetPullKeepsItsRowGroups(t *testing.T) {
+	p := newPullTest(t)
+	p.job.Container = Parquet
+	p.interrupt()
+	p.must(os.WriteFile(p.paths.part, append(p.read(p.paths.part), bytes.Repeat([]byte("torn"), len(p.want))...), 0o666))
+	p.cluster.SetPieces(fake.Pieces(2, testPieces, 3000))
+	if result := p.finish(1, ""); result.ResumedFrom < result.Bytes*2/5 {
+		t.Errorf("it went on from byte %d of %d", result.ResumedFrom, result.Bytes)
 	}
 }
 
-func TestParquetIsTheSameHoweverItsTextIsCutAndShared(t *testing.T) {
-	const rows = 3000
-	var text []byte
-	for i := range rows {
-		text = fmt.Appendf(text, `{"id":%d,"balance":null,"rate":1,"open":true,"a.memo":"%x","at":"1970-01-01T00:00:00.000000Z"}`+"\n", i, i*i)
+func TestADamagedParquetPartIsNotContinued(t *testing.T) {
+	for name, damage := range map[string]func(p *pullTest, saved state){
+		"a page":    func(p *pullTest, saved state) { p.flipPartByte(saved.Mark.File.Size / 2) },
+		"a trailer": func(p *pullTest, saved state) { p.flipPartByte(saved.Mark.File.Size - 1) },
+		"the first release's": func(p *pullTest, _ state) {
+			p.must(os.WriteFile(p.paths.state, bytes.Replace(p.read(p.paths.state), []byte(Parquet), []byte(firstParquet), 1), 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPullTest(t)
+			p.job.Container = Parquet
+			p.interrupt()
+			p.changeTable(2)
+			damage(p, must.Get(loadState(p.paths.state)))
+			p.finish(2, "new export from byte 0")
+		})
 	}
-	convert := func(workers, writeBytes int) []byte {
-		var file bytes.Buffer
-		w := must.Get(newParquetWriter(&file, client.Export{Rows: rows, Schema: &everyType}))
-		w.groupBytes, w.workers = 20_000, workers
-		for part := range slices.Chunk(text, writeBytes) {
-			must.Get(w.Write(part))
-		}
-		must.Do(w.Close())
-		return file.Bytes()
-	}
-	file := convert(1, len(text))
-	must.Equal(t, "whether three workers and short writes give the same file", bytes.Equal(convert(3, 7), file), true)
-	opened := must.Get(parquet.OpenFile(bytes.NewReader(file), int64(len(file))))
-	must.Equal(t, "row groups", len(opened.RowGroups()), 15)
-	reader, row := parquet.NewReader(opened), make([]parquet.Row, 1)
-	for i := range rows {
-		n, _ := reader.ReadRows(row)
-		must.Equal(t, "a row", fmt.Sprintf("%d %d %s", n, row[0][0].Int64(), row[0][4].ByteArray()), fmt.Sprintf("1 %d %x", i, i*i))
-	}
+}
+
+func (p *pullTest) flipPartByte(at int64) {
+	part := p.read(p.paths.part)
+	part[at] ^= 0x40
+	p.must(os.WriteFile(p.paths.part, part, 0o666))
 }

@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/format/parquetfile"
 )
 
 // checkpointEvery bounds the work that a kill loses. Checkpoints run beside the download.
@@ -54,7 +56,10 @@ func (r *run) download(ctx context.Context) (_ finished, _ Sums, err error) {
 		}
 		return err
 	})
-	if err := group.Wait(); err != nil {
+	if err = group.Wait(); err == nil && p.rows != nil {
+		err = p.closeParquet()
+	}
+	if err != nil {
 		return finished{}, Sums{}, err
 	}
 	return p.finish(ctx)
@@ -67,6 +72,7 @@ type part struct {
 	file     file
 	content  fingerprint // of all that has been written
 	hashes   *hashes
+	rows     *parquetfile.Writer  // nil unless the container is Parquet
 	hashed   bool                 // the hashes cover what earlier runs wrote
 	latest   atomic.Pointer[mark] // written, but perhaps not synced
 	saved    *mark
@@ -83,12 +89,22 @@ func (p *part) Write(b []byte) (int, error) {
 	return io.MultiWriter(p.file, &p.content).Write(b)
 }
 
-func (p *part) advance(at client.Position) {
-	reached := &mark{Position: at, File: p.content}
-	if p.hashed {
-		reached.Hashes = p.hashes.save()
+// advance marks a position as soon as the file holds just the text below it. For Parquet that is later, or never.
+func (p *part) advance(at client.Position) error {
+	p.run.gained = true
+	ofExport := stateOf(p.hashes.export)
+	stored := func() {
+		reached := &mark{Position: at, File: p.content}
+		if p.hashed {
+			reached.Hashes = &hashState{Export: ofExport, File: stateOf(p.hashes.file)}
+		}
+		p.latest.Store(reached)
 	}
-	p.latest.Store(reached)
+	if p.rows != nil {
+		return p.rows.Mark(stored)
+	}
+	stored()
+	return nil
 }
 
 func (p *part) fill(ctx context.Context) error {
@@ -108,21 +124,51 @@ func (p *part) fill(ctx context.Context) error {
 	return errors.Join(err, p.checkpoint())
 }
 
-func (p *part) receive(ctx context.Context) error {
-	w := p.hashes.ofFile(p)
-	if p.run.Container != Plain {
-		frames, err := newFrameWriter(w, p.run.Container)
-		if err != nil {
+func (p *part) receive(ctx context.Context) (err error) {
+	switch w := p.hashes.ofFile(p); p.run.Container {
+	case Zstd:
+		return p.receiveZstd(ctx, w)
+	case Parquet:
+		if p.rows, err = newParquetWriter(w, p.transfer.export, p.content.Size); err != nil {
 			return err
 		}
-		if w = frames; p.transfer.export.Bytes == 0 && p.content.Size == 0 {
-			if _, err := w.Write(nil); err != nil { // an empty file is not a zstd file
-				return err
-			}
-			p.advance(client.Position{})
-		}
+		// What has been converted is kept even after a failure.
+		err = p.transfer.run(ctx, p.hashes.ofExport(p.rows))
+		return cmp.Or(err, p.rows.Flush())
+	default:
+		return p.transfer.run(ctx, p.hashes.ofExport(w))
 	}
-	return p.transfer.run(ctx, p.hashes.ofExport(w))
+}
+
+func (p *part) receiveZstd(ctx context.Context, w io.Writer) error {
+	frames, err := newFrameWriter(w)
+	if err != nil {
+		return err
+	}
+	if p.transfer.export.Bytes == 0 && p.content.Size == 0 {
+		if _, err := frames.Write(nil); err != nil { // an empty file is not a zstd file
+			return err
+		}
+		return p.advance(client.Position{})
+	}
+	return p.transfer.run(ctx, p.hashes.ofExport(frames))
+}
+
+// closeParquet adds the last row group and the footer. The footer repeats what earlier runs wrote, so that must have been checked.
+// The state does not count the footer: a later run would write the same one again.
+func (p *part) closeParquet() error {
+	earlier, err := os.Open(p.run.paths.part)
+	if err != nil {
+		return err
+	}
+	defer earlier.Close()
+	if err := p.rows.Close(earlier); err != nil {
+		return err
+	}
+	if err := syncFile(p.file); err != nil {
+		return err
+	}
+	return p.checkpoint()
 }
 
 func (p *part) checkpoint() error {

@@ -49,13 +49,11 @@ func pathsFor(target string) (paths, error) {
 
 func shortHash(text string) string { return fmt.Sprintf("%.12x", sha256.Sum256([]byte(text))) }
 
-// newState and converted are private to the run that has a token.
-func (p paths) newState(token string) string  { return p.state + "." + token }
-func (p paths) converted(token string) string { return p.part + ".out." + token }
+// newState is private to the run that has a token.
+func (p paths) newState(token string) string { return p.state + "." + token }
 
 func (p paths) removeOwn(token string) {
 	_ = removeIfThere(p.newState(token)) // a leftover costs only space
-	_ = removeIfThere(p.converted(token))
 }
 
 func removeIfThere(path string) error {

@@ -36,7 +36,10 @@ type Container string
 const (
 	Plain   Container = "plain"
 	Zstd    Container = "zstd"
-	Parquet Container = "parquet" // made from an NDJSON export
+	Parquet Container = "parquet-groups" // made from an NDJSON export
+
+	// firstParquet is how the first release's state names Parquet. Its part holds compressed text, not row groups.
+	firstParquet Container = "parquet"
 )
 
 // Job describes a pull. Notify and Progress are required.
@@ -119,6 +122,8 @@ type run struct {
 	paths paths
 	claim *claim
 	state state
+	// gained is set once this run has received a piece.
+	gained bool
 }
 
 // resume goes on with what an earlier run left, if it left anything.
@@ -131,13 +136,14 @@ func (r *run) resume(ctx context.Context) (Result, error) {
 		return Result{}, err
 	case r.state.Expired:
 		return Result{}, unusable("the last run's snapshot expired")
+	case r.state.Container == firstParquet:
+		return Result{}, unusable("the unfinished Parquet download is from an earlier release")
 	case !r.state.serves(r.Request, r.Container):
 		return Result{}, unusable("the unfinished download is of another table, format or snapshot")
 	}
-	start := r.state.Mark.Offset
 	result, err := r.continueExport(ctx)
 	// A node may learn a few seconds late that an export has ended, so only new bytes show that this run has used it.
-	if client.CodeOf(err) == client.SnapshotExpired && r.state.Mark.Offset == start {
+	if client.CodeOf(err) == client.SnapshotExpired && !r.gained {
 		return Result{}, unusable(fmt.Sprintf("the last run's export has ended (%v)", err))
 	}
 	return result, err
@@ -221,9 +227,6 @@ func (r *run) create(ctx context.Context) error {
 func (r *run) complete(ctx context.Context) (Result, error) {
 	resumedFrom := r.state.Mark.Offset
 	file, sums, err := r.download(ctx)
-	if err == nil && r.Container == Parquet {
-		file, sums.File, err = r.convert(ctx)
-	}
 	if err != nil {
 		return Result{}, err
 	}

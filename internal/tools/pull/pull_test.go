@@ -22,6 +22,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/parquetfile"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -97,7 +98,12 @@ func (p *pullTest) finish(wantExports int, wantNote string) Result {
 		got, err = zstd.DecodeTo(nil, got)
 		p.must(err)
 	}
-	if p.job.Container != Parquet && !bytes.Equal(got, p.want) {
+	if p.job.Container == Parquet {
+		var text bytes.Buffer
+		p.must(parquetfile.Unpack(p.Context(), &text, bytes.NewReader(got), int64(len(got))))
+		got = text.Bytes()
+	}
+	if !bytes.Equal(got, p.want) {
 		p.Errorf("the copy has %d bytes that are not the export's %d", len(got), len(p.want))
 	}
 	if left, _ := filepath.Glob(p.paths.target + "?*"); len(left) > 0 {
@@ -401,13 +407,7 @@ func TestADiskErrorFailsTheRunAndTheNextGoesOn(t *testing.T) {
 				job := p.job
 				job.openFile = func(path string, flag int) (file, error) {
 					f, err := os.OpenFile(path, flag, 0o666)
-					faulty := &faultyFile{File: f, fails: operation}
-					if container == Parquet && path == p.paths.part {
-						faulty.fails = ""
-					} else if container == Parquet {
-						faulty.writes = testPieces/2 - 1 // a small Parquet file is one write
-					}
-					return faulty, err
+					return &faultyFile{File: f, fails: operation}, err
 				}
 				if _, err := job.ToFile(t.Context(), p.paths.target); !errors.Is(err, errDisk) {
 					t.Fatalf("got %v", err)

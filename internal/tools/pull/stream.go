@@ -66,7 +66,7 @@ func (s *stream) write(ctx context.Context, w io.Writer, export client.Export, f
 			return failure
 		}
 		rows := &withholder{w: w, format: s.format()}
-		return errors.Join(s.download(ctx, rows, export), rows.flush())
+		return errors.Join(s.download(ctx, rows, export, func() error { return nil }), rows.flush())
 	}
 	err := failure
 	switch stored := s.hashes.ofFile(w); {
@@ -86,9 +86,13 @@ func (s *stream) write(ctx context.Context, w io.Writer, export client.Export, f
 	return err
 }
 
-func (s *stream) download(ctx context.Context, w io.Writer, export client.Export) error {
+// download calls endPiece after each piece has been written.
+func (s *stream) download(ctx context.Context, w io.Writer, export client.Export, endPiece func() error) error {
 	t := &transfer{Job: s.Job, export: export}
-	t.written = func(at client.Position) { t.safe.Store(at.Offset) }
+	t.written = func(at client.Position) error {
+		t.safe.Store(at.Offset)
+		return endPiece()
+	}
 	return t.run(ctx, s.hashes.ofExport(w))
 }
 
@@ -119,12 +123,12 @@ func (f flushingWriter) Write(p []byte) (int, error) {
 
 // writeParquet leaves out the footer after a failure, and nothing takes such a file for a table.
 func (s *stream) writeParquet(ctx context.Context, w io.Writer, export client.Export) error {
-	rows, err := newParquetWriter(w, export)
+	rows, err := newParquetWriter(w, export, 0)
 	if err != nil {
 		return err
 	}
-	if err := s.download(ctx, rows, export); err != nil {
+	if err := s.download(ctx, rows, export, func() error { return rows.Mark(nil) }); err != nil {
 		return err
 	}
-	return rows.Close()
+	return rows.Close(nil)
 }

@@ -34,14 +34,12 @@ func newHashes(container Container) *hashes {
 	return &hashes{export: sha256.New(), file: sha256.New()}
 }
 
-func (h *hashes) save() *hashState {
-	saved := func(h hash.Hash) (state []byte) {
-		if h, ok := h.(encoding.BinaryMarshaler); ok {
-			state, _ = h.MarshalBinary() // SHA-256's never fails
-		}
-		return state
+// stateOf returns nil if there is no hash.
+func stateOf(h hash.Hash) (state []byte) {
+	if h, ok := h.(encoding.BinaryMarshaler); ok {
+		state, _ = h.MarshalBinary() // SHA-256's never fails
 	}
-	return &hashState{Export: saved(h.export), File: saved(h.file)}
+	return state
 }
 
 // restore reports whether there was a state to go on from.

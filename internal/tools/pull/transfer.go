@@ -25,7 +25,7 @@ type transfer struct {
 	export client.Export
 	from   client.Position
 	// written is called when the bytes below a position have been handed to the writer.
-	written func(client.Position)
+	written func(client.Position) error
 	// safe is the offset below which bytes will never be needed again.
 	safe atomic.Int64
 }
@@ -55,7 +55,9 @@ func (t *transfer) run(ctx context.Context, w io.Writer) error {
 	return t.Client.Download(ctx, t.export, w, client.DownloadOptions{
 		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idle, WireBytes: t.wire, Base: earlier,
 		OnPiece: func(at client.Position) error {
-			t.written(at)
+			if err := t.written(at); err != nil {
+				return err
+			}
 			t.Progress(at.Offset, t.export.Bytes)
 			return nil
 		},

@@ -1,4 +1,4 @@
-package pull
+package parquetfile
 
 import (
 	"bufio"
@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math/big"
-	"os"
 	"strconv"
 	"time"
 
@@ -18,26 +17,13 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// asParquet returns a stream as a file with its size, if it is a file that ends as Parquet does. An export ends with a line feed.
-func asParquet(stream io.Reader) (_ io.ReaderAt, size int64) {
-	file, ok := stream.(*os.File)
-	if !ok {
-		return nil, 0
-	}
-	info, err := file.Stat()
-	if err != nil {
-		return nil, 0
-	}
-	var end [4]byte
-	if n, _ := file.ReadAt(end[:], info.Size()-int64(len(end))); string(end[:n]) != "PAR1" {
-		return nil, 0
-	}
-	return file, info.Size()
-}
+const textBufferBytes = 1 << 20
 
-// unpackParquet writes the NDJSON export that a Parquet file was made from.
+var twosComplement = new(big.Int).Lsh(big.NewInt(1), 8*decimalBytes)
+
+// Unpack writes the NDJSON export that a Parquet file was made from.
 // It goes by the names, types and values that any reader of the file would see.
-func unpackParquet(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (err error) {
+func Unpack(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // the library panics on some damaged footers
 			err = fmt.Errorf("the Parquet file is damaged: %v", cause)
@@ -61,7 +47,7 @@ func unpackParquet(ctx context.Context, w io.Writer, file io.ReaderAt, size int6
 	}
 	reader := parquet.NewReader(opened)
 	defer reader.Close()
-	text := bufio.NewWriterSize(w, copyBufferBytes)
+	text := bufio.NewWriterSize(w, textBufferBytes)
 	for rows := make([]parquet.Row, 64); ctx.Err() == nil; {
 		n, readErr := reader.ReadRows(rows)
 		for _, row := range rows[:n] {
@@ -159,7 +145,7 @@ func (r *renderer) render(values parquet.Row) ([]byte, error) {
 	return r.line, nil
 }
 
-// appendText is the inverse of [parquetValue].
+// appendText writes a value as [schema.Builder.Set] takes it.
 func appendText(dst []byte, c schema.Column, v parquet.Value) []byte {
 	switch c.Type {
 	case schema.Int64:

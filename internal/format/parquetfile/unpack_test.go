@@ -1,4 +1,4 @@
-package pull
+package parquetfile
 
 import (
 	"bytes"
@@ -9,40 +9,46 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
-	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-func parquetOf(t *testing.T, table client.Table, lines string) []byte {
-	t.Helper()
+var everyType = schema.Definition{Name: "ledger", PrimaryKey: []string{"id"}, Columns: []schema.Column{
+	{Name: "id", Type: schema.Int64},
+	{Name: "balance", Type: schema.Decimal, Scale: new(2), Nullable: true},
+	{Name: "rate", Type: schema.Float64},
+	{Name: "open", Type: schema.Bool},
+	{Name: "a.memo", Type: schema.String, Nullable: true},
+	{Name: "at", Type: schema.Timestamp},
+}}
+
+const everyValue = `{"id":-9223372036854775808,"balance":"-0.01","rate":1e-7,"open":true,"a.memo":"a\"\\\n\u0000é","at":"1969-12-31T23:59:59.999999Z"}
+{"id":0,"balance":null,"rate":-0,"open":false,"a.memo":null,"at":"9999-12-31T23:59:59.999999Z"}
+{"id":9223372036854775807,"balance":"999999999999999999999999999999999999.99","rate":0.1,"open":false,"a.memo":"","at":"1970-01-01T00:00:00.000000Z"}
+`
+
+func parquetOf(table schema.Definition, lines string) []byte {
 	var file bytes.Buffer
-	w, err := newParquetWriter(&file, client.Export{Rows: int64(strings.Count(lines, "\n")), Schema: &table})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if _, err := io.WriteString(w, lines); err != nil {
-		t.Fatal(err)
-	}
-	if err := w.Close(); err != nil {
-		t.Fatal(err)
-	}
+	w := must.Get(NewWriter(&file, Export{Table: table, Rows: int64(strings.Count(lines, "\n")), Bytes: int64(len(lines))}, 0))
+	must.Get(io.WriteString(w, lines))
+	must.Do(w.Close(nil))
 	return file.Bytes()
 }
 
 func unpacked(t *testing.T, file []byte) (string, error) {
 	var text strings.Builder
-	err := unpackParquet(t.Context(), &text, bytes.NewReader(file), int64(len(file)))
+	err := Unpack(t.Context(), &text, bytes.NewReader(file), int64(len(file)))
 	return text.String(), err
 }
 
-func TestParquetMeasuresAsItsExport(t *testing.T) {
-	texts := client.Table{Columns: []client.Column{{Name: "essay", Type: schema.String}, {Name: "id", Type: schema.String}}}
-	scales := client.Table{Columns: []client.Column{
+func TestAFileUnpacksToItsExport(t *testing.T) {
+	texts := schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{{Name: "essay", Type: schema.String}, {Name: "id", Type: schema.String}}}
+	scales := schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{
 		{Name: "whole", Type: schema.Decimal, Scale: new(0)}, {Name: "part", Type: schema.Decimal, Scale: new(38)}, {Name: "id", Type: schema.Timestamp},
 	}}
 	nines := strings.Repeat("9", 38)
 	for name, tc := range map[string]struct {
-		table client.Table
+		table schema.Definition
 		lines string
 	}{
 		"every type": {everyType, everyValue},
@@ -53,14 +59,13 @@ func TestParquetMeasuresAsItsExport(t *testing.T) {
 			`{"essay":"","id":"a"}` + "\n" + `{"essay":"` + strings.Repeat("x", 5000) + `","id":"b"}` + "\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			wantMeasured(t, parquetOf(t, tc.table, tc.lines), []byte(tc.lines))
-			wantMeasured(t, []byte(tc.lines), []byte(tc.lines))
+			must.Equal(t, "whether the text is the same", must.Get(unpacked(t, parquetOf(tc.table, tc.lines))) == tc.lines, true)
 		})
 	}
 }
 
 func TestDamagedParquetPassesOnlyWithTheSameValues(t *testing.T) {
-	whole := parquetOf(t, everyType, everyValue)
+	whole := parquetOf(everyType, everyValue)
 	values := func(file []byte) []parquet.Row {
 		rows := make([]parquet.Row, 4)
 		n, _ := parquet.NewReader(bytes.NewReader(file)).ReadRows(rows)
