@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/parquet-go/parquet-go/format"
 
@@ -66,9 +67,12 @@ func (c *column) add(v *schema.Value) {
 	}
 }
 
-func (c *column) endPage() {
+// endPage is told how many times as long the column may become. Making room for that at once spares the copies of growing by steps.
+func (c *column) endPage(growth float64) {
 	c.end.bytes = len(c.plain)
-	c.pages = append(c.pages, c.end)
+	if c.pages = append(c.pages, c.end); len(c.pages) == 1 && cap(c.plain) < 2*len(c.plain) {
+		c.plain = slices.Grow(c.plain, int(float64(len(c.plain))*(growth-1)))
+	}
 }
 
 // plainStrings yields the strings in plain values.

@@ -22,13 +22,14 @@ type rowGroup struct {
 	entry   format.RowGroup // its offsets count from the start of out
 }
 
-func newRowGroup(table *schema.Table, textBytes int) *rowGroup {
+func newRowGroup(table *schema.Table, textBytes int) (_ *rowGroup, err error) {
 	const pieceBytes = 5 << 20 // the write that fills a group goes over its size, usually by less than this
 	g := &rowGroup{table: table, text: make([]byte, 0, textBytes+min(textBytes, pieceBytes)), done: make(chan error, 1)}
 	for _, c := range table.Definition().Columns {
 		g.columns = append(g.columns, newColumn(c))
 	}
-	return g
+	g.pages.compressor, err = newCompressor()
+	return g, err
 }
 
 // convert makes out and entry of the text.
@@ -48,7 +49,7 @@ func (g *rowGroup) convert() error {
 			}
 		}
 		for i := range g.columns {
-			g.columns[i].endPage()
+			g.columns[i].endPage(float64(cap(g.text)) / float64(lines.Offset()))
 		}
 	}
 	g.out = g.out[:0]

@@ -5,7 +5,6 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/parquet-go/parquet-go/encoding/rle"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
@@ -13,7 +12,7 @@ import (
 
 // pageWriter encodes and compresses the pages of column chunks.
 type pageWriter struct {
-	encoder    *zstd.Encoder
+	compressor *compressor
 	dictionary dictionary
 
 	body, runs, packed []byte // kept for their room
@@ -25,6 +24,7 @@ func (w *pageWriter) appendChunk(dst []byte, c *column) (_ []byte, chunk format.
 		Type: c.physical, Encoding: []format.Encoding{format.Plain, format.RLE}, PathInSchema: []string{c.Name},
 		Codec: format.Zstd, NumValues: int64(c.end.rows),
 	}
+	w.compressor.startChunk()
 	encoding, distinct := format.Plain, c.plain
 	if c.physical == format.ByteArray && w.dictionary.build(c.plain) {
 		encoding, distinct = format.RLEDictionary, w.dictionary.plain
@@ -34,6 +34,7 @@ func (w *pageWriter) appendChunk(dst []byte, c *column) (_ []byte, chunk format.
 		if err != nil {
 			return nil, chunk, err
 		}
+		w.compressor.startChunk() // indexes are nothing like strings
 	}
 	chunk.Statistics, chunk.DataPageOffset = c.statistics(distinct), int64(len(dst))
 	var from place
@@ -86,15 +87,7 @@ func (w *pageWriter) dataPage(c *column, encoding format.Encoding, from, to plac
 
 // appendPage compresses a page, completes its header, and counts it in its chunk.
 func (w *pageWriter) appendPage(dst []byte, chunk *format.ColumnMetaData, header format.PageHeader, body []byte) (_ []byte, err error) {
-	if w.encoder == nil {
-		// The page's own CRC makes the frame's needless.
-		w.encoder, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
-			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true), zstd.WithWindowSize(pageTextBytes))
-		if err != nil {
-			return nil, err
-		}
-	}
-	w.packed = w.encoder.EncodeAll(body, w.packed[:0])
+	w.packed = w.compressor.compress(w.packed, body)
 	header.UncompressedPageSize, header.CompressedPageSize, header.CRC = int32(len(body)), int32(len(w.packed)), int32(crc32.ChecksumIEEE(w.packed))
 	start := len(dst)
 	dst, err = appendThrift(dst, &header)

@@ -17,7 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-const textBufferBytes = 1 << 20
+const textBufferBytes = 128 << 10
 
 var twosComplement = new(big.Int).Lsh(big.NewInt(1), 8*decimalBytes)
 

@@ -70,12 +70,14 @@ func NewWriter(out io.Writer, export Export, size int64) (_ *Writer, err error) 
 
 // Write takes whole lines. It stores nothing by itself: a call of [Writer.Mark] or [Writer.Close] must follow.
 func (w *Writer) Write(lines []byte) (int, error) {
-	if w.open == nil {
-		if last := len(w.spare) - 1; last >= 0 {
-			w.open, w.spare = w.spare[last], w.spare[:last]
-		} else {
-			w.open = newRowGroup(w.table, w.groupBytes)
+	if last := len(w.spare) - 1; w.open == nil && last >= 0 {
+		w.open, w.spare = w.spare[last], w.spare[:last]
+	} else if w.open == nil {
+		g, err := newRowGroup(w.table, w.groupBytes)
+		if err != nil {
+			return 0, err
 		}
+		w.open = g
 	}
 	w.open.text, w.open.stored = append(w.open.text, lines...), nil
 	return len(lines), nil

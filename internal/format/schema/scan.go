@@ -123,10 +123,10 @@ func (s *Scanner) integer() (int64, error) {
 
 // quoted takes a JSON string, and returns its text.
 func (s *Scanner) quoted() (text []byte, err error) {
-	if !s.skip(`"`) {
+	if s.at == len(s.text) || s.text[s.at] != '"' {
 		return nil, errNotString
 	}
-	start := s.at
+	start := s.at + 1
 	if s.escape < start { // one search serves all the strings up to the next backslash
 		if s.escape = start + bytes.IndexByte(s.text[start:], '\\'); s.escape < start {
 			s.escape = len(s.text)
