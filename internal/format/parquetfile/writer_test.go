@@ -27,7 +27,7 @@ func TestParquetRefusesRowsThatDoNotFitTheExport(t *testing.T) {
 		"an open line":     row + "\n{",
 		"a missing column": `{"id":1}` + "\n",
 		"another column":   strings.Replace(row, "rate", "fee", 1) + "\n",
-		"an open string":   row[:strings.Index(row, "é")] + "\n",
+		"an open string":   strings.Split(row, "é")[0] + "\n",
 		"a huge integer":   strings.Replace(row, "-9223372036854775808", "9223372036854775808", 1) + "\n",
 		"a null key":       strings.Replace(row, "-9223372036854775808", "null", 1) + "\n",
 		"another type":     strings.Replace(row, "true", `"yes"`, 1) + "\n",
