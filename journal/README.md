@@ -36,7 +36,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [export-nodes](export-nodes.md) | Moving the partners' work off the storage nodes | |
 | [learners](learners.md) | Observers, which are the copies of ranges on export nodes | |
 | [serving-pieces](serving-pieces.md) | Rendering, caching and sending pieces | The parts about the worker |
-| [sharing-scans](sharing-scans.md) | Patches, with which different instants share one rendering | The parts about the worker and about second homes |
+| [sharing-scans](sharing-scans.md) | Patches, with which different instants share one rendering | The parts about the worker |
 | [columns](columns.md) | Typed columns on the wire | |
 | [second-night](second-night.md) | Fetching only the rows that differ from an earlier copy | |
 | [piece-digests](piece-digests.md) | A digest that sees what the checksum misses | |
