@@ -2,9 +2,8 @@ package base
 
 import "slices"
 
-// ReplicaID is a replica's Raft id: the generation that added it, then its node.
-// So messages need no lookup to be routed, and a replica that returns to a node
-// is never mistaken for the one that left it.
+// ReplicaID is a replica's Raft id. It holds the generation that added the replica, followed by its node's id. So a message
+// can be routed without a lookup, and a replica that returns to a node is never mistaken for the one that left it.
 type ReplicaID uint64
 
 // NewReplicaID returns the id of the replica that a generation adds on a node.

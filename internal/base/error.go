@@ -38,7 +38,7 @@ const (
 // EndReason says why an export or a named snapshot ended.
 type EndReason string
 
-// The reasons for ending.
+// These are the reasons for which an export or a snapshot ends.
 const (
 	EndLease    EndReason = "lease"
 	EndIdle     EndReason = "idle"

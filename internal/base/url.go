@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// ParseURL reads the URL of a node, or of a proxy in front of some nodes, to which the paths of calls are appended.
-// The result has no final slash, and its path needs no escaping, so that no proxy can spell it another way.
+// ParseURL reads the URL of a node, or of a proxy in front of some nodes. The paths of calls are appended to it.
+// The result has no final slash, and its path needs no escaping, so that no proxy can encode it differently.
 func ParseURL(raw string) (*url.URL, error) {
 	u, err := url.Parse(strings.TrimRight(raw, "/"))
 	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Hostname() == "" || u.User != nil || strings.ContainsAny(raw, "?#") {

@@ -53,7 +53,7 @@ func (c *Client) Call(ctx context.Context, req *Request) (Response, error) {
 			}
 			return resp, nil
 		}
-		// A hint may be as stale as the one before it, so never follow two in a row.
+		// A node's hint about the leader may be as stale as the one before it, so the client never follows two hints in a row.
 		if hinted = !hinted && resp.Leader != "" && resp.Leader != addr; hinted {
 			addr = resp.Leader
 			continue

@@ -8,21 +8,21 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// settleTime is how long a new leader waits for a second opinion on the time.
+// settleTime is how long a new leader waits for a second node to report the time.
 const settleTime = 2 * time.Second
 
-// clock is the cluster's time during one term: an offset from the clock of the leader's host.
+// clock is the cluster's time during one term, kept as an offset from the clock of the leader's host.
 //
-// It starts at the last time in the log, which misses the gap between leaders. Every node has gone
-// on counting through that gap, or across its own restart by its wall clock. The leader moves
-// forward to the second highest count, so that no single wrong clock can end a lease.
+// It starts at the last time in the log, which leaves out the gap between the two leaders. Every node has gone
+// on counting through that gap, and uses its wall clock to count across its own restart. The leader moves
+// forward to the second highest time that the nodes report, so that no single wrong clock can end a lease.
 type clock struct {
 	offset   base.Time
 	settled  bool
 	opinions map[base.NodeID]base.Time // as offsets
 }
 
-// hear takes a node's reckoning of the time, some while into the term.
+// hear records the time that a node reports, at some point in the term.
 func (c *clock) hear(node base.NodeID, reckoning base.Time, elapsed time.Duration, members int) {
 	if c.settled {
 		return

@@ -20,7 +20,7 @@ const (
 func PressureOf(load meta.Load) Pressure {
 	const gib = 1 << 30
 	reserve := min(load.DiskBytes/5, max(2*gib, load.DiskBytes/100))
-	// Ending a pin takes a few seconds to free anything, so the guard looks that far ahead.
+	// Ending a pin takes a few seconds to free anything, so the disk guard counts what will be written in that time as used already.
 	const secondsToFree = 3
 	free := load.DiskFree
 	if load.HistoryBytes > 0 {

@@ -22,8 +22,8 @@ const (
 	// Once calmPlans in a row have found nothing to do, only one round in calmPlans makes a plan.
 	calmPlans   = 10
 	balanceTime = 20 * time.Second
-	// A range keeps a new leader for long enough that its load is measured anew,
-	// and rests after a failure for long enough not to spin.
+	// A range keeps a new leader until its load has been measured again. After a failed move
+	// it is left alone for a while, so that the planner does not retry in a tight loop.
 	restAfterHandover = 3 * time.Second
 	restAfterFailure  = 500 * time.Millisecond
 	// wideMeta is the size of the meta group in a cluster that has that many nodes.
@@ -48,8 +48,8 @@ func (l *Leader) situation() situation {
 		s.members, s.ranges = slices.Clone(m.Catalog.Nodes), append(s.ranges, m.Ranges...)
 		s.exports, s.replicas, s.pins = activeExports(m), m.Catalog.Replicas, len(m.Catalog.Pins)
 	})
-	// This is the planner's ring. A node with a new disk takes its old place,
-	// and machines with like names, which may fail together, are seldom neighbours.
+	// This order is the planner's ring. A node with a new disk takes its old place in
+	// it. Machines with similar names may fail together, and are seldom neighbours.
 	place := func(n meta.Node) uint32 { return crc32.ChecksumIEEE([]byte(n.Addr)) }
 	slices.SortStableFunc(s.members, func(a, b meta.Node) int { return cmp.Compare(place(a), place(b)) })
 	s.storage = meta.StorageNode.Among(s.members)

@@ -15,8 +15,8 @@ const (
 	closeTime  = 2 * time.Second
 )
 
-// purger removes the ranges of deleted tables. A range that has decided a commit must outlast
-// every participant's doubt, or a transaction would be torn, or its locks kept for ever, in other tables.
+// purger removes the ranges of deleted tables. A range that has decided a commit must stay until every participant
+// knows the decision. Otherwise the transaction could be torn in other tables, or hold its locks there for ever.
 type purger struct {
 	*Leader
 	finished map[base.TableID]map[base.Span]bool // closed, with no decisions left
@@ -36,14 +36,14 @@ func (p *purger) round() {
 			p.finished[table] = map[base.Span]bool{}
 		}
 		if p.close(ranges, p.finished[table]) {
-			_, _ = p.propose(p.ctx, &meta.Command{PurgeTable: table}) // else the next round, or leader, does
+			_, _ = p.propose(p.ctx, &meta.Command{PurgeTable: table}) // if this fails, the next round or the next leader does it
 			delete(p.finished, table)
 			p.requestHeartbeats()
 		}
 	}
 }
 
-// close asks those of a table's ranges that are not finished, and reports whether all now are.
+// close asks each unfinished range of a table to close, and reports whether all of them are now finished.
 func (p *purger) close(ranges meta.RangeMap, finished map[base.Span]bool) bool {
 	var open []base.Span
 	hopeful := p.mayAnswer(p.members())
@@ -59,8 +59,8 @@ func (p *purger) close(ranges meta.RangeMap, finished map[base.Span]bool) bool {
 	return !slices.ContainsFunc(open, func(s base.Span) bool { return !finished[s] })
 }
 
-// mayAnswer says which members are up, or may return. Silence alone, however long, rules out none.
-// One that is being drained is ruled out only once it counts as dead, since a stall must not cost a decision.
+// mayAnswer says which members are up, or may return. Silence alone never rules a member out, however long it lasts.
+// A member that is being drained is ruled out only once it counts as dead, since a stall must not lose a decision.
 func (l *Leader) mayAnswer(members []meta.Node) map[base.NodeID]bool {
 	nodes := map[base.NodeID]bool{}
 	l.mu.Lock()

@@ -75,7 +75,7 @@ func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, err
 	}
 	l.requestHeartbeats()
 	if c.CreateTable != nil || c.DeleteTable != "" {
-		// A node that took a name for the old table's would acknowledge writes that nobody can read.
+		// A node that still took the name to mean the deleted table would acknowledge writes that nobody can read.
 		err = l.awaitNodes(ctx)
 	}
 	return result, err
@@ -90,7 +90,7 @@ func (l *Leader) requestHeartbeats() {
 	}
 }
 
-// awaitNodes returns once every node has the present catalog, or has stopped serving for want of it.
+// awaitNodes returns once every node has the present catalog, or has stopped serving because it lacks it.
 func (l *Leader) awaitNodes(ctx context.Context) error {
 	var version meta.CatalogVersion
 	l.inspect(func(m *meta.Machine) { version = m.Catalog.Version })

@@ -9,7 +9,7 @@ import (
 
 const (
 	sampleEvery = 2 * time.Second
-	// A speed's averages are over about this many samples, and are trusted for a forecast once there are that many.
+	// A speed is averaged over about this many samples. It is trusted for a forecast once it has that many.
 	samplesAveraged = 5
 	// An export is held back by the cluster if some node keeps it waiting for this part of the time.
 	stalledPart = 0.5

@@ -13,11 +13,13 @@ const (
 	superviseEvery = 500 * time.Millisecond
 	// idleSlack allows for the time that news of a download takes to get here.
 	idleSlack = 1500 * time.Millisecond
-	// overBudgetFor gives the nodes time to hear of progress, and report what that has freed.
+	// overBudgetFor is how long an export must stay over its budget before it ends.
+	// The nodes need that time to hear of progress, and to report what it has freed.
 	overBudgetFor = 1500 * time.Millisecond
 	// evictEvery gives the disks time to show what the last eviction freed.
 	evictEvery = 5 * time.Second
-	// overBudgetEvery is the same for a node's budget, which need not wait for files to be deleted.
+	// overBudgetEvery is the pause between evictions for a node's budget. It is shorter
+	// than evictEvery, because the budget need not wait for files to be deleted.
 	overBudgetEvery = 3 * time.Second
 )
 
@@ -27,7 +29,8 @@ type exportReport struct {
 	speed     speed
 }
 
-// supervise moves the replicated clock, which ends leases, and ends what only a leader can judge.
+// supervise advances the replicated clock, which ends leases. It also
+// ends the exports and pins that only a leader can know to be overdue.
 func (l *Leader) supervise() {
 	if l.now() == 0 {
 		return
@@ -118,8 +121,8 @@ func (r *exportReport) judge(e meta.Export, held holding, now time.Time) base.En
 
 // holding is the bytes of history that an export holds.
 type holding struct {
-	reported int64 // after a handover, this has some ranges twice
-	certain  int64 // without the nodes that may be the cause of that
+	reported int64 // after a handover of leadership, this counts some ranges twice
+	certain  int64 // leaves out the nodes that may be counting a range twice
 }
 
 // heldBytes adds up what the live nodes say that each export holds. The caller holds l.mu.

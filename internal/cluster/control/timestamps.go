@@ -13,12 +13,14 @@ import (
 // Nodes share the oracle by spacing their requests. Otherwise a fast network would make every transaction
 // a batch of its own, and the leader's packets would grow with the whole cluster's writes.
 const (
-	// Up to fewNodes ask as they like: that is no more than the transport lets their links carry under load.
+	// A cluster of up to fewNodes does not space its requests, because the
+	// transport already limits its links to no more than that under load.
 	fewNodes = 16
-	// More keep to easyBatches a second in all, while the gap is short enough to pass during a prepare.
+	// A larger cluster keeps to easyBatches requests a second in all, as long as
+	// the gap between a node's requests is short enough to pass during a prepare.
 	easyBatches = 8_000
 	easyGap     = 8 * time.Millisecond
-	// mostBatches a second holds however long the gap.
+	// No cluster exceeds mostBatches requests a second, however long that makes the gap.
 	mostBatches = 20_000
 )
 
@@ -109,7 +111,7 @@ func (l *Leader) issue(ctx context.Context, n int) (base.Timestamp, error) {
 	}
 }
 
-// issueAtOnce answers a request for timestamps if that needs no waiting, as nearly always.
+// issueAtOnce answers a request for timestamps if that needs no waiting, which is nearly always so.
 func (l *Leader) issueAtOnce(n int) (first base.Timestamp, ok bool) {
 	if !l.replica.HoldsLease() || !l.leads() || !l.oracleMu.TryLock() {
 		return 0, false

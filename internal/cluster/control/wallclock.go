@@ -22,8 +22,8 @@ func (l *Leader) wallClock() (time.Time, bool) {
 	return agreedTime(readings, len(meta.StorageNode.Among(members)))
 }
 
-// agreedTime returns the median of some clocks, or the earlier of the middle two. It takes
-// a second opinion if the cluster has one to give, so that no single wrong clock sets off a schedule early.
+// agreedTime returns the median of some clocks, or the earlier of the middle two. It needs at least two
+// clocks unless the cluster has only one node, so that no single wrong clock sets off a schedule early.
 func agreedTime(readings []time.Time, members int) (time.Time, bool) {
 	if len(readings) == 0 || len(readings) < min(2, members) {
 		return time.Time{}, false

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// A wave has about waveCommands for each node to lead, which it and its followers get through in a millisecond or two.
+	// A wave has about waveCommands commands for each leading node. That node and its followers get through them in a millisecond or two.
 	waveCommands = 4
 	waveEvery    = 20 * time.Millisecond
-	// maxWaves bounds a broadcast at 1.2 s. A pin takes two, and has pinTime.
+	// maxWaves bounds a broadcast at 1.2 s. A pin takes two broadcasts, which must fit in pinTime.
 	maxWaves = 60
 )
 

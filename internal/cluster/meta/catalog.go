@@ -23,7 +23,7 @@ type Catalog struct {
 
 	Nodes     []Node
 	Tables    []Table
-	Closing   []Table // deleted, but other tables may yet need decisions from their ranges
+	Closing   []Table // deleted tables whose ranges may still hold decisions that other tables need
 	Keys      []Key
 	Pins      []Pin      // oldest first
 	Snapshots []Snapshot // the live ones

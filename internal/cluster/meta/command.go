@@ -18,7 +18,7 @@ type Command struct {
 	// Cut lets the oracle pass a pin that every range has armed.
 	Cut       base.Timestamp `msg:",omitempty"`
 	FinishPin *FinishPin     `msg:",omitempty"`
-	// EvictPin ends all that use a pin, to free disk space.
+	// EvictPin ends every export and snapshot that uses a pin, to free disk space.
 	EvictPin base.Timestamp `msg:",omitempty"`
 
 	Claim          *Claim     `msg:",omitempty"` // without a new pin

@@ -59,7 +59,7 @@ func (m *Machine) join(n Node) Result {
 		known.Addr, known.URL, known.PublicURL = n.Addr, n.URL, n.PublicURL
 		return Result{Node: known.ID}
 	}
-	// A new store at an old address means that the old one is gone: no need to wait and see.
+	// A new store at an old address means that the old store is gone, so there is no need to wait for it to return.
 	for i := range m.Catalog.Nodes {
 		if old := &m.Catalog.Nodes[i]; old.Addr == n.Addr {
 			old.Lost = true

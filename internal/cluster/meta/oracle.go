@@ -4,8 +4,8 @@ import "github.com/quarrytide/tidemark/internal/base"
 
 //msgp:ignore Window Oracle
 
-// windowSize is how many timestamps one entry in the log pays for: half an hour's at
-// 150,000 a second. There are 2^36 windows, and each pin and each failover takes one.
+// windowSize is how many timestamps one entry in the log makes available. That lasts half an
+// hour at 150,000 a second. There are 2^36 windows, and each pin and each failover uses one.
 const windowSize = 1 << 28
 
 // Window is the timestamps strictly between two ceilings. Only the leader

@@ -46,8 +46,8 @@ func (m *Machine) abandonPins() bool {
 	return len(m.Catalog.Pins) < before
 }
 
-// beginPin picks the instant: the present ceiling, which is above every timestamp so far
-// and below every one after the cut. So ranges can be told it before it happens.
+// beginPin picks the present ceiling as the instant. The ceiling is above every timestamp so far,
+// and below every one after the cut. So ranges can be told of the instant before it happens.
 func (m *Machine) beginPin(term uint64, tables []base.TableID) Result {
 	if slices.ContainsFunc(tables, m.Catalog.Deleted) {
 		return failure(base.TableNotFound, "the table has just been deleted")

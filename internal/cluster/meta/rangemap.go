@@ -84,7 +84,7 @@ func (m RangeMap) IsNews(r Range) bool {
 	return !slices.ContainsFunc(m.Overlapping(r.Descriptor.Span), func(old Range) bool { return !r.Supersedes(old) })
 }
 
-// Supersedes reports whether r is a later word on the keys that it shares with old.
+// Supersedes reports whether r is newer information than old about the keys that they share.
 func (r Range) Supersedes(old Range) bool {
 	if r.Descriptor.Generation != old.Descriptor.Generation {
 		return r.Descriptor.Generation > old.Descriptor.Generation
@@ -92,7 +92,7 @@ func (r Range) Supersedes(old Range) bool {
 	return r.Leader != 0 && (old.Leader == 0 || r.Term > old.Term)
 }
 
-// Update enters r, if it is news.
+// Update enters r in the map, unless the map has the same or newer information.
 func (m *RangeMap) Update(r Range) {
 	if !m.IsNews(r) {
 		return

@@ -89,7 +89,8 @@ func (m *Machine) createSchedule(s Schedule) Result {
 	return Result{Schedule: &s, Created: true}
 }
 
-// deleteSchedule leaves the schedule's live snapshots as ordinary ones, since partners may have more tables to take from them.
+// deleteSchedule leaves the schedule's live snapshots as ordinary ones,
+// since partners may still have to export other tables from them.
 func (m *Machine) deleteSchedule(name string) Result {
 	if m.Catalog.Schedule(name) == nil {
 		return failure(base.NotFound, "there is no schedule %q", name)

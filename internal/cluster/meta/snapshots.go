@@ -82,7 +82,7 @@ func (m *Machine) createSnapshot(c Claim, ts base.Timestamp, tables []base.Table
 }
 
 func (m *Machine) deleteSnapshot(name string) Result {
-	if m.Catalog.Schedule(name) != nil { // were it taken for the newest, a repeat would delete another
+	if m.Catalog.Schedule(name) != nil { // if the name meant the newest snapshot, a repeated request would delete another
 		return failure(base.InUse, "%q is a schedule: delete the schedule, or one of its snapshots by its full name", name)
 	}
 	if _, refusal := m.snapshot(name); refusal != nil && refusal.Err.Code == base.SnapshotNotFound {

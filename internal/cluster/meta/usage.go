@@ -47,7 +47,7 @@ type Load struct {
 	DiskBytes    int64
 	DiskFree     int64
 	DiskFilling  int64         // bytes a second that go into the store, before compression
-	Started      int64         // when the process did, in Unix microseconds by its own clock
+	Started      int64         // when the process started, in Unix microseconds by its own clock
 	CPU          time.Duration // used since then
 	ReadP99      time.Duration // of point reads, over the last few seconds
 	BaselineP99  time.Duration // the same, when no export was running
@@ -63,7 +63,7 @@ type Load struct {
 type Budget struct {
 	Limit   int64
 	Used    int64 // by history, released or not, and by the cache
-	History int64 // that instants still need, with what is about to be flushed
+	History int64 // the old versions that instants still need, including those about to be flushed
 }
 
 // History may take only part of a budget, since the rest must hold what is released

@@ -104,10 +104,10 @@ func (c *Catalog) Purged(table base.TableID) bool {
 	return c.Deleted(table) && !slices.ContainsFunc(c.Closing, hasID(table))
 }
 
-// Released reports whether a range has no more use for the pin at ts.
+// Released reports whether a range no longer needs the pin at ts.
 //
 // A pin begins while its timestamp is the ceiling. So a catalog with a higher ceiling
-// has seen it begin, and if the pin is not there, that is the record of its end.
+// has seen the pin begin, and if that catalog does not have the pin, the pin has ended.
 func (c *Catalog) Released(ts base.Timestamp, span base.Span) bool {
 	pinned := c.Pinned(ts, span.Start.Table())
 	return ts < c.Ceiling && (pinned == nil || span.End <= pinned.From)

@@ -80,7 +80,8 @@ func (p *observerPlanner) adjust(r Range, node base.NodeID, by int) {
 	p.shares[r.on(node)] += by
 }
 
-// choose returns the node that should observe the nth range. With inTurn, it considers no new node but the one whose turn it is.
+// choose returns the node that should observe the nth range. With inTurn,
+// the only new node that it considers is the one whose turn it is.
 func (p *observerPlanner) choose(r Range, n int, inTurn bool) base.NodeID {
 	from := r.Descriptor.Observer
 	if len(p.takers) == 0 {

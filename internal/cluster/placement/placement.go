@@ -47,7 +47,7 @@ type Step struct {
 	Observer          *base.NodeID
 }
 
-// Steps returns what to do, in order. The range is never short of a replica, nor has two too many.
+// Steps returns the move's steps in order. During them the range never has too few replicas, and has at most one too many.
 func (m Move) Steps() []Step {
 	steps := []Step{{Add: m.Add}, {Remove: m.Remove}, {Lead: m.Lead}, {Observer: m.Observer}}
 	leavers := slices.DeleteFunc(slices.Clone(m.Range.Replicas), func(r base.Replica) bool { return slices.Contains(m.Set, r.ID.Node()) })
@@ -97,7 +97,7 @@ func Plan(nodes []Node, ranges []Range) []Move {
 			steady[n] = p.isSteady(r)
 		}
 	}
-	// Copies that only tidy must not compete with those that make a range safe again.
+	// Moves that only improve the balance must not compete with those that restore a range's replicas.
 	repairing := slices.ContainsFunc(moves, func(m Move) bool { return m.Add != 0 }) ||
 		slices.ContainsFunc(ranges, func(r Range) bool { return r.Moving != nil && r.Moving.Add != 0 })
 	handovers := 0
@@ -154,7 +154,7 @@ func First(nodes []Node, ranges []Range, want int) []base.NodeID {
 	return chosen[:min(want, len(chosen))]
 }
 
-// isSteady reports whether a range can afford a move that it does not need.
+// isSteady reports whether a range is healthy enough for a move that is only for balance.
 func (p *planner) isSteady(r Range) bool {
 	return !r.isMeta() && !slices.ContainsFunc(r.Descriptor.Replicas, func(m base.Replica) bool {
 		return !p.nodes[m.ID.Node()].Up || !p.staying(m.ID.Node())

@@ -19,8 +19,8 @@ type planner struct {
 	sets     sets
 
 	takers []base.NodeID // may be given replicas
-	// ranked has the emptiest few takers for each table, until a count changes.
-	// Without it, a plan would look at every node for every range.
+	// ranked caches, for each table, the few emptiest nodes that can take a replica,
+	// until a count changes. Without it, a plan would look at every node for every range.
 	ranked map[base.TableID][]base.NodeID
 }
 
@@ -72,7 +72,7 @@ func (p *planner) adjust(r Range, node base.NodeID, by int) {
 	clear(p.ranked)
 }
 
-// count enters what is left of a move.
+// count adds the remaining steps of a move to the counts.
 func (p *planner) count(r Range, m Move) {
 	for _, s := range m.Steps() {
 		if member, present := r.Descriptor.On(s.Add); s.Add != 0 && (!present || member.Learner) {
@@ -90,7 +90,7 @@ func (p *planner) count(r Range, m Move) {
 	}
 }
 
-// start enters a move that this plan makes.
+// start adds a move that this plan makes to the counts.
 func (p *planner) start(r Range, m Move) {
 	p.count(r, m)
 	if m.Set == nil {

@@ -62,7 +62,8 @@ func (p *planner) emptiest(r Range) base.NodeID {
 	return 0
 }
 
-// rank returns the emptiest takers for r's table, in order: more than r has replicas, if there are that many.
+// rank returns the nodes that can take a replica of r's table, emptiest first.
+// It returns more of them than r has replicas, if there are that many.
 func (p *planner) rank(r Range) []base.NodeID {
 	table, count := r.on(0).table, len(r.Descriptor.Replicas)+1
 	if len(p.ranked[table]) >= min(count, len(p.takers)) {

@@ -8,9 +8,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// ring has the nodes that are staying, in a circle. A range belongs on a set: a node, which
-// leads it, with its nearest neighbours. So a node's Raft traffic goes to two peers, or four if
-// leaders have moved, and shares few packets. A set is named by the position of its centre.
+// ring arranges the nodes that are staying in a circle. A range belongs on a set, which is the node
+// that leads it and that node's nearest neighbours. So a node's Raft traffic goes to two peers, or
+// four if leaders have moved, and fits in few packets. A set is named by the position of its centre.
 type ring struct {
 	nodes    []base.NodeID
 	position map[base.NodeID]int
@@ -94,7 +94,8 @@ func (p *planner) open(set int, r Range) bool {
 	return true
 }
 
-// emptiestSet returns the open set with least of r's table, and then of everything, or -1.
+// emptiestSet returns the open set that holds least of r's table, or -1
+// if none is open. Ties go to the set that holds least of all tables.
 func (p *planner) emptiestSet(r Range) int {
 	table := p.sets.of(r)
 	if table.emptiest == nil {
@@ -109,8 +110,8 @@ func (p *planner) emptiestSet(r Range) int {
 	return *table.emptiest
 }
 
-// destination returns the set that the nth range should move to, if it is on none,
-// or if a move would make its table, or else the whole, more even.
+// destination returns the set that the nth range should move to. A range moves if it is on
+// no set, or if the move would spread its table more evenly, or failing that all tables.
 func (p *planner) destination(r Range, n int) (int, bool) {
 	table, size := p.sets.of(r), len(p.ring.nodes)
 	emptiest := p.emptiestSet(r)

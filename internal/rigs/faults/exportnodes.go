@@ -75,8 +75,9 @@ func (n *nemesis) aimAtExporters(ctx context.Context, b *blow, target role) erro
 	return fmt.Errorf("the export nodes lack observers after %v: the status is %+v", healLimit, last)
 }
 
-// strikeExporters keeps a harm up until the cluster has shown that it does without the victims: it commits across its ranges, ends one export,
-// serves another that the victims had cached, and pins and serves a third. The victims are asked for the ended one as they come back.
+// strikeExporters keeps a fault going until the cluster has shown that it works without the victims.
+// The cluster must commit across its ranges, end one export, serve another that the victims had cached,
+// and pin and serve a third. As the victims come back, they are asked for the export that has ended.
 func (n *nemesis) strikeExporters(ctx context.Context, b *blow, h harm) error {
 	ended, kept := n.create(anyExport(b.Rand), ""), n.create(anyExport(b.Rand), "")
 	if ended == nil || kept == nil {
@@ -206,7 +207,7 @@ func oldDisk(restore func(dir, backup string) error) nodeHarm {
 	}
 }
 
-// cutOff makes a harm of a rule that is told which of a message's two ends are victims.
+// cutOff turns a rule into a partition. The rule is told which of a message's two ends are victims.
 func cutOff(rule func(from, to bool) bool) harm {
 	return func(n *nemesis, _ context.Context, b *blow) (func() error, error) {
 		victim := map[int]bool{}
@@ -222,7 +223,7 @@ func cutOff(rule func(from, to bool) bool) harm {
 	}
 }
 
-// meanwhile makes a harm of something that is done to each victim until its context ends.
+// meanwhile turns an action into a fault. The action is done to each victim until its context ends.
 func meanwhile(torment func(context.Context, *localcluster.Node, *rand.Rand) error) harm {
 	return func(_ *nemesis, ctx context.Context, b *blow) (func() error, error) {
 		ctx, stop := context.WithCancel(ctx)
@@ -252,7 +253,7 @@ func flap(ctx context.Context, node *localcluster.Node, rng *rand.Rand) (err err
 	return err
 }
 
-// drainExporters adds their successors only in the end, so the cluster may have no export node meanwhile.
+// drainExporters drains the victims. It adds their successors only at the end, so the cluster may have no export node meanwhile.
 func (n *nemesis) drainExporters(ctx context.Context, b *blow) (func() error, error) {
 	n.dismiss(b.victims...)
 	return func() error { return n.addExporters(ctx, len(b.victims)) }, n.drain(ctx, b)

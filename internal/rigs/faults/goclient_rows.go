@@ -21,8 +21,8 @@ func (w *workload) clientWriter(ctx context.Context, rng *rand.Rand) {
 	w.keepWriting(ctx, rng, w.sendWithClient)
 }
 
-// sendWithClient is the [sender] that calls the Go client. A call is recorded as one attempt, however many the client makes,
-// so a fickle sender holds the client to its word that nothing was written.
+// sendWithClient is the [sender] that calls the Go client. A call is recorded as one attempt, however many the
+// client makes. So a sender that gives up after a refusal tests the client's claim that nothing was written.
 func (w *workload) sendWithClient(t history.Txn, fickle bool) (call history.Call) {
 	ops := make([]client.Op, len(t.Ops))
 	for i, op := range t.Ops {

@@ -15,12 +15,12 @@ import (
 
 const fullDisk = "full-disk"
 
-// kind is a kind of fault. Its strike does the harm, and then whatever an operator would.
+// kind is a kind of fault. Its strike function does the harm, and then does what an operator would do to mend it.
 type kind struct {
 	name    string
 	strike  func(*nemesis, context.Context, *blow) error
 	removes bool // the node leaves for good
-	// thorough has it strike each role in every round. Other kinds draw one.
+	// thorough makes the kind strike each role in every round. Other kinds draw one role at random.
 	thorough bool
 	// harm is set, in place of strike, for a kind that befalls export nodes.
 	harm harm
@@ -87,7 +87,7 @@ func chooseKinds(names []string, exportNodes int) (chosen []kind, _ error) {
 	return chosen, nil
 }
 
-// hold lets a fault last: from less than an election to more than a node's lease on the catalog.
+// hold waits while a fault lasts, for between less than an election and more than a node's lease on the catalog.
 func (b *blow) hold(ctx context.Context) {
 	sleep(ctx, between(b.Rand, 300*time.Millisecond, 6*time.Second))
 }
@@ -152,7 +152,7 @@ func (n *nemesis) longPause(ctx context.Context, b *blow) error {
 	return errors.Join(err, b.node.Resume())
 }
 
-// partition makes a fault of a rule about the target, some other node, and a message's two ends.
+// partition turns a rule into a fault. The rule is given the target, some other node, and a message's two ends.
 func partition(rule func(node, other, from, to int) bool) func(*nemesis, context.Context, *blow) error {
 	return func(n *nemesis, ctx context.Context, b *blow) error {
 		other := n.other(b).Number

@@ -149,7 +149,7 @@ type link struct {
 	from int
 }
 
-// dialer returns the number of the node at the far end, or 0 if it has gone. Only the first call takes a census.
+// dialer returns the number of the node at the far end, or 0 if it has gone. Only the first call looks through the nodes' sockets.
 func (l *link) dialer(take func() census) int {
 	l.once.Do(func() {
 		if inode := farInode(l.Conn); inode != 0 {

@@ -16,16 +16,16 @@ import (
 
 const (
 	tableCount = 2
-	// A table's rows lie in slots. Each slot begins with an account, which only adds change, so that
-	// one applied twice shows for ever. Receipts, one for each of many transactions, follow it.
+	// A table's rows lie in slots. Each slot begins with an account, which is changed only by adds, so that an add
+	// that is applied twice shows for ever. The account is followed by receipts, one for each of many transactions.
 	slots     = 8000
 	slotWidth = 1 << 32
 	// Every registerGap'th slot also has a register, which is put, deleted, added to and fought over.
 	registerGap = 500
 	hotSlot     = slots / 2
 
-	// Writers are many and each is slow, so that those stuck on one range leave others to meet
-	// whatever the fault does next.
+	// There are many writers and each is slow, so that while some are stuck
+	// on one range, others are free to meet whatever the fault does next.
 	writerCount, readerCount = 400, 8
 	// Beside them, a quarter as many share one Go client.
 	clientWriterCount, clientReaderCount = writerCount / 4, readerCount / 4
@@ -61,7 +61,7 @@ func newWorkload(c *caller, cfg Config) *workload {
 	return w
 }
 
-// run loads the tables, keeps the clients busy for as long as during takes, and takes a last look.
+// run loads the tables, keeps the clients busy for as long as during takes, and then takes the final exports.
 func (w *workload) run(ctx context.Context, during func()) error {
 	finish, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer giveUp()

@@ -39,7 +39,8 @@ func receipt(beside history.Key, txn int64) history.Key {
 	return history.Key{Table: beside.Table, ID: beside.ID - beside.ID%slotWidth + 1 + txn}
 }
 
-// sender repeats a transaction until it is settled. A fickle one instead believes a refusal that follows no doubt, and never comes back.
+// sender repeats a transaction until it is settled. A fickle sender instead
+// gives up after a refusal, unless an earlier attempt is in doubt.
 type sender func(t history.Txn, fickle bool) history.Call
 
 func (w *workload) writer(ctx context.Context, rng *rand.Rand) { w.keepWriting(ctx, rng, w.send) }
@@ -138,8 +139,8 @@ func (w *workload) repeater(ctx context.Context, rng *rand.Rand) {
 	}
 }
 
-// reader asks each node in turn for one busy row, so that a node that lags behind another shows.
-// It waits for no answer longer than a beat, but a late one, such as a paused node's, is still checked.
+// reader asks each node in turn for one busy row, which exposes a node that lags behind another.
+// It does not wait long for an answer, but a late one, such as a paused node's, is still checked.
 func (w *workload) reader(ctx context.Context, rng *rand.Rand) {
 	w.keepReading(ctx, rng, func(node string, key history.Key) { w.read(ctx, node, key) })
 }

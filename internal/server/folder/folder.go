@@ -25,7 +25,7 @@ import (
 // observers, schedules and keys' lease limits, which the first release would ignore, and so apply the log differently.
 const diskFormat, oldestDiskFormat = 2, 1
 
-// Identity is who a store is, and what it needs to find its cluster again.
+// Identity says which node a store belongs to, and holds what the node needs to find its cluster again.
 type Identity struct {
 	Format  int         `json:"format"`
 	Token   string      `json:"token"`
@@ -36,7 +36,7 @@ type Identity struct {
 	Role meta.NodeRole `json:"role,omitempty"`
 	// Epoch is when the cluster's clock began, by this machine's wall clock.
 	Epoch time.Time `json:"epoch,omitzero"`
-	// Birthmark is the change time of a file that is never written again. No copy can keep that.
+	// Birthmark detects a copied folder. It is the change time of a file that is never written again, which no copy can preserve.
 	Birthmark int64 `json:"birthmark"`
 	Removed   bool  `json:"removed,omitempty"`
 	// Genesis is the first state of the meta group, until its founder has stored that.

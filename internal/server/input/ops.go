@@ -91,7 +91,7 @@ func ParseOps(body []byte, open func(table string) (*meta.OpenTable, error)) ([]
 
 func (p *opScanner) reset(body []byte) {
 	p.body, p.input = body, *bytes.NewBuffer(body)
-	// Repeated names are caught by the scanner and the schema, which is cheaper.
+	// The scanner and the schema catch repeated names more cheaply than the decoder would.
 	p.decoder.Reset(&p.input, jsontext.AllowDuplicateNames(true))
 }
 

@@ -80,7 +80,7 @@ func (cs *connections) forgetClosed(conn net.Conn, state http.ConnState) {
 	}
 }
 
-// forget needs cs.mu.
+// forget drops a connection and its charge. The caller holds cs.mu.
 func (cs *connections) forget(conn net.Conn) {
 	if c := cs.open[conn]; c != nil {
 		c.setCharge(0)
@@ -88,8 +88,8 @@ func (cs *connections) forget(conn net.Conn) {
 	}
 }
 
-// evict closes several of the chosen connections, so that few arrivals pay for the search.
-// The newest goes only if all others are working. The caller holds cs.mu.
+// evict closes several of the chosen connections at once, so that few new connections have to
+// pay for the search. It closes the newest only if all others are busy. The caller holds cs.mu.
 func (cs *connections) evict(chosen func(*Conn) bool) {
 	type candidate struct {
 		conn  net.Conn

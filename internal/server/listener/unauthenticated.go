@@ -5,7 +5,7 @@ package listener
 // So such connections share a budget for what they have sent. Past it, the oldest are closed.
 const (
 	maxUnauthenticatedBytes = 16 << 20
-	// maxCharge is the most that net/http reads of one header, but for what it has read ahead. It holds only one at a time.
+	// maxCharge is the most that net/http reads of one header, apart from what it has read ahead. It holds only one header at a time.
 	maxCharge = maxHeaderBytes + 4<<10
 )
 
@@ -37,7 +37,7 @@ func (c *Conn) MarkAuthenticated() {
 	}
 }
 
-// setCharge needs c.all.mu.
+// setCharge sets what the connection counts for in the shared budget. The caller holds c.all.mu.
 func (c *Conn) setCharge(bytes int) {
 	c.all.unauthenticatedBytes += bytes - c.charge
 	c.charge = bytes

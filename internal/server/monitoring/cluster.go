@@ -104,7 +104,8 @@ func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-// lateExports leaves out those that are not being downloaded, which the idle limit deals with.
+// lateExports counts the exports that will miss their leases. It leaves
+// out those that are not being downloaded, which the idle limit ends.
 func lateExports(view *meta.View, usage *meta.Usage) (late int64) {
 	for _, u := range usage.Exports {
 		if e := view.Export(u.ID); e != nil && u.Rate > 0 &&

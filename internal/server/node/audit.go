@@ -7,8 +7,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/logging"
 )
 
-// logEndings completes the audit log. Every node logs every ending: were it left to the
-// meta leader, one that died just after committing it would take the record along.
+// logEndings writes an audit line for each export that has ended. Every node logs every ending. If only
+// the meta leader did, the line would be lost when a leader died just after committing the ending.
 func (n *Node) logEndings(old, view *meta.View) {
 	for _, e := range view.Exports {
 		if was := old.Export(e.ID); e.Ended != "" && (was == nil || was.Ended == "") {

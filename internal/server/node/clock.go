@@ -15,8 +15,8 @@ func (c *clock) now() base.Time { return base.Time(c.offset.Load()).Add(boottime
 
 func (c *clock) set(now base.Time) { c.offset.Store(int64(now.Add(-boottime.Now()))) }
 
-// resume guesses the time after a restart. Only here does the wall clock count,
-// and the guess is only ever one opinion among those that a new meta leader hears.
+// resume guesses the cluster's time after a restart. This is the only place where the
+// wall clock counts, and a new meta leader never goes by one node's guess alone.
 func (c *clock) resume(epoch time.Time) {
 	if !epoch.IsZero() {
 		c.set(base.Time(time.Since(epoch)))

@@ -15,7 +15,8 @@ import (
 
 const (
 	heartbeatEvery = 250 * time.Millisecond
-	// heartbeatsPerSecond is about what the meta leader gets from a cluster large enough to slow down.
+	// heartbeatsPerSecond is about the most heartbeats that the meta leader
+	// gets. The nodes of a large cluster send theirs less often to keep to it.
 	heartbeatsPerSecond = 400
 	heartbeatTime       = time.Second
 )
@@ -48,7 +49,7 @@ func (n *Node) heartbeatLoop(m *member) {
 	}
 }
 
-// heartbeat reports to the meta leader, and says whether that heard, and whether the node is now up to date.
+// heartbeat reports to the meta leader. It returns whether the leader heard, and whether the node is now up to date.
 func (n *Node) heartbeat(m *member, activity []meta.Activity) (heard, current bool) {
 	id, sent := n.folder.Identity(), boottime.Now()
 	hb := &control.Heartbeat{
@@ -115,7 +116,8 @@ func (n *Node) absorb(m *member, b *control.Briefing) {
 	}
 }
 
-// sameTables relies on a table going only one way: created, closing, purged.
+// sameTables reports whether two views have the same tables. Counting is
+// enough, because a table only ever goes from created to closing to purged.
 func sameTables(a, b *meta.View) bool {
 	return a.LastTable == b.LastTable && len(a.Tables) == len(b.Tables) && len(a.Closing) == len(b.Closing)
 }

@@ -22,7 +22,8 @@ const (
 	// joinSample is how many addresses a new node asks at a time. Hundreds of nodes
 	// that each asked all the others would leave no time for the init command.
 	joinSample = 5
-	// maxSegmentBytes is the largest piece of an export. A resume renders one before its first byte.
+	// maxSegmentBytes is the size of the largest piece of an export. A resumed
+	// download waits for one piece to be rendered before its first byte.
 	maxSegmentBytes = 4 << 20
 )
 
@@ -146,7 +147,8 @@ func countStorage(nodes []meta.NodeUsage) int {
 	return len(slices.DeleteFunc(nodes, func(n meta.NodeUsage) bool { return n.Role != meta.StorageNode }))
 }
 
-// serveInit takes an admin key followed by the number of replicas. It answers with nothing if it is too late.
+// serveInit takes an admin key followed by the number of replicas. It
+// answers with an empty body if this node has joined a cluster already.
 func (n *Node) serveInit(body []byte, reply func([]byte, error)) {
 	var f founding
 	rest, err := f.admin.UnmarshalMsg(body)

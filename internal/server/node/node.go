@@ -90,7 +90,7 @@ type Node struct {
 	member    atomic.Pointer[member] // once it has joined
 	foundings chan founding
 	joined    chan struct{}
-	failing   sync.Mutex // held for good by the first fatal fault
+	failing   sync.Mutex // the first fatal fault takes it, and never releases it
 	quit      context.CancelFunc
 }
 
@@ -155,7 +155,7 @@ func Run(ctx context.Context, cfg Config) error {
 		_ = server.Shutdown(ctx)
 		streams.Wait()
 	})
-	// The log has everything, so this only shortens the next start, and a full disk must not hold it up.
+	// The log has everything, so the checkpoint only shortens the next start. A full disk must not keep the node from stopping.
 	withoutWaitingPast(drainTime, func() { m.host.Checkpoint() })
 	return nil
 }
@@ -255,7 +255,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A segment is allocated whole, so it must be small beside the room in which the disk guard acts.
+	// A log segment is allocated whole, so it must be small compared with the free space at which the disk guard acts.
 	log, err := raftlog.Open(vfs.Default, n.folder.Data("log"), int64(min(max(disk.TotalBytes/256, 1<<20), 64<<20)))
 	if err != nil {
 		return nil, err
@@ -266,7 +266,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 		err = n.proveCurrent(ctx)
 	}
 	if err == nil {
-		// Only peers of this release can have vouched, so a node that was upgraded alone can still go back.
+		// Only peers of this release can have vouched for the node. So a node that was upgraded alone is not migrated, and can still go back.
 		err = n.folder.Migrate()
 	}
 	var db *store.Store
@@ -287,7 +287,7 @@ func (n *Node) fail(err error) {
 	n.Die(n.curedByRebuilding(err) && n.folder.MarkDamaged() == nil)
 }
 
-// settleDiskLimits fills in the defaults. The cache's leaves room for rows, on a disk that is already part full.
+// settleDiskLimits fills in the default limits. The default for the cache leaves room for rows on a disk that is already partly full.
 func (n *Node) settleDiskLimits() error {
 	disk, err := vfs.Default.GetDiskUsage(n.Dir)
 	total, free := int64(disk.TotalBytes), int64(disk.AvailBytes)

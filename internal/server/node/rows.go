@@ -116,7 +116,7 @@ func (n *Node) Scan(ts base.Timestamp, span base.Span, read func(render.Rows) er
 // catchUpTime is how long a scan waits for an observer that has yet to apply a pin, before a voter is asked instead.
 const catchUpTime = time.Second
 
-// catchUp tries to bring this node's observer of a key up to date, and reports whether it is worth another look.
+// catchUp tries to bring this node's observer of a key up to date, and reports whether the scan should be tried again.
 func (m *member) catchUp(key base.Key) (fetched bool) {
 	if m.feed != nil {
 		within(catchUpTime, func(ctx context.Context) { fetched = m.feed.CatchUp(ctx, key) })

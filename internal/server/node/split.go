@@ -58,7 +58,7 @@ func (n *Node) splitAt(ctx context.Context, keys []base.Key) error {
 		inside := keys[:end]
 		keys = keys[end:]
 		group.Go(func() error {
-			// From the right, so that each split goes to a range that already has a leader.
+			// The splits go from right to left, so that each one goes to a range that already has a leader.
 			for _, key := range slices.Backward(inside) {
 				if key == parent.Start {
 					break // so a request that is repeated goes on where it stopped

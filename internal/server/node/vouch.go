@@ -99,8 +99,8 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 	}
 }
 
-// enoughWitnesses says whether a node may start although the cluster is not serving. A majority
-// will do after an ordinary restart. A copy is suspect, and the one peer that knows may be the last to return.
+// enoughWitnesses says whether a node may start although the cluster is not serving. After an ordinary restart, a majority must
+// have answered. A copied folder needs every member, because the one peer that knows it to be stale may be the last to return.
 func enoughWitnesses(members []meta.Node, heard map[base.NodeID]bool, isCopy bool) bool {
 	all, missing := 0, 0
 	for _, m := range meta.StorageNode.Among(members) {

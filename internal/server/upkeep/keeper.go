@@ -25,7 +25,7 @@ const (
 	// thoroughEvery is how often a round looks at replicas to which nothing seems to have happened.
 	thoroughEvery = time.Second
 	taskTime      = 5 * time.Second
-	// hurriesPerSecond bounds the early heartbeats of all nodes together, for when all have news at once.
+	// hurriesPerSecond bounds the early heartbeats of all nodes together, in case all of them have something to report at once.
 	hurriesPerSecond = 500
 	// unpinsPerSecond spreads the end of an instant over about a second in production. Each unpin saves three replicas,
 	// and live requests would queue behind a thousand at once.
@@ -212,7 +212,7 @@ func (k *Keeper) unpinOrSplit(view *meta.View, r *replica.Replica, d base.Descri
 		command = ranges.Command{Key: w.report.Middle, Split: &ranges.Split{Right: control.NewRangeID()}}
 		w.load = 0
 	}
-	// It goes to this replica and no other: another range may still need a pin that this one does not.
+	// The command goes to this replica and no other, because another range may still need a pin that this one does not.
 	command.Now = k.Now()
 	k.startTask(r, func(ctx context.Context) {
 		if command.Unpin != nil && k.unpins.Wait(ctx) != nil {

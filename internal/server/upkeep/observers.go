@@ -37,7 +37,7 @@ func (d directory) Assigned() []base.Descriptor { return d.Ranges.ObservedBy(d.H
 func (d directory) Room() replica.Room {
 	budget := d.diskBudget.budget()
 	switch pressure := control.PressureOf(d.diskLoad()); {
-	case pressure == control.Roomy && budget.History <= budget.Limit/2: // or an observer dropped for its history would come straight back
+	case pressure == control.Roomy && budget.History <= budget.Limit/2: // otherwise an observer that was dropped for its history would come straight back
 		return replica.RoomForSeeds
 	case pressure < control.NoPins:
 		return replica.RoomForEntries

@@ -14,15 +14,16 @@ import (
 )
 
 const (
-	// These only say when to ask the coordinator. A slow transaction is left alone while that answers.
+	// These times only say when to ask the coordinator about an attempt. A
+	// slow transaction is left alone for as long as its coordinator answers.
 	preparedTooLong = 250 * time.Millisecond
 	decidedTooLong  = 5 * time.Second
 	// forgetWithin is how long a coordinator keeps a finished decision. It is well under decidedTooLong.
 	forgetWithin = 2500 * time.Millisecond
-	// askTime is for a coordinator that is only slow. The transport gives up a silent one within a second.
+	// askTime bounds the wait for a coordinator that is slow. The transport gives up on a silent one within a second.
 	askTime = 3 * time.Second
-	// The aborts of an attempt that has ended may still be on their way. They get
-	// so many times as long as the question took, since a busy node is slow at both.
+	// The aborts of an attempt that has ended may still be on their way. They are given asksPerAbort
+	// times as long as the question to the coordinator took, since a busy node is slow at both.
 	asksPerAbort, longestAbort = 4, 500 * time.Millisecond
 )
 
@@ -44,13 +45,14 @@ func (k *Keeper) suspectsIn(r *replica.Replica, w *replicaStats) (suspects []sus
 	return suspects
 }
 
-// remains looks again. On a busy node, most suspects end while their coordinators are being asked.
+// remains checks whether the attempt is still in the replica. On a busy
+// node, most suspects end while their coordinators are being asked.
 func (s suspect) remains() (remains bool) {
 	s.in.Inspect(func(m statemachine.Machine) { remains = m.(*ranges.Range).Holds(s.Orphan) })
 	return remains
 }
 
-// settle finishes the attempts that their coordinators have abandoned, or cannot speak for.
+// settle finishes the attempts whose coordinators have abandoned them, or do not answer.
 func (k *Keeper) settle(view *meta.View, suspects []suspect) {
 	byCoordinator := map[base.NodeID][]suspect{}
 	for _, o := range suspects {

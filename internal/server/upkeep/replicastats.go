@@ -27,8 +27,8 @@ func newReplicaStats(r *replica.Replica) *replicaStats {
 	return w
 }
 
-// quiet reports whether the replica can need nothing that it did not need at the last update.
-// Thousands may be, so it looks at no more of the replica than one word.
+// quiet reports whether the replica has had no activity since the last update, and so needs no
+// visit. Thousands of replicas may be quiet, so it reads only one word of the replica's memory.
 func (w *replicaStats) quiet(r *replica.Replica) bool {
 	return w.load == 0 && !w.report.InFlight && w.progress == r.Progress()
 }

@@ -14,7 +14,7 @@ type CPU struct {
 	Stolen     float64 // a virtual machine had work, but its host ran something else
 }
 
-// ReadCPU fails on a system without /proc.
+// ReadCPU reads the machine's CPU time. It fails on a system without /proc.
 func ReadCPU() (CPU, error) {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {

@@ -38,7 +38,7 @@ type Timetable struct {
 
 // Parse reads a cron expression and the name of its time zone. Its errors are for the user.
 func Parse(expression, zone string) (t Timetable, err error) {
-	// These two name the zone of whichever machine reads them.
+	// These two names mean the zone of whichever machine reads them.
 	if t.zone, err = time.LoadLocation(zone); err != nil || zone == "Local" || zone == "localtime" {
 		return t, base.Errorf(base.BadRequest, "the time zone %.100q is not a name such as UTC or Europe/Berlin", zone)
 	}
@@ -75,7 +75,7 @@ func (t Timetable) Next(after time.Time) time.Time {
 		return after.Truncate(t.every).Add(t.every).UTC()
 	}
 	fixedHours := t.spec.Hour&everyHour != everyHour
-	// Each round looks at or after from, as far as the zone keeps the offset that it has there.
+	// Each round searches from from onwards, for as long as the zone keeps the offset that it has at from.
 	for from := after.Add(time.Second); ; {
 		start, end := from.In(t.zone).ZoneBounds()
 		if !end.IsZero() && !end.After(from) {
@@ -83,7 +83,7 @@ func (t Timetable) Next(after time.Time) time.Time {
 		}
 		offset := t.offsetAt(from)
 		if fixedHours && !start.IsZero() {
-			// Go on from what the clocks showed before they changed: that passes over a repeated hour, and takes in a skipped one.
+			// The search goes on from what the clocks showed before they changed. That passes over a repeated hour, and includes a skipped one.
 			resume := start.Add(t.offsetAt(start.Add(-time.Second)) - offset)
 			if from.Equal(start) || resume.After(from) {
 				from = resume
@@ -105,8 +105,8 @@ func (t Timetable) offsetAt(at time.Time) time.Duration {
 	return time.Duration(seconds) * time.Second
 }
 
-// Upcoming returns the time of the next snapshot to take, given that of the last one. It is due unless it is after now.
-// Of several times that were missed it is the latest, since they would all get the same instant.
+// Upcoming returns the time of the next snapshot to take, given the time of the last one. That snapshot is due unless the
+// time is after now. If several times were missed, it returns the latest, since they would all get the same instant.
 func (t Timetable) Upcoming(last, now time.Time) time.Time {
 	if last.Sub(now) > correction {
 		last = now.Add(-time.Minute)

@@ -1,4 +1,4 @@
-// Package wait is sleeping and waking: until a context ends, or more precisely than Go's timers can.
+// Package wait has ways to sleep and to wake: sleeping until a context ends, and sleeping more precisely than Go's timers can.
 package wait
 
 import (
@@ -15,7 +15,8 @@ func For(ctx context.Context, d time.Duration) error {
 	return context.Cause(ctx)
 }
 
-// Signal wakes whoever waits on a channel with room for one, now or when they next look. It never blocks.
+// Signal puts a token in a channel with room for one, unless it has one already. So a
+// goroutine that waits on the channel wakes now, or when it next waits. Signal never blocks.
 func Signal(c chan<- struct{}) {
 	select {
 	case c <- struct{}{}:

@@ -18,7 +18,7 @@ type Config struct {
 	Table  string      `json:"table"`
 	Ledger ledger.Spec `json:"ledger"`
 	Ranges int         `json:"ranges"` // to split a new table into; 0 chooses by its size and the cluster's
-	Reload bool        `json:"reload"` // delete the table if it exists, rather than go on with it
+	Reload bool        `json:"reload"` // delete the table if it exists, and do not continue with it
 
 	Load     Load     `json:"load"`
 	Partners Partners `json:"partners"`
@@ -34,7 +34,7 @@ type Config struct {
 	ControlDrift float64       `json:"control_drift"` // the read drift of a control night beside this one, or 0
 
 	Workers     int `json:"workers"`
-	LoadWorkers int `json:"load_workers"` // the first ones; the others, if any, are the partners. 0 means half
+	LoadWorkers int `json:"load_workers"` // the first workers send the live load, and any others run the partners; 0 means half
 }
 
 // Load describes the live traffic.
@@ -48,7 +48,7 @@ type Load struct {
 	Hot        float64       `json:"hot_transfers_per_s"`
 	LargeEvery time.Duration `json:"large_every_ns"`
 	LargeRows  int           `json:"large_rows"`
-	SurgeAfter time.Duration `json:"surge_after_ns"` // into the night; the rates then double. 0 is never
+	SurgeAfter time.Duration `json:"surge_after_ns"` // the rates double this far into the night; 0 means never
 	Timeout    time.Duration `json:"timeout_ns"`
 }
 
@@ -56,7 +56,7 @@ type Load struct {
 type Partners struct {
 	Count      int           `json:"count"`
 	Start      string        `json:"start"`     // rush, staggered or mixed
-	Spread     time.Duration `json:"spread_ns"` // of staggered starts; 0 is the time of a write for every fifth row
+	Spread     time.Duration `json:"spread_ns"` // over which staggered partners start; 0 means the time in which a fifth as many writes as rows arrive
 	Format     string        `json:"format"`    // ndjson, csv or mixed
 	Plain      int           `json:"plain"`     // how many download as curl does
 	Slow       time.Duration `json:"slow_ns"`   // if not 0, one more partner takes this long, and is not scored
@@ -72,7 +72,7 @@ type Partners struct {
 // Faults announces what is planted from outside the bench. One window after each fault is exempt from the latency gates.
 type Faults struct {
 	At     []time.Duration `json:"at_ns,omitempty"` // into the night
-	Losses int             `json:"node_losses"`     // how often a node will be killed, paused or cut off; the bench sees when
+	Losses int             `json:"node_losses"`     // how many times a node will be killed, paused or cut off; the bench notices when
 }
 
 const (

@@ -27,7 +27,7 @@ type lineSum struct {
 	bytes int64 // with the LF, so never 0
 }
 
-// sumLine takes a line without its LF.
+// sumLine returns the digest of one line, which is given without its LF.
 func sumLine(line []byte) lineSum { return lineSum{xxhash.Sum64(line), int64(len(line)) + 1} }
 
 func (d Digest) add(line lineSum) Digest {
@@ -48,7 +48,7 @@ func (d Digest) String() string {
 	return fmt.Sprintf("%d lines, %d bytes, hash %016x", d.Lines, d.Bytes, d.Hash)
 }
 
-// lineSplitter finds the lines in a stream that is cut anywhere.
+// lineSplitter finds the lines in a stream whose writes may end in the middle of a line.
 type lineSplitter struct {
 	partial []byte
 }
@@ -84,7 +84,7 @@ func (d *digester) Write(p []byte) (int, error) {
 	return len(p), d.lines.split(p, func(line []byte) { d.whole = d.whole.add(sumLine(line)) })
 }
 
-// digest counts the bytes of an unfinished last line, which no right copy has.
+// digest returns the digest so far. It counts the bytes of an unfinished last line, which a correct copy never has.
 func (d *digester) digest() Digest {
 	return d.whole.join(Digest{Bytes: int64(len(d.lines.partial))})
 }

@@ -18,7 +18,8 @@ const (
 	otherSlack = 1 << 20
 )
 
-// Disk is what the files in all nodes' folders took. All but Before are counted above the level at nightStart.
+// Disk is the size of the files in all nodes' folders. Every figure but
+// Before counts only what is above the level at the start of the night.
 type Disk struct {
 	Before      int64            `json:"before_bytes"`
 	Peak        int64            `json:"peak_above_bytes"`
@@ -51,7 +52,8 @@ func measureDisk(cfg Config, seen *observed) *Disk {
 	if slices.ContainsFunc(seen.nodes, func(n client.Node) bool { return roleOf(n) == exportRole }) {
 		copies = min(nodes, replicas+1) // an export node may keep one too
 	}
-	// The table's own churn is at most its swing in the baseline, and a new version of every row that was written since.
+	// Without exports, the stores could grow by at most as much as they
+	// varied in the baseline, plus a new version of every row written since.
 	churn := func(t time.Duration) int64 {
 		return highest - lowest + nodes*storeSlack + int64(cfg.rowsWritten(t-nightStart)*float64(cfg.Ledger.Width)*float64(copies))
 	}
@@ -97,7 +99,7 @@ func (c Config) rowsWritten(d time.Duration) float64 {
 	return rate * d.Seconds()
 }
 
-// gateDisk adds no gate if the files were not watched for long enough to tell.
+// gateDisk applies the gate on cleanup by files. It adds no gate if the files were not watched for long enough to tell.
 func (r *Report) gateDisk() {
 	if d, limit := r.Disk, seconds(cleanupPromise); d != nil && (d.Cleanup <= limit || d.WatchedTime >= limit) {
 		r.gate("cleanup, files", d.Cleanup <= limit, "%s (limit %.0f s)", inSeconds(d.Cleanup), limit)

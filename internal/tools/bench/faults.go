@@ -14,7 +14,7 @@ import (
 // Disturbance plants a fault in a night. It calls struck at the moment of the fault.
 type Disturbance func(ctx context.Context, struck func()) error
 
-// Crash kills a node some time after nightStart, and restarts it once it has been down for a while.
+// Crash kills a node some time into the night, and restarts it once it has been down for a while.
 func Crash(n *localcluster.Node, after, down time.Duration, logf func(string, ...any)) Disturbance {
 	return func(ctx context.Context, struck func()) error {
 		if err := wait.For(ctx, after); err != nil {
@@ -64,8 +64,8 @@ func (f *faultLog) watch(ctx context.Context, d *direct, url string, now func() 
 	}
 }
 
-// planted returns the faults between nightStart and nightEnd that were announced, and how many announced ones did not come.
-// A node's loss beyond the expected number was not planted, and excuses nothing.
+// planted returns the times of the announced faults between nightStart and nightEnd, and how many announced faults
+// did not come. A loss of a node beyond the expected number was not planted, so the gates leave out no time for it.
 func (f *faultLog) planted(cfg Faults, nightStart, nightEnd time.Duration) (times []time.Duration, missing int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

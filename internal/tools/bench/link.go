@@ -87,7 +87,7 @@ func (l *link) arrive(addr string, n int) (int, error) {
 		l.cuts = l.cuts[1:]
 		l.drops++
 		for c := range l.conns {
-			// Not Close, which would wait for readers. This one fails their reads, and their owners close them.
+			// Close would wait for the readers. This makes their reads fail instead, and their owners then close the connections.
 			_ = c.SetDeadline(time.Unix(1, 0))
 		}
 	}

@@ -15,7 +15,8 @@ import (
 const (
 	sampleEvery   = 250 * time.Millisecond
 	sampleTimeout = 2 * time.Second
-	// cleanupPromise is the product's; the bench waits a little longer, to say by how much it was missed.
+	// cleanupPromise is the time within which the product promises to clean up. The
+	// bench waits a little longer, so that it can say by how much that was missed.
 	cleanupPromise, cleanupTimeout = time.Minute, 90 * time.Second
 )
 
@@ -108,7 +109,7 @@ func (m *monitor) series() []Sample {
 	return slices.Clip(m.samples)
 }
 
-// awaitCleanup returns how long it took, from now, until the cluster held no more than at nightStart.
+// awaitCleanup returns how long it took, from now, until the cluster held no more than at the start of the night.
 func (m *monitor) awaitCleanup(ctx context.Context, nightStart time.Duration) (Number, error) {
 	began := m.now()
 	before := sampleAt(m.series(), seconds(nightStart))

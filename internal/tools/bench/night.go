@@ -37,9 +37,9 @@ type Env struct {
 
 	// Logf, if set, is told of each step.
 	Logf func(format string, args ...any)
-	// Disturb, if set, is run from nightStart on. The night lasts at least until it returns.
+	// Disturb, if set, is run when the night starts. The night lasts at least until it returns.
 	Disturb Disturbance
-	// Hog, if set, is run from nightStart on, until its context ends with the exports. The gates make no allowance for it.
+	// Hog, if set, is run when the night starts, and its context ends with the exports. The gates make no allowance for it.
 	Hog func(context.Context) error
 	// Midway, if set, is called as each of this worker's partners passes the middle of its copy,
 	// with the HOST:PORT that has sent it the most.

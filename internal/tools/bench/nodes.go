@@ -19,7 +19,7 @@ const (
 	bothRole = "load and partners"
 )
 
-// roleOf takes a node that names no role for a storage node.
+// roleOf returns a node's role. A node that names none is a storage node.
 func roleOf(n client.Node) string { return cmp.Or(n.Role, storageRole) }
 
 // liveURLs returns the URLs to give the client of the live load, and those of all storage nodes.
@@ -44,7 +44,8 @@ func liveURLs(given []string, nodes []client.Node) (live, storage []string, err 
 	return live, storage, nil
 }
 
-// mayHaveKey follows the client's rule for a URL that the cluster mentions: the key goes over plain HTTP only if the user's own URLs do.
+// mayHaveKey reports whether the API key may be sent to a node that the cluster mentions.
+// As in the client, the key goes over plain HTTP only if the user's own URLs do.
 func mayHaveKey(given []string, n client.Node) bool {
 	plain := func(url string) bool { return strings.HasPrefix(url, "http://") }
 	return strings.HasPrefix(n.URL, "https://") || plain(n.URL) && slices.ContainsFunc(given, plain)

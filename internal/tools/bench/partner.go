@@ -17,9 +17,9 @@ import (
 
 const (
 	rushSpread = time.Second
-	// ledgerRatio is about how many times as long a ledger's NDJSON is as its columns. It only places the drops.
+	// ledgerRatio is about how many times as long a ledger's NDJSON is as its columns. It is used only to decide where a link drops.
 	ledgerRatio = 6.6
-	// partnerPatience is how long a partner goes on without gaining anything.
+	// partnerPatience is how long a partner keeps trying without receiving anything.
 	partnerPatience = 5 * time.Minute
 	confirmEvery    = time.Second
 )

@@ -14,7 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// silenceLimit is a little more than the longest that a working node says nothing.
+// silenceLimit is a little more than the longest time for which a working node sends nothing.
 const silenceLimit = 35 * time.Second
 
 // plainClient downloads as curl does: one uncompressed stream, resumed with a Range header.

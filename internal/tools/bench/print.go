@@ -13,7 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/latency"
 )
 
-// busyPartners is the PartnerLoad above which the longest wait may be the partners' own doing.
+// busyPartners is the PartnerLoad above which the partners' own CPU may have caused the longest wait.
 const busyPartners = 0.7
 
 // Print writes the report for people.
@@ -141,7 +141,7 @@ func (r *Report) printMachines(line func(string, ...any)) {
 	}
 }
 
-// maxKnown keeps a node that was down from hiding the others' figures.
+// maxKnown returns the highest figure that is known, so that a node that was down does not hide the others' figures.
 func maxKnown(a, b Number) Number {
 	if !a.Known() || b > a {
 		return b

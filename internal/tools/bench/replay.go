@@ -235,8 +235,8 @@ func (b *block) checkReads(reads []read, oldest base.Timestamp) (wrong findings)
 	return wrong
 }
 
-// assignVersions puts reads on the block's own scale. All versions from before the run become 0.
-// A read that found nothing has no version, and is given the benefit of its row's last delete.
+// assignVersions converts the versions of reads to the block's own scale, on which every version from before
+// the run is 0. A read that found no row has no version, so it is assumed to have seen that row's last delete.
 func (b *block) assignVersions(reads []read, oldest base.Timestamp) {
 	removed := map[int64]base.Timestamp{}
 	for _, w := range b.writes {

@@ -40,7 +40,7 @@ type Report struct {
 	ExportRate       Number `json:"export_bytes_per_s"` // of the scored partners, uncompressed
 	BaselineCores    Number `json:"baseline_cores"`     // that the nodes keep busy
 	NightCores       Number `json:"night_cores"`
-	CPUPerCopy       Number `json:"cpu_s_per_copy"` // of the nodes, beyond the baseline's; unknown if that is nothing
+	CPUPerCopy       Number `json:"cpu_s_per_copy"` // of the nodes, beyond the baseline's; unknown if that is not positive
 	BytesPerCopy     int64  `json:"bytes_per_copy"`
 	WireBytesPerCopy int64  `json:"wire_bytes_per_copy"`
 	PeakHeldBytes    int64  `json:"peak_held_bytes"`

@@ -17,9 +17,9 @@ const (
 	settledLooks, lookEvery = 3, 500 * time.Millisecond
 )
 
-// AwaitSettled waits until a cluster has finished the repairs, seeds and compactions that follow a bulk load.
-// Under live traffic they go slowly, and would slow the first baseline, which flatters every ratio to it.
-// If they have not ended in two minutes, it says so and returns.
+// AwaitSettled waits until a cluster has finished the repairs, seeds and compactions that follow a
+// bulk load. Under live traffic they go slowly, and would slow the first baseline, which would make
+// every ratio to it look too good. If they have not ended in two minutes, it logs that and returns.
 func AwaitSettled(ctx context.Context, c *client.Client, cluster client.Config, logf func(string, ...any)) error {
 	nodes := newDirect(cluster)
 	defer nodes.transport.CloseIdleConnections()

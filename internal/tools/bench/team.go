@@ -66,7 +66,7 @@ func gatherTeam(ctx context.Context, l net.Listener, cfg Config, key string, log
 	return t, nil
 }
 
-// admit speaks in fixed sizes, so that nothing from a stranger reaches a decoder.
+// admit checks a worker's proof. It reads only fields of fixed size, so that nothing from an unknown peer reaches a decoder.
 func (t *team) admit(conn net.Conn, cfg Config, key string) error {
 	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
 	challenge, answer := make([]byte, sha256.Size), make([]byte, sha256.Size)

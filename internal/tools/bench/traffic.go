@@ -71,7 +71,7 @@ func (w *worker) runTraffic(ctx context.Context, nextID int64) error {
 
 // runStream is an open loop: requests fall due as a Poisson process, whatever became of earlier ones.
 func (w *worker) runStream(ctx context.Context, s stream, rate float64, source *workload) error {
-	// Waking late would pad the baseline's latency, and flatter every ratio to it.
+	// A timer that woke late would add to the baseline's latency, and make every ratio to it look too good.
 	alarm, err := wait.NewAlarm()
 	if err != nil {
 		return err
@@ -157,7 +157,7 @@ func (w *worker) send(ctx context.Context, s stream, req request) {
 	ts, err := w.client.CommitWithKey(limited, key, ops...)
 	w.finish(s, req, err)
 	if client.CodeOf(err) == client.OutcomeUnknown {
-		// It stays a failure, but the replay must know whether it happened.
+		// The transaction still counts as failed, but the replay must know whether it committed.
 		if ts, err = w.settle(ctx, key, ops); !settled(err) {
 			w.rec.update(func() { w.rec.Unsettled++ })
 		}
@@ -203,7 +203,7 @@ func (w *worker) settle(ctx context.Context, key string, ops []client.Op) (clien
 	}
 }
 
-// settled reports whether the answer to a repeat speaks for the earlier attempts too.
+// settled reports whether the answer to a repeat also gives the outcome of the earlier attempts.
 func settled(err error) bool {
 	code := client.CodeOf(err)
 	return err == nil || code == client.ConditionFailed || code == client.Overflow

@@ -114,7 +114,7 @@ func distinct(n int, pick func() int64) []write {
 	return writes
 }
 
-// transfer makes the first row pay the others. One alone makes a withdrawal.
+// transfer makes the first row pay the others. With only one row, it makes a withdrawal.
 func (w *workload) transfer(writes []write) []write {
 	var sum int64
 	for i := range writes {

@@ -22,7 +22,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
-// maxHogs keeps a slip of the finger from locking up the machine.
+// maxHogs keeps a mistyped --hog from locking up the machine.
 const maxHogs = 1024
 
 // benchCommand holds the flags of the bench command.
@@ -217,7 +217,7 @@ func (b *benchCommand) run(cmd *cobra.Command, _ []string) (err error) {
 		defer wait()
 	}
 
-	// The partners' heap is small and busy. Without this floor under it, they would collect garbage many times a second.
+	// The partners' heap is small and busy. Without a minimum size for it, they would collect garbage many times a second.
 	defer runtime.KeepAlive(make([]byte, 256<<20))
 
 	report, err := bench.Run(ctx, b.night, env)

@@ -47,7 +47,7 @@ func (f *clientFlags) setRetryDefault(cmd *cobra.Command, retryFor time.Duration
 	cmd.PersistentFlags().Lookup("retry-for").DefValue = retryFor.String()
 }
 
-// connected makes a command's RunE of a function that needs a client.
+// connected turns a function that needs a client into a command's RunE.
 func (f *clientFlags) connected(do func(cmd *cobra.Command, c *client.Client, args []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		c, err := f.connect()

@@ -42,7 +42,7 @@ func (b *byteSize) Set(text string) error {
 	return nil
 }
 
-// String does not round, so that a flag can be handed on.
+// String does not round, so that the flag's value can be passed on to another command.
 func (b *byteSize) String() string { return strconv.FormatInt(int64(*b), 10) }
 
 func (*byteSize) Type() string { return "size" }

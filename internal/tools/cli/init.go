@@ -24,7 +24,7 @@ The key is printed only now. --secret-file is needed unless the node is reached 
 		if err != nil {
 			return err
 		}
-		cfg.Key = "" // it can only be another cluster's
+		cfg.Key = "" // a key from the environment can only belong to another cluster
 		var secret []byte
 		if secretFile != "" {
 			if secret, err = os.ReadFile(secretFile); err != nil {

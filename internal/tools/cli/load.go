@@ -110,8 +110,7 @@ func (f *loadFlags) apply(opts *load.Options, common *clientFlags) (err error) {
 	return nil
 }
 
-// repeatedFlag keeps every value of a flag. Were only the last of --key a --key b kept,
-// rows that differ in a would replace each other.
+// repeatedFlag keeps every value of a flag. If --key a --key b kept only b, rows that differ only in a would replace each other.
 type repeatedFlag []string
 
 func (r *repeatedFlag) String() string { return strings.Join(*r, ",") }

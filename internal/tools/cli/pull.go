@@ -18,7 +18,7 @@ const (
 	maxPullParallel = 64
 )
 
-// foreignEndings promise a kind of file that pull does not write.
+// foreignEndings are the file endings of formats that pull does not write.
 var foreignEndings = []string{".gz", ".bz2", ".xz", ".zip", ".tsv", ".xls", ".xlsx"}
 
 type pullCommand struct {

@@ -33,7 +33,7 @@ type chunk struct {
 // chunks is a sequence that ends at its first error.
 type chunks = iter.Seq2[chunk, error]
 
-// extent finds a chunk again.
+// extent is where a chunk lies in the input, so that it can be read again.
 type extent struct {
 	position
 	size int

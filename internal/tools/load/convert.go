@@ -51,7 +51,7 @@ func (r *reading) convert(text chunk) (block, error) {
 			}
 			return err
 		}
-		// A new arena is cheaper than a grown one, which the earlier rows would not use.
+		// Starting a new arena is cheaper than growing this one, whose earlier rows would not use the grown copy.
 		if cap(arena)-len(arena) < 4*len(record) {
 			arena = make([]byte, 0, max(chunkBytes/4, 4*len(record)))
 		}
@@ -179,8 +179,8 @@ func (c *converter) set(i int, f field) error {
 
 func (c *converter) setString(i int, f field) error {
 	column := &c.def.Columns[i]
-	// Many programs write the empty string as nothing, so that is taken where null cannot be meant,
-	// or has a spelling of its own. In a key it is more likely a line of totals.
+	// Many programs write the empty string as an empty field. So an empty field is read as the empty string if the column cannot be
+	// null, or if null has a spelling of its own. That is not done in a key, where an empty field more likely marks a line of totals.
 	switch {
 	case len(f.text) > 0:
 	case f.form == csvNothing && c.quotesAll:
@@ -197,7 +197,7 @@ func (c *converter) setString(i int, f field) error {
 	return err
 }
 
-// respell writes a value that is not a string as an export would.
+// respell rewrites a value that is not a string in the form that an export would give it.
 func (c *converter) respell(kind schema.Type, h habits, f field) (text []byte, err error) {
 	switch kind {
 	case schema.Bool:

@@ -93,7 +93,7 @@ func (s *splitter) splitCSV(record []byte) (err error) {
 	case n < len(s.header):
 		return fmt.Errorf("the row ends before column %s: it has %d of %d fields", schema.Excerpt(s.header[n]), n, len(s.header))
 	case n > len(s.header):
-		// Even empty ones: an unquoted 1,234 may have pushed the rest along.
+		// Even extra fields that are empty are an error, because an unquoted 1,234 may have shifted the fields after it.
 		return fmt.Errorf("the row has %d fields, not %d: a value with %q in it needs quotes", n, len(s.header), s.csv.Delimiter)
 	}
 	for i, f := range s.csvFields {
@@ -159,8 +159,8 @@ func unquote(quoted []byte) []byte {
 	return text
 }
 
-// filler reports whether a record holds no value: it is spaces, delimiters and empty quotes, the header
-// again, or PostgreSQL's end mark. Some tables can have such a row, so ask only once it has failed as one.
+// filler reports whether a record holds no value. Such a record has only spaces, delimiters and empty quotes, or is the header
+// again, or is PostgreSQL's end mark. Some tables can have such a row, so call it only once the record has failed to convert.
 func (l *layout) filler(record []byte) bool {
 	if l.csv == nil {
 		return blank(record)

@@ -13,8 +13,7 @@ type habits struct {
 	mark byte
 	// markElsewhere is the decimal mark that the file's numbers show as a whole, or 0.
 	markElsewhere byte
-	// doubtPoint says that even 1.234 could mean a thousand or so, because the file may well
-	// come from where a comma is the decimal mark.
+	// doubtPoint says that even 1.234 could mean 1234, because the file may come from a country where the comma is the decimal mark.
 	doubtPoint bool
 	order      DateOrder
 	zone       *time.Location
@@ -67,7 +66,7 @@ func (r *reading) learnHabits(in *input) []habits {
 			order:         cmp.Or(r.opts.DateOrder, e.order()),
 			zone:          r.opts.Zone,
 		}
-		if !r.opts.creating() { // otherwise, that the other columns hold dates is itself a guess
+		if !r.opts.creating() { // when a table is being made, it is only a guess that the other columns hold dates
 			h.order = cmp.Or(h.order, file.order())
 		}
 		h.doubtPoint = h.mark == ',' || h.mark == 0 && (file.marks[','] || r.layout.semicolons() && !file.marks['.'])
@@ -88,7 +87,7 @@ func onlyOne[T comparable](seen map[T]bool, a, b T) (none T) {
 	}
 }
 
-// of returns the habits that apply to f. A JSON number has JSON's.
+// of returns the habits that apply to f. A JSON number always follows JSON's rules.
 func (h habits) of(f field) habits {
 	if f.form == jsonLiteral {
 		h.mark = '.'

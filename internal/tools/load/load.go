@@ -113,7 +113,7 @@ func Load(ctx context.Context, cluster Cluster, table string, r io.Reader, opts 
 		return j.report, nil
 	}
 	if errors.Is(err, context.Canceled) {
-		err = errors.New("interrupted") // not wrapped, lest callers drop what follows as noise
+		err = errors.New("interrupted") // not wrapped, or callers might drop the rest of the message as noise
 	}
 	return j.report, fmt.Errorf("%w. %s", err, j.report.outcome(err))
 }
@@ -233,7 +233,7 @@ func (j *job) write(ctx context.Context, blocks iter.Seq2[block, error]) error {
 	defer j.watch(w)()
 	var stopped error
 	for b, err := range blocks {
-		// With an error come the good rows before it.
+		// A block with an error also has the good rows that came before the error.
 		if stopped = cmp.Or(w.put(b.rows), err); stopped != nil {
 			break
 		}

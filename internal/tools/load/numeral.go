@@ -18,7 +18,7 @@ var (
 	errWhichMark = errors.New("could have a decimal mark or a thousands separator: pass --decimal-mark '.' or --decimal-mark ','")
 	errRounded   = errors.New("may have lost digits in a spreadsheet: write it in full")
 
-	// groupSpaces turns the thousands separators that cannot be decimal marks into one.
+	// groupSpaces replaces all the thousands separators that cannot be decimal marks with a single one.
 	groupSpaces = strings.NewReplacer("\u00a0", " ", "\u202f", " ", "\u2009", " ", "'", " ", "’", " ")
 )
 
@@ -99,8 +99,8 @@ func provenMark(text string) byte {
 	}
 }
 
-// numeral reads text by its column's habits. For an integer, 1.000 is always in doubt.
-// What other columns show may confirm a decimal mark, but only in an integer does it make one a thousands separator.
+// numeral reads text by its column's habits. In an integer column, 1.000 is always ambiguous. The other columns
+// may confirm a decimal mark, but they can make a mark a thousands separator only in an integer column.
 func (h habits) numeral(text string, integer bool) (numeral, error) {
 	if h.mark != 0 {
 		if n, ok := readNumeral(text, h.mark); ok {

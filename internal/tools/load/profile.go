@@ -170,7 +170,7 @@ func newProfile(name string) *profile {
 	return &profile{name: name, point: numbers{leastScale: unseen}, comma: numbers{leastScale: unseen}}
 }
 
-// add takes in a value. The habits hold only what the options say.
+// add takes in a value. The habits passed to it hold only what the options say, and nothing learned from the file.
 func (p *profile) add(f field, h habits, verbatim bool) {
 	p.forms |= formsOf(f.form)
 	p.emptyQuotes = p.emptyQuotes || f.form == csvText && len(f.text) == 0
@@ -202,7 +202,7 @@ func (p *profile) addBool(text string, f form) {
 	}
 }
 
-// isBool leaves out a column of only t, or only f, since those may be letters.
+// isBool reports whether the column holds booleans. A column of only t, or only f, does not count, since those may be letters.
 func (p *profile) isBool() bool {
 	isTrue, isFalse := p.bools.shapes[class{}], p.bools.shapes[class{negative: true}]
 	return !p.bools.ruledOut && len(isTrue)+len(isFalse) > 1
@@ -211,7 +211,7 @@ func (p *profile) isBool() bool {
 // versionOrCode matches what loads as a date but is as likely something else: 2027.1.10, 1234-5-6 or 20270131.
 var versionOrCode = regexp.MustCompile(`^(\d{4}\.|\d{4}-\d-|\d{4}-\d\d-\d$|\d{8}$)`)
 
-// addTime counts a date that has two readings as a date, so that loading it asks which is meant.
+// addTime counts an ambiguous date as a date, so that the load asks the user which reading is meant.
 func (p *profile) addTime(text string, h habits, verbatim bool) {
 	if p.times.ruledOut {
 		return

@@ -169,7 +169,7 @@ func (p *profile) numbers(l *layout, opts Options) (*numbers, error) {
 	case comma.ruledOut || comma.scale == 0 || opts.Verbatim || l.csv == nil:
 		return nil, nil
 	case !point.ruledOut:
-		return comma, nil // such as 1,234, so loading it asks which is meant
+		return comma, nil // for a value such as 1,234, the load asks the user which reading is meant
 	case !l.semicolons():
 		return nil, nil
 	case comma.leastScale != comma.scale || comma.scale < 2:
@@ -187,7 +187,7 @@ func (ns *numbers) narrowest(written forms, inKey bool) schema.Type {
 	case ns.ruledOut:
 		return schema.String
 	case written.hasAll(jsonString):
-		// JSON could have made them numbers. Only decimals, as an export writes them, are taken back.
+		// The file could have written these as JSON numbers, and did not. Only decimals in the form that an export writes are read as numbers.
 		if fitsDecimal && !ns.grouped && ns.scale > 0 && ns.scale == ns.leastScale {
 			return schema.Decimal
 		}

@@ -78,7 +78,7 @@ func (r *reading) checkHeader() (notes []string, err error) {
 	return notes, nil
 }
 
-// checkTitle makes sure that what lies above the header is not rows, as it is in a sorted file.
+// checkTitle makes sure that the lines above the header are not rows. They are rows if the file was sorted along with its header.
 func (r *reading) checkTitle(in *input) error {
 	c := r.newConverter()
 	return r.layout.eachRecord(chunk{in.top, in.head[in.top.offset:r.layout.headerAt.offset]}, func(record []byte) error {

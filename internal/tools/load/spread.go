@@ -74,7 +74,7 @@ func spread(ctx context.Context, cluster Cluster, table *schema.Table, keys [][]
 	return nil
 }
 
-// countNodes asks the cluster. A writer's key may not, and counts the nodes that hold the table.
+// countNodes asks the cluster how many nodes it has. A writer's key may not ask, so for one it counts the nodes that hold the table.
 func countNodes(ctx context.Context, cluster Cluster, ranges []client.Range) (int, error) {
 	status, err := cluster.Status(ctx)
 	if client.CodeOf(err) != client.Forbidden {

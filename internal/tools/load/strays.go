@@ -1,8 +1,8 @@
 package load
 
-// A stray is a line of a CSV that is not data, such as a total, a rule or a footnote. A table with typed
-// columns refuses most of them, but a table made from the file would be made to fit them. Nothing
-// here skips a line: it only stops the load, so a wrong suspicion costs the user an option, never a row.
+// A stray is a line of a CSV that is not data, such as a total, a rule or a footnote. A table with typed columns
+// refuses most strays, but a table that is made from the file would be made to fit them. Nothing here skips a
+// line. It only stops the load, so a wrong suspicion makes the user pass an option, and never loses a row.
 
 import (
 	"bytes"
@@ -110,7 +110,7 @@ func isRemark(fields []field) bool {
 		bytes.ContainsAny(bytes.TrimSpace(fields[0].text), " :#")
 }
 
-// refuseStrays returns an error for a line that looks like no data beside the others.
+// refuseStrays returns an error for a line that does not look like data when compared with the other lines.
 func (ps *profiles) refuseStrays(key []string) error {
 	some := func(is func(*profile) bool) bool { return slices.ContainsFunc(ps.columns, is) }
 	firstHasFigure := some(func(p *profile) bool { return p.figures == ps.records })

@@ -96,7 +96,7 @@ func (d strictUTF16) Transform(dst, src []byte, atEOF bool) (written, read int, 
 	return written, read, transform.ErrShortSrc
 }
 
-// otherFormats are files that people take for something that can be loaded, by their first bytes.
+// otherFormats recognises, by their first bytes, kinds of file that people may expect load to read, but that it cannot.
 var otherFormats = map[string]string{
 	"PK\x03\x04":       "an Excel workbook or a zip archive: save it as CSV, or unpack it",
 	"\xd0\xcf\x11\xe0": "an Excel workbook: save it as CSV",

@@ -10,8 +10,8 @@ import (
 // maxRememberedKeys is about 150 MB of hashes. It is a variable for the sake of tests.
 var maxRememberedKeys = 7 << 20
 
-// repeats finds keys that come twice, by their 64-bit hashes. When those no longer fit it goes on
-// with the half that end in a zero bit, and so on, which still exposes a key that repeats often.
+// repeats finds keys that occur twice, by their 64-bit hashes. When the hashes no longer fit in memory, it
+// keeps only those that end in a zero bit, then in two, and so on. That still finds repeats if there are many.
 type repeats struct {
 	seed     maphash.Seed
 	seen     map[uint64]struct{}

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// releaseTime is how long a process that was killed may keep a port or a lock that nothing else explains.
+	// releaseTime is how long a process that was killed may go on holding a port or a lock.
 	releaseTime = 2 * time.Second
 	// answerTime is how long each question to a process that someone else started may take.
 	answerTime = time.Second
@@ -64,7 +64,7 @@ func (n *Node) serves(ctx context.Context) bool {
 	return err == nil && status == http.StatusOK
 }
 
-// isLocked only asks, since taking the lock could turn its node away.
+// isLocked tests a folder's lock without taking it, since taking it could make the folder's node fail to start.
 func isLocked(path string) bool {
 	file, err := os.Open(path)
 	if err != nil {

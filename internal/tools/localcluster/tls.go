@@ -79,7 +79,7 @@ func (c *Cluster) issueCertificates() (authorityPEM []byte, err error) {
 		return nil, err
 	}
 	authorityPEM = certificatePEM(authority)
-	return authorityPEM, writeAtomically(c.CAFile(), authorityPEM) // last, since it stands for all three
+	return authorityPEM, writeAtomically(c.CAFile(), authorityPEM) // written last, because its presence means that all three files exist
 }
 
 // certify gives a template a new key, and signs it. Without an issuer it signs itself.

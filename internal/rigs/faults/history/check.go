@@ -89,7 +89,7 @@ func Check(events []Event) Verdict {
 	return c.Verdict
 }
 
-// file sorts an event in. A transaction or an export is recorded before whatever refers to it.
+// file adds an event to the checker's records. A transaction or an export is recorded before whatever refers to it.
 func (c *checker) file(e Event) {
 	switch {
 	case e.Txn != nil:
@@ -142,8 +142,8 @@ func (t *txn) String() string {
 	return text
 }
 
-// settle works out a transaction's outcome. One that was only ever refused is taken at its word:
-// if it did write, reads and exports will not match the replay.
+// settle works out a transaction's outcome. A transaction that was only ever refused is assumed
+// to have written nothing. If it did write, reads and exports will not match the replay.
 func (c *checker) settle(t *txn) {
 	slices.SortFunc(t.attempts, func(a, b *Attempt) int { return cmp.Compare(a.End, b.End) })
 	t.span.Start = forever

@@ -160,7 +160,7 @@ func (f *Fetch) describe() string {
 	return fmt.Sprintf("%d bytes from %d by %s, %v", f.Bytes, f.Offset, f.How, f.Call)
 }
 
-// checkEnd holds every 410 to a cause, and every node to refusing soon after the end.
+// checkEnd requires that every 410 has a cause, and that every node refuses the export soon after its end.
 func (c *checker) checkEnd(x *export) {
 	ended := x.End + x.Lease
 	for _, r := range x.releases {

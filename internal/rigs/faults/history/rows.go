@@ -13,7 +13,7 @@ type state struct {
 	row *Row // nil if absent
 	// earliest is when the last of the writes up to this one was sent. Nobody can see it before.
 	earliest time.Duration
-	// certain is when somebody was first told of it. Whoever asks later sees nothing older.
+	// certain is when some client was first told of this state. A client that asks later must see nothing older.
 	certain time.Duration
 }
 
@@ -42,8 +42,7 @@ func (l *timeline) at(ts uint64) int {
 	return sort.Search(len(l.states), func(i int) bool { return l.states[i].ts > ts }) - 1
 }
 
-// learn notes that state i was known at some time. So then were all before it, which keeps
-// certain in ascending order.
+// learn notes that state i was known at some time. All earlier states were then known too, which keeps certain in ascending order.
 func (l *timeline) learn(i int, when time.Duration) {
 	for ; l.states[i].certain > when; i-- {
 		l.states[i].certain = when
@@ -74,8 +73,8 @@ func (c *checker) replay() {
 	}
 }
 
-// checkReads places each read at the oldest state that explains it, which leaves later reads the
-// most room. Taking them as they ended means that all which precede a read are placed before it.
+// checkReads places each read at the oldest state that explains it, which leaves later reads the most room. It
+// takes the reads in the order in which they ended, so every read that precedes another is placed before it.
 func (c *checker) checkReads(key Key, line *timeline) {
 	slices.SortFunc(line.reads, func(a, b *Read) int { return cmp.Compare(a.End, b.End) })
 	for _, r := range line.reads {
