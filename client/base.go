@@ -141,7 +141,7 @@ func (f *fetch) askDelta(ctx context.Context, question []byte, reply *[]byte) bo
 		case fail == nil:
 			return len(*reply) > 0
 		case attempts == maxDeltaAttempts, fail.foreign, fail.code != "" && !fail.transient:
-			return false // which is also how a node of the first release, or a proxy that allows no POST, ends it
+			return false // a node of the first release, or a proxy that allows no POST, also ends up here
 		case errors.Is(fail.err, errMoved), attempts < maxDeltaAttempts-1 && linkDropped(ctx, fail):
 		case retry.next(ctx, n, fail) != nil:
 			return false

@@ -22,7 +22,7 @@ const (
 	readPatience = 300 * time.Millisecond
 	// checkAfter is how long any other call waits before it probes its node, and then for the probe.
 	checkAfter = 350 * time.Millisecond
-	// silenceLimit is a little more than the longest that a working node says nothing.
+	// silenceLimit is a little more than the longest time for which a working node sends nothing.
 	silenceLimit = 35 * time.Second
 
 	maxAnswerBytes = 256 << 20
@@ -53,7 +53,7 @@ type call struct {
 	frame          stream.Frame // the same request, if a stream may carry it
 	effect         effect
 	idempotencyKey string
-	repeatFor      time.Duration // if set, how long after an attempt the cluster is sure to know a repeat of it
+	repeatFor      time.Duration // if set, how long after an attempt the cluster is sure to recognise a repeat of it
 	authorization  []string      // nil: the client's key
 	table          *routes       // set for calls that are routed by key
 	key            []byte
@@ -93,7 +93,7 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		}
 		uncertain = uncertain || (f.uncertain && call.effect >= idempotent)
 		err := f.err
-		// If a node did run the call behind a foreign answer, the repeat fails, and the outcome is reported as unknown.
+		// If a node did run the call although a proxy answered in its place, the repeat fails, and the outcome is reported as unknown.
 		if call.effect != once || !f.uncertain || f.foreign {
 			err = retry.next(ctx, n, f)
 		}
@@ -218,7 +218,7 @@ func exchange[T any](ctx context.Context, c *Client, call call, in any) (T, erro
 	var out T
 	call.accept = func(body []byte) bool {
 		var decoded T
-		if json.Unmarshal(body, &decoded) != nil || reflect.ValueOf(decoded).IsZero() { // another's JSON has none of the fields
+		if json.Unmarshal(body, &decoded) != nil || reflect.ValueOf(decoded).IsZero() { // JSON from something other than a node has none of the fields
 			return false
 		}
 		out = decoded

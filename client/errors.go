@@ -90,7 +90,7 @@ func linkFailure(n *node, err error) *failure {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, notTLS := errors.AsType[tls.RecordHeaderError](err)
 	if untrusted || notTLS {
-		// Where a node has answered before, the settings are right, and something else has taken its place for now.
+		// If a node has answered at this address before, the settings are right, and something else has taken the node's place for now.
 		f.transient, f.uncertain = n.answered.Load(), false
 	}
 	return f
@@ -141,7 +141,7 @@ func foreignAnswer(n *node, resp *http.Response, body []byte) *failure {
 		err:       fmt.Errorf("%s answered %s, and not as a Tidemark node does", n.url, status),
 		transient: true, uncertain: true, foreign: true,
 		disowned: resp.StatusCode < http.StatusInternalServerError,
-		// A maintenance page may name an hour, and be gone in seconds.
+		// A maintenance page may say to retry after an hour, and yet be gone in seconds.
 		retryAfter: min(retryAfter(resp), longBackoff),
 	}
 }

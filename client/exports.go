@@ -14,7 +14,7 @@ func exportPath(id string) string { return "/v1/exports/" + url.PathEscape(id) }
 
 func offsetQuery(offset int64) string { return "offset=" + strconv.FormatInt(offset, 10) }
 
-// CreateExport pins an instant of a table. While the cluster is busy it waits as it is told to.
+// CreateExport pins an instant of a table. While the cluster is busy, it waits and asks again, as the cluster's Retry-After says.
 func (c *Client) CreateExport(ctx context.Context, req ExportRequest) (Export, error) {
 	return c.CreateExportWithKey(ctx, NewIdempotencyKey(), req)
 }
@@ -73,7 +73,7 @@ func (c *Client) Pieces(ctx context.Context, id string, offset int64) ([]Piece, 
 	body, err := c.do(ctx, &call{
 		method: http.MethodGet, path: exportPath(id) + "/pieces", query: offsetQuery(offset),
 		accept: func(body []byte) bool { return gjson.GetBytes(body, "pieces").Exists() },
-		// The list may be longer than a bad link ever carries at once.
+		// The list may be longer than a bad link can carry without a drop, so the part of it that arrived is used.
 		usable: func(prefix []byte) bool { return len(wholePieces(prefix)) > 0 },
 	})
 	return wholePieces(body), err

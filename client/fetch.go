@@ -96,7 +96,7 @@ func (f *fetch) run(ctx context.Context) error {
 		if fail == nil {
 			f.pace.record(n, f.took)
 		}
-		// A dropped link says nothing against the node, and any other would have to get the piece from that one.
+		// A dropped link is not the node's fault, and any other node would have to get the piece from that one.
 		dropped := linkDropped(ctx, fail)
 		switch got := int64(len(*f.data)); {
 		case got == f.length() && f.finish():
@@ -248,8 +248,8 @@ func (f *fetch) request(ctx context.Context, n *node) *http.Request {
 	return req
 }
 
-// expect makes ready for an answer, given the shape that it announces, if any.
-// An answer goes on from f.data only if it has the same shape.
+// expect prepares for an answer, given the shape that the answer announces,
+// if any. The answer continues f.data only if the shapes are the same.
 func (f *fetch) expect(announced string) (err error) {
 	var shape patch.Shape
 	if announced != "" {

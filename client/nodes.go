@@ -56,7 +56,7 @@ func (n *node) quarantine() {
 	}
 }
 
-// noteAnswer writes only once, since every call on every core comes here.
+// noteAnswer records that the node has answered. It writes only the first time, since every call on every core comes here.
 func (n *node) noteAnswer() {
 	if !n.answered.Load() {
 		n.answered.Store(true)
@@ -73,7 +73,7 @@ func (n *node) silence() time.Duration {
 	return math.MaxInt64
 }
 
-// patience stretches a wait that suits a nearby node to this node's distance.
+// patience lengthens a time limit that suits a nearby node, to allow for this node's round trip.
 func (n *node) patience(nearby time.Duration) time.Duration {
 	return nearby + 2*time.Duration(n.roundTrip.Load())
 }
@@ -110,7 +110,7 @@ func splitDownloadURL(raw string) (root, path string) {
 	return raw[:at], raw[at:]
 }
 
-// learn returns the node at a URL that the cluster mentioned, or nil if that is nowhere to send a key to.
+// learn returns the node at a URL that the cluster mentioned, or nil if the API key must not be sent there.
 func (s *nodeSet) learn(raw string) *node {
 	u, err := base.ParseURL(raw)
 	if err != nil || (u.Scheme == "http" && !s.plaintext) {

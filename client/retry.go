@@ -41,8 +41,8 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	if f.code == "" {
 		r.client.nodes.suspect(n)
 	}
-	// Seen from behind a proxy, a node's own address may belong to something else. Only a
-	// node that the caller named can say that the key, or a signed URL, is no good.
+	// Seen from behind a proxy, a node's own address may belong to something else. So only
+	// a node that the caller named is believed when it refuses the key or a signed URL.
 	stranger := !n.given && (f.disowned || f.code == "" && !f.transient)
 	if stranger {
 		n.quarantine()
@@ -71,8 +71,8 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	}
 }
 
-// wait returns the pause after a failure. A 503's Retry-After speaks for one node, so a few
-// others are tried first; "busy" speaks for the cluster.
+// wait returns the pause after a failure. The Retry-After of a 503 applies to one
+// node, so a few others are tried first. That of a 429 applies to the whole cluster.
 func (r *retrier) wait(n *node, f *failure) time.Duration {
 	r.failed = append(r.failed, n)
 	if f.code != Busy && f.code != Conflict && len(r.failed) < nodesPerRound && r.client.nodes.hasOther(r.failed) {

@@ -14,7 +14,7 @@ const (
 	// The least time between two refreshes of a table's routes grows with the size of the answer.
 	refreshGap         = 250 * time.Millisecond
 	refreshGapPerRange = 500 * time.Microsecond
-	// routesMaxAge bounds how long a client that only writes, and so gets no hints, misroutes.
+	// routesMaxAge bounds how long routes can stay wrong in a client that only writes, and so is never told of a new leader.
 	routesMaxAge = 10 * time.Second
 )
 

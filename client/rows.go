@@ -76,7 +76,8 @@ func (c *Client) get(ctx context.Context, table string, key json.RawMessage) (Ro
 	return row, err
 }
 
-// commitRepeatLimit leaves a last repeat a minute to arrive within the ten for which the cluster keeps an outcome.
+// commitRepeatLimit is how long a commit is repeated. The cluster keeps an
+// outcome for ten minutes, which leaves the last repeat a minute to arrive.
 const commitRepeatLimit = 9 * time.Minute
 
 // Commit applies the operations atomically, at most once, and returns their timestamp.
@@ -117,7 +118,7 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 	return ts, nil
 }
 
-// fewCommits may be under way at a node without its seeming busy.
+// fewCommits is how many commits may be under way at a node before it counts as busy.
 const fewCommits = 4
 
 // coordinate routes a commit by one of its keys, and returns that key's leader, if it is known.

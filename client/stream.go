@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A stream is looked at every streamTick. Silence is counted in ticks, so that a pause of this process is one at most.
+	// A stream is checked every streamTick. Silence is counted in ticks, so that a pause of this process counts as one tick at most.
 	streamTick = 250 * time.Millisecond
 	// While calls are unanswered, one tick of silence brings a ping. After quietTicks new calls go another way,
 	// and after deadTicks the stream is closed.
@@ -19,7 +19,8 @@ const (
 	deadTicks  = 20
 	idleTicks  = int(idleConnTimeout / streamTick)
 
-	// promptBytes fit in any socket's buffer. While more than that is unanswered a write might block, so no caller makes it.
+	// promptBytes fit in any socket's buffer. While more than that is unanswered,
+	// a write might block, so callers do not write to the socket themselves.
 	promptBytes = 16 << 10
 	// keptForReads is the room on a stream that a backlog of transactions cannot take.
 	keptForReads = stream.MaxCalls / 4

@@ -72,7 +72,7 @@ func (w *window) tryEnter(p Piece) bool {
 	return true
 }
 
-// leave makes room once a piece has been written. awaited says that the writer was ready before it was.
+// leave makes room once a piece has been written. awaited says that the writer had to wait for the piece.
 func (w *window) leave(p Piece, took time.Duration, awaited bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

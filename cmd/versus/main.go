@@ -61,7 +61,7 @@ type system interface {
 	read(ctx context.Context, id int64) error
 	transfer(ctx context.Context, from, to, amount int64) error
 
-	// plan returns how many of a night's copies to make, or 0 to sit the night out.
+	// plan returns how many of a night's copies to make, or 0 if the system skips the night.
 	plan(n night) int
 	// copy makes one whole copy with a program on the partners' cores, and checks its length.
 	copy(ctx context.Context, n night) error

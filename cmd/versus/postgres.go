@@ -30,7 +30,7 @@ const (
 	// PostgreSQL exports fastest, without harm to reads, with one export for each core at the lowest priority.
 	postgresExports = 4
 	lowestPriority  = 19
-	// nobody runs the server if this program is run by root, whom PostgreSQL refuses.
+	// nobody is the user who runs the server if this program is run by root, because PostgreSQL refuses to run as root.
 	nobody = 65534
 )
 
@@ -249,8 +249,8 @@ func (p *postgres) copy(ctx context.Context, n night) error {
 	return nil
 }
 
-// demote gives a backend the lowest priority. It leads a session of its own, so where
-// the kernel shares time between sessions first, that needs the same.
+// demote gives a backend the lowest priority. A backend leads a session of its own, and some
+// kernels share time between sessions first, so the session is given the lowest priority too.
 func demote(pid int) error {
 	if err := syscall.Setpriority(syscall.PRIO_PROCESS, pid, lowestPriority); err != nil {
 		return fmt.Errorf("lowering the priority of backend %d: %w", pid, err)
@@ -275,7 +275,7 @@ func (w *firstWrite) Write([]byte) (int, error) {
 	return 0, errEnough
 }
 
-// firstByte goes on from a key, but at a new instant: PostgreSQL's ends with its connection.
+// firstByte resumes from a key, but at a new instant, because a PostgreSQL snapshot ends with its connection.
 func (p *postgres) firstByte(ctx context.Context, from float64) (instant, first time.Duration, err error) {
 	asked := time.Now()
 	c, err := pgx.Connect(ctx, p.url)

@@ -23,7 +23,8 @@ type use struct {
 	since             time.Time // when those last changed
 }
 
-// settle counts the time since the last change. An export is stalled while it has requests and none is writing to its client.
+// settle adds up the time since the last change. An export counts as
+// stalled while it has requests and none of them is writing to its client.
 func (u *use) settle(now time.Time) {
 	if u.requests > 0 && u.writing == 0 {
 		u.stalled += now.Sub(u.since)

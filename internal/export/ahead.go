@@ -13,7 +13,7 @@ const (
 	maxSectionsAhead      = 32
 	sectionsPerExportNode = 6
 	aheadTimeout          = time.Minute
-	// rememberedFiles bounds what a prefetcher knows. Forgetting only repeats a look at the cache.
+	// rememberedFiles bounds how many files a prefetcher remembers. Forgetting one only makes it check the cache again.
 	rememberedFiles = 1024
 )
 

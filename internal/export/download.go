@@ -33,7 +33,8 @@ func (f *File) Send(ctx context.Context, client Client, start, end int64, compre
 	return f.send(ctx, client, start, end, compress, nil)
 }
 
-// Consent says in which other ways than as its own compressed text a client takes a piece. Such a client checks each piece itself.
+// Consent says in which forms a client takes a piece, besides its own
+// compressed text. A client that takes another form checks each piece itself.
 type Consent struct {
 	// Key, unless it is zero, allows another instant's text and patches on it. The client has shown it, and it may export the table.
 	Key meta.KeyID
@@ -177,7 +178,7 @@ func (d *download) write(ctx context.Context, slice []byte) error {
 	})
 }
 
-// onClientTime calls write if the export is still active. Nothing else waits for the client.
+// onClientTime calls write if the export is still active. It is the only place where a download waits for its client.
 func (d *download) onClientTime(ctx context.Context, write func() error) error {
 	if _, _, err := d.file.service.active(d.file.export.ID); err != nil {
 		return err

@@ -7,10 +7,10 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 )
 
-// entitlements knows since when each key has existed, at the latest.
+// entitlements knows, for each key, a time by which the key already existed.
 //
-// An instant at or above a view's ceiling is cut after that view. So any key in the view could have exported it, if it
-// may export the table at all, which never changes. A node that starts late or misses a view only errs on the safe side.
+// An instant at or above a view's ceiling is cut after that view was made. So any key in the view could have exported that instant, if
+// it may export the table at all, and that right never changes. A node that starts late or misses a view only errs on the safe side.
 type entitlements struct {
 	mu      sync.Mutex
 	version meta.CatalogVersion

@@ -190,9 +190,8 @@ var errReleased = &base.Error{
 	Message: "snapshot expired: these bytes were released when progress past them was confirmed",
 }
 
-// explain turns a failure to get the bytes before end into what the client should hear.
-// Only this export's own state can say that it has expired: another error that says so
-// is about an instant, or comes from a node that is behind.
+// explain turns a failure to get the bytes before end into the error that the client should get. Only this export's own state
+// can show that it has expired. Any other error that says "expired" is about an instant, or comes from a node that is behind.
 func (f *File) explain(err error, end int64) error {
 	_, e, ended := f.service.active(f.export.ID)
 	switch {

@@ -16,8 +16,8 @@ func PartyOf(key *meta.Key) governor.Party {
 	return governor.Party("key " + key.Name)
 }
 
-// withParty charges what is done under ctx to the export's partner.
-// Other keys stand for no one partner, so each of their exports counts as one.
+// withParty charges the work done under ctx to the export's partner. A key of another role
+// does not stand for one partner, so each of its exports counts as a party of its own.
 func (f *File) withParty(ctx context.Context) context.Context {
 	party := governor.Party(f.export.ID)
 	if v, err := f.service.source.View(); err == nil {

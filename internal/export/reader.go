@@ -34,7 +34,7 @@ type reader struct {
 
 	mu      sync.Mutex // held by next, even while it waits
 	fetches []*fetch   // consecutive pieces, from the one that holds offset
-	slow    bool       // it has outstayed its tenure, so it reads ahead only while nobody else lacks memory
+	slow    bool       // it has held its pieces for longer than its tenure, so it reads ahead only while nobody else lacks memory
 }
 
 // fetch is a piece that is on its way, or has arrived.
@@ -151,8 +151,8 @@ func (r *reader) fetchAhead(ctx context.Context) {
 	}
 }
 
-// start fetches the piece that holds offset. Given a buffer, it tries once. Otherwise it
-// insists, and holds no buffer between attempts, so that a dead range starves nobody.
+// start fetches the piece that holds offset. Given a buffer, it tries once. Otherwise it keeps trying,
+// and holds no buffer between attempts, so that a dead range does not keep memory from other readers.
 func (r *reader) start(ctx context.Context, offset int64, spare *piece.Buffer) *fetch {
 	leaveCached := r.verbatim
 	ctx, cancel := context.WithCancel(ctx)

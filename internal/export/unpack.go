@@ -13,8 +13,8 @@ import (
 // unpackedFrames is how many frames a node keeps decompressed: about 45 MiB, and 128 MiB at the very most.
 const unpackedFrames = 1024
 
-// unpacker decompresses frames for clients that take plain bytes, and remembers the last ones.
-// Whoever is ahead pays for the others, who therefore catch up, so partners come to move together.
+// unpacker decompresses frames for clients that take plain bytes, and remembers the last ones. The client that is ahead
+// does the decompressing for the others, who therefore catch up. So partners come to move through the file together.
 type unpacker struct {
 	codec  *piece.Codec
 	memory memory.Scale
@@ -43,7 +43,8 @@ func (u *unpacker) join() (leave func()) {
 	}
 }
 
-// trim frees the memory if nobody could share it. Leaving does not, since short requests come and go all the time.
+// trim frees the memory if there are too few clients to share it. That is not
+// done when a client leaves, since short requests come and go all the time.
 func (u *unpacker) trim() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -59,8 +60,8 @@ func (u *unpacker) appendPlain(dst, frame []byte, plainLen int64) (_ []byte, wor
 		dst, err = u.codec.AppendPlain(dst, frame, plainLen)
 		return dst, true, err
 	}
-	// A frame is known by its whole content, so it is shared between instants, and never mistaken.
-	// It ends with a hash of that.
+	// A frame is looked up by its whole content, so it is shared between instants,
+	// and never mistaken for another. The frame ends with a hash of its content.
 	slot := &(*slots)[binary.LittleEndian.Uint32(frame[len(frame)-4:])%uint32(len(*slots))]
 	slot.mu.Lock()
 	defer slot.mu.Unlock()

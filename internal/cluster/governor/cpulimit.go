@@ -13,7 +13,7 @@ const (
 	minCPULimit = 0.05
 	// usualReadings of the idle time without background work are kept: a minute's worth.
 	usualReadings = 120
-	// After so many readings in a row at the lowest limit, the machine is taken to be busier for another reason.
+	// After this many readings in a row at the lowest limit, the machine is taken to be busy for some reason other than background work.
 	relearnAfter = 20
 	// One reading moves the limit by these factors at most.
 	maxCPUFall, maxCPURise = 0.5, 1.25
@@ -33,9 +33,9 @@ type cpuLimit struct {
 
 func newCPULimit() cpuLimit { return cpuLimit{limit: minCPULimit} }
 
-// allowance returns how many of the usually idle cores background work may cause to be busy.
-// Requests that already wait for one another feel every further busy core, so that is a fifth of them at most.
-// Light traffic on a machine with several idle cores does not, and leaves up to three quarters (journal/one-machine.md).
+// allowance returns how many of the usually idle cores background work may make busy. If live requests already wait for
+// one another, every further busy core slows them, so the allowance is at most a fifth of the idle cores. Light traffic
+// on a machine with several idle cores is not slowed, and allows up to three quarters (journal/one-machine.md).
 func allowance(idle, cores float64) float64 {
 	share := min(idle/12, 0.2)
 	if idle > 2 {

@@ -15,7 +15,7 @@ type idleMeter struct {
 	machineKnown bool
 }
 
-// read returns the average since the last call. The first call knows none.
+// read returns the average since the last call. The first call has no average to return.
 func (m *idleMeter) read() (cores float64, known bool) {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for bad arguments

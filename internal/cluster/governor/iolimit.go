@@ -20,7 +20,7 @@ const (
 	queueFactor, queueMargin = 1.5, time.Millisecond
 	// A request waits for the CPU about this many times, which is no fault of the link or the disk.
 	cpuWaits = 2
-	// The limit falls after queuePeriods in a row, and then leaves the queue drainPeriods to go.
+	// The limit falls after queuePeriods in a row have shown a queue. The queue is then given drainPeriods to drain.
 	queuePeriods, drainPeriods = 2, 3
 	// A link that has stalled causes a few refusals, so they count only once they have lasted.
 	refusalPeriods = 5
@@ -92,7 +92,8 @@ func (l *ioLimit) slowed(signal Signal, o observation) bool {
 }
 
 func (l *ioLimit) lower() {
-	// Work that uses little of its limit is seldom the cause, so one alarm takes at most half of that away too.
+	// The limit falls from the pace that is really in use. Very light work is
+	// seldom the cause of a queue, so that pace counts as at least minCPULimit.
 	pace := min(l.limit, max(l.used, minCPULimit))
 	if !l.falling {
 		l.fullAt = pace

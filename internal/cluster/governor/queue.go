@@ -50,7 +50,7 @@ func (q *queue) init() {
 func (q *queue) wait(ctx context.Context, party Party, cost time.Duration) error {
 	q.mu.Lock()
 	if q.share == unlimited {
-		q.used += cost // but no debt, which would have to be paid once live traffic began
+		q.used += cost // no debt is recorded, or it would have to be paid once live traffic began
 		q.mu.Unlock()
 		return nil
 	}
@@ -105,7 +105,7 @@ func (q *queue) grant() time.Duration {
 			return time.Duration(float64(-q.credit)/q.share) + time.Microsecond
 		}
 		party, l := q.next()
-		// A line is kept until its turn comes round, or a party could jump the queue by leaving it.
+		// A party's empty line is kept until its turn comes round. Otherwise the party could jump the queue by leaving it and joining again.
 		if len(l.waiters) == 0 {
 			delete(q.lines, party)
 			continue

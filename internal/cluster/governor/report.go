@@ -18,7 +18,7 @@ type Report struct {
 	Used        float64
 	Crowded     bool // live traffic leaves next to nothing
 	Saturated   bool // background work uses its share
-	DiskBound   bool // and a queue at the disk is what set that
+	DiskBound   bool // a queue at the disk is what set the pace
 }
 
 // reporter gathers periods into reports.

@@ -19,9 +19,9 @@ const (
 	signals
 )
 
-// quantiles says which latency stands for a period. That of peers is the median, so that it rises
-// when this node's link is the cause, and not when one other node is slow. That of syncs is the worst,
-// because a rationed disk that stops for most of a period makes only one of them slow.
+// quantiles says which quantile of each signal stands for a period. For peers it is the median,
+// which rises when this node's link is slow, but not when one other node is. For syncs it is the
+// maximum, because a throttled disk that stops for most of a period makes only one sync slow.
 var quantiles = [signals]float64{Wake: 0.9, Read: 0.9, Peer: 0.5, Sync: 1}
 
 func periodLatencies(samples [signals][]time.Duration) (latency [signals]time.Duration) {

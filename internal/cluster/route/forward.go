@@ -87,7 +87,7 @@ func (f *forwarder) enter(id base.RangeID, key base.Key) *sharedRead {
 	return shared
 }
 
-// leave hands a read's place to the oldest that someone still waits for.
+// leave gives the place of a finished read to the oldest waiting read that still has a caller.
 func (f *forwarder) leave(id base.RangeID, fetch func(base.Key) found) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

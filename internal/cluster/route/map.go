@@ -51,7 +51,7 @@ func (m *Map) ObservedBy(node base.NodeID) (observed []base.Descriptor) {
 	return observed
 }
 
-// Update enters whatever is news.
+// Update enters the ranges that are newer than what the map has.
 func (m *Map) Update(news ...meta.Range) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -9,9 +9,8 @@ import (
 	"time"
 )
 
-// When only the link between two nodes is cut, each still leads ranges that the other needs, and no
-// election will change that. So calls go through a third node until the link is back. Messages do not:
-// Raft does without one follower.
+// When only the link between two nodes is cut, each still leads ranges that the other needs, and no election will change that.
+// So calls go through a third node until the link is back. One-way messages do not, because Raft can do without one follower.
 
 const (
 	// relayMethod has the addressee pass a call on. With an empty body it only answers.
@@ -21,8 +20,8 @@ const (
 	probeTime  = 250 * time.Millisecond
 )
 
-// detour is the way round to a peer that is down. It is guarded by Transport.mu.
-// It is used only after a probe has come back by it, so calls to a dead peer still fail at once.
+// detour is a route through a third node to a peer that is down. It is guarded by Transport.mu. It is
+// used only after a probe has come back by that route, so calls to a dead peer still fail at once.
 type detour struct {
 	via     string        // empty if none is known
 	probeAt time.Duration // no probe goes before then

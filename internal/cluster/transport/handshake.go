@@ -33,7 +33,7 @@ func dial(ctx context.Context, addr string, kind connKind) (net.Conn, error) {
 	return raw, nil
 }
 
-// shake runs a handshake on raw, and closes raw if that fails, takes too long or outlasts t.
+// shake runs a handshake on raw. It closes raw if the handshake fails or takes too long, or if the transport closes.
 func (t *Transport) shake(raw net.Conn, handshake func() error) error {
 	stop := context.AfterFunc(t.ctx, func() { raw.Close() })
 	defer stop()
@@ -141,7 +141,7 @@ func (t *Transport) agree(addr string, c *conn) (*link, error) {
 	}
 	l, err := t.adopt(addr, c, false)
 	if err != nil {
-		_, _ = c.stream.Write([]byte{drop}) // the hang-up that follows says the same
+		_, _ = c.stream.Write([]byte{drop}) // if this fails, the hang-up that follows tells the peer the same
 		return nil, err
 	}
 	if _, err := c.stream.Write([]byte{keep}); err != nil {

@@ -38,7 +38,7 @@ type link struct {
 	used      atomic.Bool // real traffic has passed since the monitor last looked
 	receiving atomic.Bool // a large frame is arriving
 
-	// The monitor's own.
+	// Only the monitor uses these fields.
 	liveness    liveness
 	redialTicks int // how much longer frames may wait for the connection; zero: as long as the dial takes
 

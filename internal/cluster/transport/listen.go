@@ -97,7 +97,7 @@ func (t *Transport) acceptPeer(raw net.Conn, first []byte) {
 	case errors.Is(err, errOtherRelease):
 		t.log.Error("refused a peer", "remote", raw.RemoteAddr().String(), "cause", err) // the peer sees only a hang-up
 	case err != nil:
-		// Anyone can cause this, so it must not fill the log. A real peer reports it at its end.
+		// Anyone can cause this error, so it must not fill the log. A real peer logs the error at its own end.
 		t.log.Debug("dropped a peer connection", "remote", raw.RemoteAddr(), "cause", err)
 	case bulk != nil:
 		t.bulkConns.give(bulk)
@@ -163,13 +163,13 @@ func (c *sniffedConn) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
-// Meter has count told of the bytes of each read. Call it before the first.
+// Meter arranges for count to be called with the size of each read. Call it before the first read.
 func (c *sniffedConn) Meter(count func(bytes int)) { c.meter = count }
 
 // NetConn returns the connection underneath, for setting socket options.
 func (c *sniffedConn) NetConn() net.Conn { return c.Conn }
 
-// ReadFrom keeps sendfile within net/http's reach.
+// ReadFrom lets net/http use sendfile on the connection.
 func (c *sniffedConn) ReadFrom(r io.Reader) (int64, error) { return io.Copy(c.Conn, r) }
 
 // CloseWrite lets net/http deliver an error response to a client that is still sending.

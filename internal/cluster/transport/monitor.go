@@ -19,8 +19,8 @@ const (
 	minWriteGap   = 50 * time.Microsecond
 	firstWriteGap = 250 * time.Microsecond
 	maxWriteGap   = 5 * time.Millisecond
-	// messageHaste divides the gap on links that carry one-way messages. Those are Raft's: they go
-	// to a few peers, yet are most of a commit's hops, so a packet buys most time there.
+	// messageHaste divides the gap on links that carry one-way messages. Those are Raft's messages, which go
+	// to few peers but make up most of a commit's hops. So an extra packet saves most time on those links.
 	messageHaste = 3
 )
 
@@ -48,8 +48,8 @@ func (t *Transport) monitor() {
 	}
 }
 
-// nextWriteGap steers the gap between two writes to one peer so that load, the node's writes as a
-// share of its budget, comes to one.
+// nextWriteGap adjusts the gap between two writes to one peer so that
+// load tends to 1. load is the node's writes as a share of its budget.
 func nextWriteGap(gap time.Duration, load float64) time.Duration {
 	if gap == 0 && load > 1 {
 		gap = firstWriteGap
@@ -87,7 +87,7 @@ func (v *liveness) tick(o observation) (ping, dead bool) {
 	}
 	if o.inUse {
 		v.activeFor = activeTicks
-	} else if v.activeFor > 1 || v.silentFor == 0 { // a link does not go idle on an open question
+	} else if v.activeFor > 1 || v.silentFor == 0 { // a link does not go idle while a ping is unanswered
 		v.activeFor = max(0, v.activeFor-1)
 	}
 	return v.activeFor > 0, v.silentFor >= silentTicks
@@ -129,7 +129,7 @@ func (l *link) tick() {
 		reading: c.socket.reading.Load(),
 	})
 	if ask || l.pings.echo != 0 {
-		// On a link in use, the ping waits up to one tick for a write to ride on.
+		// On a link in use, the ping waits for up to one tick, so that it can leave with another write.
 		if l.pings.due || !used {
 			wait.Signal(l.wake)
 		}

@@ -143,8 +143,8 @@ func (t *Transport) serve(addr string, c *conn) (*link, error) {
 	return l, nil
 }
 
-// retire takes a closing link out of service. After a mere break, new frames wait a moment
-// for the next dial; after silence that dial would hang, so they are refused.
+// retire takes a closing link out of service. If the connection only broke, new frames wait a moment
+// for the next dial. If the peer went silent, that dial would hang, so new frames are refused.
 func (t *Transport) retire(l *link, cause error) {
 	t.mu.Lock()
 	delete(t.links, l)
@@ -191,7 +191,7 @@ func (t *Transport) keepDialing(p *peer, delay time.Duration) {
 			t.workers.Go(l.run)
 			began, delay = t.now(), minBackoff
 		case errors.Is(err, errDuplicate) && t.now()-began < handshakeTimeout:
-			// The connection that won is about to arrive, or to be found dead.
+			// The duplicate connection that was chosen is about to arrive, or to be found dead.
 		default:
 			t.markDown(p.addr, err)
 		}

@@ -80,7 +80,7 @@ func (e *Entry) room(pieceBytes int64) int64 {
 	return pieceBytes + pieceBytes/e.piece.StackSurplus() - e.holds.Shape.Total
 }
 
-// spent reports whether e has been built on so much that it is better to start afresh. The caller holds the cache's mu.
+// spent reports whether e has been edited so often that it is better to render the piece afresh. The caller holds the cache's mu.
 func (e *Entry) spent() bool {
 	return e.depth == patch.MaxPatches || e.index.Total > piece.MaxIndexBytes || e.file.bytes > maxFileGrowth*(e.layout.Len()+e.index.Base)
 }

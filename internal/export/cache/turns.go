@@ -11,13 +11,13 @@ import (
 // answerBytes of cache traffic cost about as much as beginning one answer.
 const answerBytes = 256 << 10
 
-// turns orders those who fill a cache.
+// turns orders the callers that want to fill a cache.
 type turns struct {
 	mu      sync.Mutex
 	byPiece map[piece.ID]*fillers
 }
 
-// fillers are those who want to render one piece.
+// fillers are the callers that want to render one piece.
 type fillers struct {
 	turn  chan struct{}
 	count int
@@ -61,7 +61,7 @@ func (c *Cache) FillInTurn(ctx context.Context, fill FillFunc, req piece.Request
 	}
 	defer done()
 	if c.exact(req) != nil {
-		// Forty who all began their answers at once would keep live requests waiting for milliseconds.
+		// If forty partners' answers all began at once, they would keep live requests waiting for milliseconds.
 		return nil, c.disk.pacer.Charge(ctx, pace.FromCache, answerBytes)
 	}
 	b.Frames = b.Frames[:0]

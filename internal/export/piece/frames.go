@@ -90,7 +90,7 @@ func (f Frames) Check(plainLen int64) error {
 
 // Codec compresses and decompresses single frames. It is safe for concurrent use.
 type Codec struct {
-	// An encoder's table is 256 KiB, so it matters that a core gets the one that it had last.
+	// An encoder's table is 256 KiB, so a core should get the encoder that it used last, which is still in its cache.
 	encoders sync.Pool
 	decoder  *zstd.Decoder
 }
@@ -175,8 +175,8 @@ func (c *Codec) AppendPlain(dst, frame []byte, plainLen int64) ([]byte, error) {
 	return append(dst, plain...), nil // which moves nothing if it was decoded in place
 }
 
-// Bind mixes the place where frames lie in a file into their CRCs, or takes it out again.
-// A sound frame that is found anywhere else, as after a misdirected write, then fails its check.
+// Bind mixes the frames' position in a file into their CRCs, or takes it out again. A sound
+// frame that is found at any other position, as after a misdirected write, then fails its check.
 func (f Frames) Bind(path string, at int64) {
 	var place [16]byte
 	binary.BigEndian.PutUint64(place[:], xxhash.Sum64String(path))

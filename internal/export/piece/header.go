@@ -24,7 +24,7 @@ func ParseTag(text string) (t Tag, err error) {
 	return t, nil
 }
 
-// Progress is how much of a run of frames a client has. The zero value is nothing of any.
+// Progress is how much of a run of frames a client has. The zero value means that it has none of any run.
 type Progress struct {
 	Bytes int64
 	Of    Tag

@@ -29,8 +29,8 @@ const (
 // IndexSum extends the checksum of an index over more of it.
 func IndexSum(sum uint32, index []byte) uint32 { return crc32.Update(sum, castagnoli, index) }
 
-// StackSurplus is the part of a piece by which its stack may be longer. More would cost each client more on the wire
-// than rendering afresh costs once. Patches are always text, so they weigh more on top of columns.
+// StackSurplus is the part of a piece's length by which its stack may be longer than the piece. A longer stack would cost the clients
+// more on the wire than rendering afresh costs once. Patches are always text, so they add relatively more to a piece of columns.
 func (id ID) StackSurplus() int64 {
 	if id.Columns {
 		return 10

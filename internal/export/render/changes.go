@@ -65,7 +65,7 @@ func (r *job) lookUp(ctx context.Context, room int64) (changes []piece.Change, e
 	return changes, err
 }
 
-// changeTo keeps key. row is nil if the instant has none.
+// changeTo returns the change to a key, and keeps a reference to key. row is nil if the instant has no such row.
 func (r *job) changeTo(key []byte, row schema.Row) piece.Change {
 	if row == nil {
 		return piece.Change{Key: key}

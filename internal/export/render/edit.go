@@ -99,7 +99,7 @@ func (e *editor) editBlocks(ctx context.Context, old *indexCursor, changes []pie
 			continue
 		}
 		framesLen, indexLen := len(e.out.Frames), len(e.out.Index)
-		// A block may grow before it is cut again, or every insert would leave a splinter.
+		// A block may grow somewhat before it is cut again. Otherwise every insert would leave a tiny block behind.
 		if err := e.render(ctx, span, 2*BlockBytes); err != nil {
 			return err
 		}

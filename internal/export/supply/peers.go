@@ -115,7 +115,7 @@ func (s *Supplier) peerHandler(buffers *piece.Pool, produce func(context.Context
 			http.Error(w, "malformed request: "+err.Error(), http.StatusBadRequest)
 			return
 		}
-		// The deadline frees the buffer if the peer stops reading. Without one, its connection ending does.
+		// The deadline frees the buffer if the peer stops reading. If no deadline can be set, the buffer is freed when the connection ends.
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(callTimeout))
 
 		var res piece.Result

@@ -10,8 +10,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 )
 
-// awaited counts the renderings that this node is waiting for, by replica.
-// Copies are written in order, so a replica with little room would otherwise set every partner's pace.
+// awaited counts, for each replica, the renderings that this node is waiting for. Partners
+// write their copies in order, so without this a slow replica would set every partner's pace.
 type awaited struct {
 	mu   sync.Mutex
 	from map[base.NodeID]int
@@ -42,7 +42,7 @@ func (s *Supplier) replicasFor(req piece.Request) []meta.Node {
 	if v, err := s.source.View(); err == nil {
 		live := s.source.LiveNodes()
 		located, _ := s.source.Locate(req.From)
-		// An observer gets only the first round: if that goes wrong, the voters are more likely to be right.
+		// An observer is asked only in the first round. If that round goes wrong, the voters are more likely to be right.
 		observer := base.Replica{ID: base.NewReplicaID(0, located.Descriptor.Observer), Learner: true}
 		for _, replica := range append(slices.Clip(located.Descriptor.Replicas), observer) {
 			node := v.Node(replica.ID.Node())

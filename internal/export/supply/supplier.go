@@ -55,8 +55,8 @@ type Config struct {
 	Logger     *slog.Logger
 }
 
-// How many pieces a node holds in memory for its peers. A holder only ever waits for a purpose further
-// down the list, and never for a client's buffer, so nodes that fetch from each other cannot deadlock.
+// These say how many pieces a node holds in memory for its peers, by purpose. The holder of a buffer only ever waits for
+// one from further down this list, and never for a client's buffer. So nodes that fetch from each other cannot deadlock.
 const (
 	homePieces   = 48 // being sent to peers from their home
 	renderPieces = 16 // being rendered for peers

@@ -1,6 +1,6 @@
 package columns
 
-// arena hands out parts of one allocation, which grows at a reset to what was taken before it.
+// arena hands out parts of one allocation. At a reset, the allocation grows to the total that was taken since the last one.
 type arena[T any] struct {
 	memory []T
 	taken  int

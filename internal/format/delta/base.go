@@ -16,8 +16,8 @@ const (
 	damagedRows = 4
 )
 
-// Base cuts an earlier copy at keys. It reads the copy once, from the start, and parses only a few of its rows.
-// Whatever the copy holds, it gives some of its rows or none. It is not safe for concurrent use.
+// Base cuts an earlier copy at given keys. It reads the copy once, from the start, and parses only a few of its
+// rows. Whatever the copy holds, Base returns only rows that are in it. It is not safe for concurrent use.
 type Base struct {
 	table  *schema.Table
 	format base.Format
@@ -54,8 +54,8 @@ func (b *Base) AppendRows(dst, firstKey, lastKey []byte, limit int) []byte {
 	return dst
 }
 
-// search returns the first row of the window, from one on, whose key has been reached.
-// A row that cannot be read goes with the next that can, and failing that it is passed.
+// search returns the first row of the window, from a given row on, whose key has been reached. A row
+// that cannot be read is treated like the next one that can, and is passed over if there is none.
 func (b *Base) search(from int, reached func(key []byte) bool) int {
 	return from + sort.Search(b.window.len()-from, func(n int) bool {
 		for i := from + n; i < min(from+n+damagedRows, b.window.len()); i++ {

@@ -29,7 +29,7 @@ func NewOutline(table *schema.Table, format base.Format, text []byte, wholeBytes
 		}
 		o.Groups = binary.LittleEndian.AppendUint32(o.Groups, sum)
 	}
-	// The rows with the lowest hashes are a sample that no pattern in the changes can keep in step with.
+	// The sample is the rows with the lowest hashes, so that no regular pattern of changes can bias it.
 	lowest := make([]uint32, 0, samples+1)
 	for _, hash := range piece.hashes {
 		if len(lowest) < samples || hash < lowest[samples-1] {

@@ -20,7 +20,7 @@ func ParseShape(text string) (s Shape, err error) {
 	return s, nil
 }
 
-// Progress is how much of a stack a client has. The zero value is nothing of any.
+// Progress is how much of a stack a client has. The zero value means that it has none of any stack.
 type Progress struct {
 	Bytes int64
 	Of    Shape

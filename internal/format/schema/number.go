@@ -100,7 +100,7 @@ func allDigits(text []byte) bool {
 	return true
 }
 
-// appendInt is [strconv.AppendInt] in half the time. It may overwrite seven bytes of dst's spare capacity.
+// appendInt does what [strconv.AppendInt] does, in half the time. It may overwrite seven bytes of dst's spare capacity.
 func appendInt(dst []byte, n int64) []byte {
 	if n < 0 {
 		return appendUint(append(dst, '-'), -uint64(n))

@@ -101,7 +101,7 @@ func (c *column) appendText(dst, b []byte) (out, rest []byte) {
 // linePair is one row in both formats.
 type linePair struct{ json, csv []byte }
 
-// linePairs lends buffers to [Table.Measure]. Ones on the stack would escape into package crc32.
+// linePairs lends buffers to [Table.Measure]. Buffers on the stack would escape to the heap when they are passed to package crc32.
 var linePairs = sync.Pool{New: func() any { return new(linePair) }}
 
 // Measure returns what row adds to an export in each format.

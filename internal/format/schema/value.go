@@ -60,7 +60,7 @@ func (c *column) appendValue(dst, text []byte) ([]byte, error) {
 	}
 }
 
-// numeralError puts an error from strconv in our words.
+// numeralError rewords an error from strconv for the user.
 func numeralError(err, syntax, outOfRange error) error {
 	switch {
 	case err == nil:

@@ -86,8 +86,8 @@ type Writer struct {
 // NewWriter returns a writer.
 func NewWriter(w io.Writer) *Writer { return &Writer{out: bufio.NewWriterSize(w, bufferBytes)} }
 
-// Send writes a frame, whose head must be shorter than 64 KiB. It never waits for company, but frames that
-// queue up behind a write share the next one. If that fails, only the last of their senders may hear of it.
+// Send writes a frame, whose head must be shorter than 64 KiB. It never waits for other frames, but frames that queue
+// up behind one write share the next. If that write fails, perhaps only the last of their senders gets the error.
 func (w *Writer) Send(f Frame) error {
 	w.queued.Add(1)
 	w.mu.Lock()

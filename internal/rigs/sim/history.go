@@ -37,7 +37,7 @@ type call struct {
 	ts             base.Timestamp
 	code           base.Code
 
-	// What really happened, which its client may never have heard.
+	// These fields say what really happened, which the client may never have heard.
 	committed base.Timestamp
 	decided   moment
 }
@@ -53,7 +53,7 @@ func (r *request) acknowledged() moment {
 	return first
 }
 
-// acknowledgedOn is acknowledged for the copies that have a key. No other vouches for that row.
+// acknowledgedOn is like acknowledged, but counts only the copies that write a key. No other copy says anything about that row.
 func (r *request) acknowledgedOn(k key) moment {
 	calls := slices.DeleteFunc(slices.Clone(r.calls), func(c *call) bool { return !slices.Contains(c.keys(), k) })
 	return (&request{calls: calls}).acknowledged()

@@ -65,7 +65,7 @@ func (r *replica) splitObserver(c *statemachine.Child) {
 	r.mark("an observer splits")
 }
 
-// dropObserver is what becomes of one that is too far behind, moved, or in the way on a full disk.
+// dropObserver removes an observer, as happens when it is too far behind, is moved, or takes room on a full disk.
 func (g *group) dropObserver() {
 	if g.observer != nil {
 		g.observer.erase()

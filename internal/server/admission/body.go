@@ -11,8 +11,9 @@ import (
 
 // Bounds on the memory of bodies.
 const (
-	// ShortBody is where a body starts to count as long. Its first ShortBody bytes of a body are charged as they arrive, so that promising a long one holds
-	// nothing. Then it waits for room for all of it, or many would each get a part and none the whole.
+	// ShortBody is the size at which a body starts to count as long. The first ShortBody bytes of a body are charged as
+	// they arrive, so a client that announces a long body and sends nothing holds no memory. After that the body waits
+	// until there is room for all of it. Otherwise many bodies would each get a part of the room, and none could finish.
 	ShortBody        = 128 << 10
 	MaxLongBodyBytes = 96 << 20
 	// leastLongBodyBytes is two of the longest, so that one slow upload does not stop all others.

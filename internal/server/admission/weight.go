@@ -34,7 +34,7 @@ func acquire(ctx context.Context, from *semaphore.Weighted, share int64) bool {
 	return from.Acquire(ctx, share) == nil
 }
 
-// Weigh judges a transaction before it is parsed. Each operation opens two objects.
+// Weigh estimates a transaction's cost before it is parsed. It counts the operations by the two JSON objects that each one opens.
 func Weigh(body []byte) int64 {
 	return int64(len(body) + opWeight*min(bytes.Count(body, []byte("{"))/2, input.MaxOps))
 }

@@ -19,7 +19,7 @@ func (w *Widths) Guess(table base.TableID) int64 {
 	return cmp.Or(w.of(table).Load(), schema.MaxRowBytes)
 }
 
-// Note raises the guess at once, and lowers it slowly. Narrow rows leave it unwritten, since all cores read it.
+// Note raises the guess at once, and lowers it slowly. A narrow row does not write to the entry, because all cores read it.
 func (w *Widths) Note(table base.TableID, size int64) {
 	if old := w.of(table).Load(); old == 0 || max(old, size) >= lightWeight {
 		w.of(table).Store(max(1, size, old-old/8))

@@ -83,8 +83,8 @@ func (s *server) table(c *call, name string) (*meta.OpenTable, error) {
 	return nil, base.Errorf(base.TableNotFound, "there is no table %.100q", name)
 }
 
-// onCurrentTables runs work, and again on a fresh view if it fails as it would with a table that
-// was deleted and created anew since the call's view. Such a failure has written nothing.
+// onCurrentTables runs work. If the error is one that a table which was deleted and created
+// again would cause, it runs work once more on a fresh view. Such a failure has written nothing.
 func (s *server) onCurrentTables(c *call, work func() error) error {
 	seen := c.view.Version
 	err := work()
@@ -112,7 +112,7 @@ func (s *server) findExport(c *call, id meta.ExportID) (meta.Export, error) {
 	return s.Cluster.LookupExport(ctx, id)
 }
 
-// ownExport returns the export that the path names. Another's is answered as a missing one is.
+// ownExport returns the export that the path names. Another key's export gets the same error as a missing one.
 func (s *server) ownExport(c *call) (meta.Export, error) {
 	id := meta.ExportID(c.r.PathValue("id"))
 	e, err := s.findExport(c, id)

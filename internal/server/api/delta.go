@@ -9,7 +9,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/admission"
 )
 
-// maxQuestionBytes bounds the questions that a node holds. They have room of their own, so that partners take none from transactions.
+// maxQuestionBytes bounds the memory for the bodies of requests that compare pieces.
+// They have a quota of their own, so that partners take no room from transactions.
 const maxQuestionBytes = 128 << 20
 
 // delta answers a client that compares one piece with its earlier copy.

@@ -40,7 +40,7 @@ func (s *server) createExport(c *call) error {
 	if _, err := s.table(c, spec.Table); err != nil {
 		return err
 	}
-	// Taking the spec, and not the body, lets a repeat spell the same request another way.
+	// The repeat is identified by the spec and not by the body, so that it may encode the same request differently.
 	spec.Repeat = repeatOf(c, fmt.Appendf(nil, "%q %s %q %d %d %d", spec.Table, spec.Format, spec.Snapshot, spec.Lease, spec.Idle, spec.Budget))
 	spec.Owner = c.key.ID
 	e, err := s.Cluster.CreateExport(c.ctx(), spec)

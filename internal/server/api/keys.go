@@ -36,7 +36,8 @@ func (s *server) initCluster(c *call) error {
 	return c.reply(http.StatusCreated, describeKey(admin, secret))
 }
 
-// fromThisMachine does not count a web page that a local browser runs: those name their origin.
+// fromThisMachine reports whether a request came over loopback. It does not count
+// a request from a web page in a local browser, which has an Origin header.
 func fromThisMachine(r *http.Request) bool {
 	peer, err := netip.ParseAddrPort(r.RemoteAddr)
 	return err == nil && peer.Addr().IsLoopback() && r.Header.Get("Origin") == ""

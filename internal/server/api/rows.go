@@ -38,7 +38,7 @@ func (s *server) readRow(c *call) error {
 		if row == nil {
 			return errNoRow
 		}
-		if size := int64(len(row)); size > smallBytes { // a client that is slow to take it holds it here
+		if size := int64(len(row)); size > smallBytes { // the row stays in memory while a slow client reads it
 			if !s.bodyBytes.Take(size) {
 				return admission.ErrTooManyBytes
 			}
@@ -82,9 +82,10 @@ func (c *call) replyWithTimestamp(object []byte, ts base.Timestamp) {
 	c.replyEncoded(http.StatusOK, append(object, "\"}\n"...))
 }
 
-// fetchRow keeps wide rows from filling the links to other nodes, which also carry the heartbeats.
+// fetchRow reads a row. It limits how many wide rows are read at once, so that
+// they do not fill the links to other nodes, which also carry the heartbeats.
 func (s *server) fetchRow(c *call, key base.Key) (row schema.Row, version base.Timestamp, leader base.NodeID, _ error) {
-	if c.streamReader() != nil { // which has one row in hand at most, and takes none from another node
+	if c.streamReader() != nil { // a stream's reader holds at most one row, and fetches none from another node
 		if row, version, ok := s.Cluster.ReadAtOnce(key); ok {
 			return row, version, s.Cluster.Self(), nil
 		}

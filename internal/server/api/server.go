@@ -187,7 +187,7 @@ func (s *server) serve(c *call, route *route) error {
 	return route.handle(c)
 }
 
-// noRoute answers what no route matches, in JSON as the mux would not.
+// noRoute answers a request that matches no route. It answers in JSON, which the mux would not.
 func (s *server) noRoute(c *call) error {
 	var allowed []string
 	for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodDelete} {

@@ -130,7 +130,7 @@ func (sc *streamConn) Read(p []byte) (int, error) {
 	return sc.source.Read(p)
 }
 
-// extendDeadline does so once a second at most, since changing a timer costs a good part of a read.
+// extendDeadline moves the deadline at most once a second, since changing a timer costs a good part of a read.
 func (sc *streamConn) extendDeadline() {
 	if time.Since(sc.extended) > time.Second {
 		sc.extended = time.Now()
@@ -189,7 +189,8 @@ func (sc *streamConn) beginCommit(id uint32) (ctx context.Context) {
 	return ctx
 }
 
-// cancel does to a transaction what hanging up does to a plain request. It also forgets one that has ended.
+// cancel stops a transaction's retries, as hanging up does for a plain
+// request. It is also called to forget a transaction that has ended.
 func (sc *streamConn) cancel(id uint32) {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()

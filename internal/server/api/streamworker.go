@@ -29,7 +29,7 @@ type streamWorker struct {
 	answered   bool
 }
 
-// streamTask is to be the stream's reader, or else to run the worker's call in a context.
+// streamTask tells a worker to become the stream's reader, or else to run its call in a context.
 type streamTask struct {
 	read bool
 	ctx  context.Context
@@ -130,7 +130,7 @@ func (w *streamWorker) serve(ctx context.Context) {
 		w.read.URL.RawQuery = string(w.call.Body)
 		s.streams.read(w, w.read)
 	default:
-		// HTTP trims a header's value, and a repeat of this transaction may come that way.
+		// HTTP trims a header's value. The key is trimmed here too, because a repeat of this transaction may come as a plain request.
 		w.commit.Header.Set("Idempotency-Key", textproto.TrimString(string(w.call.Head)))
 		w.requestBody.Reset(w.call.Body)
 		w.commit.ContentLength = int64(len(w.call.Body))

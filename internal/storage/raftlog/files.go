@@ -56,7 +56,7 @@ func newFiles(fs vfs.FS, dir string, segmentSize int64) *files {
 
 func (f *files) path(name string) string { return f.fs.PathJoin(f.dir, name) }
 
-// readAt reads from a segment, which may have been trimmed meanwhile: errSegmentGone.
+// readAt reads from a segment. It returns errSegmentGone if the segment has been trimmed meanwhile.
 func (f *files) readAt(id segmentID, p []byte, offset int64) error {
 	f.mu.RLock()
 	s, closed := f.segments[id], f.segments == nil
@@ -103,8 +103,8 @@ func (f *files) sync() error {
 	return nil
 }
 
-// fail makes a failed sync final. It keeps only the cause's text: an ENOSPC from a sync must not
-// look like one that is worth retrying.
+// fail makes a failed sync final. It keeps only the text of the cause, because
+// an ENOSPC from a sync must not look like one that is worth retrying.
 func (f *files) fail(cause error) error {
 	f.err = fmt.Errorf("%w: sync in %s: %s", ErrFailed, f.dir, cause.Error())
 	return f.err

@@ -32,7 +32,7 @@ type Group struct {
 	log *Log
 	id  base.RangeID
 
-	// mu is never held during I/O. The appender, who alone changes all but the cache, reads without it.
+	// mu is never held during I/O. Only the appender changes anything but the cache, so it reads without mu.
 	mu        sync.Mutex
 	stored    bool
 	replica   base.ReplicaID
@@ -94,7 +94,8 @@ func (g *Group) Entries(lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
 	}
 }
 
-// lookUp returns the entries asked for. The first of them are blank, and onDisk says where they lie.
+// lookUp returns the entries asked for. The first of them may be blank
+// because they are not in the cache, and onDisk says where those lie.
 func (g *Group) lookUp(lo, hi, maxSize uint64) (entries []raftpb.Entry, onDisk []location, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

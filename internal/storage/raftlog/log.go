@@ -234,8 +234,8 @@ func (l *Log) Close() error {
 	if errors.Is(l.files.err, ErrClosed) {
 		return nil
 	}
-	// One more record vouches for the last real one, whose damage would otherwise pass for a torn
-	// tail. Nothing depends on it, so a full disk is no reason to fail.
+	// One more record shows that the last real one was durable. Otherwise damage to that one would
+	// look like a torn tail. Nothing depends on the extra record, so a full disk is no reason to fail.
 	err := l.files.sync()
 	if err == nil {
 		l.encoder.begin(l.Seq(), l.files.floor, l.marks.unsaved())

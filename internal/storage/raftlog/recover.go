@@ -134,12 +134,11 @@ func errDamaged(s *segment) error {
 	return fmt.Errorf("%w: segment %d is damaged at offset %d", ErrCorrupt, s.id, s.end)
 }
 
-// dropTornTail deals with what follows the active segment's last good record. Unsynced records
-// reach the disk in any order, so good ones may follow a torn one; they are erased, lest they come
-// back to life behind new records. But if one says that the bad record had been synced, that was
-// not torn but damaged.
+// dropTornTail deals with what follows the active segment's last good record. Unsynced records reach the disk in any
+// order, so good ones may follow a torn one. They are erased, or they could be read again after new records have been
+// written. But if one of them says that the bad record had been synced, then that record was damaged, not torn.
 //
-// An erased header keeps its salt, so that the next start erases it again in case this one's sync fails.
+// An erased header keeps its salt, so that the next start erases it again in case this start's sync fails.
 func (f *files) dropTornTail(data []byte) error {
 	s := f.active
 	var strays []int64

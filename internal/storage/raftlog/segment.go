@@ -128,8 +128,8 @@ func (s salt) headersFrom(data []byte, from int64) iter.Seq2[int64, int64] {
 // segment is an open segment file.
 type segment struct {
 	segmentHeader
-	end    int64 // of the last record; the appender's own
-	filled int64 // the file has been written up to here, at least; likewise
+	end    int64 // of the last record; only the appender uses it
+	filled int64 // the file has been written at least up to here; only the appender uses it
 
 	mu   sync.RWMutex // keeps the file from being closed, and recycled, under a reader
 	file vfs.File     // nil once closed

@@ -4,8 +4,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// close is for a range of a deleted table. It aborts the attempts that the range could still decide.
-// The rest have their anchors elsewhere, and end as those say.
+// close closes a range of a deleted table. It aborts the attempts that the range could still
+// decide. The other attempts have their anchors elsewhere, and end as those anchors decide.
 func (r *Range) close() Result {
 	r.state.Closed = true
 	for _, txn := range r.gather().Prepared {

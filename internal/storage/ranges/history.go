@@ -12,9 +12,9 @@ import (
 
 //msgp:vartuple Bucket
 
-// Shelf is a part of the history space that holds buckets. A range has one of its own until it splits.
-// No other range has records there, so one deletion can take many neighbouring buckets.
-// After a split the buckets stay where they are, and each half has its own keys in them.
+// Shelf is a key prefix in the history space, under which buckets are stored. A range has a shelf of its
+// own until it splits. No other range has records there, so one deletion can remove many neighbouring
+// buckets. After a split the buckets stay where they are, and each half has its own keys in them.
 type Shelf string
 
 func shelfOf(id base.RangeID, splits uint32) Shelf {
@@ -23,12 +23,12 @@ func shelfOf(id base.RangeID, splits uint32) Shelf {
 
 func (s *State) shelf() Shelf { return shelfOf(s.Descriptor.ID, s.Splits) }
 
-// commonShelf is shared by all ranges, under the id of the meta group, which keeps no history. There the versions that
-// the same pins see lie together on a node whatever their range, so they fill whole files, which go without being read.
+// commonShelf is shared by all ranges. It is under the id of the meta group, which keeps no history. On it, the versions that
+// the same pins see lie together whatever their range. So they fill whole files, which can be deleted without being read.
 var commonShelf = shelfOf(base.MetaRange, 0)
 
-// fewPins is the most with which a range files a new bucket on the common shelf.
-// Each bucket there needs a deletion of its own, and their number grows with the square of the pins.
+// fewPins is the most pins that a range may have and still put a new bucket on the common shelf. Each bucket
+// there needs a deletion of its own, and the number of buckets grows with the square of the number of pins.
 const fewPins = 8
 
 func (s *State) shelfForNewBucket() Shelf {

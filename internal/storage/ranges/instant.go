@@ -108,7 +108,8 @@ func (r *Reading) lookUp(key base.Key, yield func(base.Key, schema.Row) error) (
 		found = true
 		return yield(key, row)
 	}
-	// A version from before the instant that is current now was current then. Any other says nothing.
+	// If the current version is from before the instant, it was current at the
+	// instant too. Any other current version says nothing about the instant.
 	if peeker, ok := r.view.(statemachine.Peeker); ok {
 		peeker.Peek(statemachine.RowSpace+string(key), func(value []byte) {
 			if v := decodeVersion(value); v.TS <= r.in.ts {

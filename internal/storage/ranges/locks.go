@@ -39,7 +39,7 @@ type Claim struct {
 	Until base.Time
 }
 
-// claimTime outlasts a coordinator's longest pause between tries.
+// claimTime is longer than a coordinator's longest pause between tries.
 const claimTime = 200 * time.Millisecond
 
 // current returns the newest version of a row.
@@ -70,8 +70,8 @@ func (r *Range) clash(w *Write, age Age) (status Status, mode Mode) {
 	return Wait, mode
 }
 
-// claim keeps an exclusive claim exclusive. Its key has drained only because of it,
-// and the sharers would otherwise be back before the claimant's other keys were free.
+// claim records that an older transaction wants a key. An exclusive claim stays exclusive. The key's sharers
+// have left only because of it, and they would otherwise be back before the claimant's other keys were free.
 func (r *Range) claim(key base.Key, age Age, mode Mode, linger time.Duration) {
 	switch c, ok := r.claims[key]; {
 	case !ok || c.Until <= r.state.Now:

@@ -27,7 +27,7 @@ func reachOf(table *schema.Table, writes []*Write) reach {
 	return r
 }
 
-// widen allows for one more write. If it reports false, r is spoilt.
+// widen extends the bounds to allow for one more write. If it reports false, r must not be used again.
 func (r reach) widen(table *schema.Table, w *Write) bool {
 	for _, a := range w.Adds {
 		if !r.include(table, a.Column, a.Delta) {

@@ -15,7 +15,7 @@ import (
 // Epoch numbers the periods by which outcomes are filed, so that they can be dropped in bulk.
 type Epoch uint32
 
-// epochLength is the least time for which an outcome is kept: the promised ten minutes, and slack.
+// epochLength is the least time for which an outcome is kept. It is the promised ten minutes, with a margin.
 const epochLength = 12 * time.Minute
 
 func (e Epoch) prefix() string {
@@ -48,8 +48,8 @@ func (r *Range) holdReceipt(txn *Prepared) {
 
 func (r *Range) epoch() Epoch { return Epoch(r.state.Now / base.Time(epochLength)) }
 
-// record files an outcome under the key of its anchor or receipt, so that it follows that key through splits.
-// No row key is a prefix of another, so the suffix cannot carry it over a boundary.
+// record stores an outcome under the key of its anchor or receipt, so that the outcome follows that key
+// through splits. No row key is a prefix of another, so the added suffix cannot move it into another range.
 func (r *Range) record(anchor base.Key, repeat string, o Outcome) {
 	if repeat == "" {
 		return

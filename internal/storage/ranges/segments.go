@@ -56,7 +56,7 @@ func (r *Range) count(key base.Key, change base.Totals) {
 	r.mergeSmallSegments()
 }
 
-// measure totals the rows of a span until it has enough. It returns the first key left out.
+// measure totals the rows of a span until it has enough. It returns the first key that it left out.
 func (r *Range) measure(span base.Span, enough func(base.Totals) bool) (sum base.Totals, next base.Key) {
 	in := within(statemachine.RowSpace, span)
 	r.store.Scan(in.Start, in.End, func(key, value []byte) bool {

@@ -25,8 +25,8 @@ type State struct {
 	Prepared  []*Prepared
 	Decisions []Decision
 	Claims    []Claim
-	// Veto bars the attempts that began before it from preparing at their anchor. It stands in
-	// for a record of each one that was aborted here before its prepare arrived.
+	// Veto stops the attempts that began before it from preparing at their anchor. It replaces
+	// a separate record for each attempt that was aborted here before its prepare arrived.
 	Veto   base.Time
 	Epochs []Epoch // that hold outcomes for repeats, oldest first
 	Closed bool    // the table has been deleted

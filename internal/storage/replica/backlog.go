@@ -2,7 +2,7 @@ package replica
 
 import "time"
 
-// promptly is how soon a follower applies what is committed, if it is fit to lead.
+// promptly is how soon a follower must apply what is committed, to be fit to lead.
 const promptly = 500 * time.Millisecond
 
 // backlog times how long a follower takes to apply what is committed.

@@ -111,8 +111,8 @@ func answer(readers []chan error, err error) {
 	}
 }
 
-// promise is a follower's side of the lease. A replica that has just started
-// may have made one before, so it starts with a promise to nobody.
+// promise is a follower's side of the lease. A replica that has just started may have
+// made a promise before it stopped, so it starts with a promise that names no leader.
 type promise struct {
 	leader     base.NodeID
 	since      time.Duration
@@ -132,7 +132,7 @@ func (g *group) mayVote(m *message) bool {
 	case g.sleep.asleep && g.host.Network.Alive(g.promise.leader):
 		return false // its silence means nothing
 	}
-	// Raft's own test counts ticks, which stand still in sleep. A leader ignores this.
+	// Raft's own check counts ticks, which stand still while a group sleeps. A leader ignores this.
 	_ = g.raft.ForgetLeader()
 	return true
 }

@@ -56,7 +56,7 @@ func (h *Host) ask(node base.NodeID, frame []byte, timeout time.Duration) ([]mes
 }
 
 // SetObserver names the node that should keep an observer of the range, or none.
-// This only records the wish: that node does the rest by itself.
+// This only records the choice, and that node then seeds the observer by itself.
 func (r *Replica) SetObserver(ctx context.Context, node base.NodeID) error {
 	for {
 		d := r.Descriptor()
@@ -66,7 +66,7 @@ func (r *Replica) SetObserver(ctx context.Context, node base.NodeID) error {
 		case d.Observer == node:
 			return nil
 		}
-		// To Raft, this is the removal of no member.
+		// Raft sees this change as the removal of a member that does not exist.
 		err := r.propose(ctx, raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode, Context: changeContext(d, node)})
 		if err != nil && !errors.Is(err, errChanged) {
 			return err

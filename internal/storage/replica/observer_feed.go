@@ -239,8 +239,8 @@ func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
 	})
 }
 
-// hasAll notes that the source had nothing more at some time. That does not outweigh another voter's word that the
-// observer is too old, unless it gave entries: this one may be stuck too.
+// hasAll notes that the source had no further entries at some time. Unless the source gave entries, that
+// does not cancel another voter's answer that the observer is too old, because this source may be stuck too.
 func (o *tracked) hasAll(at time.Duration, gaveEntries bool) {
 	if gaveEntries || o.misses == 0 {
 		o.tooOld = 0
@@ -273,10 +273,11 @@ func (f *Feed) fetch(node base.NodeID, observers []*tracked) (map[base.RangeID]*
 	return answers, err
 }
 
-// miss moves an observer on to the next voter. Once it has been called too old as often as there are voters, it is deleted, to be seeded again.
+// miss moves an observer on to the next voter. Once it has been told that it is
+// too old as many times as there are voters, it is deleted, to be seeded again.
 func (f *Feed) miss(o *tracked, tooOld bool) {
 	o.misses, o.missedAt = o.misses+1, f.host.now()
-	o.release(o.missedAt) // whoever waits had better ask a voter
+	o.release(o.missedAt) // scans that are waiting should ask a voter instead
 	if f.chooseSource(o, o.missedAt); !tooOld {
 		return
 	}

@@ -21,7 +21,7 @@ const (
 	lookEvery = 500 * time.Millisecond
 )
 
-// seeder is the part of a [Feed] that gets it the observers that it lacks.
+// seeder is the part of a [Feed] that fetches the observers that the node lacks.
 type seeder struct {
 	feed     *Feed
 	lacking  []base.Descriptor

@@ -56,7 +56,7 @@ func (g *group) isMissing(id base.ReplicaID) bool {
 	return s != nil && s.lastNoticeAt != 0 && g.stepper.now-s.lastNoticeAt < noticeTime
 }
 
-// found notes that a member has spoken, so its node has it.
+// found notes that a member has sent a message, which shows that its node has the replica.
 func (g *group) found(id base.ReplicaID) {
 	if s := g.snapshots[id]; s != nil {
 		s.lastNoticeAt = 0

@@ -40,7 +40,7 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
 	return entries, err
 }
 
-// Snapshot only tells Raft how far a snapshot would go at least. The real one is streamed apart.
+// Snapshot only tells Raft the least index that a snapshot would reach. The real snapshot is streamed outside Raft.
 func (s storage) Snapshot() (raftpb.Snapshot, error) {
 	return raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{Index: s.replica.group.appliedIndex}}, nil
 }

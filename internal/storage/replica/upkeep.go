@@ -121,7 +121,7 @@ func (g *group) neededAfter() uint64 {
 	return index
 }
 
-// cutLog gives cut the log to itself, and reports whether that made it shorter.
+// cutLog runs cut while no append can, and reports whether that made the log shorter.
 func (h *Host) cutLog(cut func() error) bool {
 	var shorter atomic.Bool
 	_ = h.writer.exclusively(func() { // fails only when the host stops

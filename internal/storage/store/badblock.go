@@ -12,11 +12,12 @@ import (
 
 const rereads, rereadPause = 3, 300 * time.Millisecond
 
-// errBadBlock is damage, as a wrong checksum is. A restart would not cure it: the node would rejoin, come to the same block, and stop again.
+// errBadBlock counts as damage, as a wrong checksum does. A restart would not
+// cure it, because the node would rejoin, come to the same block, and stop again.
 var errBadBlock = errors.New("a block cannot be read, though the disk takes writes")
 
-// rereadingFS tells a bad block from an error that passes, and from a disk that is out of reach.
-// The last may strike every node at once, and must not make them all give up their data.
+// rereadingFS tells a bad block from a passing error, and from a whole disk that cannot be reached. A disk
+// that cannot be reached may strike every node at once, and must not make them all give up their data.
 type rereadingFS struct {
 	vfs.FS
 	scratchDir string

@@ -43,8 +43,8 @@ func (v *View) firstKey(in statemachine.Interval) string {
 	return first
 }
 
-// deleteIfEmpty deletes an interval that has no records, so no reader can tell. Nor can one after a crash,
-// since the deletion is flushed no sooner than the batches that emptied the interval.
+// deleteIfEmpty deletes an interval that has no records, so no reader can see a difference. That also
+// holds after a crash, since the deletion is flushed no sooner than the batches that emptied the interval.
 func (s *Store) deleteIfEmpty(in statemachine.Interval) (deleted bool) {
 	w := &s.watch
 	w.importing.Lock()
@@ -65,8 +65,8 @@ func (s *Store) deleteIfEmpty(in statemachine.Interval) (deleted bool) {
 
 // watch notices commits to an interval while that is being searched, so that they need not wait for the search.
 type watch struct {
-	// importing is held by an import, and by a search. An import may wait for a
-	// flush, so if it shared the gate, a search that wanted that would hold up every commit.
+	// importing is held by an import, and by a search. It is separate from the gate because an import may
+	// wait for a flush. A search that was waiting for the gate behind it would hold up every commit.
 	importing sync.Mutex
 
 	gate     sync.RWMutex          // shared by commits

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A key sets four bits of one word. With four keys to a word, one absent key in 200 passes.
+	// A key sets four bits of one word. With four keys to a word, the filter lets one absent key in 200 pass.
 	keysPerWord    = 4
 	minFilterWords = 8 << 10
 )
@@ -94,7 +94,7 @@ func (f *repeatFilter) rebuild(ctx context.Context, s *Store) {
 	f.mu.Unlock()
 
 	var found []uint64
-	var turn turn // no rests: until it ends, the filter is missing or full
+	var turn turn // it takes no rests, because until it ends the filter is missing or full
 	view := s.View()
 	defer view.Close()
 	all := spaceOf(statemachine.RepeatSpace[0])

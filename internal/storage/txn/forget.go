@@ -8,7 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
-// forgetBatch is how many decisions of one range are worth an entry in its log without waiting for more.
+// forgetBatch is how many decisions of one range justify an entry in its log without waiting for more.
 const forgetBatch = 16
 
 // finished is a commit that every participant knows of, so that its decision can be forgotten.
@@ -16,7 +16,7 @@ type finished struct {
 	txn    ranges.TxnID
 	anchor base.Key
 	since  base.Time
-	// settled says that its range has taken it for an orphan, and will again at every look until it is forgotten.
+	// settled says that the decision's range has taken it for an orphan, and will do so at every check until it is forgotten.
 	settled bool
 }
 
@@ -27,10 +27,10 @@ func (c *Coordinator) finish(f finished) {
 	c.finished = append(c.finished, f)
 }
 
-// Tidy has finished decisions forgotten. Call it now and then.
+// Tidy tells anchors to forget the decisions that are finished. Call it now and then.
 //
-// Each waits up to gather for others of its range to share a command with. Where there are
-// hundreds of ranges, nearly every transaction would otherwise cost one more entry in a log.
+// Each decision waits for up to gather, so that others of its range can share a command with it. Where
+// there are hundreds of ranges, nearly every transaction would otherwise cost one more entry in a log.
 func (c *Coordinator) Tidy(gather time.Duration) {
 	c.mu.Lock()
 	all := c.finished

@@ -21,7 +21,7 @@ type Tables interface {
 func (c *Coordinator) Settle(ctx context.Context, o ranges.Orphan, tables Tables) error {
 	ts := o.Decided
 	if ts == 0 && !tables.Purged(o.Anchor.Table()) {
-		// Aborting at anchor first is what stops a slow coordinator from committing after all.
+		// Aborting at the anchor first is what stops a slow coordinator from committing after all.
 		anchor, _ := c.insist(ctx, ranges.Command{Key: o.Anchor, Decide: &ranges.Decide{Txn: o.Txn}})
 		if anchor.Err != nil {
 			return anchor.Err

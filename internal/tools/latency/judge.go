@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// The lengths of the method. Shorter ones are for tests.
+// These are the lengths that the method asks for. Shorter ones are for tests.
 const (
 	StandardWindow   = 5 * time.Second
 	ShortestBaseline = time.Minute
@@ -25,7 +25,8 @@ const (
 	readLimit, writeLimit = 1.5, 2
 	slidingWindows        = 6 // 30 s
 
-	// driftLimit is how far the two baselines' p99 may differ. Only the second one's write p99 may be higher by writeLimit.
+	// driftLimit is how far the p99 of the two baselines may differ. The one exception
+	// is the second baseline's write p99, which may be higher by writeLimit.
 	driftLimit = 1.3
 	// unsteadyLimit is how far a baseline's worst window of reads may be above its median window.
 	unsteadyLimit = 1.5
@@ -130,7 +131,7 @@ type Judgment struct {
 	Void  []string // each reason why the baselines cannot be trusted
 }
 
-// Verdict takes the night's other gates too, which a void night does not excuse.
+// Verdict returns the night's verdict. It takes the night's other gates too, which must pass even in a void night.
 func (j Judgment) Verdict(others ...Gate) Verdict {
 	switch {
 	case slices.ContainsFunc(slices.Concat(j.Gates, others), Gate.Fails):
@@ -186,7 +187,8 @@ func (n Night) ratioGates(s Stream) []Gate {
 	return append(gates, peak)
 }
 
-// lingeringGate is never excused: harm that fades during the second baseline would otherwise void its own night.
+// lingeringGate compares the second baseline with the first. A void night does not excuse
+// it, or harm that fades during the second baseline would void the night that caused it.
 func (n Night) lingeringGate(s Stream) Gate {
 	_, limit := s.limits()
 	g := Gate{
@@ -219,7 +221,7 @@ func (n Night) causeOfDrift() string {
 	return ""
 }
 
-// doubts returns the reasons that a stream's baselines give for voiding the night.
+// doubts returns the reasons, from one stream's baselines, for which the night is void.
 func (n Night) doubts(s Stream) (reasons []string) {
 	f := s.Figures
 	if !f.Drift.Known() {

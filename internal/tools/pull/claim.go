@@ -13,7 +13,7 @@ import (
 	"github.com/gofrs/flock"
 )
 
-// lockGrace is for a run that has just been killed: it holds its lock until its last sync returns.
+// lockGrace is how long to wait for the lock of a run that has just been killed, which holds it until its last sync returns.
 const lockGrace = 2 * time.Second
 
 var tokenPattern = regexp.MustCompile(`^[A-Z2-7]{8}$`)

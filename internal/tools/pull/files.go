@@ -89,7 +89,7 @@ func renameDurably(from, to string) error {
 	}
 	dir, _ := filepath.Split(to)
 	folder, err := os.Open(dir + ".")
-	if errors.Is(err, fs.ErrPermission) { // a drop box can be written, and not read
+	if errors.Is(err, fs.ErrPermission) { // the folder may be one that can be written and not read
 		return nil
 	} else if err != nil {
 		return err

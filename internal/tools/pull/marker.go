@@ -95,7 +95,7 @@ func (g *guard) dismiss() {
 	}
 }
 
-// withholder takes whole rows, and passes on all but the last one's bytes after its first.
+// withholder takes whole rows. It passes on everything up to the first byte of the last row, and holds back the rest of that row.
 type withholder struct {
 	w      io.Writer
 	format base.Format

@@ -48,7 +48,7 @@ func (r *run) download(ctx context.Context) (_ finished, _ Sums, err error) {
 
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return p.fill(groupCtx) })
-	// Reading back terabytes takes long enough for the export to go idle, so it does not come first.
+	// Reading back terabytes takes so long that the export could go idle, so the download does not wait for it.
 	group.Go(func() error {
 		got, err := fingerprintOf(groupCtx, r.paths.part, start.File.Size)
 		if err == nil && got != start.File {

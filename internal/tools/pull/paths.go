@@ -15,8 +15,8 @@ import (
 // maxStemBytes leaves room for the endings of the working files, where a name has at most 255 bytes.
 const maxStemBytes = 230
 
-// paths are the files of one pull. The names are fixed, or hold the token in the owner file,
-// so a crash leaves nothing that the next run does not clear away.
+// paths are the files of one pull. Their names are fixed, or contain the token that
+// is in the owner file, so the next run can clear away whatever a crash leaves.
 type paths struct {
 	target, part, state, lock, owner string
 }

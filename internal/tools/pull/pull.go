@@ -103,7 +103,7 @@ func (j Job) ToFile(ctx context.Context, path string) (_ Result, err error) {
 		return result, nil
 	}
 	if lost := r.claim.check(); lost != nil {
-		return Result{}, lost // whatever else went wrong followed from that
+		return Result{}, lost // any other error was caused by losing the claim
 	}
 	if client.CodeOf(err) == client.SnapshotExpired {
 		err = errors.Join(err, r.reset(state{Expired: true}))
@@ -258,8 +258,8 @@ func (r *run) finish(ctx context.Context, resumedFrom int64) (Result, error) {
 	return result, err
 }
 
-// release deletes an export, if there is one, even after an interrupt. sha256 is its hash, if all of it arrived.
-// Failing to costs the cluster some storage for a while, and the copy nothing.
+// release deletes the export, if there is one, even after an interrupt. sha256 is the export's hash, if all
+// of it arrived. If this fails, the cluster holds some storage for a while, and the copy is not affected.
 func (j Job) release(ctx context.Context, export *client.Export, sha256 string) {
 	if export == nil {
 		return

@@ -34,7 +34,7 @@ type mark struct {
 	Hashes *hashState  `json:"hashes,omitempty"` // the first release saved none
 }
 
-// serves reports whether the saved run was after the same bytes. Limits such as the lease may differ.
+// serves reports whether the saved run asked for the same bytes as this one. Limits such as the lease may differ.
 func (s *state) serves(req client.ExportRequest, container Container) bool {
 	return s.Request.Table == req.Table && s.Request.Format == req.Format &&
 		s.Request.Snapshot == req.Snapshot && s.Container == container
