@@ -22,7 +22,7 @@ const (
 var roles = []role{server, hotLeader, oracle}
 
 // aim picks the node that has a role. If that node will not do, it picks another and says what that is.
-func (n *nemesis) aim(ctx context.Context, b *blow, k kind, target role) (role, error) {
+func (n *nemesis) aim(ctx context.Context, b *injection, k kind, target role) (role, error) {
 	ctx, cancel := context.WithTimeout(ctx, healLimit)
 	defer cancel()
 	for b.node == nil {

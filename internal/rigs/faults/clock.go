@@ -59,7 +59,7 @@ func Suspend(node *localcluster.Node) (resume func() error, err error) {
 	}, nil
 }
 
-func (n *nemesis) suspend(ctx context.Context, b *blow) error {
+func (n *nemesis) suspend(ctx context.Context, b *injection) error {
 	resume, err := Suspend(b.node)
 	if err != nil {
 		return err
@@ -94,8 +94,8 @@ func (n *nemesis) stepClock(ctx context.Context, node *localcluster.Node, offset
 
 // wrongClock steps a clock by more than any lease of the workload, in a direction of 1 or -1.
 // Then the node restarts, since that is when it consults its wall clock, and it finds that stepped once more.
-func wrongClock(direction time.Duration) func(*nemesis, context.Context, *blow) error {
-	return func(n *nemesis, ctx context.Context, b *blow) error {
+func wrongClock(direction time.Duration) func(*nemesis, context.Context, *injection) error {
+	return func(n *nemesis, ctx context.Context, b *injection) error {
 		step := direction * between(b.Rand, 2*longLease, 12*longLease).Truncate(time.Second)
 		if err := n.stepClock(ctx, b.node, step); err != nil {
 			return err

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	maxHaul  = 256 << 10 // the most that arrives before a partner's link drops
-	minStall = 100 * time.Millisecond
+	maxLegBytes = 256 << 10 // the most that arrives before a partner's link drops
+	minStall    = 100 * time.Millisecond
 )
 
 // download is an export as its partner knows it.
@@ -61,7 +61,7 @@ func (d *download) byRange(offset, length int64) *leg {
 
 // anyLeg picks one of the ways to go on from an offset. token is that place's, if known.
 func (w *workload) anyLeg(ctx context.Context, rng *rand.Rand, node string, d *download, offset int64, token string) *leg {
-	haul := 1 + rng.Int64N(maxHaul)
+	haul := 1 + rng.Int64N(maxLegBytes)
 	if token == "" && rng.IntN(5) == 0 {
 		var answer struct{ Token string }
 		w.once(ctx, node, firstTimeout, request{path: fmt.Sprintf("/v1/exports/%s/token?offset=%d", d.ID, offset), into: &answer})

@@ -29,8 +29,8 @@ const (
 
 var exportRoles = []role{oneExporter, allExporters}
 
-// harm begins a fault of a blow's victims, which are export nodes. The fault lasts until undo is called.
-type harm func(*nemesis, context.Context, *blow) (undo func() error, _ error)
+// harm begins a fault of an injection's victims, which are export nodes. The fault lasts until undo is called.
+type harm func(*nemesis, context.Context, *injection) (undo func() error, _ error)
 
 var exportKinds = []kind{
 	{name: "export-kill", harm: eachVictim(killed)},
@@ -49,7 +49,7 @@ var exportKinds = []kind{
 }
 
 // aimAtExporters picks the victims, once every range has an observer for them to lose.
-func (n *nemesis) aimAtExporters(ctx context.Context, b *blow, target role) error {
+func (n *nemesis) aimAtExporters(ctx context.Context, b *injection, target role) error {
 	if b.victims = n.exporters; target == oneExporter {
 		b.victims = []*localcluster.Node{n.exporters[b.IntN(len(n.exporters))]}
 	}
@@ -78,7 +78,7 @@ func (n *nemesis) aimAtExporters(ctx context.Context, b *blow, target role) erro
 // strikeExporters keeps a fault going until the cluster has shown that it works without the victims.
 // The cluster must commit across its ranges, end one export, serve another that the victims had cached,
 // and pin and serve a third. As the victims come back, they are asked for the export that has ended.
-func (n *nemesis) strikeExporters(ctx context.Context, b *blow, h harm) error {
+func (n *nemesis) strikeExporters(ctx context.Context, b *injection, h harm) error {
 	ended, kept := n.create(anyExport(b.Rand), ""), n.create(anyExport(b.Rand), "")
 	if ended == nil || kept == nil {
 		return errors.New("no export could be made beforehand")
@@ -151,7 +151,7 @@ func (w *workload) doWithout(ctx context.Context, rng *rand.Rand, old *download)
 }
 
 // askVictims asks each victim once for a whole export, and records whatever it answers.
-func (n *nemesis) askVictims(ctx context.Context, b *blow, d *download) {
+func (n *nemesis) askVictims(ctx context.Context, b *injection, d *download) {
 	var asking sync.WaitGroup
 	for _, node := range b.victims {
 		asking.Go(func() {
@@ -165,7 +165,7 @@ func (n *nemesis) askVictims(ctx context.Context, b *blow, d *download) {
 type nodeHarm func(*localcluster.Node) (undo func() error, _ error)
 
 func eachVictim(h nodeHarm) harm {
-	return func(_ *nemesis, _ context.Context, b *blow) (func() error, error) {
+	return func(_ *nemesis, _ context.Context, b *injection) (func() error, error) {
 		var undos []func() error
 		for _, node := range b.victims {
 			undo, err := h(node)
@@ -188,7 +188,7 @@ func killed(node *localcluster.Node) (func() error, error) {
 	return node.Start, nil
 }
 
-func (n *nemesis) emptyExporters(ctx context.Context, b *blow) (func() error, error) {
+func (n *nemesis) emptyExporters(ctx context.Context, b *injection) (func() error, error) {
 	b.lost = true
 	return eachVictim(func(node *localcluster.Node) (func() error, error) {
 		node.Kill()
@@ -209,7 +209,7 @@ func oldDisk(restore func(dir, backup string) error) nodeHarm {
 
 // cutOff turns a rule into a partition. The rule is told which of a message's two ends are victims.
 func cutOff(rule func(from, to bool) bool) harm {
-	return func(n *nemesis, _ context.Context, b *blow) (func() error, error) {
+	return func(n *nemesis, _ context.Context, b *injection) (func() error, error) {
 		victim := map[int]bool{}
 		for _, node := range b.victims {
 			victim[node.Number] = true
@@ -225,7 +225,7 @@ func cutOff(rule func(from, to bool) bool) harm {
 
 // meanwhile turns an action into a fault. The action is done to each victim until its context ends.
 func meanwhile(torment func(context.Context, *localcluster.Node, *rand.Rand) error) harm {
-	return func(_ *nemesis, ctx context.Context, b *blow) (func() error, error) {
+	return func(_ *nemesis, ctx context.Context, b *injection) (func() error, error) {
 		ctx, stop := context.WithCancel(ctx)
 		var running errgroup.Group
 		for _, node := range b.victims {
@@ -254,12 +254,12 @@ func flap(ctx context.Context, node *localcluster.Node, rng *rand.Rand) (err err
 }
 
 // drainExporters drains the victims. It adds their successors only at the end, so the cluster may have no export node meanwhile.
-func (n *nemesis) drainExporters(ctx context.Context, b *blow) (func() error, error) {
+func (n *nemesis) drainExporters(ctx context.Context, b *injection) (func() error, error) {
 	n.dismiss(b.victims...)
 	return func() error { return n.addExporters(ctx, len(b.victims)) }, n.drain(ctx, b)
 }
 
-func (n *nemesis) loseExporters(ctx context.Context, b *blow) (func() error, error) {
+func (n *nemesis) loseExporters(ctx context.Context, b *injection) (func() error, error) {
 	for _, node := range b.victims {
 		node.Kill()
 	}

@@ -18,7 +18,7 @@ const fullDisk = "full-disk"
 // kind is a kind of fault. Its strike function does the harm, and then does what an operator would do to mend it.
 type kind struct {
 	name    string
-	strike  func(*nemesis, context.Context, *blow) error
+	strike  func(*nemesis, context.Context, *injection) error
 	removes bool // the node leaves for good
 	// thorough makes the kind strike each role in every round. Other kinds draw one role at random.
 	thorough bool
@@ -88,22 +88,22 @@ func chooseKinds(names []string, exportNodes int) (chosen []kind, _ error) {
 }
 
 // hold waits while a fault lasts, for between less than an election and more than a node's lease on the catalog.
-func (b *blow) hold(ctx context.Context) {
+func (b *injection) hold(ctx context.Context) {
 	sleep(ctx, between(b.Rand, 300*time.Millisecond, 6*time.Second))
 }
 
-func (n *nemesis) other(b *blow) *localcluster.Node {
+func (n *nemesis) other(b *injection) *localcluster.Node {
 	return n.members[(slices.Index(n.members, b.node)+1+b.IntN(len(n.members)-1))%len(n.members)]
 }
 
-func (n *nemesis) kill(ctx context.Context, b *blow) error {
+func (n *nemesis) kill(ctx context.Context, b *injection) error {
 	b.node.Kill()
 	b.hold(ctx)
 	return b.node.Start()
 }
 
 // killTwice kills a node again while it recovers, and a second node with it.
-func (n *nemesis) killTwice(ctx context.Context, b *blow) error {
+func (n *nemesis) killTwice(ctx context.Context, b *injection) error {
 	if err := n.kill(ctx, b); err != nil {
 		return err
 	}
@@ -111,10 +111,12 @@ func (n *nemesis) killTwice(ctx context.Context, b *blow) error {
 	return crash(ctx, b, []*localcluster.Node{b.node, n.other(b)})
 }
 
-func (n *nemesis) killAll(ctx context.Context, b *blow) error { return crash(ctx, b, n.everyone()) }
+func (n *nemesis) killAll(ctx context.Context, b *injection) error {
+	return crash(ctx, b, n.everyone())
+}
 
 // crash kills nodes at one moment, and brings them back one by one.
-func crash(ctx context.Context, b *blow, nodes []*localcluster.Node) (err error) {
+func crash(ctx context.Context, b *injection, nodes []*localcluster.Node) (err error) {
 	for _, node := range nodes {
 		err = errors.Join(err, node.Pause())
 	}
@@ -129,7 +131,7 @@ func crash(ctx context.Context, b *blow, nodes []*localcluster.Node) (err error)
 	return err
 }
 
-func (n *nemesis) rollingRestart(ctx context.Context, _ *blow) error {
+func (n *nemesis) rollingRestart(ctx context.Context, _ *injection) error {
 	for _, node := range n.everyone() {
 		if err := errors.Join(node.Stop(), node.Restart(ctx)); err != nil {
 			return err
@@ -138,14 +140,14 @@ func (n *nemesis) rollingRestart(ctx context.Context, _ *blow) error {
 	return nil
 }
 
-func (n *nemesis) pause(ctx context.Context, b *blow) error {
+func (n *nemesis) pause(ctx context.Context, b *injection) error {
 	err := b.node.Pause()
 	b.hold(ctx)
 	return errors.Join(err, b.node.Resume())
 }
 
 // longPause wakes a node that has been given up for dead.
-func (n *nemesis) longPause(ctx context.Context, b *blow) error {
+func (n *nemesis) longPause(ctx context.Context, b *injection) error {
 	err := b.node.Pause()
 	sleep(ctx, deadAfter)
 	b.hold(ctx)
@@ -153,8 +155,8 @@ func (n *nemesis) longPause(ctx context.Context, b *blow) error {
 }
 
 // partition turns a rule into a fault. The rule is given the target, some other node, and a message's two ends.
-func partition(rule func(node, other, from, to int) bool) func(*nemesis, context.Context, *blow) error {
-	return func(n *nemesis, ctx context.Context, b *blow) error {
+func partition(rule func(node, other, from, to int) bool) func(*nemesis, context.Context, *injection) error {
+	return func(n *nemesis, ctx context.Context, b *injection) error {
 		other := n.other(b).Number
 		n.network.partition(func(from, to int) bool { return rule(b.node.Number, other, from, to) })
 		defer n.network.partition(nil)
@@ -166,7 +168,7 @@ func partition(rule func(node, other, from, to int) bool) func(*nemesis, context
 
 // flicker keeps holding up another few links, each one way, for about as long as the nodes' timeouts.
 // So messages overtake each other, and arrive after their senders were given up on.
-func (n *nemesis) flicker(ctx context.Context, b *blow) error {
+func (n *nemesis) flicker(ctx context.Context, b *injection) error {
 	defer n.network.partition(nil)
 	for range 12 {
 		held := map[[2]int]bool{}
@@ -183,7 +185,7 @@ func (n *nemesis) flicker(ctx context.Context, b *blow) error {
 }
 
 // stutter freezes one node after another, each for about as long as an election takes.
-func (n *nemesis) stutter(ctx context.Context, b *blow) (err error) {
+func (n *nemesis) stutter(ctx context.Context, b *injection) (err error) {
 	for range 8 {
 		err = errors.Join(err, b.node.Pause())
 		sleep(ctx, between(b.Rand, 200*time.Millisecond, 2*time.Second))
@@ -194,7 +196,7 @@ func (n *nemesis) stutter(ctx context.Context, b *blow) (err error) {
 	return err
 }
 
-func (n *nemesis) emptyDisk(_ context.Context, b *blow) error {
+func (n *nemesis) emptyDisk(_ context.Context, b *injection) error {
 	b.node.Kill()
 	b.lost = true
 	return errors.Join(EmptyFolder(b.node.Dir), b.node.Start())
@@ -202,22 +204,22 @@ func (n *nemesis) emptyDisk(_ context.Context, b *blow) error {
 
 func backupOf(node *localcluster.Node) string { return node.Dir + ".backup" }
 
-func (n *nemesis) oldCopyStopped(ctx context.Context, b *blow) error {
+func (n *nemesis) oldCopyStopped(ctx context.Context, b *injection) error {
 	err := errors.Join(b.node.Stop(), CopyFolder(backupOf(b.node), b.node.Dir), b.node.Restart(ctx))
 	return errors.Join(err, n.goBack(ctx, b, Restore))
 }
 
-func (n *nemesis) oldCopyRunning(ctx context.Context, b *blow) error {
+func (n *nemesis) oldCopyRunning(ctx context.Context, b *injection) error {
 	return errors.Join(CopyFolder(backupOf(b.node), b.node.Dir), n.goBack(ctx, b, Restore))
 }
 
-func (n *nemesis) oldDiskImage(ctx context.Context, b *blow) error {
+func (n *nemesis) oldDiskImage(ctx context.Context, b *injection) error {
 	err := errors.Join(b.node.Pause(), CopyFolder(backupOf(b.node), b.node.Dir), b.node.Resume())
 	return errors.Join(err, n.goBack(ctx, b, RollBack))
 }
 
 // goBack lets a node acknowledge more writes, and then starts it from the backup.
-func (n *nemesis) goBack(ctx context.Context, b *blow, restore func(dir, backup string) error) error {
+func (n *nemesis) goBack(ctx context.Context, b *injection, restore func(dir, backup string) error) error {
 	sleep(ctx, time.Second)
 	b.hold(ctx)
 	b.node.Kill()
@@ -228,8 +230,8 @@ func (n *nemesis) goBack(ctx context.Context, b *blow, restore func(dir, backup 
 // corrupt damages files, and restarts the node so that it cannot answer from memory. Damage to a
 // block that nobody reads stays hidden, and with the next fault would make two lost stores. So if the
 // node has not given up its data after a while, it gets a new disk.
-func corrupt(pattern string) func(*nemesis, context.Context, *blow) error {
-	return func(n *nemesis, ctx context.Context, b *blow) error {
+func corrupt(pattern string) func(*nemesis, context.Context, *injection) error {
+	return func(n *nemesis, ctx context.Context, b *injection) error {
 		b.node.Kill()
 		files, err := Corrupt(b.node.Dir, pattern, b.Rand)
 		if err := errors.Join(err, b.node.Start()); err != nil {
@@ -251,7 +253,7 @@ func corrupt(pattern string) func(*nemesis, context.Context, *blow) error {
 }
 
 // fillDisk takes every byte of a node's disk, and whatever the node frees.
-func (n *nemesis) fillDisk(ctx context.Context, b *blow) error {
+func (n *nemesis) fillDisk(ctx context.Context, b *injection) error {
 	ctx, cancel := context.WithTimeout(ctx, between(b.Rand, 3*time.Second, 12*time.Second))
 	defer cancel()
 	return keepFull(ctx, b.node)
@@ -279,7 +281,7 @@ func (n *nemesis) dismiss(nodes ...*localcluster.Node) {
 	n.setMembers(slices.DeleteFunc(n.everyone(), func(m *localcluster.Node) bool { return slices.Contains(nodes, m) }))
 }
 
-func (n *nemesis) addAndDrain(ctx context.Context, b *blow) error {
+func (n *nemesis) addAndDrain(ctx context.Context, b *injection) error {
 	if err := n.addNode(ctx); err != nil {
 		return err
 	}
@@ -288,7 +290,7 @@ func (n *nemesis) addAndDrain(ctx context.Context, b *blow) error {
 	return n.drain(ctx, b)
 }
 
-func (n *nemesis) drain(ctx context.Context, b *blow) error {
+func (n *nemesis) drain(ctx context.Context, b *injection) error {
 	b.lost, b.dead = true, false
 	ctx, cancel := context.WithTimeout(ctx, healLimit)
 	defer cancel()
@@ -301,7 +303,7 @@ func (n *nemesis) drain(ctx context.Context, b *blow) error {
 }
 
 // deadForGood has a spare node ready, so that the cluster keeps its size.
-func (n *nemesis) deadForGood(ctx context.Context, b *blow) error {
+func (n *nemesis) deadForGood(ctx context.Context, b *injection) error {
 	if err := n.addNode(ctx); err != nil {
 		return err
 	}

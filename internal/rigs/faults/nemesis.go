@@ -115,7 +115,7 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 func (n *nemesis) schedule(ctx context.Context, deck []kind) error {
 	rng := rand.New(rand.NewPCG(n.cfg.Seed, 1<<32))
 	end := n.record.Now() + n.cfg.Duration
-	if _, err := n.awaitWhole(ctx, &blow{}); err != nil {
+	if _, err := n.awaitWhole(ctx, &injection{}); err != nil {
 		return err
 	}
 	for round := 0; ; round++ {
@@ -140,8 +140,8 @@ func (n *nemesis) schedule(ctx context.Context, deck []kind) error {
 	}
 }
 
-// blow is one fault in the making.
-type blow struct {
+// injection is one fault while it is being injected.
+type injection struct {
 	*rand.Rand
 	node    *localcluster.Node
 	victims []*localcluster.Node // that node, or the export nodes that are struck in its place
@@ -153,11 +153,11 @@ type blow struct {
 }
 
 func (n *nemesis) inject(ctx context.Context, k kind, target role, rng *rand.Rand) error {
-	b := &blow{Rand: rng}
+	b := &injection{Rand: rng}
 	f := history.Fault{Kind: k.name, EvictsPins: k.name == fullDisk, OfExportNodes: k.harm != nil}
 	var err error
 	if k.harm != nil {
-		k.strike = func(n *nemesis, ctx context.Context, b *blow) error { return n.strikeExporters(ctx, b, k.harm) }
+		k.strike = func(n *nemesis, ctx context.Context, b *injection) error { return n.strikeExporters(ctx, b, k.harm) }
 		f.WaitLimit = n.waitLimit
 		err = n.aimAtExporters(ctx, b, target)
 	} else {
@@ -221,7 +221,7 @@ func (n *nemesis) setMembers(everyone []*localcluster.Node) {
 
 // awaitWhole returns when the cluster became whole: every member serves, it knows of no others,
 // and every range has all its replicas.
-func (n *nemesis) awaitWhole(ctx context.Context, b *blow) (since time.Duration, _ error) {
+func (n *nemesis) awaitWhole(ctx context.Context, b *injection) (since time.Duration, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, healLimit)
 	defer cancel()
 	var last error
@@ -242,7 +242,7 @@ func (n *nemesis) awaitWhole(ctx context.Context, b *blow) (since time.Duration,
 	return since, errors.Join(fmt.Errorf("not whole after %v", healLimit), last)
 }
 
-func (n *nemesis) flaw(ctx context.Context, b *blow) error {
+func (n *nemesis) flaw(ctx context.Context, b *injection) error {
 	for _, node := range n.everyone() {
 		if call := n.once(ctx, node.URL, firstTimeout, request{path: "/healthz"}); !call.OK() {
 			return fmt.Errorf("node %d does not serve: %v", node.Number, call)

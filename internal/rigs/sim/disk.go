@@ -58,7 +58,7 @@ func (d *disk) crash(survivors int) {
 	d.flush()
 }
 
-// buffer is a [machine.Store] whose writes reach the disk only on commit.
+// buffer is a [statemachine.Store] whose writes reach the disk only on commit.
 type buffer struct {
 	disk   *disk
 	writes records

@@ -35,7 +35,7 @@ func hintedValue(hint []byte, key string) (value []byte, ok bool) {
 	return value, true
 }
 
-// hintedStore is a replica's [machine.Store]. Every write needs the row that it replaces, and reading that from
+// hintedStore is a replica's [statemachine.Store]. Every write needs the row that it replaces, and reading that from
 // the database is the dearest part of a command. So the leader, which applies first, passes on what it had to read.
 // Hints only save work: all replicas have the same records before the same command.
 type hintedStore struct {
@@ -52,7 +52,7 @@ type hintedStore struct {
 	receivedBytes int
 }
 
-// Get implements [machine.Store].
+// Get implements [statemachine.Store].
 func (s *hintedStore) Get(key string) []byte {
 	if s.index == 0 {
 		return s.Buffer.Get(key)

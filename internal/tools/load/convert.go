@@ -105,7 +105,7 @@ func (r *reading) newConverter() *converter {
 		exactJSON: r.layout.csv == nil,
 	}
 	for i, column := range r.def.Columns {
-		inDoubt := r.habits[i].doubtPoint && (column.Type == schema.Decimal || column.Type == schema.Float64)
+		inDoubt := r.conventions[i].doubtPoint && (column.Type == schema.Decimal || column.Type == schema.Float64)
 		c.exact, c.exactJSON = append(c.exact, !inDoubt), c.exactJSON && !inDoubt
 		c.textKey = append(c.textKey, column.Type == schema.String && slices.Contains(r.def.PrimaryKey, column.Name))
 	}
@@ -167,7 +167,7 @@ func (c *converter) set(i int, f field) error {
 		return nil
 	}
 	c.exact[i] = false
-	text, err := c.respell(column.Type, c.habits[i].of(f), f)
+	text, err := c.normalize(column.Type, c.conventions[i].of(f), f)
 	if err == nil {
 		return c.builder.Set(i, text)
 	}
@@ -197,8 +197,8 @@ func (c *converter) setString(i int, f field) error {
 	return err
 }
 
-// respell rewrites a value that is not a string in the form that an export would give it.
-func (c *converter) respell(kind schema.Type, h habits, f field) (text []byte, err error) {
+// normalize rewrites a value that is not a string in the form that an export would give it.
+func (c *converter) normalize(kind schema.Type, h conventions, f field) (text []byte, err error) {
 	switch kind {
 	case schema.Bool:
 		word, ok := booleans[string(bytes.ToLower(bytes.TrimSpace(f.text)))]

@@ -76,8 +76,8 @@ func provenOrder(text string) DateOrder {
 	return onlyOne(map[DateOrder]bool{DayFirst: dayFirst, MonthFirst: monthFirst}, DayFirst, MonthFirst)
 }
 
-// instant reads a date or time by the file's habits.
-func (h habits) instant(text string) (time.Time, error) {
+// instant reads a date or time by the file's conventions.
+func (h conventions) instant(text string) (time.Time, error) {
 	date, clock, zone := cutInstant(text)
 	wall, err := h.date(date)
 	if err != nil {
@@ -107,7 +107,7 @@ func (h habits) instant(text string) (time.Time, error) {
 	return wall.Add(-offsetOf(t)), nil
 }
 
-func (h habits) date(text string) (time.Time, error) {
+func (h conventions) date(text string) (time.Time, error) {
 	if t, ok := parseAny(orderedDates[h.order], text); ok {
 		return t, nil
 	}

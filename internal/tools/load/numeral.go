@@ -99,9 +99,9 @@ func provenMark(text string) byte {
 	}
 }
 
-// numeral reads text by its column's habits. In an integer column, 1.000 is always ambiguous. The other columns
+// numeral reads text by its column's conventions. In an integer column, 1.000 is always ambiguous. The other columns
 // may confirm a decimal mark, but they can make a mark a thousands separator only in an integer column.
-func (h habits) numeral(text string, integer bool) (numeral, error) {
+func (h conventions) numeral(text string, integer bool) (numeral, error) {
 	if h.mark != 0 {
 		if n, ok := readNumeral(text, h.mark); ok {
 			return n, nil

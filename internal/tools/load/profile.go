@@ -11,10 +11,10 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// spellings checks that a column writes no value in two ways, such as 1.1 and 1.10, which a type
+// notations checks that a column writes no value in two ways, such as 1.1 and 1.10, which a type
 // other than string would make equal. It need not remember the values: equal ones are in the same
 // class, and if all in a class have the same shape, equal values have the same text.
-type spellings struct {
+type notations struct {
 	ruledOut bool // a value is not of the type, or two in a class differ in shape
 	shapes   map[class]string
 }
@@ -25,7 +25,7 @@ type class struct {
 	magnitude, digits int
 }
 
-func (s *spellings) add(c class, shape []byte) {
+func (s *notations) add(c class, shape []byte) {
 	if known, ok := s.shapes[c]; ok {
 		s.ruledOut = s.ruledOut || known != string(shape)
 		return
@@ -36,7 +36,7 @@ func (s *spellings) add(c class, shape []byte) {
 	s.shapes[c] = string(shape)
 }
 
-func (s *spellings) merge(o spellings) {
+func (s *notations) merge(o notations) {
 	s.ruledOut = s.ruledOut || o.ruledOut
 	for c, shape := range o.shapes {
 		s.add(c, []byte(shape))
@@ -45,7 +45,7 @@ func (s *spellings) merge(o spellings) {
 
 // numbers sums up a column's values as read with one decimal mark.
 type numbers struct {
-	spellings
+	notations
 	whole, scale int  // the most digits before and after the mark
 	leastScale   int  // the fewest after it
 	grouped      bool // some value has a thousands separator
@@ -82,7 +82,7 @@ func (ns *numbers) add(text string, mark byte, fromJSON bool) {
 		}
 	}
 	digits, magnitude := n.significant()
-	ns.spellings.add(class{n.negative && digits != "", magnitude, len(digits)}, shape)
+	ns.notations.add(class{n.negative && digits != "", magnitude, len(digits)}, shape)
 }
 
 // isCode reports whether text, which reads as n, may well be something else: 007, +4930123, 12E4, (1), 20- or "1.".
@@ -94,7 +94,7 @@ func isCode(text string, n numeral) bool {
 func isDigit(b byte) bool { return b-'0' <= 9 }
 
 func (ns *numbers) merge(o numbers) {
-	ns.spellings.merge(o.spellings)
+	ns.notations.merge(o.notations)
 	ns.whole, ns.scale, ns.leastScale = max(ns.whole, o.whole), max(ns.scale, o.scale), min(ns.leastScale, o.leastScale)
 	ns.grouped, ns.groupedWhole = ns.grouped || o.grouped, ns.groupedWhole || o.groupedWhole
 	ns.scientific = ns.scientific || o.scientific
@@ -161,8 +161,8 @@ type profile struct {
 	emptyQuotes bool
 
 	point, comma numbers
-	bools, times spellings
-	texture
+	bools, times notations
+	valueKinds
 }
 
 func newProfile(name string) *profile {
@@ -170,8 +170,8 @@ func newProfile(name string) *profile {
 	return &profile{name: name, point: numbers{leastScale: unseen}, comma: numbers{leastScale: unseen}}
 }
 
-// add takes in a value. The habits passed to it hold only what the options say, and nothing learned from the file.
-func (p *profile) add(f field, h habits, verbatim bool) {
+// add takes in a value. The conventions passed to it hold only what the options say, and nothing learned from the file.
+func (p *profile) add(f field, h conventions, verbatim bool) {
 	p.forms |= formsOf(f.form)
 	p.emptyQuotes = p.emptyQuotes || f.form == csvText && len(f.text) == 0
 	if f.form == null || f.form != jsonString && blank(f.text) {
@@ -212,7 +212,7 @@ func (p *profile) isBool() bool {
 var versionOrCode = regexp.MustCompile(`^(\d{4}\.|\d{4}-\d-|\d{4}-\d\d-\d$|\d{8}$)`)
 
 // addTime counts an ambiguous date as a date, so that the load asks the user which reading is meant.
-func (p *profile) addTime(text string, h habits, verbatim bool) {
+func (p *profile) addTime(text string, h conventions, verbatim bool) {
 	if p.times.ruledOut {
 		return
 	}
@@ -236,7 +236,7 @@ func (p *profile) merge(o *profile) {
 	p.comma.merge(o.comma)
 	p.bools.merge(o.bools)
 	p.times.merge(o.times)
-	p.texture.merge(o.texture)
+	p.valueKinds.merge(o.valueKinds)
 }
 
 // profiles sums up some records.

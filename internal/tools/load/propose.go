@@ -69,7 +69,7 @@ func studyAll(ctx context.Context, in *input, l *layout, opts Options) (*profile
 }
 
 func study(c chunk, l *layout, opts Options) (*profiles, error) {
-	part, s, h := newProfiles(), l.newSplitter(opts), habits{order: opts.DateOrder, zone: opts.Zone}
+	part, s, h := newProfiles(), l.newSplitter(opts), conventions{order: opts.DateOrder, zone: opts.Zone}
 	return part, l.eachRecord(c, func(record []byte) error {
 		fields, err := s.split(record)
 		suspect := err != nil || l.repeatsHeader(record) || string(record) == `\.` ||
@@ -87,7 +87,7 @@ func study(c chunk, l *layout, opts Options) (*profiles, error) {
 		for _, f := range fields {
 			p := part.column(f.name)
 			if p.add(f, h, opts.Verbatim); f.form == csvText && !blank(f.text) {
-				p.texture.add(f.text, line)
+				p.valueKinds.add(f.text, line)
 			}
 		}
 		return err

@@ -24,7 +24,7 @@ type cell struct {
 	means string
 }
 
-// family makes the cells of one kind of column. They come from small sets, so that spellings collide.
+// family makes the cells of one kind of column. They come from small sets, so that notations collide.
 type family struct {
 	plain schema.Type // the type that a column of these alone must get, or "" if it may be text or stop the load
 	draw  func(*rand.Rand) cell

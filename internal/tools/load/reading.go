@@ -12,12 +12,12 @@ import (
 // reading is all that is decided about an input before its rows are read.
 // It does not change afterwards, so a row means the same in whichever chunk it falls.
 type reading struct {
-	table  *schema.Table
-	def    schema.Definition
-	names  *names
-	layout *layout
-	habits []habits // by column
-	opts   Options
+	table       *schema.Table
+	def         schema.Definition
+	names       *names
+	layout      *layout
+	conventions []conventions // by column
+	opts        Options
 	// quotesAll says that the file quotes every field, so that it has only "" for null.
 	quotesAll bool
 }
@@ -37,7 +37,7 @@ func newReading(in *input, def schema.Definition, opts Options) (_ *reading, not
 	if r.layout, err = findLayout(in, r.names, opts); err != nil {
 		return nil, nil, err
 	}
-	r.habits = r.learnHabits(in)
+	r.conventions = r.learnConventions(in)
 	if r.layout.csv == nil {
 		return r, nil, nil
 	}

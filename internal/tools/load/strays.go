@@ -72,13 +72,13 @@ func (s *sightings) merge(o sightings) {
 	s.count += o.count
 }
 
-// texture says roughly what the values of a CSV column look like. Codes such as A17 are neither figures nor words.
-type texture struct {
+// valueKinds says roughly what the values of a CSV column look like. Codes such as A17 are neither figures nor words.
+type valueKinds struct {
 	figures int64 // digits and punctuation, as numbers and dates are
 	words   sightings
 }
 
-func (t *texture) add(text []byte, line func() int64) {
+func (t *valueKinds) add(text []byte, line func() int64) {
 	var digit, letter, space bool
 	for _, b := range bytes.TrimSpace(text) {
 		digit, space = digit || isDigit(b), space || b == ' '
@@ -94,7 +94,7 @@ func (t *texture) add(text []byte, line func() int64) {
 	}
 }
 
-func (t *texture) merge(o texture) {
+func (t *valueKinds) merge(o valueKinds) {
 	t.figures += o.figures
 	t.words.merge(o.words)
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// habits are the ways in which a column of a file writes numbers and dates.
-type habits struct {
+// conventions are the ways in which a column of a file writes numbers and dates.
+type conventions struct {
 	// mark is the decimal mark, or 0 if neither the options nor the column show it.
 	mark byte
 	// markElsewhere is the decimal mark that the file's numbers show as a whole, or 0.
@@ -30,9 +30,9 @@ func newEvidence() evidence { return evidence{map[byte]bool{}, map[DateOrder]boo
 func (e evidence) mark() byte       { return onlyOne(e.marks, '.', ',') }
 func (e evidence) order() DateOrder { return onlyOne(e.orders, DayFirst, MonthFirst) }
 
-// learnHabits settles, for each column, what the options leave open. It goes by the values in the
+// learnConventions settles, for each column, what the options leave open. It goes by the values in the
 // head of the input that have only one reading. Values that disagree settle nothing.
-func (r *reading) learnHabits(in *input) []habits {
+func (r *reading) learnConventions(in *input) []conventions {
 	file, own := newEvidence(), make([]evidence, len(r.def.Columns))
 	for i := range own {
 		own[i] = newEvidence()
@@ -58,9 +58,9 @@ func (r *reading) learnHabits(in *input) []habits {
 		return nil
 	})
 
-	all := make([]habits, len(own))
+	all := make([]conventions, len(own))
 	for i, e := range own {
-		h := habits{
+		h := conventions{
 			mark:          cmp.Or(r.opts.DecimalMark, e.mark()),
 			markElsewhere: file.mark(),
 			order:         cmp.Or(r.opts.DateOrder, e.order()),
@@ -87,8 +87,8 @@ func onlyOne[T comparable](seen map[T]bool, a, b T) (none T) {
 	}
 }
 
-// of returns the habits that apply to f. A JSON number always follows JSON's rules.
-func (h habits) of(f field) habits {
+// of returns the conventions that apply to f. A JSON number always follows JSON's rules.
+func (h conventions) of(f field) conventions {
 	if f.form == jsonLiteral {
 		h.mark = '.'
 	}
