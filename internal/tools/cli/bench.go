@@ -77,7 +77,7 @@ baselines were disturbed. docs/benchmark.md has the method.`,
 	flags.IntVar(&b.dev.Port, "port", 0, "with --dev: the first node's port (default: a free one)")
 	flags.BoolVar(&b.dev.TLS, "tls", false, "with --dev: the nodes serve HTTPS")
 	flags.IntVar(&b.killNode, "kill-node", 0, "with --dev: kill node `N` (from 1; export nodes come last) in the night, and restart it")
-	flags.DurationVar(&b.killAfter, "kill-after", 3*time.Second, "how far into the night")
+	flags.DurationVar(&b.killAfter, "kill-after", 3*time.Second, "how far into the night that node is killed")
 	flags.DurationVar(&b.killFor, "kill-for", 5*time.Second, "how long it stays down")
 	flags.IntVar(&b.hogs, "hog", 0, "with --dev: keep `N` processes spinning on the storage nodes' cores in the night, to see the gates fail")
 	flags.StringVar((*string)(&b.storageCPUs), "storage-cpus", "", "with --dev: the storage nodes' `cores`, such as 0-15 (needs Linux's taskset)")
@@ -102,7 +102,7 @@ func nightFlags(c *bench.Config) *pflag.FlagSet {
 
 	l := &c.Load
 	f.Float64Var(&l.Reads, "reads", l.Reads, "point reads a second")
-	f.Float64Var(&l.PlainReads, "plain-reads", l.PlainReads, "the `share` of them, from 0 to 1, that goes to random nodes over plain HTTP")
+	f.Float64Var(&l.PlainReads, "plain-reads", l.PlainReads, "the `share` of the reads, from 0 to 1, that goes to random nodes over plain HTTP")
 	f.Float64Var(&l.Writes, "writes", l.Writes, "rows written a second")
 	f.IntVar(&l.TxnRows, "txn-rows", l.TxnRows, "a transaction writes from 1 to this many rows")
 	f.Float64Var(&l.Skew, "skew", l.Skew, "Zipf exponent, below 1; 0 is uniform")
@@ -116,7 +116,7 @@ func nightFlags(c *bench.Config) *pflag.FlagSet {
 	p := &c.Partners
 	f.IntVar(&p.Count, "partners", p.Count, "scored partners")
 	f.StringVar(&p.Start, "start", p.Start, "rush (within a second), staggered, or mixed (half each)")
-	f.DurationVar(&p.Spread, "spread", p.Spread, "of staggered starts (default: the time of a write for every fifth row)")
+	f.DurationVar(&p.Spread, "spread", p.Spread, "the time over which staggered partners start (default: the time in which a fifth as many writes as rows arrive)")
 	f.StringVar(&p.Format, "format", p.Format, "ndjson, csv, or mixed (half each)")
 	f.IntVar(&p.Plain, "plain", p.Plain, "how many partners download as curl does")
 	f.DurationVar(&p.Slow, "slow", p.Slow, "add an unscored partner that takes this long")
