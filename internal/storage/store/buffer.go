@@ -51,7 +51,11 @@ func (b *Buffer) Get(key string) []byte {
 // so it suits a row that is about to be replaced.
 func (b *Buffer) Load(key string) []byte {
 	if key[:1] == statemachine.RowSpace {
-		return b.cursor.load(key)
+		value := b.cursor.load(key)
+		if value != nil {
+			b.store.preloader.noteMiss()
+		}
+		return value
 	}
 	return b.store.load(key)
 }

@@ -7,30 +7,60 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// memTableBytesPerSlot gives several slots to each row of ordinary size that a memtable can hold.
-const memTableBytesPerSlot = 64
+const (
+	// memTableBytesPerSlot gives a slot to each row of ordinary size that a memtable can hold.
+	memTableBytesPerSlot = 192
+	// A slot has a sequence number, above a Bloom filter of so many bits.
+	slotFilterBits = 16
+)
 
 // freshness knows which rows may have changed since some flush. It counts in the database's sequence numbers.
 //
 // It learns of a change after the database shows it, and before the row cache does. It notes the number of
 // the next write, so a flush that has reached that number ended after the change became visible.
 type freshness struct {
-	seed    maphash.Seed
-	slots   []atomic.Uint64 // for the rows that hash to each
-	all     atomic.Uint64   // for changes to whole intervals
-	flushed atomic.Uint64   // every write up to this one is in a file
+	seed maphash.Seed
+	// A slot is for the rows that hash to it. It has the number of their last change,
+	// and a filter that passes all of them which have changed since the last flush.
+	slots   []atomic.Uint64
+	all     atomic.Uint64 // for changes to whole intervals
+	flushed atomic.Uint64 // every write up to this one is in a file
 }
 
 func newFreshness(memTableBytes uint64) *freshness {
 	return &freshness{seed: maphash.MakeSeed(), slots: make([]atomic.Uint64, memTableBytes/memTableBytesPerSlot)}
 }
 
-func (f *freshness) slot(key string) *atomic.Uint64 {
-	return &f.slots[maphash.String(f.seed, key)%uint64(len(f.slots))]
+func (f *freshness) place(key string) (slot *atomic.Uint64, bits uint64) {
+	hash := maphash.String(f.seed, key)
+	return &f.slots[(hash>>8)%uint64(len(f.slots))], 1<<(hash&15) | 1<<(hash>>4&15)
+}
+
+// noteWrite takes a row that has changed, and the number of the next write.
+func (f *freshness) noteWrite(key string, next uint64) {
+	slot, bits := f.place(key)
+	for {
+		old := slot.Load()
+		last, filter := old>>slotFilterBits, old%(1<<slotFilterBits)
+		if last <= f.flushed.Load() {
+			filter = 0
+		}
+		if slot.CompareAndSwap(old, max(last, next)<<slotFilterBits|filter|bits) {
+			return
+		}
+	}
 }
 
 // needs returns how far a flush must have come for the files to have a row as it is now.
-func (f *freshness) needs(key string) uint64 { return max(f.slot(key).Load(), f.all.Load()) }
+func (f *freshness) needs(key string) uint64 {
+	slot, bits := f.place(key)
+	now := slot.Load()
+	last := now >> slotFilterBits
+	if now&bits != bits {
+		last = min(last, f.flushed.Load()) // read after the slot, so it covers whatever has left the filter
+	}
+	return max(last, f.all.Load())
+}
 
 func (f *freshness) noteFlush(info pebble.FlushInfo) {
 	if info.Err != nil {

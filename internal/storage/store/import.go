@@ -66,7 +66,7 @@ func (im *Import) set(key, value []byte) error {
 		if err != nil {
 			return err
 		}
-		file = vfs.NewSyncingFile(&yieldingFile{File: file, pacer: &s.pacer}, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
+		file = vfs.NewSyncingFile(&yieldingFile{File: file, name: path, pacer: &s.pacer}, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
 		im.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(6, s.db.TableFormat()))
 		im.paths, im.space = append(im.paths, path), key[0]
 	}
@@ -100,7 +100,9 @@ func (im *Import) Commit() {
 	}
 	im.paths = nil
 	if im.firstRow != nil {
-		im.store.voidRows(statemachine.Interval{Start: string(im.firstRow), End: string(im.lastRow) + "\x00"})
+		rows := statemachine.Interval{Start: string(im.firstRow), End: string(im.lastRow) + "\x00"}
+		im.store.voidRows(rows)
+		im.store.preloader.add(rows)
 	}
 	im.store.repeats.add(im.outcomes)
 }

@@ -43,7 +43,7 @@ func (s *Store) committed(cleared []statemachine.Interval, writes []keyedWrite) 
 	for _, w := range writes {
 		switch w.key[:1] {
 		case statemachine.RowSpace:
-			raise(s.fresh.slot(w.key), next)
+			s.fresh.noteWrite(w.key, next)
 			s.rows.set(w.key, w.value)
 		case statemachine.RepeatSpace:
 			outcomes = append(outcomes, s.repeats.hash(w.key))

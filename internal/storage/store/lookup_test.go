@@ -15,6 +15,20 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
+func smallRowCache(t *testing.T) *rowCache {
+	c := must.Get(newRowCache(1))
+	t.Cleanup(func() { must.Do(c.release()) })
+	return c
+}
+
+// evict drops a row as if newer ones had pushed it out.
+func (c *rowCache) evict(key string) {
+	hash, i := c.locate(key)
+	c.shards[i].Lock()
+	defer c.shards[i].Unlock()
+	c.shards[i].ring.delete(hash, key)
+}
+
 func TestASlowReadDoesNotCacheWhatWasReplacedMeanwhile(t *testing.T) {
 	for name, change := range map[string]func(*rowCache){
 		"set":         func(c *rowCache) { c.set("c1", []byte("new")) },
@@ -27,7 +41,7 @@ func TestASlowReadDoesNotCacheWhatWasReplacedMeanwhile(t *testing.T) {
 			}
 		},
 	} {
-		c := newRowCache(1)
+		c := smallRowCache(t)
 		c.fill("c1", func(string) []byte {
 			change(c)
 			return []byte("old")
@@ -35,11 +49,18 @@ func TestASlowReadDoesNotCacheWhatWasReplacedMeanwhile(t *testing.T) {
 		if got := c.get("c1"); string(got) == "old" {
 			t.Errorf("%s: got %q", name, got)
 		}
+
+		c = smallRowCache(t)
+		keep := c.filler()
+		change(c)
+		if keep("c1", []byte("old")); string(c.get("c1")) == "old" {
+			t.Errorf("%s: a scan brought back the old row", name)
+		}
 	}
 }
 
 func TestACachedRowOutlivesTheVoidingOfOthers(t *testing.T) {
-	c := newRowCache(1)
+	c := smallRowCache(t)
 	c.set("c1", []byte("cached"))
 	c.invalidate(statemachine.Interval{Start: "c2", End: "c3"})
 	if got := c.get("c1"); string(got) != "cached" {
@@ -160,7 +181,7 @@ func TestReadersNeverSeeARowGoBack(t *testing.T) {
 					t.Errorf("read %d after %d was written", got, floor)
 					return
 				}
-				s.rows.entries.Del([]byte("c1")) // so that reads race to fill it in
+				s.rows.evict("c1") // so that reads race to fill it in
 			}
 		})
 	}

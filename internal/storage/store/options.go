@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,7 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 )
 
-const minMemTableBytes = 2 << 20
+const (
+	minMemTableBytes = 2 << 20
+	// dueSublevels is the depth at which level 0 is compacted. That rewrites the level below, however little the flushes held.
+	dueSublevels = 4
+)
 
 // unitBytes is the scale of the store's flushes and compactions. On a small disk it is smaller,
 // so that one of them cannot use up the room in which the disk guard acts.
@@ -35,15 +38,24 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 		CacheSize:                   cfg.CacheBytes/8 + 2*memTable, // memtables count against it
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: mostMemTables,
-		L0CompactionThreshold:       6,
+		L0CompactionThreshold:       2 * dueSublevels, // Pebble halves it
 		L0StopWritesThreshold:       48,
 		LBaseMaxBytes:               4 * unit,
 		MaxOpenFiles:                8192,
 		FlushDelayDeleteRange:       10 * time.Minute, // the reclaimer flushes sooner, if anything is to be gained
-		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/2, 4)) },
+		CompactionConcurrencyRange:  pacer.lineup.concurrency,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { cfg.Fail(info.Details) },
 			BackgroundError: cfg.backgroundError,
+			CompactionBegin: pacer.lineup.begin,
+			TableCreated:    pacer.lineup.noteFile,
+			CompactionEnd: func(info pebble.CompactionInfo) {
+				pacer.lineup.end(info)
+				cfg.Logger.Debug("compacted", "what", info)
+			},
+			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+				cfg.Logger.Warn("writes wait for the store", "reason", info.Reason)
+			},
 		},
 	}
 	o.TargetFileSizes[0] = unit / 8

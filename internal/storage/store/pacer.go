@@ -10,10 +10,12 @@ import (
 
 const (
 	paceEvery = 250 * time.Millisecond
+	// lookEvery is how often a compaction that stands still looks whether it may go on.
+	lookEvery = 20 * time.Millisecond
 	// A rest follows each turn. The long one leaves a flush or a compaction about a fifth of a core.
-	longRest, shortRest = 4 * turnLength, turnLength
-	// Up to these many sublevels in L0, the rests are long, and short. Up to the last, writes go to the disk in steps.
-	calmSublevels, busySublevels, urgentSublevels = 4, 6, 12
+	longRest = 4 * turnLength
+	// Rests are long up to calmSublevels in L0, and shrink evenly to nothing at busySublevels. Up to the last, writes go to the disk in steps.
+	calmSublevels, busySublevels, urgentSublevels = dueSublevels + 2, dueSublevels + 6, dueSublevels + 10
 	// One memtable fills while another is flushed. With the most, the next to fill stops all writes.
 	calmMemTables, mostMemTables = 2, 4
 	// leastFillTime is how long a memtable must last for a flush with rests to keep up.
@@ -29,6 +31,7 @@ type pacer struct {
 	waiters atomic.Int32 // for a flush or a compaction to end
 	rest    atomic.Int64 // a time.Duration
 	careful atomic.Bool  // with the disk
+	lineup  lineup
 }
 
 // pressure is what decides the pace.
@@ -48,13 +51,11 @@ func (p pressure) careful() bool {
 }
 
 func (p pressure) rest() time.Duration {
-	switch {
-	case !p.careful() || p.filling || p.memTables > calmMemTables || p.sublevels > busySublevels:
+	if !p.careful() || p.filling || p.memTables > calmMemTables {
 		return 0
-	case p.sublevels > calmSublevels:
-		return shortRest
 	}
-	return longRest
+	const slope = busySublevels - calmSublevels
+	return longRest * time.Duration(min(max(busySublevels-p.sublevels, 0), slope)) / slope
 }
 
 func (p *pacer) noteRequest() {
@@ -63,19 +64,30 @@ func (p *pacer) noteRequest() {
 	}
 }
 
-// hurrying calls f, which waits for background work, and has that work take no rests meanwhile.
+// hurrying calls f, which waits for a flush or for the compactions that the lineup favors. Those take no rests meanwhile.
 func (p *pacer) hurrying(f func()) {
 	p.waiters.Add(1)
 	defer p.waiters.Add(-1)
 	f()
 }
 
-// restNow returns how long to rest after a turn.
-func (p *pacer) restNow() time.Duration {
-	if p == nil || p.waiters.Load() > 0 {
+// restNow returns how long to rest after a turn, for work that someone may be waiting for, or for other work.
+func (p *pacer) restNow(awaited bool) time.Duration {
+	if p == nil || awaited && p.waiters.Load() > 0 {
 		return 0
 	}
 	return time.Duration(p.rest.Load())
+}
+
+// awaitPlace returns when a file may be written, and reports whether someone may be waiting for it.
+// Compactions that rest go one at a time, so that the pace is the same however many have begun.
+func (p *pacer) awaitPlace(file string) (awaited bool) {
+	for ; ; time.Sleep(lookEvery) {
+		ahead, awaited := p.lineup.place(file)
+		if ahead == 0 || p.restNow(false) == 0 && ahead < width() {
+			return awaited
+		}
+	}
 }
 
 func (p *pacer) stepping() bool { return p != nil && p.careful.Load() }

@@ -100,9 +100,17 @@ func (r *reclaimer) round(ctx context.Context) {
 	slices.SortFunc(r.waiting, func(a, b statemachine.Interval) int { return strings.Compare(a.Start, b.Start) })
 	r.waiting = r.store.bridge(r.waiting, r.edgeBytes)
 	stretches := r.stretches()
-	if !slices.ContainsFunc(stretches, r.worthwhile) {
+	var due []statemachine.Interval
+	for _, s := range stretches {
+		if r.worthwhile(s) {
+			due = append(due, s.Interval)
+		}
+	}
+	if len(due) == 0 || r.canWait(stretches) {
 		return
 	}
+	r.store.pacer.lineup.favor(due) // before the flush, at whose end Pebble asks how many compactions it may begin
+	defer r.store.pacer.lineup.favor(nil)
 	ended := make(chan struct{})
 	defer close(ended)
 	patience := hurryAfter
@@ -124,6 +132,26 @@ func (r *reclaimer) round(ctx context.Context) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.taken = slices.Clone(r.waiting)
+}
+
+// canWait reports whether some deletions are only a little history, on a busy node that keeps more. The store's own
+// compactions will come to most of that. A round would cost a flush, and so bring forward a rewrite of the rows.
+func (r *reclaimer) canWait(stretches []stretch) bool {
+	if r.tight.Load() || r.store.pacer.restNow(false) == 0 {
+		return false
+	}
+	var gain int64
+	for _, s := range stretches {
+		if !isHeld(s.Start) && r.worthwhile(s) || len(s.deleted) > maxDeletions {
+			return false
+		} else if isHeld(s.Start) {
+			gain += r.gain(s)
+		}
+	}
+	view := r.store.View()
+	defer view.Close()
+	history := spaceOf(statemachine.HistorySpace[0])
+	return gain < 2*r.edgeBytes && view.firstKey(history) != history.End
 }
 
 // dropCoveredFiles flushes the deletions, and gives the database time to drop the files that they cover whole.
@@ -153,7 +181,7 @@ func (r *reclaimer) gather(ctx context.Context) error {
 		for _, in := range fresh {
 			r.waiting, covered, last = append(r.waiting, in), covered+r.store.estimate(in), time.Now()
 		}
-		quiet := time.Since(last) >= quietAfter && (last.IsZero() || r.store.pacer.restNow() == 0)
+		quiet := time.Since(last) >= quietAfter && (last.IsZero() || r.store.pacer.restNow(true) == 0)
 		much := (covered >= r.edgeBytes || r.tight.Load()) && (len(fresh) == 0 || time.Since(began) >= burstTime)
 		if much || quiet || time.Since(began) >= gatherLimit {
 			return nil
@@ -177,14 +205,18 @@ func (r *reclaimer) reaches(start, end string) bool {
 	return start[0] == end[0] && r.store.estimate(statemachine.Interval{Start: start, End: end}) <= r.stretchBytes
 }
 
+func (r *reclaimer) gain(s stretch) (bytes int64) {
+	for _, in := range s.deleted {
+		bytes += r.store.estimate(in)
+	}
+	return bytes
+}
+
 func (r *reclaimer) worthwhile(s stretch) bool {
 	if len(s.deleted) > maxDeletions {
 		return true
 	}
-	var gain int64
-	for _, in := range s.deleted {
-		gain += r.store.estimate(in)
-	}
+	gain := r.gain(s)
 	read := min(r.store.estimate(s.Interval)+r.edgeBytes, r.store.DiskBytes(s.Start[0]))
 	if r.tight.Load() && isHeld(s.Start) {
 		return gain > read/tightRewriteRatio

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 const records, recordBytes = 8000, 1000
@@ -80,4 +81,26 @@ func TestDeletedRecordsLeaveTheDiskAfterARestart(t *testing.T) {
 	deleteMost(s)
 	s.Flush()
 	awaitTenth(t, open(t, fs.CrashClone(vfs.CrashCloneCfg{})), leftByDeleteMost)
+}
+
+func TestABusyNodePutsOffALittleHistoryOnlyWhileItKeepsMore(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem())
+	storeRecords(t, s)
+	s.stop()
+	s.background.Wait() // so that the test alone sets the pace, and nothing is reclaimed
+	canWait := func(in statemachine.Interval) bool {
+		b := s.NewBuffer()
+		b.DeleteRange(in.Start, in.End)
+		b.Commit()
+		return s.reclaimer.canWait([]stretch{{in, []statemachine.Interval{in}}})
+	}
+	half := statemachine.Interval{Start: recordKey(0), End: recordKey(records / 2)}
+	must.Equal(t, "on an idle node", canWait(half), false)
+	s.pacer.set(pressure{asked: true})
+	must.Equal(t, "on a busy node", canWait(half), true)
+	s.SetTight(true)
+	must.Equal(t, "short of room", canWait(half), false)
+	s.SetTight(false)
+	must.Equal(t, "the last of the history", canWait(spaceOf('h')), false)
 }

@@ -41,6 +41,7 @@ type Store struct {
 	options   *pebble.Options
 	db        *pebble.DB
 	rows      *rowCache
+	preloader *preloader
 	fresh     *freshness
 	repeats   *repeatFilter
 	reclaimer *reclaimer
@@ -72,11 +73,12 @@ func markIncomplete(err error) error {
 // Open opens or creates a store.
 func Open(cfg Config) (*Store, error) {
 	unit := unitBytes(cfg)
-	s := &Store{cfg: cfg, repeats: newRepeatFilter()}
+	s := &Store{cfg: cfg, repeats: newRepeatFilter(), preloader: newPreloader()}
 	s.options = options(cfg, unit, &s.pacer)
-	s.rows, s.reclaimer = newRowCache(cfg.CacheBytes-s.options.CacheSize), newReclaimer(s, unit)
+	s.reclaimer = newReclaimer(s, unit)
 	s.fresh = newFreshness(s.options.MemTableSize)
 	s.options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
+		cfg.Logger.Debug("flushed", "what", info)
 		s.fresh.noteFlush(info)
 		s.unflushed.after(s.fresh.flushed.Load())
 		s.reclaimer.nudge()
@@ -90,9 +92,13 @@ func Open(cfg Config) (*Store, error) {
 	if err := s.clearImports(); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
+	if s.rows, err = newRowCache(cfg.CacheBytes - s.options.CacheSize); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the store: %w", err), s.db.Close())
+	}
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.background.Go(func() { s.reclaimer.run(s.running) })
 	s.background.Go(func() { s.repeats.run(s.running, s) })
+	s.background.Go(func() { s.preloader.run(s.running, s) })
 	s.background.Go(func() { s.pacer.run(s.running, s, unit) })
 	s.background.Go(func() { s.fitBlockCache(s.running, s.options.Cache) })
 	return s, nil
@@ -117,8 +123,7 @@ func (s *Store) Flush() { s.pacer.hurrying(func() { s.check(s.db.Flush()) }) }
 func (s *Store) Close() error {
 	s.stop()
 	s.background.Wait()
-	s.rows.release()
-	return s.db.Close()
+	return errors.Join(s.rows.release(), s.db.Close())
 }
 
 // Metrics returns the database's own figures.

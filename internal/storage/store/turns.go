@@ -26,16 +26,19 @@ const (
 
 // turn lets long work give way to the requests that are queued behind it. On an idle core that costs it nothing.
 type turn struct {
-	began time.Time
-	pacer *pacer // nil for work that never rests
+	began   time.Time
+	pacer   *pacer // nil for work that never rests
+	awaited bool   // see [pacer.restNow]
 }
+
+func newTurn(p *pacer) turn { return turn{began: time.Now(), pacer: p} }
 
 func (t *turn) endIfDue() {
 	took := time.Since(t.began)
 	if took <= turnLength {
 		return
 	}
-	if rest := t.pacer.restNow(); rest > 0 {
+	if rest := t.pacer.restNow(t.awaited); rest > 0 {
 		time.Sleep(rest * min(took/turnLength, mostStretch))
 	} else {
 		runtime.Gosched()
@@ -55,13 +58,14 @@ func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err != nil || category != "pebble-compaction" && category != "pebble-memtable-flush" {
 		return file, err
 	}
-	return &yieldingFile{File: file, pacer: fs.pacer, turn: turn{time.Now(), fs.pacer}}, nil
+	return &yieldingFile{File: file, name: name, pacer: fs.pacer, turn: newTurn(fs.pacer)}, nil
 }
 
 func (fs yieldingFS) Unwrap() vfs.FS { return fs.FS }
 
 type yieldingFile struct {
 	vfs.File
+	name  string
 	pacer *pacer
 	turn  turn
 
@@ -73,6 +77,7 @@ type yieldingFile struct {
 func (f *yieldingFile) Write(p []byte) (total int, _ error) {
 	for step := range slices.Chunk(p, diskStep) { // a block may hold a row of many steps
 		f.turn.endIfDue()
+		f.turn.awaited = f.pacer.awaitPlace(f.name)
 		n, err := f.File.Write(step)
 		if f.written += int64(n); err == nil && f.written-f.handed >= diskStep && !f.onlySyncs {
 			err = f.handOver()
@@ -90,7 +95,7 @@ func (f *yieldingFile) handOver() (err error) {
 		return nil
 	}
 	worked := time.Since(f.turn.began)
-	time.Sleep(restsPerStep*f.turn.pacer.restNow() - time.Since(f.handedAt))
+	time.Sleep(restsPerStep*f.turn.pacer.restNow(f.turn.awaited) - time.Since(f.handedAt))
 	f.handed = f.written / diskStep * diskStep
 	f.handedAt = time.Now()
 	f.onlySyncs, err = f.SyncTo(f.handed)

@@ -1,0 +1,111 @@
+package store
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// mostBegun is how many compactions Pebble may begin while one is asked for.
+const mostBegun = 16
+
+// lineup decides which of the compactions that have begun may write. The others stand still.
+//
+// Pebble begins a compaction that is asked for only when it has none of its own left to begin, and with rests those take
+// minutes. So while the reclaimer waits, Pebble may begin them all, and those that free what the reclaimer wants go first.
+type lineup struct {
+	mu      sync.Mutex
+	jobs    []job // the wanted ones, and then the others; each kind in the order in which they began
+	desired []statemachine.Interval
+}
+
+// job is a compaction that has begun.
+type job struct {
+	id          int
+	first, last string // of its input's keys
+	file        string // that it is writing
+	wanted      bool
+}
+
+// width is how many compactions may write at once when they take no rests.
+func width() int { return max(1, min(runtime.GOMAXPROCS(0)/2, 4)) }
+
+// concurrency implements Pebble's CompactionConcurrencyRange.
+func (l *lineup) concurrency() (lower, upper int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.desired) > 0 {
+		return mostBegun, mostBegun
+	}
+	return 1, width()
+}
+
+// favor puts the compactions of some intervals first, until the next call.
+func (l *lineup) favor(intervals []statemachine.Interval) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.desired = intervals
+	l.rank()
+}
+
+func (l *lineup) rank() {
+	for i := range l.jobs {
+		j := &l.jobs[i]
+		j.wanted = slices.ContainsFunc(l.desired, func(in statemachine.Interval) bool { return in.Start <= j.last && j.first < in.End })
+	}
+	slices.SortFunc(l.jobs, func(a, b job) int {
+		switch {
+		case a.wanted == b.wanted:
+			return a.id - b.id
+		case a.wanted:
+			return -1
+		}
+		return 1
+	})
+}
+
+func (l *lineup) begin(info pebble.CompactionInfo) {
+	j := job{id: info.JobID}
+	for _, level := range info.Input {
+		for _, table := range level.Tables {
+			if first := string(table.Smallest.UserKey); j.last == "" || first < j.first {
+				j.first = first
+			}
+			j.last = max(j.last, string(table.Largest.UserKey))
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.jobs = append(l.jobs, j)
+	l.rank()
+}
+
+func (l *lineup) noteFile(info pebble.TableCreateInfo) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := slices.IndexFunc(l.jobs, func(j job) bool { return j.id == info.JobID }); i >= 0 {
+		l.jobs[i].file = info.Path
+	}
+}
+
+func (l *lineup) end(info pebble.CompactionInfo) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.jobs = slices.DeleteFunc(l.jobs, func(j job) bool { return j.id == info.JobID })
+}
+
+// place returns how many compactions stand before the one that writes a file, and whether anyone may be waiting for it.
+// A file of no compaction, such as a flush's, has none before it.
+func (l *lineup) place(file string) (ahead int, awaited bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := slices.IndexFunc(l.jobs, func(j job) bool { return j.file == file }); i >= 0 {
+		// If none is wanted, the one that is asked for has yet to begin, and waits for these.
+		return i, l.jobs[i].wanted || len(l.desired) > 0 && !l.jobs[0].wanted
+	}
+	return 0, true
+}
