@@ -26,6 +26,8 @@ type group struct {
 	structural bool // this round has a proposal that was marked so
 	probing    bool // this round, an empty append may be what finds a follower's place
 
+	readsForProbe bool // Raft is making an append that may be a probe
+
 	// invitation to take over, held until all that is committed has been applied.
 	// Raft would drop it if a change of members were among those entries.
 	// It lapses when the leader gives the handover up, since an election after that would only unseat it.
@@ -102,7 +104,11 @@ func (g *group) receive(m *message) {
 	case raftpb.MsgAppResp:
 		g.probing = g.probing || m.Reject
 	}
-	g.step(m.Message)
+	if m.Type == raftpb.MsgHeartbeatResp {
+		g.stepHeartbeatAnswer(m.Message)
+	} else {
+		g.step(m.Message)
+	}
 	switch {
 	case m.kind == sleepNotice:
 		g.followToSleep(m)
@@ -196,6 +202,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 		g.sendSnapshot(base.ReplicaID(m.To))
 	case raftpb.MsgApp:
 		if len(m.Entries) > 0 || g.probing || g.appliedIndex < g.lease.structural {
+			g.trimProbe(m)
 			g.withholdCommit(m)
 			g.stepper.out.add(g.rangeID, plain, m)
 		}

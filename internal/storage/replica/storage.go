@@ -33,6 +33,9 @@ func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
 }
 
 func (s storage) Entries(lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
+	if g := s.replica.group; g != nil && g.readsForProbe {
+		maxSize = min(maxSize, probeBytes)
+	}
 	entries, err := s.Group.Entries(lo, hi, maxSize)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
 		s.replica.host.Fail(fmt.Errorf("read the log of range %d: %w", s.replica.rangeID, err))
