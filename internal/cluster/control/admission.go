@@ -12,70 +12,101 @@ import (
 // longestDiskWait bounds the Retry-After for want of disk, since progress and other tables free some all the time.
 const longestDiskWait = time.Minute
 
+// Until exports have been measured, a cluster is trusted to send so many bytes of text a second from each node that serves them.
+// These are low on purpose: they only decide how much of a rush waits for the first measurement.
+const assumedStorageRate, assumedExportRate = 10e6, 100e6
+
+const (
+	// measuringTime is how long a new export takes to be measured, or to count as one that is not being downloaded.
+	measuringTime = (samplesAveraged + 1) * sampleEvery
+	// An export with a shorter lease than this does not wait for a measurement, which would be much of its life.
+	leastLeaseToWait = 50 * measuringTime
+)
+
 // application is what admission needs to know of a claim, and of the catalog.
 type application struct {
-	fresh    bool      // it needs a new instant
-	newcomer *download // nil for a snapshot, or a table whose size is not known
+	fresh    bool        // it needs a new instant
+	newcomer *applicant  // nil for a snapshot
+	admitted []applicant // and not yet among the active exports
 	members  []meta.Node
 	active   []meta.Export
 	now      base.Time
 }
 
-func applicationOf(m *meta.Machine, c meta.Claim, tables []base.TableID) application {
+func applicationOf(m *meta.Machine, c meta.Claim, tables []base.TableID, inLobby []applicant) application {
 	a := application{
 		fresh: c.Export == nil || c.Export.Snapshot == "", members: slices.Clone(m.Catalog.Nodes), active: activeExports(m), now: m.Now,
 	}
 	if c.Export == nil {
 		return a
 	}
-	// The newest instant of the table gives its size. One with no instant has no export that a forecast could learn from.
-	for _, pin := range m.Catalog.Pins {
-		if pinned := m.Catalog.Pinned(pin.TS, tables[0]); pinned != nil && pin.Ready {
-			a.newcomer = &download{bytes: float64(pinned.Totals.In[c.Export.Format].Bytes), lease: c.Export.Lease.Seconds(), most: math.Inf(1)}
-		}
-	}
+	a.newcomer = &applicant{id: c.Export.ID, table: tables[0], lease: m.LeaseOf(c.Export)}
+	a.admitted = slices.DeleteFunc(inLobby, func(other applicant) bool {
+		_, created := m.Export(other.id)
+		return created || other.id == c.Export.ID
+	})
 	return a
 }
 
 // admit says why the cluster has no room for another export or snapshot, if it has none.
 func (l *Leader) admit(a application) *base.Error {
-	refusal, f, saturated := l.assess(a)
-	switch {
-	case refusal != nil:
+	refusal, o := l.assess(a)
+	if refusal != nil || a.newcomer == nil {
 		return refusal
-	case !saturated || a.newcomer == nil:
-		return nil
 	}
-	if wait := seconds(f.waitFor(*a.newcomer)); wait > 0 {
+	if o.saturated {
+		wait := seconds(o.all.waitFor(o.newcomer))
+		if wait == 0 {
+			return nil
+		}
 		refusal = base.Errorf(base.Busy, "the cluster is sending all that it can, and with another export some would not finish within their leases: "+
 			"there should be room in %v", wait.Round(time.Second))
 		refusal.RetryAfter = wait
+	} else if a.newcomer.lease >= leastLeaseToWait && len(o.unmeasured.downloads) > 0 && !o.unmeasured.isSafeWith(o.newcomer) {
+		refusal = base.Errorf(base.Busy, "many exports have just begun, and the cluster has yet to measure whether another would finish within its lease")
+		refusal.RetryAfter = measuringTime
 	}
 	return refusal
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
-// assess returns a refusal that needs no forecast, if there is one. Otherwise it returns the forecast,
-// and whether the cluster is saturated. Only then is what it sends now a measure of what it can.
-func (l *Leader) assess(a application) (_ *base.Error, _ forecast, saturated bool) {
+// outlook is what the downloads that have been admitted can expect.
+type outlook struct {
+	all        forecast // at the rate that the cluster is sending now
+	unmeasured forecast // those that have only just begun, at the rate that is assumed
+	// saturated says that the cluster can do no more. Only then is what it sends now a measure of what it can.
+	saturated bool
+	newcomer  download
+}
+
+// assess returns a refusal that needs no forecast, if there is one. Otherwise it returns the outlook.
+func (l *Leader) assess(a application) (*base.Error, outlook) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	storage := meta.StorageNode.Among(a.members)
-	f, waiting := l.forecast(a)
+	o, waiting := l.forecast(a)
 	if refusal := l.shortOfDisk(storage); refusal != nil && a.fresh {
-		if next := slices.Min(append(f.finishes(), math.Inf(1))); !math.IsInf(next, 1) {
+		if next := slices.Min(append(o.all.finishes(), math.Inf(1))); !math.IsInf(next, 1) {
 			refusal.RetryAfter = seconds(min(next, longestDiskWait.Seconds()))
 		}
-		return refusal, f, false
+		return refusal, o
 	}
 	if l.most(storage, func(load meta.Load) bool { return load.Crowded }) {
-		return base.Errorf(base.Busy, "live traffic leaves no room for another export"), f, false
+		return base.Errorf(base.Busy, "live traffic leaves no room for another export"), o
 	}
 	// Export nodes may have an instant that is being exported already, and then cost the storage nodes nothing more.
 	full := func(load meta.Load) bool { return load.Saturated }
 	exporters := meta.Exporters(slices.DeleteFunc(a.members, func(n meta.Node) bool { return !l.up(n) }))
-	return nil, f, waiting && (l.most(exporters, full) || a.fresh && l.most(storage, full))
+	o.saturated = waiting && (l.most(exporters, full) || a.fresh && l.most(storage, full))
+	for _, n := range exporters {
+		if n.Role == meta.ExportNode {
+			o.unmeasured.capacity += assumedExportRate
+		} else {
+			o.unmeasured.capacity += assumedStorageRate
+		}
+	}
+	return nil, o
 }
 
 // shortOfDisk says which node cannot hold another instant, if any cannot. The caller holds l.mu.
@@ -107,7 +138,7 @@ func (l *Leader) most(nodes []meta.Node, holds func(meta.Load) bool) bool {
 
 // forecast describes the exports that are being downloaded, or were created too lately to tell.
 // It also reports whether any has been waiting for the cluster for long enough to go by. The caller holds l.mu.
-func (l *Leader) forecast(a application) (f forecast, waiting bool) {
+func (l *Leader) forecast(a application) (o outlook, waiting bool) {
 	for _, e := range a.active {
 		s := lookup(l.exports, e.ID).speed
 		d := download{bytes: float64(e.Size.Bytes - max(s.sent, e.Confirmed)), lease: e.Deadline.Sub(a.now).Seconds(), most: math.Inf(1)}
@@ -115,12 +146,31 @@ func (l *Leader) forecast(a application) (f forecast, waiting bool) {
 		case !d.running() || s.samples == 0 && !young:
 			continue
 		case s.samples < samplesAveraged:
+			o.unmeasured = o.unmeasured.with(d)
 		case s.waitsForCluster():
 			waiting = true
 		default:
 			d.most = s.meanRate
 		}
-		f.capacity, f.downloads = f.capacity+s.meanRate, append(f.downloads, d)
+		o.all = o.all.with(d)
+		o.all.capacity += s.meanRate
 	}
-	return f, waiting && f.capacity > 0
+	if a.newcomer != nil {
+		sizes := l.tableBytes()
+		expected := func(e applicant) download { return download{float64(sizes[e.table]), e.lease.Seconds(), math.Inf(1)} }
+		for _, e := range a.admitted {
+			o.all, o.unmeasured = o.all.with(expected(e)), o.unmeasured.with(expected(e))
+		}
+		o.newcomer = expected(*a.newcomer)
+	}
+	return o, waiting && o.all.capacity > 0
+}
+
+// tableBytes returns the size of each table as NDJSON, which is the longer format. The caller holds l.mu.
+func (l *Leader) tableBytes() map[base.TableID]int64 {
+	sizes := map[base.TableID]int64{}
+	for _, r := range l.ranges {
+		sizes[r.table] += r.bytes
+	}
+	return sizes
 }

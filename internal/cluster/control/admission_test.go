@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,8 +14,9 @@ import (
 // afterDownloading returns a leader whose one node has sent 100 bytes a second of an export for 20 s, which leaves 10,000.
 func afterDownloading(load meta.Load, stalled time.Duration) (*Leader, application) {
 	l := &Leader{nodes: map[base.NodeID]*nodeReport{}, exports: map[meta.ExportID]*exportReport{}}
+	l.ranges = map[base.RangeID]*rangeReport{2: {table: 1, bytes: 10_000}}
 	a := application{
-		fresh: true, members: []meta.Node{{ID: 1}}, newcomer: &download{10_000, 1000, unlimited}, now: base.Time(time.Minute),
+		fresh: true, members: []meta.Node{{ID: 1}}, newcomer: &applicant{"new", 1, 1000 * time.Second}, now: base.Time(time.Minute),
 		active: []meta.Export{{ID: "e", Size: base.Size{Bytes: 12_000}, Idle: time.Hour, Deadline: base.Time(time.Minute + 150*time.Second)}},
 	}
 	l.overdue(a.active, nil)
@@ -45,6 +47,52 @@ func TestWhatHoldsAnExportBackDecidesAdmission(t *testing.T) {
 			must.Equal(t, name, l.bottleneck(&l.exports["e"].speed, a.members), c.limitedBy)
 			if refusal := l.admit(a); refusal == nil && c.retryAfter != 0 || refusal != nil && refusal.RetryAfter != max(c.retryAfter, 1) {
 				t.Errorf("%s: the refusal is %#v", name, refusal)
+			}
+		})
+	}
+}
+
+// rush asks for some exports at once, none of which has left the lobby, and returns how many are admitted.
+func rush(l *Leader, a application, partners int, lease time.Duration) (admitted int, lastRefusal *base.Error) {
+	for i := range partners {
+		l.lobby.enter(func(others []applicant) *applicant {
+			a.newcomer, a.admitted = &applicant{meta.ExportID(fmt.Sprint(i)), 1, lease}, others
+			if lastRefusal = l.admit(a); lastRefusal != nil {
+				return nil
+			}
+			admitted++
+			return a.newcomer
+		})
+	}
+	return admitted, lastRefusal
+}
+
+func TestARushIsJudgedAsAWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, a := afterDownloading(meta.Load{Saturated: true}, time.Second)
+		a.active[0].Deadline = a.now.Add(time.Hour)
+		admitted, _ := rush(l, a, 40, 1100*time.Second) // each takes 100 s of the cluster, and so does the one before them
+		must.Equal(t, "exports admitted", admitted, 6)
+	})
+}
+
+func TestARushTooLargeToTrustWaitsForAMeasurement(t *testing.T) {
+	for name, c := range map[string]struct {
+		tableBytes int64
+		lease      time.Duration
+		want       int
+	}{
+		"it fits at the assumed rate": {5e9, 8 * time.Hour, 40},
+		"a part of it does":           {20e9, 8 * time.Hour, 10},
+		"not even one does":           {5e12, 8 * time.Hour, 1},
+		"its leases are short":        {20e9, time.Minute, 40},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l, a := afterDownloading(meta.Load{}, 0)
+			l.ranges[2].bytes, a.active = c.tableBytes, nil
+			admitted, refusal := rush(l, a, 40, c.lease)
+			if must.Equal(t, name, admitted, c.want); admitted < 40 {
+				must.Equal(t, name+": Retry-After", refusal.RetryAfter, measuringTime)
 			}
 		})
 	}

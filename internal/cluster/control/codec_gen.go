@@ -3,10 +3,11 @@
 package control
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/schema"
-	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -591,8 +592,8 @@ func (z *Held) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Led) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -600,6 +601,7 @@ func (z *Led) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.CaughtUp)
 	o = msgp.AppendInt64(o, z.Load)
+	o = msgp.AppendInt64(o, z.Bytes)
 	return
 }
 
@@ -636,6 +638,14 @@ func (z *Led) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -650,7 +660,7 @@ func (z *Led) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Led) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.IntSize + msgp.Int64Size
+	s = 1 + z.Range.Msgsize() + msgp.IntSize + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -1364,15 +1374,11 @@ func (z *Survey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x84, 0xa3, 0x4c, 0x65, 0x64)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Led)))
 	for za0001 := range z.Led {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Led[za0001].Range.MarshalMsg(o)
+		o, err = z.Led[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Led", za0001, "Range")
+			err = msgp.WrapError(err, "Led", za0001)
 			return
 		}
-		o = msgp.AppendInt(o, z.Led[za0001].CaughtUp)
-		o = msgp.AppendInt64(o, z.Led[za0001].Load)
 	}
 	// string "Held"
 	o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
@@ -1441,72 +1447,38 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Led = make([]Led, zb0002)
 			}
 			for za0001 := range z.Led {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Led[za0001].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Led", za0001)
 					return
 				}
-				for zb0003 > 0 {
-					bts, err = z.Led[za0001].Range.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Led", za0001, "Range")
-						return
-					}
-					if zb0003--; zb0003 == 0 {
-						break
-					}
-					z.Led[za0001].CaughtUp, bts, err = msgp.ReadIntBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Led", za0001, "CaughtUp")
-						return
-					}
-					if zb0003--; zb0003 == 0 {
-						break
-					}
-					z.Led[za0001].Load, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Led", za0001, "Load")
-						return
-					}
-					if zb0003--; zb0003 == 0 {
-						break
-					}
-					for ; zb0003 > 0; zb0003-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
 			}
 		case "Held":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Held")
 				return
 			}
-			if cap(z.Held) >= int(zb0004) {
-				z.Held = (z.Held)[:zb0004]
+			if cap(z.Held) >= int(zb0003) {
+				z.Held = (z.Held)[:zb0003]
 			} else {
-				z.Held = make([]Held, zb0004)
+				z.Held = make([]Held, zb0003)
 			}
 			for za0002 := range z.Held {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Held", za0002)
 					return
 				}
-				for zb0005 > 0 {
+				for zb0004 > 0 {
 					bts, err = z.Held[za0002].Export.UnmarshalMsg(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Held", za0002, "Export")
 						return
 					}
-					if zb0005--; zb0005 == 0 {
+					if zb0004--; zb0004 == 0 {
 						break
 					}
 					z.Held[za0002].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
@@ -1514,10 +1486,10 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Held", za0002, "Bytes")
 						return
 					}
-					if zb0005--; zb0005 == 0 {
+					if zb0004--; zb0004 == 0 {
 						break
 					}
-					for ; zb0005 > 0; zb0005-- {
+					for ; zb0004 > 0; zb0004-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1527,16 +1499,16 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Evict":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Evict")
 				return
 			}
-			if cap(z.Evict) >= int(zb0006) {
-				z.Evict = (z.Evict)[:zb0006]
+			if cap(z.Evict) >= int(zb0005) {
+				z.Evict = (z.Evict)[:zb0005]
 			} else {
-				z.Evict = make([]base.Timestamp, zb0006)
+				z.Evict = make([]base.Timestamp, zb0005)
 			}
 			for za0003 := range z.Evict {
 				bts, err = z.Evict[za0003].UnmarshalMsg(bts)
@@ -1546,16 +1518,16 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "OverBudget":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "OverBudget")
 				return
 			}
-			if cap(z.OverBudget) >= int(zb0007) {
-				z.OverBudget = (z.OverBudget)[:zb0007]
+			if cap(z.OverBudget) >= int(zb0006) {
+				z.OverBudget = (z.OverBudget)[:zb0006]
 			} else {
-				z.OverBudget = make([]base.Timestamp, zb0007)
+				z.OverBudget = make([]base.Timestamp, zb0006)
 			}
 			for za0004 := range z.OverBudget {
 				bts, err = z.OverBudget[za0004].UnmarshalMsg(bts)
@@ -1580,7 +1552,7 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Survey) Msgsize() (s int) {
 	s = 1 + 4 + msgp.ArrayHeaderSize
 	for za0001 := range z.Led {
-		s += 1 + z.Led[za0001].Range.Msgsize() + msgp.IntSize + msgp.Int64Size
+		s += z.Led[za0001].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
 	for za0002 := range z.Held {

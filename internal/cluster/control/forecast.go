@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// A download that is slowed must still be forecast to finish within this part of the lease that it has left.
-	safeLeasePart = 0.95
+	// A download must be forecast to finish within this part of the lease that it has left, since the cluster's pace
+	// can fall. The slack is cheap: a cluster that refuses an export is already sending all that it can.
+	safeLeasePart = 0.7
 	// noticeableDelay is the factor by which a download must be slowed for that to count against a newcomer.
 	noticeableDelay = 1.01
 )
@@ -86,7 +87,15 @@ func (f forecast) hasRoomFor(newcomer download) bool {
 			return false
 		}
 	}
-	return !math.IsInf(after[len(before)], 1) || newcomer.bytes/f.capacity >= newcomer.lease
+	alone := newcomer.bytes / f.capacity
+	return after[len(before)] <= max(safeLeasePart*newcomer.lease, noticeableDelay*alone) || alone >= newcomer.lease
+}
+
+// isSafeWith reports whether a newcomer could share the cluster with the other downloads from start to end, and
+// finish with slack. Unlike [forecast.hasRoomFor], it makes no exception for one that could not finish alone.
+func (f forecast) isSafeWith(newcomer download) bool {
+	times := f.with(newcomer).finishes()
+	return times[len(times)-1] <= safeLeasePart*newcomer.lease && f.hasRoomFor(newcomer)
 }
 
 // waitFor returns how long a newcomer must wait for room. It searches among the moments at which downloads end.

@@ -23,13 +23,14 @@ func TestHowLongANewcomerWaits(t *testing.T) {
 	}{
 		"all finish":                     {[]download{{1000, 30, unlimited}}, download{1000, 30, unlimited}, 0},
 		"it would make one expire":       {[]download{{1000, 15, unlimited}}, download{1000, 30, unlimited}, 10},
-		"it would leave one no slack":    {[]download{{1000, 20.5, unlimited}}, download{1000, 30, unlimited}, 10},
+		"it would leave one no slack":    {[]download{{1000, 28, unlimited}}, download{1000, 30, unlimited}, 10},
 		"it is too small to matter":      {[]download{{1000, 10.2, unlimited}}, download{1, 30, unlimited}, 0},
 		"that one expires anyway":        {[]download{{1000, 5, unlimited}}, download{1000, 30, unlimited}, 0},
 		"that one is held by its link":   {[]download{{100, 10.2, 10}}, download{1000, 30, unlimited}, 0},
 		"it would itself expire":         {[]download{{1000, 99, unlimited}}, download{1000, 15, unlimited}, 10},
+		"it would itself have no slack":  {[]download{{1000, 99, unlimited}}, download{1000, 28, unlimited}, 10},
 		"it would expire even alone":     {[]download{{1000, 99, unlimited}}, download{1000, 5, unlimited}, 0},
-		"one of two has to finish first": {[]download{{500, 99, unlimited}, {1500, 33, unlimited}}, download{3000, 99, unlimited}, 10},
+		"one of two has to finish first": {[]download{{500, 99, unlimited}, {1500, 41, unlimited}}, download{3000, 99, unlimited}, 10},
 	} {
 		must.Equal(t, name, forecast{100, c.admitted}.waitFor(c.newcomer), c.want)
 	}

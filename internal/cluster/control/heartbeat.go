@@ -36,6 +36,8 @@ type rangeReport struct {
 	leader   base.NodeID
 	caughtUp int
 	load     int64
+	table    base.TableID
+	bytes    int64
 	moving   *placement.Move
 	restAt   time.Time // it is left alone until then, so that the map can catch up
 	handedAt time.Time // of its last handover
@@ -172,5 +174,8 @@ func (l *Leader) record(hb *Heartbeat) {
 	for _, led := range n.survey.Led {
 		r := lookup(l.ranges, led.Range.Descriptor.ID)
 		r.heard, r.leader, r.caughtUp, r.load = now, hb.Node, led.CaughtUp, led.Load
+		if r.bytes = led.Bytes; r.bytes > 0 { // the meta group has no rows, and no table
+			r.table = led.Range.Descriptor.Span.Start.Table()
+		}
 	}
 }

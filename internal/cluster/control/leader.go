@@ -49,6 +49,7 @@ type Leader struct {
 	oracle   meta.Oracle
 
 	pinner pinner
+	lobby  lobby
 
 	mu        sync.Mutex
 	clock     clock

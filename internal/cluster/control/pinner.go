@@ -47,16 +47,23 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	w := &pinRequest{claim: c, came: time.Now(), answer: make(chan meta.Result, 1)}
 	var answer *meta.Result
 	var a application
-	l.inspect(func(m *meta.Machine) {
-		if w.tables, answer = m.Vet(c); answer == nil {
-			a = applicationOf(m, c, w.tables)
+	leave := l.lobby.enter(func(others []applicant) *applicant {
+		l.inspect(func(m *meta.Machine) {
+			if w.tables, answer = m.Vet(c); answer == nil {
+				a = applicationOf(m, c, w.tables, others)
+			}
+		})
+		if answer != nil {
+			return nil
+		} else if refusal := l.admit(a); refusal != nil {
+			answer = &meta.Result{Err: refusal}
+			return nil
 		}
+		return a.newcomer
 	})
+	defer leave()
 	if answer != nil {
 		return *answer, nil
-	}
-	if verdict := (meta.Result{Err: l.admit(a)}); verdict.Err != nil {
-		return verdict, nil //nolint:nilerr // a refusal is in the result
 	}
 	if !a.fresh {
 		return l.propose(ctx, &meta.Command{Claim: &c})

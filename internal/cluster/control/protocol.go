@@ -77,6 +77,7 @@ type Led struct {
 	Range    meta.Range
 	CaughtUp int   // voters
 	Load     int64 // requests a second
+	Bytes    int64 // of its rows, as NDJSON
 }
 
 // Held is the history that one export needs in the ranges that a node leads.

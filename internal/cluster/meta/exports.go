@@ -3,6 +3,7 @@ package meta
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -53,6 +54,16 @@ func (m *Machine) Vet(c Claim) ([]base.TableID, *Result) {
 		}
 	}
 	return tables, m.checkLimits(c)
+}
+
+// LeaseOf returns the lease that an export would get now. One of a named snapshot ends no later than that does.
+func (m *Machine) LeaseOf(spec *ExportSpec) time.Duration {
+	if spec.Snapshot != "" {
+		if named, refusal := m.snapshotToExport(spec.Snapshot); refusal == nil {
+			return min(spec.Lease, named.Deadline.Sub(m.Now))
+		}
+	}
+	return spec.Lease
 }
 
 func (m *Machine) checkLimits(c Claim) *Result {

@@ -3,9 +3,11 @@ package cache
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"testing"
@@ -35,7 +37,7 @@ func (gate) Send(context.Context, governor.Party, int64, func(from, to int64) er
 }
 func (gate) Limited() bool { return false }
 
-func newTestCache(t *testing.T, g gate) *Cache {
+func newTestCache(t testing.TB, g gate) *Cache {
 	m := metrics.New(nil, nil)
 	return must.Get(New(filepath.Join(t.TempDir(), "home-"), 1<<20, memory.Scale{}, pace.New(g, m), m, slog.Default()))
 }
@@ -68,6 +70,52 @@ func TestSharedPieceOutlastsItsPlaceInMemory(t *testing.T) {
 	hot.drop(e)
 	_ = append(piece.SpareFrames.Grow(nil, 0), "another"...) // this takes whatever memory has been given up
 	must.Equal(t, "the piece", string(second.Frames), "a piece")
+}
+
+// fill gives a cache some instants of some pieces, and writes no file.
+func fill(c *Cache, pieces, instants int) {
+	for i := range pieces {
+		file := newCacheFile(c.prefix, uint64(i))
+		for ts := range base.Timestamp(instants) {
+			req := piece.Request{TS: ts, Span: base.Span{Start: base.Key(fmt.Sprintf("%040d", i)), End: base.Key(fmt.Sprintf("%040d", i+1))}}
+			e := must.Get(newEntry(req, piece.Result{}, new(piece.Buffer), nil, 0))
+			e.file, file.users = file, file.users+1
+			c.insert(e)
+		}
+	}
+}
+
+func TestTheIndexForgetsTheOldestRenderingsWhenItIsFull(t *testing.T) {
+	c := newTestCache(t, nil)
+	c.mostEntries = 10
+	fill(c, 4, 5)
+	must.Equal(t, "the pieces and renderings", []int{len(c.pieces), c.recent.Len()}, []int{2, 10})
+}
+
+// BenchmarkPrune reports the memory of a full index, and for how long pruning it holds the lock at a time.
+func BenchmarkPrune(b *testing.B) {
+	c := newTestCache(b, nil)
+	fill(c, 27_000, 40)
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	var holds []time.Duration
+	for b.Loop() {
+		walked, began := 0, time.Now()
+		c.Retain(func(Standing) bool {
+			if walked++; walked == 1 {
+				began = time.Now()
+			} else if walked == (walkStep+39)/40*40 { // a step ends with the piece in which it reaches walkStep
+				holds, walked = append(holds, time.Since(began)), 0
+			}
+			return true
+		})
+	}
+	slices.Sort(holds)
+	b.ReportMetric(float64(m.HeapAlloc)/1e6, "live-MB")
+	b.ReportMetric(float64(holds[len(holds)/2].Microseconds()), "median-hold-µs")
+	b.ReportMetric(float64(holds[len(holds)*999/1000].Microseconds()), "p99.9-hold-µs")
+	b.ReportMetric(float64(holds[len(holds)-1].Microseconds()), "longest-hold-µs")
 }
 
 func TestPruningLetsGoOfTheLockBetweenSteps(t *testing.T) {

@@ -2,6 +2,8 @@ package layout
 
 import (
 	"context"
+	"fmt"
+	"runtime"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -18,6 +20,46 @@ type onePiece struct {
 func (s *onePiece) Pieces(_ context.Context, _ base.Timestamp, section base.Span) ([]base.Extent, error) {
 	s.asked++
 	return []base.Extent{{Span: section}}, nil
+}
+
+// production lists 37,000 sections of 46 pieces, with keys of 40 bytes.
+type production struct{}
+
+const productionSections, productionPieces = 37_000, 46
+
+func tile(span base.Span, parts int, rows int64) []base.Extent {
+	extents := make([]base.Extent, parts)
+	for i := range extents {
+		key := func(i int) base.Key { return base.Key(fmt.Sprintf("%.20s%020d", span.Start, i)) }
+		extents[i] = base.Extent{Span: base.Span{Start: key(i), End: key(i + 1)}, Totals: base.Totals{Rows: rows}}
+	}
+	extents[0].Span.Start, extents[parts-1].Span.End = span.Start, span.End
+	return extents
+}
+
+func (production) Sections(_ context.Context, _ base.Timestamp, table base.TableID) ([]base.Extent, error) {
+	return tile(base.TableSpan(table), productionSections, productionPieces), nil
+}
+
+func (production) Pieces(_ context.Context, _ base.Timestamp, section base.Span) ([]base.Extent, error) {
+	return tile(section, productionPieces, 1), nil
+}
+
+// BenchmarkFortyInstants reports the memory of a node that has been through every piece of 40 instants. Run it with -benchtime 1x.
+func BenchmarkFortyInstants(b *testing.B) {
+	l := New(production{}, memory.Scale{})
+	for ts := range base.Timestamp(40) {
+		at := Instant{ts, 1}
+		sections := must.Get(l.Sections(b.Context(), at, base.Totals{Rows: productionSections * productionPieces}))
+		for i := range sections.Len() {
+			must.Get(l.Pieces(b.Context(), at, sections.Extent(i)))
+		}
+	}
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	b.ReportMetric(float64(m.HeapAlloc)/1e6, "live-MB")
+	runtime.KeepAlive(l)
 }
 
 func TestOnlyTheLastSectionsPiecesAreKept(t *testing.T) {

@@ -43,7 +43,7 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 				report.CaughtUp++
 			}
 		}
-		report.Load = w.load
+		report.Load, report.Bytes = w.load, w.report.Bytes
 		survey.Led = append(survey.Led, report)
 		for _, pin := range w.report.Pins {
 			for _, e := range exportsAt[pin.TS] {

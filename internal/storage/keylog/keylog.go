@@ -12,32 +12,32 @@ import (
 )
 
 const (
-	// A log may take so many bytes for each row of its range, but only this part of the rows' own size.
-	// With whole numbers for keys, that lasts while a quarter of the rows are written.
-	bytesPerRow, partOfRows = 2, 256
-	leastBytes              = 4 << 10
+	// A log may have this part of its range's keys, beyond which a scan is as cheap as looking them up, and this part of the rows' size.
+	partOfKeys, partOfRows = 4, 256
+	leastBytes             = 4 << 10 // which it may always take
 	// maxGaps bounds the log of a range that is pinned, but seldom written.
 	maxGaps = 256
 )
 
 // Log has the keys that were written after each of some instants. Its zero value knows of none.
 type Log struct {
-	gaps []gap // oldest first, and none is missing in between
-	room int   // in bytes
-	used int
+	gaps       []gap // oldest first, and none is missing in between
+	room, used size
 }
+
+type size struct{ keys, bytes int }
 
 // gap has the writes that are later than an instant, but not than the next.
 type gap struct {
 	after  base.Timestamp
 	prefix base.Key // of all the range's keys
-	keys   []byte   // the rest of each, after its length; only ever appended to
+	count  int
+	keys   []byte // the rest of each, after its length; only ever appended to
 }
 
 // Begin adds an instant, which must be later than every write and instant so far. The range may shrink afterwards, but not grow.
 func (l *Log) Begin(ts base.Timestamp, of base.Extent) {
-	size := of.Totals
-	l.room = int(max(leastBytes, min(bytesPerRow*size.Rows, size.In[base.NDJSON].Bytes/partOfRows)))
+	l.room = size{int(of.Totals.Rows / partOfKeys), int(of.Totals.In[base.NDJSON].Bytes / partOfRows)}
 	l.gaps = append(l.gaps, gap{after: ts, prefix: of.Span.Prefix()})
 	l.trim()
 }
@@ -52,16 +52,17 @@ func (l *Log) Add(key base.Key, replaced, ts base.Timestamp) {
 		return
 	}
 	g := &l.gaps[i]
-	key, l.used = key[len(g.prefix):], l.used-len(g.keys)
+	key, before := key[len(g.prefix):], len(g.keys)
 	g.keys = append(binary.AppendUvarint(g.keys, uint64(len(key))), key...)
-	l.used += len(g.keys)
+	g.count++
+	l.used = size{l.used.keys + 1, l.used.bytes + len(g.keys) - before}
 	l.trim()
 }
 
 // trim may drop even the last gap. So once instants stop coming, writes empty the log, and then cost nothing.
 func (l *Log) trim() {
-	for l.used > l.room || len(l.gaps) > maxGaps {
-		l.used -= len(l.gaps[0].keys)
+	for l.used.bytes > leastBytes && (l.used.keys > l.room.keys || l.used.bytes > l.room.bytes) || len(l.gaps) > maxGaps {
+		l.used = size{l.used.keys - l.gaps[0].count, l.used.bytes - len(l.gaps[0].keys)}
 		l.gaps = slices.Delete(l.gaps, 0, 1)
 	}
 }
@@ -82,8 +83,8 @@ func (l *Log) Between(a, b base.Timestamp, span base.Span) (keys []base.Key, kno
 	for _, g := range l.gaps[first:end] {
 		key := []byte(g.prefix)
 		for rest := g.keys; len(rest) > 0; {
-			size, width := binary.Uvarint(rest)
-			key, rest = append(key[:len(g.prefix)], rest[width:][:size]...), rest[width:][size:]
+			length, width := binary.Uvarint(rest)
+			key, rest = append(key[:len(g.prefix)], rest[width:][:length]...), rest[width:][length:]
 			if string(key) >= string(span.Start) && string(key) < string(span.End) {
 				keys = append(keys, base.Key(key))
 			}

@@ -33,8 +33,8 @@ func TestLogIsRightOrSaysThatItDoesNotKnow(t *testing.T) {
 				writes, versions[w.key] = append(writes, w), w.ts
 			}
 		}
-		if log.used > leastBytes {
-			t.Fatalf("the log has %d bytes", log.used)
+		if log.used.bytes > leastBytes {
+			t.Fatalf("the log has %d bytes", log.used.bytes)
 		}
 		recent := instants[max(0, len(instants)-12):]
 		a, b := recent[random.IntN(len(recent))], recent[random.IntN(len(recent))]
@@ -52,6 +52,21 @@ func TestLogIsRightOrSaysThatItDoesNotKnow(t *testing.T) {
 	}
 	if answers[true] < 20 || answers[false] < 20 {
 		t.Errorf("it knew the keys %d times, and did not %d times", answers[true], answers[false])
+	}
+}
+
+// In production a hundredth of the rows are written in 3.3 minutes.
+func TestHowLongALogLasts(t *testing.T) {
+	const rows, width = 150_000, 1667
+	for keyBytes, wantPercent := range map[int]int{8: 25, 36: 17} {
+		var log Log
+		var of base.Extent
+		of.Totals.Rows, of.Totals.In[base.NDJSON].Bytes = rows, rows*width
+		written := 0
+		for log.Begin(1, of); len(log.gaps) > 0; written++ {
+			log.Add(base.Key(fmt.Sprintf("%0*d", keyBytes, written)), 0, 2)
+		}
+		must.Equal(t, fmt.Sprint("percent of the rows, with keys of ", keyBytes, " bytes"), 100*written/rows, wantPercent)
 	}
 }
 
