@@ -150,6 +150,9 @@ func (s *Service) CacheBytes() (total int64) {
 	return total
 }
 
+// CacheTooSmall reports whether pieces are being rendered again for want of disk.
+func (s *Service) CacheTooSmall() bool { return s.supplier.Caches()[0].TooSmall() }
+
 // WireRate returns the bytes a second that this node has lately sent to clients.
 func (s *Service) WireRate() int64 { return s.pacer.WireRate() }
 

@@ -43,12 +43,13 @@ type Cache struct {
 	turns       turns
 	mostEntries int
 
-	mu     sync.Mutex
-	pieces map[piece.ID][]*Entry // by instant
-	recent *simplelru.LRU[*Entry, time.Time]
-	limit  int64
-	bytes  int64 // of all files, and of what is being written to them
-	serial uint64
+	mu      sync.Mutex
+	pieces  map[piece.ID][]*Entry // by instant
+	recent  *simplelru.LRU[*Entry, time.Time]
+	limit   int64
+	bytes   int64 // of all files, and of what is being written to them
+	serial  uint64
+	evicted evictions
 }
 
 // New returns a cache whose files' paths begin with prefix.
@@ -167,6 +168,7 @@ func (c *Cache) dropUnreadable(ctx context.Context, e *Entry, err error) {
 // If that is nil, the caller will not write to b. The caller has the piece's turn.
 func (c *Cache) Add(ctx context.Context, req piece.Request, res piece.Result, b *piece.Buffer, old *Entry) bool {
 	c.mu.Lock()
+	c.evicted.arrived(req.Piece(), req.TS)
 	var file *cacheFile
 	switch {
 	case old == nil:
@@ -195,6 +197,7 @@ func (c *Cache) Add(ctx context.Context, req piece.Request, res piece.Result, b 
 	added := err == nil && c.limit > 0
 	if !added {
 		c.log.Debug("not caching a piece", "error", err)
+		c.evicted.note(req.Piece(), req.TS)
 		unused = c.letGo(nil, file)
 	} else if unused = c.insert(e); old == nil {
 		c.hot.keep(e, b)
@@ -224,11 +227,10 @@ var errNoRoom = errors.New("the cache has no room")
 // reserve makes room for a file to grow, if it can. The caller holds mu, and removes the unused files.
 func (c *Cache) reserve(file *cacheFile, bytes int64) (unused []*cacheFile, err error) {
 	for c.bytes+bytes > c.limit {
-		oldest, _, ok := c.recent.GetOldest()
-		if !ok || file.bytes+bytes > c.limit {
+		if c.recent.Len() == 0 || file.bytes+bytes > c.limit {
 			return unused, errNoRoom
 		}
-		unused = c.forget(unused, oldest)
+		unused = c.evict(unused)
 	}
 	c.bytes, file.bytes = c.bytes+bytes, file.bytes+bytes
 	return unused, nil

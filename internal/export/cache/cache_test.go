@@ -85,6 +85,20 @@ func fill(c *Cache, pieces, instants int) {
 	}
 }
 
+func TestACacheIsTooSmallOnlyIfWhatItEvictsIsMadeAgain(t *testing.T) {
+	c := newTestCache(t, nil)
+	frames := must.Get(piece.NewCodec()).AppendFrame(nil, []byte("1\n"))
+	add := func(key base.Key) {
+		c.Add(t.Context(), piece.Request{TS: 1, Span: base.Span{Start: key}}, piece.Result{}, &piece.Buffer{Frames: slices.Clone(frames)}, nil)
+	}
+	c.SetLimit(int64(len(frames)))
+	add("a")
+	add("b")
+	must.Equal(t, "after one pass", c.TooSmall(), false)
+	add("a")
+	must.Equal(t, "in a second pass", c.TooSmall(), true)
+}
+
 func TestTheIndexForgetsTheOldestRenderingsWhenItIsFull(t *testing.T) {
 	c := newTestCache(t, nil)
 	c.mostEntries = 10

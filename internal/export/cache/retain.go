@@ -48,8 +48,7 @@ func (c *Cache) SetLimit(bytes int64) {
 		c.mu.Lock()
 		// The limit comes down with the files, or the next rendering to be added would drop all the rest at once.
 		for dropped = 0; dropped < walkStep && c.bytes > bytes && c.recent.Len() > 0; dropped++ {
-			oldest, _, _ := c.recent.GetOldest()
-			unused = c.forget(unused, oldest)
+			unused = c.evict(unused)
 		}
 		if c.limit = bytes; dropped == walkStep {
 			c.limit = max(bytes, c.bytes)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"sync"
@@ -40,7 +41,9 @@ func newBudgeted(t *testing.T, cfg localcluster.Config) *budgeted {
 		for ; !done.Load() && t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
 			for _, n := range b.cluster.AllNodes() {
 				// The cache shrinks before history grows, so this order never adds up two different moments' worst.
-				history, _ := metricOf(t.Context(), b.cluster, n, "tidemark_store_history_bytes")
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second) // the node may be down
+				history, _ := metricOf(ctx, b.cluster, n, "tidemark_store_history_bytes")
+				cancel()
 				b.peak.Store(max(b.peak.Load(), int64(history)+host.FileBytes(filepath.Join(n.Dir, "cache"))[0]))
 			}
 		}
@@ -96,6 +99,30 @@ func TestANightThatNeedsFourFifthsOfTheBudgetEndsNoExport(t *testing.T) {
 	b.wantFile(slow)
 	time.Sleep(4 * time.Second) // for the meta leader to act, if it were going to
 	b.wantStates("[active]", slow)
+}
+
+// The node returns with one night's history on its disk, and replays the release of that and all of the next night at full speed.
+func TestANodeThatMissedANightKeepsToTheBudgetWhenItReturns(t *testing.T) {
+	t.Parallel()
+	b := newBudgeted(t, localcluster.Config{Nodes: 3})
+	crashed := b.cluster.Nodes()[2]
+	first := b.export(client.ExportRequest{})
+	b.fillTo(0.84, first)
+	b.writeUntil("the files to reach 80%", func() bool { return b.historyFileBytes() >= 0.8*budgetBytes*float64(b.copies()) })
+	crashed.Kill()
+	b.wantFile(first)
+	b.end(first)
+	b.until("room for another instant", func() bool {
+		return b.status().Nodes[0].ExportDiskUsedBytes+b.status().Nodes[1].ExportDiskUsedBytes < budgetBytes/2
+	})
+	second := b.export(client.ExportRequest{})
+	b.fillTo(0.84, second)
+
+	noError(t, crashed.Restart(t.Context()))
+	b.untilKept(second)
+	b.wantFile(second)
+	time.Sleep(4 * time.Second) // for the meta leader to act, if it were going to
+	b.wantStates("[active]", second)
 }
 
 func TestTheBudgetTakesTheCacheThenNewInstantsThenTheInstantThatFreesMost(t *testing.T) {

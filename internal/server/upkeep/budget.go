@@ -25,9 +25,9 @@ const (
 // diskBudget keeps the files that a node holds for exports within its ExportDiskBytes. The cache gets what history leaves.
 // The rest is for the meta leader, which hears how much history is needed. See journal/disk-budget.md.
 type diskBudget struct {
-	keeper  *Keeper
-	last    atomic.Pointer[meta.Budget]
-	noCache atomic.Bool // there is no room for one
+	keeper     *Keeper
+	last       atomic.Pointer[meta.Budget]
+	smallCache atomic.Bool // there is no room for one, or for what partners come back for
 }
 
 func (b *diskBudget) budget() meta.Budget { return *b.last.Load() }
@@ -54,7 +54,7 @@ func (b *diskBudget) balance() meta.Budget {
 		room = 0
 	}
 	k.Exports.SetCacheLimit(max(room, 0))
-	b.noCache.Store(room <= 0)
+	b.smallCache.Store(room <= 0 || k.Exports.CacheTooSmall())
 
 	budget := needing(files + unflushed)
 	if db.SetTight(budget.Full()); budget.Full() {

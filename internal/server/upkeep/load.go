@@ -17,7 +17,7 @@ const saturatedCore = 800 * time.Millisecond
 // Load returns the figures of the node's load that the keeper measures: its disk, its budget for exports, and its CPU time.
 func (k *Keeper) Load() meta.Load {
 	load := k.diskLoad()
-	load.Budget, load.DiskBound, load.CPU = k.diskBudget.budget(), k.diskBudget.noCache.Load(), processCPU()
+	load.Budget, load.DiskBound, load.CPU = k.diskBudget.budget(), k.diskBudget.smallCache.Load(), processCPU()
 	return load
 }
 
