@@ -38,6 +38,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/server/listener"
 	"github.com/quarrytide/tidemark/internal/server/logging"
+	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/store"
@@ -271,7 +272,10 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	}
 	var db *store.Store
 	if err == nil {
-		db, err = store.Open(store.Config{FS: vfs.Default, Dir: n.folder.Data("store"), MustExist: id.Node != 0, CacheBytes: n.Memory.Rows, Logger: n.Logger, Fail: n.fail})
+		db, err = store.Open(store.Config{
+			FS: vfs.Default, Dir: n.folder.Data("store"), MustExist: id.Node != 0, CacheBytes: n.Memory.Rows,
+			HistoryBytes: upkeep.UsableBytes(n.ExportDiskBytes), Logger: n.Logger, Fail: n.fail,
+		})
 	}
 	if err != nil {
 		n.log.Store(nil)

@@ -22,6 +22,9 @@ const (
 	budgetDoubtPart = 40
 )
 
+// UsableBytes returns how much of a budget history and the cache may fill.
+func UsableBytes(budget int64) int64 { return budget - budget/budgetMarginPart }
+
 // diskBudget keeps the files that a node holds for exports within its ExportDiskBytes. The cache gets what history leaves.
 // The rest is for the meta leader, which hears how much history is needed. See journal/disk-budget.md.
 type diskBudget struct {
@@ -49,7 +52,7 @@ func (b *diskBudget) balance() meta.Budget {
 
 	unflushed := db.UnflushedHistoryBytes() // first, so that a flush in between is counted twice and not missed
 	files := db.HistoryFileBytes()
-	room := min(k.CacheBytes, k.ExportDiskBytes-k.ExportDiskBytes/budgetMarginPart-files-unflushed)
+	room := min(k.CacheBytes, UsableBytes(k.ExportDiskBytes)-files-unflushed)
 	if control.PressureOf(k.diskLoad()) >= control.NoCache {
 		room = 0
 	}

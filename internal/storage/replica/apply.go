@@ -2,11 +2,15 @@ package replica
 
 import (
 	"encoding/binary"
+	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
 // schedule queues committed entries, and makes sure that a worker will look at the replica.
@@ -31,10 +35,13 @@ func (h *Host) applyLoop() {
 			r.committed = nil
 			r.inboxMu.Unlock()
 
-			r.apply(committed)
+			rest := r.apply(committed)
 
 			r.inboxMu.Lock()
-			if r.scheduled = len(r.committed) > 0; r.scheduled {
+			if len(rest) > 0 {
+				r.committed = append(rest, r.committed...)
+				time.AfterFunc(store.OverdraftPause, func() { h.toApply <- r })
+			} else if r.scheduled = len(r.committed) > 0; r.scheduled {
 				h.toApply <- r // to the back, so that a busy range does not keep a worker
 			}
 			r.inboxMu.Unlock()
@@ -42,17 +49,23 @@ func (h *Host) applyLoop() {
 	}
 }
 
-func (r *Replica) apply(committed []raftpb.Message) {
+// apply returns the entries that must wait. Those are a follower's, while the store has no room for their history.
+func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.stopped {
-		return
+		return nil
 	}
 	r.store.sharing = r.Leads() && len(r.Descriptor().Replicas) > 1
 	var changes []raftpb.ConfChange
 	var changed []func()
-	for i := range committed {
+	for i := 0; i < len(committed); i++ {
 		for j := range committed[i].Entries {
+			if r.rangeID != base.MetaRange && !r.Leads() && r.host.Store.Overdrawn() {
+				committed, rest = committed[:i], slices.Clone(committed[i:])
+				rest[0].Entries = rest[0].Entries[j:]
+				break
+			}
 			if change, announce := r.applyEntry(&committed[i].Entries[j]); announce != nil {
 				changes, changed = append(changes, change), append(changed, announce)
 			}
@@ -80,6 +93,7 @@ func (r *Replica) apply(committed []raftpb.Message) {
 			announce()
 		}
 	})
+	return rest
 }
 
 // applyEntry applies the next entry. For a change of members, it returns what [Replica.applyChange] does.

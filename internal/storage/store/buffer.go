@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -91,6 +92,7 @@ func (b *Buffer) Set(key string, value []byte) {
 	if isHeld(key) {
 		b.history += int64(len(key) + len(value))
 		b.store.unflushed.bytes.Add(int64(len(key) + len(value)))
+		b.store.overdraft.kept.Add(int64(len(key) + len(value)))
 	}
 }
 

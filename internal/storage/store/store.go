@@ -30,7 +30,9 @@ type Config struct {
 	Dir        string
 	MustExist  bool  // an empty folder is damage, and not a new store
 	CacheBytes int64 // for memtables, blocks and rows together
-	Logger     *slog.Logger
+	// HistoryBytes, unless it is zero, is how much history the files should hold at most. See [Store.Overdrawn].
+	HistoryBytes int64
+	Logger       *slog.Logger
 	// Fail is called when the store cannot be read or written, other than for want of room. It must not return.
 	Fail func(error)
 }
@@ -49,6 +51,7 @@ type Store struct {
 	watch     watch
 	written   atomic.Int64
 	unflushed unflushed
+	overdraft overdraft
 
 	running    context.Context // ends on Close
 	stop       context.CancelFunc
