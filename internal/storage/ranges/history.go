@@ -27,12 +27,14 @@ func (s *State) shelf() Shelf { return shelfOf(s.Descriptor.ID, s.Splits) }
 // the same pins see lie together whatever their range. So they fill whole files, which can be deleted without being read.
 var commonShelf = shelfOf(base.MetaRange, 0)
 
-// fewPins is the most pins that a range may have and still put a new bucket on the common shelf. Each bucket
+// fewPins is the most pins that a range may have and still put every new bucket on the common shelf. Each bucket
 // there needs a deletion of its own, and the number of buckets grows with the square of the number of pins.
 const fewPins = 8
 
-func (s *State) shelfForNewBucket() Shelf {
-	if len(s.Pins) <= fewPins {
+// shelfFor places a new bucket. With many pins, the common shelf still takes the versions that the oldest pin sees.
+// Those are most of the bytes, and add only one bucket for each pin.
+func (s *State) shelfFor(b Bucket) Shelf {
+	if len(s.Pins) <= fewPins || b.Oldest == s.Pins[0].TS {
 		return commonShelf
 	}
 	return s.shelf()
@@ -81,7 +83,7 @@ func (r *Range) keep(key base.Key, old Version, ts base.Timestamp, bytes int64) 
 	bucket := Bucket{Oldest: seers[0].TS, Newest: seers[len(seers)-1].TS}
 	i, found := slices.BinarySearchFunc(r.state.Buckets, bucket, compareBuckets)
 	if !found {
-		bucket.Shelf = r.state.shelfForNewBucket()
+		bucket.Shelf = r.state.shelfFor(bucket)
 		r.state.Buckets = slices.Insert(r.state.Buckets, i, bucket)
 	}
 	r.state.Buckets[i].Bytes += bytes
