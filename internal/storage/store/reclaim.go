@@ -1,12 +1,15 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -49,6 +52,8 @@ type reclaimer struct {
 	taken []statemachine.Interval // by the loop, and not yet given back
 
 	waiting []statemachine.Interval // deleted, and not yet worth compacting; the loop's own
+	// mostGain has the bytes that each waiting deletion can have covered. Records that are written into its interval later are no gain.
+	mostGain map[statemachine.Interval]int64
 }
 
 // stretch is a part of the store with some deletions close together.
@@ -58,7 +63,10 @@ type stretch struct {
 }
 
 func newReclaimer(s *Store, unit int64) *reclaimer {
-	return &reclaimer{store: s, wake: make(chan struct{}, 1), stretchBytes: 2 * unit, edgeBytes: unit / 2}
+	return &reclaimer{
+		store: s, wake: make(chan struct{}, 1), stretchBytes: 2 * unit, edgeBytes: unit / 2,
+		mostGain: map[statemachine.Interval]int64{},
+	}
 }
 
 func (r *reclaimer) run(ctx context.Context) {
@@ -99,6 +107,7 @@ func (r *reclaimer) round(ctx context.Context) {
 	}
 	slices.SortFunc(r.waiting, func(a, b statemachine.Interval) int { return strings.Compare(a.Start, b.Start) })
 	r.waiting = r.store.bridge(r.waiting, r.edgeBytes)
+	r.boundGains()
 	stretches := r.stretches()
 	var due []statemachine.Interval
 	for _, s := range stretches {
@@ -125,13 +134,54 @@ func (r *reclaimer) round(ctx context.Context) {
 	for _, s := range stretches {
 		if !r.worthwhile(s) {
 			r.waiting = append(r.waiting, s.deleted...)
-		} else if r.store.db.Compact(ctx, []byte(s.Start), []byte(s.End), false) != nil {
+		} else if r.compact(ctx, s.Interval) != nil {
 			r.note(s.deleted) // the disk is full, or the store is closing; any other error fails the store
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.taken = slices.Clone(r.waiting)
+}
+
+// boundGains measures the deletions that have just begun to wait, and forgets those that no longer do.
+func (r *reclaimer) boundGains() {
+	unflushed := int64(r.store.db.Metrics().MemTable.Size)
+	bounds := make(map[statemachine.Interval]int64, len(r.waiting))
+	for _, in := range r.waiting {
+		bound, known := r.mostGain[in]
+		if !known {
+			bound = r.store.estimate(in) + unflushed
+		}
+		bounds[in] = bound
+	}
+	r.mostGain = bounds
+}
+
+// compact rewrites an interval part by part. A compaction keeps its inputs until it ends, so one of a wide interval could fill the disk.
+func (r *reclaimer) compact(ctx context.Context, in statemachine.Interval) error {
+	for _, part := range r.parts(in) {
+		if err := r.store.db.Compact(ctx, []byte(part.Start), []byte(part.End), false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// parts cuts an interval at the starts of files, so that about stretchBytes of files begin in each part.
+func (r *reclaimer) parts(in statemachine.Interval) (parts []statemachine.Interval) {
+	levels, err := r.store.db.SSTables(pebble.WithKeyRangeFilter([]byte(in.Start), []byte(in.End)))
+	r.store.check(err)
+	files := slices.Concat(levels...)
+	slices.SortFunc(files, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
+	var size int64
+	for _, f := range files {
+		if start := string(f.Smallest.UserKey); size >= r.stretchBytes && in.Start < start && start < in.End {
+			parts = append(parts, statemachine.Interval{Start: in.Start, End: start})
+			in.Start, size = start, 0
+		}
+		size += int64(f.Size)
+	}
+	return append(parts, in)
 }
 
 // canWait reports whether some deletions are only a little history, on a busy node that keeps more. The store's own
@@ -179,6 +229,7 @@ func (r *reclaimer) gather(ctx context.Context) error {
 		r.fresh, r.taken = nil, append(r.taken, fresh...)
 		r.mu.Unlock()
 		for _, in := range fresh {
+			delete(r.mostGain, in) // the same interval has been deleted again
 			r.waiting, covered, last = append(r.waiting, in), covered+r.store.estimate(in), time.Now()
 		}
 		quiet := time.Since(last) >= quietAfter && (last.IsZero() || r.store.pacer.restNow(true) == 0)
@@ -205,11 +256,11 @@ func (r *reclaimer) reaches(start, end string) bool {
 	return start[0] == end[0] && r.store.estimate(statemachine.Interval{Start: start, End: end}) <= r.stretchBytes
 }
 
-func (r *reclaimer) gain(s stretch) (bytes int64) {
+func (r *reclaimer) gain(s stretch) (gain int64) {
 	for _, in := range s.deleted {
-		bytes += r.store.estimate(in)
+		gain += min(r.store.estimate(in), r.mostGain[in])
 	}
-	return bytes
+	return gain
 }
 
 func (r *reclaimer) worthwhile(s stretch) bool {

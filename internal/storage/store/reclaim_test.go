@@ -93,6 +93,8 @@ func TestABusyNodePutsOffALittleHistoryOnlyWhileItKeepsMore(t *testing.T) {
 		b := s.NewBuffer()
 		b.DeleteRange(in.Start, in.End)
 		b.Commit()
+		s.reclaimer.waiting = []statemachine.Interval{in}
+		s.reclaimer.boundGains()
 		return s.reclaimer.canWait([]stretch{{in, []statemachine.Interval{in}}})
 	}
 	half := statemachine.Interval{Start: recordKey(0), End: recordKey(records / 2)}
@@ -103,4 +105,44 @@ func TestABusyNodePutsOffALittleHistoryOnlyWhileItKeepsMore(t *testing.T) {
 	must.Equal(t, "short of room", canWait(half), false)
 	s.SetTight(false)
 	must.Equal(t, "the last of the history", canWait(spaceOf('h')), false)
+}
+
+func TestRecordsWrittenAfterADeletionAreNoReasonToCompactIt(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem())
+	s.stop()
+	s.background.Wait()
+	r, whole := s.reclaimer, spaceOf('h')
+	r.waiting = []statemachine.Interval{whole}
+	r.boundGains()
+	storeRecords(t, s)
+	r.boundGains()
+	must.Equal(t, "worth compacting", r.worthwhile(r.stretches()[0]), false)
+}
+
+func TestAWideIntervalIsCompactedInBoundedParts(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem())
+	s.stop()
+	s.background.Wait()
+	b, random := s.NewBuffer(), rand.NewChaCha8([32]byte{})
+	for i := range records {
+		value := make([]byte, recordBytes)
+		_, _ = random.Read(value)
+		if b.Set(recordKey(i), value); i%400 == 399 {
+			b.Commit()
+			s.Flush()
+			must.Do(s.db.Compact(t.Context(), []byte(recordKey(i-399)), []byte(recordKey(i)), false))
+		}
+	}
+	r, whole := s.reclaimer, spaceOf('h')
+	r.stretchBytes = records * recordBytes / 10
+	next := whole.Start
+	for _, part := range r.parts(whole) {
+		must.Equal(t, "the start of a part", part.Start, next)
+		if next = part.End; s.estimate(part) > 2*r.stretchBytes {
+			t.Errorf("the part from %s has %d bytes", part.Start, s.estimate(part))
+		}
+	}
+	must.Equal(t, "the end of the last part", next, whole.End)
 }
