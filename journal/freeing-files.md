@@ -48,3 +48,14 @@ We read Pebble's source for two other ways, and built neither.
 
 With more than eight instants, ending one while others remain still costs up to four bytes read for each byte freed. Instants that are close
 together share most of their versions, so each such release frees little.
+
+## A compaction that filled a disk
+
+The first night with a 100 GB table failed before any export (`56fc634`). Four minutes after the load, one of 16 nodes had 24 GB of files for 17 GB of rows, and no free byte.
+Its reclaimer was inside one call of `Compact`, whose output to the last level was waiting for room. No instant had ever been pinned, but a few replicas had been moved while the table was empty.
+
+We inferred the cause from the code. Installing or erasing a replica deletes its whole span, which may be much of a new table. That deletion covered nothing, so it waited.
+The gain of a deletion was the size of the files in its span, so the rows that were loaded there later made it look worthwhile. And the bound on a stretch applied only to joining deletions, never to one wide deletion.
+
+Both are mended, and each has a test. A deletion's gain is now at most what its span held when it began to wait. A stretch is compacted in parts of about 128 MB, cut at the starts of files.
+After a restart the first bound is not known, so an old wide deletion that is still in the files can cost one needless rewrite, but never more room than a part's.
