@@ -76,10 +76,10 @@ func (l *liveTable) damageCaches(random *rand.Rand) {
 // Instants are taken, read in any order and released, while rows come, go and change, and partners join.
 // Unless something is broken on purpose nothing may need a second try, since that would hide a mistake.
 func TestEveryInstantMatchesTheModel(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			random, columns, seed := rand.New(rand.NewPCG(seed, 0)), seed >= 12, seed%12
+			random, columns, exportNode, seed := rand.New(rand.NewPCG(seed, 0)), seed >= 12, seed >= 24, seed%12
 			format, o := base.Format(seed/6), narrowRows(2000)
 			o.Key, o.segmentBytes = []ledger.KeyShape{ledger.IntKey, ledger.StringKey, ledger.CompositeKey}[seed%3], 300<<10
 			instants, damaging, dropping := 60, seed%6 == 1 || seed == 6, seed%6 == 2 || seed == 11
@@ -90,6 +90,12 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 				o.cacheBytes = 235 << 10
 			}
 			l := newLiveTable(t, o)
+			if exportNode { // which has no observer, so it renders the other's stored rows
+				l.change(func(c *meta.Catalog) {
+					c.Nodes = slices.Clone(c.Nodes)
+					c.Nodes[1].Role = meta.ExportNode
+				})
+			}
 
 			var pins []pinned
 			var partners []*partner
@@ -153,6 +159,7 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 			if n := l.counted("retries") + l.counted("mismatches"); !damaging && !dropping && n+retries > 0 || l.counted("mismatches") > 0 {
 				t.Errorf("the nodes tried again %d times, and the partners %d", n, retries)
 			}
+			must.Equal(t, "whether stored rows were sent", l.counted("scanned_bytes") > 0, exportNode)
 			if patched := l.counted("patched_pieces"); patched < instants/10 || dropping && resumed == 0 {
 				t.Errorf("only %d pieces were patched, and %d of those resumed", patched, resumed)
 			}

@@ -103,6 +103,14 @@ func TestOneBadNodeIsRoutedAround(t *testing.T) {
 			fault(c.Nodes[1])
 			wantWholeFile(t, c, c.Nodes[0], c.Export(base.CSV, 1))
 		})
+		t.Run(name+", by an export node", func(t *testing.T) {
+			t.Parallel()
+			o := standard
+			o.ExportNodes = 1
+			c := exporttest.Start(t, o)
+			fault(c.Nodes[1])
+			wantWholeFile(t, c, c.Nodes[o.Nodes], c.Export(base.CSV, 1))
+		})
 	}
 }
 

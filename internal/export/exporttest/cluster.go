@@ -43,6 +43,7 @@ const (
 // Options describe a cluster.
 type Options struct {
 	Nodes, Replicas    int
+	ExportNodes        int // follow the others, and have no observers
 	Rows, RowsPerPiece int
 	CacheBytes         int64
 }
@@ -93,7 +94,7 @@ func Start(t testing.TB, o Options) *Cluster {
 			{Table: TableID, Totals: c.extent(0, o.Rows+1).Totals, From: base.TableSpan(TableID).Start},
 		}}},
 	}
-	muxes := make([]*http.ServeMux, o.Nodes)
+	muxes := make([]*http.ServeMux, o.Nodes+o.ExportNodes)
 	for i := range muxes {
 		n := &Node{cluster: c, id: base.NodeID(i + 1), CacheDir: t.TempDir()}
 		muxes[i] = http.NewServeMux()
@@ -101,6 +102,9 @@ func Start(t testing.TB, o Options) *Cluster {
 		t.Cleanup(n.Kill)
 		c.Nodes = append(c.Nodes, n)
 		catalog.Nodes = append(catalog.Nodes, meta.Node{ID: n.id, Addr: n.server.Listener.Addr().String(), URL: fmt.Sprintf("http://node%d.test", n.id)})
+		if i >= o.Nodes {
+			catalog.Nodes[i].Role = meta.ExportNode
+		}
 	}
 	c.view.Store(meta.NewView(catalog))
 	for i, n := range c.Nodes {

@@ -8,8 +8,8 @@ import (
 
 // Set is a node's figures for exports. [New] says what each means.
 type Set struct {
-	Rendered, Compared, Unpacked, Inspected     prometheus.Counter
-	CacheRead, CacheWritten, ToPeers, ToClients prometheus.Counter
+	Rendered, Scanned, Compared, Unpacked, Inspected prometheus.Counter
+	CacheRead, CacheWritten, ToPeers, ToClients      prometheus.Counter
 
 	Sent       prometheus.Counter
 	CacheHits  prometheus.Counter
@@ -31,6 +31,7 @@ func New(r prometheus.Registerer, cacheBytes func() int64) *Set {
 		func() float64 { return float64(cacheBytes()) })
 	return &Set{
 		Rendered:     counter("rendered_bytes_total", "Bytes scanned and rendered, before compression."),
+		Scanned:      counter("scanned_bytes_total", "Bytes of stored rows scanned for an export node to render."),
 		Compared:     counter("surveyed_bytes_total", "Bytes of rows scanned to find what differs between two instants."),
 		Unpacked:     counter("unpacked_bytes_total", "Bytes decompressed for clients that take them plain."),
 		CacheRead:    counter("cache_read_bytes_total", "Compressed bytes read from the cache."),

@@ -28,6 +28,7 @@ type Work uint8
 const (
 	Rendering  Work = iota
 	Formatting      // scanning rows and making their text, which is then packed as columns
+	Scanning        // rows, which another node renders
 	Comparing
 	Inspecting
 	Unpacking
@@ -40,7 +41,7 @@ const (
 
 // nanosPerByte is about what each kind of work costs a core.
 var nanosPerByte = [workKinds]float64{
-	Rendering: 6, Formatting: 2.5, Comparing: 2, Inspecting: 1, Unpacking: 1.5, FromCache: 0.3, ToCache: 0.7,
+	Rendering: 6, Formatting: 2.5, Scanning: 3, Comparing: 2, Inspecting: 1, Unpacking: 1.5, FromCache: 0.3, ToCache: 0.7,
 	ToPeer: float64(governor.SendCost), ToClient: float64(governor.SendCost),
 }
 
@@ -63,7 +64,7 @@ type Pacer struct {
 // New returns a pacer that counts in m.
 func New(g Governor, m *metrics.Set) *Pacer {
 	return &Pacer{governor: g, counters: [workKinds]prometheus.Counter{
-		Rendering: m.Rendered, Formatting: m.Rendered, Comparing: m.Compared, Inspecting: m.Inspected, Unpacking: m.Unpacked,
+		Rendering: m.Rendered, Formatting: m.Rendered, Scanning: m.Scanned, Comparing: m.Compared, Inspecting: m.Inspected, Unpacking: m.Unpacked,
 		FromCache: m.CacheRead, ToCache: m.CacheWritten, ToPeer: m.ToPeers, ToClient: m.ToClients,
 	}}
 }

@@ -325,8 +325,8 @@ func (z *Offer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -363,6 +363,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Offer")
 		return
 	}
+	o = msgp.AppendBool(o, z.Stored)
 	return
 }
 
@@ -477,6 +478,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Stored, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stored")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -491,15 +500,15 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Request) Msgsize() (s int) {
-	s = 1 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + z.Offer.Msgsize()
+	s = 1 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + z.Offer.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, z.Failure)
 	o, err = z.End.MarshalMsg(o)
 	if err != nil {
@@ -538,6 +547,9 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, z.Changes[za0002].Key)
 		o = msgp.AppendBytes(o, z.Changes[za0002].Text)
 	}
+	o = msgp.AppendBool(o, z.Stored)
+	o = msgp.AppendInt64(o, z.RowSize)
+	o = msgp.AppendUint32(o, z.RowSum)
 	return
 }
 
@@ -708,6 +720,30 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Stored, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stored")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RowSize, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RowSum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowSum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -730,6 +766,7 @@ func (z *Result) Msgsize() (s int) {
 	for za0002 := range z.Changes {
 		s += 1 + msgp.BytesPrefixSize + len(z.Changes[za0002].Key) + msgp.BytesPrefixSize + len(z.Changes[za0002].Text)
 	}
+	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size
 	return
 }
 

@@ -29,9 +29,13 @@ type Request struct {
 	Entitled Entitlement // the client's
 
 	// Only a home sets these, for a replica.
-	From  base.Key // where to begin
-	Offer Offer
+	From   base.Key // where to begin
+	Offer  Offer
+	Stored bool // the home would rather render the rows itself, unless they can be edits
 }
+
+// MaxRowBytes is more than the piece's rows take as they are stored. At worst a float has nine bytes there, and two in CSV.
+func (r Request) MaxRowBytes() int64 { return 6 * r.Want.Size.Bytes }
 
 // Piece returns what the request is for.
 func (r Request) Piece() ID { return ID{r.Format, r.Span, r.Columns} }
@@ -58,7 +62,7 @@ type Change struct {
 	Text []byte // empty if the instant has no such row
 }
 
-// Result answers a request. Some frames follow it, and then their index.
+// Result answers a request. Some frames follow it, and then their index, or else stored rows.
 type Result struct {
 	Failure string   // if not empty, nothing follows
 	End     base.Key // the answer has the rows up to here
@@ -73,6 +77,11 @@ type Result struct {
 	// An offer that asks for a list gets this, or edits if nothing has changed, or else the zero result.
 	Listed  bool
 	Changes []Change // in key order
+
+	// A request that takes stored rows may get those, with End and nothing else.
+	Stored  bool
+	RowSize int64
+	RowSum  uint32
 }
 
 // Contents says what some frames hold: plain text, or a stack of patches on another instant's.

@@ -27,6 +27,7 @@ type Pool struct {
 type Buffer struct {
 	Frames Frames
 	Index  []byte        // of the frames, until they are cached
+	Rows   []byte        // as a replica has stored them, until they are rendered
 	shared *SharedFrames // if not nil, it owns frames
 	pool   *Pool
 }
@@ -74,6 +75,7 @@ func (b *Buffer) Release() {
 }
 
 func (b *Buffer) recycle() {
+	SpareFrames.Put(b.Rows)
 	if SpareIndexes.Put(b.Index); b.shared != nil {
 		b.shared.LetGo()
 	} else {
@@ -83,8 +85,8 @@ func (b *Buffer) recycle() {
 
 // Mark returns a function that undoes whatever is appended to b from now on.
 func (b *Buffer) Mark() (rewind func()) {
-	frames, index := len(b.Frames), len(b.Index)
-	return func() { b.Frames, b.Index = b.Frames[:frames], b.Index[:index] }
+	frames, index, rows := len(b.Frames), len(b.Index), len(b.Rows)
+	return func() { b.Frames, b.Index, b.Rows = b.Frames[:frames], b.Index[:index], b.Rows[:rows] }
 }
 
 // Spares is memory for reuse, since each collection shows in live latency.

@@ -51,8 +51,9 @@ func Slots(scale memory.Scale) int64 {
 
 // Render scans this node's replica, and appends to b the rows from req.From up to the piece's end
 // or the range's. If it can, it answers with edits to the offer instead, or the list that it asks for.
+// Otherwise it leaves the rows as they are stored, if the request says so.
 // It never waits for a client or a peer while it holds a scan slot.
-func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffer) (res piece.Result, err error) {
+func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, error) {
 	table, err := n.tableOf(ctx, req)
 	if err != nil {
 		return piece.Result{}, err
@@ -74,15 +75,23 @@ func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffe
 			return piece.Result{}, nil
 		}
 	}
+	return n.inSlot(ctx, func() (res piece.Result, err error) {
+		r := job{codec: n.codec, pacer: n.pacer, table: table, req: req, out: b}
+		err = n.source.Scan(req.TS, req.Rest(), func(rows Rows) (err error) {
+			res, err = r.run(ctx, rows)
+			return err
+		})
+		return res, err
+	})
+}
+
+// inSlot calls render once a scan slot is free.
+func (n *Renderer) inSlot(ctx context.Context, render func() (piece.Result, error)) (piece.Result, error) {
 	if err := n.scans.Acquire(ctx, 1); err != nil {
 		return piece.Result{}, err
 	}
 	defer n.scans.Release(1)
-	r := job{codec: n.codec, pacer: n.pacer, table: table, req: req, out: b}
-	err = n.source.Scan(req.TS, req.Rest(), func(rows Rows) (err error) {
-		res, err = r.run(ctx, rows)
-		return err
-	})
+	res, err := render()
 	if errors.Is(err, errSurplus) {
 		n.metrics.Mismatches.Inc()
 	}
@@ -119,7 +128,9 @@ func (r *job) run(ctx context.Context, rows Rows) (res piece.Result, err error) 
 			return r.finish(res, rows.Span().End), err
 		}
 	}
-	rewind()
+	if rewind(); r.req.Stored {
+		return r.copyRows(ctx)
+	}
 	r.done, r.text, r.compressed = piece.Tally{}, r.text[:0], 0
 	r.out.Frames, r.out.Index = piece.SpareFrames.Grow(r.out.Frames, 0), piece.SpareIndexes.Grow(r.out.Index, 0)
 	err = r.render(ctx, rows.Span(), BlockBytes)

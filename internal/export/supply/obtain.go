@@ -167,6 +167,25 @@ func (s *Supplier) renderAt(ctx context.Context, node meta.Node, req piece.Reque
 }
 
 func (s *Supplier) askReplica(ctx context.Context, node meta.Node, req piece.Request, b *piece.Buffer) (piece.Result, error) {
+	req.Stored = node.ID != s.source.Self() && node.Role != meta.ExportNode && s.onExportNode()
+	res, err := s.awaitReplica(ctx, node, req, b)
+	if err != nil || !res.Stored {
+		return res, err
+	}
+	return s.renderer.RenderStored(ctx, req, res.End, b)
+}
+
+// onExportNode reports whether this node has no live traffic to make way for.
+func (s *Supplier) onExportNode() bool {
+	v, err := s.source.View()
+	if err != nil {
+		return false
+	}
+	self := v.Node(s.source.Self())
+	return self != nil && self.Role == meta.ExportNode
+}
+
+func (s *Supplier) awaitReplica(ctx context.Context, node meta.Node, req piece.Request, b *piece.Buffer) (piece.Result, error) {
 	s.awaited.add(node.ID, 1)
 	defer s.awaited.add(node.ID, -1)
 	if node.ID == s.source.Self() {

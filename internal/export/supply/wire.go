@@ -59,9 +59,9 @@ func writeAnswer(w io.Writer, res piece.Result, b *piece.Buffer, write func(payl
 	if res.Failure != "" {
 		return writeMessage(w, &res)
 	}
-	res.FrameSize, res.IndexSize = int64(len(b.Frames)), int64(len(b.Index))
+	res.FrameSize, res.IndexSize, res.RowSize = int64(len(b.Frames)), int64(len(b.Index)), int64(len(b.Rows))
 	err := writeMessage(w, &res)
-	for _, payload := range [][]byte{b.Frames, b.Index} {
+	for _, payload := range [][]byte{b.Frames, b.Index, b.Rows} {
 		if err == nil && len(payload) > 0 {
 			err = write(payload)
 		}
@@ -81,6 +81,12 @@ func readAnswer(body io.Reader, req piece.Request, b *piece.Buffer) (res piece.R
 	}
 	if b.Index, err = readPayload(body, &piece.SpareIndexes, b.Index, res.IndexSize, piece.MaxIndexBytes); err != nil {
 		return res, err
+	}
+	if b.Rows, err = readPayload(body, &piece.SpareFrames, b.Rows, res.RowSize, req.MaxRowBytes()); err != nil {
+		return res, err
+	}
+	if piece.IndexSum(0, b.Rows) != res.RowSum {
+		return res, piece.ErrDamaged
 	}
 	// Reading to the end lets the connection be used again.
 	if _, err := io.Copy(io.Discard, body); err != nil {

@@ -53,17 +53,20 @@ func (o *observed) awaitShares(each int, nodes ...*localcluster.Node) {
 	})
 }
 
-// night pins an instant between two writes, and checks its bytes. It returns how many of them the storage nodes rendered.
+// night pins an instant between two writes, and checks its bytes. It returns how many bytes the storage nodes scanned or rendered.
 func (o *observed) night(via *localcluster.Node) (rendered int) {
 	o.t.Helper()
-	before := o.sum("export_rendered_bytes_total", o.Nodes()...)
+	done := func() int {
+		return o.sum("export_rendered_bytes_total", o.Nodes()...) + o.sum("export_scanned_bytes_total", o.Nodes()...)
+	}
+	before := done()
 	o.raiseBalances()
 	path := o.export("")
 	o.raiseBalances()
 	o.balance += 2
 	o.insist(via, http.MethodGet, path, "").is(200).holds(accountsAt(o.balance - 1))
 	o.insist(o.Nodes()[0], http.MethodDelete, path, "").is(204)
-	return o.sum("export_rendered_bytes_total", o.Nodes()...) - before
+	return done() - before
 }
 
 // awaitQuietNight runs nights until the storage nodes render nothing. For a few seconds after a change, some node may still ask them.

@@ -1,0 +1,77 @@
+package render
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// A storage node works at a slow pace, and an export node at none. So where an export node has to ask a voter,
+// the voter only scans, and sends the rows as they are stored, each after its length as a varint. The export node renders them.
+
+var errBadRows = errors.New("the rows from a replica are cut short")
+
+// copyRows answers a request with stored rows.
+func (r *job) copyRows(ctx context.Context) (piece.Result, error) {
+	r.out.Rows = piece.SpareFrames.Grow(r.out.Rows, 0)
+	paced := 0
+	count := func() error {
+		bytes := len(r.out.Rows) - paced
+		if paced += bytes; int64(paced) > r.req.MaxRowBytes() {
+			return errSurplus
+		}
+		return r.pacer.Wait(ctx, pace.Scanning, bytes)
+	}
+	err := r.rows.Scan(r.rows.Span(), func(_ base.Timestamp, row schema.Row) error {
+		if r.out.Rows = append(binary.AppendUvarint(r.out.Rows, uint64(len(row))), row...); len(r.out.Rows)-paced < piece.SliceBytes {
+			return nil
+		}
+		return count()
+	})
+	if err == nil {
+		err = count()
+	}
+	return piece.Result{End: r.rows.Span().End, Stored: true, RowSum: piece.IndexSum(0, r.out.Rows)}, err
+}
+
+// RenderStored turns an answer of stored rows, which it takes out of b, into the answer that the replica would have rendered.
+func (n *Renderer) RenderStored(ctx context.Context, req piece.Request, end base.Key, b *piece.Buffer) (piece.Result, error) {
+	rows := b.Rows
+	b.Rows = nil
+	defer piece.SpareFrames.Put(rows)
+	table, err := n.tableOf(ctx, req)
+	if err != nil {
+		return piece.Result{}, err
+	}
+	req.Offer, req.Stored = piece.Offer{}, false
+	return n.inSlot(ctx, func() (piece.Result, error) {
+		r := job{codec: n.codec, pacer: n.pacer, table: table, req: req, out: b}
+		return r.run(ctx, storedRows{span: base.Span{Start: req.From, End: end}, data: rows})
+	})
+}
+
+// storedRows is a replica's answer as [Rows] that can be scanned whole, which is all that a job without an offer does.
+type storedRows struct {
+	Rows
+	span base.Span
+	data []byte
+}
+
+func (s storedRows) Span() base.Span { return s.span }
+
+func (s storedRows) Scan(_ base.Span, yield func(base.Timestamp, schema.Row) error) (err error) {
+	for at := 0; at < len(s.data) && err == nil; {
+		length, start := varint(s.data, at)
+		if start > len(s.data) || length > uint64(len(s.data)-start) {
+			return errBadRows
+		}
+		at = start + int(length)
+		err = yield(0, s.data[start:at])
+	}
+	return err
+}
