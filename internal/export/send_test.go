@@ -15,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 var (
@@ -206,6 +207,21 @@ func TestCacheIsBoundedAndDisposable(t *testing.T) {
 	}
 	c.ChangeExport(e.ID, func(e *meta.Export) { e.Ended = base.EndReleased })
 	eventually(t, "the cache was emptied", func() bool { return n.CacheBytes() == 0 && len(files()) == 0 })
+}
+
+func TestRenderingsOfANamedSnapshotLastAsLongAsItDoes(t *testing.T) {
+	t.Parallel()
+	c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, Rows: 80, RowsPerPiece: 20, CacheBytes: 1 << 30})
+	n, e := c.Nodes[0], c.Export(base.NDJSON, 1)
+	c.Change(func(c *meta.Catalog) { c.Snapshots = []meta.Snapshot{{Name: "nightly", TS: e.TS}} })
+	wantWholeFile(t, c, n, e)
+	cached := n.CacheBytes()
+	c.ChangeExport(e.ID, func(e *meta.Export) { e.Ended = base.EndReleased })
+	n.PruneAfter(6 * time.Hour)
+	must.Equal(t, "the cache is whole between two partners", cached > 0 && n.CacheBytes() == cached, true)
+	c.Change(func(c *meta.Catalog) { c.Snapshots = nil })
+	n.PruneAfter(6 * time.Hour)
+	must.Equal(t, "the cache after the snapshot", n.CacheBytes(), 0)
 }
 
 func TestRenderingsOutliveTheirExportForAWhile(t *testing.T) {

@@ -59,12 +59,16 @@ func (d demand) needs(id piece.ID, from, until base.Timestamp) bool {
 }
 
 // Prune drops the renderings that no active export in v can read, or is likely to build on.
+// Those of a named snapshot stay for as long as it does and there is room, since its partners may come hours apart.
 func (s *Supplier) Prune(v *meta.View, now time.Time) {
-	d := demandIn(v)
+	d, named := demandIn(v), map[base.Timestamp]bool{}
+	for i := range v.Snapshots {
+		named[v.Snapshots[i].TS] = true
+	}
 	s.cache.Retain(func(is cache.Standing) bool {
 		unused := now.Sub(is.Used)
 		spare := unused < lingerFor || unused < spareFor && len(d[is.Piece.Span.Start.Table()]) > 0
-		return is.Until == cache.Forever && spare || d.needs(is.Piece, is.TS, is.Until)
+		return named[is.TS] || is.Until == cache.Forever && spare || d.needs(is.Piece, is.TS, is.Until)
 	})
 	s.borrowed.Retain(func(is cache.Standing) bool { return now.Sub(is.Used) < borrowFor && d.needs(is.Piece, is.TS, is.TS+1) })
 }
