@@ -17,10 +17,10 @@ const longestDiskWait = time.Minute
 const assumedStorageRate, assumedExportRate = 10e6, 100e6
 
 const (
-	// measuringTime is how long a new export takes to be measured, or to count as one that is not being downloaded.
-	measuringTime = (samplesAveraged + 1) * sampleEvery
-	// An export with a shorter lease than this does not wait for a measurement, which would be much of its life.
-	leastLeaseToWait = 50 * measuringTime
+	// measuringTime is how long new exports take to show a first rate.
+	measuringTime = 2 * sampleEvery
+	// An export with a shorter lease than this does not wait for measurements, which could be much of its life.
+	leastLeaseToWait = 10 * time.Minute
 )
 
 // application is what admission needs to know of a claim, and of the catalog.
@@ -74,7 +74,7 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 // outlook is what the downloads that have been admitted can expect.
 type outlook struct {
 	all        forecast // at the rate that the cluster is sending now
-	unmeasured forecast // those that have only just begun, at the rate that is assumed
+	unmeasured forecast // those that have only just begun, at the rate that they have shown or that is assumed
 	// saturated says that the cluster can do no more. Only then is what it sends now a measure of what it can.
 	saturated bool
 	newcomer  download
@@ -99,13 +99,8 @@ func (l *Leader) assess(a application) (*base.Error, outlook) {
 	full := func(load meta.Load) bool { return load.Saturated }
 	exporters := meta.Exporters(slices.DeleteFunc(a.members, func(n meta.Node) bool { return !l.up(n) }))
 	o.saturated = waiting && (l.most(exporters, full) || a.fresh && l.most(storage, full))
-	for _, n := range exporters {
-		if n.Role == meta.ExportNode {
-			o.unmeasured.capacity += assumedExportRate
-		} else {
-			o.unmeasured.capacity += assumedStorageRate
-		}
-	}
+	assumed := assumedExportRate*float64(len(meta.ExportNode.Among(exporters))) + assumedStorageRate*float64(len(meta.StorageNode.Among(exporters)))
+	o.unmeasured.capacity = max(o.unmeasured.capacity, assumed)
 	return nil, o
 }
 
@@ -147,6 +142,7 @@ func (l *Leader) forecast(a application) (o outlook, waiting bool) {
 			continue
 		case s.samples < samplesAveraged:
 			o.unmeasured = o.unmeasured.with(d)
+			o.unmeasured.capacity += s.meanRate
 		case s.waitsForCluster():
 			waiting = true
 		default:

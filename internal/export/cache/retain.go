@@ -10,7 +10,7 @@ import (
 )
 
 // walkStep is how many renderings are looked at under one hold of the lock: well under a millisecond's work.
-const walkStep = 256
+const walkStep = 64
 
 // Standing is what there is to know about a rendering, in deciding whether to keep it.
 type Standing struct {

@@ -33,13 +33,17 @@ type usage struct {
 func (p Plan) Keep(log *slog.Logger) {
 	runtime.GC()
 	var warned time.Time
+	var percent, limit int64
 	for {
 		u := measure()
-		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(p.gcPercent(u))
+		// Each of these calls stops the world, so small changes are left out.
+		if want := p.gcPercent(u); os.Getenv("GOGC") == "" && differs(percent, want, want/8) {
+			percent = want
+			debug.SetGCPercent(int(percent))
 		}
-		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(p.runtimeLimit(u))
+		if want := p.runtimeLimit(u); os.Getenv("GOMEMLIMIT") == "" && differs(limit, want, p.Limit/64) {
+			limit = want
+			debug.SetMemoryLimit(limit)
 		}
 		if u.resident > p.Limit && time.Since(warned) > warnEvery {
 			log.Warn("the node holds more than its --memory-limit", "resident_bytes", u.resident, "live_heap_bytes", u.live, "limit_bytes", p.Limit)
@@ -53,11 +57,13 @@ func (p Plan) Keep(log *slog.Logger) {
 	}
 }
 
+func differs(a, b, by int64) bool { return max(a-b, b-a) > by }
+
 // gcPercent has the collector wait for a good amount of new garbage. A node's heap is small and busy,
 // so by default it would collect many times a second, and each collection shows in the latency of reads.
-func (p Plan) gcPercent(u usage) int {
+func (p Plan) gcPercent(u usage) int64 {
 	headroom := min(p.Rows/2, mostHeadroom)
-	return int(max(100, 100*headroom/max(u.live, headroom/8, 1)))
+	return max(100, 100*headroom/max(u.live, headroom/8, 1))
 }
 
 // runtimeLimit returns what is left for Go's runtime beside the program's text, the row cache, and the store's blocks in a build with cgo.
