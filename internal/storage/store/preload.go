@@ -24,9 +24,7 @@ type preloader struct {
 	cold []statemachine.Interval
 }
 
-func newPreloader() *preloader {
-	return &preloader{missed: make(chan struct{}, 1), cold: []statemachine.Interval{spaceOf(statemachine.RowSpace[0])}}
-}
+func newPreloader() *preloader { return &preloader{missed: make(chan struct{}, 1)} }
 
 // add notes rows that the database has and the cache has not seen.
 func (p *preloader) add(in statemachine.Interval) {

@@ -98,6 +98,9 @@ func Open(cfg Config) (*Store, error) {
 	if s.rows, err = newRowCache(cfg.CacheBytes - s.options.CacheSize); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store: %w", err), s.db.Close())
 	}
+	if rows := spaceOf(statemachine.RowSpace[0]); s.estimate(rows) > 0 {
+		s.preloader.add(rows)
+	}
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.background.Go(func() { s.reclaimer.run(s.running) })
 	s.background.Go(func() { s.repeats.run(s.running, s) })
