@@ -59,6 +59,7 @@ func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 	r.store.sharing = r.Leads() && len(r.Descriptor().Replicas) > 1
 	var changes []raftpb.ConfChange
 	var changed []func()
+	bytes := 0
 	for i := 0; i < len(committed); i++ {
 		for j := range committed[i].Entries {
 			if r.rangeID != base.MetaRange && !r.Leads() && r.host.Store.Overdrawn() {
@@ -66,6 +67,7 @@ func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 				rest[0].Entries = rest[0].Entries[j:]
 				break
 			}
+			bytes += entryOverhead + len(committed[i].Entries[j].Data)
 			if change, announce := r.applyEntry(&committed[i].Entries[j]); announce != nil {
 				changes, changed = append(changes, change), append(changed, announce)
 			}
@@ -78,7 +80,7 @@ func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 	index, made := r.applied.Index, r.store.takeMade()
 	r.progress.Store(index)
 	r.store.passed(index)
-	r.host.steps.push(func() {
+	r.host.steps.pushQuietly(func() {
 		if g := r.group; g != nil {
 			for _, change := range changes {
 				g.raft.ApplyConfChange(change)
@@ -93,6 +95,10 @@ func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 			announce()
 		}
 	})
+	// Mostly Raft can hear of this in its next round. But it hands out only so many bytes before it does.
+	if len(changed) > 0 || bytes >= bulkBytes || r.awaitsApply.Load() {
+		r.host.steps.wake()
+	}
 	return rest
 }
 

@@ -186,6 +186,9 @@ func (g *group) process() {
 	g.scheduleHeld()
 	g.structural, g.probing = false, false
 	g.grantLease()
+	if awaits := g.invitation != nil || g.leading && g.appliedIndex < g.lease.structural; g.awaitsApply.Swap(awaits) != awaits && awaits {
+		g.host.steps.wake() // the news may be in the queue already
+	}
 }
 
 func (g *group) dispatch(m *raftpb.Message, mustSync bool) {

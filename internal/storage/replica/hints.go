@@ -11,8 +11,8 @@ import (
 
 const (
 	// maxHintBytes bounds the hints in one message, and those that a follower holds.
-	maxHintBytes = 1 << 20
-	hintOverhead = 48 // the size of a raftpb.Entry
+	maxHintBytes  = 1 << 20
+	entryOverhead = 48 // the size of a raftpb.Entry
 )
 
 // A hint is a record as it stood before some committed command. It travels as an entry with that command's index:
@@ -65,7 +65,7 @@ func (s *hintedStore) Get(key string) []byte {
 		return hint
 	}
 	value := s.Load(key)
-	if size := hintOverhead + len(key) + len(value); s.sharing && s.madeBytes+size <= maxHintBytes {
+	if size := entryOverhead + len(key) + len(value); s.sharing && s.madeBytes+size <= maxHintBytes {
 		s.made, s.madeBytes = append(s.made, newHint(s.index, key, value)), s.madeBytes+size
 	}
 	return value
@@ -98,7 +98,7 @@ func (s *hintedStore) dropBefore(index uint64) {
 }
 
 func (s *hintedStore) dropFirst() {
-	s.receivedBytes -= hintOverhead + len(s.received[0].Data)
+	s.receivedBytes -= entryOverhead + len(s.received[0].Data)
 	if s.received[0].Data, s.received = nil, s.received[1:]; len(s.received) == 0 {
 		s.received = nil // an empty slice would keep its array
 	}
@@ -112,7 +112,7 @@ func (s *hintedStore) receive(hints []raftpb.Entry) {
 		if s.receivedBytes >= maxHintBytes {
 			return
 		}
-		s.received, s.receivedBytes = append(s.received, hint), s.receivedBytes+hintOverhead+len(hint.Data)
+		s.received, s.receivedBytes = append(s.received, hint), s.receivedBytes+entryOverhead+len(hint.Data)
 	}
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -10,6 +11,7 @@ import (
 // It never blocks a producer; what it holds is bounded by Raft's flow control.
 type queue[T any] struct {
 	ready chan struct{} // has a token if there may be items
+	woken atomic.Bool   // since the last take began
 
 	mu    sync.Mutex
 	items []T
@@ -18,11 +20,20 @@ type queue[T any] struct {
 func newQueue[T any]() *queue[T] { return &queue[T]{ready: make(chan struct{}, 1)} }
 
 func (q *queue[T]) push(items ...T) {
+	q.pushQuietly(items...)
+	q.wake()
+}
+
+// pushQuietly adds items that can wait until the consumer comes for some other reason.
+func (q *queue[T]) pushQuietly(items ...T) {
 	q.mu.Lock()
-	wake := len(q.items) == 0
+	defer q.mu.Unlock()
 	q.items = append(q.items, items...)
-	q.mu.Unlock()
-	if wake {
+}
+
+// wake has the consumer come for the items that are there now.
+func (q *queue[T]) wake() {
+	if !q.woken.Swap(true) {
 		wait.Signal(q.ready)
 	}
 }
@@ -30,6 +41,7 @@ func (q *queue[T]) push(items ...T) {
 // take returns the items, and reuses the slice that it returned last time.
 func (q *queue[T]) take(last []T) []T {
 	clear(last)
+	q.woken.Store(false)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	items := q.items

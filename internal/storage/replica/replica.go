@@ -32,6 +32,8 @@ type Replica struct {
 	leaseUntil atomic.Int64 // on the host's clock
 	lastRead   atomic.Int64 // likewise
 	progress   atomic.Uint64
+	// awaitsApply says that the group has work which cannot go on until it hears that some entry has been applied.
+	awaitsApply atomic.Bool
 
 	group *group // owned by the Raft goroutine; nil until started, and once stopped
 
