@@ -57,10 +57,10 @@ func (h *Host) tail(q *message, room bool) (kind, raftpb.Message) {
 	if m.Commit <= q.Index || !room {
 		return tail, m
 	}
-	log := storage{Group: h.Log.Group(q.rangeID), replica: r}
+	log := h.Log.Group(q.rangeID) // the replica may not have started
 	term, err := log.Term(q.Index)
 	if err == nil {
-		m.Entries, err = log.Entries(q.Index+1, m.Commit+1, rangeBatchBytes)
+		m.Entries, err = r.entries(log, q.Index+1, m.Commit+1, rangeBatchBytes)
 	}
 	switch {
 	case h.Replica(q.rangeID) != r: // the log may now be another replica's, with entries that are not committed

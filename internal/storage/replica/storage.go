@@ -36,9 +36,14 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
 	if g := s.replica.group; g != nil && g.readsForProbe {
 		maxSize = min(maxSize, probeBytes)
 	}
-	entries, err := s.Group.Entries(lo, hi, maxSize)
+	return s.replica.entries(s.Group, lo, hi, maxSize)
+}
+
+// entries reads the replica's log, and stops the node if that is damaged. Any goroutine may call it.
+func (r *Replica) entries(log *raftlog.Group, lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
+	entries, err := log.Entries(lo, hi, maxSize)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
-		s.replica.host.Fail(fmt.Errorf("read the log of range %d: %w", s.replica.rangeID, err))
+		r.host.Fail(fmt.Errorf("read the log of range %d: %w", r.rangeID, err))
 	}
 	return entries, err
 }
