@@ -14,7 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// maxDeltaAttempts is how often an outline or an answer is asked for. Neither can go on after a cut, as a whole piece can.
+// maxDeltaAttempts is how many requests in a row may bring nothing of an outline or an answer before the piece is fetched whole.
 const maxDeltaAttempts = 5
 
 var binaryType = []string{"application/octet-stream"}
@@ -72,13 +72,13 @@ func (e *earlierCopy) appendRows(ctx context.Context, dst []byte, turn baseTurn,
 // fromBase tries to fill f.data with the verified piece, from the earlier copy and the rows that it lacks.
 // Whatever goes wrong, it reports false, and the piece is fetched whole. That reports any failure that lasts.
 func (f *fetch) fromBase(ctx context.Context) (ok bool) {
-	old, reply := pieceBuffers.get(0), wireBuffers.get(delta.MaxMessageBytes+1)
+	old, reply := pieceBuffers.get(0), new(packed)
 	defer pieceBuffers.put(old)
-	defer wireBuffers.put(reply)
+	defer reply.drop()
 	var outline *delta.Outline
 	if !f.base.exhausted.Load() && f.askDelta(ctx, nil, reply) {
 		outline = new(delta.Outline)
-		if _, err := outline.UnmarshalMsg(*reply); err != nil {
+		if _, err := outline.UnmarshalMsg(*reply.frames); err != nil {
 			outline = nil
 		}
 	}
@@ -103,7 +103,7 @@ func (f *fetch) fromBase(ctx context.Context) (ok bool) {
 }
 
 // askForRows puts the decoded answer to a plan's question into answer, if it is worth asking. reply is room to work in.
-func (f *fetch) askForRows(ctx context.Context, plan *delta.Plan, reply, answer *[]byte) bool {
+func (f *fetch) askForRows(ctx context.Context, plan *delta.Plan, reply *packed, answer *[]byte) bool {
 	question, worthwhile := plan.Question()
 	if !worthwhile {
 		return false
@@ -112,7 +112,7 @@ func (f *fetch) askForRows(ctx context.Context, plan *delta.Plan, reply, answer 
 	if err != nil || !f.askDelta(ctx, body, reply) {
 		return false
 	}
-	frames := piece.Frames(*reply)
+	frames := piece.Frames(*reply.frames)
 	if frames.PlainLen() > plan.MaxAnswerBytes(f.Bytes) {
 		return false
 	}
@@ -121,28 +121,36 @@ func (f *fetch) askForRows(ctx context.Context, plan *delta.Plan, reply, answer 
 }
 
 // askDelta puts into reply the piece's outline, or the answer to a question. It reports whether there is one.
-func (f *fetch) askDelta(ctx context.Context, question []byte, reply *[]byte) bool {
+func (f *fetch) askDelta(ctx context.Context, question []byte, reply *packed) bool {
+	reply.drop()
 	request := func(ctx context.Context, n *node) *http.Request {
 		req := f.client.request(ctx, n, &call{
 			method: http.MethodPost, path: *f.path.Load(), query: fmt.Sprintf("offset=%d&length=%d", f.Offset, f.Bytes), body: question,
 		})
 		req.Header["Content-Type"] = binaryType
+		req.Header.Set(piece.AcceptColumnsHeader, reply.progress().String())
 		return req
 	}
-	receive := func(_ http.Header, body io.Reader) (err error) {
-		*reply, err = fill((*reply)[:0], body)
-		return err
+	receive := func(answer http.Header, body io.Reader) error {
+		tag, err := piece.ParseTag(answer.Get(piece.ColumnsHeader))
+		if err == nil && tag.Bytes <= delta.MaxMessageBytes {
+			return reply.receive(tag, body)
+		}
+		reply.drop() // an empty reply has no tag
+		return nil
 	}
 	retry := f.client.newRetrier()
 	retry.failed = f.pace.slowNodes()
-	for attempts := 1; ; attempts++ {
-		n := retry.pick(f.assignment.node())
+	for fruitless := 1; ; fruitless++ {
+		n, had := f.pick(&retry), reply.progress().Bytes
 		switch fail := f.attempt(ctx, n, &retry, request, receive); {
 		case fail == nil:
-			return len(*reply) > 0
-		case attempts == maxDeltaAttempts, fail.foreign, fail.code != "" && !fail.transient:
-			return false // a node of the first release, or a proxy that allows no POST, also ends up here
-		case errors.Is(fail.err, errMoved), attempts < maxDeltaAttempts-1 && linkDropped(ctx, fail):
+			return reply.frames != nil
+		case linkDropped(ctx, fail) && (f.crowdedOut || reply.progress().Bytes > had):
+			fruitless = 0
+		case fruitless == maxDeltaAttempts, reply.restarts >= maxColumnRestarts, fail.foreign, fail.code != "" && !fail.transient:
+			return false // which is also how a node of the first release, or a proxy that allows no POST, ends it
+		case errors.Is(fail.err, errMoved), fruitless < maxDeltaAttempts-1 && linkDropped(ctx, fail):
 		case retry.next(ctx, n, fail) != nil:
 			return false
 		}

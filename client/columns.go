@@ -32,7 +32,7 @@ func tableOf(export Export) *schema.Table {
 	return table
 }
 
-// packed is what has arrived of a piece as frames of columns. They are decoded once all have.
+// packed is what has arrived of an answer that has a tag: a piece as frames of columns, an outline, or the rows that a base lacks.
 type packed struct {
 	frames   *[]byte // from wireBuffers; nil if none has arrived
 	tag      piece.Tag
@@ -53,19 +53,8 @@ func (p *packed) drop() {
 	p.frames, p.tag = nil, piece.Tag{}
 }
 
-// takesColumns reports whether the next request may be answered with columns.
-func (f *fetch) takesColumns() bool {
-	return f.columns != nil && f.takesPatches() && len(*f.data) == 0 && f.packed.restarts < maxColumnRestarts
-}
-
-// receiveColumns keeps every byte of an answer, even if it is cut short. Once the frames are whole it decodes them into f.data.
-func (f *fetch) receiveColumns(answer http.Header, body io.Reader) (err error) {
-	p, announced := &f.packed, answer.Get(piece.ColumnsHeader)
-	tag, err := piece.ParseTag(announced)
-	if err != nil || !f.takesColumns() || tag.Bytes > maxStackFactor*f.Bytes+maxBlockBytes {
-		f.unpatched = true
-		return fmt.Errorf("a piece of %d bytes came with the unexpected columns %.100q", f.Bytes, announced)
-	}
+// receive keeps every byte of an answer, even if it is cut short. The answer goes on from the bytes so far if it has their tag.
+func (p *packed) receive(tag piece.Tag, body io.Reader) (err error) {
 	if tag != p.tag {
 		if p.progress().Bytes > 0 {
 			p.restarts++
@@ -73,7 +62,26 @@ func (f *fetch) receiveColumns(answer http.Header, body io.Reader) (err error) {
 		p.drop()
 		p.frames, p.tag = wireBuffers.get(int(tag.Bytes)+1), tag
 	}
-	if *p.frames, err = fill(*p.frames, body); int64(len(*p.frames)) < tag.Bytes && err != nil {
+	if *p.frames, err = fill(*p.frames, body); int64(len(*p.frames)) < tag.Bytes {
+		return err
+	}
+	return nil
+}
+
+// takesColumns reports whether the next request may be answered with columns.
+func (f *fetch) takesColumns() bool {
+	return f.columns != nil && f.takesPatches() && len(*f.data) == 0 && f.packed.restarts < maxColumnRestarts
+}
+
+// receiveColumns decodes the frames into f.data once they are whole.
+func (f *fetch) receiveColumns(answer http.Header, body io.Reader) error {
+	p, announced := &f.packed, answer.Get(piece.ColumnsHeader)
+	tag, err := piece.ParseTag(announced)
+	if err != nil || !f.takesColumns() || tag.Bytes > maxStackFactor*f.Bytes+maxBlockBytes {
+		f.unpatched = true
+		return fmt.Errorf("a piece of %d bytes came with the unexpected columns %.100q", f.Bytes, announced)
+	}
+	if err := p.receive(tag, body); err != nil {
 		return err
 	}
 	defer p.drop()

@@ -93,10 +93,14 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 
 	at := opts.From
 	for f := range queue {
-		awaited := len(f.done) == 0
+		awaited, ready := len(f.done) == 0, time.Now()
 		// A wide window holds many pieces that have arrived, and a caller that has given up wants none of them.
 		if err := cmp.Or(<-f.done, context.Cause(ctx)); err != nil {
 			return err
+		}
+		// On a long link pieces arrive together. The writer waits only for the first, but it has been idle for all of them.
+		if idle := time.Duration(d.idle.Add(int64(time.Since(ready)))) - f.idleBefore; idle > time.Since(f.queued)/2 {
+			awaited = true
 		}
 		if err := f.writeTo(w); err != nil {
 			return err
@@ -131,7 +135,8 @@ type download struct {
 	pace    *pace
 	window  *window
 	wire    *atomic.Int64
-	asked   atomic.Bool // a request for bytes has started since keepAlive last looked
+	idle    atomic.Int64 // nanoseconds that the writer has waited for pieces
+	asked   atomic.Bool  // a request for bytes has started since keepAlive last looked
 }
 
 // list queues a fetch for each piece from offset on, and starts it once it has a place in the window.
@@ -139,7 +144,7 @@ type download struct {
 func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64, queue chan<- *fetch) {
 	defer close(queue)
 	for p, err := range d.client.allPieces(ctx, d.export, offset) {
-		f := &fetch{download: d, Piece: p.Piece, second: p.nextNode, done: make(chan error, 1)}
+		f := &fetch{download: d, Piece: p.Piece, second: p.nextNode, listing: p.took, done: make(chan error, 1)}
 		if err == nil && p.Offset != offset {
 			err = fmt.Errorf("export %s has no piece that starts at byte %d", d.export.ID, offset)
 		}
@@ -149,6 +154,7 @@ func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64
 		if err == nil {
 			err = d.window.enter(ctx, f.Piece)
 		}
+		f.queued, f.idleBefore = time.Now(), time.Duration(d.idle.Load())
 		if queue <- f; err != nil {
 			f.done <- err
 			return
@@ -165,15 +171,19 @@ func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64
 type listed struct {
 	Piece
 	nextNode string
+	took     time.Duration // to get that list
 }
 
 // allPieces yields an export's pieces, from the one that holds offset to the end or to the first error.
 func (c *Client) allPieces(ctx context.Context, export Export, offset int64) iter.Seq2[listed, error] {
 	return func(yield func(listed, error) bool) {
+		var took time.Duration
 		for pieces := []Piece(nil); offset < export.Bytes; pieces = pieces[1:] {
 			var err error
 			if len(pieces) == 0 {
+				start := time.Now()
 				pieces, err = c.Pieces(ctx, export.ID, offset)
+				took = time.Since(start)
 			}
 			if err == nil && (len(pieces) == 0 || !pieces[0].holds(offset, export.Bytes)) {
 				err = fmt.Errorf("export %s lists no valid piece at byte %d", export.ID, offset)
@@ -182,7 +192,7 @@ func (c *Client) allPieces(ctx context.Context, export Export, offset int64) ite
 				yield(listed{}, err)
 				return
 			}
-			if !yield(listed{pieces[0], pieces[min(1, len(pieces)-1)].Node}, nil) {
+			if !yield(listed{pieces[0], pieces[min(1, len(pieces)-1)].Node, took}, nil) {
 				return
 			}
 			offset = pieces[0].Offset + pieces[0].Bytes

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -220,6 +221,93 @@ func TestAFailedHomesPiecesGoToAnotherHomeBeforeAnyOtherNode(t *testing.T) {
 		d.mustRun(client.DownloadOptions{})
 		must.Equal(t, fmt.Sprint("asked a node that is no home, with ", failing, " failing"), others.Load(), wantOthers)
 	}
+}
+
+// newDownloadFromOneHome returns a download whose pieces all live on node 0. The client is given only node 1, which is the home of none.
+func newDownloadFromOneHome(t *testing.T, pieces, pieceBytes int) *downloadTest {
+	d := &downloadTest{Cluster: fake.New(t, 2), t: t}
+	d.Homes, d.want = 1, d.SetPieces(fake.Pieces(1, pieces, pieceBytes))
+	d.client = d.Client(t, client.Config{URLs: []string{d.Nodes[1].URL}, RetryFor: 20 * time.Second})
+	d.export = must.Get(d.client.CreateExport(t.Context(), client.ExportRequest{Table: "ledger"}))
+	return d
+}
+
+func TestPiecesGoBackToAHomeThatHasRecovered(t *testing.T) {
+	t.Parallel()
+	d := newDownloadFromOneHome(t, 4, 5000)
+	var stoodIn atomic.Bool
+	d.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		switch {
+		case node == 0 && !stoodIn.Load():
+			panic(http.ErrAbortHandler)
+		case node == 1 && fake.IsDownload(r):
+			stoodIn.Store(true)
+			select { // it answers probes meanwhile, as a storage node does that has no time for exports
+			case <-r.Context().Done():
+				return
+			case <-time.After(20 * time.Second):
+				t.Error("a piece stayed with the node that stood in")
+			}
+		}
+		serve(w, r)
+	})
+	// With a limit on the rate, no piece is moved for being slow.
+	d.mustRun(client.DownloadOptions{BytesPerSecond: 1 << 30})
+}
+
+func TestADistantHomeIsAwaitedBeforeAnotherNodeIsAsked(t *testing.T) {
+	t.Parallel()
+	d := newDownloadFromOneHome(t, 4, 5000)
+	d.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		if !fake.IsDownload(r) {
+			if time.Sleep(600 * time.Millisecond); r.URL.Path == "/healthz" {
+				time.Sleep(600 * time.Millisecond) // for the new connection
+			}
+		} else if node != 0 {
+			t.Error("a piece was asked of a node that is not its home")
+		}
+		serve(w, r)
+	})
+	d.mustRun(client.DownloadOptions{})
+}
+
+func TestAPieceThatIsCutBeforeItsFirstByteStaysWithANodeThatSendsOthers(t *testing.T) {
+	t.Parallel()
+	const cuts = 4
+	d := newDownloadFromOneHome(t, 2, 5000)
+	var wire atomic.Int64
+	var asked [2]atomic.Int32
+	waiting := make(chan struct{}, 2*cuts)
+	d.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		w.Header().Set("Connection", "close") // on a used connection, net/http would try again by itself
+		switch first := r.URL.Query().Get("offset") == "0"; {
+		case !fake.IsDownload(r):
+		case node != 0:
+			t.Error("a piece was asked of a node that is not its home")
+			for range cuts { // so that the other piece ends
+				waiting <- struct{}{}
+			}
+		case first && asked[0].Add(1) <= cuts: // it is cut once the other has gained a few bytes
+			before := wire.Load()
+			for waiting <- struct{}{}; wire.Load() == before; {
+				time.Sleep(time.Millisecond)
+			}
+			panic(http.ErrAbortHandler)
+		case !first && asked[1].Add(1) == 1:
+			whole := httptest.NewRecorder()
+			serve(whole, r)
+			maps.Copy(w.Header(), whole.Header())
+			for range cuts {
+				<-waiting
+				must.Get(w.Write(whole.Body.Next(10)))
+				w.(http.Flusher).Flush()
+			}
+			must.Get(w.Write(whole.Body.Bytes()))
+			return
+		}
+		serve(w, r)
+	})
+	d.mustRun(client.DownloadOptions{WireBytes: &wire})
 }
 
 func TestPiecesThatWaitShareTheirProbesOfANode(t *testing.T) {

@@ -22,9 +22,13 @@ const (
 	// stallCheck is how long a fetch may gain nothing before its node is probed, and then how
 	// long the probe may take.
 	stallCheck = 350 * time.Millisecond
-	watchEvery = 50 * time.Millisecond
+	// probeRoundTrips is what a probe takes on a new connection with TLS.
+	probeRoundTrips = 3
+	watchEvery      = 50 * time.Millisecond
 	// maxBadCopies is how often a piece may arrive whole but wrong before the download fails.
 	maxBadCopies = 3
+	// maxAbsences keeps a node that comes and goes from taking a piece back for ever.
+	maxAbsences = 3
 	// maxFruitless is how many compressed answers in a row may bring nothing usable before plain bytes are asked for.
 	maxFruitless = 4
 	// maxBlockBytes is about the longest zstd block that a node sends.
@@ -54,7 +58,10 @@ var (
 type fetch struct {
 	*download
 	Piece
-	second     string // another node to ask: the home of the next piece
+	second     string        // another node to ask: the home of the next piece
+	listing    time.Duration // how long the list that has it took, which is at least a round trip
+	queued     time.Time
+	idleBefore time.Duration // the download's idle at that time
 	assignment *assignment
 	turn       baseTurn
 	checksum   uint64
@@ -71,6 +78,10 @@ type fetch struct {
 	// fruitless counts the compressed answers in a row that were cut within their first zstd block, of which nothing can be kept.
 	fruitless int
 	detours   int // how often a node was left for being slow
+	absences  int // how often another node has stood in until the piece's own is back
+	// crowdedOut says that the last request got no bytes, while its node sent some for other pieces.
+	// If the link then dropped, that is no sign of trouble with the node or the piece.
+	crowdedOut bool
 }
 
 // run fills f.data with the verified piece.
@@ -79,7 +90,7 @@ func (f *fetch) run(ctx context.Context) error {
 	f.assignment = f.pace.choose(f.client.nodes.learn(f.Node), f.client.nodes.learn(f.second))
 	defer f.assignment.end()
 	defer f.packed.drop()
-	f.client.nodes.awaitFirstProbe(f.assignment.node(), stallCheck)
+	f.client.nodes.awaitFirstProbe(f.assignment.node(), stallCheck+probeRoundTrips*f.listing)
 
 	if f.base != nil && f.fromBase(ctx) {
 		return nil
@@ -115,6 +126,8 @@ func (f *fetch) run(ctx context.Context) error {
 			if retry, excused = f.client.newRetrier(), false; dropped {
 				continue
 			}
+		case dropped && f.crowdedOut:
+			continue
 		case dropped && !excused:
 			excused = true
 			continue
@@ -190,8 +203,10 @@ func (f *fetch) attempt(
 ) *failure {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	body := &watchedBody{ctx: ctx, download: f.download, node: n}
-	go f.watch(ctx, cancel, n, body, n.patience(retry.stretch(stallCheck)), f.pace.limit()<<min(f.detours, 6))
+	sent := f.pace.bytesFrom(n)
+	body := &watchedBody{ctx: ctx, download: f.download, node: n, sent: sent}
+	go f.watch(ctx, cancel, n, body, n.patience(retry.stretch(stallCheck)), f.pace.limit()<<min(f.detours, 6), f.absentHome(n))
+	defer func(before int64) { f.crowdedOut = body.received == 0 && sent.Load() > before }(sent.Load())
 
 	req := request(ctx, n)
 	start := time.Now()
@@ -212,6 +227,9 @@ func (f *fetch) attempt(
 	if err == nil {
 		f.took = time.Since(start)
 		return nil
+	}
+	if errors.Is(err, errMoved) {
+		retry.failed = f.pace.slowNodes() // the node that it moves to may have failed it before
 	}
 	if errors.Is(err, errSlow) {
 		f.detours++

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,11 +29,25 @@ type pace struct {
 	slow   map[*node]time.Time
 	last   map[*node]time.Duration // that a piece took
 	asked  map[*node]int           // for pieces that have not arrived
+	sent   map[*node]*atomic.Int64 // bytes
 	spared map[*node]int           // pieces in a row that went to a second choice
 }
 
 func newPace() *pace {
-	return &pace{usual: time.Second, slow: map[*node]time.Time{}, last: map[*node]time.Duration{}, asked: map[*node]int{}, spared: map[*node]int{}}
+	return &pace{
+		usual: time.Second, slow: map[*node]time.Time{}, last: map[*node]time.Duration{},
+		asked: map[*node]int{}, sent: map[*node]*atomic.Int64{}, spared: map[*node]int{},
+	}
+}
+
+// bytesFrom returns the count of the bytes that a node has sent.
+func (p *pace) bytesFrom(n *node) *atomic.Int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sent[n] == nil {
+		p.sent[n] = new(atomic.Int64)
+	}
+	return p.sent[n]
 }
 
 // assignment counts a piece at the node that is asked for it. Its fields are guarded by the pace's mu.

@@ -3,13 +3,14 @@ package client
 import (
 	"context"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 )
 
 // watch cancels an attempt whose node has stopped, or that takes longer than slow while other
-// nodes could be asked. A node that answers probes may be silent: it is rendering, or holding back.
-func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, body *watchedBody, interval, slow time.Duration) {
+// nodes could be asked, or whose piece can go back to the node that it was meant for. A node that answers probes may be silent: it is rendering, or holding back.
+func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, body *watchedBody, interval, slow time.Duration, absent *node) {
 	start := time.Now()
 	heard := start
 	for tick := time.Tick(watchEvery); ; {
@@ -30,6 +31,8 @@ func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *no
 			}
 		}
 		switch waited := time.Since(start); {
+		case absent != nil && waited > slowFloor && f.client.nodes.usable(absent):
+			cancel(errMoved)
 		case f.limiter != nil:
 		case f.assignment.move(waited):
 			cancel(errMoved)
@@ -39,12 +42,25 @@ func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *no
 	}
 }
 
+// absentHome returns the piece's own node if that is down and n, which stands in for it, is the home of no piece. n is then likely
+// to be a storage node that sends slowly, and would hold up all later pieces long after a short stall has ended.
+func (f *fetch) absentHome(n *node) *node {
+	home := f.assignment.node()
+	if home == nil || home.up.Load() || f.absences == maxAbsences || slices.Contains(f.assignment.candidates(), n) || slices.Contains(f.pace.slowNodes(), home) {
+		return nil
+	}
+	f.absences++
+	return home
+}
+
 // watchedBody applies the rate limit to a body, and lets a watchdog see whether it moves.
 type watchedBody struct {
 	io.Reader
 	ctx       context.Context
 	download  *download
 	node      *node
+	sent      *atomic.Int64 // by the node, for the whole download
+	received  int64
 	moved     atomic.Bool
 	throttled atomic.Bool
 }
@@ -55,8 +71,11 @@ func (b *watchedBody) Read(p []byte) (int, error) {
 		p = p[:min(len(p), limiter.Burst())]
 	}
 	n, err := b.Reader.Read(p)
-	if b.download.wire.Add(int64(n)); n > 0 {
+	if n > 0 {
 		b.node.noteLife()
+		b.received += int64(n)
+		b.sent.Add(int64(n))
+		b.download.wire.Add(int64(n))
 	}
 	if limiter != nil {
 		b.throttled.Store(true)

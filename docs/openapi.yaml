@@ -322,6 +322,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Offset"}
         - {name: length, in: query, required: true, description: The piece's length., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: Tidemark-Accept-Columns, in: header, description: How much of an answer that was cut has arrived., schema: {type: string, pattern: "^(0|[0-9]+/[0-9]+-[0-9a-f]{8})$"}}
       requestBody:
         description: Nothing, for the piece's outline, or else a question.
         content:

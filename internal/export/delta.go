@@ -19,10 +19,12 @@ var errNotAPiece = base.Errorf(base.BadRequest, "offset and length must be those
 
 // SendDelta helps a client that has an earlier copy, as package delta describes. If question is empty it writes the outline of
 // the piece from start up to end, and otherwise the frames of the answer. It writes nothing if the piece is better fetched whole.
-// announce is told how much it is about to write.
+// If has names this very reply, it leaves out so many bytes. announce is told the reply's tag, and how much it is about to write.
 //
 // It works from the rendering that a [Consent] with the same key would get as columns, but sends rows of no other instant.
-func (f *File) SendDelta(ctx context.Context, client Client, start, end int64, key meta.KeyID, question []byte, announce func(bytes int)) error {
+func (f *File) SendDelta(
+	ctx context.Context, client Client, start, end int64, key meta.KeyID, question []byte, has piece.Progress, announce func(tag piece.Tag, bytes int),
+) error {
 	s := f.service
 	s.metrics.Downloads.Inc()
 	defer s.metrics.Downloads.Dec()
@@ -44,8 +46,12 @@ func (f *File) SendDelta(ctx context.Context, client Client, start, end int64, k
 		return err
 	}
 	d.reader.digest = &reply.digest
-	announce(len(reply.body))
-	if err := d.write(ctx, reply.body); err != nil {
+	tag, rest := piece.Tag{Bytes: int64(len(reply.body)), Sum: uint32(xxh3.Hash(reply.body))}, reply.body
+	if has.Of == tag {
+		rest = rest[has.Bytes:]
+	}
+	announce(tag, len(rest))
+	if err := d.write(ctx, rest); err != nil {
 		return err
 	}
 	if len(question) > 0 && len(reply.body) > 0 {

@@ -162,7 +162,12 @@ func TestASecondNightSurvivesWhatGoesWrong(t *testing.T) {
 	p.drops = rand.New(rand.NewPCG(1, 2))
 	wantSaving("over a link that drops", n.withBase())
 
-	p.drops = nil
+	p.drops, p.wrongWay = nil, false
+	unbroken := n.wireBytes(at, n.withBase())
+	p.cutAfter = 50
+	must.Equal(t, "bytes over a link that cuts every answer many times", n.wireBytes(at, n.withBase()), unbroken)
+
+	p.cutAfter, p.wrongWay = 0, true
 	for name, tamper := range map[string]func(*http.Response, []byte){
 		"a changed byte": func(_ *http.Response, body []byte) { copy(body[len(body)/2:], "x") },
 		"a proxy that has no POST": func(resp *http.Response, _ []byte) {

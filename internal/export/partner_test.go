@@ -38,6 +38,7 @@ type partner struct {
 	declines bool       // the link takes the request for patches off
 	columns  bool       // unless it is set, the link takes the request for columns off, as the first release's client makes none
 	drops    *rand.Rand // if set, it cuts a third of the answers short
+	cutAfter int        // if set, it cuts every answer that is longer
 	wrongWay bool       // it takes every request to the first node
 	// If set, it is given each answer to a POST, and may change it.
 	tamper func(resp *http.Response, body []byte)
@@ -145,6 +146,9 @@ func (p *partner) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 	if p.drops != nil && p.drops.IntN(3) == 0 {
 		body, err = body[:p.drops.IntN(len(body)+1)], io.ErrUnexpectedEOF
+	}
+	if p.cutAfter > 0 && len(body) > p.cutAfter {
+		body, err = body[:p.cutAfter], io.ErrUnexpectedEOF
 	}
 	if err == nil {
 		err = io.EOF

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/delta"
 	"github.com/quarrytide/tidemark/internal/server/admission"
 )
@@ -25,6 +26,10 @@ func (s *server) delta(c *call) error {
 		return base.Errorf(base.BadRequest, "a POST compares one piece with an earlier copy, and needs offset, length and Content-Length; use GET to download")
 	}
 	part, err := s.selectPart(c, &e)
+	if err != nil {
+		return err
+	}
+	has, err := columnsProgress(c)
 	if err != nil {
 		return err
 	}
@@ -51,12 +56,15 @@ func (s *server) delta(c *call) error {
 
 	ctx, gotBytes := untilFirstByte(c.ctx())
 	defer gotBytes()
+	var tag piece.Tag
 	var length int
 	body := newDownloadBody(c, func() {
 		gotBytes()
-		c.w.Header().Set("Content-Length", strconv.Itoa(length))
+		if c.w.Header().Set("Content-Length", strconv.Itoa(length)); length > 0 {
+			c.w.Header().Set(piece.ColumnsHeader, tag.String())
+		}
 		writeHead(c.w, &e, part, columnar)
 	})
-	announce := func(bytes int) { length = bytes }
-	return s.endDownload(&e, body, file.SendDelta(ctx, body, part.start, part.end, exporterShown(c, &e), question, announce))
+	announce := func(of piece.Tag, bytes int) { tag, length = of, bytes }
+	return s.endDownload(&e, body, file.SendDelta(ctx, body, part.start, part.end, exporterShown(c, &e), question, has, announce))
 }

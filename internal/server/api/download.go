@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"mime"
@@ -163,14 +164,23 @@ func (s *server) endDownload(e *meta.Export, body *downloadBody, err error) erro
 	return err
 }
 
+// columnsProgress returns how much of an earlier answer the client says that it has.
+func columnsProgress(c *call) (piece.Progress, error) {
+	has, err := piece.ParseProgress(cmp.Or(c.r.Header.Get(piece.AcceptColumnsHeader), "0"))
+	if err != nil {
+		return has, base.Errorf(base.BadRequest, "%s: %v", piece.AcceptColumnsHeader, err)
+	}
+	return has, nil
+}
+
 // consentOf returns nil unless the client takes columns or patches. It is given patches only if it shows a key
 // that could have made the export, because they show rows of other instants, and the URL by itself opens only one.
 func consentOf(c *call, e *meta.Export) (_ *export.Consent, err error) {
 	var consent export.Consent
-	if given := c.r.Header.Get(piece.AcceptColumnsHeader); given != "" {
-		has, err := piece.ParseProgress(given)
+	if c.r.Header.Get(piece.AcceptColumnsHeader) != "" {
+		has, err := columnsProgress(c)
 		if err != nil {
-			return nil, base.Errorf(base.BadRequest, "%s: %v", piece.AcceptColumnsHeader, err)
+			return nil, err
 		}
 		consent.Columns = &has
 	}
