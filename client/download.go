@@ -19,6 +19,9 @@ import (
 
 const (
 	shortestIdle = time.Second
+	// A list of pieces is asked for again after listLife, because homes change. One that was made while an export node was away
+	// names storage nodes, which send far more slowly. It serves leastListUse pieces first, so that lists take little of a thin link.
+	listLife, leastListUse = 3 * time.Second, 16
 	// maxPieceBytes is far above any real piece. It bounds what a wrong list can make us allocate.
 	maxPieceBytes = 64 << 20
 )
@@ -178,12 +181,14 @@ type listed struct {
 func (c *Client) allPieces(ctx context.Context, export Export, offset int64) iter.Seq2[listed, error] {
 	return func(yield func(listed, error) bool) {
 		var took time.Duration
+		var asked time.Time
+		var used int
 		for pieces := []Piece(nil); offset < export.Bytes; pieces = pieces[1:] {
 			var err error
-			if len(pieces) == 0 {
-				start := time.Now()
+			if used++; len(pieces) == 0 || used > leastListUse && time.Since(asked) > listLife {
+				asked, used = time.Now(), 1
 				pieces, err = c.Pieces(ctx, export.ID, offset)
-				took = time.Since(start)
+				took = time.Since(asked)
 			}
 			if err == nil && (len(pieces) == 0 || !pieces[0].holds(offset, export.Bytes)) {
 				err = fmt.Errorf("export %s lists no valid piece at byte %d", export.ID, offset)

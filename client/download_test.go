@@ -255,6 +255,34 @@ func TestPiecesGoBackToAHomeThatHasRecovered(t *testing.T) {
 	d.mustRun(client.DownloadOptions{BytesPerSecond: 1 << 30})
 }
 
+func TestADownloadFollowsPiecesToTheirNewHome(t *testing.T) {
+	t.Parallel()
+	const pieces, before = 30, 20
+	d := newDownloadFromOneHome(t, pieces, 1000)
+	var lists, fromNewHome atomic.Int32
+	d.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		if fake.IsDownload(r) && node == 0 {
+			fromNewHome.Add(1)
+		} else if strings.HasSuffix(r.URL.Path, "/pieces") && r.URL.Query().Get("offset") == "0" && lists.Add(1) == 1 {
+			list := httptest.NewRecorder()
+			serve(list, r)
+			must.Get(io.WriteString(w, strings.ReplaceAll(list.Body.String(), d.Nodes[0].URL, d.Nodes[1].URL)))
+			return
+		}
+		serve(w, r)
+	})
+	written := 0
+	d.mustRun(client.DownloadOptions{Parallel: 1, OnPiece: func(client.Position) error {
+		if written++; written == before {
+			time.Sleep(3100 * time.Millisecond)
+		}
+		return nil
+	}})
+	if got := fromNewHome.Load(); got < pieces-before-1 {
+		t.Errorf("%d of the last %d pieces came from their new home", got, pieces-before)
+	}
+}
+
 func TestADistantHomeIsAwaitedBeforeAnotherNodeIsAsked(t *testing.T) {
 	t.Parallel()
 	d := newDownloadFromOneHome(t, 4, 5000)
