@@ -17,29 +17,51 @@ const commandTime = 5 * time.Second
 
 func newCommandCall(c *ranges.Command) call {
 	action := actCommand
-	if c.Split != nil || c.Seal != 0 {
+	switch {
+	case c.Split != nil || c.Seal != 0:
 		action = actStructural
+	case c.MayPreview():
+		action = actPreview
+	case c.Unhurried:
+		action = actUnhurried
 	}
 	return call{request: request{Action: action, Key: c.Key, Body: statemachine.Encode(nil, c)}, timeout: commandTime}
 }
 
+// answer is what became of one of several commands.
+type answer struct {
+	index int
+	body  []byte
+	err   error
+}
+
 // Send delivers commands side by side, as [txn.Cluster] describes.
 func (r *Router) Send(ctx context.Context, now base.Time, patience time.Duration, commands []ranges.Command) []txn.Reply {
-	if len(commands) == 0 {
-		return nil
+	complete := make(chan struct{}) // so that the caller is woken once, and not for each answer
+	answers := r.start(ctx, now, patience, commands, func(chan answer) { close(complete) })
+	select {
+	case <-complete:
+	case <-ctx.Done():
 	}
-	type answer struct {
-		index int
-		body  []byte
-		err   error
-	}
+	return repliesSoFar(answers)
+}
+
+// SendThen is [Router.Send] that does not wait. It gives the replies to done, which must not block.
+func (r *Router) SendThen(now base.Time, patience time.Duration, commands []ranges.Command, done func([]txn.Reply)) {
+	r.start(context.Background(), now, patience, commands, func(answers chan answer) { done(repliesSoFar(answers)) })
+}
+
+// start sends commands, and calls complete once the channel that it returns has an answer to each.
+func (r *Router) start(ctx context.Context, now base.Time, patience time.Duration, commands []ranges.Command, complete func(chan answer)) chan answer {
 	answers := make(chan answer, len(commands))
 	var count atomic.Int64
-	complete := make(chan struct{}) // so that the caller is woken once, and not for each answer
 	deliver := func(a answer) {
-		if answers <- a; count.Add(1) == int64(len(commands)) {
-			close(complete)
+		if answers <- a; count.Add(1) == int64(cap(answers)) {
+			complete(answers)
 		}
+	}
+	if len(commands) == 0 {
+		complete(answers)
 	}
 	calls := make([]call, len(commands))
 	for i := range commands {
@@ -57,14 +79,13 @@ func (r *Router) Send(ctx context.Context, now base.Time, patience time.Duration
 			}()
 		})
 	}
+	return answers
+}
 
-	replies := make([]txn.Reply, len(commands))
+func repliesSoFar(answers chan answer) []txn.Reply {
+	replies := make([]txn.Reply, cap(answers))
 	for i := range replies {
 		replies[i].Err = context.DeadlineExceeded // unless it is answered
-	}
-	select {
-	case <-complete:
-	case <-ctx.Done():
 	}
 	for range len(answers) {
 		a := <-answers

@@ -20,6 +20,8 @@ const (
 	actRead                     // answered with the row's version, then the row
 	actPieces                   // the body and the answer are pieces
 	actMembers                  // the body is Members
+	actPreview                  // a command for [replica.Replica.Preview]
+	actUnhurried                // a command for [replica.Replica.ProposeUnhurried]
 )
 
 type request struct {
@@ -36,6 +38,7 @@ const (
 	answered  status = iota
 	elsewhere        // nothing was done: ask another replica
 	failed           // the body says why
+	inDoubt          // the leader cannot serve that row yet
 )
 
 type response struct {

@@ -3,12 +3,15 @@ package route
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const (
@@ -20,19 +23,33 @@ func newReadCall(action action, key base.Key, body []byte) *call {
 	return &call{request: request{Action: action, Key: key, Body: body}, timeout: readTime, harmless: true}
 }
 
+// errInDoubt means that a range's new leader has yet to learn what became of a write to the row.
+var errInDoubt = errors.New("the row is in doubt")
+
 // Read returns the newest version of a row, and the node that had it.
 func (r *Router) Read(ctx context.Context, key base.Key) (ranges.Version, base.NodeID, error) {
-	if rep := r.host.Holding(key); rep != nil && rep.Leads() {
-		if version, err := read(rep, key); err == nil {
-			return version, r.host.Node, nil
+	got := r.readOnce(ctx, key)
+	// It waits here, so that it holds up no read of the range's other rows.
+	for waited, pause := time.Duration(0), minPause; errors.Is(got.err, errInDoubt); pause = min(2*pause, maxPause) {
+		if waited += pause; waited > readPatience || wait.For(ctx, pause) != nil {
+			return ranges.Version{}, 0, base.Errorf(base.Unavailable, "the outcome of a transaction on the row is not known yet")
 		}
+		got = r.readOnce(ctx, key)
 	}
-	entry, _ := r.Map.Find(key)
-	got := r.forwarder.read(ctx, entry.Descriptor.ID, key, r.fetch)
 	if got.err != nil {
 		return ranges.Version{}, 0, base.Errorf(base.Unavailable, "the row's range has no working leader")
 	}
 	return got.version, got.at, nil
+}
+
+func (r *Router) readOnce(ctx context.Context, key base.Key) found {
+	if rep := r.host.Holding(key); rep != nil && rep.Leads() {
+		if version, err := read(rep, key); !errors.Is(err, replica.ErrNotLeader) {
+			return found{version, r.host.Node, err}
+		}
+	}
+	entry, _ := r.Map.Find(key)
+	return r.forwarder.read(ctx, entry.Descriptor.ID, key, r.fetch)
 }
 
 // ReadAtOnce is [Router.Read] if this node holds the range's lease, and has the row in memory.
@@ -41,11 +58,12 @@ func (r *Router) ReadAtOnce(key base.Key) (version ranges.Version, ok bool) {
 	if rep == nil || !rep.Leads() || !rep.HoldsLease() {
 		return ranges.Version{}, false
 	}
-	version = ranges.Current(func(record string) (value []byte) {
-		value, ok = rep.Cached(record)
+	cached := true
+	version, ok = latest(rep, func(record string) (value []byte) {
+		value, cached = rep.Cached(record)
 		return value
 	}, key)
-	if !ok || !rep.Descriptor().Span.Contains(key) { // checked last, in case it split meanwhile
+	if !ok || !cached || !rep.Descriptor().Span.Contains(key) { // checked last, in case it split meanwhile
 		return ranges.Version{}, false
 	}
 	rep.Requests.Add(1)

@@ -128,6 +128,8 @@ func (c *call) outcome(resp response) (body []byte, final bool, err error) {
 	switch {
 	case resp.Status == answered:
 		return resp.Body, true, nil
+	case resp.Status == inDoubt:
+		return nil, true, errInDoubt
 	case resp.Status == failed && !c.harmless:
 		return nil, true, fmt.Errorf("node %d: %s", c.asked, resp.Body)
 	}

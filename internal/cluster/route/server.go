@@ -55,9 +55,12 @@ func (r *Router) serve(req *request, respond func(response)) {
 	}
 	done := func(body []byte, err error) {
 		resp := response{Body: body}
-		if errors.Is(err, replica.ErrNotLeader) {
+		switch {
+		case errors.Is(err, replica.ErrNotLeader):
 			resp.Status = elsewhere
-		} else if err != nil {
+		case errors.Is(err, errInDoubt):
+			resp = response{Status: inDoubt}
+		case err != nil:
 			resp = response{Status: failed, Body: []byte(err.Error())}
 		}
 		// A replica that is being removed has a blank descriptor, which must not reach a map.
@@ -71,6 +74,11 @@ func (r *Router) serve(req *request, respond func(response)) {
 	case actCommand, actStructural:
 		rep.Requests.Add(writeCost)
 		rep.Propose(req.Body, req.Action == actStructural, done)
+	case actUnhurried:
+		rep.Requests.Add(writeCost)
+		rep.ProposeUnhurried(req.Body, done)
+	case actPreview:
+		rep.Preview(req.Body, done)
 	case actRead:
 		go r.serveRead(rep, req.Key, done)
 	case actPieces:
@@ -98,11 +106,18 @@ func read(rep *replica.Replica, key base.Key) (ranges.Version, error) {
 		return ranges.Version{}, replica.ErrNotLeader
 	}
 	rep.Requests.Add(1)
-	version := ranges.Current(rep.Get, key)
+	version, sure := latest(rep, rep.Get, key)
 	if !rep.Descriptor().Span.Contains(key) { // checked last, in case it split meanwhile
 		return ranges.Version{}, replica.ErrNotLeader
 	}
+	if !sure {
+		return ranges.Version{}, errInDoubt
+	}
 	return version, nil
+}
+
+func latest(rep *replica.Replica, get func(string) []byte, key base.Key) (ranges.Version, bool) {
+	return rep.Machine().(*ranges.Range).Latest(get, key)
 }
 
 func (r *Router) serveRead(rep *replica.Replica, key base.Key, done replica.Done) {

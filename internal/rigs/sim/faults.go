@@ -16,6 +16,7 @@ type weather struct {
 	stalls     float64 // messages and disks that take hundreds of times longer
 	duplicates float64
 	suspicion  float64 // that a coordinator does not answer for its attempt in time
+	coups      float64 // that a leader falls just after a preview
 	skew       time.Duration
 	pinGap     time.Duration
 	timeout    time.Duration // after which a sender gives a message up for lost
@@ -34,6 +35,7 @@ func (w *world) someWeather() weather {
 		stalls:     pick(w, 0, 0.002, 0.01, 0.03),
 		duplicates: pick(w, 0, 0.05, 0.3),
 		suspicion:  pick(w, 0, 0.3, 1),
+		coups:      pick(w, 0, 0.01, 0.2),
 		skew:       pick(w, 0, 10*time.Millisecond, 500*time.Millisecond),
 		pinGap:     pick(w, 20*time.Millisecond, 150*time.Millisecond, 600*time.Millisecond),
 	}

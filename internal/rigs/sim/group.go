@@ -17,11 +17,14 @@ var (
 	errNoAnswer  = errors.New("no answer")
 )
 
+// raftTick bounds the wait of an unhurried command.
+const raftTick = 100 * time.Millisecond
+
 type answer func(reply []byte, err error)
 
 type entry struct {
 	term     uint64
-	command  []byte
+	command  []byte // nil in the first entry of a range's term
 	proposer *replica
 	done     answer
 
@@ -34,6 +37,7 @@ type group struct {
 	id       base.RangeID
 	log      []entry // committed
 	pending  []entry
+	deferred []entry // unhurried commands that the leader has yet to propose
 	replicas [3]*replica
 	observer *replica // on the export node's disk; nil while it has none
 	// witness applies each entry as it commits, and never fails. The checks and the
@@ -80,16 +84,62 @@ func (g *group) propose(command []byte, done answer) {
 		done(nil, errNotLeader)
 		return
 	}
-	g.pending = append(g.pending, entry{term: g.term, command: command, proposer: g.leader, done: done})
-	term := g.term
-	g.after(g.latency(), func() {
-		if g.term == term {
-			next := g.pending[0]
-			g.pending = g.pending[1:]
-			g.commit(next)
-		}
-	})
+	g.deferred = append(g.deferred, entry{term: g.term, command: command, proposer: g.leader, done: done})
+	g.proposeDeferred()
 }
+
+func (g *group) proposeUnhurried(command []byte, done answer) {
+	if g.leader == nil {
+		done(nil, errNotLeader)
+		return
+	}
+	g.deferred = append(g.deferred, entry{term: g.term, command: command, proposer: g.leader, done: done})
+	g.after(g.upTo(raftTick), g.proposeDeferred)
+}
+
+func (g *group) proposeDeferred() {
+	term := g.term
+	for range g.deferred {
+		g.after(g.latency(), func() {
+			if g.term == term {
+				next := g.pending[0]
+				g.pending = g.pending[1:]
+				g.commit(next)
+			}
+		})
+	}
+	g.pending, g.deferred = append(g.pending, g.deferred...), nil
+}
+
+// preview has the leader answer from its memory, if it has a lease just now.
+func (g *group) preview(command []byte, done answer) {
+	if r := g.leader; g.hasLease() && g.chance(0.95) {
+		if out, ok := r.asRange().Preview(command); ok {
+			if g.tracef("range %d: a preview", g.id); out.Reply == nil {
+				g.mark("a preview waits for its turn")
+			}
+			r.answer(out, done)
+			if r.poll(); g.chance(g.weather.coups) {
+				g.after(g.latency(), g.topple)
+			}
+			return
+		}
+		g.mark("a preview is left to the log")
+	}
+	g.propose(command, done)
+}
+
+// topple ends the term just after every row has been read, so that the next leader is held to all that this one showed.
+func (g *group) topple() {
+	for _, k := range g.keys {
+		if v, ok := g.read(k.encoded); ok {
+			g.history.reads = append(g.history.reads, read{k, g.moment(), g.moment(), v.TS, ndjson(v.Row)})
+		}
+	}
+	g.elect()
+}
+
+func (g *group) hasLease() bool { return g.leader != nil && g.leader.applied >= g.readFloor }
 
 func (g *group) commit(e entry) {
 	out := g.witness.machine.Apply(e.term, e.command)
@@ -117,8 +167,12 @@ func (g *group) commit(e entry) {
 func (g *group) elect() {
 	old, pending := g.leader, g.pending
 	g.term++
-	g.leader, g.pending = nil, nil
 	kept := g.rand.IntN(len(pending) + 1)
+	if len(g.deferred) > 0 {
+		g.mark("an unhurried commit is lost with its leader")
+	}
+	pending = append(pending, g.deferred...)
+	g.leader, g.pending, g.deferred = nil, nil, nil
 	for _, e := range pending[:kept] {
 		g.mark("a proposal outlives its leader")
 		g.commit(e)
@@ -147,16 +201,27 @@ func (g *group) becomeLeader(r *replica) {
 	g.leader, g.host, g.readFloor = r, pick(g.world, g.nodes...), len(g.log)
 	if g.id == base.MetaRange {
 		g.lead()
+		return
+	}
+	g.log, g.readFloor = append(g.log, entry{term: g.term}), len(g.log)+1
+	for _, r := range g.replicas {
+		r.follow()
 	}
 }
 
 // read returns a row as the leader has it, if it may serve that key now.
 func (g *group) read(key base.Key) (ranges.Version, bool) {
 	r := g.leader
-	if r == nil || r.applied < g.readFloor || !r.machine.Descriptor().Span.Contains(key) {
+	if !g.hasLease() || !r.machine.Descriptor().Span.Contains(key) {
 		return ranges.Version{}, false
 	}
-	return ranges.Current(r.buffer.Get, key), true
+	version, sure := r.asRange().Latest(r.buffer.Get, key)
+	if !sure {
+		g.mark("a read finds its row in doubt")
+	} else if version.TS != ranges.Current(r.buffer.Get, key).TS {
+		g.mark("a read is answered from a preview")
+	}
+	return version, sure
 }
 
 // move replaces a replica by a copy of the leader on a new disk.

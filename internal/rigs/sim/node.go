@@ -200,6 +200,15 @@ func (n *node) Post(commands ...ranges.Command) {
 	}
 }
 
+func (n *node) SendThen(patience time.Duration, commands []ranges.Command, done func([]txn.Reply)) {
+	n.start(func() {
+		if n.chance(n.weather.loss) {
+			n.sleep(n.upTo(longestStall))
+		}
+		done(n.Send(context.Background(), patience, commands...))
+	})
+}
+
 func (n *node) deliver(c ranges.Command, until time.Duration, done func(txn.Reply)) {
 	c.Now = n.Now()
 	encoded := statemachine.Encode(nil, &c)
@@ -208,12 +217,24 @@ func (n *node) deliver(c ranges.Command, until time.Duration, done func(txn.Repl
 		if known, _ := n.ranges.Find(c.Key); n.chance(0.5) {
 			g = n.group(known.Descriptor.ID)
 		}
-		g.propose(encoded, reply)
+		switch {
+		case c.MayPreview():
+			g.preview(encoded, reply)
+		case c.Unhurried:
+			g.proposeUnhurried(encoded, reply)
+		default:
+			g.propose(encoded, reply)
+		}
 	}
 	n.persist(until, serve, func(body []byte, err error) {
 		reply := txn.Reply{Err: err}
 		if err == nil {
 			must.Get(reply.UnmarshalMsg(body))
+			if reply.Inherited {
+				n.mark("a prepare shares with an inherited one")
+			} else if reply.Previewed > reply.TS {
+				n.mark("a preview raises a floor")
+			}
 			if reply.Status == ranges.Moved {
 				n.learn(c.Key)
 			} else if c.Prepare == nil && c.OnePhase == nil && n.chance(n.weather.duplicates) {

@@ -96,7 +96,11 @@ func (r *replica) records() records {
 
 func (r *replica) fingerprint(out statemachine.Outcome) uint64 {
 	b := r.machine.AppendState(r.scratch[:0])
-	if out.Reply != nil {
+	if result, ok := out.Reply.(*ranges.Result); ok {
+		logged := *result
+		logged.Previewed, logged.Inherited = 0, false
+		b = statemachine.Encode(b, &logged)
+	} else if out.Reply != nil {
 		b = statemachine.Encode(b, out.Reply)
 	}
 	r.scratch = b
@@ -138,6 +142,10 @@ func (r *replica) applyUpTo(end int) {
 }
 
 func (r *replica) apply(e entry) {
+	if e.command == nil {
+		r.asRange().NewTerm()
+		return
+	}
 	out := r.machine.Apply(e.term, e.command)
 	if r.fingerprint(out) != e.fingerprint {
 		failf("replicas of range %d differ after entry %d", r.id, r.applied)
@@ -156,12 +164,16 @@ func (r *replica) apply(e entry) {
 	case out.SaveBeforeScan:
 		r.saveBeforeScan = true
 	}
-	switch {
-	case e.proposer != r:
-	case out.Reply != nil:
-		e.done(statemachine.Encode(nil, out.Reply), nil)
-	default:
-		r.waiters = append(r.waiters, waiter{out.Poll, e.done})
+	if e.proposer == r {
+		r.answer(out, e.done)
+	}
+}
+
+func (r *replica) answer(out statemachine.Outcome, done answer) {
+	if out.Reply != nil {
+		done(statemachine.Encode(nil, out.Reply), nil)
+	} else {
+		r.waiters = append(r.waiters, waiter{out.Poll, done})
 	}
 }
 

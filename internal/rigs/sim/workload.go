@@ -168,6 +168,10 @@ func (w *world) send(req *request, timeout time.Duration) *call {
 			ts, err := n.coordinator.Commit(context.Background(), c.encode())
 			c.ts, c.code, c.answered = ts, base.CodeOf(err), w.moment()
 			w.mark("answer: " + string(cmp.Or(c.code, "committed")))
+			if ts != 0 && w.stormy { // the ranges may not have logged it yet
+				k := pick(w, c.ops...).key
+				w.after(w.upTo(pick(w, 0, 30*time.Millisecond)), func() { w.read(k) })
+			}
 		})
 	})
 	w.history.running[t] = c

@@ -13,7 +13,7 @@ import (
 
 // The methods in this file make a member the [txn.Cluster] of its coordinator.
 
-const postTime = 5 * time.Second
+const postPatience = 2500 * time.Millisecond
 
 func (m *member) Now() base.Time                { return m.node.clock.now() }
 func (m *member) Random() uint64                { return rand.Uint64() }
@@ -45,7 +45,9 @@ func (m *member) SendWithin(ctx context.Context, limit time.Duration, commands .
 }
 
 func (m *member) Post(commands ...ranges.Command) {
-	if len(commands) > 0 {
-		go within(postTime, func(ctx context.Context) { m.Send(ctx, postTime/2, commands...) })
-	}
+	m.SendThen(postPatience, commands, func([]txn.Reply) {})
+}
+
+func (m *member) SendThen(patience time.Duration, commands []ranges.Command, done func([]txn.Reply)) {
+	m.router.SendThen(m.Now(), patience, commands, done)
 }

@@ -2212,8 +2212,8 @@ func (z *Prepared) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
@@ -2266,6 +2266,12 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.Clash.Mode))
+	o, err = z.Previewed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Previewed")
+		return
+	}
+	o = msgp.AppendBool(o, z.Inherited)
 	return
 }
 
@@ -2429,6 +2435,22 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Previewed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Previewed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Inherited, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inherited")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2449,7 +2471,7 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Failure.Msgsize()
 	}
-	s += z.Section.Msgsize() + z.Veto.Msgsize() + 1 + z.Clash.Key.Msgsize() + msgp.Uint8Size
+	s += z.Section.Msgsize() + z.Veto.Msgsize() + 1 + z.Clash.Key.Msgsize() + msgp.Uint8Size + z.Previewed.Msgsize() + msgp.BoolSize
 	return
 }
 

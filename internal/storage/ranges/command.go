@@ -27,7 +27,13 @@ type Command struct {
 	Unpin []base.Timestamp // these instants are over
 	Split *Split           // Key becomes the start of a range
 	Close bool             // the table has been deleted: take no more transactions
+
+	// Unhurried lets the leader hold the command back, to share a Raft round with the next. It is not logged.
+	Unhurried bool `msg:"-"`
 }
+
+// MayPreview reports whether a leader may answer the command without logging it; see [Range.Preview].
+func (c *Command) MayPreview() bool { return c.Commit != nil && c.Commit.Await }
 
 // TxnID names one attempt at a transaction.
 type TxnID struct {
@@ -86,8 +92,9 @@ type Bounds struct{ First, Last base.Key }
 type Commit struct {
 	Txn TxnID
 	TS  base.Timestamp
-	// Await holds the answer until every write here is applied. Two attempts can each be waiting
-	// for the other's commit, so wait long for that only once all participants have been told.
+	// Await holds the answer until readers see every write here. The answer does not say that the commit
+	// is in the log, so the participant must be told without Await as well. Two attempts can each be
+	// waiting for the other's commit, so wait long for that only once all participants have been told.
 	Await bool
 }
 
@@ -139,6 +146,10 @@ type Result struct {
 	Section base.Extent // after Seal
 	Veto    base.Time   // after a stale Prepare: the next attempt must not begin before this
 	Clash   Clash       // after a Prepare that must wait or die
+
+	// After Prepare, these add to the floor what the log does not hold, so replicas may differ in them.
+	Previewed base.Timestamp // the commit must exceed this too
+	Inherited bool           // the commit must have a timestamp that is issued after this answer
 }
 
 // Clash names a key that could not be locked, and the mode that was needed.

@@ -24,7 +24,7 @@ import (
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
 //msgp:ignore Range Version Instant Report PinReport holdings Orphan receipt
 
-// Range is the state machine. It is not safe for concurrent use.
+// Range is the state machine. Only [Range.Latest] is safe for concurrent use.
 type Range struct {
 	// state is current, except that its Prepared, Decisions and Claims live in the maps below.
 	state State
@@ -36,6 +36,10 @@ type Range struct {
 	claims    map[base.Key]Claim
 	locks     map[base.Key]*lock
 	receipts  map[receipt]*Prepared // of the attempts that are undecided
+
+	// These are for previews, and need not agree between replicas.
+	overlay       overlay
+	lastInherited uint64 // the serial of the last prepare before this term
 
 	nextSweep base.Time  // of claims; only saves work, so it need not agree between replicas
 	written   keylog.Log // likewise
@@ -57,6 +61,7 @@ func Open(encoded []byte, store statemachine.Store) (*Range, error) {
 		return nil, fmt.Errorf("range %d: %w", r.state.Descriptor.ID, err)
 	}
 	r.index(r.state)
+	r.inheritAll()
 	return r, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // lock is a key with prepared writes, all of one mode.
@@ -13,13 +14,23 @@ import (
 // A hot key has as many holders as arrive during a commit, which is thousands once commits slow down.
 // If each step then cost in proportion, they would slow down for good.
 type lock struct {
-	mode      Mode
-	undecided []holder // in the order of their prepares
-	committed []holder // in timestamp order, waiting for their turn
-	current   Version  // the row, so that a commit need not read it again
+	queue
+	mode Mode
 	// reach, unless nil, allows for the row and every holder, and perhaps for writes that have gone or were refused.
-	// It saves work, and need not agree between replicas.
+	// It saves work, and need not agree between replicas. Nor need the fields below.
 	reach reach
+
+	preview   *queue // the same holders, with the commits that the log has yet to bring; nil until there is one
+	inherited int    // holders that were prepared under an earlier leader
+	published bool   // the key is in the overlay
+}
+
+// queue puts the writes to one key in timestamp order.
+type queue struct {
+	undecided []holder       // in the order of their prepares
+	committed []holder       // in timestamp order, waiting for their turn
+	current   Version        // the row, so that a commit need not read it again
+	applied   base.Timestamp // of the last write that has had its turn here, which may have deleted the row
 }
 
 // holder repeats what a search needs of its transaction, so that it follows no pointer.
@@ -31,90 +42,139 @@ type holder struct {
 }
 
 // hold adds a prepared write to its key's lock. The lock's reach allowed for it when it was found not to clash.
-func (r *Range) hold(txn *Prepared, w *Write, current Version) {
+func (r *Range) hold(txn *Prepared, w *Write, current Version) *lock {
 	l := r.locks[w.Key]
 	if l == nil {
-		l = &lock{mode: w.mode(), current: current}
+		l = &lock{mode: w.mode(), queue: queue{current: current}}
 		r.locks[w.Key] = l
 	}
-	if txn.held++; txn.TS == 0 {
-		l.undecided = append(l.undecided, holder{txn, w, txn.Above, txn.Serial})
-	} else {
-		l.enqueue(txn, w)
+	if r.inherited(txn) {
+		l.inherited, l.published = l.inherited+1, true
+	}
+	if txn.held++; txn.TS != 0 {
+		l.enqueue(holder{txn, w, txn.TS, txn.Barrier})
+		return l
+	}
+	h := holder{txn, w, txn.Above, txn.Serial}
+	if l.undecided = append(l.undecided, h); l.preview != nil {
+		l.preview.undecided = append(l.preview.undecided, h)
+	}
+	return l
+}
+
+// settle moves a holder on once the log has its outcome: a commit, or else an abort.
+func (r *Range) settle(txn *Prepared, key base.Key) {
+	l := r.locks[key]
+	for _, q := range [...]*queue{l.preview, &l.queue} {
+		switch {
+		case q == nil:
+		case txn.TS != 0:
+			q.commit(txn, txn.TS, txn.Barrier)
+		default:
+			q.withdraw(txn)
+		}
+	}
+	if txn.TS == 0 && r.inherited(txn) {
+		l.inherited--
+	}
+	if l.preview != nil { // first, or a reader could see the store run ahead of it, and the next reader go back
+		r.advancePreview(key, l)
+	}
+	r.drain(key, l)
+}
+
+// commit has a holder wait for its turn, unless it was decided already.
+func (q *queue) commit(txn *Prepared, ts base.Timestamp, barrier uint64) {
+	if w := q.withdraw(txn); w != nil {
+		q.enqueue(holder{txn, w, ts, barrier})
 	}
 }
 
-func (l *lock) enqueue(txn *Prepared, w *Write) {
-	i, _ := l.findCommitted(txn)
-	l.committed = slices.Insert(l.committed, i, holder{txn, w, txn.TS, txn.Barrier})
+func (q *queue) enqueue(h holder) {
+	i, _ := q.findCommitted(h.txn, h.ts)
+	q.committed = slices.Insert(q.committed, i, h)
 }
 
-// withdraw takes a transaction out of the undecided, and returns its write.
-func (l *lock) withdraw(txn *Prepared) *Write {
-	i, _ := l.findUndecided(txn)
-	w := l.undecided[i].write
-	copy(l.undecided[1:], l.undecided[:i]) // the oldest tend to go first
-	l.undecided[0], l.undecided = holder{}, l.undecided[1:]
+// withdraw takes a transaction out of the undecided, and returns its write, or nil if it is not among them.
+func (q *queue) withdraw(txn *Prepared) *Write {
+	i, found := slices.BinarySearchFunc(q.undecided, txn.Serial, func(h holder, serial uint64) int { return cmp.Compare(h.mark, serial) })
+	if !found {
+		return nil
+	}
+	w := q.undecided[i].write
+	copy(q.undecided[1:], q.undecided[:i]) // the oldest tend to go first
+	q.undecided[0], q.undecided = holder{}, q.undecided[1:]
 	return w
 }
 
-func (l *lock) findUndecided(txn *Prepared) (int, bool) {
-	return slices.BinarySearchFunc(l.undecided, txn.Serial, func(h holder, serial uint64) int { return cmp.Compare(h.mark, serial) })
-}
-
-func (l *lock) findCommitted(txn *Prepared) (int, bool) {
-	return slices.BinarySearchFunc(l.committed, txn, func(h holder, txn *Prepared) int {
-		return cmp.Or(cmp.Compare(h.ts, txn.TS), cmp.Compare(h.txn.Serial, txn.Serial))
+func (q *queue) findCommitted(txn *Prepared, ts base.Timestamp) (int, bool) {
+	return slices.BinarySearchFunc(q.committed, txn, func(h holder, txn *Prepared) int {
+		return cmp.Or(cmp.Compare(h.ts, ts), cmp.Compare(h.txn.Serial, txn.Serial))
 	})
 }
 
 // awaits reports whether a transaction's write to the lock's key has yet to be applied.
 func (l *lock) awaits(txn *Prepared) (found bool) {
 	if l != nil && txn.TS != 0 {
-		_, found = l.findCommitted(txn)
+		_, found = l.findCommitted(txn, txn.TS)
 	}
 	return found || txn.TS == 0
 }
 
-// highest returns the highest timestamp of the commits that wait for their turn at a key.
-func (l *lock) highest() base.Timestamp {
-	if l == nil || len(l.committed) == 0 {
+// highest returns the highest timestamp of the commits that wait for their turn.
+func (q *queue) highest() base.Timestamp {
+	if len(q.committed) == 0 {
 		return 0
 	}
-	return l.committed[len(l.committed)-1].ts
+	return q.committed[len(q.committed)-1].ts
 }
 
 // due reports whether the first committed holder is sure of its turn, as no undecided one can come before it.
 // One cannot if it has promised a higher timestamp. Nor can it if it was prepared after some holder's
-// commit reached this log, since its floor then covers that. Nor, then, can any that were prepared later.
-func (l *lock) due() bool {
-	if len(l.committed) == 0 {
+// commit reached this queue, since its floor then covers that. Nor, then, can any that were prepared later.
+func (q *queue) due() bool {
+	if len(q.committed) == 0 {
 		return false
 	}
-	for i := range l.undecided {
-		if rival := &l.undecided[i]; rival.ts < l.committed[0].ts {
-			return slices.ContainsFunc(l.committed, func(h holder) bool { return h.mark < rival.mark })
+	for i := range q.undecided {
+		if rival := &q.undecided[i]; rival.ts < q.committed[0].ts {
+			return slices.ContainsFunc(q.committed, func(h holder) bool { return h.mark < rival.mark })
 		}
 	}
 	return true
 }
 
+// next takes out the holder that is due, and returns the row that it makes.
+func (r *Range) next(q *queue) (holder, schema.Row) {
+	h := q.committed[0]
+	q.committed[0], q.committed = holder{}, q.committed[1:]
+	row, failure := r.evaluate(h.write, q.current)
+	if failure != nil {
+		panic(fmt.Sprintf("range %d: a prepared write failed: %v", r.state.Descriptor.ID, failure))
+	}
+	if h.ts < q.applied {
+		panic(fmt.Sprintf("range %d: a write at %s had its turn after one at %s", r.state.Descriptor.ID, h.ts, q.applied))
+	}
+	q.applied = h.ts
+	return h, row
+}
+
 // drain applies as many of a key's committed writes as are sure of their turn, and frees the key if nobody is left.
-func (r *Range) drain(key base.Key) {
-	l := r.locks[key]
+func (r *Range) drain(key base.Key, l *lock) {
 	for l.due() {
-		h := l.committed[0]
-		l.committed[0], l.committed = holder{}, l.committed[1:]
-		row, failure := r.evaluate(h.write, l.current)
-		if failure != nil {
-			panic(fmt.Sprintf("range %d: a prepared write failed: %v", r.state.Descriptor.ID, failure))
+		h, row := r.next(&l.queue)
+		if l.preview != nil && l.preview.applied < h.ts {
+			panic(fmt.Sprintf("range %d: the write at %s overtook its preview", r.state.Descriptor.ID, h.ts))
 		}
 		l.current = r.replace(key, l.current, h.ts, row)
+		if r.inherited(h.txn) {
+			l.inherited--
+		}
 		if h.txn.held--; h.txn.held == 0 {
 			delete(r.prepared, h.txn.Txn)
 		}
 	}
-	if len(l.undecided)+len(l.committed) == 0 {
+	if r.publish(key, l); len(l.undecided)+len(l.committed) == 0 {
 		delete(r.locks, key)
 	}
 }

@@ -216,7 +216,9 @@ func (c *contest) apply(r twins, command Command) *Result {
 	r.steady.now = r.steady.state.Now.Add(claimTime)
 	r.restored.now = r.steady.now
 	result := r.steady.apply(command).Reply.(*Result)
-	must.Equal(c.t, "the restored replica's answer", r.restored.apply(command).Reply.(*Result), result)
+	other := r.restored.apply(command).Reply.(*Result)
+	other.Inherited = result.Inherited // it says that the replica was restored
+	must.Equal(c.t, "the restored replica's answer", other, result)
 	return result
 }
 

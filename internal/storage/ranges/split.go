@@ -16,6 +16,7 @@ func (r *Range) split(at base.Key, id base.RangeID) (Result, *statemachine.Child
 	if slices.ContainsFunc(r.state.Pins, func(p Pin) bool { return !p.Ready }) {
 		return Result{Status: Refused}, nil
 	}
+	r.inheritAll() // previews do not survive the division of the locks
 	r.boundaryAt(at)
 	r.dividePieces(at)
 	whole := r.gather()

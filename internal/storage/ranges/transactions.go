@@ -21,7 +21,8 @@ type Prepared struct {
 	Above   base.Timestamp // see [Prepare]
 	Receipt string         // likewise
 
-	held int // writes that are not applied yet
+	held      int // writes that are not applied yet
+	previewed bool
 }
 
 // Decision records a commit until no participant can need to ask about it.
@@ -89,14 +90,14 @@ func (r *Range) prepare(c *Prepare) Result {
 	}
 	r.unclaim(c.Writes, c.Age)
 
-	var floor base.Timestamp
+	var answer Result
 	olds := make([]Version, len(c.Writes))
 	for i := range c.Writes {
 		olds[i] = r.current(c.Writes[i].Key)
 		if _, failure := r.evaluate(&c.Writes[i], olds[i]); failure != nil {
 			return Result{Status: Failed, Failure: failure}
 		}
-		floor = max(floor, r.floor(olds[i]), r.locks[c.Writes[i].Key].highest())
+		answer.TS = max(answer.TS, r.floor(olds[i]))
 	}
 	r.state.Prepares++
 	txn := &Prepared{
@@ -106,9 +107,11 @@ func (r *Range) prepare(c *Prepare) Result {
 	r.prepared[c.Txn] = txn
 	r.holdReceipt(txn)
 	for i := range txn.Writes {
-		r.hold(txn, &txn.Writes[i], olds[i])
+		l := r.hold(txn, &txn.Writes[i], olds[i])
+		answer.TS = max(answer.TS, l.highest())
+		l.noteUnlogged(&answer)
 	}
-	return Result{TS: floor}
+	return answer
 }
 
 // contend returns the worst clash among a prepare's keys. One that is next in turn claims
@@ -172,10 +175,7 @@ func (r *Range) commit(id TxnID, ts base.Timestamp) {
 	r.record(txn.Writes[0].Key, txn.Receipt, Outcome{TS: ts, Txn: id})
 	delete(r.receipts, txn.receipt())
 	for i := range txn.Writes {
-		key := txn.Writes[i].Key
-		l := r.locks[key]
-		l.enqueue(txn, l.withdraw(txn))
-		r.drain(key)
+		r.settle(txn, txn.Writes[i].Key)
 	}
 	r.readyPins()
 }
@@ -185,12 +185,13 @@ func (r *Range) abort(id TxnID) {
 	if txn == nil || txn.TS != 0 {
 		return
 	}
+	if txn.previewed { // only after its table, or its anchor's, was deleted
+		r.inheritAll()
+	}
 	delete(r.prepared, id)
 	delete(r.receipts, txn.receipt())
 	for i := range txn.Writes {
-		key := txn.Writes[i].Key
-		r.locks[key].withdraw(txn)
-		r.drain(key)
+		r.settle(txn, txn.Writes[i].Key)
 	}
 	r.readyPins()
 }

@@ -120,6 +120,9 @@ func (r *Replica) reach(p raftlog.Position) {
 	if p.Term != r.applied.Term {
 		r.failPending(p.Term, ErrNotLeader)
 		r.failWaiters()
+		if machine, ok := r.machine.(statemachine.Previewer); ok {
+			machine.NewTerm()
+		}
 	}
 	r.applied = p
 }
@@ -136,11 +139,16 @@ func (r *Replica) applyCommand(e *raftpb.Entry) {
 	case out.SaveBeforeScan:
 		r.saveBeforeScan = true
 	}
-	switch done := r.claim(binary.BigEndian.Uint64(e.Data)); {
-	case done == nil:
-	case out.Reply != nil:
+	if done := r.claim(binary.BigEndian.Uint64(e.Data)); done != nil {
+		r.answer(out, done)
+	}
+}
+
+// answer gives done a command's reply, now or once there is one.
+func (r *Replica) answer(out statemachine.Outcome, done Done) {
+	if out.Reply != nil {
 		done(statemachine.Encode(make([]byte, 0, 256), out.Reply), nil)
-	default:
+	} else {
 		r.waiters = append(r.waiters, waiter{out.Poll, done})
 	}
 }

@@ -12,14 +12,35 @@ type gathered struct {
 	entries []raftpb.Entry
 	dones   []Done
 	bytes   int
+	due     bool // somebody waits for one of them
+}
+
+// ProposeUnhurried is [Replica.Propose] for a command that nobody is waiting for. It goes with the
+// group's next proposal, or at the next tick, and so mostly costs no message or sync of its own.
+func (r *Replica) ProposeUnhurried(command []byte, done Done) {
+	_, data := r.withID(command)
+	r.host.steps.push(func() {
+		if g := r.group; g != nil && g.leading && !g.sleep.asleep {
+			g.sleep.idle = 0
+			g.gathered.add(data, done)
+		} else if g != nil {
+			g.gather(data, done)
+		} else {
+			done(nil, ErrNotLeader)
+		}
+	})
+}
+
+func (all *gathered) add(data []byte, done Done) {
+	all.entries, all.dones = append(all.entries, raftpb.Entry{Data: data}), append(all.dones, done)
+	all.bytes += len(data)
 }
 
 // gather has a command proposed by the end of the round. Its data begins with its id.
 func (g *group) gather(data []byte, done Done) {
 	g.wakeForRequest()
-	all := &g.gathered
-	all.entries, all.dones = append(all.entries, raftpb.Entry{Data: data}), append(all.dones, done)
-	if all.bytes += len(data); all.bytes >= bulkBytes { // Raft takes or drops them all, by their size
+	g.gathered.add(data, done)
+	if g.gathered.due = true; g.gathered.bytes >= bulkBytes { // Raft takes or drops them all, by their size
 		g.proposeGathered()
 	}
 }

@@ -130,6 +130,7 @@ func (g *group) checkLog(m *message) {
 
 func (g *group) tick(diskStalled bool) {
 	g.unthrottle()
+	g.proposeGathered()
 	if g.sleep.asleep {
 		g.wakeIfNeeded()
 		return
@@ -155,7 +156,10 @@ func (g *group) tick(diskStalled bool) {
 // process hands out the work that Raft has ready.
 func (g *group) process() {
 	g.touched = false
-	if g.proposeGathered(); g.halted() {
+	if g.gathered.due || !g.leading {
+		g.proposeGathered()
+	}
+	if g.halted() {
 		return
 	}
 	if g.leading {

@@ -227,6 +227,7 @@ func (r *Replica) halt() error {
 			g.dropLease()
 			r.group = nil
 			g.unthrottle()
+			g.proposeGathered() // which fails them
 			delete(r.host.raft.groups, r.rangeID)
 		}
 		r.leadership.Store(&Leadership{})

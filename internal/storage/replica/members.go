@@ -222,6 +222,7 @@ func (g *group) handOver(to base.NodeID) bool {
 	if g.wake(); best == 0 {
 		return false
 	}
+	g.proposeGathered()
 	g.lease.forfeited = true
 	g.leaseUntil.Store(0)
 	g.raft.TransferLeader(uint64(best))

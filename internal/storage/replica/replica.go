@@ -112,8 +112,7 @@ func (r *Replica) Inspect(f func(statemachine.Machine)) {
 // keys the range holds. The followers of other commands learn of the commit with the next
 // append or heartbeat, which halves the messages.
 func (r *Replica) Propose(command []byte, structural bool, done Done) {
-	id := r.host.proposals.Add(1)
-	data := append(binary.BigEndian.AppendUint64(make([]byte, 0, proposalIDLen+len(command)), id), command...)
+	id, data := r.withID(command)
 	r.host.steps.push(func() {
 		g := r.group
 		switch {
@@ -126,6 +125,12 @@ func (r *Replica) Propose(command []byte, structural bool, done Done) {
 			r.submit(id, structural, done, proposing(data))
 		}
 	})
+}
+
+// withID returns a command as it goes into the log.
+func (r *Replica) withID(command []byte) (id uint64, data []byte) {
+	id = r.host.proposals.Add(1)
+	return id, append(binary.BigEndian.AppendUint64(make([]byte, 0, proposalIDLen+len(command)), id), command...)
 }
 
 func proposing(data []byte) func(*group) error {

@@ -26,6 +26,8 @@ const (
 	// Its claims last lingerRounds longer too, or on a slow cluster each would lapse before the next try.
 	lingerRounds  = 2
 	longestLinger = time.Second
+	// tellRounds allows for a split, and for a broken connection.
+	tellRounds = 3
 )
 
 // attempt is one try at committing a transaction in two phases.
@@ -36,6 +38,7 @@ type attempt struct {
 	unsure  []ranges.Bounds // where it may be, since no answer came
 	above   base.Timestamp  // what it promises the ranges to exceed
 	floor   base.Timestamp  // what they require it to exceed
+	fresh   bool            // they require a timestamp that is issued after their answers
 	failure *base.Error     // a condition that does not hold
 	earlier *ranges.Result  // a receipt for another attempt's commit
 }
@@ -80,7 +83,8 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 				}
 				a.troubled, obstacle = batches[i][0].Key, reply.Err
 			case reply.Status == ranges.OK:
-				a.locked, a.floor = append(a.locked, boundsOf(batches[i])), max(a.floor, reply.TS)
+				a.locked, a.floor = append(a.locked, boundsOf(batches[i])), max(a.floor, reply.TS, reply.Previewed)
+				a.fresh = a.fresh || reply.Inherited
 			case reply.Status == ranges.Failed:
 				a.failure, obstacle = reply.Failure, reply.Failure
 			case reply.Status == ranges.Repeated:
@@ -105,11 +109,11 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 }
 
 // chooseTimestamp returns the timestamp that was asked for beside the prepares, or
-// a new one if some row was written, or some instant sealed, above it meanwhile.
+// a new one if some row was written, or some instant sealed, above it meanwhile, or may have been.
 func (a *attempt) chooseTimestamp(ctx context.Context, early PendingTimestamp) (base.Timestamp, error) {
 	floor := max(a.floor, a.above)
 	ts, err := a.receive(ctx, early)
-	if err == nil && ts <= floor {
+	if err == nil && (ts <= floor || a.fresh) {
 		ts, err = a.timestamp(ctx)
 	}
 	if err == nil && ts <= floor {
@@ -174,26 +178,39 @@ func (a *attempt) aborts(where []ranges.Bounds) []ranges.Command {
 	return commands
 }
 
-// apply has a decided attempt applied wherever the decision itself did not do that.
+// apply returns once readers see a decided attempt in every range. The ranges log it in the background.
 //
-// One round nearly always does, in which each range answers once the writes have had their turn.
+// One exchange with their leaders nearly always does, in which each answers once the writes have had their turn.
 // Any range that does not is left to applyAt, which cannot be caught in a cycle of such waits.
 func (a *attempt) apply(ctx context.Context, decision ranges.Result) (base.Timestamp, error) {
-	covers := func(r ranges.Result, b ranges.Bounds) bool {
-		return r.Span.Contains(b.First) && r.Span.Contains(b.Last)
+	commit := ranges.Commit{Txn: a.id, TS: decision.TS}
+	untold := spansOf(slices.DeleteFunc(slices.Clone(a.locked), func(b ranges.Bounds) bool {
+		return decision.Span.Contains(b.First) && decision.Span.Contains(b.Last)
+	}))
+	limit := min(turnPatience+turnRounds*a.round, longestTurn)
+	a.endWithin(a.id, limit) // a participant that we cannot reach may then ask the anchor itself
+	a.tell(finished{txn: a.id, anchor: a.anchor}, untold, ranges.Command{Commit: &commit, Unhurried: true}, tellRounds)
+
+	unseen, await := untold, commit
+	if await.Await = true; decision.Waiting {
+		unseen = spansOf(a.locked)
 	}
-	unapplied := slices.DeleteFunc(a.locked, func(b ranges.Bounds) bool { return !decision.Waiting && covers(decision, b) })
-	await := ranges.Commit{Txn: a.id, TS: decision.TS, Await: true}
-	commands := make([]ranges.Command, len(unapplied))
-	for i, b := range unapplied {
-		commands[i] = ranges.Command{Key: b.First, Commit: &await}
-	}
-	var missed []ranges.Bounds
-	for i, reply := range a.cluster.SendWithin(ctx, min(turnPatience+turnRounds*a.round, longestTurn), commands...) {
-		if reply.Err != nil || reply.Status != ranges.OK || !covers(reply.Result, unapplied[i]) {
-			missed = append(missed, unapplied[i])
+	parts, commands := address(a.cluster, unseen, ranges.Command{Commit: &await})
+	unseen = unreached(parts, a.cluster.SendWithin(ctx, limit, commands...))
+	return a.applyAt(ctx, unseen, commit)
+}
+
+// tell has the participants log a commit, and then lets its decision be forgotten. It does not wait.
+// If its rounds do not reach them all, the ranges settle the attempt as an orphan.
+func (c *Coordinator) tell(f finished, untold []base.Span, command ranges.Command, rounds int) {
+	parts, commands := address(c.cluster, untold, command)
+	c.cluster.SendThen(fullPatience, commands, func(replies []Reply) {
+		c.end(f.txn)
+		switch left := unreached(parts, replies); {
+		case len(left) == 0:
+			c.finish(f)
+		case rounds > 1:
+			c.tell(f, left, ranges.Command{Commit: command.Commit}, rounds-1)
 		}
-	}
-	a.end(a.id) // a participant that we cannot reach may now ask the anchor itself
-	return a.applyAt(ctx, missed, ranges.Commit{Txn: a.id, TS: decision.TS}, func() { a.finish(finished{txn: a.id, anchor: a.anchor}) })
+	})
 }

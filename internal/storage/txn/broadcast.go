@@ -24,32 +24,20 @@ var ErrRefused = errors.New("a range refused the command")
 // visit, if not nil, sees each answer; a range may be seen more than once.
 func Broadcast(ctx context.Context, cluster Cluster, spans []base.Span, command ranges.Command, visit func(ranges.Result)) error {
 	for len(spans) > 0 {
-		var parts []base.Span
-		var commands []ranges.Command
-		for _, span := range spans {
-			for span.Start < span.End {
-				part := base.Span{Start: span.Start, End: min(span.End, cluster.Locate(span.Start).End)}
-				command.Key, span.Start = part.Start, part.End
-				parts, commands = append(parts, part), append(commands, command)
-			}
-		}
-		spans = nil
+		parts, commands := address(cluster, spans, command)
+		replies := cluster.Send(ctx, fullPatience, commands...)
 		var failure error
-		for i, reply := range cluster.Send(ctx, fullPatience, commands...) {
+		for _, reply := range replies {
 			switch {
 			case reply.Err != nil:
 				failure = reply.Err
 			case reply.Status == ranges.Refused:
 				return ErrRefused
-			case reply.Status == ranges.OK:
-				if parts[i].Start = reply.Span.End; visit != nil {
-					visit(reply.Result)
-				}
-			}
-			if parts[i].Start < parts[i].End {
-				spans = append(spans, parts[i])
+			case reply.Status == ranges.OK && visit != nil:
+				visit(reply.Result)
 			}
 		}
+		spans = unreached(parts, replies)
 		if len(spans) == 0 {
 			break
 		}
@@ -58,6 +46,32 @@ func Broadcast(ctx context.Context, cluster Cluster, spans []base.Span, command 
 		}
 	}
 	return nil
+}
+
+// address cuts spans where ranges are known to end, and returns a copy of the command for each part.
+func address(cluster Cluster, spans []base.Span, command ranges.Command) (parts []base.Span, commands []ranges.Command) {
+	parts, commands = make([]base.Span, 0, len(spans)), make([]ranges.Command, 0, len(spans))
+	for _, span := range spans {
+		for span.Start < span.End {
+			part := base.Span{Start: span.Start, End: min(span.End, cluster.Locate(span.Start).End)}
+			command.Key, span.Start = part.Start, part.End
+			parts, commands = append(parts, part), append(commands, command)
+		}
+	}
+	return parts, commands
+}
+
+// unreached returns what is left of some parts after the replies to their commands.
+func unreached(parts []base.Span, replies []Reply) (left []base.Span) {
+	for i, part := range parts {
+		if reply := &replies[i]; reply.Err == nil && reply.Status == ranges.OK {
+			part.Start = reply.Span.End
+		}
+		if part.Start < part.End {
+			left = append(left, part)
+		}
+	}
+	return left
 }
 
 func spansOf(bounds []ranges.Bounds) []base.Span {

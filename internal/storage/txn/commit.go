@@ -120,7 +120,6 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 		}
 	}
 	a := &attempt{transaction: t, id: t.begin(), above: t.cluster.LastTimestamp()}
-	defer t.end(a.id)
 	early := t.cluster.AskTimestamp()
 
 	var ts base.Timestamp
@@ -143,17 +142,16 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 	return a.decide(ctx, ts)
 }
 
-// applyAt tells the participants that do not know of a commit, calls told, and then waits
+// applyAt tells the participants that may not know of a commit, and then waits
 // for those where it has to take its turn behind other sharers of a key.
-func (t *transaction) applyAt(ctx context.Context, untold []ranges.Bounds, commit ranges.Commit, told func()) (base.Timestamp, error) {
+func (t *transaction) applyAt(ctx context.Context, untold []base.Span, commit ranges.Commit) (base.Timestamp, error) {
 	var waiting []base.Span
-	err := Broadcast(ctx, t.cluster, spansOf(untold), ranges.Command{Commit: &commit}, func(r ranges.Result) {
+	err := Broadcast(ctx, t.cluster, untold, ranges.Command{Commit: &commit}, func(r ranges.Result) {
 		if r.Waiting {
 			waiting = append(waiting, r.Span)
 		}
 	})
 	if err == nil {
-		told()
 		await := commit
 		await.Await = true
 		err = Broadcast(ctx, t.cluster, waiting, ranges.Command{Commit: &await}, nil)

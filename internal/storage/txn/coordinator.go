@@ -2,7 +2,8 @@
 //
 // A transaction on one range takes a timestamp and commits in one Raft round. Any other
 // prepares everywhere while it takes its timestamp, is decided at the range of its first key, and
-// is applied everywhere before the client hears of it. So a read never waits for a lock.
+// is shown by every range's leader before the client hears of it. So a read need not wait for a lock.
+// The other ranges log the outcome afterwards.
 //
 // The coordinator holds nothing that matters: if it dies, ranges settle what it left.
 // It has no clock, socket or goroutine of its own, so a simulation can drive it.
@@ -11,6 +12,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +52,8 @@ type Cluster interface {
 	SendWithin(ctx context.Context, limit time.Duration, commands ...ranges.Command) []Reply
 	// Post sends commands in the background. They may be lost.
 	Post(commands ...ranges.Command)
+	// SendThen is Send that does not wait. It gives the replies to done, which must not block.
+	SendThen(patience time.Duration, commands []ranges.Command, done func([]Reply))
 }
 
 // Coordinator runs transactions for one node. It is safe for concurrent use.
@@ -63,22 +67,23 @@ type Coordinator struct {
 
 	mu       sync.Mutex
 	serial   uint64
-	veto     base.Time // the highest that any range has answered with
-	running  map[ranges.TxnID]struct{}
-	finished []finished // for Tidy
+	veto     base.Time                  // the highest that any range has answered with
+	running  map[ranges.TxnID]base.Time // until when, at the latest
+	finished []finished                 // for Tidy
 }
 
 // NewCoordinator returns a coordinator whose attempts differ from those of the node's earlier lives.
 func NewCoordinator(node base.NodeID, cluster Cluster) *Coordinator {
-	return &Coordinator{node: node, cluster: cluster, serial: cluster.Random() >> 1, running: map[ranges.TxnID]struct{}{}}
+	return &Coordinator{node: node, cluster: cluster, serial: cluster.Random() >> 1, running: map[ranges.TxnID]base.Time{}}
 }
 
 // Running reports whether an attempt is still in this coordinator's hands.
 func (c *Coordinator) Running(id ranges.TxnID) bool {
+	now := c.cluster.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_, ok := c.running[id]
-	return ok
+	until, ok := c.running[id]
+	return ok && now < until
 }
 
 func (c *Coordinator) begin() ranges.TxnID {
@@ -87,7 +92,7 @@ func (c *Coordinator) begin() ranges.TxnID {
 	defer c.mu.Unlock()
 	c.serial++
 	id := ranges.TxnID{Coordinator: c.node, Serial: c.serial, Began: max(now, c.veto)}
-	c.running[id] = struct{}{}
+	c.running[id] = math.MaxInt64
 	return id
 }
 
@@ -102,6 +107,16 @@ func (c *Coordinator) end(id ranges.TxnID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.running, id)
+}
+
+// endWithin has an attempt end by itself, if nothing ends it sooner.
+func (c *Coordinator) endWithin(id ranges.TxnID, limit time.Duration) {
+	until := c.cluster.Now().Add(limit)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, ok := c.running[id]; ok {
+		c.running[id] = until
+	}
 }
 
 func (c *Coordinator) timestamp(ctx context.Context) (base.Timestamp, error) {

@@ -53,6 +53,7 @@ type cluster struct {
 	ts       base.Timestamp
 	purged   base.TableID
 	limit    time.Duration // of the last SendWithin
+	silent   bool          // SendThen gets no answers
 	// network, if set, decides what becomes of a command.
 	network func(c ranges.Command) Reply
 }
@@ -77,6 +78,12 @@ func (c *cluster) Deleted(id base.TableID) bool { return id == c.purged }
 func (c *cluster) Purged(id base.TableID) bool  { return id == c.purged }
 
 func (c *cluster) Post(commands ...ranges.Command) { c.Send(context.Background(), 0, commands...) }
+
+func (c *cluster) SendThen(patience time.Duration, commands []ranges.Command, done func([]Reply)) {
+	if !c.silent {
+		done(c.Send(context.Background(), patience, commands...))
+	}
+}
 
 func (c *cluster) LastTimestamp() base.Timestamp { return c.ts }
 
@@ -178,11 +185,33 @@ func TestADecisionOutlivesAStalledParticipant(t *testing.T) {
 	c.wantNothingInFlight()
 }
 
+func TestADecisionIsKeptUntilItsPreviewsAreLogged(t *testing.T) {
+	c := newCluster(t)
+	c.network = func(command ranges.Command) Reply {
+		switch {
+		case command.MayPreview():
+			out, _ := c.rangeOf(command.Key).Preview(statemachine.Encode(nil, &command))
+			return Reply{Result: *out.Reply.(*ranges.Result)}
+		case command.Commit != nil:
+			return Reply{Err: errLost}
+		}
+		return c.apply(command)
+	}
+	must.Get(c.commit("", transfer...))
+	c.Tidy(0)
+	c.wantBalances("1,70 9,100")
+
+	c.network = nil
+	c.settle(away)
+	c.wantBalances("1,70 9,130")
+	c.wantNothingInFlight()
+}
+
 func TestAnAttemptIsRunningUntilItsFirstRoundOfCommitsHasEnded(t *testing.T) {
 	c := newCluster(t)
 	var running []bool
 	c.network = func(command ranges.Command) Reply {
-		if command.Commit != nil {
+		if command.Commit != nil && !command.MayPreview() {
 			if running = append(running, c.Running(command.Commit.Txn)); len(running) == 1 {
 				return Reply{Err: errLost}
 			}
@@ -191,6 +220,16 @@ func TestAnAttemptIsRunningUntilItsFirstRoundOfCommitsHasEnded(t *testing.T) {
 	}
 	must.Get(c.commit("", transfer...))
 	must.Equal(t, "running at each commit", running, []bool{true, false})
+}
+
+func TestAnAttemptEndsThoughItsCommitsAreNeverAnswered(t *testing.T) {
+	c := newCluster(t)
+	c.silent = true
+	must.Get(c.commit("", transfer...))
+	id := c.ranges[0].Orphans(0, math.MaxInt64)[0].Txn
+	must.Equal(t, "running at first", c.Running(id), true)
+	c.now = c.now.Add(longestTurn)
+	must.Equal(t, "running later", c.Running(id), false)
 }
 
 func TestACommitWaitsLongerForItsTurnOnlyIfEveryRoundWasSlow(t *testing.T) {
@@ -302,6 +341,18 @@ func TestATimestampThatIsOvertakenIsReplaced(t *testing.T) {
 	}
 	must.Equal(t, "timestamp", must.Get(c.commit("", transfer...)), 4)
 	c.wantBalances("1,70 9,30")
+}
+
+func TestATimestampIsReplacedIfAnEarlierLeaderMayHaveShownAHigherOne(t *testing.T) {
+	c := newCluster(t)
+	c.network = func(command ranges.Command) Reply {
+		reply := c.apply(command)
+		if command.Prepare != nil && command.Key == key(away) {
+			c.ts, reply.Inherited = 10, true
+		}
+		return reply
+	}
+	must.Equal(t, "timestamp", must.Get(c.commit("", transfer...)), 11)
 }
 
 func TestOperationsOnOneRowApplyInOrder(t *testing.T) {

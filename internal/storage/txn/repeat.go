@@ -73,5 +73,5 @@ func (t *transaction) earlierOutcome(ctx context.Context, record ranges.Result) 
 		everywhere = append(everywhere, boundsOf(batch))
 	}
 	// Its decision is left to its own coordinator, or its range: it may have had other tables than this copy has.
-	return t.applyAt(ctx, everywhere, ranges.Commit{Txn: record.Txn, TS: record.TS}, func() {})
+	return t.applyAt(ctx, spansOf(everywhere), ranges.Commit{Txn: record.Txn, TS: record.TS})
 }

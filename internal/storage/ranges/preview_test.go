@@ -1,0 +1,110 @@
+package ranges
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+const inDoubt = "in doubt"
+
+func (r *rig) preview(n uint64, ts base.Timestamp) (statemachine.Outcome, bool) {
+	c := commit(n, ts)
+	c.Key, c.Commit.Await = r.span().Start, true
+	return r.Preview(statemachine.Encode(nil, &c))
+}
+
+func (r *rig) wantLatest(id int, want string) {
+	r.t.Helper()
+	got := ""
+	if v, sure := r.Latest(r.buffer.Get, key(id)); !sure {
+		got = inDoubt
+	} else if v.Row != nil {
+		got = fmt.Sprint(show(v.Row), "@", v.TS)
+	}
+	must.Equal(r.t, "what a reader gets", got, want)
+}
+
+func TestAPreviewIsReadButNotSaved(t *testing.T) {
+	r := newRig(t)
+	r.write(1, put(1, 10), put(2, 20))
+	r.expect(OK, prepare(1, add(1, 5), del(2)))
+	before := r.AppendState(nil)
+
+	out, _ := r.preview(1, 7)
+	must.Equal(t, "answered at once", out.Reply != nil, true)
+	r.wantLatest(1, "1,15@7")
+	r.wantLatest(2, "")
+	r.wantRow(1, "1,10@1")
+	must.Equal(t, "the state is unchanged", bytes.Equal(r.AppendState(nil), before), true)
+
+	r.expect(OK, commit(1, 7))
+	r.wantLatest(1, "1,15@7")
+	must.Equal(t, "keys in the overlay", len(r.overlay.rows), 0)
+}
+
+func TestAPreviewWaitsForEarlierSharersAndRaisesTheFloorOfLaterOnes(t *testing.T) {
+	r := newRig(t)
+	r.write(1, put(1, 0))
+	r.expect(OK, prepare(1, add(1, 1)))
+	r.expect(OK, prepare(2, add(1, 10)))
+
+	second, _ := r.preview(2, 9)
+	must.Equal(t, "answered before its rival is decided", second.Reply != nil, false)
+	r.wantLatest(1, "1,0@1")
+	must.Equal(t, "the floor of a later sharer", r.expect(OK, prepare(3, add(1, 100))).Previewed, 9)
+
+	r.preview(1, 8)
+	must.Equal(t, "answered once its rival is decided", second.Poll() != nil, true)
+	r.wantLatest(1, "1,11@9")
+	r.expect(OK, commit(1, 8))
+	r.wantLatest(1, "1,11@9")
+}
+
+func TestRowsAreInDoubtUntilWhatWasInheritedIsLogged(t *testing.T) {
+	for name, inherit := range map[string]func(*rig) *rig{
+		"a new term":           func(r *rig) *rig { r.NewTerm(); return r },
+		"a restart":            func(r *rig) *rig { r.Range = must.Get(Open(r.AppendState(nil), r.buffer)); return r },
+		"a split's left half":  func(r *rig) *rig { r.splitAt(9); return r },
+		"a split's right half": func(r *rig) *rig { return r.splitAt(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.write(1, put(0, 0), put(1, 0), put(2, 0), put(3, 0))
+			r.expect(OK, prepare(1, add(1, 1)))
+			r.expect(OK, prepare(2, add(2, 1)))
+			r.preview(1, 9)
+			r = inherit(r)
+			r.wantLatest(1, inDoubt)
+			r.wantLatest(2, inDoubt)
+			r.wantLatest(3, "3,0@1")
+			_, taken := r.preview(1, 9)
+			must.Equal(t, "an inherited commit is previewed", taken, false)
+			must.Equal(t, "a sharer needs a new timestamp", r.expect(OK, prepare(3, add(1, 10))).Inherited, true)
+
+			r.expect(OK, Command{Abort: new(attempt(2))})
+			r.wantLatest(2, "2,0@1")
+			r.expect(OK, commit(1, 9))
+			r.wantLatest(1, inDoubt) // it is behind the sharer in the log
+			r.expect(OK, commit(3, 10))
+			r.wantLatest(1, "1,11@10")
+		})
+	}
+}
+
+func TestAPreviewThatTheLogAbortsIsWithdrawn(t *testing.T) {
+	r := newRig(t)
+	r.write(1, put(1, 0))
+	r.expect(OK, prepare(1, add(1, 1)))
+	r.expect(OK, prepare(2, add(1, 10)))
+	r.preview(1, 8)
+	r.preview(2, 9)
+	r.expect(OK, Command{Abort: new(attempt(1))})
+	r.wantLatest(1, inDoubt)
+	r.expect(OK, commit(2, 9))
+	r.wantLatest(1, "1,10@9")
+}

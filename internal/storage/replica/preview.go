@@ -1,0 +1,30 @@
+package replica
+
+import "github.com/quarrytide/tidemark/internal/storage/statemachine"
+
+// Machine returns the state machine, for those of its methods that are safe while it applies a command.
+func (r *Replica) Machine() statemachine.Machine { return r.machine }
+
+// Preview answers a command without logging it, if this replica holds the lease and its machine is a
+// [statemachine.Previewer] that can. Otherwise it proposes the command. It does not block.
+func (r *Replica) Preview(command []byte, done Done) {
+	preview := func() {
+		defer r.mu.Unlock()
+		if machine, ok := r.machine.(statemachine.Previewer); ok && !r.stopped && r.HoldsLease() {
+			if out, ok := machine.Preview(command); ok {
+				r.answer(out, done)
+				r.pollWaiters()
+				return
+			}
+		}
+		r.Propose(command, false, done)
+	}
+	if r.mu.TryLock() {
+		preview()
+		return
+	}
+	go func() {
+		r.mu.Lock()
+		preview()
+	}()
+}
