@@ -88,7 +88,7 @@ func (f *File) fillOwnPieces(start, end int64, as form) {
 			return
 		}
 		req := f.request(p, as)
-		if start = p.end; s.supplier.Home(req.Piece()).ID != s.source.Self() {
+		if start = p.end; s.supplier.Home(req.Span).ID != s.source.Self() {
 			continue
 		}
 		b := s.ahead.TryGet()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -43,6 +44,38 @@ func TestColumnsTakeHalfTheBytesAndShareTheirWork(t *testing.T) {
 	if cost := l.cost(func() { packed.check(l.pin(nil), base.NDJSON) }); cost["rendered_bytes"] > 400 || cost["patched_pieces"] != 1 {
 		t.Errorf("the next instant cost %v", cost)
 	}
+}
+
+func TestOneScanServesBothFormatsOnAnExportNode(t *testing.T) {
+	t.Parallel()
+	l := newLiveTable(t, narrowRows(6000))
+	l.makeExportNode()
+	p, at := l.newColumnsPartner(), l.pin(nil)
+	p.check(at, base.NDJSON)
+	must.Equal(t, "bytes rendered for the other format", l.cost(func() { p.check(at, base.CSV) })["rendered_bytes"], 0)
+
+	// The index that was made without a scan must place and total a patch.
+	l.put(l.ledger.Row(1000, 1))
+	l.delete(5000)
+	if cost := l.cost(func() { p.check(l.pin(nil), base.CSV) }); cost["rendered_bytes"] > 400 || cost["patched_pieces"] != 2 {
+		t.Errorf("the next instant cost %v", cost)
+	}
+	must.Equal(t, "second tries", p.retries+l.counted("retries")+l.counted("mismatches"), 0)
+}
+
+func TestADamagedBlockOfOneFormatDoesNotReachTheOther(t *testing.T) {
+	t.Parallel()
+	l, random := newLiveTable(t, narrowRows(2000)), rand.New(rand.NewPCG(1, 2))
+	l.makeExportNode()
+	p, at := l.newColumnsPartner(), l.pin(nil)
+	for i := range 20 {
+		first, second := formats[i%2], formats[1-i%2]
+		l.nodes[1].service.DropCache()
+		p.check(at, first)
+		l.damageCaches(random)
+		p.check(at, second)
+	}
+	must.Equal(t, "second tries", p.retries+l.counted("mismatches"), 0)
 }
 
 func TestPatchesAddATenthToColumnsAtMost(t *testing.T) {

@@ -90,11 +90,8 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 				o.cacheBytes = 235 << 10
 			}
 			l := newLiveTable(t, o)
-			if exportNode { // which has no observer, so it renders the other's stored rows
-				l.change(func(c *meta.Catalog) {
-					c.Nodes = slices.Clone(c.Nodes)
-					c.Nodes[1].Role = meta.ExportNode
-				})
+			if exportNode {
+				l.makeExportNode()
 			}
 
 			var pins []pinned

@@ -145,7 +145,7 @@ func (f *File) describe(p filePiece) Piece {
 	if p.isHeader() {
 		size = base.Size{Bytes: p.end, Checksum: schema.Checksum(f.header)}
 	}
-	return Piece{Offset: p.start, Size: size, Home: f.service.supplier.Home(piece.ID{Format: f.id.format, Span: p.Span})}
+	return Piece{Offset: p.start, Size: size, Home: f.service.supplier.Home(p.Span)}
 }
 
 // pieceAt returns the piece that holds an offset below the file's size.

@@ -129,6 +129,14 @@ func (l *liveTable) change(change func(*meta.Catalog)) {
 	}
 }
 
+// makeExportNode makes the second node the home of every piece. It has no observer, so it renders the first one's stored rows.
+func (l *liveTable) makeExportNode() {
+	l.change(func(c *meta.Catalog) {
+		c.Nodes = slices.Clone(c.Nodes)
+		c.Nodes[1].Role = meta.ExportNode
+	})
+}
+
 // newKey adds a key, whose secret is its name.
 func (l *liveTable) newKey(role meta.Role, tables ...string) (key meta.Key) {
 	l.change(func(c *meta.Catalog) {

@@ -25,6 +25,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/metrics"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -99,6 +100,19 @@ func (c *Cache) Offer(ctx context.Context, req piece.Request) (*Entry, piece.Off
 		return nil, piece.Offer{}
 	}
 	return old, piece.Offer{TS: old.ts, Tally: old.tally, Room: room, Index: old.index, IndexData: index, Digest: old.holds.Digest}
+}
+
+// Unpatched puts into b the frames and index of the rendering that a request asks for, if it has been neither patched nor edited.
+func (c *Cache) Unpatched(ctx context.Context, req piece.Request, b *piece.Buffer) (index patch.Shape, ok bool) {
+	e := c.exact(req)
+	if e == nil || e.depth > 0 || e.holds.Shape.Patched() || !c.read(ctx, e, b) {
+		return index, false
+	}
+	var err error
+	if b.Index, err = e.file.read(ctx, piece.SpareIndexes.Grow(nil, e.index.Total), e.indexLayout, c.disk); err != nil {
+		c.dropUnreadable(ctx, e, err)
+	}
+	return e.index, err == nil
 }
 
 // nearest returns, of the piece's renderings that fit, the last at or before the request's instant,

@@ -55,7 +55,11 @@ func (t *turns) await(ctx context.Context, id piece.ID) (done func(), err error)
 
 // FillInTurn calls fill, unless someone else caches the piece first.
 func (c *Cache) FillInTurn(ctx context.Context, fill FillFunc, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
-	done, err := c.turns.await(ctx, req.Piece())
+	id := req.Piece()
+	if id.Columns {
+		id.Format = 0 // the formats take turns too, since one's block serves the other
+	}
+	done, err := c.turns.await(ctx, id)
 	if err != nil {
 		return nil, err
 	}

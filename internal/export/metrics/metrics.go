@@ -44,7 +44,7 @@ func New(r prometheus.Registerer, cacheBytes func() int64) *Set {
 		CacheHits:  counter("cache_hits_total", "Pieces read from the cache."),
 		Assembled:  counter("cache_misses_total", "Pieces that had to be rendered."),
 		Patched:    counter("patched_pieces_total", "Pieces sent as another instant's rendering and patches."),
-		Reused:     counter("reused_bytes_total", "Bytes taken from another instant's rendering, before compression."),
+		Reused:     counter("reused_bytes_total", "Bytes taken from the rendering of another instant or format, before compression."),
 		Retries:    counter("retries_total", "Times that a download had to wait and try again."),
 		Mismatches: counter("mismatches_total", "Renderings that did not match their totals, and were not sent."),
 		Downloads:  auto.NewGauge(prometheus.GaugeOpts{Name: "tidemark_export_downloads", Help: "Downloads in progress."}),

@@ -71,10 +71,11 @@ func (b *Buffer) Crowded() bool { return b.pool.Crowded() }
 // Release gives b and its memory back.
 func (b *Buffer) Release() {
 	b.pool.slots.Release(1)
-	b.recycle()
+	b.Recycle()
 }
 
-func (b *Buffer) recycle() {
+// Recycle gives back the memory of a buffer that came from no pool.
+func (b *Buffer) Recycle() {
 	SpareFrames.Put(b.Rows)
 	if SpareIndexes.Put(b.Index); b.shared != nil {
 		b.shared.LetGo()

@@ -40,9 +40,7 @@ func (r *job) renderColumns(ctx context.Context, span base.Span) error {
 		if err := count(); err != nil {
 			return err
 		}
-		start := len(r.out.Frames)
-		err := r.packBlock(ctx, encoder, text)
-		r.out.Index, r.compressed = markBlockEnd(r.out.Index, len(r.out.Frames)-start), r.compressed+int64(len(text))
+		err := r.endColumns(ctx, text, encoder.AppendBlock)
 		encoder.Reset(r.table)
 		text, paced = text[:0], 0
 		return err
@@ -65,6 +63,17 @@ func (r *job) renderColumns(ctx context.Context, span base.Span) error {
 	return endBlock()
 }
 
+// appendBlock is [columns.Encoder.AppendBlock], or something like it.
+type appendBlock func(dst []byte, worked func(bytes int)) []byte
+
+// endColumns adds the block of the rows that were noted last, whose text is given.
+func (r *job) endColumns(ctx context.Context, text []byte, block appendBlock) error {
+	start := len(r.out.Frames)
+	err := r.packBlock(ctx, text, block)
+	r.out.Index, r.compressed = markBlockEnd(r.out.Index, len(r.out.Frames)-start), r.compressed+int64(len(text))
+	return err
+}
+
 // PackLines returns frames that hold a preamble, and then some lines of an export as columns.
 func (n *Renderer) PackLines(ctx context.Context, table *schema.Table, format base.Format, preamble []byte, lines [][]byte) (piece.Frames, error) {
 	encoder := spareEncoders.Get().(*columns.Encoder)
@@ -81,7 +90,7 @@ func (n *Renderer) PackLines(ctx context.Context, table *schema.Table, format ba
 		encoder.Add(row)
 		switch text = append(text, lines[i]...); {
 		case len(text) >= columnBlockBytes || i == len(lines)-1:
-			err = r.packBlock(ctx, encoder, text)
+			err = r.packBlock(ctx, text, encoder.AppendBlock)
 			encoder.Reset(table)
 			text, paced = text[:0], 0
 		case len(text)-paced >= piece.SliceBytes:
@@ -93,7 +102,7 @@ func (n *Renderer) PackLines(ctx context.Context, table *schema.Table, format ba
 
 // packBlock adds some rows to the frames as columns, or as compressed text if that is shorter.
 // Text wins for a few rows of many columns, and where one column repeats another.
-func (r *job) packBlock(ctx context.Context, encoder *columns.Encoder, text []byte) (err error) {
+func (r *job) packBlock(ctx context.Context, text []byte, block appendBlock) (err error) {
 	unpaced := 0
 	worked := func(bytes int) {
 		if unpaced += bytes; unpaced >= BlockBytes && err == nil {
@@ -101,7 +110,7 @@ func (r *job) packBlock(ctx context.Context, encoder *columns.Encoder, text []by
 		}
 	}
 	start := len(r.out.Frames)
-	frames := r.out.Frames.Append(len(text), func(dst []byte) []byte { return encoder.AppendBlock(dst, worked) })
+	frames := r.out.Frames.Append(len(text), func(dst []byte) []byte { return block(dst, worked) })
 	end := len(frames)
 	// compress puts slices of the text after the block, and returns how much text that is.
 	compress := func(length, stride int) (taken int) {

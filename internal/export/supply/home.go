@@ -8,14 +8,13 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/export/piece"
 )
 
-// Home returns the node that caches a piece, at every instant. Rendezvous hashing moves only the
+// Home returns the node that caches a piece, at every instant and in every form. Rendezvous hashing moves only the
 // pieces of a node that comes or goes, and nodes that disagree for a moment lose only a scan.
-func (s *Supplier) Home(id piece.ID) meta.Node {
+func (s *Supplier) Home(span base.Span) meta.Node {
 	home := meta.Node{ID: s.source.Self()}
-	hash, best := hashOf(id), uint64(0)
+	hash, best := hashOf(span.Start), uint64(0)
 	for _, node := range meta.Exporters(slices.DeleteFunc(slices.Clone(s.source.LiveNodes()), s.peers.suspects)) {
 		if a := affinity(hash, node.ID); a >= best {
 			home, best = node, a
@@ -24,7 +23,7 @@ func (s *Supplier) Home(id piece.ID) meta.Node {
 	return home
 }
 
-func hashOf(id piece.ID) uint64 { return xxhash.Sum64String(string(id.Span.Start)) + uint64(id.Format) }
+func hashOf(start base.Key) uint64 { return xxhash.Sum64String(string(start)) }
 
 func affinity(piece uint64, node base.NodeID) uint64 {
 	var b [12]byte

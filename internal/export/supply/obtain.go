@@ -16,7 +16,7 @@ import (
 // Load makes one attempt to put a piece into b: from its home, or failing that from the replicas.
 // If leaveCached is set and the piece is in this node's cache, it may leave it there instead.
 func (s *Supplier) Load(ctx context.Context, req piece.Request, b *piece.Buffer, leaveCached bool) (cache.Obtained, error) {
-	if home := s.Home(req.Piece()); home.ID != s.source.Self() {
+	if home := s.Home(req.Span); home.ID != s.source.Self() {
 		borrow := func(ctx context.Context, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
 			return s.borrow(ctx, home, req, b)
 		}
@@ -126,10 +126,14 @@ func (s *Supplier) assemble(ctx context.Context, req piece.Request, b *piece.Buf
 	return whole, err
 }
 
-// renderAnywhere appends the first part of a span to b, from the first replica that can render it.
+// renderAnywhere appends the first part of a span to b, from the other format's columns or else the first replica that can render it.
 func (s *Supplier) renderAnywhere(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, base.NodeID, error) {
 	var failures error
 	rewind := b.Mark()
+	if whole, ok := s.convert(ctx, req, b); ok {
+		return whole, s.source.Self(), nil
+	}
+	rewind()
 	for _, node := range s.replicasFor(req) {
 		part, err := s.renderAt(ctx, node, req, b)
 		if err == nil && (part.End <= req.From || part.End > req.Span.End) {
@@ -145,6 +149,25 @@ func (s *Supplier) renderAnywhere(ctx context.Context, req piece.Request, b *pie
 		failures = errors.Join(failures, fmt.Errorf("node %d: %w", node.ID, err))
 	}
 	return piece.Result{}, 0, failures
+}
+
+// convert makes a piece's columns from those that are cached for the other format, if it can.
+func (s *Supplier) convert(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, bool) {
+	if !req.Columns || req.Round > 0 || req.Offer.TS != 0 || req.From != req.Span.Start || !s.onExportNode() {
+		return piece.Result{}, false
+	}
+	other, cached := req, new(piece.Buffer)
+	defer cached.Recycle()
+	other.Format = base.NDJSON + base.CSV - req.Format
+	index, ok := s.cache.Unpatched(ctx, other, cached)
+	if !ok {
+		return piece.Result{}, false
+	}
+	res, err := s.renderer.Convert(ctx, req, cached.Frames, cached.Index, index, b)
+	if err == nil {
+		s.metrics.Reused.Add(float64(req.Want.Size.Bytes))
+	}
+	return res, err == nil
 }
 
 // renderAt keeps the offer's index off the network, if a list of changes will do.

@@ -66,7 +66,7 @@ func (s *Supplier) replicasFor(req piece.Request) []meta.Node {
 	}
 	// Each round shuffles the replicas anew, and separately for each range under a piece.
 	// Totals cannot say which range's rows were wrong, so every combination must get its turn.
-	hash := hashOf(piece.ID{Format: req.Format, Span: req.Rest()}) + uint64(req.Round)
+	hash := hashOf(req.From) + uint64(req.Round)
 	rank := func(n meta.Node) uint64 {
 		if n.ID == self.ID && req.Round == 0 {
 			return 0
