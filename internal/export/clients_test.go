@@ -57,6 +57,20 @@ func stall(t *testing.T, f *export.File) (*stalledClient, <-chan error) {
 	return c, result
 }
 
+// milestoneClient calls reached once it has so many bytes.
+type milestoneClient struct {
+	eagerClient
+	at      int
+	reached func()
+}
+
+func (c *milestoneClient) Write(p []byte) (int, error) {
+	if c.Len()+len(p) >= c.at {
+		c.reached()
+	}
+	return c.eagerClient.Write(p)
+}
+
 func open(t testing.TB, n *exporttest.Node, e meta.Export) *export.File {
 	t.Helper()
 	f, err := n.Open(e.ID)

@@ -9,8 +9,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// SetMaxWait shortens how long a client is kept waiting.
-func (s *Service) SetMaxWait(d time.Duration) { s.maxWait = d }
+// SetMaxWait shortens how long a client is kept waiting, from now on.
+func (s *Service) SetMaxWait(d time.Duration) { s.maxWait.Store(&d) }
 
 // SetReadingPieces shrinks the memory that clients share.
 func (s *Service) SetReadingPieces(n int64) { s.reading = piece.NewPool(n) }

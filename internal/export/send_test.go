@@ -151,10 +151,11 @@ func TestUnreadableRangeIsNeverSkipped(t *testing.T) {
 				fault(c.Nodes[3]).Store(on)
 			}
 			set(true) // both replicas of the third range, which begins with the sixth piece
-			n.SetMaxWait(time.Second)
-			got, err := read(t, open(t, n, e), 0, e.Size.Bytes, false)
 			want := bytes.Join(c.Lines(base.NDJSON)[:5*standard.RowsPerPiece], nil)
-			if base.CodeOf(err) != base.Unavailable || !bytes.Equal(got, want) {
+			// The node's patience is cut only once the sound pieces are through, however long a busy machine takes over them.
+			client := &milestoneClient{at: len(want), reached: func() { n.SetMaxWait(time.Second) }}
+			err := open(t, n, e).Send(t.Context(), client, 0, e.Size.Bytes, false)
+			if got := client.Bytes(); base.CodeOf(err) != base.Unavailable || !bytes.Equal(got, want) {
 				t.Fatalf("got %d bytes and the error %v; want %d and unavailable", len(got), err, len(want))
 			}
 			time.AfterFunc(200*time.Millisecond, func() { set(false) })

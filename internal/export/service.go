@@ -22,6 +22,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -83,7 +84,7 @@ type Service struct {
 	comparisons    *semaphore.Weighted // of a piece with a client's earlier copy
 
 	// maxWait is how long a client is left without a byte before it is told to come back.
-	maxWait time.Duration
+	maxWait atomic.Pointer[time.Duration]
 
 	views   chan *meta.View
 	stop    context.CancelFunc
@@ -110,9 +111,9 @@ func New(cfg Config) (*Service, error) {
 		layouts:     layout.New(cfg.Source, cfg.Memory),
 		reading:     piece.NewPool(cfg.Memory.Bytes(readingPieces)),
 		ahead:       piece.NewPool(cfg.Memory.Bytes(aheadPieces)),
-		maxWait:     24 * time.Second,
 		views:       make(chan *meta.View, 1),
 	}
+	s.maxWait.Store(new(24 * time.Second))
 	s.metrics = metrics.New(cfg.Metrics, s.CacheBytes)
 	s.pacer = pace.New(cfg.Governor, s.metrics)
 	s.renderer = render.New(cfg.Source, codec, s.pacer, s.metrics, cfg.Memory)

@@ -69,8 +69,8 @@ func (f *File) watch(ctx context.Context, request watched) *watch {
 			report()
 			if _, _, err := s.active(f.export.ID); err != nil {
 				w.cancel(err)
-			} else if w.waited() > s.maxWait {
-				w.cancel(base.Errorf(base.Unavailable, "part of the table could not be read for %v: try again", s.maxWait))
+			} else if limit := *s.maxWait.Load(); w.waited() > limit {
+				w.cancel(base.Errorf(base.Unavailable, "part of the table could not be read for %v: try again", limit))
 			}
 		}
 	}()
