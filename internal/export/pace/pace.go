@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/export/metrics"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // Governor says when background work may go on.
@@ -71,6 +72,15 @@ func New(g Governor, m *metrics.Set) *Pacer {
 
 // Limited reports whether there is live traffic to make way for.
 func (p *Pacer) Limited() bool { return p.governor.Limited() }
+
+// GiveWay is for a slice to call every 50 to 100 µs, beside live traffic. It costs far less than asking the governor.
+// Idle cores are not enough for a request: the kernel may queue its thread behind this one, and Go may have no thread watching the network.
+func (p *Pacer) GiveWay() {
+	if p.Limited() {
+		go func() {}() // wakes an idle thread, which takes any goroutine that waits and then polls the network
+		wait.YieldThread()
+	}
+}
 
 type partyKey struct{}
 

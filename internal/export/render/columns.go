@@ -107,6 +107,8 @@ func (r *job) packBlock(ctx context.Context, text []byte, block appendBlock) (er
 	worked := func(bytes int) {
 		if unpaced += bytes; unpaced >= BlockBytes && err == nil {
 			err, unpaced = r.pacer.Charge(ctx, pace.Rendering, int64(unpaced)), 0
+		} else {
+			r.pacer.GiveWay()
 		}
 	}
 	start := len(r.out.Frames)

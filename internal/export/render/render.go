@@ -24,6 +24,9 @@ import (
 // BlockBytes is how much text makes a block. Smaller ones compress worse, but a changed row spoils less.
 const BlockBytes = 32 << 10
 
+// giveWayBytes of text take about 50 µs to make.
+const giveWayBytes = 8 << 10
+
 // errSurplus stops a scan that could otherwise fill any amount of memory.
 var errSurplus = errors.New("the replica holds more bytes than its totals say")
 
@@ -197,6 +200,9 @@ func (r *job) noteRow(key, text []byte) {
 	size := base.Size{Bytes: int64(len(text)), Checksum: schema.Checksum(text)}
 	r.out.Index = appendEntry(r.out.Index, key, digest.OfRow(text), size)
 	r.done.Add(piece.Tally{Rows: 1, Size: size})
+	if r.done.Size.Bytes%giveWayBytes < size.Bytes {
+		r.pacer.GiveWay()
+	}
 }
 
 // keyOf returns a row's key as the index has it. It is valid until the next call.
