@@ -30,6 +30,8 @@ const (
 	// so that the next one is short when it is noticed.
 	quickGrowth, slowGrowth = 1.25, 1.02
 	nearBelow, nearAbove    = 0.55, 1.2
+	// Two paces count as the same if the lower is at least this part of the higher.
+	samePace = 0.9
 )
 
 // ioLimit keeps background work below what the node's link and disk can carry.
@@ -37,6 +39,7 @@ const (
 type ioLimit struct {
 	limit    float64 // cores; infinite until a queue has been seen, on a node without a link
 	fullAt   float64 // the pace that last made a queue
+	doubted  float64 // a lower pace at which there was one since, if that has not recurred
 	used     float64 // a moving average
 	usual    [signals][]time.Duration
 	queued   int  // periods in a row that showed a queue; negative while one drains
@@ -53,6 +56,9 @@ func newIOLimit(loopback bool) ioLimit {
 }
 
 func (l *ioLimit) knowsUsual() bool { return len(l.usual[Wake]) >= learnPeriods }
+
+// starves reports whether the limit holds work near the lowest pace.
+func (l *ioLimit) starves(used float64) bool { return l.limit <= 2*minPace && used >= fullUse*l.limit }
 
 func (l *ioLimit) note(o observation) {
 	l.used += (o.used - l.used) / 3
@@ -96,13 +102,17 @@ func (l *ioLimit) lower() {
 	// seldom the cause of a queue, so that pace counts as at least minCPULimit.
 	pace := min(l.limit, max(l.used, minCPULimit))
 	if !l.falling {
-		l.fullAt = pace
+		// A link or a disk fills at the same pace each time, and a stall of the host comes at any.
+		recurs := pace > samePace*l.doubted && samePace*pace < l.doubted
+		if l.doubted = pace; recurs || pace > samePace*l.fullAt {
+			l.fullAt, l.doubted = pace, 0
+		}
 	}
 	l.limit, l.queued, l.falling = max(backOff*pace, minPace), -drainPeriods, true
 }
 
 func (l *ioLimit) growth() float64 {
-	if l.limit > nearBelow*l.fullAt && l.limit < nearAbove*l.fullAt {
+	if l.limit > max(nearBelow*l.fullAt, l.doubted) && l.limit < nearAbove*l.fullAt {
 		return slowGrowth
 	}
 	return quickGrowth

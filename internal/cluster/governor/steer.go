@@ -79,7 +79,7 @@ func (s *steering) step(o observation) float64 {
 	sending := o
 	sending.used = o.sent
 	s.link.note(sending)
-	if s.starved++; s.io.limit > 2*minPace || o.used < fullUse*s.io.limit {
+	if s.starved++; !s.io.starves(o.used) && !s.link.starves(o.sent) {
 		s.starved = 0
 	}
 	if !s.io.knowsUsual() {
@@ -101,7 +101,12 @@ func (s *steering) crowded() bool { return s.starved >= crowdedPeriods }
 
 // explain adds the pace, and what holds it there, to a report of the work done.
 func (s *steering) explain(r *Report, pace float64) {
+	binding := &s.io
+	if pace > 0 && r.Used < fullUse*pace && s.link.used >= fullUse*s.link.limit {
+		// Work cannot use the pace, since its sending is held. It has that limit, and what it spends on other things.
+		binding, pace = &s.link, min(pace, s.link.limit+max(s.io.used-s.link.used, 0))
+	}
 	r.Share, r.Crowded = pace, s.crowded()
-	r.Saturated = pace > 0 && (r.Used >= fullUse*pace || s.link.used >= fullUse*s.link.limit)
-	r.DiskBound = r.Saturated && s.io.atDisk && s.io.limit < s.cpu.limit
+	r.Saturated = pace > 0 && (r.Used >= fullUse*pace || binding == &s.link)
+	r.DiskBound = r.Saturated && binding.atDisk && binding.limit < s.cpu.limit
 }

@@ -24,12 +24,14 @@ type machine struct {
 	queuesAt Signal  // which shows that
 	wanted   float64 // the most work that there is
 	hiccups  float64 // the part of all periods in which syncs are slow for no reason
+	stalls   float64 // the part of all periods in which the host begins to stall the network, for three of them
 	refusing bool
 	renders  bool // the work sends nothing
 
 	pace    float64
 	queue   time.Duration
 	periods int
+	stalled int // periods that are left of a stall
 }
 
 func newMachine(idle float64) *machine { return newSeededMachine(idle, 1) }
@@ -59,6 +61,12 @@ func (m *machine) run(d time.Duration) (used float64, longest time.Duration) {
 		o.latency[m.queuesAt] += m.queue
 		if m.random.Float64() < m.hiccups {
 			o.latency[Sync] *= 20
+		}
+		if m.stalls > 0 && m.random.Float64() < m.stalls {
+			m.stalled = 3
+		}
+		if m.stalled--; m.stalled >= 0 {
+			o.latency[Peer] *= 20
 		}
 		m.pace, m.periods = m.step(o), m.periods+1
 		used, longest = used+work*float64(period)/float64(d), max(longest, m.queue)
@@ -166,6 +174,31 @@ func TestHiccupsThatWorkDoesNotCauseDoNotStarveIt(t *testing.T) {
 	}
 }
 
+func TestStallsOfTheHostDoNotRatchetThePaceDown(t *testing.T) {
+	const seeds = 5
+	var mean float64
+	for seed := range uint64(seeds) {
+		m := newSeededMachine(1.2, seed)
+		m.stalls = 0.005 // one in 20 s
+		used, _ := m.run(5 * time.Minute)
+		mean += used / allowance(1.2, cores) / seeds
+	}
+	if mean < 0.55 {
+		t.Errorf("work used %.2f of its allowance", mean)
+	}
+}
+
+func TestALinkThatHasNarrowedSeldomQueuesAgain(t *testing.T) {
+	m := newMachine(8)
+	m.room = 0.05
+	m.run(time.Minute)
+	m.room = 0.025
+	m.run(30 * time.Second)
+	if used, longest := m.run(5 * time.Minute); used < 0.7*m.room || longest > 4*time.Millisecond {
+		t.Errorf("it used %.2f of the link, with a queue of up to %v", used/m.room, longest)
+	}
+}
+
 func TestLightWorkAfterHarmIsNotCrowding(t *testing.T) {
 	m := newMachine(2)
 	m.refusing = true
@@ -253,4 +286,23 @@ func TestSendingStaysLimitedWhileThePaceFalls(t *testing.T) {
 	m.run(time.Minute)
 	must.Equal(t, "the limit on sending", m.sendPace(minPace), m.link.limit)
 	must.Equal(t, "that limit without live traffic", m.sendPace(unlimited), unlimited)
+}
+
+func TestAReportCountsTheLimitOnSending(t *testing.T) {
+	for _, atDisk := range []bool{false, true} {
+		m := newMachine(8)
+		m.renders = true
+		m.run(time.Minute)
+		m.renders, m.link.atDisk = false, atDisk
+		var r Report
+		for range 2 * crowdedPeriods {
+			m.link.limit = minPace
+			r.Used, _ = m.run(period)
+		}
+		m.explain(&r, m.pace)
+		wantNear(t, "the share", r.Share, r.Used)
+		must.Equal(t, "saturated", r.Saturated, true)
+		must.Equal(t, "crowded", r.Crowded, true)
+		must.Equal(t, "disk-bound", r.DiskBound, atDisk)
+	}
 }
