@@ -81,7 +81,7 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		if call.repeatFor > 0 && !uncertain {
 			repeatUntil = boottime.Now() + call.repeatFor
 		}
-		body, f := c.attempt(ctx, n, call, &retry)
+		body, f := c.attemptInTurn(ctx, n, call, &retry)
 		if f == nil {
 			return body, nil
 		}

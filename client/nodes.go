@@ -30,6 +30,7 @@ type node struct {
 	url     *url.URL
 	given   bool // named by the caller, not learned from the cluster
 	learned time.Time
+	room    *commitRoom
 
 	up        atomic.Bool
 	answered  atomic.Bool               // a node has answered here at some time, if only a probe
@@ -92,7 +93,7 @@ type nodeSet struct {
 func newNodeSet(ctx context.Context, transport http.RoundTripper, given []*url.URL) *nodeSet {
 	s := &nodeSet{ctx: ctx, transport: transport}
 	for _, u := range given {
-		n := &node{url: u, given: true}
+		n := &node{url: u, given: true, room: newCommitRoom()}
 		n.up.Store(true)
 		s.all = append(s.all, n)
 		s.plaintext = s.plaintext || u.Scheme == "http"
@@ -123,7 +124,7 @@ func (s *nodeSet) learn(raw string) *node {
 			return n
 		}
 	}
-	n := &node{url: u, learned: time.Now()}
+	n := &node{url: u, learned: time.Now(), room: newCommitRoom()}
 	s.all = append(s.all, n)
 	s.startProbe(n)
 	return n

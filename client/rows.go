@@ -97,7 +97,7 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 	if err != nil {
 		return 0, err
 	}
-	commit := call{method: http.MethodPost, path: "/v1/txn", body: body, effect: idempotent, idempotencyKey: idempotencyKey, repeatFor: commitRepeatLimit}
+	commit := call{method: http.MethodPost, path: txnPath, body: body, effect: idempotent, idempotencyKey: idempotencyKey, repeatFor: commitRepeatLimit}
 	commit.frame = stream.Frame{Kind: stream.Commit, Head: []byte(idempotencyKey), Body: body}
 	leader, err := c.coordinate(ctx, &commit, ops)
 	if err != nil {

@@ -25,7 +25,7 @@ func newCommandCall(c *ranges.Command) call {
 	case c.Unhurried:
 		action = actUnhurried
 	}
-	return call{request: request{Action: action, Key: c.Key, Body: statemachine.Encode(nil, c)}, timeout: commandTime}
+	return call{request: request{Action: action, Key: c.Key, Body: statemachine.Encode(nil, c)}, timeout: commandTime, timed: c.Prepare != nil || c.OnePhase != nil}
 }
 
 // answer is what became of one of several commands.

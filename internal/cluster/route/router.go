@@ -23,12 +23,14 @@ const (
 
 // Router sends this node's requests, and serves those that come to it.
 type Router struct {
-	Map  *Map
+	Map *Map
+	// OnRound, if set, is told how long a leader took to answer a transaction's first command, which waits for Raft and for no other transaction.
+	OnRound func(leader base.NodeID, took time.Duration)
+
 	host *replica.Host
 	book *Book
 
 	reading   *semaphore.Weighted
-	backlogs  backlogs
 	forwarder forwarder
 }
 
@@ -46,6 +48,7 @@ type call struct {
 	// timeout bounds one try. Only a call that is harmless goes on after a try with no answer.
 	timeout  time.Duration
 	harmless bool
+	timed    bool // for [Router.OnRound]
 
 	asked   base.NodeID // on the last try
 	guesses int
@@ -71,10 +74,11 @@ func (r *Router) pick(c *call) base.NodeID {
 // try asks one node, and calls done once with its response.
 func (r *Router) try(c *call, done func(response)) {
 	node := r.pick(c)
-	if c.Action == actCommand {
-		done = r.counting(node, done)
-	}
+	began := time.Now()
 	learn := func(resp response) {
+		if c.timed && resp.Status == answered && r.OnRound != nil {
+			r.OnRound(node, time.Since(began))
+		}
 		if resp.Hint != nil {
 			r.Map.Update(*resp.Hint)
 		}

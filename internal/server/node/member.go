@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
@@ -28,6 +29,7 @@ type member struct {
 	feed        *replica.Feed // nil on a storage node
 	router      *route.Router
 	coordinator *txn.Coordinator
+	writes      *admission.Writes
 	keeper      *upkeep.Keeper
 	steps       stepTimes
 }
@@ -54,6 +56,8 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		n.fail(err)
 	}
 	m.router = route.New(&n.ranges, m.host, n.book)
+	m.writes = admission.NewWrites()
+	m.router.OnRound = m.writes.Answered
 	m.coordinator = txn.NewCoordinator(id.Node, m)
 	m.keeper = upkeep.New(upkeep.Config{
 		Role: n.folder.Role(), Host: m.host, Coordinator: m.coordinator, Ranges: &n.ranges, Book: n.book, Transport: n.transport,

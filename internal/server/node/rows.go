@@ -1,10 +1,11 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -58,25 +59,46 @@ func (n *Node) ReadAtOnce(key base.Key) (schema.Row, base.Timestamp, bool) {
 // so as to leave no locks behind, but makes no other.
 func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, error) {
 	req.Wanted = func() bool { return client.Err() == nil }
-	if err := cmp.Or(n.checkRoom(req), n.checkBacklogs(req)); err != nil {
+	if err := n.checkRoom(req); err != nil {
+		return 0, err
+	}
+	m := n.member.Load()
+	turn, err := m.writes.Enter(client, identify(req), n.leadersOf(req))
+	if err != nil {
+		if client.Err() == nil {
+			n.governor.Refused()
+		}
 		return 0, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), commitTime)
 	defer cancel()
 	n.governor.NoteTraffic()
-	return n.member.Load().coordinator.Commit(ctx, req)
+	req.Waited = turn.Waited
+	ts, err := m.coordinator.Commit(ctx, req)
+	code := base.CodeOf(err)
+	turn.Leave(err == nil || code == base.ConditionFailed || code == base.Overflow)
+	return ts, err
 }
 
-// checkBacklogs refuses a transaction that would only queue at a leader that cannot keep up.
-func (n *Node) checkBacklogs(req txn.Request) error {
-	overloaded := n.member.Load().router.Overloaded()
-	for i := 0; len(overloaded) > 0 && i < len(req.Ops); i++ {
-		if r, _ := n.ranges.Find(req.Ops[i].Key); slices.Contains(overloaded, r.Leader) {
-			n.governor.Refused()
-			return base.Errorf(base.Busy, "node %d has more writes than it can keep up with", r.Leader)
+// identify returns a number that all copies of a transaction share. Without an idempotency key, it goes by the rows.
+func identify(req txn.Request) (id uint64) {
+	if req.Repeat != "" {
+		return xxhash.Sum64String(req.Repeat)
+	}
+	for _, op := range req.Ops {
+		id += xxhash.Sum64String(string(op.Key))
+	}
+	return id
+}
+
+func (n *Node) leadersOf(req txn.Request) []base.NodeID {
+	leaders := make([]base.NodeID, 0, 8)
+	for _, op := range req.Ops {
+		if r, _ := n.ranges.Find(op.Key); !slices.Contains(leaders, r.Leader) {
+			leaders = append(leaders, r.Leader)
 		}
 	}
-	return nil
+	return leaders
 }
 
 // checkRoom refuses a transaction that a range could not store on a majority of its disks.

@@ -50,10 +50,10 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	}
 	t := &transaction{
 		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted,
-		age: ranges.Age(c.cluster.Now()) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
+		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
 	if t.repeat != "" {
-		t.receipts, t.age = receiptKeys(writes, t.anchor), c.seniority.take(t.repeat, t.age)
+		t.receipts = receiptKeys(writes, t.anchor)
 	}
 	defer t.leaveLine()
 	if len(byRange(c.cluster, writes)) == 1 {
@@ -68,9 +68,6 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		if !t.awaitTurn(ctx, backoff/2+time.Duration(c.cluster.Random()%uint64(backoff/2))) {
 			break
 		}
-	}
-	if t.repeat != "" {
-		c.seniority.keep(t.repeat, t.age)
 	}
 	return 0, t.giveUp()
 }

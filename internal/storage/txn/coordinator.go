@@ -62,7 +62,6 @@ type Coordinator struct {
 	cluster Cluster
 
 	lines      lines
-	seniority  seniority
 	oracleLost atomic.Bool // the last request for a timestamp failed
 
 	mu       sync.Mutex

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"time"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
@@ -32,6 +34,8 @@ type Request struct {
 	// Repeat is a digest of the API key, the idempotency key and the body.
 	// It is empty if the client gave no idempotency key.
 	Repeat string
+	// Waited is how long ago its first copy came. The older of two transactions that clash goes first.
+	Waited time.Duration
 	// Wanted, if not nil, is asked between attempts whether anyone still waits for the answer.
 	Wanted func() bool
 }

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -17,27 +16,17 @@ func TestARepeatKeepsItsPlace(t *testing.T) {
 		age = command.Prepare.Age
 		return Reply{Result: ranges.Result{Status: ranges.Die}}
 	}
-	ageOf := func(repeat string) ranges.Age {
-		_, err := c.commit(repeat, transfer...)
+	ageOf := func(waited time.Duration) ranges.Age {
+		c.deadline = c.now.Add(time.Second)
+		_, err := c.Commit(t.Context(), Request{Ops: transfer, Repeat: "r", Waited: waited})
 		must.Equal(t, "code", base.CodeOf(err), base.Conflict)
 		return age
 	}
-	first := ageOf("r")
-	must.Equal(t, "another is younger", ageOf("s") > first, true)
-	must.Equal(t, "its repeats' ages", []ranges.Age{ageOf("r"), ageOf("r")}, []ranges.Age{first, first})
-}
-
-func TestAnAgeGoesToOneCopyAndIsForgottenInTheEnd(t *testing.T) {
-	var s seniority
-	s.keep("r", 1)
-	s.keep("r", 2)
-	must.Equal(t, "two copies' ages", []ranges.Age{s.take("r", 8), s.take("r", 9)}, []ranges.Age{1, 9})
-
-	for i := range 2*seniorsKept + 1 {
-		s.keep(fmt.Sprint(i), 1)
-	}
-	must.Equal(t, "an early one", s.take("0", 9), 9)
-	must.Equal(t, "one of the last", s.take(fmt.Sprint(seniorsKept), 9), 1)
+	began := c.now
+	first := ageOf(0)
+	must.Equal(t, "another is younger", ageOf(0) > first+ageNoise, true)
+	must.Equal(t, "its repeat's age, but for noise", ageOf(c.now.Sub(began))+ageNoise-first < 2*ageNoise, true)
+	must.Equal(t, "one that is older than the cluster's clock is the oldest", ageOf(time.Duration(c.now)+time.Hour) <= ageNoise, true)
 }
 
 func TestAClaimDoesNotLingerForAsLongAsAnOutage(t *testing.T) {

@@ -1,0 +1,95 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// queueingNodes commit one transaction after another, on a simulated clock.
+type queueingNodes struct {
+	each time.Duration
+	hung string // the host that answers nothing
+
+	mu             sync.Mutex
+	busyUntil      time.Time
+	underWay, most int
+}
+
+func (q *queueingNodes) RoundTrip(r *http.Request) (*http.Response, error) {
+	body, took := `{"status":"ok"}`, time.Duration(0)
+	if r.URL.Host == q.hung {
+		<-r.Context().Done()
+		return nil, context.Cause(r.Context())
+	}
+	if r.URL.Path == txnPath {
+		q.mu.Lock()
+		q.busyUntil = time.Now().Add(max(time.Until(q.busyUntil), 0) + q.each)
+		q.underWay++
+		body, took, q.most = `{"ts":"1"}`, time.Until(q.busyUntil), max(q.most, q.underWay)
+		q.mu.Unlock()
+		defer func() {
+			q.mu.Lock()
+			defer q.mu.Unlock()
+			q.underWay--
+		}()
+	}
+	select {
+	case <-time.After(took):
+		return &http.Response{StatusCode: http.StatusOK, ContentLength: int64(len(body)), Body: io.NopCloser(strings.NewReader(body))}, nil
+	case <-r.Context().Done():
+		return nil, context.Cause(r.Context())
+	}
+}
+
+// offer starts a commit at every interval, and counts the outcomes by their code.
+func (q *queueingNodes) offer(t *testing.T, urls []string, count int, interval, limit time.Duration) map[Code]int {
+	outcomes := map[Code]int{}
+	synctest.Test(t, func(t *testing.T) {
+		c := must.Get(New(Config{URLs: urls, Transport: q}))
+		var all sync.WaitGroup
+		for range count {
+			time.Sleep(interval)
+			all.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), limit)
+				defer cancel()
+				_, err := c.Commit(ctx)
+				code := CodeOf(err)
+				if code != OutcomeUnknown && errors.Is(err, context.DeadlineExceeded) {
+					code = Busy
+				}
+				q.mu.Lock()
+				defer q.mu.Unlock()
+				outcomes[code]++
+			})
+		}
+		all.Wait()
+		c.Close()
+		time.Sleep(time.Minute)
+	})
+	return outcomes
+}
+
+func TestAnOverloadWaitsInTheClientAndWhatIsSentCommitsInTime(t *testing.T) {
+	const capacity, seconds = 2000, 10
+	q := &queueingNodes{each: time.Second / capacity}
+	outcomes := q.offer(t, []string{"http://one"}, 3*capacity*seconds, q.each/3, 2*time.Second)
+	if q.most != idleConnsPerNode || outcomes[""] < capacity*seconds || outcomes[Busy] == 0 || len(outcomes) != 2 {
+		t.Errorf("%d were under way at once, and the outcomes were %v", q.most, outcomes)
+	}
+}
+
+// If they were sent to it, each roomful would have to find out by itself, one after another.
+func TestCommitsThatWaitedForAHungNodeGoToAnother(t *testing.T) {
+	const count = 12 * idleConnsPerNode
+	q := &queueingNodes{each: time.Microsecond, hung: "one"}
+	must.Equal(t, "outcomes", q.offer(t, []string{"http://one", "http://two"}, count, 0, 2*time.Second), map[Code]int{"": count})
+}

@@ -1,0 +1,76 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A window starts at usualWindow, which a healthy leader does not fill, and is never cut below minWindow.
+	minWindow, usualWindow = 32, 256
+	// A leader's rounds may take up to longestRound, so one that is merely slow is not held back.
+	// Once it is overloaded, they may take only queueingTarget longer than its quickest.
+	queueingTarget = 200 * time.Millisecond
+	longestRound   = 500 * time.Millisecond
+	// The quickest round is that of the last one or two baseSpans, so a leader that has become slow for another reason is soon judged by that.
+	baseSpan = 2 * time.Second
+	// A window changes once a round, and at most once in minPeriod.
+	minPeriod = 100 * time.Millisecond
+	// A leader is silent once it has given no answer for silentPeriods.
+	silentPeriods = 3
+)
+
+// window is an adaptive limit on the transactions that one node has under way at one leader. As in TCP Vegas, it shrinks while
+// rounds take longer than their target and grows otherwise, so it settles where the leader is busy but its queue is short.
+// Times are measured from any one origin.
+type window struct {
+	limit  int
+	demand int // the most that were running or waiting in this period
+
+	began, period time.Duration
+	total         time.Duration // of this period's rounds
+	rounds        int
+	heard         time.Duration // when the leader last answered
+
+	quickest  [2]time.Duration // in this baseSpan and the last
+	baseBegan time.Duration
+}
+
+func newWindow(now time.Duration) window {
+	return window{limit: usualWindow, began: now, period: minPeriod, heard: now, baseBegan: now, quickest: [2]time.Duration{longestRound, longestRound}}
+}
+
+// answered takes in a Raft round that has just ended.
+func (w *window) answered(now, round time.Duration, overloaded bool) {
+	if now-w.baseBegan > baseSpan {
+		w.baseBegan, w.quickest = now, [2]time.Duration{round, w.quickest[0]}
+	}
+	w.quickest[0] = min(w.quickest[0], round)
+	w.heard, w.total, w.rounds = now, w.total+round, w.rounds+1
+	if now-w.began < w.period {
+		return
+	}
+	mean := w.total / time.Duration(w.rounds)
+	target := longestRound
+	if overloaded {
+		target = min(target, min(w.quickest[0], w.quickest[1])+queueingTarget)
+	}
+	// The roots damp the step, whose effect shows only a round later. Growth is the slower, since a queue is hard to take back.
+	headroom := float64(target) / float64(max(mean, 1))
+	step := max(math.Sqrt(headroom), 0.5)
+	if headroom > 1 {
+		step = min(math.Pow(headroom, 0.25), 1.5)
+	}
+	// Room that nobody has asked for is untried, and would let a flood in all at once.
+	w.limit = max(minWindow, min(int(math.Round(float64(w.limit)*step)), max(usualWindow, 2*w.demand)))
+	w.began, w.period = now, min(max(mean, minPeriod), longestRound)
+	w.total, w.rounds, w.demand = 0, 0, 0
+}
+
+// widenIfSilent is for a window that is full. An overloaded leader answers slowly, but one that has died or hung does
+// not answer at all. Its transactions are let through to find the next leader, so a failover is waited for and not refused.
+func (w *window) widenIfSilent(now time.Duration) {
+	if now-w.heard > silentPeriods*w.period {
+		w.limit, w.heard = 2*w.limit, now
+	}
+}

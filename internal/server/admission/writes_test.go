@@ -1,0 +1,206 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+const (
+	capacity = 1000 // transactions a second at one leader
+	length   = 20 * time.Second
+)
+
+// model is a coordinator and its leaders on a simulated clock. A leader works through one queue at its capacity.
+type model struct {
+	*Writes
+	began  time.Time
+	serial atomic.Uint64
+	delay  time.Duration // of every answer
+
+	mu             sync.Mutex
+	busyUntil      map[base.NodeID]time.Time
+	waits          map[base.NodeID][]time.Duration // of commits that ended in the second half
+	refused        map[base.NodeID]int
+	slowestRefusal time.Duration // in the second half
+	worstWait      time.Duration
+}
+
+func runModel(t *testing.T, loads ...func(*model)) (m *model) {
+	synctest.Test(t, func(*testing.T) {
+		m = &model{
+			Writes: NewWrites(), began: time.Now(), delay: 10 * time.Millisecond,
+			busyUntil: map[base.NodeID]time.Time{}, waits: map[base.NodeID][]time.Duration{}, refused: map[base.NodeID]int{},
+		}
+		var all sync.WaitGroup
+		for _, load := range loads {
+			all.Go(func() { load(m) })
+		}
+		all.Wait()
+		time.Sleep(time.Second)
+	})
+	for node, l := range m.leaders {
+		if l.running != 0 || len(l.queue) != 0 || m.watching {
+			t.Errorf("at the end, leader %d has %d running and %d waiting, and watching is %t", node, l.running, len(l.queue), m.watching)
+		}
+	}
+	return m
+}
+
+func (m *model) steady() bool { return time.Since(m.began) > length/2 && time.Since(m.began) <= length }
+
+// occupy gives a leader some work, and returns how long it is until the answer.
+func (m *model) occupy(node base.NodeID, work time.Duration) time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.busyUntil[node] = time.Now().Add(max(time.Until(m.busyUntil[node]), 0) + work)
+	return time.Until(m.busyUntil[node]) + m.delay
+}
+
+// commit sends a transaction, and again after each Retry-After, until it commits or patience has run out.
+func (m *model) commit(patience time.Duration, nodes ...base.NodeID) {
+	id, first := m.serial.Add(1), time.Now()
+	for time.Since(first) < patience {
+		sent := time.Now()
+		turn, err := m.Enter(context.Background(), id, nodes)
+		if refusal, refused := errors.AsType[*base.Error](err); refused {
+			m.mu.Lock()
+			if m.refused[nodes[0]]++; m.steady() {
+				m.slowestRefusal = max(m.slowestRefusal, time.Since(sent))
+			}
+			m.mu.Unlock()
+			time.Sleep(max(time.Second, refusal.RetryAfter))
+			continue
+		}
+		for _, node := range nodes {
+			round := m.occupy(node, time.Second/capacity)
+			time.Sleep(round)
+			m.Answered(node, round)
+		}
+		turn.Leave(true)
+		m.mu.Lock()
+		if m.worstWait = max(m.worstWait, time.Since(first)); m.steady() {
+			m.waits[nodes[0]] = append(m.waits[nodes[0]], time.Since(first))
+		}
+		m.mu.Unlock()
+		return
+	}
+}
+
+// openLoop offers a share of the capacity, and never repeats a transaction.
+func openLoop(share float64, nodes ...base.NodeID) func(*model) {
+	return func(m *model) {
+		var all sync.WaitGroup
+		for random := rand.New(rand.NewPCG(1, 2)); time.Since(m.began) < length; {
+			time.Sleep(time.Duration(random.ExpFloat64() / share / capacity * float64(time.Second)))
+			all.Go(func() { m.commit(time.Second, nodes...) })
+		}
+		all.Wait()
+	}
+}
+
+func (m *model) wantBusy(t *testing.T, node base.NodeID) {
+	t.Helper()
+	if rate := float64(len(m.waits[node])) / (length / 2).Seconds(); rate < 0.95*capacity {
+		t.Errorf("leader %d committed %.0f a second, of %d", node, rate, capacity)
+	}
+}
+
+func TestAnOverloadedLeaderStaysBusyAndTheRestAreRefusedPromptly(t *testing.T) {
+	m := runModel(t, openLoop(3, 1), openLoop(0.5, 2))
+	m.wantBusy(t, 1)
+	if m.refused[1] == 0 || m.slowestRefusal > time.Second || slices.Max(m.waits[1]) > 1500*time.Millisecond {
+		t.Errorf("%d were refused, after up to %v, and a commit took up to %v", m.refused[1], m.slowestRefusal, slices.Max(m.waits[1]))
+	}
+	if m.refused[2] > 0 || slices.Max(m.waits[2]) > 50*time.Millisecond {
+		t.Errorf("at another leader, %d were refused, and a commit took up to %v", m.refused[2], slices.Max(m.waits[2]))
+	}
+}
+
+func TestNobodyInACrowdStarves(t *testing.T) {
+	const clients = 4 * capacity // so each has a turn in 4 s
+	var crowd []func(*model)
+	for c := range clients {
+		nodes := [][]base.NodeID{{1}, {1, 2}, {1, 2, 3}}[c%3]
+		crowd = append(crowd, func(m *model) {
+			for time.Since(m.began) < length {
+				m.commit(time.Hour, nodes...)
+			}
+		})
+	}
+	m := runModel(t, crowd...)
+	m.wantBusy(t, 1)
+	if m.refused[1] == 0 || m.worstWait > 12*time.Second {
+		t.Errorf("%d were refused, and the worst wait was %v", m.refused[1], m.worstWait)
+	}
+}
+
+func TestWhatCanBeServedIsNotRefused(t *testing.T) {
+	midway := func(fault func(*model)) func(*model) {
+		return func(m *model) {
+			time.Sleep(length / 4)
+			fault(m)
+		}
+	}
+	slowDown := func(m *model) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.delay = 300 * time.Millisecond
+	}
+	for name, loads := range map[string][]func(*model){
+		"a leader at 90%":          {openLoop(0.9, 1)},
+		"a stall at 75%":           {openLoop(0.75, 1), midway(func(m *model) { m.occupy(1, time.Second) })},
+		"a leader that slows down": {openLoop(0.75, 1), midway(slowDown)},
+		// Transactions that wait for the dead one hold places at the live one too.
+		"a leader that hangs": {openLoop(0.5, 1), openLoop(0.25, 2, 1), midway(func(m *model) { m.occupy(2, 3*time.Second) })},
+	} {
+		t.Run(name, func(t *testing.T) {
+			must.Equal(t, "refusals", runModel(t, loads...).refused, map[base.NodeID]int{})
+		})
+	}
+}
+
+func TestATransactionKeepsItsAgeUntilItHasAnOutcome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, nodes := NewWrites(), []base.NodeID{1}
+		var waited []time.Duration
+		for _, hasOutcome := range []bool{false, false, true, false} {
+			turn := must.Get(w.Enter(t.Context(), 7, nodes))
+			waited = append(waited, turn.Waited)
+			turn.Leave(hasOutcome)
+			time.Sleep(time.Second)
+		}
+		must.Equal(t, "how long each copy had waited", waited, []time.Duration{0, time.Second, 2 * time.Second, 0})
+
+		for id := range uint64(usualWindow) {
+			defer must.Get(w.Enter(t.Context(), 100+id, nodes)).Leave(true)
+		}
+		impatient, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, err := w.Enter(impatient, 8, nodes)
+		must.Equal(t, "one that hung up in the queue", base.CodeOf(err), base.Busy)
+		must.Equal(t, "its next copy", must.Get(w.Enter(t.Context(), 8, []base.NodeID{2})).Waited, time.Millisecond)
+		time.Sleep(time.Second)
+	})
+}
+
+func TestAnAgeGoesToOneCopyAndIsForgottenInTheEnd(t *testing.T) {
+	var s seniority
+	s.keep(0, 1)
+	s.keep(0, 2)
+	must.Equal(t, "two copies' times", []time.Duration{s.take(0, 8), s.take(0, 9)}, []time.Duration{1, 9})
+	s.keep(0, 1)
+	for id := range uint64(2 * seniorsKept) {
+		s.keep(id+1, 1)
+	}
+	must.Equal(t, "an early one, and one of the last", []time.Duration{s.take(0, 9), s.take(seniorsKept, 9)}, []time.Duration{9, 1})
+}
