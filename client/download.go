@@ -38,9 +38,6 @@ type DownloadOptions struct {
 	From Position
 	// OnPiece is called after each write, with the position reached. An error stops the download.
 	OnPiece func(Position) error
-	// OnChecked is given each piece before it is written, in order and one at a time, but on another goroutine. It may be several pieces
-	// ahead of the writes. So slow work that needs the bytes in order, such as a hash, does not wait for the writer. It must not keep them.
-	OnChecked func(piece []byte)
 	// Parallel is how many pieces are fetched at once. By default that is 4, and grows to 8 for each
 	// node (32 at least), 256 or 512 MiB while the cluster is what the download waits for.
 	// Memory use is up to twice that many pieces, of a few megabytes each.
@@ -95,7 +92,7 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 	defer cancel()
 	queue := make(chan *fetch, max(opts.Parallel, maxWindowPieces)+1) // room for the window, and a failure
 	group.Go(func() { d.keepAlive(ctx, max(opts.Idle, shortestIdle)/3) })
-	group.Go(func() { d.list(ctx, &group, opts, queue) })
+	group.Go(func() { d.list(ctx, &group, opts.From.Offset, queue) })
 
 	at := opts.From
 	for f := range queue {
@@ -145,12 +142,10 @@ type download struct {
 	asked   atomic.Bool  // a request for bytes has started since keepAlive last looked
 }
 
-// list queues a fetch for each piece from the start position on, and starts it once it has a place in the window.
+// list queues a fetch for each piece from offset on, and starts it once it has a place in the window.
 // Its own failure is queued too, so that the pieces before it are still written.
-func (d *download) list(ctx context.Context, group *sync.WaitGroup, opts DownloadOptions, queue chan<- *fetch) {
+func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64, queue chan<- *fetch) {
 	defer close(queue)
-	offset, whole := opts.From.Offset, make(chan bool, 1) // which says whether all pieces before the next have been checked
-	whole <- true
 	for p, err := range d.client.allPieces(ctx, d.export, offset) {
 		f := &fetch{download: d, Piece: p.Piece, second: p.nextNode, listing: p.took, done: make(chan error, 1)}
 		if err == nil && p.Offset != offset {
@@ -170,19 +165,7 @@ func (d *download) list(ctx context.Context, group *sync.WaitGroup, opts Downloa
 		if d.base != nil {
 			f.turn = d.base.nextTurn()
 		}
-		before, after := whole, make(chan bool, 1)
-		whole = after
-		group.Go(func() {
-			err := f.run(ctx)
-			ok := err == nil
-			if opts.OnChecked != nil {
-				if ok = <-before && ok; ok {
-					opts.OnChecked(*f.data)
-				}
-			}
-			f.done <- err
-			after <- ok // last, so that the next piece runs on this core at once
-		})
+		group.Go(func() { f.done <- f.run(ctx) })
 		offset += f.Bytes
 	}
 }

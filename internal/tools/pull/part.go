@@ -42,7 +42,7 @@ func (r *run) download(ctx context.Context) (_ finished, _ Sums, err error) {
 	p := &part{run: r, file: f, content: start.File, hashes: newHashes(r.Container), saved: &start}
 	p.hashed = start.File.Size == 0 || p.hashes.restore(start.Hashes)
 	p.latest.Store(&start)
-	p.transfer = &transfer{Job: r.Job, export: *r.state.Export, from: start.Position, checked: p.hash, written: p.advance}
+	p.transfer = &transfer{Job: r.Job, export: *r.state.Export, from: start.Position, written: p.advance}
 	p.transfer.Request = r.state.Request
 	p.transfer.safe.Store(start.Offset)
 
@@ -73,7 +73,6 @@ type part struct {
 	content  fingerprint // of all that has been written
 	hashes   *hashes
 	rows     *parquetfile.Writer  // nil unless the container is Parquet
-	ahead    hashStates           // of the export, after each piece that has been hashed and not yet written
 	hashed   bool                 // the hashes cover what earlier runs wrote
 	latest   atomic.Pointer[mark] // written, but perhaps not synced
 	saved    *mark
@@ -90,15 +89,10 @@ func (p *part) Write(b []byte) (int, error) {
 	return io.MultiWriter(p.file, &p.content).Write(b)
 }
 
-func (p *part) hash(piece []byte) {
-	p.hashes.export.Write(piece)
-	p.ahead.push(stateOf(p.hashes.export))
-}
-
 // advance marks a position as soon as the file holds just the text below it. For Parquet that is later, or never.
 func (p *part) advance(at client.Position) error {
 	p.run.gained = true
-	ofExport := p.ahead.pop()
+	ofExport := stateOf(p.hashes.export)
 	stored := func() {
 		reached := &mark{Position: at, File: p.content}
 		if p.hashed {
@@ -139,10 +133,10 @@ func (p *part) receive(ctx context.Context) (err error) {
 			return err
 		}
 		// What has been converted is kept even after a failure.
-		err = p.transfer.run(ctx, p.rows)
+		err = p.transfer.run(ctx, p.hashes.ofExport(p.rows))
 		return cmp.Or(err, p.rows.Flush())
 	default:
-		return p.transfer.run(ctx, w)
+		return p.transfer.run(ctx, p.hashes.ofExport(w))
 	}
 }
 
@@ -155,10 +149,9 @@ func (p *part) receiveZstd(ctx context.Context, w io.Writer) error {
 		if _, err := frames.Write(nil); err != nil { // an empty file is not a zstd file
 			return err
 		}
-		p.hash(nil)
 		return p.advance(client.Position{})
 	}
-	return p.transfer.run(ctx, frames)
+	return p.transfer.run(ctx, p.hashes.ofExport(frames))
 }
 
 // closeParquet adds the last row group and the footer. The footer repeats what earlier runs wrote, so that must have been checked.

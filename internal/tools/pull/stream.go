@@ -88,12 +88,12 @@ func (s *stream) write(ctx context.Context, w io.Writer, export client.Export, f
 
 // download calls endPiece after each piece has been written.
 func (s *stream) download(ctx context.Context, w io.Writer, export client.Export, endPiece func() error) error {
-	t := &transfer{Job: s.Job, export: export, checked: func(piece []byte) { s.hashes.export.Write(piece) }}
+	t := &transfer{Job: s.Job, export: export}
 	t.written = func(at client.Position) error {
 		t.safe.Store(at.Offset)
 		return endPiece()
 	}
-	return t.run(ctx, w)
+	return t.run(ctx, s.hashes.ofExport(w))
 }
 
 // compress writes one frame, so that a stream that is cut anywhere is not valid zstd. After a failure the frame

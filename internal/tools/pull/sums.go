@@ -42,25 +42,6 @@ func stateOf(h hash.Hash) (state []byte) {
 	return state
 }
 
-// hashStates is a queue of a hash's states. It is safe for concurrent use.
-type hashStates struct {
-	mu     sync.Mutex
-	states [][]byte
-}
-
-func (q *hashStates) push(state []byte) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.states = append(q.states, state)
-}
-
-func (q *hashStates) pop() (oldest []byte) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	oldest, q.states = q.states[0], q.states[1:]
-	return oldest
-}
-
 // restore reports whether there was a state to go on from.
 func (h *hashes) restore(state *hashState) bool {
 	restored := func(h hash.Hash, state []byte) bool {

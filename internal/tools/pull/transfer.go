@@ -24,8 +24,6 @@ type transfer struct {
 	Job
 	export client.Export
 	from   client.Position
-	// checked is given the text of each piece, in order, some time before it is written.
-	checked func(piece []byte)
 	// written is called when the bytes below a position have been handed to the writer.
 	written func(client.Position) error
 	// safe is the offset below which bytes will never be needed again.
@@ -56,7 +54,6 @@ func (t *transfer) run(ctx context.Context, w io.Writer) error {
 	t.Progress(t.from.Offset, t.export.Bytes)
 	return t.Client.Download(ctx, t.export, w, client.DownloadOptions{
 		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idle, WireBytes: t.wire, Base: earlier,
-		OnChecked: t.checked,
 		OnPiece: func(at client.Position) error {
 			if err := t.written(at); err != nil {
 				return err
