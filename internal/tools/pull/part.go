@@ -56,13 +56,23 @@ func (r *run) download(ctx context.Context) (_ finished, _ Sums, err error) {
 		}
 		return err
 	})
-	if err = group.Wait(); err == nil && p.rows != nil {
-		err = p.closeParquet()
+	err = group.Wait()
+	if rows, ok := p.packer.(*parquetfile.Writer); ok && err == nil {
+		err = p.closeParquet(rows)
 	}
 	if err != nil {
 		return finished{}, Sums{}, err
 	}
 	return p.finish(ctx)
+}
+
+// packer turns an export's text into the file's bytes, some time after it is written.
+type packer interface {
+	io.Writer
+	// Mark has stored called once the file ends with the text so far. That may be never.
+	Mark(stored func()) error
+	// Flush stores what it can.
+	Flush() error
 }
 
 // part is the part file while it is being filled.
@@ -72,7 +82,7 @@ type part struct {
 	file     file
 	content  fingerprint // of all that has been written
 	hashes   *hashes
-	rows     *parquetfile.Writer  // nil unless the container is Parquet
+	packer   packer               // nil for a plain copy
 	hashed   bool                 // the hashes cover what earlier runs wrote
 	latest   atomic.Pointer[mark] // written, but perhaps not synced
 	saved    *mark
@@ -89,7 +99,7 @@ func (p *part) Write(b []byte) (int, error) {
 	return io.MultiWriter(p.file, &p.content).Write(b)
 }
 
-// advance marks a position as soon as the file holds just the text below it. For Parquet that is later, or never.
+// advance marks a position as soon as the file holds just the text below it.
 func (p *part) advance(at client.Position) error {
 	p.run.gained = true
 	ofExport := stateOf(p.hashes.export)
@@ -100,8 +110,8 @@ func (p *part) advance(at client.Position) error {
 		}
 		p.latest.Store(reached)
 	}
-	if p.rows != nil {
-		return p.rows.Mark(stored)
+	if p.packer != nil {
+		return p.packer.Mark(stored)
 	}
 	stored()
 	return nil
@@ -127,42 +137,34 @@ func (p *part) fill(ctx context.Context) error {
 func (p *part) receive(ctx context.Context) (err error) {
 	switch w := p.hashes.ofFile(p); p.run.Container {
 	case Zstd:
-		return p.receiveZstd(ctx, w)
+		p.packer, err = newFrameWriter(w)
 	case Parquet:
-		if p.rows, err = newParquetWriter(w, p.transfer.export, p.content.Size); err != nil {
-			return err
-		}
-		// What has been converted is kept even after a failure.
-		err = p.transfer.run(ctx, p.hashes.ofExport(p.rows))
-		return cmp.Or(err, p.rows.Flush())
+		p.packer, err = newParquetWriter(w, p.transfer.export, p.content.Size)
 	default:
 		return p.transfer.run(ctx, p.hashes.ofExport(w))
 	}
-}
-
-func (p *part) receiveZstd(ctx context.Context, w io.Writer) error {
-	frames, err := newFrameWriter(w)
 	if err != nil {
 		return err
 	}
-	if p.transfer.export.Bytes == 0 && p.content.Size == 0 {
-		if _, err := frames.Write(nil); err != nil { // an empty file is not a zstd file
-			return err
-		}
-		return p.advance(client.Position{})
+	if p.run.Container == Zstd && p.transfer.export.Bytes == 0 && p.content.Size == 0 {
+		_, err = p.packer.Write(nil) // an empty file is not a zstd file
+		err = cmp.Or(err, p.advance(client.Position{}))
 	}
-	return p.transfer.run(ctx, p.hashes.ofExport(frames))
+	if err == nil {
+		err = p.transfer.run(ctx, p.hashes.ofExport(p.packer))
+	}
+	return cmp.Or(err, p.packer.Flush()) // what has been packed is kept even after a failure
 }
 
 // closeParquet adds the last row group and the footer. The footer repeats what earlier runs wrote, so that must have been checked.
 // The state does not count the footer: a later run would write the same one again.
-func (p *part) closeParquet() error {
+func (p *part) closeParquet(rows *parquetfile.Writer) error {
 	earlier, err := os.Open(p.run.paths.part)
 	if err != nil {
 		return err
 	}
 	defer earlier.Close()
-	if err := p.rows.Close(earlier); err != nil {
+	if err := rows.Close(earlier); err != nil {
 		return err
 	}
 	if err := syncFile(p.file); err != nil {
