@@ -82,6 +82,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [version-layout](version-layout.md), [history-buckets](history-buckets.md) | Where old versions are kept, and how they are grouped | |
 | [freeing-files](freeing-files.md) | Giving the disk back after a release | |
 | [disk-budget](disk-budget.md) | A limit on the files that exports take | |
+| [memory-limit](memory-limit.md) | One limit on a node's memory | |
 | [raft-log](raft-log.md) | One log for all of a node's Raft groups | |
 | [write-buffer](write-buffer.md) | A buffer between each replica and the store | |
 | [row-cache](row-cache.md), [old-rows](old-rows.md) | Finding the row that a write replaces | |

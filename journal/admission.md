@@ -11,7 +11,7 @@ An operator also could not tell whether a slow export needed a better link or a 
 |---|---|
 | The governors' paces, and a cost for each byte | The cost differs many times over between a cached piece and a scan. |
 | The highest rate seen lately | One partner alone is limited by its own window. That rate would refuse a rush that the cluster can serve. |
-| What is being sent now, only while nodes say that they can do no more (`848937b`) | Chosen. It refuses nothing without evidence, and so admits a rush that comes before any download. |
+| What is being sent now, only while nodes say that they can do no more (`848937b`) | Chosen. By itself it admits [a rush](#a-rush-and-slack) that comes before any download. |
 
 The forecast shares that capacity equally, with slow links held to their own rates. `Retry-After` is the first ending after which the newcomer fits.
 
@@ -31,4 +31,19 @@ Three nodes on two cores, under live load, were sending 513 MB to each of three 
 
 The rates then fell to 2.4 MB/s as other jobs loaded the machine, and two of the three expired all the same. A forecast from 10 s is only as good as the pace is steady.
 In a model with a steady capacity, all of 40 partners finish if they come back when they are told to (`TestEveryAdmittedDownloadFinishes`).
-`disk`, and the saturation of export nodes, have been tested only with made-up reports.
+
+## A rush, and slack
+
+Three holes let the cluster admit too much.
+
+- **Requests that came together were each judged as if alone,** since none was in the catalog until its instant was pinned. Those that have been admitted now count at once.
+- **A rush had no rate to go by, nor even the table's size.** Leaders now report their ranges' sizes, and a rush is admitted only as far as a low assumed rate covers it. Remembering last night's rate was the
+  other way, but it fails on the first night, after a failover, and after the cluster has changed. One node was asked for 40 copies of 400 MB with leases of 10 minutes. When the rest had to wait for a full measurement,
+  they came in four batches and took 39 s. Judged by the first 2 s, 10 were admitted at once and 30 after 5 s, and all were done in 10 s.
+- **The slack was 5% of the lease, and none for the newcomer.** It is now 30% for both. A saturated cluster loses no throughput by refusing. That would still not have saved the two exports above, whose pace fell by 60%.
+
+An export node on one core was asked for a new instant of 400 MB about every second, with leases of 90 s. Its exports showed `cluster`, it refused one of 60, and none expired.
+That refusal was needless: several downloads had just ended, and their rates no longer counted as capacity.
+
+A small cache could hardly show as `disk`. That needed a cache with no room at all, and the budget ends an instant before that. The cache now remembers what it evicted, and reports when it has to take the same piece again.
+A partner that downloaded 67 MB again and again showed `disk` with a cache of 2 MiB, and `link` with one of 1 GiB. The other cause of `disk`, syncs that slow down, has been tested only with made-up reports.

@@ -28,6 +28,21 @@ With a budget of 12 MB and rows of 1,667 bytes, sampled every 20 ms:
 | One slow partner whose history reaches 80% in files, and four quick ones | 85 and 91% | None |
 | Two instants, with writes until one ends | 92 to 93% | The older, which freed most |
 
+## A node that returns
+
+We killed a node whose history filled 80% of its budget, ended that instant, filled a second as far, and restarted the node. It replayed all of that at full speed, flushed the second night's history
+beside the first's, and reached 164%. A follower now stops applying entries while its history is over 95% of the budget and a sixteenth of that is about to be given back, for at most 10 s.
+The same steps peak at 95%. Waiting inside the store's commit would have been simpler, but would have held up leaders too, and with them live writes.
+
+## What the cache keeps
+
+The cache dropped a piece once no active export needed it, even if a named snapshot still did. A partner who began 30 s after the last had ended cost a second scan of the table.
+The pieces of a named snapshot now stay until it ends or the room is needed. In `BenchmarkOneInstant` that takes two scans to one, and the second partner's 1.4 s to 0.16 s.
+One partner alone gains nothing from a cache, and was as fast with 32 MiB as with 1 GiB.
+
+The log of written keys had two bytes for each row of its range, which with 36-byte keys lasted for 5% of the rows, or 18 minutes in production. It is now bounded by a quarter of the keys
+and 1/256 of the rows' bytes. With wide rows that is 17% of them, or 58 minutes, and a patch for our client stops paying at a tenth. The price is up to 0.9 GB on a production node, where it was 0.3.
+
 ## Wrong guesses
 
 - **That the figure could ignore the catalog.** A node that has just returned, or is in the middle of a release, has history that is about to go. The first version would have ended

@@ -31,7 +31,7 @@ on an idle store and a busy 32-core AMD EPYC guest, so the bytes say more than t
 | **The bucket** | **yes** | 399 MB, 350 MB, 3.4 s | 1,753 MB | 391 MB, 4.4 s |
 
 With 15.8 GB, two runs of the last row read 549 and 974 MB, and took 5 and 8 s. What is still read should be the files at a deletion's two ends on each level, which grow
-to a fixed size, and level 0. The time goes on growing, at about a second for each gigabyte freed; we take that to be the file system's work of unlinking, but have not profiled it.
+to a fixed size, and level 0. The time goes on growing, at about a second for each gigabyte freed; [a later trace](#where-the-time-goes) found a third of that.
 
 - **The bucket comes first only while a range has up to eight pins.** Each such bucket needs its own deletion, and [that was too many](history-buckets.md#wrong-guesses) with 160 pins.
   Eight is a guess that allows 36 buckets. A bucket already recorded its shelf, so the format is the same, and old buckets stay where they are.
@@ -44,10 +44,35 @@ We read Pebble's source for two other ways, and built neither.
 | `Excise` | It frees only the files that lie wholly inside its span, as a deletion does. The others become virtual tables that keep the whole file on disk, and no deletion is left from which to find them again. |
 | End each file at a bucket's end, by a span policy | The policy applies to flushes too, so each flush would write a file for every bucket of every range. |
 
-## Limit
+## Where the time goes
 
-With more than eight instants, ending one while others remain still costs up to four bytes read for each byte freed. Instants that are close
-together share most of their versions, so each such release frees little.
+We traced Pebble's events during the release of 3.5 GB. Its pacing of deletions is off. Gathering and joining the deletions took 1.2 s, and dropping 3.2 GB of files from the store took 1 ms.
+One goroutine then unlinked them in 1.1 s. A plain program on the same ext4, which is mounted with `discard`, needed these seconds for each GB:
+
+| Files | One thread | Four | Sixteen |
+|---|--:|--:|--:|
+| 8 MB, in the page cache | 0.18 | 0.17 | |
+| 8 MB, not cached | 0.13 | 0.14 | 0.11 |
+| 128 MB, not cached | 0.085 | 0.075 | |
+
+So what grows with the bytes is the kernel's work, and more threads gain too little to build. The earlier second for each GB came from an overloaded machine, with every file cached.
+At these rates production's 184 GB on a node take 16 to 24 s, or 55 s at the 0.3 s that the store took for cached files. That is arithmetic; nothing above 15.8 GB has been freed in this benchmark.
+
+## More than eight instants
+
+With more than eight instants, a range filed every new bucket on its own shelf, and only compactions could free those. But most bytes are in the few buckets that the oldest instant sees,
+since most rows have not been written since before it. `BenchmarkReleaseOfForty` ends 40 instants ten at a time, oldest first. These are single runs, of the first 30 together.
+
+| On the common shelf | Deletions in a range | Instants close together: freed, read, longest step | Instants spread over the night |
+|---|--:|---|---|
+| Buckets made with up to eight pins | 36 | 291 MB, 944 MB, 10.2 s | 2,740 MB, 6,331 MB, 14.5 s |
+| **Those, and the oldest instant's** (`3870ed1`) | 68 | 480 MB, 207 MB, 2.1 s | 2,718 MB, 2,983 MB, 7.8 s |
+| All | 820 | 514 MB, 684 MB, 5.2 s | 2,743 MB, 3,581 MB, 7.2 s |
+
+Putting every bucket there was worse than expected. We take the reason to be that most are much smaller than a file at this size, so no deletion covers one whole.
+
+The cost of instants that are hours apart still grows with the bytes, at about one byte read for each byte freed. A production node that ends ten of 40 such instants at once would compact for
+minutes. Partners who confirm their progress spread that work over the night, and a schedule avoids it.
 
 ## A compaction that filled a disk
 
