@@ -11,12 +11,12 @@ type returns struct {
 	last time.Duration // when the last that was refused is due
 
 	second        time.Duration // when the present one began
-	ended, lately int           // transactions in the present second, and in the one before
+	ended, lately int           // transactions in the present second, and in the best of those before, which fades slowly so that a stall sends nobody far away
 }
 
 func (r *returns) roll(now time.Duration) {
 	if now-r.second >= time.Second {
-		r.second, r.ended, r.lately = now, 0, r.ended
+		r.second, r.ended, r.lately = now, 0, max(r.ended, r.lately*7/8)
 	}
 }
 
@@ -29,6 +29,6 @@ func (r *returns) noteEnd(now time.Duration) {
 // next returns the Retry-After for one more refusal.
 func (r *returns) next(now time.Duration) time.Duration {
 	r.roll(now)
-	r.last = min(max(r.last, now)+time.Second/time.Duration(max(r.ended, r.lately, 1)), now+maxRetryAfter)
+	r.last = min(max(r.last, now)+time.Second/time.Duration(max(r.ended, r.lately, minWindow)), now+maxRetryAfter)
 	return r.last - now
 }

@@ -7,7 +7,8 @@ import (
 
 const (
 	// A window starts at usualWindow, which a healthy leader does not fill, and is never cut below minWindow.
-	minWindow, usualWindow = 32, 256
+	// Quick rounds raise it only to maxWindow, because the sharers of a hot key cost each other time that rounds do not show.
+	minWindow, usualWindow, maxWindow = 32, 256, 512
 	// A leader's rounds may take up to longestRound, so one that is merely slow is not held back.
 	// Once it is overloaded, they may take only queueingTarget longer than its quickest.
 	queueingTarget = 200 * time.Millisecond
@@ -62,7 +63,7 @@ func (w *window) answered(now, round time.Duration, overloaded bool) {
 		step = min(math.Pow(headroom, 0.25), 1.5)
 	}
 	// Room that nobody has asked for is untried, and would let a flood in all at once.
-	w.limit = max(minWindow, min(int(math.Round(float64(w.limit)*step)), max(usualWindow, 2*w.demand)))
+	w.limit = max(minWindow, min(int(math.Round(float64(w.limit)*step)), max(usualWindow, 2*w.demand), max(w.limit, maxWindow)))
 	w.began, w.period = now, min(max(mean, minPeriod), longestRound)
 	w.total, w.rounds, w.demand = 0, 0, 0
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// After a stall or in a burst, up to longQueue transactions wait for one leader, each for up to MaxTurnWait.
 	longQueue = 512
-	// A queue that has refused one is a standing queue, which only adds delay. It is kept as short as its window until it has refused none for calmAfter.
+	// A queue that has refused one is a standing queue, which only adds delay. It is kept as short as its window until calmAfter after the refused are due back.
 	calmAfter = 2 * time.Second
 )
 
@@ -151,7 +151,7 @@ func (w *Writes) shed(l *leader, now time.Duration) {
 		w.refuse(t, l, now)
 	}
 	clear(l.queue[keep:])
-	l.queue, l.overloadedUntil = l.queue[:keep], now+calmAfter
+	l.queue, l.overloadedUntil = l.queue[:keep], w.returns.last+calmAfter
 }
 
 func (w *Writes) refuse(t *Turn, l *leader, now time.Duration) {

@@ -140,7 +140,8 @@ func (w *workload) request(s stream, due time.Duration) request {
 func (w *worker) send(ctx context.Context, s stream, req request) {
 	limited, cancel := context.WithDeadline(ctx, w.rec.start.Add(req.due+w.cfg.Load.Timeout))
 	defer cancel()
-	if limited.Err() != nil {
+	// In an overload every request would otherwise leave the queue just before its deadline, and none could succeed.
+	if ctx.Err() != nil || w.rec.now()-req.due > w.cfg.Load.Timeout/2 {
 		w.rec.failed(s, req.due, "not sent")
 		return
 	}
