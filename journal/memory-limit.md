@@ -15,7 +15,7 @@
 
 The factor is the memory beside the rows, divided by 3 GiB, and at most 1. The bounds do not add up to the limit: their worst cases do not come together, and the table in
 [the manual](../docs/operations.md#memory) is the evidence that they fit. The collector's limit is seven eighths of the node's, less whatever is resident outside Go's runtime. That is measured, so
-it also covers C's allocator and the program's text. The least limit is set by one transaction of 16 MiB, of which two clients take a node to 446 MiB.
+it also covers C's allocator and the program's text. The least limit is set by one transaction of 16 MiB, of which two clients take a node to about 450 MiB.
 
 The default is half of the machine, with a quarter of that for rows. That is the eighth that rows had before, and from 8 GiB up no bound changes.
 
@@ -29,7 +29,7 @@ Three storage nodes and the load shared four cores of a machine with a load aver
 | After, with that machine's default | 107, 111, 129 | 2.09, 2.04, 2.07 | 2.3, 2.6, 1.8 | 902 |
 | After, `--memory-limit 512MiB` | 51, 55, 62 | 2.12, 1.96, 1.87 | 7.9, 1.8, 1.7 | 415 |
 
-The manual's peaks are `VmHWM`, from one run each, or the higher of two at 512 MiB for the floods and the single instant. One of each such pair was a build with cgo, and its night had `GOMAXPROCS=16` and 200,000 rows.
+The manual's peaks are `VmHWM`, from one run each, or at 512 MiB the highest of two or three for the floods and the nights. One run of the floods and one of the single instant were builds with cgo, and that night had `GOMAXPROCS=16` and 200,000 rows.
 Every copy equalled the replay. The latency gates failed, since everything shared four cores. Without export nodes, 40 partners of a 51 MB table took a node to 324 MiB.
 
     TIDEMARK_FLOOD=6s TIDEMARK_FLOOD_LIMIT_MIB=512 go test ./internal/rigs/e2e -run EveryFlood -v
