@@ -73,6 +73,9 @@ func (r *Router) start(ctx context.Context, now base.Time, patience time.Duratio
 				deliver(answer{i, body, err})
 				return
 			}
+			if calls[i].Action == actUnhurried { // the range has a new leader, whose readers may be waiting for this
+				calls[i].Action = actCommand
+			}
 			go func() {
 				body, err := r.do(ctx, &calls[i], patience)
 				deliver(answer{i, body, err})

@@ -42,14 +42,14 @@ func (r *Range) Latest(get func(key string) []byte, key base.Key) (Version, bool
 
 // publish brings a key's place in the overlay up to date.
 func (r *Range) publish(key base.Key, l *lock) {
-	needed := l.inherited > 0 || l.preview != nil && l.preview.applied > l.applied
+	needed := l.inDoubt() || l.preview != nil && l.preview.applied > l.applied
 	if !needed && !l.published {
 		return
 	}
 	r.overlay.mu.Lock()
 	defer r.overlay.mu.Unlock()
 	switch l.published = needed; {
-	case l.inherited > 0:
+	case l.inDoubt():
 		r.overlay.rows[key] = overlaid{inDoubt: true}
 	case needed:
 		r.overlay.rows[key] = overlaid{Version: l.preview.current}
@@ -74,10 +74,12 @@ func (r *Range) inheritAll() {
 	r.overlay.rows = rows
 }
 
+func (l *lock) inDoubt() bool { return l != nil && l.inherited > 0 }
+
 func (r *Range) inherited(txn *Prepared) bool { return txn.Serial <= r.lastInherited }
 
 // Preview implements [statemachine.Previewer], for a [Commit] with Await.
-// It leaves an inherited attempt to the log, since readers are waiting for that.
+// It leaves an attempt to the log if one of its rows is in doubt, since readers are waiting for that.
 func (r *Range) Preview(encoded []byte) (statemachine.Outcome, bool) {
 	var c Command
 	if _, err := c.UnmarshalMsg(encoded); err != nil || !c.MayPreview() || !r.span().Contains(c.Key) {
@@ -87,7 +89,7 @@ func (r *Range) Preview(encoded []byte) (statemachine.Outcome, bool) {
 	if txn == nil {
 		return r.answer(Result{}), true
 	}
-	if r.inherited(txn) {
+	if slices.ContainsFunc(txn.Writes, func(w Write) bool { return r.locks[w.Key].inDoubt() }) {
 		return statemachine.Outcome{}, false
 	}
 	if txn.TS == 0 {
@@ -136,7 +138,7 @@ func (r *Range) advancePreview(key base.Key, l *lock) {
 
 // noteUnlogged adds to a prepare's answer what only this leader knows of one of its keys.
 func (l *lock) noteUnlogged(answer *Result) {
-	answer.Inherited = answer.Inherited || l.inherited > 0
+	answer.Inherited = answer.Inherited || l.inDoubt()
 	if l.preview != nil {
 		answer.Previewed = max(answer.Previewed, l.preview.applied, l.preview.highest())
 	}

@@ -86,6 +86,9 @@ func TestRowsAreInDoubtUntilWhatWasInheritedIsLogged(t *testing.T) {
 			must.Equal(t, "an inherited commit is previewed", taken, false)
 			must.Equal(t, "a sharer needs a new timestamp", r.expect(OK, prepare(3, add(1, 10))).Inherited, true)
 
+			_, taken = r.preview(3, 10)
+			must.Equal(t, "its commit is previewed", taken, false)
+
 			r.expect(OK, Command{Abort: new(attempt(2))})
 			r.wantLatest(2, "2,0@1")
 			r.expect(OK, commit(1, 9))

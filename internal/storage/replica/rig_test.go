@@ -34,8 +34,9 @@ func init() { syncEvery = 0 }
 // notebook is a machine with two commands. "KEY TEXT" adds to a key's value, so that a command
 // which is lost, or applied twice, shows. "split KEY" gives the keys from there on to secondRange.
 type notebook struct {
-	descriptor base.Descriptor
-	store      statemachine.Store
+	descriptor      base.Descriptor
+	store           statemachine.Store
+	previews, terms atomic.Int32 // calls that it has had
 }
 
 func openNotebook(_ base.RangeID, state []byte, s statemachine.Store) (statemachine.Machine, error) {
@@ -50,6 +51,13 @@ func (n *notebook) AppendState(dst []byte) []byte { return statemachine.Encode(d
 func (n *notebook) SetMembers(replicas []base.Replica, observer base.NodeID) {
 	n.descriptor.Replicas, n.descriptor.Observer = replicas, observer
 	n.descriptor.Generation++
+}
+
+func (n *notebook) NewTerm() { n.terms.Add(1) }
+
+func (n *notebook) Preview([]byte) (statemachine.Outcome, bool) {
+	n.previews.Add(1)
+	return statemachine.Outcome{Reply: &n.descriptor}, true
 }
 
 func (n *notebook) Intervals() []statemachine.Interval {
