@@ -72,6 +72,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [transport](transport.md) | A transport of our own, in place of gRPC | |
 | [cut-link](cut-link.md) | Passing calls around one cut link | |
 | [live-path](live-path.md), [live-cost](live-cost.md) | Where live traffic spends its CPU and packets | |
+| [previews](previews.md) | Answering a commit after two Raft rounds | |
 | [wake-ups](wake-ups.md) | What thread wake-ups cost a point read | **Connections for reads alone**, by [streams](live-cost.md) |
 
 ## Storage

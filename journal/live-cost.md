@@ -138,4 +138,4 @@ The race detector relies on the ordinary calls to see that a message orders its 
    but the signal must be one that exports do not disturb.
 2. **Haste to one follower only.** A majority needs only one, and in the ring a neighbour always has a replica. That would save about 700 packets a second, but lose the quicker of two answers.
 3. **Fewer commands.** Eight for each transaction, on three replicas, are what Raft, the links and applying all scale with. One entry for all of a set of replicas, or commits that ride on the next prepare, would change what an entry means.
-   Only such a change can halve the cost.
+   Only such a change can halve the cost. Later, [commits that ride on the next proposal](previews.md) saved only 4%.

@@ -98,7 +98,7 @@ Later: [old rows are read once](old-rows.md), [we tried to halve the cost](live-
 
 - **Two rounds instead of three.** The decision could go out together with the commits, which saves its 5 ms. But a home could then no longer abort an orphan
   alone: it would have to fence every participant, and each would have to remember its commits until told to forget them. The p99 would still be about twice the target.
-- **Leaders that show a commit before its round ends** save as much. Reads would then depend on a leader's memory, and a new leader would have to hold back reads of locked keys.
+- **Leaders that show a commit before its round ends** save as much. Reads would then depend on a leader's memory, and a new leader would have to hold back reads of locked keys. We [built this later](previews.md).
 - **Leaders off slow nodes.** The planner counts requests, now the oracle's too, but not what they cost. The busiest machines were 70% busy where
   others were 45%, and a commit waits for the slowest of its ranges. This is the next thing to try, with a measure of speed that exports do not disturb.
 
