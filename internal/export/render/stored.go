@@ -28,7 +28,12 @@ func (r *job) copyRows(ctx context.Context) (piece.Result, error) {
 		return r.pacer.Wait(ctx, pace.Scanning, bytes)
 	}
 	err := r.rows.Scan(r.rows.Span(), func(_ base.Timestamp, row schema.Row) error {
-		if r.out.Rows = append(binary.AppendUvarint(r.out.Rows, uint64(len(row))), row...); len(r.out.Rows)-paced < piece.SliceBytes {
+		before := len(r.out.Rows)
+		r.out.Rows = append(binary.AppendUvarint(r.out.Rows, uint64(len(row))), row...)
+		if before/giveWayBytes < len(r.out.Rows)/giveWayBytes {
+			r.pacer.GiveWay()
+		}
+		if len(r.out.Rows)-paced < piece.SliceBytes {
 			return nil
 		}
 		return count()
