@@ -38,6 +38,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [serving-pieces](serving-pieces.md) | Rendering, caching and sending pieces | The parts about the worker |
 | [sharing-scans](sharing-scans.md) | Patches, with which different instants share one rendering | The parts about the worker |
 | [columns](columns.md) | Typed columns on the wire | |
+| [render-cost](render-cost.md) | A quicker encoder, voters that only scan, and one block for both formats | |
 | [second-night](second-night.md) | Fetching only the rows that differ from an earlier copy | |
 | [piece-digests](piece-digests.md) | A digest that sees what the checksum misses | |
 | [schedules](schedules.md) | One scheduled instant for all partners | |

@@ -12,11 +12,12 @@ Unless a figure says otherwise, it is from one 32-core guest that other jobs kep
 | Whose format | Parquet's or Arrow's encoders are well kept, and Parquet's are already linked in. But they have nothing for hexadecimal identifiers or for words, which are three quarters of a ledger's bytes, and their readers make values where we need text. We did not measure them. | Our own, on klauspost's zstd and huff0. It is about 1,500 lines, fuzzed, and held still by a golden block. |
 | How large a block | Small blocks lose little when a link drops, but repeat their vocabulary. | A piece is one block. An answer goes on from any byte, under a tag that names the frames, so a cut loses nothing. |
 | Patches | Patches of rows in columns would save perhaps a third of a patch. | Patches stay text, and the client applies them to the text that it has made. So the index, the digest, the cache's files and the rules on who sees which instant did not change. |
-| One cached form for all formats | A block does not depend on the format, but the index and the patches do. And curl would need its text made and compressed again. | Not done. Columns are a rendering of their own, so a night with both `pull` and curl scans twice, and curl's path is as it was. |
-| Never more than text | Compressing the text too would add half to the encoder's time. | One slice of text in 16 is compressed. Unless columns beat that by a quarter, all of it is, and the shorter is kept. Text wins where columns copy each other, and for one row of 500 columns. |
+| One cached form for all formats | A block does not depend on the format, but the index and the patches do. And curl would need its text made and compressed again. | Not done at first; the formats [now share the block](render-cost.md#one-block-for-both-formats). Columns are a rendering of their own, so a night with both `pull` and curl scans twice, and curl's path is as it was. |
+| Never more than text | Compressing the text too would add half to the encoder's time. | A thirty-second of the text is compressed (at first a sixteenth). Unless columns beat that by a quarter, all of it is, and the shorter is kept. Text wins where columns copy each other, and for one row of 500 columns. |
 
 The encoder tries what the values allow, and keeps the shortest: offsets, differences or a dictionary for integers, in planes of bytes; floats as scaled
 integers; and for strings a dictionary, a pattern of hexadecimal digits, a vocabulary of words, shared prefixes, or zstd.
+It [now rules most of those out by samples](render-cost.md#packing), so the times of encoding below are those of the first version.
 
 ## Bytes and time
 

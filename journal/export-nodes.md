@@ -62,6 +62,7 @@ and the network's tunnels and the kernel took most of the rest. At that cost fou
 
 When an export node dies, voters render its quarter of the table at their governed pace, and partners in key order wait for each such range.
 `42d034a` doubled how far ahead pieces are rendered, so that more voters would work at once, and that did not help.
+[The cost of rendering](render-cost.md) has the cause, the fix, and how rendering became cheaper.
 
 ## What the measuring taught us
 
