@@ -61,7 +61,8 @@ const (
 // sweepEvery bounds the life of whatever a fetch in flight adds after the last [Service.Prune].
 const sweepEvery = time.Second
 
-// After a sweep the sweeper rests so many times as long as that took, so that a large cache costs a small part of a core.
+// After a sweep, the sweeper rests for this many times as long as the
+// sweep took, so that a large cache costs only a small part of a core.
 const sweepRest, maxSweepRest = 20, 3 * time.Second
 
 // Service is one node's part in serving exports.

@@ -9,7 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
-// longestDiskWait bounds the Retry-After for want of disk, since progress and other tables free some all the time.
+// longestDiskWait bounds the Retry-After of a refusal for lack of disk, since progress and other tables free some disk all the time.
 const longestDiskWait = time.Minute
 
 // Until exports have been measured, a cluster is trusted to send so many bytes of text a second from each node that serves them.
@@ -95,7 +95,7 @@ func (l *Leader) assess(a application) (*base.Error, outlook) {
 	if l.most(storage, func(load meta.Load) bool { return load.Crowded }) {
 		return base.Errorf(base.Busy, "live traffic leaves no room for another export"), o
 	}
-	// Export nodes may have an instant that is being exported already, and then cost the storage nodes nothing more.
+	// If the instant is being exported already, export nodes may have it cached, and then it costs the storage nodes nothing more.
 	full := func(load meta.Load) bool { return load.Saturated }
 	exporters := meta.Exporters(slices.DeleteFunc(a.members, func(n meta.Node) bool { return !l.up(n) }))
 	o.saturated = waiting && (l.most(exporters, full) || a.fresh && l.most(storage, full))
@@ -118,7 +118,7 @@ func (l *Leader) shortOfDisk(storage []meta.Node) *base.Error {
 	return nil
 }
 
-// most reports whether something holds for over half of those of some nodes that are up. The caller holds l.mu.
+// most reports whether a condition holds for over half of the given nodes that are up. The caller holds l.mu.
 func (l *Leader) most(nodes []meta.Node, holds func(meta.Load) bool) bool {
 	up, count := 0, 0
 	for _, n := range nodes {
@@ -131,8 +131,8 @@ func (l *Leader) most(nodes []meta.Node, holds func(meta.Load) bool) bool {
 	return count > up/2
 }
 
-// forecast describes the exports that are being downloaded, or were created too lately to tell.
-// It also reports whether any has been waiting for the cluster for long enough to go by. The caller holds l.mu.
+// forecast describes the exports that are being downloaded, and those that are too new for that to be known. It also reports
+// whether any of them has been waiting for the cluster for long enough that its speed can be trusted. The caller holds l.mu.
 func (l *Leader) forecast(a application) (o outlook, waiting bool) {
 	for _, e := range a.active {
 		s := lookup(l.exports, e.ID).speed

@@ -11,7 +11,7 @@ const (
 	// A download must be forecast to finish within this part of the lease that it has left, since the cluster's pace
 	// can fall. The slack is cheap: a cluster that refuses an export is already sending all that it can.
 	safeLeasePart = 0.7
-	// noticeableDelay is the factor by which a download must be slowed for that to count against a newcomer.
+	// noticeableDelay is the factor by which a new export must slow a download for that to be a reason to refuse the new one.
 	noticeableDelay = 1.01
 )
 
@@ -22,8 +22,8 @@ type download struct {
 	most  float64 // bytes a second that its link can take; infinite if that is not what limits it
 }
 
-// forecast is some downloads that share a cluster which can send no more than capacity bytes a second.
-// Each gets an equal part, and what a slow link cannot take goes to the others.
+// forecast models downloads that share a cluster which can send at most capacity bytes a second.
+// Each download gets an equal share, and what a slow link cannot take goes to the others.
 type forecast struct {
 	capacity  float64
 	downloads []download
@@ -36,8 +36,8 @@ func (f forecast) with(d download) forecast {
 
 func (d download) running() bool { return d.bytes > 0 && d.lease > 0 }
 
-// step returns the forecast at the moment when the next download finishes or expires, and how far off that is.
-// That is infinite if none is running.
+// step returns the forecast at the moment when the next download finishes or
+// expires, and the time until then. That time is infinite if no download is running.
 func (f forecast) step() (forecast, float64) {
 	var order []int
 	for i, d := range f.downloads {
@@ -64,7 +64,7 @@ func (f forecast) step() (forecast, float64) {
 	return next, seconds
 }
 
-// finishes returns when each download does, or infinity for one whose lease runs out first.
+// finishes returns the time at which each download finishes, or infinity for one whose lease runs out first.
 func (f forecast) finishes() []float64 {
 	times := slices.Repeat([]float64{math.Inf(1)}, len(f.downloads))
 	for now, seconds := 0.0, 0.0; !math.IsInf(now, 1); now += seconds {
@@ -78,8 +78,8 @@ func (f forecast) finishes() []float64 {
 	return times
 }
 
-// hasRoomFor reports whether a newcomer would endanger no download that can finish, and would itself finish
-// if it could do so alone. One that could not is the client's own affair: it may want only part of the file.
+// hasRoomFor reports whether a new export would endanger no download that can finish, and would itself finish if it could do so
+// alone. An export that could not finish even alone is not refused for that, because its client may want only part of the file.
 func (f forecast) hasRoomFor(newcomer download) bool {
 	before, after := f.finishes(), f.with(newcomer).finishes()
 	for i, d := range f.downloads {
@@ -111,6 +111,6 @@ func (f forecast) waitFor(newcomer download) float64 {
 		now += seconds
 		futures, times = append(futures, f), append(times, now)
 	}
-	// There is room at the last of them, when the newcomer would be alone.
+	// There is always room at the last of those moments, because the new export would then be alone.
 	return times[sort.Search(len(futures)-1, func(i int) bool { return futures[i].hasRoomFor(newcomer) })]
 }

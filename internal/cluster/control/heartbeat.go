@@ -14,15 +14,15 @@ import (
 const (
 	// ViewTime is how long after sending a heartbeat a node may act on the answer.
 	ViewTime = 4 * time.Second
-	// MapPage is about the most entries of the range map in one briefing. One that has
-	// more than this, with the meta group's, may have left the rest for the next.
-	// A whole large map for every node would take the leader longer than they wait for it.
+	// MapPage is about the most entries of the range map in one briefing. If a briefing has more than
+	// this, counting the meta group's entry, the rest of the map may follow in the next one. Sending
+	// all of a large map to every node would take the leader longer than the nodes wait for an answer.
 	MapPage = 1000
 	// downAfter is the silence after which a node counts as down.
 	downAfter = 2 * time.Second
 )
 
-// nodeReport is the latest word from a node. The zero value is one that was down when the term began.
+// nodeReport is a node's latest report. The zero value stands for a node that was down when the term began.
 type nodeReport struct {
 	heard   time.Time
 	wall    time.Time // its time of day then
@@ -39,7 +39,7 @@ type rangeReport struct {
 	table    base.TableID
 	bytes    int64
 	moving   *placement.Move
-	restAt   time.Time // it is left alone until then, so that the map can catch up
+	restAt   time.Time // the range is left alone until then, so that the map can catch up
 	handedAt time.Time // of its last handover
 }
 
@@ -113,8 +113,8 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	return b, nil
 }
 
-// catalogFor puts into a briefing what brings a node's catalog up to date: nothing, the exports' progress, or all of it.
-// It returns a copy of the catalog that nobody may change, and that may lack progress. All briefings share that copy.
+// catalogFor adds to a briefing whatever brings a node's catalog up to date: nothing, the exports' progress, or the whole catalog.
+// It returns a copy of the catalog, which may lack the latest progress. All briefings share that copy, so nobody may change it.
 func (l *Leader) catalogFor(m *meta.Machine, has meta.CatalogVersion, b *Briefing) *meta.Catalog {
 	if has != m.Catalog.Version {
 		b.Progress = m.ProgressSince(has)
@@ -130,7 +130,7 @@ func (l *Leader) catalogFor(m *meta.Machine, has meta.CatalogVersion, b *Briefin
 	return l.catalog
 }
 
-// newsTo returns what a survey, which may be nil, says that the map does not know.
+// newsTo returns the ranges in a survey that the map does not know yet. The survey may be nil.
 func (s *Survey) newsTo(known meta.RangeMap) (news []meta.Range) {
 	for i := 0; s != nil && i < len(s.Led); i++ {
 		if r := s.Led[i].Range; r.Descriptor.ID != base.MetaRange && known.IsNews(r) {
@@ -140,16 +140,16 @@ func (s *Survey) newsTo(known meta.RangeMap) (news []meta.Range) {
 	return news
 }
 
-// timeToServe returns the time for a briefing, given the last one in the log. The caller holds l.mu.
+// timeToServe returns the time to put in a briefing, given the last time in the log. The caller holds l.mu.
 //
-// Leases may have run out since the last term, or while this process was paused or its machine suspended.
-// The time lets a node serve, so it gets none until the catalog that goes with it has caught up.
+// Leases may have run out since the last term, or while this process was paused or its machine suspended. A node
+// starts to serve once it is given the time, so it is given none until the catalog has caught up with that time.
 func (l *Leader) timeToServe(logged base.Time) base.Time {
 	now := l.clock.at(l.elapsed())
 	woke := now > l.lastTime.Add(downAfter)
 	if l.lastTime = now; now != 0 && (l.firstTime == 0 || woke) {
 		l.firstTime = now
-		go func() { _, _ = l.propose(l.ctx, &meta.Command{}) }() // or else the next round of supervise does it
+		go func() { _, _ = l.propose(l.ctx, &meta.Command{}) }() // if this fails, the next round of supervise does it
 	}
 	if logged < l.firstTime {
 		return 0

@@ -30,7 +30,7 @@ type Config struct {
 	Logger  *slog.Logger
 
 	MaxExports int
-	DeadAfter  time.Duration // of silence, before a node's replicas are rebuilt
+	DeadAfter  time.Duration // how long a node may be silent before its replicas are rebuilt
 }
 
 // Leader leads the meta group for one Raft term.
@@ -39,8 +39,8 @@ type Leader struct {
 	ctx     context.Context // ends with the term
 	replica *replica.Replica
 	machine *meta.Machine // only for Window; see inspect
-	began   time.Time     // for judging others' silence, which a suspension of this machine must not lengthen
-	stopped atomic.Bool   // the replica was, so what was read from it may be missing
+	began   time.Time     // for measuring other nodes' silence, which must not count a suspension of this machine
+	stopped atomic.Bool   // the replica has stopped, so what was read from it may be incomplete
 	catalog *meta.Catalog // the last copy, which briefings share; only within inspect
 
 	beganOnHost time.Duration // the same moment as began, on the host's clock
@@ -63,7 +63,7 @@ type Leader struct {
 	evicted   time.Time    // when a pin was last ended for want of disk
 }
 
-// outsiderPause is how seldom a node outside the meta group looks whether it has been given a replica.
+// outsiderPause is how often a node outside the meta group checks whether it has been given a replica of that group.
 const outsiderPause = 200 * time.Millisecond
 
 var errDeposed = errors.New("this node no longer leads the meta group")
@@ -128,8 +128,8 @@ func (l *Leader) confirm(ctx context.Context) error {
 	return nil
 }
 
-// inspect calls f between commands. What f keeps of the state, it must copy.
-// If the replica has been stopped it does not, and [Leader.answer] gives no answer from then on.
+// inspect calls f between two commands. f must copy whatever it keeps of the state. If the
+// replica has been stopped, f is not called, and [Leader.answer] gives no answer from then on.
 func (l *Leader) inspect(f func(*meta.Machine)) {
 	called := false
 	l.replica.Inspect(func(m statemachine.Machine) {

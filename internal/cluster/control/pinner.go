@@ -137,7 +137,7 @@ func (l *Leader) pinFor(tables []base.TableID) {
 	defer cancel()
 
 	ts, err := l.arm(ctx, tables)
-	// Whoever asks up to the cut may share the instant: it is later than all that they have seen.
+	// A request that arrives before the cut may share the instant, because the instant is later than every write that its client has seen.
 	pinRequests := l.pinner.take(tables)
 	var results []meta.Result
 	if err == nil {

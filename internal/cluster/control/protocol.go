@@ -34,7 +34,7 @@ type SectionsOf struct {
 
 // Response answers a [Request].
 type Response struct {
-	// Elsewhere says that the node is not the leader. Leader is its guess at who is.
+	// Elsewhere says that the node is not the leader. Leader is then the node's guess at who is.
 	Elsewhere bool   `msg:",omitempty"`
 	Leader    string `msg:",omitempty"`
 
@@ -49,10 +49,10 @@ type Heartbeat struct {
 	Cluster string
 	Node    base.NodeID
 	Seq     uint64    // of its log
-	Clock   base.Time // its own reckoning, which carries the cluster's time over a failover
+	Clock   base.Time // the node's own idea of the cluster's time, which carries that time over a failover
 	Wall    time.Time // its time of day, for schedules
 
-	// The versions that it has.
+	// These are the versions of the catalog and the range map that the node has.
 	Catalog meta.CatalogVersion
 	Map     meta.MapVersion
 

@@ -25,10 +25,11 @@ const (
 
 	// MaxWrite is the most that goes onto the network at once. Each write costs up to three system calls.
 	MaxWrite = 128 << 10
-	// A write is writeTime's worth of the I/O limit, since live traffic may have to wait behind it. minWrite takes 0.3 ms at 200 Mbit/s.
+	// One write is as large as the I/O limit allows in writeTime, since live
+	// traffic may have to wait behind it. minWrite takes 0.3 ms at 200 Mbit/s.
 	minWrite, writeTime = 8 << 10, 2 * time.Millisecond
 
-	// Unused leave gathers for burstTime, so that a timer that rings late costs nothing, and at least up to one slice.
+	// Unused credit accumulates for up to burstTime, or up to one slice if that is more, so that a late timer costs no throughput.
 	burstTime, minBurst = 2 * time.Millisecond, 200 * time.Microsecond
 
 	// maxSamples bounds one signal's samples in a period.
@@ -130,7 +131,7 @@ func (g *Governor) Observe(signal Signal, latency time.Duration) {
 	}
 }
 
-// NoteTraffic says that the node is working for live requests, if only those that other nodes took.
+// NoteTraffic tells the governor that the node is working for live requests, even if other nodes received them.
 func (g *Governor) NoteTraffic() {
 	if !g.sawTraffic.Load() {
 		g.sawTraffic.Store(true)
@@ -198,8 +199,8 @@ func burstAt(pace float64) time.Duration {
 	return max(minBurst, time.Duration(pace*float64(burstTime)))
 }
 
-// probe measures the wait that a request has before any handler could start a stopwatch.
-// Go's own figure for scheduling latency misses it: that counts only from when the network is polled.
+// probe measures how long a request waits before its handler starts, which no handler can time. Go's own
+// figure for scheduling latency misses that wait, because it counts only from when the network is polled.
 func (g *Governor) probe(ctx context.Context) {
 	alarm, _ := wait.NewAlarm() // a late alarm is better than none
 	defer alarm.Close()

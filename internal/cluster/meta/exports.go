@@ -186,7 +186,7 @@ func (m *Machine) endExports(reason base.EndReason, match func(Export) bool) {
 	if !slices.ContainsFunc(m.Catalog.Exports, ending) {
 		return
 	}
-	// They go to the end of the list, so that the ended ones stand in the order in which they ended.
+	// Ended exports move to the end of the list, so that they stand in the order in which they ended.
 	var rest, ended []Export
 	for _, e := range m.Catalog.Exports {
 		if !ending(e) {

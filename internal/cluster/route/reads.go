@@ -70,7 +70,7 @@ func (r *Router) ReadAtOnce(key base.Key) (version ranges.Version, ok bool) {
 	return version, true
 }
 
-// fetch asks a key's range for its row. It may be on behalf of many.
+// fetch asks a key's range for its row. Several readers may be waiting for the same fetch.
 func (r *Router) fetch(key base.Key) found {
 	c := newReadCall(actRead, key, nil)
 	body, err := r.do(context.Background(), c, readPatience)

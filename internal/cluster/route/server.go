@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// confirmTime outlasts the time for which a leader can lack a majority without stepping down.
+	// confirmTime is longer than a leader can lack a majority without stepping down.
 	confirmTime = 2 * time.Second
 	// membersTime allows for copying a range over a slow link.
 	membersTime = 10 * time.Minute
@@ -121,7 +121,7 @@ func latest(rep *replica.Replica, get func(string) []byte, key base.Key) (ranges
 }
 
 func (r *Router) serveRead(rep *replica.Replica, key base.Key, done replica.Done) {
-	// A range that lacks a majority must not keep the slots from the others.
+	// Reads of a range that lacks a majority must not hold the slots that other ranges need.
 	if !confirmed(rep) || !r.takeReadSlot() {
 		done(nil, replica.ErrNotLeader)
 		return
@@ -131,7 +131,7 @@ func (r *Router) serveRead(rep *replica.Replica, key base.Key, done replica.Done
 	done(append(binary.BigEndian.AppendUint64(nil, uint64(v.TS)), v.Row...), err)
 }
 
-// takeReadSlot gives up well before the caller does, so that no row is fetched for nobody.
+// takeReadSlot gives up well before the caller does, so that no row is fetched for a caller that has gone.
 func (r *Router) takeReadSlot() bool {
 	if r.reading.TryAcquire(1) {
 		return true

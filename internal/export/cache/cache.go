@@ -64,7 +64,7 @@ func New(prefix string, limit int64, scale memory.Scale, pacer *pace.Pacer, metr
 		return nil, err
 	}
 	return &Cache{
-		// Frames are bound to their file's name, so no other run or node may use the same.
+		// A frame's CRC covers its file's name, so no other run or node may use the same name.
 		prefix: prefix + rand.Text()[:13] + "-", log: log, disk: &disk{pacer}, hits: metrics.CacheHits, hot: hot, limit: limit,
 		mostEntries: scale.Count(mostEntries), pieces: map[piece.ID][]*Entry{}, recent: recent,
 	}, nil

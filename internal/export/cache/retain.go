@@ -16,7 +16,7 @@ const walkStep = 64
 type Standing struct {
 	Piece piece.ID
 	TS    base.Timestamp
-	Until base.Timestamp // from here on another is better to build on; [Forever] if there is none
+	Until base.Timestamp // for instants from this one on, another rendering is better to build on; [Forever] if there is none
 	Used  time.Time
 }
 
@@ -46,7 +46,7 @@ func (c *Cache) SetLimit(bytes int64) {
 	for dropped := walkStep; dropped == walkStep; runtime.Gosched() {
 		var unused []*cacheFile
 		c.mu.Lock()
-		// The limit comes down with the files, or the next rendering to be added would drop all the rest at once.
+		// The limit is lowered in step with the files' size. Otherwise the next rendering to be added would drop all the excess at once.
 		for dropped = 0; dropped < walkStep && c.bytes > bytes && c.recent.Len() > 0; dropped++ {
 			unused = c.evict(unused)
 		}

@@ -28,7 +28,7 @@ type Request struct {
 	Round    int         // how many attempts at the piece have failed
 	Entitled Entitlement // the client's
 
-	// Only a home sets these, for a replica.
+	// Only a piece's home sets these fields, in a request to a replica.
 	From   base.Key // where to begin
 	Offer  Offer
 	Stored bool // the home would rather render the rows itself, unless they can be edits
@@ -51,7 +51,7 @@ type Offer struct {
 	Digest    digest.Hash `msg:"-"`
 	List      bool        // the index stays behind, and the changes are to be listed if that is quick
 
-	// The replica adds these.
+	// The replica fills in these fields.
 	Written []base.Key `msg:"-"` // between the two instants
 	Known   bool       `msg:"-"`
 }
@@ -74,7 +74,8 @@ type Result struct {
 	Edited bool         // the frames and the index build on the offer
 	Edits  []patch.Edit // where the frames go among the offer's, unless they are a patch
 
-	// An offer that asks for a list gets this, or edits if nothing has changed, or else the zero result.
+	// The answer to an offer that asks for a list has these fields. It has edits instead
+	// if nothing has changed, and is the zero result if the changes cannot be listed.
 	Listed  bool
 	Changes []Change // in key order
 

@@ -90,7 +90,7 @@ func (b *Buffer) Mark() (rewind func()) {
 	return func() { b.Frames, b.Index, b.Rows = b.Frames[:frames], b.Index[:index], b.Rows[:rows] }
 }
 
-// Spares is memory for reuse, since each collection shows in live latency.
+// Spares keeps memory for reuse, since each garbage collection shows in the latency of live requests.
 type Spares struct{ pool sync.Pool }
 
 // SpareFrames is memory for frames.
@@ -129,7 +129,7 @@ func (b *Buffer) Share() *SharedFrames {
 	return b.shared
 }
 
-// Show makes s the frames of b, which from then on must not be written to.
+// Show makes b use s as its frames. From then on b must not be written to.
 func (b *Buffer) Show(s *SharedFrames) {
 	s.users.Add(1)
 	SpareFrames.Put(b.Frames)

@@ -35,7 +35,7 @@ func (s *Supplier) Prefetch(ctx context.Context, req piece.Request, b *piece.Buf
 
 // servePiece answers a peer that takes this node for a piece's home.
 func (s *Supplier) servePiece(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, error) {
-	// A view that has not heard of the instant would have the piece pruned at once.
+	// If this node's view does not have the instant yet, the piece would be pruned as soon as it was cached.
 	if v, err := s.source.View(); err != nil || v.Pinned(req.TS, req.Span.Start.Table()) == nil {
 		if _, err := s.source.Refresh(ctx); err != nil {
 			return piece.Result{}, err
@@ -49,7 +49,7 @@ func (s *Supplier) servePiece(ctx context.Context, req piece.Request, b *piece.B
 // this node then share one transfer.
 func (s *Supplier) borrow(ctx context.Context, home meta.Node, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
 	if s.peers.suspected(home.ID) {
-		return nil, errSilent // as the one before found; do not wait for it once each
+		return nil, errSilent // an earlier caller found the home silent, so the others do not each wait for it
 	}
 	got, err := s.peers.call(ctx, home, piecePath, req, b)
 	if err == nil && (got.Tally != req.Want || !got.Holds.Suit(req.Entitled)) {

@@ -19,8 +19,7 @@ const (
 	retryPause = 10 * time.Millisecond
 )
 
-// node is one life of a process that coordinates transactions and does chores.
-// It is the [txn.Cluster] of its coordinator.
+// node is one run of a process that coordinates transactions and does upkeep. It is the [txn.Cluster] of its coordinator.
 type node struct {
 	*world
 	id          base.NodeID

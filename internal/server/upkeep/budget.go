@@ -16,7 +16,7 @@ import (
 
 const (
 	budgetEvery = 250 * time.Millisecond
-	// The cache leaves this part of the budget free, for what history gains between two looks.
+	// The cache leaves this part of the budget free, for the history that is written between two checks.
 	budgetMarginPart = 20
 	// Unflushed history counts at its size before compression. Near the limit, it is flushed once it is this part of the budget.
 	budgetDoubtPart = 40
@@ -25,8 +25,8 @@ const (
 // UsableBytes returns how much of a budget history and the cache may fill.
 func UsableBytes(budget int64) int64 { return budget - budget/budgetMarginPart }
 
-// diskBudget keeps the files that a node holds for exports within its ExportDiskBytes. The cache gets what history leaves.
-// The rest is for the meta leader, which hears how much history is needed. See journal/disk-budget.md.
+// diskBudget keeps the files that a node holds for exports within its ExportDiskBytes. It gives the cache whatever history
+// leaves. If history alone is too large, the node reports that to the meta leader, which ends pins. See journal/disk-budget.md.
 type diskBudget struct {
 	keeper     *Keeper
 	last       atomic.Pointer[meta.Budget]
@@ -61,7 +61,7 @@ func (b *diskBudget) balance() meta.Budget {
 
 	budget := needing(files + unflushed)
 	if db.SetTight(budget.Full()); budget.Full() {
-		// Now the figure decides something, so it must not count what is deleted, or what compression will save.
+		// Near the limit the figure decides whether pins end, so it must not count what is deleted, or what compression will save.
 		flushed := func() meta.Budget { return needing(db.HistoryFileBytes() - db.DeletedHistoryBytes()) }
 		budget = flushed()
 		if unflushed > k.ExportDiskBytes/budgetDoubtPart && budget.Excess() <= 0 && needing(budget.History+unflushed).Full() {
@@ -108,7 +108,8 @@ func (k *Keeper) guardBudget(view *meta.View) []base.Timestamp {
 	return nil
 }
 
-// enoughPins returns the fewest of the first pins whose end is sure to free some bytes of history, as NDJSON, or else all of them.
+// enoughPins returns the shortest prefix of pins whose end is sure to free the given
+// bytes of history, counted as NDJSON. If no prefix is enough, it returns them all.
 func enoughPins(pins []ranges.PinReport, bytes int64) (enough []base.Timestamp) {
 	for _, pin := range pins {
 		if bytes <= 0 {

@@ -59,14 +59,14 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 	return survey
 }
 
-// guardDisk acts when this node's disk runs low, and the cache has gone. A storage node
-// returns the pins that take room here, by how much their end would free. An export node drops observers.
+// guardDisk acts when this node's disk is low even without the cache. On a storage node it returns the pins
+// that take room here, ordered by how much their end would free. On an export node it drops observers.
 func (k *Keeper) guardDisk(view *meta.View) (evict []base.Timestamp) {
 	pressure := func() control.Pressure { return control.PressureOf(k.diskLoad()) }
 	if pressure() < control.EvictingPins {
 		return nil
 	}
-	k.Exports.SetCacheLimit(0) // the diskBudget may not have looked yet
+	k.Exports.SetCacheLimit(0) // the budget's own loop may not have dropped the cache yet
 	size := func(r ranges.Report) int64 { return r.Bytes + r.HistoryBytes }
 	switch now := pressure(); {
 	case now < control.EvictingPins:

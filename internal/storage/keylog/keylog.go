@@ -1,7 +1,8 @@
 // Package keylog remembers which keys of a range were written between its last few instants.
 //
-// History cannot say that: it has nothing of inserts, and goes with the earlier pin. A log lives only in memory, and is
-// no part of the replicated state. One that has been lost, or has grown too long, says so, and then exports scan instead.
+// History cannot tell that, because it has no record of inserts, and is dropped when the earlier
+// pin ends. A log lives only in memory, and is not part of the replicated state. If a log has
+// been lost, or has grown too long, it reports that it does not know, and exports scan instead.
 package keylog
 
 import (
@@ -19,7 +20,7 @@ const (
 	maxGaps = 256
 )
 
-// Log has the keys that were written after each of some instants. Its zero value knows of none.
+// Log has the keys that were written after each of some instants. Its zero value knows of no instant.
 type Log struct {
 	gaps       []gap // oldest first, and none is missing in between
 	room, used size
@@ -27,7 +28,7 @@ type Log struct {
 
 type size struct{ keys, bytes int }
 
-// gap has the writes that are later than an instant, but not than the next.
+// gap has the keys that were written after one instant, and not after the next.
 type gap struct {
 	after  base.Timestamp
 	prefix base.Key // of all the range's keys
@@ -48,7 +49,7 @@ func (l *Log) Add(key base.Key, replaced, ts base.Timestamp) {
 	for i >= 0 && l.gaps[i].after >= ts {
 		i--
 	}
-	if i < 0 || replaced > l.gaps[i].after { // the gap has the key already, so a hot one costs no more than any
+	if i < 0 || replaced > l.gaps[i].after { // the gap has the key already, so a hot key takes no more room than any other
 		return
 	}
 	g := &l.gaps[i]
@@ -70,8 +71,8 @@ func (l *Log) trim() {
 // Clone returns a copy that may be read while l goes on changing. It shares the keys, and must not be added to.
 func (l *Log) Clone() Log { return Log{gaps: slices.Clone(l.gaps)} }
 
-// Between returns, in order, the keys of a span that were written after the earlier of two instants and not after the later,
-// as far as those writes have been added. It does not know them unless it still has both instants.
+// Between returns, in order, the keys of a span that were written after the earlier of two instants and not after the later. It
+// covers only the writes that have been added so far. It reports that it does not know unless the log still has both instants.
 func (l *Log) Between(a, b base.Timestamp, span base.Span) (keys []base.Key, known bool) {
 	find := func(ts base.Timestamp) int {
 		return slices.IndexFunc(l.gaps, func(g gap) bool { return g.after == ts })

@@ -42,8 +42,8 @@ type TxnID struct {
 	Began       base.Time // only compared with a veto, so a wrong clock does no harm
 }
 
-// Age ranks transactions that want the same key: the lower is the older, and goes first.
-// All attempts at a transaction share one age, so each is the oldest in the end.
+// Age ranks transactions that want the same key. The lower age is the older, and goes first. All
+// attempts at a transaction share one age, so every transaction becomes the oldest in the end.
 type Age uint64
 
 // OnePhase commits a transaction whose keys all lie in one range, if none of them is locked.

@@ -178,7 +178,7 @@ func within(prefix string, s base.Span) statemachine.Interval {
 	return statemachine.Interval{Start: prefix + string(s.Start), End: prefix + string(s.End)}
 }
 
-// drop deletes this range's records under prefix.
+// drop deletes this range's records that are filed under prefix.
 func (r *Range) drop(prefix string) {
 	in := within(prefix, r.span())
 	r.store.DeleteRange(in.Start, in.End)

@@ -11,8 +11,8 @@ import (
 
 // lock is a key with prepared writes, all of one mode.
 //
-// A hot key has as many holders as arrive during a commit, which is thousands once commits slow down.
-// If each step then cost in proportion, they would slow down for good.
+// A hot key has as many holders as arrive during one commit, which is thousands once commits slow
+// down. If each step took time in proportion to the holders, commits would never speed up again.
 type lock struct {
 	queue
 	mode Mode
@@ -33,7 +33,7 @@ type queue struct {
 	applied   base.Timestamp // of the last write that has had its turn here, which may have deleted the row
 }
 
-// holder repeats what a search needs of its transaction, so that it follows no pointer.
+// holder copies the fields of its transaction that a search needs, so that the search follows no pointer.
 type holder struct {
 	txn   *Prepared
 	write *Write
@@ -159,7 +159,7 @@ func (r *Range) next(q *queue) (holder, schema.Row) {
 	return h, row
 }
 
-// drain applies as many of a key's committed writes as are sure of their turn, and frees the key if nobody is left.
+// drain applies as many of a key's committed writes as are due, and frees the key if it has no holders left.
 func (r *Range) drain(key base.Key, l *lock) {
 	for l.due() {
 		h, row := r.next(&l.queue)

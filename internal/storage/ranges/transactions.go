@@ -114,8 +114,8 @@ func (r *Range) prepare(c *Prepare) Result {
 	return answer
 }
 
-// contend returns the worst clash among a prepare's keys. One that is next in turn claims
-// them all, or a large transaction would find other keys taken at every try.
+// contend returns the worst clash among a prepare's keys. A prepare that is next in turn claims
+// all of its keys. Otherwise a large transaction would find different keys taken at every try.
 func (r *Range) contend(c *Prepare) (worst Result) {
 	if rival := r.receipts[receipt{c.Writes[0].Key, c.Receipt}]; rival != nil {
 		worst = Result{Status: Wait, Clash: Clash{c.Writes[0].Key, c.Writes[0].mode()}}

@@ -28,9 +28,9 @@ type group struct {
 
 	readsForProbe bool // Raft is making an append that may be a probe
 
-	// invitation to take over, held until all that is committed has been applied.
-	// Raft would drop it if a change of members were among those entries.
-	// It lapses when the leader gives the handover up, since an election after that would only unseat it.
+	// invitation is the leader's request that this replica take over. It is held until all that is committed
+	// has been applied, because Raft would drop it if a change of members were among those entries. It lapses
+	// when the leader gives the handover up, since an election after that would only depose the leader.
 	invitation *raftpb.Message
 	invitedAt  time.Duration
 

@@ -96,8 +96,8 @@ func (r *Replica) publish() {
 	r.descriptor.Store(&d)
 }
 
-// start joins a registered replica to its group. If the range is new,
-// heir is the node that may be elected at once, since nobody else can hold a lease on its keys.
+// start joins a registered replica to its group. If the range is new, heir is the node
+// that may be elected at once, since no other node can hold a lease on the range's keys.
 func (r *Replica) start(heir base.NodeID) {
 	h := r.host
 	r.mu.Lock()
@@ -142,8 +142,8 @@ func (r *Replica) start(heir base.NodeID) {
 	})
 }
 
-// alignLog makes the log continue from the applied position. It does not if the state has
-// just come from a split or a snapshot. The term and the vote are kept in any case.
+// alignLog makes the log continue from the applied position. The two differ if the state
+// has just come from a split or a snapshot. The term and the vote are kept in any case.
 func (r *Replica) alignLog(heir base.NodeID) base.NodeID {
 	r.log = r.host.Log.Group(r.rangeID)
 	var hard raftpb.HardState
@@ -194,7 +194,7 @@ func (r *Replica) split(c *statemachine.Child) {
 	child.start(r.Leadership().Node)
 }
 
-// Remove deletes a replica for good. The caller must know that its range has done with it.
+// Remove deletes a replica for good. The caller must know that the range no longer needs it.
 func (h *Host) Remove(r *Replica) {
 	h.lifecycle.Lock()
 	defer h.lifecycle.Unlock()

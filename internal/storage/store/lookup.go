@@ -9,7 +9,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-// cached returns a committed record, if memory can tell. It mostly can for the two kinds that live traffic asks for.
+// cached returns a committed record, if that is known without the disk. It mostly
+// is for rows and outcomes, which are the two kinds that live traffic asks for.
 func (s *Store) cached(key string) (value []byte, known bool) {
 	switch key[:1] {
 	case statemachine.RowSpace:
@@ -31,7 +32,7 @@ func (s *Store) load(key string) []byte {
 	return bytes.Clone(value)
 }
 
-// committed tells the shortcuts to rows and outcomes of a batch that the database has taken.
+// committed updates the row cache and the filter of outcomes with a batch that the database has taken.
 func (s *Store) committed(cleared []statemachine.Interval, writes []keyedWrite) {
 	rows, next := spaceOf(statemachine.RowSpace[0]), s.nextSeqNum()
 	for _, in := range cleared {

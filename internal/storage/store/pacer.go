@@ -12,11 +12,11 @@ const (
 	paceEvery = 250 * time.Millisecond
 	// lookEvery is how often a compaction that stands still looks whether it may go on.
 	lookEvery = 20 * time.Millisecond
-	// A rest follows each turn. The long one leaves a flush or a compaction about a fifth of a core.
+	// Background work rests after each turn. The long rest leaves a flush or a compaction about a fifth of a core.
 	longRest = 4 * turnLength
 	// Rests are long up to calmSublevels in L0, and shrink evenly to nothing at busySublevels. Up to the last, writes go to the disk in steps.
 	calmSublevels, busySublevels, urgentSublevels = dueSublevels + 2, dueSublevels + 6, dueSublevels + 10
-	// One memtable fills while another is flushed. With the most, the next to fill stops all writes.
+	// One memtable fills while another is flushed. Once the store has the most that it may, the next one to fill stops all writes.
 	calmMemTables, mostMemTables = 2, 4
 	// leastFillTime is how long a memtable must last for a flush with rests to keep up.
 	leastFillTime = 10 * time.Second
@@ -27,8 +27,8 @@ const (
 // pacer slows flushes and compactions while there are requests to make way for, and nothing is pressing.
 // At full speed each takes a whole core for seconds, and on a busy node the requests queue for the rest.
 type pacer struct {
-	asked   atomic.Bool  // for a record, since the last look
-	waiters atomic.Int32 // for a flush or a compaction to end
+	asked   atomic.Bool  // a record has been read since the last check
+	waiters atomic.Int32 // how many callers wait for a flush or a compaction to end
 	rest    atomic.Int64 // a time.Duration
 	careful atomic.Bool  // with the disk
 	lineup  lineup

@@ -18,8 +18,8 @@ import (
 const (
 	// reclaimPause lets deletions gather, and lets the database drop the files that they cover whole.
 	reclaimPause = 500 * time.Millisecond
-	// Giving space back takes a flush, and every few flushes the store rewrites a whole level, however small
-	// they were. So deletions that cover little gather for longer: under traffic, even if they stop coming.
+	// Giving space back takes a flush, and every few flushes the store rewrites a whole level, however small the flushes
+	// were. So deletions that cover little are left to gather for longer. Under traffic they wait even if no more are coming.
 	quietAfter, gatherLimit = 3 * time.Second, 30 * time.Second
 	// burstTime is how long a node's replicas may take to apply one release. Deletions that are taken together can be bridged.
 	burstTime = 2 * time.Second

@@ -10,7 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// turnLength is how long background work keeps a core. The kernel would leave it for 3 ms, and Go for 10.
+// turnLength is how long background work keeps a core before it yields. The kernel would let it run for 3 ms, and Go for 10.
 const turnLength = 200 * time.Microsecond
 
 // diskStep is the most that background work asks of the disk at once.
@@ -20,11 +20,11 @@ const diskStep = 64 << 10
 const (
 	// A turn that waits for the disk lasts longer, and so does its rest, up to this many times.
 	mostStretch = 20
-	// A step of writing lasts at least so many rests. With long ones, that is 13 MB/s.
+	// A step of writing takes at least this many rests. With long rests, that limits writing to 13 MB/s.
 	restsPerStep = 6
 )
 
-// turn lets long work give way to the requests that are queued behind it. On an idle core that costs it nothing.
+// turn lets long work give way to the requests that are queued behind it. On an idle core, giving way costs the work nothing.
 type turn struct {
 	began   time.Time
 	pacer   *pacer // nil for work that never rests
@@ -89,7 +89,8 @@ func (f *yieldingFile) Write(p []byte) (total int, _ error) {
 	return total, nil
 }
 
-// handOver gives the disk a step, once it has taken the last. Pebble would give it up to 1.5 MiB at once.
+// handOver gives the disk one step of bytes, once the disk has taken
+// the last one. Pebble by itself would give it up to 1.5 MiB at once.
 func (f *yieldingFile) handOver() (err error) {
 	if !f.pacer.stepping() {
 		return nil

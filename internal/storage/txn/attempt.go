@@ -19,11 +19,11 @@ const (
 	maxWait = 300 * time.Millisecond
 	// turnPatience is how long a commit waits for its turn before every participant is known to have it.
 	turnPatience = 200 * time.Millisecond
-	// It waits turnRounds of the attempt's own rounds longer, up to longestTurn. Giving up costs two more
-	// entries in a log, so with a fixed limit, a cluster that had become slow would give itself more to do.
+	// A commit waits longer by turnRounds of the attempt's own rounds, up to longestTurn. Giving up costs two
+	// more entries in a log, so with a fixed limit, a cluster that had become slow would give itself more to do.
 	turnRounds  = 4
 	longestTurn = 2 * time.Second
-	// Its claims last lingerRounds longer too, or on a slow cluster each would lapse before the next try.
+	// An attempt's claims last longer too, by lingerRounds. Otherwise, on a slow cluster, each would lapse before the next try.
 	lingerRounds  = 2
 	longestLinger = time.Second
 	// tellRounds allows for a split, and for a broken connection.
@@ -43,7 +43,7 @@ type attempt struct {
 	earlier *ranges.Result  // a receipt for another attempt's commit
 }
 
-// since allows for the cluster's clock being set back.
+// since returns the time that has passed, and allows for the cluster's clock having been set back.
 func (a *attempt) since(began base.Time) time.Duration { return max(a.cluster.Now().Sub(began), 0) }
 
 // prepare locks every key, or returns why it could not.
@@ -132,7 +132,7 @@ func (a *attempt) decide(ctx context.Context, ts base.Timestamp) (base.Timestamp
 		return a.apply(ctx, reply.Result)
 	}
 	a.end(a.id)
-	// After a lost answer, even "aborted" may mean committed, settled by others and forgotten.
+	// After a lost answer, even "aborted" may mean that the attempt was committed, settled by others, and then forgotten.
 	a.doubt = a.doubt || doubt
 	if reply.Err == nil && reply.Txn != a.id || !doubt {
 		a.abort()
@@ -149,8 +149,8 @@ func (a *attempt) decide(ctx context.Context, ts base.Timestamp) (base.Timestamp
 	return a.earlierOutcome(ctx, reply.Result)
 }
 
-// abort releases the locks of an attempt that will never commit. Any that it misses are orphans from
-// this moment: the transaction may go on to wait for an earlier copy that those very locks hold up.
+// abort releases the locks of an attempt that will never commit. Any locks that it misses count as orphans at
+// once, because the transaction may go on to wait for an earlier copy of itself that those very locks hold up.
 func (a *attempt) abort() {
 	a.end(a.id)
 	a.cluster.Post(a.aborts(slices.Concat(a.locked, a.unsure))...)

@@ -28,7 +28,7 @@ type transaction struct {
 	// doubt says that an attempt may have committed without our hearing of it.
 	// Only the record under repeat can then tell, so without one there are no more attempts.
 	doubt bool
-	// troubled is a key that was taken, or had no leader. The next attempt tries it before locking others.
+	// troubled is a key that was locked by another, or had no leader. The next attempt tries it before locking other keys.
 	troubled base.Key
 	clash    ranges.Clash  // what the last attempt was refused
 	place    *place        // in the line for a key

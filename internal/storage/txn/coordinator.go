@@ -71,7 +71,7 @@ type Coordinator struct {
 	finished []finished                 // for Tidy
 }
 
-// NewCoordinator returns a coordinator whose attempts differ from those of the node's earlier lives.
+// NewCoordinator returns a coordinator whose attempts have other ids than those from before the node restarted.
 func NewCoordinator(node base.NodeID, cluster Cluster) *Coordinator {
 	return &Coordinator{node: node, cluster: cluster, serial: cluster.Random() >> 1, running: map[ranges.TxnID]base.Time{}}
 }

@@ -36,7 +36,7 @@ func (a *attempt) fail(ctx context.Context) (base.Timestamp, error) {
 	if a.repeat == "" {
 		return 0, a.failure
 	}
-	if a.failure.Code == base.TableNotFound { // it settles nothing, since the name may come back
+	if a.failure.Code == base.TableNotFound { // this does not settle the transaction, since a table of that name may be created again
 		if a.doubt {
 			a.obstacle = a.failure
 			return 0, a.giveUp()
