@@ -37,9 +37,9 @@ The last column below says where an entry describes a mechanism that has since b
 | [learners](learners.md) | Observers, which are the copies of ranges on export nodes | |
 | [serving-pieces](serving-pieces.md) | Rendering, caching and sending pieces | The parts about the worker |
 | [sharing-scans](sharing-scans.md) | Patches, with which different instants share one rendering | The parts about the worker |
-| [columns](columns.md) | Typed columns on the wire | |
+| [columns](columns.md) | Typed columns on the wire | Its way of making Parquet was [replaced](parquet.md). |
 | [render-cost](render-cost.md) | A quicker encoder, voters that only scan, and one block for both formats | |
-| [second-night](second-night.md) | Fetching only the rows that differ from an earlier copy | |
+| [second-night](second-night.md) | Fetching only the rows that differ from an earlier copy | Its answers now [go on after a cut](long-links.md). |
 | [piece-digests](piece-digests.md) | A digest that sees what the checksum misses | |
 | [schedules](schedules.md) | One scheduled instant for all partners | |
 | [admission](admission.md) | Admitting exports by a forecast | |
@@ -97,4 +97,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [client-failover](client-failover.md) | Leaving a bad node quickly | |
 | [proxies](proxies.md) | Working behind load balancers | The option `Connection: tidemark-reads`, by streams |
 | [pull-failures](pull-failures.md) | What a failed or doubled `pull` leaves behind | |
+| [pull-speed](pull-speed.md) | What limits `pull` and curl on a fast link | |
+| [parquet](parquet.md) | Writing Parquet as the rows arrive, and going on after a kill | |
+| [long-links](long-links.md) | Links that are long or drop often, and pieces that stayed with storage nodes | |
 | [load-order](load-order.md), [load-guessing](load-guessing.md) | The order in which `load` writes a file, and how much it guesses | |

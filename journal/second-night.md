@@ -48,3 +48,14 @@ The aims are met for what comes down, which is what `wire_bytes` counts and what
 - **A link that cuts all connections every 400 KB** loses the answers in flight, which cannot go on from a byte as whole pieces do. With a tenth changed, at 10 MB/s and 100 ms, it took 59% of the bytes and
   29 s, where a whole copy took 43 s. A clean link took 14% and 2.7 s, against 8.7. Cutting each connection after 400 KB made it 14.6% and 3.1 s.
 - **Parquet** cannot be a base.
+
+## Why it is not the cron line
+
+It was to become the documented cron line if it never lost. Later measurements, on the same 2 million rows, show that it does lose.
+
+| | A whole copy | With a base |
+|---|--:|--:|
+| Loopback, a tenth changed, a new base each time, the export node on one core; three runs | 0.57 to 0.64 s | 2.2 to 3.6 s |
+| The export node's CPU in those runs | 0.12 to 0.14 s | 1.9 to 3.2 s |
+| 10 MB/s and 100 ms, all rows changed; one run | 9.0 s | 9.4 s |
+| The same at 300 ms | 11.0 s | 13.8 s |
