@@ -54,6 +54,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [disk-ration](disk-ration.md) | Disks that stop once they have used an allowance | **The shared ration**, by the same I/O limit |
 | [quick-reads](quick-reads.md) | Garbage collections, and partners who all start at once | The parts about the worker |
 | [background-work](background-work.md) | Pacing flushes, compactions and the trimming of the log | The flush for the worker's checkpoint |
+| [compaction-order](compaction-order.md) | Why releases of history failed the night with uniform keys | |
 | [overload](overload.md) | Bounding memory under floods of requests | |
 | [guarding-a-node](guarding-a-node.md) | Bounding idle connections | |
 
@@ -74,6 +75,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [cut-link](cut-link.md) | Passing calls around one cut link | |
 | [live-path](live-path.md), [live-cost](live-cost.md) | Where live traffic spends its CPU and packets | |
 | [previews](previews.md) | Answering a commit after two Raft rounds | |
+| [live-floor](live-floor.md) | What packets and syncs cost with no work behind them, and attempts to wake less | |
 | [wake-ups](wake-ups.md) | What thread wake-ups cost a point read | **Connections for reads alone**, by [streams](live-cost.md) |
 
 ## Storage
@@ -87,7 +89,8 @@ The last column below says where an entry describes a mechanism that has since b
 | [memory-limit](memory-limit.md) | One limit on a node's memory | |
 | [raft-log](raft-log.md) | One log for all of a node's Raft groups | |
 | [write-buffer](write-buffer.md) | A buffer between each replica and the store | |
-| [row-cache](row-cache.md), [old-rows](old-rows.md) | Finding the row that a write replaces | |
+| [row-cache](row-cache.md), [old-rows](old-rows.md) | Finding the row that a write replaces | **`fastcache`**, by [a ring](rows-in-place.md) |
+| [rows-in-place](rows-in-place.md) | Keeping a table that fits in the row cache, and what a miss costs | |
 | [old-disks](old-disks.md), [disk-errors](disk-errors.md) | Disks that have gone back in time, or give errors | |
 
 ## Clients and tools

@@ -51,6 +51,8 @@ Six more nights, alternating, with windows of 5 s. The figures are p99 in ms.
 Other jobs shared the machine. One night on each side had 20 s of far slower reads, which we did not trace. **So these nights do not show that the
 gates now pass.** In two of the three later ones the worst window for writes was the first, in which the checkpoint's flush runs at full speed because the first byte waits for it.
 
+[A later entry](compaction-order.md) finds that releases still undid the rests, and changes that.
+
 ## What 40 instants add to a write
 
 On three nodes under uniform writes, keeping old versions and saving them was about 2% of the profile. The nodes used 4.9 cores

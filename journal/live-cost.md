@@ -19,7 +19,7 @@ A node there takes 2,000 reads and 520 transactions a second, from eight clients
 | Rows looked up in Pebble | Those not in the cache | The same | Followers already get [hints](old-rows.md). |
 
 Packets to peers and syncs are from [the live path](live-path.md), the acknowledgements were counted on one machine, and the rest is arithmetic. So the counts are either at their floor, or are traded against write latency.
-We did not measure a bare echo server.
+[A later entry](live-floor.md) measures a bare echo server.
 
 A profile of one of those nodes, at 1.48 cores, agrees. Its machine spends about 0.95 more on tunnels.
 

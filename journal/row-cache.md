@@ -28,7 +28,7 @@ Blocks stay at 8 KiB, since exports would pay for smaller ones.
 
 ## Decision
 
-- **Rows** are cached by `fastcache`, which keeps them outside the collected heap. Writes go through it, so followers stay warm.
+- **Rows** are cached by `fastcache` ([since replaced](rows-in-place.md)), which keeps them outside the collected heap. Writes go through it, so followers stay warm.
   It cannot delete by key order, so a removed or imported range is noted in a short list that each hit is checked against.
   Emptying the whole cache instead would have slowed all reads whenever a replica moved.
 - **Outcomes** have a Bloom filter in memory, because the usual answer is "none", and that is Pebble's slowest.
