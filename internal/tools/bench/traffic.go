@@ -141,7 +141,7 @@ func (w *worker) send(ctx context.Context, s stream, req request) {
 	limited, cancel := context.WithDeadline(ctx, w.rec.start.Add(req.due+w.cfg.Load.Timeout))
 	defer cancel()
 	// In an overload every request would otherwise leave the queue just before its deadline, and none could succeed.
-	if ctx.Err() != nil || w.rec.now()-req.due > w.cfg.Load.Timeout/2 {
+	if ctx.Err() != nil || w.rec.now()-req.due > w.cfg.Load.Timeout*3/4 {
 		w.rec.failed(s, req.due, "not sent")
 		return
 	}
