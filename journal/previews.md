@@ -5,7 +5,7 @@
 A transaction on several ranges took three Raft rounds: prepare, decide and apply. On the reference cluster its median was 48 ms, against a target of 20.
 [Trimming](live-cost.md) had saved only 5% of the CPU, and we concluded that only fewer commands and rounds could halve it.
 
-**We removed the third round. On one machine the median fell by a quarter, and CPU by about 3%.** So that conclusion was wrong, and neither target is met by this change.
+**We removed the third round. On one machine the median fell by a quarter, and CPU by about 3%.** So that conclusion was wrong. We do not expect this change to meet either target, but have not measured it on separate machines.
 
 ## Options
 
@@ -83,6 +83,8 @@ The [simulation](simulation.md) now previews, holds commits back, reads a row ju
 | A range that is opened puts nothing in doubt | 0 of 64. It is harmless, because an election follows. |
 
 The simulation also found one real bug, in 1 of 2,000 seeds. An attempt counted as running until its commits were answered, so one lost answer kept its decision for ever. It now ends by itself.
+
+At `d51e80d`, seeds 1 to 2,000 pass. So does `go run ./cmd/faults --duration 0 --seed 23 --export-nodes 0`, with 29 faults and 573,472 operations.
 
 ## Wrong guesses
 
