@@ -96,10 +96,87 @@ The limit had also taken its usual idle time from the bulk load that went before
 | `e2e62e9` | 4.3 s | 20.0 s | 0.65 to 1.26 ms, 0.67 to 0.80 |
 | `73ad31c`† | 4.3 s | 5.1 s | 0.52 to 0.60 ms, 0.54 to 0.58 |
 
+## What does the harm on four cores
+
+An experimental build logged each read, slice, write and collection of the node, beside each read's times in `cmd/versus`, and changed one setting every second.
+A *slot* is the last 0.8 s of such a second, and each figure pools 3 to 10 slots of one night. The quiet guest's baselines were 0.8 to 0.95 ms in these nights.
+They began from a copy of a loaded folder, so the row cache was cold, and a baseline fell as it filled. That flatters ratios to the first baseline, so compare slots with one another.
+
+**The length of a step did the harm, more than the pace.** One step of rendering in a hundred took 3.5 ms or longer.
+
+| Pace, in cores | 0.003 | 0.15 | 0.3 | 0.6 | 1.2 |
+|---|--:|--:|--:|--:|--:|
+| Read p90, ms | 0.56 | 0.58 | 0.57 | 0.57 | 0.87 |
+| Read p99, ms | 1.05 | 1.94 | 2.24 | 1.30 | 2.67 |
+
+At a pace of 0.4, 218 of every 10,000 reads took over 1.1 ms beside a step of over 0.6 ms. Another 28 did so in a collection, 14 beside a shorter step, and 8 beside a write to a partner.
+Idle cores did not save them. In 3 s of the kernel's scheduling events, on a busier guest, a thread of the node waited over 0.7 ms behind another 173 times **while one of its cores was idle**.
+These guests' kernels are booted with a setting that packs threads onto few cores, so other machines may suffer less.
+
+| Option | Read p99 in its slots, ms | Without it | Kept |
+|---|---|---|---|
+| Writes of 32 KiB, not 128 | 1.74 | 2.02 | No: sending took 2.4 times as long |
+| Grants in bursts of 3 ms | 1.85 | 2.02 | No |
+| Rendering on a thread of its own | 2.34, 2.26 | 1.89, 3.10 | No |
+| That thread with a long time slice, or at nice 19 | 2.60, 3.65; 2.71 | 1.89, 3.10 | No |
+| That thread bound to one core | 3.49, 9.33 | 1.89, 3.10 | No |
+| That thread at idle priority | 1.43, 1.98 | 1.89, 3.10 | No: [it stalls the collector beside a hog](isolation.md#what-the-experiment-said) |
+| **The encoder's shorter steps** (`eddcff4`) | 1.63, 1.12 | 1.89, 3.10, in other nights | Yes |
+| After that, giving each partner a whole piece in its turn, so that they do not all decode at once | 0.95, 2.35 | 1.06, 0.83 | No |
+
+Steps of up to 0.8 ms were still common, so we tried ways of giving way inside them, every 8 KiB of text and at each step of the encoder. One stall can decide a pooled p99,
+so each cell also has the median p99 of its slots, in brackets.
+
+| Giving way | Pace 0.4 | Pace 0.8 | Pace 0.6 |
+|---|---|---|---|
+| Not at all | 1.63 (1.15) | 1.12 (1.02) | 1.06 (0.83) |
+| `sched_yield` | 1.60 (0.97) | 1.55 (1.41) | |
+| `Gosched`, then `sched_yield` | 1.00 (0.95) | 3.62 (1.52) | |
+| **Starting an empty goroutine, which wakes another thread, then `sched_yield`** (`f0a52ee`) | 1.29 (0.87) | 1.76 (0.95) | 0.83 (0.77) |
+
+The last has the lowest median in all three nights, by 7 to 24%, but not always the lowest pooled figure. So most of the gain is the encoder's, and this one is small.
+It has a price: beside 500 reads a second on four shared cores, one curl took 21.2 and 19.9 s with it, and 18.9 and 17.7 s without. A first pair, 16.8 against 52.7 s, was disturbed.
+The load and curl shared the node's cores there, on a busy machine, so those times do not compare with the 5.1 s above.
+
+We left the pace as it was. The ordinary second is now at the baseline, and what fails a night is too rare for a controller to answer.
+
+### Why an export node did not help
+
+A control with no exports ran `gzip` on the partners' cores, in slots.
+
+| Busy cores elsewhere | 0 | 6 | 22 |
+|---|--:|--:|--:|
+| Read p99 of a node on four cores, ms | 0.95 | 0.95 | 2.75 |
+| On two cores, beside an idle export node | 1.00 | 1.20 | 3.14 |
+| How late the load generator sent its reads, p99 in the first | 0.19 | 0.20 | 1.15 |
+
+The generator, which has cores of its own, was slowed as much as the node. So the partners' 24 cores, acting through the host, are enough to explain the 2.09 of the night with two cores each.
+With the partners on six cores, a later build's night took as long, and passed.
+
+### Whole nights
+
+| Build | Topology | Baselines | Seconds | Baseline read p99 | Reads | Verdict |
+|---|---|---|--:|--:|---|---|
+| Before `eddcff4`, cold, stopped at 18 s | 1 + 1, partners on 24 cores | 15 s, with the control | | 1.00 ms | 2.3 | |
+| Before `f0a52ee`, cold, with a piece in each turn | 1 + 0 | 30 s | 63.3 | 0.87 ms | 1.11, 1.37, **2.45** | Failed |
+| `16fcc41`, cold | 1 + 0 | 30 s | 57.9 | 1.17 ms | 0.84, 0.91, 1.14 | Void: a window at 2.6 times in the baseline, and a second baseline of 0.61 ms |
+| `bef268e` | 1 + 0 | 60 s | 87.8 | 0.61 ms | 1.28, 1.38, **2.36** | Failed |
+| `bef268e` | 1 + 0 | 60 s | 86.3 | 0.79 ms | 1.03, 1.19, **1.85** | Failed |
+| `bef268e` | 1 + 1, partners on 6 cores | 30 s | 23.6 | 0.73 ms | 1.34, 1.32, 1.40 | **Passed** |
+| `16fcc41` | 5 + 2 | 30, 15 s | 9.9 | 1.16 ms | **2.00**, 1.49, **2.62** | Void |
+| `bef268e` | 5 + 2 | 60 s | 9.3 | 0.93 ms | 1.15, 1.07, 1.15 | **Passed** |
+| `bef268e` | 5 + 2 | 60 s | 9.2 | 0.90 ms | 1.12, 1.06, 1.09 | **Passed** |
+| `16fcc41` | 5 + 0 | 20, 10 s | 69.7 | 1.21 ms | 1.29, **1.59**, **3.37** | Failed |
+
+A third night of one node at `bef268e`, and an earlier one of 5 + 0, were cut off by our own time limits before they gave figures.
+We did not find why the cold nights were quicker. The nights of 5 + 2 owe little to giving way, since their storage nodes do not render.
+
 ## What is left
 
-- **One storage node beside quick reads still fails,** at a pace of 0.3 to 0.4 of a core. Near the end of that night the I/O limit held it to 0.25, and most seconds then had 0.7 ms, or 1.25 times the baseline.
-  So a pace that passes may be only a little lower, and would take about 140 s. We have not tried it for a whole night.
-- Five storage nodes without export nodes were not measured.
+- **One storage node still fails its worst 5 s.** Its nights have a few stalls of 7 to 27 ms. Some fall in a collection, and most do not. One baseline had them too.
+  Both nights at `bef268e` had their worst window 75 to 80 s in, near the end, and both cold nights about 5 to 10 s in. A flush, the release of history and the partners' bursts
+  on 24 cores are the suspects. **Not tried:** that night with the partners on six cores, and holding background work while the collector marks.
+- **Five storage nodes without export nodes slowed from 190 to 30 MB/s** in their one night, on a busy host, and reads were no better for it. That is below the CPU limit's floor,
+  so we think that [the I/O limit took stalls for queues](one-pace.md#stalls-of-the-host).
 - A node's own collections still mark a second at 2 to 5 ms on four cores. Its heap has only about 55,000 objects, yet marking takes 35 ms of CPU, half of it on first touching them.
 - Fewer processors for each storage node saved 2.9 of 9.2 cores, but writes went from 14 to 21 ms, and reads were no better.

@@ -45,7 +45,7 @@ We found work that no pace covered: each piece that a partner waited for sent it
 They are now shared (`6822d14`). The share of a busy machine's idle time went to a twelfth for each idle core (`b4a1fdf`). The second night used 0.9 cores more than its baseline.
 
 In the second night the rate swung between 7 and 420 MB/s, with a mean of 170. The CPU limit's floor alone allows 400 MB/s from 16 nodes, so the I/O limit must have held it for much of the night,
-on links and disks that were far from full. We think that it takes the hosts' stalls for queues. Telling the two apart is the next thing to try.
+on links and disks that were far from full. We think that it takes the hosts' stalls for queues. [A model bears that out](#stalls-of-the-host).
 
 ## Slow links and disks
 
@@ -73,6 +73,21 @@ An independent check then found that senders who had passed the link's limit gat
 The first disk night judged a period by the 80th percentile of its syncs. A rationed disk stops for most of a period, which makes one sync very slow and leaves the rest quick, so the governor saw nothing.
 It now takes the worst sync, and needs two such periods in a row.
 
+## Stalls of the host
+
+Each alarm of the I/O limit cuts the pace to 0.6 times, and the limit then grows by only 2% a second. Each alarm also became the pace that the limit took for full, so false ones ratcheted it down.
+The governor's model shows this with stalls of 300 ms that the work does not cause. Since `16fcc41`, an alarm far below the last full pace still cuts the pace, but the limit returns quickly,
+and believes the lower pace only if the next alarm comes there too. The figures are the part of the room that work used in 5 minutes, as means of 20 seeds.
+
+| A stall every | Never | 50 s | 20 s | 10 s | 5 s |
+|---|--:|--:|--:|--:|--:|
+| A wide link, before and after | 0.86, 0.86 | 0.75, 0.80 | 0.47, 0.65 | 0.19, 0.37 | 0.10, 0.14 |
+| A link of 200 Mbit/s | 0.79, 0.79 | 0.68, 0.77 | 0.44, 0.68 | 0.23, 0.43 | 0.14, 0.18 |
+
+The longest queue at the slow link stayed within a millisecond or two of what it was. A link that really narrows now costs one more alarm.
+**This is only a partial cure, and has been measured only in the model.** Frequent stalls still starve the work, and the first alarm is always believed.
+A rationed disk, whose alarms may come at varying paces, has not been tried with it.
+
 ## Wrong guesses
 
 - We blamed the first noisy nights on the storage nodes. The four machines that made the live load were 66% busy, and their own waits were in every figure. The nights here have eight.
@@ -81,4 +96,4 @@ It now takes the worst sync, and needs two such periods in a row.
 
 ## What is left
 
-Encoding a piece as columns has steps of up to 6 ms that are not cut into slices. On a storage node, a read can wait behind one if no other core is free.
+Rendering now [gives way inside its slices](one-machine.md#what-does-the-harm-on-four-cores), but a few steps of each piece still take up to 0.8 ms. On a storage node, a read can wait behind one.
