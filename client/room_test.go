@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -52,6 +53,8 @@ func (q *queueingNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // offer starts a commit at every interval, and counts the outcomes by their code.
 func (q *queueingNodes) offer(t *testing.T, urls []string, count int, interval, limit time.Duration) map[Code]int {
+	// With -race, Go 1.26 crashes in its own runtime when several threads fire one bubble's timers.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	outcomes := map[Code]int{}
 	synctest.Test(t, func(t *testing.T) {
 		c := must.Get(New(Config{URLs: urls, Transport: q}))
