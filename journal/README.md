@@ -55,7 +55,8 @@ The last column below says where an entry describes a mechanism that has since b
 | [quick-reads](quick-reads.md) | Garbage collections, and partners who all start at once | The parts about the worker |
 | [background-work](background-work.md) | Pacing flushes, compactions and the trimming of the log | The flush for the worker's checkpoint |
 | [compaction-order](compaction-order.md) | Why releases of history failed the night with uniform keys | |
-| [overload](overload.md) | Bounding memory under floods of requests | |
+| [overload](overload.md) | Bounding memory under floods, and committing steadily beyond capacity | |
+| [upgrade](upgrade.md) | Testing the upgrade with the released programs | |
 | [guarding-a-node](guarding-a-node.md) | Bounding idle connections | |
 
 ## Transactions and replication

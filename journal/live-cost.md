@@ -90,7 +90,7 @@ was shortest of CPU, committed a tenth at most with any of them.
 | The other | 0%; 8.3 | 19 and 22%; 12.1 and 12.9 | 46 and 52%; 6.4 and 6.7 |
 
 The middle column was our own regression: a new reader waits in the scheduler's queue, and every frame behind it waits too.
-Far beyond capacity most transactions still miss their time, so the aim of steady commits and prompt refusals is not met.
+Far beyond capacity most transactions still miss their time, so the aim of steady commits and prompt refusals was not met then. [Overload](overload.md#more-writes-than-the-cluster-can-commit) has the causes.
 
 ### Gaps and beats on the reference cluster
 

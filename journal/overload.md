@@ -38,3 +38,74 @@ A swamped leader's 429s keep latency level, so the governor saw little harm whil
 We made a refusal count as distress, which takes sending down to 1 MB/s (`b9ec126`). In the next night, which was not overloaded, sending fell to 10 to 20 MB/s a node.
 A few dozen refusals a second had come from links that stall for a moment, and we took those for the cause. Refusals now count only after half a second (`742dce4`).
 Sending was still only 20 to 25 MB/s, so [commit latency](scale.md#on-64-machines) had been most of it. A sustained overload has been tried only in the governor's model.
+
+## More writes than the cluster can commit
+
+**The problem.** Memory was bounded, but goodput was not. `BenchmarkOverload` put three nodes on one core and the clients on two others. The nodes commit 1,600 to 2,400 transactions
+a second for 512 closed-loop clients, depending on the host's mood. Offered 6,000, they committed 40 to 370 in time, and up to nine tenths of what they did commit came after its client had left. There were four causes.
+
+| Cause | Change |
+|---|---|
+| The Go client opened a connection for each transaction that its stream could not carry, and repeated each refused one every second. Its profile showed dialling and garbage collection, while the nodes had idle time. | It has at most a stream's worth under way at a node. The rest wait in order, and one whose deadline is nearer than twice the usual commit is not sent (`cca37a4`). |
+| A node refused only while a leader took over 0.5 s, and then refused everyone, so it swung between a flood and a drought. | A window for each leader, steered by the time of Raft rounds, with a queue that serves the oldest first. It replaces the backlog check and takes over the ages of repeats (`cca37a4`, `c615718`). |
+| Every refused client came back after a second, and refusals took the CPU. | `Retry-After` spaces the returns at the rate of commits (`cca37a4`). |
+| The bench's own queue sent every request just before its deadline. | It drops a request that has spent three quarters of its time there (`fe58fce`). This changes the measuring tool and not the product. |
+
+**The roofline.** A refusal in the client costs the cluster nothing, so the Go client can reach capacity. In one profile, HTTP and parsing took about a third of the CPU at 6,000 plain requests a second.
+So plain HTTP can keep about two thirds of capacity there, and nothing at 20,000, where reading the requests needs the whole core.
+
+Commits a second that were answered within 5 s, before `cca37a4` and at `c615718`, each with its own Go client. The runs at 6,000 alternate. The changes were tuned on Zipf keys.
+
+| Offered | Keys, client | Before | After |
+|--:|---|---|---|
+| 6,000 | Uniform, Go | 167, 140, 268 | 2,214, 1,686, 1,638 |
+| 6,000 | Zipf, Go | 374, 48, 111 | 1,624, 1,863, 2,105 |
+| 6,000 | Uniform, plain | 202, 53, 86 | 1,142, 1,084, 512 |
+| 6,000 | Zipf, plain | 63, 49, 40 | 750, 731, 768 |
+| 2,000 | Zipf, Go and plain | 586 and 768 | 1,986 and 1,138 |
+| 4,000 | Zipf, Go and plain | 340 and 67 | 1,536 and 1,464 |
+| 20,000 | Zipf, Go and plain | 42 and 39, on an earlier commit and a busy client | 1,514 and 432 |
+| 9,000 closed-loop clients | Zipf, plain | 297, and the worst wait was 23 s | 1,201, and 20 s |
+
+The median refusal at 6,000 went from 230 to 300 ms down to 60 to 100 ms. Its p99 stays above 2 s, which is how long a transaction may wait before a queue counts as standing.
+
+**What each change gave,** in single runs at 6,000 on Zipf keys:
+
+| Step | Go client | Plain HTTP |
+|---|--:|--:|
+| The window and its queue alone | 88 | 117 |
+| The Go client waits; the benchmark's plain clients are held to 6,000 connections | 2,364 | 421 |
+| `Retry-After` by the rate of commits | | 901, 1,308 |
+| A window of at most 512, kept short until the refused are back | | 1,913 in a run that we never matched again |
+
+We expected the window to be the cure, and alone it did nothing. We did not measure the other two changes without it.
+Once it could grow freely it passed 2,000 with rounds of 0.2 s, because the sharers of a hot key cost each other time at their commits, which we do not time.
+
+**The target for rounds.** A target of 60 ms above the quickest round gave the same goodput as 200 ms (1,142 and 1,215), with a quarter of the latency and a p99 of 0.7 s for refusals.
+But in the model, even 200 ms refused 1,703 transactions when a leader merely became 0.3 s slower. A night needs those to commit, so the target is 0.5 s until a queue has overflowed, and 200 ms above the quickest after that.
+
+**Stalls,** at 1,500 a second, which is about three quarters of capacity:
+
+| Fault | Go client | Plain HTTP | Plain HTTP, before |
+|---|---|---|---|
+| All nodes paused for 1 s | No refusal | 320 refusals at `cca37a4`, and none with the bounded window; none failed | 17,850 refusals, and 28% failed |
+| One node killed | No refusal | No refusal | Not run |
+| One node hung for 3 s | No refusal | **2,179 and 5,316 refusals; 0.3 and 7% failed** | 8,693 and 12,435; 16 and 28% failed |
+
+The plain clients go on sending to the hung node, so it wakes to a flood on the core that all three share.
+
+**The bench** at 28,000 row writes a second committed 16,942 of 111,321 transactions with its old queue and 44,773 with the new one, both on the new nodes.
+At 14,000, which is about capacity, the old code committed 42% in time. The new code committed all in one run with the old queue, and 73 and 80% in two with the new. We did not separate the host's speed from the queue there.
+
+### Hot keys
+
+None of this helps when transactions wait for each other's locks, since rounds then stay quick. The fault suite ran with `--rate 20000`, so that its 500 writers never rest, with five nodes and the clients on one core,
+and one kill and one pause. The longest write took 30, 23 and 26 s before, and 35, 24 and 30 s after. The third run of the old code was cut off before its second fault. We did not reproduce the waits of over 90 s on either.
+With 600 writers on 36 rows and no faults, old and new both commit 400 to 900 a second. The worst wait in 15 s is 4 s through the Go client, and 12 s for clients that try a random node for 1.5 s at a time.
+
+| Tried | Result |
+|---|---|
+| A newcomer joins a key's line without trying first, if three are ahead | 671 and 371 a second, against 910 and 418. Removed. |
+| A window of 4 | 630 a second against 350 to 410, and a worst wait of 9 s against 12. Left out: a window that shrank on clashes would make other transactions wait behind one hot row. |
+
+An age that all nodes agree on would probably help the clients that move between nodes. It needs the client to send one.

@@ -6,7 +6,7 @@ import "time"
 const maxRetryAfter = 5 * time.Second
 
 // returns tells refused clients when to come back, so that they return no faster than the node commits.
-// Refusing a plain request costs a sixth as much as committing it, so clients that all came back each second would leave no time for commits.
+// Refusing a plain request costs CPU too, so clients that all came back each second would leave no time for commits.
 type returns struct {
 	last time.Duration // when the last that was refused is due
 
