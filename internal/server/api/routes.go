@@ -28,6 +28,11 @@ type route struct {
 	observe  func(time.Duration) // optional
 }
 
+// administers reports whether a request makes a change that only an admin may make.
+func (r *route) administers(req *http.Request) bool {
+	return len(r.roles) == 1 && r.roles[0] == meta.Admin && req.Method != http.MethodGet
+}
+
 func (s *server) routes() []route {
 	var (
 		admins     = []meta.Role{meta.Admin}

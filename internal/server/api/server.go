@@ -166,6 +166,10 @@ func (s *server) serve(c *call, route *route) error {
 	conn := listener.ConnOf(c.r)
 	if conn != nil {
 		conn.MarkAuthenticated()
+		if route.administers(c.r) && conn.Abandoned() {
+			// The request may have waited out a pause of this node. Its client may have repeated it elsewhere, and then undone it.
+			return base.Errorf(base.Unavailable, "the client closed its connection before the request was read")
+		}
 	}
 	if route.download {
 		limit = &s.downloads

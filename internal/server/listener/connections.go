@@ -148,3 +148,9 @@ func (c *Conn) Socket() syscall.RawConn {
 	socket, _ := tcp.SyscallConn() // which fails only for nil
 	return socket
 }
+
+// Abandoned reports whether the client is known to have closed the connection.
+func (c *Conn) Abandoned() bool {
+	socket := c.Socket()
+	return socket != nil && hungUp(socket)
+}

@@ -24,3 +24,13 @@ func Acknowledged(socket syscall.RawConn) (bytes uint64) {
 	})
 	return bytes
 }
+
+// hungUp reports whether the peer has closed its end, even if some of what it sent is still unread.
+func hungUp(socket syscall.RawConn) (closed bool) {
+	_ = socket.Control(func(fd uintptr) {
+		watched := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
+		_, err := unix.Poll(watched, 0)
+		closed = err == nil && watched[0].Revents != 0
+	})
+	return closed
+}

@@ -11,3 +11,6 @@ func LimitUnsent(syscall.RawConn) {}
 
 // Acknowledged returns zero, which means unknown.
 func Acknowledged(syscall.RawConn) uint64 { return 0 }
+
+// hungUp returns false, which means unknown.
+func hungUp(syscall.RawConn) bool { return false }
