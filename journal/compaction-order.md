@@ -32,7 +32,7 @@ Every node gets the same releases at the same time, so they all did this togethe
 | Excising deleted spans | It frees only whole files, and hides the rest from the disk budget. Not built. |
 | Compacting level 0 at eight files deep, not three | Tried, with the next option. The backlog came in larger lumps, and the three stores ended 1.8 GB larger, against 0.55. We kept four. |
 | **An order of our own** (`d466aae`) | While the reclaimer waits, Pebble may begin 16 compactions, so it reaches the one that is asked for. Only the first in our order writes, and those that free history come first. Only they ever hurry. |
-| **Leaving a little history** (`d466aae`) | A busy node that keeps other history does nothing for less than 64 MB. A reference rush then needs no round until its last export ends. |
+| **Leaving a little history** (`d466aae`) | A busy node that keeps other history does nothing for less than 64 MB. A reference rush then needs no round until its last export ends. **Removed:** an independent check found that it had no time limit, so it broke the promise of cleanup within 60 s. Its gain was not measured apart. |
 | **Rests that shorten evenly** (`d466aae`) | The pace used to jump from 13 to 54 MB/s at one depth. It now takes three steps. Not measured apart. |
 
 If the wanted compaction has not begun after 10 s, those before it hurry as they used to, one at a time. So the limit of 60 s on cleanup does not rest on the number 16.

@@ -115,7 +115,7 @@ func (r *reclaimer) round(ctx context.Context) {
 			due = append(due, s.Interval)
 		}
 	}
-	if len(due) == 0 || r.canWait(stretches) {
+	if len(due) == 0 {
 		return
 	}
 	r.store.pacer.lineup.favor(due) // before the flush, at whose end Pebble asks how many compactions it may begin
@@ -182,26 +182,6 @@ func (r *reclaimer) parts(in statemachine.Interval) (parts []statemachine.Interv
 		size += int64(f.Size)
 	}
 	return append(parts, in)
-}
-
-// canWait reports whether some deletions are only a little history, on a busy node that keeps more. The store's own
-// compactions will come to most of that. A round would cost a flush, and so bring forward a rewrite of the rows.
-func (r *reclaimer) canWait(stretches []stretch) bool {
-	if r.tight.Load() || r.store.pacer.restNow(false) == 0 {
-		return false
-	}
-	var gain int64
-	for _, s := range stretches {
-		if !isHeld(s.Start) && r.worthwhile(s) || len(s.deleted) > maxDeletions {
-			return false
-		} else if isHeld(s.Start) {
-			gain += r.gain(s)
-		}
-	}
-	view := r.store.View()
-	defer view.Close()
-	history := spaceOf(statemachine.HistorySpace[0])
-	return gain < 2*r.edgeBytes && view.firstKey(history) != history.End
 }
 
 // dropCoveredFiles flushes the deletions, and gives the database time to drop the files that they cover whole.

@@ -83,28 +83,17 @@ func TestDeletedRecordsLeaveTheDiskAfterARestart(t *testing.T) {
 	awaitTenth(t, open(t, fs.CrashClone(vfs.CrashCloneCfg{})), leftByDeleteMost)
 }
 
-func TestABusyNodePutsOffALittleHistoryOnlyWhileItKeepsMore(t *testing.T) {
+func TestABusyNodeFreesALittleHistoryWhileItKeepsMore(t *testing.T) {
 	t.Parallel()
 	s := open(t, vfs.NewMem())
 	storeRecords(t, s)
 	s.stop()
-	s.background.Wait() // so that the test alone sets the pace, and nothing is reclaimed
-	canWait := func(in statemachine.Interval) bool {
-		b := s.NewBuffer()
-		b.DeleteRange(in.Start, in.End)
-		b.Commit()
-		s.reclaimer.waiting = []statemachine.Interval{in}
-		s.reclaimer.boundGains()
-		return s.reclaimer.canWait([]stretch{{in, []statemachine.Interval{in}}})
-	}
-	half := statemachine.Interval{Start: recordKey(0), End: recordKey(records / 2)}
-	must.Equal(t, "on an idle node", canWait(half), false)
+	s.background.Wait() // so that the test alone sets the pace
 	s.pacer.set(pressure{asked: true})
-	must.Equal(t, "on a busy node", canWait(half), true)
-	s.SetTight(true)
-	must.Equal(t, "short of room", canWait(half), false)
-	s.SetTight(false)
-	must.Equal(t, "the last of the history", canWait(spaceOf('h')), false)
+	deleteMost(s)
+	s.reclaimer.waiting, s.reclaimer.fresh = s.reclaimer.fresh, nil // as if they had gathered for long enough
+	s.reclaimer.round(t.Context())
+	awaitTenth(t, s, leftByDeleteMost)
 }
 
 func TestRecordsWrittenAfterADeletionAreNoReasonToCompactIt(t *testing.T) {
