@@ -26,6 +26,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [versus-postgresql](versus-postgresql.md) | One node beside PostgreSQL | Its figures were taken with the worker. [one-machine](one-machine.md) has later ones. |
 | [one-machine](one-machine.md) | Nights on a single machine | |
 | [scale](scale.md) | Hundreds of nodes, and tens of thousands of ranges | Its way of limiting a node's peers was replaced by [replica sets](replica-sets.md). |
+| [big-table](big-table.md) | A night with a table of 100 GB, and the two faults that it found | |
 | [production-counts](production-counts.md) | What pins, progress and saved state cost at production's counts | |
 
 ## Exports
@@ -57,6 +58,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [compaction-order](compaction-order.md) | Why releases of history failed the night with uniform keys | |
 | [overload](overload.md) | Bounding memory under floods, and committing steadily beyond capacity | |
 | [upgrade](upgrade.md) | Testing the upgrade with the released programs | |
+| [abandoned-requests](abandoned-requests.md) | An admin's request that a paused node runs late | |
 | [guarding-a-node](guarding-a-node.md) | Bounding idle connections | |
 
 ## Transactions and replication

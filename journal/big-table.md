@@ -4,7 +4,7 @@
 
 Every earlier night had a table of 15 GB at most, which is 300 times smaller than production's. We ran the largest that our machines' disks hold: 60 million rows of 1,667 bytes,
 on 16 storage nodes with 5 GB of memory and 18 GB of files each. It took six export nodes, because four had too little disk for a copy of the table and its cache.
-[The scale page](../docs/scale.md#a-table-of-100-gb) has the command and the figures.
+[The scale page](../docs/scale.md) has the command and the figures.
 
 ## The first attempt failed before any export
 
@@ -12,7 +12,7 @@ At `56fc634` we found two faults that no smaller table had shown. Neither lost d
 
 | Fault | Why only a large table showed it | Mended in |
 |---|---|---|
-| [One compaction rewrote most of a store](freeing-files.md#a-compaction-that-filled-a-disk), and filled a disk. | On a small table the same needless rewrite takes seconds, and has room. | The parent of `fc0f1a2` |
+| [One compaction rewrote most of a store](freeing-files.md#a-compaction-that-filled-a-disk), and filled a disk. | On a small table the same needless rewrite takes seconds, and has room. | `8bf46f0` |
 | [The leaders flooded the full node with probes](probes.md), and lost their quorums. | It needs many ranges, each with a megabyte of entries waiting. | `b18d3c1` |
 
 Our first guess was that the memory limit had starved the page cache. The disks were under 20% busy, which ruled that out.
