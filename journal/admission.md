@@ -47,3 +47,8 @@ That refusal was needless: several downloads had just ended, and their rates no 
 
 A small cache could hardly show as `disk`. That needed a cache with no room at all, and the budget ends an instant before that. The cache now remembers what it evicted, and reports when it has to take the same piece again.
 A partner that downloaded 67 MB again and again showed `disk` with a cache of 2 MiB, and `link` with one of 1 GiB. The other cause of `disk`, syncs that slow down, has been tested only with made-up reports.
+
+## A refusal for nothing
+
+An independent run of the fault suite found an idle cluster with tables of 1 MB refusing exports for 4 s, six times in 500 s. Each time, a new export with a lease of a few seconds was about to end,
+and the forecast for unmeasured exports counted it as endangered. That forecast now gives every export at least ten minutes. The same seed then had no such refusal.

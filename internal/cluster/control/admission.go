@@ -80,6 +80,12 @@ type outlook struct {
 	newcomer  download
 }
 
+// addUnmeasured counts a download that has only just begun. A short lease does not wait for measurements, and makes no other export wait for them.
+func (o *outlook) addUnmeasured(d download) {
+	d.lease = max(d.lease, leastLeaseToWait.Seconds())
+	o.unmeasured = o.unmeasured.with(d)
+}
+
 // assess returns a refusal that needs no forecast, if there is one. Otherwise it returns the outlook.
 func (l *Leader) assess(a application) (*base.Error, outlook) {
 	l.mu.Lock()
@@ -141,7 +147,7 @@ func (l *Leader) forecast(a application) (o outlook, waiting bool) {
 		case !d.running() || s.samples == 0 && !young:
 			continue
 		case s.samples < samplesAveraged:
-			o.unmeasured = o.unmeasured.with(d)
+			o.addUnmeasured(d)
 			o.unmeasured.capacity += s.meanRate
 		case s.waitsForCluster():
 			waiting = true
@@ -155,7 +161,8 @@ func (l *Leader) forecast(a application) (o outlook, waiting bool) {
 		sizes := l.tableBytes()
 		expected := func(e applicant) download { return download{float64(sizes[e.table]), e.lease.Seconds(), math.Inf(1)} }
 		for _, e := range a.admitted {
-			o.all, o.unmeasured = o.all.with(expected(e)), o.unmeasured.with(expected(e))
+			o.all = o.all.with(expected(e))
+			o.addUnmeasured(expected(e))
 		}
 		o.newcomer = expected(*a.newcomer)
 	}

@@ -110,3 +110,15 @@ func TestAnExportThatHasStoppedHoldsNobodyBack(t *testing.T) {
 		must.Equal(t, "the refusal", l.admit(a), nil)
 	})
 }
+
+func TestANewExportWhoseLeaseIsEndingHoldsNobodyBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, a := afterDownloading(meta.Load{}, 0)
+		a.newcomer.lease = time.Hour
+		a.active = []meta.Export{{ID: "young", Size: base.Size{Bytes: 100_000}, Created: a.now, Deadline: a.now.Add(25 * time.Millisecond)}}
+		l.ranges[2].bytes = 1e6
+		must.Equal(t, "the refusal beside an active one", l.admit(a), nil)
+		a.active, a.admitted = nil, []applicant{{"waiting", 1, 200 * time.Millisecond}}
+		must.Equal(t, "the refusal beside one that waits for its instant", l.admit(a), nil)
+	})
+}
