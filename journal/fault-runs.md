@@ -18,6 +18,33 @@ Every promise held in each run of this table.
 
 A machine that is short of CPU breaks `--wait-limit` without any fault in the product. With nine times as many runnable threads as cores, writes took up to 6 s beside a suspended export node.
 
+## After commits began to be answered before they are logged
+
+The suite gained witnesses, which read a transaction's rows once it is acknowledged, and a table that keeps being replaced. To see that it can catch this kind of mistake, we built nodes whose new
+leaders serve rows that are in doubt. The suite reported six stale reads within three faults. With the additions, the long test of every kind of fault took 433 s, against 400 s.
+
+No run below lost, tore or misread a write.
+
+| Build | Run | Result |
+|---|---|---|
+| `180ada8` | Seed 70101, every kind, before the additions | Every promise held in 42 faults and 942,000 operations. |
+| `5a602bf` | Seed 80213, with seven nodes and the clients on two cores | Every promise held in 18 faults and 206,000 operations. |
+| `5a602bf` | Seed 80211, `--every-role --export-nodes 0`: 75 faults | **Cleanup failed.** A schedule that was created and deleted while a node was paused fired again. That is [a request that outlived its client](abandoned-requests.md). |
+| `5a602bf` | Seed 80212, every fault of export nodes: 26 faults | **Six new exports got 429** from a cluster that was not saturated, each within 0.3 s of the end of another export's short lease. Admission counted that export as endangered by the newcomer. |
+
+### Wide rows, crowds and small limits
+
+| Run | Result |
+|---|---|
+| Seed 80207, `--crowd 16 --rate 800` on six cores | Every promise held, and 935 attempts were refused as too many. The longest write took 41 s. |
+| Seed 70107, `--wide`, with a full disk | Writes took at most 0.3 s while the disk was full. |
+| Seeds 70103 and 70108, `--wide` and `--memory-limit 512MiB`, on four busy cores | Nodes logged up to 521 MiB resident. |
+| Seed 80206, `--wide` and `--export-disk-bytes 24MB` | The oldest instant was ended, and nodes reported up to 26.7 MB. We estimate that history grew by over 4% of the limit a second, which is twice what the limit allows for. |
+| Seed 80204, the same with both export nodes paused | The Go client took 17 MB in 8 s. A plain client took about 120 s, half of it waiting for the paused nodes, and so passed the suite's 90 s. |
+
+We made three mistakes in the additions. Replacing a table all the time kept ranges moving, so the cluster never looked whole between faults. A `DELETE` that a paused node had held up removed the table for good,
+which left transactions unsettled and the replay wrong. A crowd that hung up after a second was never refused, because a transaction may wait 2 s for its turn.
+
 ## Checks by hand
 
 These were done on one busy machine, after export nodes had been added and before `56fc634`.

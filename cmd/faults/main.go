@@ -35,6 +35,12 @@ func main() {
 	flag.Uint64Var(&o.Seed, "seed", 0, "fixes the faults and the clients' choices (default random)")
 	flag.DurationVar(&o.Duration, "duration", 5*time.Minute, "how long to go on; each kind of fault comes at least once")
 	flag.IntVar(&o.Rate, "rate", 500, "plain transactions a second at most, and as many point reads; the Go client adds a quarter to each")
+	flag.IntVar(&o.Crowd, "crowd", 1, "multiplies the plain writers and their rate, to overload the cluster")
+	flag.BoolVar(&o.Wide, "wide", false, "use rows of 2 KB, and some of 128 KB")
+	flag.Func("node-flags", "further `flags` for every node, separated by spaces", func(list string) error {
+		o.local.NodeFlags = strings.Fields(list)
+		return nil
+	})
 	flag.StringVar(&o.Dir, "dir", "", "new `folder` for the record, data and logs (default a temporary one, kept if a promise broke)")
 	flag.StringVar(&o.local.Binary, "binary", "", "the tidemark `executable` (default built from this module, with clocks that can be stepped)")
 	flag.IntVar(&o.local.Nodes, "nodes", 5, "storage nodes to start")

@@ -26,7 +26,7 @@ func (w *workload) clientWriter(ctx context.Context, rng *rand.Rand) {
 func (w *workload) sendWithClient(t history.Txn, fickle bool) (call history.Call) {
 	ops := make([]client.Op, len(t.Ops))
 	for i, op := range t.Ops {
-		ops[i] = clientOp(op, w.tables[op.Table])
+		ops[i] = clientOp(op, w.tableOf(op.Key))
 	}
 	limit := patience
 	if t.ID%10 == 0 { // this caller hangs up on its first call, which cancels it on the stream
@@ -38,6 +38,7 @@ func (w *workload) sendWithClient(t history.Txn, fickle bool) (call history.Call
 			ts, err = w.shared.CommitWithKey(ctx, w.idempotencyKey(t.ID), ops...)
 			return err
 		})
+		call = w.excuse(call, t)
 		w.record.Add(history.Event{Attempt: &history.Attempt{Call: call, Txn: t.ID, TS: uint64(ts)}})
 		if fickle = fickle && call.Refused(); fickle || call.Final() || !sleep(w.finish, retryPause) {
 			return call
@@ -75,7 +76,7 @@ func (w *workload) clientReader(ctx context.Context, rng *rand.Rand) {
 
 // statuses has the codes that the workload may meet. The check takes any other for an undocumented answer.
 var statuses = map[client.Code]int{
-	client.RowNotFound: http.StatusNotFound, client.ConditionFailed: http.StatusConflict, client.Overflow: http.StatusConflict, client.Conflict: http.StatusConflict,
+	client.TableNotFound: http.StatusNotFound, client.RowNotFound: http.StatusNotFound, client.ConditionFailed: http.StatusConflict, client.Overflow: http.StatusConflict, client.Conflict: http.StatusConflict,
 	client.Busy: http.StatusTooManyRequests, client.Unavailable: http.StatusServiceUnavailable, client.OutcomeUnknown: http.StatusGatewayTimeout,
 }
 

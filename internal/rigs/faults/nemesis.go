@@ -20,6 +20,8 @@ const (
 	healLimit = 2 * time.Minute
 	// steadyFor is how long the cluster must look whole, since its status may be a little old.
 	steadyFor = 2 * time.Second
+	// buildUp is how long a crowd or wide rows load the cluster before each fault.
+	buildUp = 5 * time.Second
 )
 
 // Local describes the cluster that [Inject] starts, and what befalls it.
@@ -29,6 +31,7 @@ type Local struct {
 	ExportNodes int
 	Port        int      // 0 for any
 	Kinds       []string // of [Kinds]; if empty, all that this machine permits
+	NodeFlags   []string // for every node; they override the suite's own
 	EveryRole   bool     // each kind strikes each role in every round
 	// WaitLimit, if set, is how long a write or a pin may take while only export nodes fail. None may then be refused.
 	// That takes a machine with time to spare. Without it, they must only end before the fault does.
@@ -82,7 +85,7 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 			}
 			return errors.Join(err, GiveClock(node), n.network.attach(node))
 		},
-		NodeFlags: flags,
+		NodeFlags: append(flags, local.NodeFlags...),
 		OnExit: func(node *localcluster.Node, exit error) {
 			if exit != nil { // a drained node ends by itself, without an error
 				select {
@@ -99,6 +102,7 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 	n.smallDisk = n.cluster.Nodes()[0]
 	return cfg.run(ctx, n.cluster.URLs(), n.cluster.AdminKey(), func(w *workload) {
 		n.workload = w
+		w.calm.Store(true)
 		n.setMembers(n.cluster.AllNodes())
 		if err := n.schedule(ctx, deck); err != nil && ctx.Err() == nil {
 			n.record.Complain(history.Healing, "%v", err)
@@ -153,6 +157,9 @@ type injection struct {
 }
 
 func (n *nemesis) inject(ctx context.Context, k kind, target role, rng *rand.Rand) error {
+	if n.calm.Store(false); n.crowd > 1 || n.wide {
+		sleep(ctx, buildUp)
+	}
 	b := &injection{Rand: rng}
 	f := history.Fault{Kind: k.name, EvictsPins: k.name == fullDisk, OfExportNodes: k.harm != nil}
 	var err error
@@ -178,7 +185,8 @@ func (n *nemesis) inject(ctx context.Context, k kind, target role, rng *rand.Ran
 		n.record.Add(history.Event{Fault: &f})
 	}()
 	fmt.Fprintf(n.cfg.Log, "%7.1fs  %s: %s\n", f.Start.Seconds(), f.Kind, f.Target)
-	if err := k.strike(n, ctx, b); err != nil {
+	err = k.strike(n, ctx, b)
+	if n.calm.Store(true); err != nil {
 		return err
 	}
 	struck := n.record.Now()

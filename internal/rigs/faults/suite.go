@@ -27,11 +27,13 @@ type Config struct {
 	Seed     uint64
 	Duration time.Duration // of the load; each kind of fault comes at least once, however short it is
 	Rate     int           // plain transactions a second at most, and as many point reads; the Go client adds a quarter to each
+	Crowd    int           // multiplies the number of writers, to overload the cluster; 0 means 1
+	Wide     bool          // accounts have 2 KB, and the rows of the table that keeps being replaced 128 KB
 	Log      io.Writer     // takes a line for each fault
 }
 
 // Observe runs the clients against a cluster that somebody else breaks. The cluster must be whole
-// again soon after the duration, and hold no other exports. The run's two tables stay in it.
+// again soon after the duration, and hold no other exports. The run's tables stay in it.
 func Observe(ctx context.Context, cfg Config, urls []string, key string) (history.Verdict, error) {
 	return cfg.run(ctx, urls, key, func(*workload) { sleep(ctx, cfg.Duration) })
 }

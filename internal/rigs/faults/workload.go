@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,9 @@ const (
 	registerGap = 500
 	hotSlot     = slots / 2
 
+	// These are the lengths of the memos in a run with wide rows.
+	wideAccountMemo, widePassingMemo = 2000, 128 << 10
+
 	// There are many writers and each is slow, so that while some are stuck
 	// on one range, others are free to meet whatever the fault does next.
 	writerCount, readerCount = 400, 8
@@ -39,25 +43,34 @@ const (
 // repeating what they have started, under the context finish, until it has an outcome.
 type workload struct {
 	*caller
-	seed   uint64
-	rate   int
-	tables [tableCount]string
-	finish context.Context
-	shared *client.Client // for the reads and transactions that go through the Go client
-	wire   wiretap        // sees the connections of every Go client
+	seed    uint64
+	rate    int
+	crowd   int
+	wide    bool
+	tables  [tableCount]string
+	passing string // the name of [history.PassingTable]
+	finish  context.Context
+	shared  *client.Client // for the reads and transactions that go through the Go client
+	wire    wiretap        // sees the connections of every Go client
 
 	serial  atomic.Int64           // names transactions, exports and snapshots
 	serving atomic.Pointer[string] // the node that last began to send a download
+	// calm is set between faults. It holds back the crowd, the widest rows and the deletion of tables,
+	// since ranges that keep appearing, moving or lagging would never let the cluster look whole.
+	calm    atomic.Bool
 	settled ring[settledTxn]
 	ended   ring[*download]
+
+	acknowledged chan history.Txn // for the witnesses
 }
 
 func newWorkload(c *caller, cfg Config) *workload {
-	w := &workload{caller: c, seed: cfg.Seed, rate: cfg.Rate}
+	w := &workload{caller: c, seed: cfg.Seed, rate: cfg.Rate, crowd: max(cfg.Crowd, 1), wide: cfg.Wide, acknowledged: make(chan history.Txn)}
 	run := rand.Uint32() // a cluster may hold the tables of earlier runs
 	for i := range w.tables {
 		w.tables[i] = fmt.Sprintf("faults_%08x_%d", run, i)
 	}
+	w.passing = fmt.Sprintf("faults_%08x_passing", run)
 	return w
 }
 
@@ -90,6 +103,11 @@ func (w *workload) run(ctx context.Context, during func()) error {
 	for range clientReaderCount {
 		clients = append(clients, w.clientReader)
 	}
+	clients = append(clients, w.replacer)
+	clients = append(clients, slices.Repeat([]func(context.Context, *rand.Rand){w.witness}, witnessCount)...)
+	for range (w.crowd - 1) * writerCount {
+		clients = append(clients, w.crowdWriter)
+	}
 	var running sync.WaitGroup
 	for i, work := range clients {
 		running.Go(func() { work(busy, rand.New(rand.NewPCG(w.seed, uint64(i+1)))) })
@@ -106,18 +124,26 @@ func (w *workload) run(ctx context.Context, during func()) error {
 	return nil
 }
 
+func createTable(name string) request {
+	return request{method: http.MethodPost, path: "/v1/tables", body: fmt.Appendf(nil, `{"name":%q,%s}`, name, history.Columns)}
+}
+
 func (w *workload) load() error {
 	const batch = 500
 	rng := rand.New(rand.NewPCG(w.seed, 0))
-	for table, name := range w.tables {
-		create := request{method: http.MethodPost, path: "/v1/tables", body: fmt.Appendf(nil, `{"name":%q,%s}`, name, history.Columns)}
-		if call := w.insist(w.finish, create); !call.OK() {
+	for _, name := range append(w.tables[:], w.passing) {
+		if call := w.insist(w.finish, createTable(name)); !call.OK() {
 			return fmt.Errorf("creating a table: %v", call)
 		}
+	}
+	for table := range w.tables {
 		for first := int64(0); first < slots; first += batch {
 			t := history.Txn{ID: w.serial.Add(1)}
 			for slot := first; slot < first+batch; slot++ {
 				row := &history.Row{Balance: 1000, Writer: t.ID, Memo: history.Memo(rng.IntN(history.Memos))}
+				if w.wide {
+					row.Memo += wideAccountMemo
+				}
 				t.Ops = append(t.Ops, history.Op{Key: account(table, slot), Row: row})
 			}
 			w.record.Add(history.Event{Txn: &t})

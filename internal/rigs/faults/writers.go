@@ -45,20 +45,41 @@ type sender func(t history.Txn, fickle bool) history.Call
 
 func (w *workload) writer(ctx context.Context, rng *rand.Rand) { w.keepWriting(ctx, rng, w.send) }
 
-func (w *workload) keepWriting(ctx context.Context, rng *rand.Rand, send sender) {
-	for sleep(ctx, between(rng, 0, 2*writerCount*time.Second/time.Duration(w.rate))) {
-		t := w.invent(ctx, rng)
-		w.record.Add(history.Event{Txn: &t})
-		var twin sync.WaitGroup
-		twinned := rng.IntN(20) == 0 // an impatient client sends it twice at once
-		if twinned {
-			twin.Go(func() { send(t, false) })
+// crowdWriter is a writer that rests between faults. It waits long for each answer, or it would hang up before it could be refused.
+func (w *workload) crowdWriter(ctx context.Context, rng *rand.Rand) {
+	for w.restBetweenWrites(ctx, rng) {
+		if !w.calm.Load() {
+			w.write(ctx, rng, func(t history.Txn, fickle bool) history.Call { return w.sendWaiting(t, fickle, maxTimeout) })
 		}
-		if send(t, !twinned && rng.IntN(3) == 0).Final() {
-			w.settled.add(settledTxn{t, time.Now(), send})
-		}
-		twin.Wait()
 	}
+}
+
+func (w *workload) keepWriting(ctx context.Context, rng *rand.Rand, send sender) {
+	for w.restBetweenWrites(ctx, rng) {
+		w.write(ctx, rng, send)
+	}
+}
+
+func (w *workload) restBetweenWrites(ctx context.Context, rng *rand.Rand) bool {
+	return sleep(ctx, between(rng, 0, 2*writerCount*time.Second/time.Duration(w.rate)))
+}
+
+func (w *workload) write(ctx context.Context, rng *rand.Rand, send sender) {
+	t := w.invent(ctx, rng)
+	w.record.Add(history.Event{Txn: &t})
+	var twin sync.WaitGroup
+	twinned := rng.IntN(20) == 0 // an impatient client sends it twice at once
+	if twinned {
+		twin.Go(func() { send(t, false) })
+	}
+	call := send(t, !twinned && rng.IntN(3) == 0)
+	if call.OK() {
+		w.announce(t)
+	}
+	if call.Final() {
+		w.settled.add(settledTxn{t, time.Now(), send})
+	}
+	twin.Wait()
 }
 
 // invent returns a transaction of one to five operations, within a range or across ranges and tables.
@@ -75,6 +96,9 @@ func (w *workload) invent(ctx context.Context, rng *rand.Rand) history.Txn {
 	}
 	if rng.IntN(3) == 0 {
 		t.Ops = append(t.Ops, history.Op{Key: receipt(t.Ops[0].Key, t.ID), Row: &history.Row{Writer: t.ID}})
+	}
+	if t.ID%passingEvery == 0 {
+		t.Ops = w.withPassingRow(t)
 	}
 	return t
 }
@@ -99,17 +123,20 @@ func (w *workload) registerOp(ctx context.Context, rng *rand.Rand, txn int64) hi
 }
 
 // send is the [sender] that makes plain requests.
-func (w *workload) send(t history.Txn, fickle bool) (call history.Call) {
+func (w *workload) send(t history.Txn, fickle bool) history.Call { return w.sendWaiting(t, fickle, 0) }
+
+func (w *workload) sendWaiting(t history.Txn, fickle bool, leastTimeout time.Duration) (call history.Call) {
 	body := []byte(`{"ops":[`)
 	for _, op := range t.Ops {
-		body = append(op.AppendJSON(body, w.tables[op.Table]), ',')
+		body = append(op.AppendJSON(body, w.tableOf(op.Key)), ',')
 	}
 	body = append(body[:len(body)-1], "]}"...)
 	for node, timeout := range w.rounds(w.finish) {
 		var answer struct {
 			TS uint64 `json:"ts,string"`
 		}
-		call = w.once(w.finish, node, timeout, request{method: http.MethodPost, path: "/v1/txn", body: body, header: w.idempotent(t.ID), into: &answer})
+		call = w.once(w.finish, node, max(timeout, leastTimeout), request{method: http.MethodPost, path: "/v1/txn", body: body, header: w.idempotent(t.ID), into: &answer})
+		call = w.excuse(call, t)
 		w.record.Add(history.Event{Attempt: &history.Attempt{Call: call, Txn: t.ID, TS: answer.TS}})
 		if fickle = fickle && call.Refused(); fickle || call.Final() {
 			break

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // Columns is the part of the workload's table definitions that follows the name.
@@ -13,6 +15,10 @@ const Columns = `"primary_key":["id"],"columns":[{"name":"id","type":"int64"},{"
 	`{"name":"writer","type":"int64"},{"name":"memo","type":"string","nullable":true}]`
 
 const csvHeader = "id,balance,writer,memo\n"
+
+// PassingTable is the number of a table that keeps being deleted and created again. It only takes puts of new rows,
+// and is never read. The other rows of its transactions show whether those were atomic, and applied once.
+const PassingTable = -1
 
 // Key names a row of one of the workload's tables.
 type Key struct {
@@ -34,12 +40,19 @@ type Row struct {
 // Memo picks a text: 0 is null, 1 the empty string, and the rest need escapes and quotes.
 type Memo int
 
-// Memos is the number of different memos.
+// Memos is the number of short memos. A higher one is so many random letters.
 const Memos = 200
 
 func (m Memo) text() string {
 	if m <= 1 {
 		return ""
+	}
+	if m >= Memos {
+		rng, letters := rand.New(rand.NewPCG(uint64(m), 0)), make([]byte, m)
+		for i := range letters {
+			letters[i] = 'a' + byte(rng.IntN(26))
+		}
+		return string(letters)
 	}
 	awkward := []string{"plain", "a,b", `say "hi"`, "two\nlines", "cr\r", `back\slash`, "tab\t", "naïve ☃", "\x01<&>"}
 	return awkward[int(m)%len(awkward)] + strings.Repeat(string(rune('a'+m%26)), int(m))
@@ -47,25 +60,32 @@ func (m Memo) text() string {
 
 var jsonEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`, "\n", `\n`, "\r", `\r`, "\t", `\t`, "\x01", `\u0001`)
 
-// memoFields holds each memo as a JSON value and as a CSV field.
-var memoFields = func() (fields [Memos]struct{ json, csv string }) {
-	fields[0].json = "null"
-	for m := Memo(1); m < Memos; m++ {
-		text := m.text()
-		fields[m].json, fields[m].csv = `"`+jsonEscaper.Replace(text)+`"`, text
-		if text == "" || strings.ContainsAny(text, ",\"\r\n") {
-			fields[m].csv = `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
-		}
+// memoFields is a memo as a JSON value and as a CSV field.
+type memoFields struct{ json, csv string }
+
+var knownMemos sync.Map // from Memo to *memoFields
+
+func (m Memo) fields() *memoFields {
+	if known, ok := knownMemos.Load(m); ok {
+		return known.(*memoFields)
 	}
-	return fields
-}()
+	text := m.text()
+	f := &memoFields{`"` + jsonEscaper.Replace(text) + `"`, text}
+	if m == 0 {
+		f.json = "null"
+	} else if text == "" || strings.ContainsAny(text, ",\"\r\n") {
+		f.csv = `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
+	}
+	knownMemos.Store(m, f)
+	return f
+}
 
 // AppendJSON appends the row as the server must write it.
 func (r Row) AppendJSON(dst []byte, id int64) []byte {
 	dst = strconv.AppendInt(append(dst, `{"id":`...), id, 10)
 	dst = strconv.AppendInt(append(dst, `,"balance":`...), r.Balance, 10)
 	dst = strconv.AppendInt(append(dst, `,"writer":`...), r.Writer, 10)
-	return append(append(append(dst, `,"memo":`...), memoFields[r.Memo].json...), '}')
+	return append(append(append(dst, `,"memo":`...), r.Memo.fields().json...), '}')
 }
 
 func (r Row) appendLine(dst []byte, id int64, format string) []byte {
@@ -75,7 +95,7 @@ func (r Row) appendLine(dst []byte, id int64, format string) []byte {
 	for _, n := range [...]int64{id, r.Balance, r.Writer} {
 		dst = append(strconv.AppendInt(dst, n, 10), ',')
 	}
-	return append(append(dst, memoFields[r.Memo].csv...), '\n')
+	return append(append(dst, r.Memo.fields().csv...), '\n')
 }
 
 // Op is one operation: a put if Row is set, an add if Delta is, and otherwise a delete.

@@ -50,9 +50,12 @@ func (c Call) OK() bool { return c.Status/100 == 2 }
 // NotSent is the code of a call that was cut short without an answer, if the Go client says that it changed nothing.
 const NotSent = "not_sent"
 
+// TableMissing is the code of a transaction that found the [PassingTable] deleted.
+const TableMissing = "passing_table_missing"
+
 // Refused reports whether the answer says that nothing was done, and that a later try may succeed.
 func (c Call) Refused() bool {
-	return c.Status == 429 || c.Status == 503 || c.Code == "conflict" || c.Code == NotSent
+	return c.Status == 429 || c.Status == 503 || c.Code == "conflict" || c.Code == NotSent || c.Code == TableMissing
 }
 
 // InDoubt reports whether the request may or may not have had its effect.
