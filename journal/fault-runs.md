@@ -10,8 +10,8 @@ Every promise held in each run of this table.
 | Build | Run | Size |
 |---|---|---|
 | `db3183f`, `72fab82`, `732b254` | Three runs on separate machines with `--url ... --seed 7`, before export nodes existed. They gave the times for separate machines. | 429,000 operations |
-| `1cf139b` | `--duration 0 --every-role --seed 11`, with no export nodes. It gave the times for faults of storage nodes. | |
-| Not recorded | `--duration 0 --every-role --seed 13 --rate 300`. It gave the times for faults of export nodes. | 26 faults, 279,000 operations |
+| `1cf139b` | `--duration 0 --every-role --seed 11`, with no export nodes. | |
+| Not recorded | `--duration 0 --every-role --seed 13 --rate 300`. | 26 faults, 279,000 operations |
 | Not recorded | Faults of storage nodes with two export nodes present, on seeds 11 and 12 | 69 faults, 567,000 operations |
 | `0cd99cf` | Three runs of `--duration 0 --rate 300` side by side on a busy 32-core machine: seeds 8101 and 8102 with export nodes, and 8103 without. No transaction was left in doubt. The longest write took 10 s, while two nodes were cut off from three. | 113 faults, 1.4 million operations |
 | `0108926` | The simulation's first 1,000 seeds | 4 minutes on 4 busy cores |
@@ -31,6 +31,10 @@ No run below lost, tore or misread a write.
 | `5a602bf` | Seed 80213, with seven nodes and the clients on two cores | Every promise held in 18 faults and 206,000 operations. |
 | `5a602bf` | Seed 80211, `--every-role --export-nodes 0`: 75 faults | **Cleanup failed.** A schedule that was created and deleted while a node was paused fired again. That is [a request that outlived its client](abandoned-requests.md). |
 | `5a602bf` | Seed 80212, every fault of export nodes: 26 faults | **Six new exports got 429** from a cluster that was not saturated, each within 0.3 s of the end of another export's short lease. Admission counted that export as endangered by the newcomer. |
+| `8336027` | After both were fixed: seeds 90311 to 90313 for storage nodes and 90314 for export nodes, with `--every-role`. They gave the current recovery times. | Every promise held in 101 faults and 1.6 million operations. |
+
+Several of those times are longer than the ones that `1cf139b` gave. A write took up to 15 s while two nodes were down, against 5 s, and full replication after a rolling restart took 14 s, against 7 s.
+The earlier run had a tmpfs, no witnesses and no table being replaced. We did not run the old build under the new load, so we cannot say how much of the difference is the product's.
 
 ### Wide rows, crowds and small limits
 
