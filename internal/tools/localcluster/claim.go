@@ -24,10 +24,12 @@ const (
 //
 // A process that holds a node's folder may have been started by hand, but it may also be left from the last run and
 // about to end. So it is left alone only once it serves, and the node is started as soon as that process has gone.
+// A process can still answer just after it was signalled, so each one is asked again until all of them serve in two passes in a row.
 func (c *Cluster) startMissing(ctx context.Context) error {
 	began, waiting := time.Now(), c.AllNodes()
 	lastLocked := map[*Node]time.Time{}
-	for {
+	for servedBefore := false; ; {
+		serving := 0
 		for _, n := range slices.Clone(waiting) {
 			locked, portErr := isLocked(filepath.Join(n.Dir, "LOCK")), checkFree(n.Addr)
 			switch {
@@ -35,22 +37,24 @@ func (c *Cluster) startMissing(ctx context.Context) error {
 				if err := n.Start(); err != nil {
 					return err
 				}
+				waiting = slices.DeleteFunc(waiting, func(other *Node) bool { return other == n })
 			case !locked: // a node has its port a moment before its lock, and may keep it a moment longer
 				if min(time.Since(began), time.Since(lastLocked[n])) > releaseTime {
 					return fmt.Errorf("node %d: %w", n.Number, portErr)
 				}
-				continue
 			case !n.serves(ctx):
 				if lastLocked[n] = time.Now(); time.Since(began) > readyTimeout {
 					return fmt.Errorf("node %d: another process holds %s, and does not serve at %s", n.Number, n.Dir, n.URL)
 				}
-				continue
+			default:
+				lastLocked[n] = time.Now()
+				serving++
 			}
-			waiting = slices.DeleteFunc(waiting, func(other *Node) bool { return other == n })
 		}
-		if len(waiting) == 0 {
+		if len(waiting) == 0 || serving == len(waiting) && servedBefore {
 			return nil
 		}
+		servedBefore = serving == len(waiting)
 		if err := wait.For(ctx, pollInterval); err != nil {
 			return err
 		}
