@@ -32,6 +32,7 @@ No run below lost, tore or misread a write.
 | `5a602bf` | Seed 80211, `--every-role --export-nodes 0`: 75 faults | **Cleanup failed.** A schedule that was created and deleted while a node was paused fired again. That is [a request that outlived its client](abandoned-requests.md). |
 | `5a602bf` | Seed 80212, every fault of export nodes: 26 faults | **Six new exports got 429** from a cluster that was not saturated, each within 0.3 s of the end of another export's short lease. Admission counted that export as endangered by the newcomer. |
 | `8336027` | After both were fixed: seeds 90311 to 90313 for storage nodes and 90314 for export nodes, with `--every-role`. They gave the current recovery times. | Every promise held in 101 faults and 1.6 million operations. |
+| `8336027` | Seed 80212 again, 90315 on two cores, and 90316 with wide rows | The suite reported no breach in 42 faults and 646,000 operations. It does not check memory. |
 
 Several of those times are longer than the ones that `1cf139b` gave. A write took up to 15 s while two nodes were down, against 5 s, and full replication after a rolling restart took 14 s, against 7 s.
 The earlier run had a tmpfs, no witnesses and no table being replaced. We did not run the old build under the new load, so we cannot say how much of the difference is the product's.
@@ -41,8 +42,8 @@ The earlier run had a tmpfs, no witnesses and no table being replaced. We did no
 | Run | Result |
 |---|---|
 | Seed 80207, `--crowd 16 --rate 800` on six cores | Every promise held, and 935 attempts were refused as too many. The longest write took 41 s. |
-| Seed 70107, `--wide`, with a full disk | Writes took at most 0.3 s while the disk was full. |
-| Seeds 70103 and 70108, `--wide` and `--memory-limit 512MiB`, on four busy cores | Nodes logged up to 521 MiB resident. |
+| Seeds 70107 and 90316, `--wide`, with a full disk | Writes through other nodes took up to 0.3 s on six cores, and 5.4 s on four. |
+| Seeds 70103, 70108 and 90316, `--wide` and `--memory-limit 512MiB`, on four busy cores | Nodes logged up to 550 MiB resident. |
 | Seed 80206, `--wide` and `--export-disk-bytes 24MB` | The oldest instant was ended, and nodes reported up to 26.7 MB. We estimate that history grew by over 4% of the limit a second, which is twice what the limit allows for. |
 | Seed 80204, the same with both export nodes paused | The Go client took 17 MB in 8 s. A plain client took about 120 s, half of it waiting for the paused nodes, and so passed the suite's 90 s. |
 
