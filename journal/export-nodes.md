@@ -60,9 +60,34 @@ and the network's tunnels and the kernel took most of the rest. At that cost fou
 | Wide rows | `0cd99cf` | 105 s | 1.45, **1.82**, 1.20 | Void. One machine lost half of its CPU to its host. |
 | No export nodes | `0cd99cf` | 481 s | 1.11, 1.38, 1.49 | Void |
 
-When an export node dies, voters render its quarter of the table at their governed pace, and partners in key order wait for each such range.
+When an export node died, voters rendered its quarter of the table at their governed pace, and partners in key order waited for each such range.
 `42d034a` doubled how far ahead pieces are rendered, so that more voters would work at once, and that did not help.
 [The cost of rendering](render-cost.md) has the cause, the fix, and how rendering became cheaper.
+
+## With cheaper rendering
+
+These nights followed [the quicker encoder and voters that only scan](render-cost.md), [ordered compactions](compaction-order.md), [the new row cache](rows-in-place.md) and [commits in two rounds](previews.md).
+On separate machines those changes were measured only together. There were 6 machines for the load and 12 for the partners.
+
+| Night | Nodes | Build | Longest wait | Reads | Writes | Verdict |
+|---|---|---|--:|---|---|---|
+| Rush | 16 + 4 | `ce84273` | 58.8 s, from 78 | 0.98, 1.00, 0.93 | 0.99, 1.01, 1.12 | Passed |
+| Uniform | 16 + 4 | `ce84273` | 68.1 s, from 102 | 1.20, 1.34, 1.25 | 1.08, 1.12, 0.96 | Void: a window of the second baseline was 1.55 times its median. |
+| Uniform, without the rule that left 64 MB of history | 16 + 4 | `5db9d94` | 83.7 s | 0.71, 0.73, 0.61 | 0.83, 0.87, 0.72 | Void: the first baseline was disturbed. Reads were at 0.96 of the second. |
+| An export node killed after 24 s | 16 + 4 | `6506b57` | 69.4 s, or 18% longer | 1.51, 1.90, 2.40 | 1.05, 1.09, 1.20 | Void: a load machine lost 15 to 25% of its CPU. |
+| Wide rows | 16 + 4 | `5a602bf` | 83.5 s, from 105 | 0.90, 1.25, 1.27 | 1.34, 1.88, 1.48 | Void: a storage machine lost 37 to 45% of its CPU. |
+| Rush | 12 + 4 | `6506b57` | 56.9 s | 0.99, 1.04, 1.06 | 1.00, 1.06, 1.04 | Passed |
+| Staggered | 12 + 4 | `6506b57` | 24.7 s | 1.05, 1.18, 1.27 | 1.26, 1.64, 1.76 | Passed |
+| A storage node killed, and back after 20 s | 12 + 4 | `6506b57` | 60.3 s, or 6% longer | 1.35, 1.98, 2.76 | 9.5, 10.8, 11.1 | Void, but the harm is plain. |
+| No export nodes, and 8 machines for partners | 16 + 0 | `5db9d94` | 285 s, from 481 | 1.05, 1.28, 1.22 | 1.29, 1.62, 1.69 | Void: read p99 was 17.4 ms before and 12.4 after. Against the later figure the night is at 1.48. |
+
+The export nodes' own processes now use 1.75 cores each in a rush, and their machines are 72 to 80% busy. So the tunnels take about 1.2 cores of each, and the links' floor of 39 s is out of reach on these machines.
+The two uniform nights differ by 16 s. The second had more stolen CPU, and we did not separate that from the removed rule.
+
+Twelve storage nodes carry the load with fewer cores than sixteen, 18 against 19 to 21, because [a node's cost follows its packets](live-floor.md). The price is latency: read p99 is 13 ms against 8.5, and the median write 60 ms against 39.
+
+**The node's return is the worst thing that we saw,** here and [with the large table](big-table.md). Write p99 was 1.7 and 2.1 s as it started, and 1.8 and 1.5 s about 20 s later, which may be when it took leaderships back.
+The earlier night with a killed storage node passed. We have not traced the cause.
 
 ## What the measuring taught us
 

@@ -132,6 +132,18 @@ The race detector relies on the ordinary calls to see that a message orders its 
 - **That a beat would be free,** since links wait for their gap anyway. A round passes the Raft goroutine three times, and only the first of those waits overlaps a link's.
 - **That padding small packets would stop the bare acknowledgements.** As we recall Linux's rule, it counts any segment that is shorter than the longest seen. We did not try it.
 
+## Against the first release
+
+Later work on [commits](previews.md), [the row cache](rows-in-place.md) and [wake-ups](live-floor.md) was timed together at `5db9d94`, against `1dd3f3f`, alternately, on a guest that ran nothing else.
+Five nodes had 16 cores, 3 million rows, and 10,000 reads and 10,000 row writes a second, for 20 s.
+
+| | Nodes' cores | Read p99, ms | Write p50 | Write p99 |
+|---|---|---|---|---|
+| `1dd3f3f` | 10.3, 9.5, 10.0 | 1.67, 1.05, 1.56 | 9.1, 8.5, 9.3 | 18.2, 14.4, 15.9 |
+| `5db9d94` | 8.2, 7.9, 7.5 | 1.03, 0.97, 0.91 | 6.3, 6.3, 6.1 | 10.3, 10.2, 9.6 |
+
+So the load costs a fifth less, and not half.
+
 ## What to try next
 
 1. **Longer gaps, and the beat, while a machine is short of CPU.** The last row above saves an eighth of the machine for 16 ms on a write. A cluster that must fit on fewer machines could choose that,

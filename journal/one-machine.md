@@ -180,3 +180,15 @@ We did not find why the cold nights were quicker. The nights of 5 + 2 owe little
   so we think that [the I/O limit took stalls for queues](one-pace.md#stalls-of-the-host).
 - A node's own collections still mark a second at 2 to 5 ms on four cores. Its heap has only about 55,000 objects, yet marking takes 35 ms of CPU, half of it on first touching them.
 - Fewer processors for each storage node saved 2.9 of 9.2 cores, but writes went from 14 to 21 ms, and reads were no better.
+
+## Light traffic, timed again
+
+One node on four cores sent 3 million rows to one curl, in three alternating pairs on a guest that ran nothing else.
+
+| | Alone, s | Beside 500 reads a second, s | The node's CPU meanwhile, s |
+|---|---|---|---|
+| `1dd3f3f` | 4.4, 4.0, 4.5 | 7.1, 9.7, 11.9 | 4.0, 3.4, 3.8 |
+| `5db9d94` | 5.2, 4.3, 4.4 | 6.8, 6.2, 6.3 | 16.3, 15.0, 15.2 |
+
+The old build's second download probably found its rendering cached, and its worker was another process, so the last column may not compare like with like. 
+We suspected that giving way kept a second thread spinning, and that was wrong. On a busy machine, 2 million rows cost 11.9 to 13.0 s of CPU with it, and 11.2 to 13.2 s without.

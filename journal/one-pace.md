@@ -61,6 +61,7 @@ These had four storage nodes of 4 cores on separate machines, and no export node
 | | Again | 68 s | 1.18, 1.32, 1.25 | 1.27, 1.51, 1.74 | Void |
 | | Again, with a disturbed baseline | 50 s | 0.58, 0.61, 0.40 | 1.17, 1.19, 1.67 | Void |
 | | `3938e4a` | 70 s | 0.88, 0.92, 0.99 | 1.30, 1.39, 1.71 | Void |
+| | `5a602bf`, whose limit doubts isolated alarms | 47 s | 1.43, **1.52**, **1.66** | 1.63, 1.76, 1.91 | Void |
 | Disks of 30 MiB/s, with 1.4 GB of memory | `1dd3f3f` | 83 s | | 46 ms over the night; 74 ms in the worst 5 s | Void |
 | | `6d01e53` | 110 s | | 69 ms against 29; 176 ms in the worst 5 s | Void |
 | | Near `6038a59` | 109 s | 1.13, 1.23, 1.20 | 1.26, 1.35, 1.44 | Passed |

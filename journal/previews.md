@@ -5,7 +5,8 @@
 A transaction on several ranges took three Raft rounds: prepare, decide and apply. On the reference cluster its median was 48 ms, against a target of 20.
 [Trimming](live-cost.md) had saved only 5% of the CPU, and we concluded that only fewer commands and rounds could halve it.
 
-**We removed the third round. On one machine the median fell by a quarter, and CPU by about 3%.** So that conclusion was wrong. We do not expect this change to meet either target, but have not measured it on separate machines.
+**We removed the third round. On one machine the median fell by a quarter, and CPU by about 3%.** So that conclusion was wrong.
+On the reference cluster, together with other changes, the median was 39 and 50 ms in two baselines, and the nodes used 19 and 21 cores. Both targets are missed.
 
 ## Options
 

@@ -58,3 +58,9 @@ a second. This comes from arithmetic: one machine cannot offer that load. The pr
 
 - Entering a split in the map shifts its tail, on every node. It shows only while thousands of ranges split at once.
 - A pin wakes each range for two seconds of heartbeats, which cost more than its two entries.
+
+## Writes on 64 machines, with two rounds and adaptive admission
+
+At `980e2bd`, 64 nodes committed 575,000 row writes a second when offered more, and 4 nodes 60,000 to 66,000. That is 54 to 60% of linear, where it was 53%. [The scale page](../docs/scale.md#from-4-nodes-to-64) has each run.
+The earlier figures were 512,000 at a p99 of 379 ms, and 60,000 at 205 ms. This time 60,000 already built a queue. The hosts differ from day to day, and we ran no old build beside it, so a regression at 4 nodes is not ruled out.
+The busiest of the 64 machines was 84% busy at every rate. Nothing that we built reduces the packets between many nodes, so no gain was to be expected.
