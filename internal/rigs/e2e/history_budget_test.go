@@ -41,9 +41,7 @@ func newBudgeted(t *testing.T, cfg localcluster.Config) *budgeted {
 		for ; !done.Load() && t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
 			for _, n := range b.cluster.AllNodes() {
 				// The cache shrinks before history grows, so this order never adds up two different moments' worst.
-				ctx, cancel := context.WithTimeout(t.Context(), time.Second) // the node may be down
-				history, _ := metricOf(ctx, b.cluster, n, "tidemark_store_history_bytes")
-				cancel()
+				history := b.historyFilesOf(t.Context(), n)
 				b.peak.Store(max(b.peak.Load(), int64(history)+host.FileBytes(filepath.Join(n.Dir, "cache"))[0]))
 			}
 		}
@@ -171,4 +169,17 @@ func TestAnExportNodeOverItsBudgetDropsObserversAndEndsNothing(t *testing.T) {
 	c.wantFile(in)
 	c.end(in, c.export(client.ExportRequest{}))
 	c.until("the observers to return", func() bool { return observers() == c.status().Ranges })
+}
+
+// historyFilesOf waits for a node's answer for as long as the node runs. It returns zero for one that is down.
+func (b *budgeted) historyFilesOf(running context.Context, n *localcluster.Node) float64 {
+	for n.PID() != 0 && running.Err() == nil {
+		ctx, cancel := context.WithTimeout(running, time.Second)
+		history, err := metricOf(ctx, b.cluster, n, "tidemark_store_history_bytes")
+		if cancel(); err == nil {
+			return history
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	return 0
 }

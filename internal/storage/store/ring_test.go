@@ -17,7 +17,7 @@ func TestARingGivesTheLastValueOrNone(t *testing.T) {
 	} {
 		random, r := rand.New(rand.NewPCG(1, 0)), newRing(make([]byte, 8*indexShare*bucketLen), hash)
 		want, hits := map[string][]byte{}, 0
-		for step := range 60_000 {
+		for step := range 200_000 {
 			key := fmt.Sprint("c", random.IntN(150))
 			h := hash([]byte(key))
 			switch n := random.IntN(10); {
@@ -36,7 +36,7 @@ func TestARingGivesTheLastValueOrNone(t *testing.T) {
 				}
 			}
 		}
-		if hits < 3000 || !r.lapped {
+		if hits < 10_000 || !r.lapped {
 			t.Errorf("%s: only %d hits, lapped %v", name, hits, r.lapped)
 		}
 	}
