@@ -54,7 +54,7 @@ func (r *run) download(ctx context.Context) (_ finished, _ Sums, err error) {
 		if err == nil && got != start.File {
 			return damaged
 		}
-		return err
+		return changedIfGone(r.paths.part, err)
 	})
 	err = group.Wait()
 	if rows, ok := p.packer.(*parquetfile.Writer); ok && err == nil {
@@ -161,7 +161,7 @@ func (p *part) receive(ctx context.Context) (err error) {
 func (p *part) closeParquet(rows *parquetfile.Writer) error {
 	earlier, err := os.Open(p.run.paths.part)
 	if err != nil {
-		return err
+		return changedIfGone(p.run.paths.part, err)
 	}
 	defer earlier.Close()
 	if err := rows.Close(earlier); err != nil {

@@ -130,3 +130,11 @@ func overwrite(ctx context.Context, to, from string) error {
 	_, err = io.Copy(target, source)
 	return errors.Join(err, syncFile(target), target.Close())
 }
+
+// changedIfGone names the cause of a failure to open a file that this run has open already.
+func changedIfGone(path string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return errChanged(path)
+	}
+	return err
+}
