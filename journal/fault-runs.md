@@ -72,3 +72,8 @@ They ran against the first release, `1dd3f3f`.
 | Disks of 30 MiB/s whose cached pages were dropped every few seconds | All 100 copies and 106,000 reads were right |
 | 660 exports that ended, for all four reasons and up to 200 at once | Every node gave each one's 410 and reason, also after all were killed |
 | Cache files flipped, zeroed, cut short, removed or overwritten with one another, 7,054 times | All 158 of curl's files and 398 of `pull`'s were right |
+
+## Were writes with two nodes down slowed by two-round commits?
+
+The longest write with two of five nodes down was about 5 s in older tables, and 15 s in the newest. We ran seed 5150 of the same suite against four builds side by side, once each.
+With two nodes killed, it was 12.5 s at `56fc634` and 10.4 s at `980e2bd`. With two cut off, it was 14.3 and 10.0 s. So two-round commits and adaptive admission did not cause the rise. We ran no build older than `56fc634`.
