@@ -3,7 +3,7 @@
 On a link of 10 MB/s, 100 ms away, with all connections cut at once after each 400 KB, a pull took five times as long as on a clean link. The aim was 1.5 times. **It is missed, and TCP does not allow it.**
 
 The link was a throwaway dialer in the client. It delays each way, shares one rate between connections, charges a round trip to connect, and can double each connection's window from 14 KB as slow start does.
-It loses no packets, and the test machine's kernel has no `netem`, so **loss was not measured**. The copy is 81.5 MB on the wire. Each figure is one run.
+It loses no packets, and the test machine's kernel has no `netem`, so loss was [measured apart](#lost-packets). The copy is 81.5 MB on the wire. Each figure is one run.
 
 ## The floor
 
@@ -55,3 +55,8 @@ We first blamed the time limits, which `--base` does not adapt. No trace showed 
 The first was measured with the export node paused for 1.5 s in the middle of a pull. For the second it was paused from 6 s before the pull until 1.5 s into it, with cold caches, which by themselves make it 7 to 11 s.
 In both the storage nodes shared one core with six spinning processes, and served point reads. We have no trace of the first 44 s, so we cannot say which fault that was.
 A cluster that is starved enough also takes a minute to pin an instant, with or without a base.
+
+## Lost packets
+
+At `980e2bd`, one node and one `pull` ran on two virtual machines, 300 ms apart, with 10 MB/s, packets of 1,500 bytes, and BBR on the client's machine. The copy was 257 MB, and 40.9 MB on the wire.
+It took 15.8 and 12.9 s with no loss, and 17.9 s in one run with 1% lost each way. All three files had the same hash. The link alone needs 4 s, so round trips take most of the time for a copy this small.
