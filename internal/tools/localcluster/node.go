@@ -7,11 +7,14 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // stopGrace is how long a node has to hand over its work before it is killed.
@@ -147,7 +150,22 @@ func (n *Node) Stop() error {
 }
 
 // Pause freezes the node. Its connections stay open.
-func (n *Node) Pause() error { return n.signal(syscall.SIGSTOP) }
+// The signal takes effect later, so where the system shows threads, Pause waits until all of the node's have stopped.
+func (n *Node) Pause() error {
+	err := n.signal(syscall.SIGSTOP)
+	for deadline := time.Now().Add(5 * time.Second); err == nil && n.hasLiveThread() && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	return err
+}
+
+func (n *Node) hasLiveThread() bool {
+	threads, _ := procfs.AllThreads(n.PID()) // there are none without /proc, or once the process has gone
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && (stat.State == "R" || stat.State == "S" || stat.State == "D")
+	})
+}
 
 // Resume undoes Pause.
 func (n *Node) Resume() error { return n.signal(syscall.SIGCONT) }
