@@ -216,12 +216,7 @@ func (r *rig) awaitClean() {
 }
 
 func killNodes(nodes ...*localcluster.Node) {
-	for _, n := range nodes {
-		_ = n.Pause() // so that they die at one moment; it fails only for one that is dead already
-	}
-	for _, n := range nodes {
-		n.Kill()
-	}
+	_ = localcluster.KillTogether(nodes...) // it fails only for one that is dead already
 }
 
 // revive starts every node that is not running.

@@ -116,13 +116,8 @@ func (n *nemesis) killAll(ctx context.Context, b *injection) error {
 }
 
 // crash kills nodes at one moment, and brings them back one by one.
-func crash(ctx context.Context, b *injection, nodes []*localcluster.Node) (err error) {
-	for _, node := range nodes {
-		err = errors.Join(err, node.Pause())
-	}
-	for _, node := range nodes {
-		node.Kill()
-	}
+func crash(ctx context.Context, b *injection, nodes []*localcluster.Node) error {
+	err := localcluster.KillTogether(nodes...)
 	b.hold(ctx)
 	for _, i := range b.Perm(len(nodes)) {
 		err = errors.Join(err, nodes[i].Start())

@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -129,6 +130,18 @@ func (n *Node) Kill() {
 		_ = p.Kill() // it fails only if the process has just ended
 		<-p.done
 	}
+}
+
+// KillTogether kills nodes at one moment. It freezes all of them before it waits for any, so that none goes on working
+// while another dies. It returns an error if one was not running, and still kills the rest.
+func KillTogether(nodes ...*Node) (err error) {
+	for _, n := range nodes {
+		err = errors.Join(err, n.signal(syscall.SIGSTOP))
+	}
+	for _, n := range nodes {
+		n.Kill()
+	}
+	return err
 }
 
 // Stop asks the node to shut down, and returns once it has. A node that will not is killed.
