@@ -80,3 +80,18 @@ split at half the size (`db3183f`), and a rate-limited `pull` keeps one piece in
 On eight busy CPUs, read p99 with 40 instants was 1.40 times that without (1.27 to 1.63, six pairs), and we suspected the larger store.
 Looking at each window on a quieter machine showed otherwise: it was level while the instants were held, and 1.6 times while they were
 released. The likely cause is the range deletions in the memtable, which every read must look through until the flush. That is not confirmed.
+
+This command was run three times at `d40b007`, on a 32-core AMD EPYC guest with nothing else in it. The table takes more than one write for each row while the instants are held.
+
+    tidemark bench --dev 3 --rows 170000 --skew 0 --writes 6000 --reads 6000 --warmup 5s --baseline 15s \
+        --start staggered --spread 9s --hold 26s --no-download
+
+| Against the same load with no pins | Target | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|--:|
+| CPU of the nodes | 1.3 | 0.88 | 1.04 | 1.08 |
+| Read p99 while all are held, worst 5 s | 1.1 | 0.75 | **1.19** | **1.18** |
+| Read p99 while they are released, worst 5 s | | 0.76 | 1.37 | 1.37 |
+| Read p99 from the first pin to the last release | | 0.76 | 1.12 | 1.16 |
+
+In run 1 a busy host doubled the baseline, so its ratios mean little.
+Holding costs reads little; releasing 40 instants in 9 s costs them more, through compactions. [A later change](compaction-order.md) slowed those compactions, and these runs were not repeated after it.
