@@ -44,12 +44,13 @@ func New(source Source, codec *piece.Codec, pacer *pace.Pacer, metrics *metrics.
 	return &Renderer{source, codec, pacer, metrics, semaphore.NewWeighted(Slots(scale))}
 }
 
-// mostSlots bounds the pieces that a node with many cores works on at once. Each takes about 20 MB.
-const mostSlots = 32
+// mostSlots bounds the pieces that a node with many cores works on at once. Each takes up to 35 MB as columns.
+// What a node needs at rest does not shrink with its memory, and takes as much as lostSlots would.
+const mostSlots, lostSlots = 32, 2
 
 // Slots returns how many pieces a node scans at once, or compares at once.
 func Slots(scale memory.Scale) int64 {
-	return int64(max(1, min(runtime.GOMAXPROCS(0)-1, scale.Count(mostSlots))))
+	return int64(max(1, min(runtime.GOMAXPROCS(0)-1, scale.Count(mostSlots+lostSlots)-lostSlots)))
 }
 
 // Render scans this node's replica, and appends to b the rows from req.From up to the piece's end

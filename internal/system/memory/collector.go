@@ -15,10 +15,13 @@ const (
 	// mostHeadroom bounds the garbage that the collector waits for in a small heap.
 	mostHeadroom = 512 << 20
 	// marginPart of the limit is kept free, for what is allocated during a collection and between two looks.
-	marginPart = 8
+	// The largest transaction takes no less on a small node, so the margin is at least leastMargin.
+	marginPart, leastMargin = 8, 128 << 20
 	// The process is looked at more often once it has half of its limit.
 	lookEvery, lookCloselyEvery = time.Second, 100 * time.Millisecond
 	warnEvery                   = time.Minute
+	// Trimming C's allocator holds its locks, so the next waits trimRest times as long as the last took.
+	trimRest, mostTrimRest = 200, 2 * time.Second
 )
 
 // usage is what the process holds.
@@ -31,11 +34,16 @@ type usage struct {
 
 // Keep sets the garbage collector by what the process holds, for ever. GOGC and GOMEMLIMIT override it.
 func (p Plan) Keep(log *slog.Logger) {
+	tuneMalloc()
 	runtime.GC()
-	var warned time.Time
+	var warned, trimDue time.Time
 	var percent, limit int64
 	for {
 		u := measure()
+		if began := time.Now(); u.resident > p.Limit/2 && began.After(trimDue) {
+			trimMalloc()
+			trimDue, u = began.Add(min(trimRest*time.Since(began), mostTrimRest)), measure()
+		}
 		// Each of these calls stops the world, so small changes are left out.
 		if want := p.gcPercent(u); os.Getenv("GOGC") == "" && differs(percent, want, want/8) {
 			percent = want
@@ -73,7 +81,7 @@ func (p Plan) runtimeLimit(u usage) int64 {
 		outside = max(outside, p.Rows)
 	}
 	// A limit close to what is alive would have the collector run without a break.
-	return max(p.Limit-p.Limit/marginPart-max(outside, 0), u.live+u.live/4+u.overhead)
+	return max(p.Limit-max(p.Limit/marginPart, leastMargin)-max(outside, 0), u.live+u.live/4+u.overhead)
 }
 
 func measure() (u usage) {

@@ -33,8 +33,10 @@ func TestPlans(t *testing.T) {
 }
 
 func TestTheRuntimeGetsWhatTheRestOfTheProcessLeaves(t *testing.T) {
-	p := Plan{Limit: 800, Rows: 200}
-	must.Equal(t, "before the rows have filled", p.runtimeLimit(usage{resident: 100, runtime: 70}), 500)
-	must.Equal(t, "with more outside the heap", p.runtimeLimit(usage{resident: 600, runtime: 300, live: 100}), 400)
-	must.Equal(t, "with too much alive", p.runtimeLimit(usage{resident: 700, runtime: 400, live: 360, overhead: 20}), 470)
+	p := Plan{Limit: 8 * gib, Rows: 2 * gib}
+	must.Equal(t, "before the rows have filled", p.runtimeLimit(usage{resident: 1000 * mib, runtime: 700 * mib}), 5*gib)
+	must.Equal(t, "with more outside the heap", p.runtimeLimit(usage{resident: 6 * gib, runtime: 3 * gib, live: gib}), 4*gib)
+	must.Equal(t, "with too much alive", p.runtimeLimit(usage{resident: 7 * gib, runtime: 4 * gib, live: 3600 * mib, overhead: 200 * mib}), 4700*mib)
+	p = Plan{Limit: LeastLimit, Rows: 128 * mib}
+	must.Equal(t, "on a small node", p.runtimeLimit(usage{resident: 300 * mib, runtime: 200 * mib, live: 50 * mib}), 284*mib)
 }

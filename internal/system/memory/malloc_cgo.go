@@ -1,0 +1,27 @@
+package memory
+
+/*
+#include <stdlib.h>
+
+#ifdef __GLIBC__
+#include <malloc.h>
+static void fix_thresholds(int bytes) { mallopt(M_MMAP_THRESHOLD, bytes); mallopt(M_TRIM_THRESHOLD, bytes); }
+static void trim(void) { malloc_trim(0); }
+#else
+static void fix_thresholds(int bytes) {}
+static void trim(void) {}
+#endif
+*/
+import "C"
+
+// In a build with cgo, the store takes its blocks and memtables from C's allocator. The one in glibc has an arena for each
+// thread, and keeps what was freed there. Left alone, it holds several times as much as the store is using.
+
+// mappedBytes is the size from which an allocation has a mapping of its own. A block with the widest row is smaller.
+const mappedBytes = 2 << 20
+
+// tuneMalloc stops glibc from raising its thresholds to the size of a memtable, after which each arena keeps twice that.
+func tuneMalloc() { C.fix_thresholds(mappedBytes) }
+
+// trimMalloc gives the free pages inside the arenas back to the system.
+func trimMalloc() { C.trim() }
