@@ -27,6 +27,8 @@ type group struct {
 	probing    bool // this round, an empty append may be what finds a follower's place
 
 	readsForProbe bool // Raft is making an append that may be a probe
+	readsToApply  bool // Raft is handing out committed entries
+	moreToApply   bool // it last did not hand out all, and waits to hear that those were applied
 
 	// invitation is the leader's request that this replica take over. It is held until all that is committed
 	// has been applied, because Raft would drop it if a change of members were among those entries. It lapses
@@ -77,6 +79,9 @@ func (g *group) receive(m *message) {
 	case hints:
 		g.store.receive(m.Entries)
 		g.store.passed(g.Progress()) // a heartbeat may have brought the commit first
+		return
+	}
+	if !g.hasRoomFor(&m.Message) {
 		return
 	}
 	g.found(base.ReplicaID(m.From))
@@ -172,7 +177,9 @@ func (g *group) process() {
 		g.invitation = nil
 	}
 	if g.raft.HasReady() {
+		g.readsToApply = true
 		rd := g.raft.Ready()
+		g.readsToApply = false
 		if rd.SoftState != nil || !raft.IsEmptyHardState(rd.HardState) && rd.Term != g.hard.Term {
 			g.noteLeader(&rd)
 		}
@@ -190,7 +197,7 @@ func (g *group) process() {
 	g.scheduleHeld()
 	g.structural, g.probing = false, false
 	g.grantLease()
-	if awaits := g.invitation != nil || g.leading && g.appliedIndex < g.lease.structural; g.awaitsApply.Swap(awaits) != awaits && awaits {
+	if awaits := g.invitation != nil || g.moreToApply || g.leading && g.appliedIndex < g.lease.structural; g.awaitsApply.Swap(awaits) != awaits && awaits {
 		g.host.steps.wake() // the news may be in the queue already
 	}
 }
@@ -201,6 +208,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 		// A commit index alone is not worth a write: it goes with the next entries.
 		if mustSync || len(m.Responses) > 0 {
 			job := logJob{group: g, write: mustSync, hard: g.hard, entries: m.Entries, responses: m.Responses}
+			g.host.writer.unlogged.Add(dataBytes(m.Entries))
 			g.stepper.appends = append(g.stepper.appends, job)
 		}
 	case raftpb.MsgStorageApply:

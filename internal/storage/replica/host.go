@@ -66,7 +66,7 @@ type Config struct {
 	Clock func() time.Duration
 	// LogBytes is how much log to keep for replicas that fall behind.
 	LogBytes int64
-	// Memory sizes the write buffers.
+	// Memory sizes the write buffers, and bounds the entries that are held in memory.
 	Memory memory.Scale
 	// Open restores a state machine.
 	Open func(id base.RangeID, state []byte, store statemachine.Store) (statemachine.Machine, error)

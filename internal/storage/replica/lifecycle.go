@@ -24,7 +24,7 @@ func (h *Host) load() error {
 	view := h.Store.View()
 	view.Scan(rangeKey(statemachine.StateSpace, 0), rangeKey(statemachine.StateSpace, math.MaxUint64), func(key, value []byte) bool {
 		id := base.RangeID(binary.BigEndian.Uint64(key[len(statemachine.StateSpace):]))
-		if rec := records[id]; string(key) == settledKey(id) {
+		if rec := records[id]; string(key) != partKey(id, 0) { // a later part, or the settled layer
 			rec.state = append(rec.state, value...)
 			records[id] = rec
 		} else {
@@ -70,7 +70,7 @@ func (h *Host) logReaches(id base.RangeID, rec record) bool {
 func (h *Host) open(id base.RangeID, rec record) *Replica {
 	r := &Replica{
 		host: h, rangeID: id, id: rec.id, buffer: h.Store.NewBuffer(),
-		pending: map[uint64]proposal{}, applied: rec.applied, saved: rec.applied.Index,
+		pending: map[uint64]proposal{}, applied: rec.applied, saved: rec.applied.Index, stateBytes: len(rec.state),
 	}
 	r.store.Buffer = r.buffer
 	var err error
@@ -116,10 +116,10 @@ func (r *Replica) start(heir base.NodeID) {
 		CheckQuorum:               true,
 		StepDownOnRemoval:         true,
 		DisableProposalForwarding: true,
-		MaxSizePerMsg:             1 << 20,
+		MaxSizePerMsg:             fullFrameBytes,
 		MaxInflightMsgs:           1024,
-		MaxInflightBytes:          8 << 20,
-		MaxCommittedSizePerReady:  4 << 20,
+		MaxInflightBytes:          uint64(max(h.Memory.Bytes(inflightBytes), fullFrameBytes)),
+		MaxCommittedSizePerReady:  uint64(h.Memory.Bytes(applyBatchBytes)),
 		MaxUncommittedEntriesSize: 32 << 20,
 		Logger:                    raftLogger{h.Logger.With("range", r.rangeID)},
 	})
@@ -173,7 +173,7 @@ func (h *Host) Bootstrap(d base.Descriptor, state []byte) {
 		return
 	}
 	buffer := h.Store.NewBuffer()
-	buffer.Set(rangeKey(statemachine.StateSpace, d.ID), rec.encode())
+	setRecord(buffer, d.ID, rec)
 	buffer.Commit()
 	h.Store.Flush() // the log is of no use without the state that it starts from
 	h.add(d.ID, rec).start(d.Replicas[0].ID.Node())
@@ -184,7 +184,7 @@ func (h *Host) Bootstrap(d base.Descriptor, state []byte) {
 func (r *Replica) split(c *statemachine.Child) {
 	h := r.host
 	rec := record{r.id, origin, c.State}
-	r.buffer.Set(rangeKey(statemachine.StateSpace, c.Descriptor.ID), rec.encode())
+	setRecord(r.buffer, c.Descriptor.ID, rec)
 	r.save()
 	child := h.open(c.Descriptor.ID, rec)
 	h.mu.Lock()
@@ -244,7 +244,7 @@ func (r *Replica) erase() {
 	for _, in := range intervals {
 		r.buffer.DeleteRange(in.Start, in.End)
 	}
-	r.buffer.Delete(rangeKey(statemachine.StateSpace, r.rangeID))
+	r.deleteParts(0)
 	r.buffer.Delete(settledKey(r.rangeID))
 	r.buffer.Commit()
 	r.host.Store.Flush()

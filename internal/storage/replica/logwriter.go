@@ -40,6 +40,7 @@ type logWriter struct {
 	// could fill a small disk meanwhile, and cutting the log needs room to flush the store.
 	grown chan struct{}
 
+	unlogged  atomic.Int64 // bytes of the jobs' entries
 	slowInRow atomic.Int32
 	busySince atomic.Int64 // on the host's clock; zero when idle
 }
@@ -100,21 +101,20 @@ func (w *logWriter) runSome(jobs []logJob) int {
 		jobs[0].alone()
 		return 1
 	}
-	n := 0
-	for bytes := 0; n < len(jobs) && jobs[n].alone == nil && bytes < maxWriteBytes; n++ {
+	n, bytes := 0, int64(0)
+	for ; n < len(jobs) && jobs[n].alone == nil && bytes < maxWriteBytes; n++ {
 		if job := &jobs[n]; job.write {
 			w.writes = append(w.writes, raftlog.Write{
 				Range: job.group.rangeID, Replica: job.group.id, HardState: job.hard, Entries: job.entries,
 			})
-			for i := range job.entries {
-				bytes += len(job.entries[i].Data)
-			}
 		}
+		bytes += dataBytes(jobs[n].entries)
 	}
 	began := w.host.now()
 	if len(w.writes) == 0 || w.append(w.writes) {
 		w.respond(jobs[:n])
 	}
+	w.unlogged.Add(-bytes)
 	took := w.host.now() - began
 	if len(w.writes) > 0 && w.host.Synced != nil {
 		w.host.Synced(took)

@@ -50,6 +50,7 @@ type Replica struct {
 	waiters []waiter
 	stopped bool
 
+	stateBytes     int  // the state in the store is no longer than this
 	saveBeforeScan bool // see [statemachine.Outcome]
 }
 

@@ -31,9 +31,11 @@ const (
 // its own while it waits for the log, so a pause in the log's writer might never end.
 func init() { syncEvery = 0 }
 
-// notebook is a machine with two commands. "KEY TEXT" adds to a key's value, so that a command
+// notebook is a machine with three commands. "KEY TEXT" adds to a key's value, so that a command
 // which is lost, or applied twice, shows. "split KEY" gives the keys from there on to secondRange.
+// "keep TEXT" replaces a text that is part of its state.
 type notebook struct {
+	kept            []byte
 	descriptor      base.Descriptor
 	store           statemachine.Store
 	previews, terms atomic.Int32 // calls that it has had
@@ -41,12 +43,15 @@ type notebook struct {
 
 func openNotebook(_ base.RangeID, state []byte, s statemachine.Store) (statemachine.Machine, error) {
 	n := &notebook{store: s}
-	_, err := n.descriptor.UnmarshalMsg(state)
+	var err error
+	n.kept, err = n.descriptor.UnmarshalMsg(state)
 	return n, err
 }
 
-func (n *notebook) Descriptor() base.Descriptor   { return n.descriptor }
-func (n *notebook) AppendState(dst []byte) []byte { return statemachine.Encode(dst, &n.descriptor) }
+func (n *notebook) Descriptor() base.Descriptor { return n.descriptor }
+func (n *notebook) AppendState(dst []byte) []byte {
+	return append(statemachine.Encode(dst, &n.descriptor), n.kept...)
+}
 
 func (n *notebook) SetMembers(replicas []base.Replica, observer base.NodeID) {
 	n.descriptor.Replicas, n.descriptor.Observer = replicas, observer
@@ -72,6 +77,8 @@ func (n *notebook) Apply(_ uint64, command []byte) statemachine.Outcome {
 		right := n.descriptor
 		right.ID, right.Span.Start, n.descriptor.Span.End = secondRange, base.Key(rest), base.Key(rest)
 		out.Child = &statemachine.Child{Descriptor: right, State: statemachine.Encode(nil, &right)}
+	} else if word == "keep" {
+		n.kept = []byte(rest)
 	} else {
 		n.store.Set(statemachine.RowSpace+word, slices.Concat(n.store.Get(statemachine.RowSpace+word), []byte(rest)))
 	}

@@ -3,7 +3,9 @@ package replica
 import (
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
 // A replica's writes wait in its buffer until there are saveBytes of them, or for saveEvery.
@@ -16,13 +18,28 @@ const (
 // save writes the buffer, the state and the applied index in one batch. The caller holds r.mu.
 func (r *Replica) save() {
 	state, settled := statemachine.Layers(r.machine)
-	r.buffer.Set(rangeKey(statemachine.StateSpace, r.rangeID), record{r.id, r.applied, state}.encode())
+	r.deleteParts(partsOf(len(state)))
+	setRecord(r.buffer, r.rangeID, record{r.id, r.applied, state})
+	r.stateBytes = len(state)
 	if settled != nil {
 		r.buffer.Set(settledKey(r.rangeID), settled)
 	}
 	r.buffer.Commit()
 	r.saved, r.savedAt, r.saveBeforeScan = r.applied.Index, r.host.now(), false
 	r.host.stateBytes.Add(uint64(len(state) + len(settled)))
+}
+
+func setRecord(buffer *store.Buffer, id base.RangeID, rec record) {
+	for key, value := range rec.values(id) {
+		buffer.Set(key, value)
+	}
+}
+
+// deleteParts deletes the parts of the saved record, from one on.
+func (r *Replica) deleteParts(from int) {
+	for part := from; part < partsOf(r.stateBytes); part++ {
+		r.buffer.Delete(partKey(r.rangeID, part))
+	}
 }
 
 // InspectForScan is [Replica.Inspect] for a caller that will read the machine's records from a view of the store.
@@ -39,8 +56,9 @@ func (r *Replica) InspectForScan(f func(statemachine.Machine)) {
 func (h *Host) SavedStateBytes() uint64 { return h.stateBytes.Load() }
 
 // saveIfLarge saves a buffer that has reached saveBytes. The caller holds r.mu.
+// While the state is large it waits for more, or each wide row would cost a copy of all the rows that are prepared.
 func (r *Replica) saveIfLarge() {
-	if r.buffer.Bytes() >= r.host.Memory.Count(saveBytes) {
+	if r.buffer.Bytes() >= max(r.host.Memory.Count(saveBytes), r.stateBytes/2) {
 		r.save()
 	}
 }

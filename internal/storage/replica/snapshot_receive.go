@@ -13,7 +13,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
-	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
@@ -76,7 +75,12 @@ func (h *Host) importSnapshot(body io.Reader) error {
 	if in.err != nil {
 		return in.err
 	}
-	if err := errors.Join(files.Set([]byte(rangeKey(statemachine.StateSpace, d.ID)), encoded), files.Finish()); err != nil {
+	for key, value := range rec.values(d.ID) {
+		if err := files.Set([]byte(key), value); err != nil {
+			return err
+		}
+	}
+	if err := files.Finish(); err != nil {
 		return err
 	}
 	return h.install(d, rec, files)

@@ -33,8 +33,13 @@ func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
 }
 
 func (s storage) Entries(lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
-	if g := s.replica.group; g != nil && g.readsForProbe {
+	switch g := s.replica.group; {
+	case g != nil && g.readsForProbe:
 		maxSize = min(maxSize, probeBytes)
+	case g != nil && g.readsToApply:
+		entries, err := s.replica.entries(s.Group, lo, hi, min(maxSize, g.stepper.applyShare()))
+		g.moreToApply = uint64(len(entries)) < hi-lo
+		return entries, err
 	}
 	return s.replica.entries(s.Group, lo, hi, maxSize)
 }

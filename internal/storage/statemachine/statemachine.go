@@ -12,7 +12,7 @@ const (
 	RepeatSpace    = "i" // outcomes of transactions that may be repeated
 	MetaSpace      = "m" // the meta group's records
 	PieceSpace     = "p" // the pieces of each pinned instant
-	StateSpace     = "s" // one record for each replica, and a second if its machine is [Layered]
+	StateSpace     = "s" // each replica's state, in one record or several
 	TombstoneSpace = "x" // replicas that were removed
 )
 

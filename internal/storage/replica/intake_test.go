@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func TestAFollowerTakesNoEntriesWhileTooManyWaitForItsLog(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		leader, writer := r.leader("b", 1), &r.host(3).writer
+		stalled := make(chan struct{})
+		writer.jobs.push(logJob{alone: func() { <-stalled }})
+		write := func(text string) (unlogged int64) {
+			r.check(propose(leader, "b "+text))
+			synctest.Wait()
+			return writer.unlogged.Load()
+		}
+		first := write("1")
+		must.Equal(t, "bytes that wait for the log", first, int64(proposalIDLen+len("b 1")))
+
+		writer.unlogged.Add(mostUnloggedBytes) // as if other ranges had brought that much
+		must.Equal(t, "after another entry", write("2"), first+mostUnloggedBytes)
+		writer.unlogged.Add(-mostUnloggedBytes)
+
+		close(stalled)
+		r.awaitValue(3, "b", "12")
+		synctest.Wait()
+		must.Equal(t, "once all is logged", writer.unlogged.Load(), 0)
+		must.Equal(t, "snapshots", r.installed, 0)
+	})
+}
+
+func TestEntriesThatAreAppliedInSeveralBatchesWaitForNoTick(t *testing.T) {
+	withRig(t, 1, 1, func(t *testing.T, r *rig) {
+		leader, began := r.leader("b", 1), time.Now()
+		stalled := make(chan struct{})
+		r.host(1).writer.jobs.push(logJob{alone: func() { <-stalled }}) // so that they are committed together
+		small, large := submit(leader, "b ."), submit(leader, "c "+strings.Repeat(".", applyBatchBytes))
+		synctest.Wait()
+		close(stalled)
+		must.Do(<-small, <-large)
+		must.Equal(t, "the wait", time.Since(began), 0)
+	})
+}
