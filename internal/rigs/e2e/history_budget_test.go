@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,8 +19,7 @@ const budgetRows, budgetWidth, budgetBytes = 8000, 1667, 12_000_000
 // budgeted is a ledger on nodes that have little disk for exports.
 type budgeted struct {
 	*churn
-	impatient *churn       // its client tries nothing twice
-	peak      atomic.Int64 // of one node's files of history and cache
+	impatient *churn // its client tries nothing twice
 }
 
 func newBudgeted(t *testing.T, cfg localcluster.Config) *budgeted {
@@ -29,24 +27,25 @@ func newBudgeted(t *testing.T, cfg localcluster.Config) *budgeted {
 	b := &budgeted{churn: newChurn(t, startWatched(t, cfg), budgetRows, budgetWidth, 4, 0)}
 	b.impatient = &churn{TB: t, client: newClient(t, b.cluster, client.Config{RetryFor: time.Nanosecond})}
 	var watching sync.WaitGroup
-	var done atomic.Bool
-	t.Cleanup(func() {
-		done.Store(true)
-		if watching.Wait(); b.peak.Load() > budgetBytes {
-			t.Errorf("a node held %d bytes for exports, of %d allowed", b.peak.Load(), budgetBytes)
-		}
-		t.Logf("the peak was %d%% of the budget", 100*b.peak.Load()/budgetBytes)
-	})
-	watching.Go(func() {
-		for ; !done.Load() && t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
-			for _, n := range b.cluster.AllNodes() {
-				// The cache shrinks before history grows, so this order never adds up two different moments' worst.
-				history := b.historyFilesOf(t.Context(), n)
-				b.peak.Store(max(b.peak.Load(), int64(history)+host.FileBytes(filepath.Join(n.Dir, "cache"))[0]))
-			}
-		}
-	})
+	t.Cleanup(watching.Wait)
+	for _, n := range b.cluster.AllNodes() {
+		watching.Go(func() { b.watch(n) })
+	}
 	return b
+}
+
+// watch fails the test if a node's files of history and cache exceed the budget at any time before the test ends.
+func (b *budgeted) watch(n *localcluster.Node) {
+	var peak, mostHistory int64
+	for ; b.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
+		// The cache shrinks before history grows, so this order never adds up two different moments' worst.
+		history := int64(b.historyFilesOf(b.Context(), n))
+		peak, mostHistory = max(peak, history+host.FileBytes(filepath.Join(n.Dir, "cache"))[0]), max(mostHistory, history)
+	}
+	if peak > budgetBytes || mostHistory == 0 {
+		b.Errorf("node %d was seen with up to %d bytes for exports, of %d allowed, and up to %d of history", n.Number, peak, budgetBytes, mostHistory)
+	}
+	b.Logf("the peak of node %d was %d%% of the budget", n.Number, 100*peak/budgetBytes)
 }
 
 // writeUntil adds at most 2% of the budget to history each second, until done says so.
