@@ -26,6 +26,11 @@ func PressureOf(load meta.Load) Pressure {
 	if load.HistoryBytes > 0 {
 		free -= min(secondsToFree*load.DiskFilling, reserve)
 	}
+	// Freeing one pin takes room for a moment, and that must end no others. So pins end only if the disk will
+	// still be short afterwards, or if writes are in danger meanwhile.
+	if free >= reserve/8 && free < reserve/2 {
+		free = min(free+load.DiskReturning, reserve/2)
+	}
 	switch {
 	case load.DiskFree < reserve/16:
 		return NoWrites

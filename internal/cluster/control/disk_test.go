@@ -55,3 +55,24 @@ func TestABudgetEndsPinsOnlyOnceTheLastEndingHasShown(t *testing.T) {
 		t.Errorf("it ends %v after a second, and %v after an hour", early, late)
 	}
 }
+
+func TestRoomThatIsComingBackEndsNoPins(t *testing.T) {
+	const disk = 8000 // so the reserve is 1600
+	for _, c := range []struct {
+		free, returning, filling int64
+		want                     Pressure
+	}{
+		{260, 700, 0, NoCache}, // compactions are freeing a pin that was ended at 700
+		{260, 300, 0, EvictingPins},
+		{260, 100, 0, NoPins},
+		{700, 5000, 0, NoCache},  // the cache and new pins wait until the room is there
+		{199, 5000, 0, NoPins},   // writes are in danger
+		{700, 5000, 200, NoPins}, // or soon will be
+		{99, 5000, 0, NoWrites},
+	} {
+		load := meta.Load{DiskBytes: disk, DiskFree: c.free, DiskReturning: c.returning, DiskFilling: c.filling, HistoryBytes: 1}
+		if got := PressureOf(load); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}

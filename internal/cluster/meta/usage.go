@@ -57,6 +57,8 @@ type Load struct {
 	DiskBound    bool          // its disk holds them back: it is slow, or has no room for the cache
 	Replicas     int           // on the node, observers included
 	Budget       Budget
+	// DiskReturning is the room that the store is about to give back. It is measured only on a disk so full that pins may end.
+	DiskReturning int64
 }
 
 // Budget is a node's disk for exports, and the bytes of files that count against it.

@@ -53,14 +53,15 @@ func (b *diskBudget) balance() meta.Budget {
 	unflushed := db.UnflushedHistoryBytes() // first, so that a flush in between is counted twice and not missed
 	files := db.HistoryFileBytes()
 	room := min(k.CacheBytes, UsableBytes(k.ExportDiskBytes)-files-unflushed)
-	if control.PressureOf(k.diskLoad()) >= control.NoCache {
+	pressure := control.PressureOf(k.diskLoad())
+	if pressure >= control.NoCache {
 		room = 0
 	}
 	k.Exports.SetCacheLimit(max(room, 0))
 	b.smallCache.Store(room <= 0 || k.Exports.CacheTooSmall())
 
 	budget := needing(files + unflushed)
-	if db.SetTight(budget.Full()); budget.Full() {
+	if db.SetTight(budget.Full() || pressure >= control.NoNewPins); budget.Full() {
 		// Near the limit the figure decides whether pins end, so it must not count what is deleted, or what compression will save.
 		flushed := func() meta.Budget { return needing(db.HistoryFileBytes() - db.DeletedHistoryBytes()) }
 		budget = flushed()

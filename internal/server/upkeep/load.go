@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
@@ -29,8 +30,14 @@ func (k *Keeper) CoresSaturated() bool {
 // diskLoad returns the part of the node's load that [control.PressureOf] looks at.
 func (k *Keeper) diskLoad() meta.Load {
 	load := meta.Load{HistoryBytes: k.historyBytes.Load(), DiskFilling: k.filling.rate.Load()}
-	if disk, err := vfs.Default.GetDiskUsage(k.Dir); err == nil {
-		load.DiskBytes, load.DiskFree = int64(disk.TotalBytes), int64(disk.AvailBytes)
+	look := func() {
+		if disk, err := vfs.Default.GetDiskUsage(k.Dir); err == nil {
+			load.DiskBytes, load.DiskFree = int64(disk.TotalBytes), max(load.DiskFree, int64(disk.AvailBytes))
+		}
+	}
+	if look(); control.PressureOf(load) >= control.EvictingPins {
+		load.DiskReturning = k.Host.Store.ReturningBytes()
+		look() // what has come back since the first look is in neither figure
 	}
 	return load
 }

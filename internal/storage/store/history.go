@@ -24,13 +24,8 @@ func (s *Store) HistoryFileBytes() (bytes int64) {
 
 // DeletedHistoryBytes returns the part of [Store.HistoryFileBytes] that has been deleted, and has yet to be given back.
 // It looks at the files once for each such deletion.
-func (s *Store) DeletedHistoryBytes() (bytes int64) {
-	for _, in := range s.reclaimer.outstanding() {
-		if isHeld(in.Start) {
-			bytes += s.estimate(in)
-		}
-	}
-	return bytes
+func (s *Store) DeletedHistoryBytes() int64 {
+	return s.covered(slices.DeleteFunc(slices.Concat(s.reclaimer.outstanding()), func(d deletion) bool { return !isHeld(d.Start) }))
 }
 
 // UnflushedHistoryBytes returns the size of the history in buffers and memtables, before compression.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -10,8 +11,13 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-// mostBegun is how many compactions Pebble may begin while one is asked for.
-const mostBegun = 16
+const (
+	// mostBegun is how many compactions Pebble may begin while one is asked for.
+	mostBegun = 16
+	// Each compaction that has begun needs this many units of free disk. Until it ends, it keeps
+	// every file that the store had when it began, even those that other compactions have replaced.
+	unitsPerCompaction = 8
+)
 
 // lineup decides which of the compactions that have begun may write. The others stand still.
 //
@@ -21,6 +27,7 @@ type lineup struct {
 	mu      sync.Mutex
 	jobs    []job // the wanted ones, and then the others; each kind in the order in which they began
 	desired []statemachine.Interval
+	room    int // for how many the disk has room; zero if that is not known
 }
 
 // job is a compaction that has begun.
@@ -38,10 +45,18 @@ func width() int { return max(1, min(runtime.GOMAXPROCS(0)/2, 4)) }
 func (l *lineup) concurrency() (lower, upper int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	most := cmp.Or(l.room, mostBegun)
 	if len(l.desired) > 0 {
-		return mostBegun, mostBegun
+		return most, most
 	}
-	return 1, width()
+	return 1, min(most, width())
+}
+
+// fit lets only as many compactions begin as a disk with some free units has room for, but at least one.
+func (l *lineup) fit(freeUnits uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.room = int(min(max(freeUnits/unitsPerCompaction, 1), mostBegun))
 }
 
 // favor puts the compactions of some intervals first, until the next call.

@@ -98,9 +98,12 @@ func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 	var written [leastFillTime / paceEvery]int64
 	for i := 0; wait.For(ctx, paceEvery) == nil; i = (i + 1) % len(written) {
 		now, total := pressure{asked: p.asked.Swap(false)}, s.Written()
+		disk, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
+		if err == nil {
+			p.lineup.fit(disk.AvailBytes / uint64(unit))
+		}
 		if now.asked {
 			m := s.db.Metrics()
-			disk, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
 			size := s.options.MemTableSize
 			now.filling, now.memTables = total-written[i] > int64(size), int((m.MemTable.Size+size-1)/size)
 			now.diskShort = err != nil || disk.AvailBytes < max(uint64(roomyUnits*unit), disk.TotalBytes/roomyShare)

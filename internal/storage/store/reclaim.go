@@ -49,7 +49,8 @@ type reclaimer struct {
 
 	mu    sync.Mutex
 	fresh []statemachine.Interval
-	taken []statemachine.Interval // by the loop, and not yet given back
+	taken []deletion // by the loop, which is gathering or freeing them
+	left  []deletion // not worth freeing when the loop last looked
 
 	waiting []statemachine.Interval // deleted, and not yet worth compacting; the loop's own
 	// mostGain has the bytes that each waiting deletion can have covered. Records that are written into its interval later are no gain.
@@ -90,11 +91,24 @@ func (r *reclaimer) note(deleted []statemachine.Interval) {
 	}
 }
 
-// outstanding returns the deletions whose room may not have been given back.
-func (r *reclaimer) outstanding() []statemachine.Interval {
+// outstanding returns the deletions whose room may not have been given back: those that are being freed, and those that are left for later.
+func (r *reclaimer) outstanding() (freeing, left []deletion) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.Concat(r.fresh, r.taken)
+	return append(unmeasured(r.fresh), r.taken...), slices.Clone(r.left)
+}
+
+// publish sets what [reclaimer.outstanding] says of the deletions that the loop has.
+func (r *reclaimer) publish(freeing, left []statemachine.Interval) {
+	bounded := func(intervals []statemachine.Interval) (deleted []deletion) {
+		for _, in := range intervals {
+			deleted = append(deleted, deletion{in, r.mostGain[in]})
+		}
+		return deleted
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.taken, r.left = bounded(freeing), bounded(left)
 }
 
 func (r *reclaimer) nudge() {
@@ -109,13 +123,15 @@ func (r *reclaimer) round(ctx context.Context) {
 	r.waiting = r.store.bridge(r.waiting, r.edgeBytes)
 	r.boundGains()
 	stretches := r.stretches()
-	var due []statemachine.Interval
+	var due, freeing, left []statemachine.Interval
 	for _, s := range stretches {
 		if r.worthwhile(s) {
-			due = append(due, s.Interval)
+			due, freeing = append(due, s.Interval), append(freeing, s.deleted...)
+		} else {
+			left = append(left, s.deleted...)
 		}
 	}
-	if len(due) == 0 {
+	if r.publish(freeing, left); len(due) == 0 {
 		return
 	}
 	r.store.pacer.lineup.favor(due) // before the flush, at whose end Pebble asks how many compactions it may begin
@@ -138,19 +154,21 @@ func (r *reclaimer) round(ctx context.Context) {
 			r.note(s.deleted) // the disk is full, or the store is closing; any other error fails the store
 		}
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.taken = slices.Clone(r.waiting)
+	r.publish(nil, r.waiting)
 }
 
 // boundGains measures the deletions that have just begun to wait, and forgets those that no longer do.
 func (r *reclaimer) boundGains() {
-	unflushed := int64(r.store.db.Metrics().MemTable.Size)
+	memTables, history := int64(r.store.db.Metrics().MemTable.Size), r.store.UnflushedHistoryBytes()
 	bounds := make(map[statemachine.Interval]int64, len(r.waiting))
 	for _, in := range r.waiting {
 		bound, known := r.mostGain[in]
-		if !known {
-			bound = r.store.estimate(in) + unflushed
+		switch {
+		case known:
+		case isHeld(in.Start):
+			bound = r.store.estimate(in) + history
+		default:
+			bound = r.store.estimate(in) + memTables
 		}
 		bounds[in] = bound
 	}
@@ -206,7 +224,7 @@ func (r *reclaimer) gather(ctx context.Context) error {
 		}
 		r.mu.Lock()
 		fresh := r.fresh
-		r.fresh, r.taken = nil, append(r.taken, fresh...)
+		r.fresh, r.taken = nil, append(r.taken, unmeasured(fresh)...)
 		r.mu.Unlock()
 		for _, in := range fresh {
 			delete(r.mostGain, in) // the same interval has been deleted again

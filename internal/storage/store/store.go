@@ -122,6 +122,15 @@ func (s *Store) estimate(in statemachine.Interval) int64 {
 	return int64(bytes)
 }
 
+// ReturningBytes estimates how much disk the store is about to give back. That is the second copies that compactions hold,
+// the files that are replaced and not yet unlinked, and the deleted records that are being freed.
+func (s *Store) ReturningBytes() int64 {
+	freeing, _ := s.reclaimer.outstanding()
+	deleted := s.covered(freeing) // first, so that a file that is dropped in between is counted twice and not missed
+	m := s.db.Metrics()
+	return deleted + m.Compact.InProgressBytes + int64(m.Table.ZombieSize+m.Table.ObsoleteSize)
+}
+
 // Flush makes everything that has been committed durable.
 func (s *Store) Flush() { s.pacer.hurrying(func() { s.check(s.db.Flush()) }) }
 

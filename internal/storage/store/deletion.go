@@ -1,0 +1,40 @@
+package store
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// deletion is an interval that has been deleted, and whose room may not have been given back.
+type deletion struct {
+	statemachine.Interval
+	most int64 // the bytes that it can have covered; records that are written into it later are not deleted
+}
+
+// unmeasured returns deletions that are so new that whatever lies in their intervals is taken to be deleted.
+func unmeasured(intervals []statemachine.Interval) []deletion {
+	deleted := make([]deletion, len(intervals))
+	for i, in := range intervals {
+		deleted[i] = deletion{in, math.MaxInt64}
+	}
+	return deleted
+}
+
+// covered estimates how much of the store's files some deletions cover. Where they overlap, it counts that once. It sorts them.
+func (s *Store) covered(deleted []deletion) (bytes int64) {
+	slices.SortFunc(deleted, func(a, b deletion) int { return strings.Compare(a.Start, b.Start) })
+	counted := ""
+	for _, d := range deleted {
+		if d.Start = max(d.Start, counted); d.Start >= d.End {
+			continue
+		}
+		size := s.estimate(d.Interval)
+		if bytes += min(size, d.most); size <= d.most { // otherwise a newer deletion inside it may cover the rest
+			counted = d.End
+		}
+	}
+	return bytes
+}
