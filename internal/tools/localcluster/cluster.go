@@ -59,6 +59,7 @@ type Cluster struct {
 	cfg       Config
 	temporary bool
 	lock      *flock.Flock
+	ports     reservation
 	clientTLS *tls.Config
 
 	mu     sync.Mutex

@@ -82,6 +82,7 @@ func (c *Cluster) openDir(ctx context.Context) error {
 }
 
 func (c *Cluster) closeDir() {
+	c.ports.release()
 	_ = c.lock.Close() // nothing was written to it
 	if c.temporary {
 		_ = os.RemoveAll(c.cfg.Dir) // at worst it stays where temporary files belong
@@ -118,6 +119,9 @@ func (c *Cluster) loadLayout() error {
 	if err := checkPorts(c.layout.Port, c.layout.Nodes); err != nil {
 		return err
 	}
+	if c.ports == nil {
+		c.ports, _ = reservePorts(c.layout.Port, c.layout.Nodes) // these ports are given, and a node reports one that is taken
+	}
 	// Scripts wait for cluster.json, and must not find the last run's process ids in it.
 	if err := os.Remove(c.ManifestFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -129,7 +133,7 @@ func (c *Cluster) newLayout() (err error) {
 	nodes := cmp.Or(c.cfg.Nodes, defaultNodes)
 	c.layout = layout{Port: cmp.Or(c.cfg.Port, c.cfg.DefaultPort), Nodes: nodes, Founders: nodes}
 	if c.layout.Port == 0 {
-		if c.layout.Port, err = findPorts(nodes + c.cfg.ExportNodes); err != nil {
+		if c.layout.Port, c.ports, err = findPorts(nodes + c.cfg.ExportNodes); err != nil {
 			return err
 		}
 	}

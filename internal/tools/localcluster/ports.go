@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
-	"sync/atomic"
 )
 
 const (
@@ -16,7 +15,7 @@ const (
 
 	// Free ports are sought below the ephemeral range, where an outgoing connection
 	// could take a node's port while the node is down.
-	firstFreePort, lastFreePort = 10_000, 19_999
+	firstFreePort, lastFreePort = 10_000, 27_999
 	spareNodes                  = 4 // room left for AddNode
 )
 
@@ -39,26 +38,45 @@ func checkFree(addr string) error {
 	return l.Close()
 }
 
-// portCursor moves on with each search, so that two clusters of one process never meet,
-// even while a node of one is down. Other processes start theirs elsewhere.
-var portCursor = func() *atomic.Int64 {
-	var cursor atomic.Int64
-	cursor.Store(rand.Int64N(lastFreePort - firstFreePort))
-	return &cursor
-}()
+// reservation keeps other clusters, in this process or any other, from choosing a cluster's ports while its nodes are
+// down or yet to start. It binds the UDP ports of the same numbers, which nodes do not use and which go with the process.
+type reservation []net.PacketConn
 
-// findPorts returns a first port from which every node's port is free just now.
-func findPorts(nodes int) (int, error) {
+func (r reservation) release() {
+	for _, held := range r {
+		_ = held.Close() // nothing was written to it
+	}
+}
+
+// reservePorts reserves the ports of some nodes and of the spare ones, or else none.
+func reservePorts(port, nodes int) (r reservation, ok bool) {
+	for i := range nodes + spareNodes {
+		held, err := net.ListenPacket("udp", nodeAddr(port, i))
+		if err != nil {
+			r.release()
+			return nil, false
+		}
+		r = append(r, held)
+	}
+	return r, true
+}
+
+// findPorts returns a first port from which every node's port is free, and reserves them.
+func findPorts(nodes int) (int, reservation, error) {
 search:
-	for range 100 {
-		size := int64(portsPerNode * (nodes + spareNodes))
-		port := firstFreePort + int((portCursor.Add(size)-size)%(lastFreePort-firstFreePort))
-		for i := range nodes + spareNodes {
+	for range 1000 {
+		port := firstFreePort + portsPerNode*rand.IntN((lastFreePort-firstFreePort)/portsPerNode) // aligned, so that the ports after a node's are its own too
+		r, ok := reservePorts(port, nodes)
+		if !ok {
+			continue
+		}
+		for i := range r {
 			if checkFree(nodeAddr(port, i)) != nil {
+				r.release()
 				continue search
 			}
 		}
-		return port, nil
+		return port, r, nil
 	}
-	return 0, errors.New("found no free ports on the loopback interface")
+	return 0, nil, errors.New("found no free ports on the loopback interface")
 }
