@@ -169,6 +169,23 @@ func TestWhatCanBeServedIsNotRefused(t *testing.T) {
 	}
 }
 
+// These clients never fill the long queue, so only the time that they wait can show the overload.
+func TestAFewClientsOfASwampedLeaderAreRefused(t *testing.T) {
+	crowd := make([]func(*model), 500)
+	for c := range crowd {
+		crowd[c] = func(m *model) {
+			for time.Since(m.began) < length {
+				m.commit(time.Hour, 1)
+				m.occupy(1, 9*time.Second/capacity) // so the leader commits a tenth of its usual rate
+			}
+		}
+	}
+	m := runModel(t, crowd...)
+	if rate := float64(len(m.waits[1])) / (length / 2).Seconds(); m.refused[1] == 0 || m.slowestRefusal > MaxTurnWait+minPeriod || rate < 0.95*capacity/10 {
+		t.Errorf("%d were refused, after up to %v, and %.0f a second committed", m.refused[1], m.slowestRefusal, rate)
+	}
+}
+
 func TestATransactionKeepsItsAgeUntilItHasAnOutcome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, nodes := NewWrites(), []base.NodeID{1}
