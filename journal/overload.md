@@ -109,3 +109,31 @@ With 600 writers on 36 rows and no faults, old and new both commit 400 to 900 a 
 | A window of 4 | 630 a second against 350 to 410, and a worst wait of 9 s against 12. Left out: a window that shrank on clashes would make other transactions wait behind one hot row. |
 
 An age that all nodes agree on would probably help the clients that move between nodes. It needs the client to send one.
+
+## A slow meta leader
+
+**The problem.** The test of a swamped leader failed now and then on a busy machine, and we suspected the new window. Counting its answers showed something else.
+In the slow runs, few transactions committed and few were refused for up to 25 s, while the node answered 503 because it had not heard from the meta group.
+We then suspected a full link, but the links carried at most half of what they could, and next to nothing during the stalls.
+
+The test's relay gives round trips of 240 to 480 ms. A lease lasts 450 ms from when it was asked for, so the meta leader often had none, and needed a round of its own for each answer.
+A node gave a heartbeat or a batch of timestamps 500 ms, dropped the late answer, and asked again. No answer was ever in time, and so no transaction could get a timestamp.
+
+| Option | Verdict |
+|---|---|
+| Replace the test with 3,500 clients on links of 100 ms | It failed in the same way on starved cores, which showed that the fault was the product's. Not kept. |
+| A longer fixed limit, or one that doubles at each timeout | Not built. A node would wait longer for a leader that has hung. |
+| **Twice the time of recent answers, late ones too, from 0.5 to 1.5 s** | Chosen. A silent leader gets no more time than before. |
+
+Transactions in 20 s, from one client at each of three idle nodes whose links have a fixed delay, in single runs:
+
+| Round trip | Before: committed, 503 | After |
+|--:|---|---|
+| 200 ms | 88, 0 | 65, 0 |
+| 300 ms | 40, 0 | 51, 0 |
+| 400 ms | 14, 8 | 29, 0 |
+| 480 ms | 9, 17 | 23, 0 |
+
+The counts also depend on which nodes lead. The test itself is unchanged.
+
+**Left open.** The 3,500 clients still got 503s, and under one commit a second in their first seconds, when the relay shared their starved process. A read that is passed to a leader still has a fixed 500 ms for each try.

@@ -14,11 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-const (
-	searchPause = 10 * time.Millisecond
-	// quickTry bounds one try at a request that the leader answers from memory.
-	quickTry = 500 * time.Millisecond
-)
+const searchPause = 10 * time.Millisecond
 
 // Client finds the meta leader and asks it things.
 type Client struct {
@@ -29,6 +25,7 @@ type Client struct {
 	turn       atomic.Uint32
 	batchEvery atomic.Int64  // a duration
 	last       atomic.Uint64 // a timestamp
+	patience   patience
 
 	mu       sync.Mutex
 	next     *batch // gathers callers while a request for timestamps is under way
@@ -74,16 +71,49 @@ func (c *Client) try(ctx context.Context, addr string, req *Request) (resp Respo
 		return Response{Elsewhere: true}, nil
 	}
 	if req.Timestamps > 0 || req.Heartbeat != nil {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, quickTry)
-		defer cancel()
-	}
-	body, err := c.transport.Call(ctx, addr, route.MethodMeta, statemachine.Encode(nil, req))
-	if err == nil {
-		_, err = resp.UnmarshalMsg(body)
+		resp, err = c.askQuickly(ctx, addr, req)
+	} else {
+		resp, err = decodeResponse(c.transport.Call(ctx, addr, route.MethodMeta, statemachine.Encode(nil, req)))
 	}
 	if err == nil && !resp.Elsewhere && *c.leader.Load() != addr {
 		c.leader.Store(new(addr))
+	}
+	return resp, err
+}
+
+// Patience returns how long one try at a heartbeat or at timestamps may take just now.
+func (c *Client) Patience() time.Duration { return c.patience.limit() }
+
+// askQuickly waits only for as long as its patience lasts, but times an answer that comes later too.
+func (c *Client) askQuickly(ctx context.Context, addr string, req *Request) (Response, error) {
+	if err := ctx.Err(); err != nil {
+		return Response{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Patience())
+	defer cancel()
+	type outcome struct {
+		resp Response
+		err  error
+	}
+	began, ended := time.Now(), make(chan outcome, 1)
+	c.transport.Go(addr, route.MethodMeta, statemachine.Encode(nil, req), mostPatience, func(body []byte, err error) {
+		resp, err := decodeResponse(body, err)
+		if err == nil && !resp.Elsewhere {
+			c.patience.answered(time.Since(began))
+		}
+		ended <- outcome{resp, err}
+	})
+	select {
+	case o := <-ended:
+		return o.resp, o.err
+	case <-ctx.Done():
+		return Response{}, ctx.Err()
+	}
+}
+
+func decodeResponse(body []byte, err error) (resp Response, _ error) {
+	if err == nil {
+		_, err = resp.UnmarshalMsg(body)
 	}
 	return resp, err
 }

@@ -17,8 +17,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-func TestANodeKeepsToItsShareOfTheOracle(t *testing.T) {
-	const nodes, callers, each = 256, 8, 10
+// newOracleClient returns the client of an oracle whose answers take some time, and the oracle's counts.
+func newOracleClient(t *testing.T, delay time.Duration) (c *Client, batches, issued *atomic.Int64) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -28,18 +28,45 @@ func TestANodeKeepsToItsShareOfTheOracle(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer wire.Close()
-	var batches, issued atomic.Int64
+	t.Cleanup(func() { wire.Close() })
+	batches, issued = new(atomic.Int64), new(atomic.Int64)
 	wire.Handle(route.MethodMeta, func(body []byte, reply func([]byte, error)) {
 		var req Request
 		_, err := req.UnmarshalMsg(body)
 		batches.Add(1)
 		first := issued.Add(int64(req.Timestamps)) - int64(req.Timestamps) + 1
-		reply(statemachine.Encode(nil, &Response{Result: meta.Result{TS: base.Timestamp(first)}}), err)
+		time.AfterFunc(delay, func() {
+			reply(statemachine.Encode(nil, &Response{Result: meta.Result{TS: base.Timestamp(first)}}), err)
+		})
 	})
 	wire.Listen(listener)
+	return NewClient(wire, func() []string { return []string{addr} }), batches, issued
+}
 
-	c := NewClient(wire, func() []string { return []string{addr} })
+func TestANodeGetsTimestampsFromASlowOracle(t *testing.T) {
+	c, _, _ := newOracleClient(t, leastPatience+2*searchTime)
+	for range 10 {
+		if _, err := c.AskTimestamp()(t.Context()); err == nil {
+			return
+		}
+	}
+	t.Error("the client dropped every answer")
+}
+
+func TestPatienceIsBoundedAndReturnsToItsLeast(t *testing.T) {
+	var p patience
+	must.Equal(t, "before any answer", p.limit(), leastPatience)
+	p.answered(time.Minute / 2)
+	must.Equal(t, "after a very late one", p.limit(), mostPatience)
+	for range 40 {
+		p.answered(time.Millisecond)
+	}
+	must.Equal(t, "after quick ones", p.limit(), leastPatience)
+}
+
+func TestANodeKeepsToItsShareOfTheOracle(t *testing.T) {
+	const nodes, callers, each = 256, 8, 10
+	c, batches, issued := newOracleClient(t, 0)
 	c.ShareOracle(nodes)
 	began := time.Now()
 	var seen sync.Map

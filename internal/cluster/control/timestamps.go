@@ -24,8 +24,8 @@ const (
 	mostBatches = 20_000
 )
 
-// oracleTime bounds the wait for a batch of timestamps. Its callers hold locks, and will ask again.
-const oracleTime = 600 * time.Millisecond
+// searchTime is how much longer than one try the wait for a batch of timestamps may be. Its callers hold locks, and will ask again.
+const searchTime = 100 * time.Millisecond
 
 // ShareOracle tells the client how many nodes ask for timestamps.
 func (c *Client) ShareOracle(nodes int) { c.batchEvery.Store(int64(batchGap(nodes))) }
@@ -85,7 +85,7 @@ func (c *Client) fetchTimestamps() {
 			return
 		}
 		next := time.Now().Add(time.Duration(c.batchEvery.Load()))
-		ctx, cancel := context.WithTimeout(context.Background(), oracleTime)
+		ctx, cancel := context.WithTimeout(context.Background(), c.Patience()+searchTime)
 		resp, err := c.Call(ctx, &Request{Timestamps: b.size})
 		cancel()
 		if b.first, b.err = resp.Result.TS, err; err == nil {

@@ -18,7 +18,8 @@ const (
 	// heartbeatsPerSecond is about the most heartbeats that the meta leader
 	// gets. The nodes of a large cluster send theirs less often to keep to it.
 	heartbeatsPerSecond = 400
-	heartbeatTime       = time.Second
+	// heartbeatTries is how many tries' time a report has, before it is made afresh.
+	heartbeatTries = 2
 )
 
 func (n *Node) heartbeatLoop(m *member) {
@@ -60,7 +61,7 @@ func (n *Node) heartbeat(m *member, activity []meta.Activity) (heard, current bo
 	if old != nil {
 		hb.Catalog = old.Version
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), heartbeatTime)
+	ctx, cancel := context.WithTimeout(context.Background(), heartbeatTries*n.meta.Patience())
 	defer cancel()
 	resp, err := n.meta.Call(ctx, &control.Request{Heartbeat: hb})
 	switch {
