@@ -29,7 +29,7 @@ type earlierCopy struct {
 	last      chan struct{} // is closed when the last turn that was given out ends
 }
 
-// baseTurn begins when one channel is closed, and ends by closing the other.
+// baseTurn is one fetch's turn to read the earlier copy. It begins when one channel is closed, and the fetch ends it by closing the other.
 type baseTurn struct {
 	begin <-chan struct{}
 	end   chan<- struct{}
@@ -41,7 +41,7 @@ func newEarlierCopy(table *schema.Table, format base.Format, source io.Reader) *
 	return e
 }
 
-// nextTurn is called for each piece, in order.
+// nextTurn gives out the next turn. It must be called for each piece, in order.
 func (e *earlierCopy) nextTurn() baseTurn {
 	before := e.last
 	e.last = make(chan struct{})
@@ -70,7 +70,7 @@ func (e *earlierCopy) appendRows(ctx context.Context, dst []byte, turn baseTurn,
 }
 
 // fromBase tries to fill f.data with the verified piece, from the earlier copy and the rows that it lacks.
-// Whatever goes wrong, it reports false, and the piece is fetched whole. That reports any failure that lasts.
+// Whatever goes wrong, it reports false, and the piece is fetched whole. If the failure persists, that fetch reports it.
 func (f *fetch) fromBase(ctx context.Context) (ok bool) {
 	old, reply := pieceBuffers.get(0), new(packed)
 	defer pieceBuffers.put(old)

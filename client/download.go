@@ -19,8 +19,8 @@ import (
 
 const (
 	shortestIdle = time.Second
-	// A list of pieces is asked for again after listLife, because homes change. One that was made while an export node was away
-	// names storage nodes, which send far more slowly. It serves leastListUse pieces first, so that lists take little of a thin link.
+	// A list of pieces is asked for again after listLife, because homes change. A list that was made while an export node was away names
+	// storage nodes, which send far more slowly. Each list is used for at least leastListUse pieces, so that lists take little of a slow link.
 	listLife, leastListUse = 3 * time.Second, 16
 	// maxPieceBytes is far above any real piece. It bounds what a wrong list can make us allocate.
 	maxPieceBytes = 64 << 20
@@ -32,7 +32,7 @@ type Position struct {
 	Checksum uint64 `json:"checksum,string"` // of the bytes below Offset
 }
 
-// DownloadOptions adjust [Client.Download]. The zero value is good.
+// DownloadOptions adjust [Client.Download]. The zero value gives the defaults.
 type DownloadOptions struct {
 	// From is where to go on: a position that OnPiece was given for the same export.
 	From Position
@@ -54,12 +54,11 @@ type DownloadOptions struct {
 	WireBytes *atomic.Int64
 }
 
-// Download writes an export's bytes to w, in order. Each write is one piece, so whole rows, that
-// has been checked against its length, checksum and digest; nil means that the whole was checked too.
+// Download writes an export's bytes to w, in order. Each write is one piece, which is a run of whole rows that
+// has been checked against its length, checksum and digest. A nil error means that the whole export was checked too.
 //
 // Pieces come from the nodes that hold them, several at once, as compressed columns if the export has its Schema.
-// Dropped links and dead
-// or slow nodes cost only time. However slow w is, the export does not go idle.
+// Dropped links and dead or slow nodes cost only time. However slow w is, the export does not go idle.
 // Download neither confirms progress nor deletes the export.
 func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts DownloadOptions) error {
 	want, err := ParseChecksum(export.Checksum)
@@ -68,7 +67,7 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 	}
 	_, path := splitDownloadURL(export.URL)
 	if path == "" {
-		return fmt.Errorf("export %s has no valid download URL", export.ID) // the URL would show the signature
+		return fmt.Errorf("export %s has no valid download URL", export.ID) // the error leaves the URL out, since it holds the signature
 	}
 	d := &download{client: c, export: export, format: formatOf(export), pace: newPace(), window: newWindow(opts), wire: cmp.Or(opts.WireBytes, new(atomic.Int64))}
 	if table := tableOf(export); table != nil {
@@ -242,7 +241,7 @@ func (d *download) keepAlive(ctx context.Context, interval time.Duration) {
 		if d.asked.Swap(false) {
 			continue
 		}
-		// The next fetch, if one is needed, meets and reports whatever is wrong.
+		// Errors are not reported here. If another fetch is needed, it will get the same error and report it.
 		if _, err := d.client.Pieces(ctx, d.export.ID, d.export.Bytes); CodeOf(err) == SnapshotExpired {
 			return
 		}

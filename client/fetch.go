@@ -27,7 +27,7 @@ const (
 	watchEvery      = 50 * time.Millisecond
 	// maxBadCopies is how often a piece may arrive whole but wrong before the download fails.
 	maxBadCopies = 3
-	// maxAbsences keeps a node that comes and goes from taking a piece back for ever.
+	// maxAbsences bounds how often a fetch goes back to a piece's own node, in case that node keeps coming and going.
 	maxAbsences = 3
 	// maxFruitless is how many compressed answers in a row may bring nothing usable before plain bytes are asked for.
 	maxFruitless = 4
@@ -59,9 +59,9 @@ type fetch struct {
 	*download
 	Piece
 	second     string        // another node to ask: the home of the next piece
-	listing    time.Duration // how long the list that has it took, which is at least a round trip
+	listing    time.Duration // how long it took to list this piece, which is at least a round trip
 	queued     time.Time
-	idleBefore time.Duration // the download's idle at that time
+	idleBefore time.Duration // the download's idle counter when the fetch was queued
 	assignment *assignment
 	turn       baseTurn
 	checksum   uint64
@@ -172,7 +172,7 @@ func (f *fetch) takesPatches() bool {
 	return !f.unpatched && f.compresses() && (f.shape.Patched() || len(*f.data) == 0)
 }
 
-// restart forgets what has arrived.
+// restart discards what has arrived, so that the piece is fetched from its start.
 func (f *fetch) restart() {
 	*f.data, f.shape, f.unpatched = (*f.data)[:0], patch.Shape{}, f.unpatched || f.shape.Patched()
 }

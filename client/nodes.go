@@ -37,7 +37,7 @@ type node struct {
 	foreign   atomic.Bool               // its address leads, from here, to something other than this cluster
 	heard     atomic.Pointer[time.Time] // when it last answered a probe, or sent bytes of a download
 	roundTrip atomic.Int64              // of the last probe, in nanoseconds
-	commits   atomic.Int32              // under way, of those that were meant for it
+	commits   atomic.Int32              // the commits under way that were routed to it
 	committed atomic.Int64              // how many changes it has acknowledged
 
 	own       atomic.Bool // the cluster gives this address as a node's own, so it is no load balancer's
@@ -79,8 +79,8 @@ func (n *node) patience(nearby time.Duration) time.Duration {
 	return nearby + 2*time.Duration(n.roundTrip.Load())
 }
 
-// nodeSet tracks which nodes answer. A failure takes a node out of use at once, and a probe of
-// /healthz brings it back, so callers' requests are not spent on finding out.
+// nodeSet tracks which nodes answer. A failure takes a node out of use at once, and only a probe of
+// /healthz brings it back, so no caller's request is risked on a node that may still be down.
 type nodeSet struct {
 	ctx       context.Context
 	transport http.RoundTripper
@@ -263,7 +263,7 @@ func (s *nodeSet) healthy(n *node) bool {
 		return false
 	}
 	defer resp.Body.Close()
-	body, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes)) // a part of it is not healthy
+	body, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes)) // a body that was cut short fails isHealthy
 	healthy := resp.StatusCode == http.StatusOK && isHealthy(body)
 	if healthy {
 		n.noteAnswer()

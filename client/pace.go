@@ -19,7 +19,7 @@ const (
 	// A piece goes to its second choice if its home lags: the last piece from there took lagFactor
 	// times as long as the second choice's, and longer than rendering does.
 	lagFactor, lagFloor = 2, 300 * time.Millisecond
-	sparedPieces        = 2 // for each one that a lagging node is still asked for
+	sparedPieces        = 2 // pieces that go to the second choice, for each one that a lagging node is still asked for
 )
 
 // pace is what one download has learned about how long its pieces take.
@@ -27,8 +27,8 @@ type pace struct {
 	mu     sync.Mutex
 	usual  time.Duration // a moving average
 	slow   map[*node]time.Time
-	last   map[*node]time.Duration // that a piece took
-	asked  map[*node]int           // for pieces that have not arrived
+	last   map[*node]time.Duration // how long each node's last piece took
+	asked  map[*node]int           // how many pieces each node has been asked for and not delivered
 	sent   map[*node]*atomic.Int64 // bytes
 	spared map[*node]int           // pieces in a row that went to a second choice
 }

@@ -15,7 +15,7 @@ const txnPath = "/v1/txn"
 
 // commitRoom bounds the commits that a client has under way at one node, to what its stream or its kept connections carry.
 // The others wait in the order in which they came. If each opened a connection instead, then in an overload
-// both ends would spend themselves on connections and refusals.
+// both ends would spend their CPU on connections and refusals.
 type commitRoom struct {
 	streamed, plain *semaphore.Weighted
 	usual           atomic.Int64 // how long commits have lately taken, in nanoseconds
@@ -25,7 +25,7 @@ func newCommitRoom() *commitRoom {
 	return &commitRoom{streamed: semaphore.NewWeighted(stream.MaxCalls - keptForReads), plain: semaphore.NewWeighted(idleConnsPerNode)}
 }
 
-// enter returns the semaphore of which it has taken one. It gives up at until, or once too little of ctx is left for a commit.
+// enter waits for room for one commit, and returns the semaphore that the caller must release. It gives up at until, or once too little of ctx is left for a commit.
 // In a standing queue every commit would otherwise be sent just before its deadline, and none would be answered in time.
 func (r *commitRoom) enter(ctx context.Context, streamed bool, until time.Time) (taken *semaphore.Weighted, waited, ok bool) {
 	if taken = r.plain; streamed {

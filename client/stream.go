@@ -19,7 +19,7 @@ const (
 	deadTicks  = 20
 	idleTicks  = int(idleConnTimeout / streamTick)
 
-	// promptBytes fit in any socket's buffer. While more than that is unanswered,
+	// promptBytes is an amount that fits in any socket's buffer. While more than that is unanswered,
 	// a write might block, so callers do not write to the socket themselves.
 	promptBytes = 16 << 10
 	// keptForReads is the room on a stream that a backlog of transactions cannot take.
@@ -36,7 +36,7 @@ type streamConn struct {
 	ticker *time.Timer
 
 	mu         sync.Mutex
-	pending    map[uint32]pendingCall // those that were given up too, until they are answered
+	pending    map[uint32]pendingCall // the unanswered calls, including those that their callers have given up
 	unanswered int                    // their bytes
 	lastID     uint32
 	silentFor  int // ticks
@@ -179,5 +179,5 @@ func (s *streamConn) closeLocked(cause error) {
 		call.done <- streamAnswer{err: cause}
 	}
 	clear(s.pending)
-	go s.conn.Close() // TLS's farewell could block
+	go s.conn.Close() // sending TLS's close_notify could block
 }

@@ -8,8 +8,9 @@ import (
 	"time"
 )
 
-// watch cancels an attempt whose node has stopped, or that takes longer than slow while other
-// nodes could be asked, or whose piece can go back to the node that it was meant for. A node that answers probes may be silent: it is rendering, or holding back.
+// watch cancels an attempt in three cases: its node has stopped, it takes longer than slow while other nodes could be asked,
+// or its piece can go back to the node that it was meant for. A node that sends nothing but answers probes has not
+// stopped, since it may be rendering the piece or pacing its exports.
 func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, body *watchedBody, interval, slow time.Duration, absent *node) {
 	start := time.Now()
 	heard := start

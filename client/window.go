@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A window that adapts holds from leastWindow pieces up to so many for each node, within the two limits.
+	// An adaptive window holds at least leastWindow pieces. It grows with the number of nodes, up to a limit in pieces and one in bytes.
 	// Homes are drawn at random, so with only a few pieces for each, the unluckiest node keeps all the rest waiting.
 	leastWindow     = 4
 	piecesPerNode   = 8

@@ -81,7 +81,7 @@ On eight busy CPUs, read p99 with 40 instants was 1.40 times that without (1.27 
 Looking at each window on a quieter machine showed otherwise: it was level while the instants were held, and 1.6 times while they were
 released. The likely cause is the range deletions in the memtable, which every read must look through until the flush. That is not confirmed.
 
-This command was run three times at `d40b007`, on a 32-core AMD EPYC guest with nothing else in it. The table takes more than one write for each row while the instants are held.
+This command was run three times (recorded in `d40b007`), on a 32-core AMD EPYC guest with nothing else in it. The table takes more than one write for each row while the instants are held.
 
     tidemark bench --dev 3 --rows 170000 --skew 0 --writes 6000 --reads 6000 --warmup 5s --baseline 15s \
         --start staggered --spread 9s --hold 26s --no-download

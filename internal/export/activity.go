@@ -19,8 +19,8 @@ type use struct {
 	sent    int64
 	stalled time.Duration
 
-	requests, writing int       // now; those that are writing are among the requests
-	since             time.Time // when those last changed
+	requests, writing int       // requests in progress, and how many of those are writing to their clients
+	since             time.Time // when either count last changed
 }
 
 // settle adds up the time since the last change. An export counts as

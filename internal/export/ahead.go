@@ -20,7 +20,7 @@ const (
 // prefetcher renders pieces before anyone asks for them.
 //
 // Partners on one instant move through the file together, and one section has only one observer and three voters.
-// So by themselves they would keep those nodes rendering, and the rest waiting.
+// So without prefetching, only those few nodes would be rendering at any moment, while the others stood idle.
 type prefetcher struct {
 	mu      sync.Mutex
 	reached map[prefetched]int // the last section that has been started
@@ -77,7 +77,7 @@ func (f *File) renderAhead(ctx context.Context, offset int64, as form) {
 	}
 }
 
-// fillOwnPieces stops at the first failure: whoever needs the piece will meet it, and try again.
+// fillOwnPieces caches the pieces between two offsets whose home is this node. It stops at the first failure, since a client that needs the piece will try again.
 func (f *File) fillOwnPieces(start, end int64, as form) {
 	s := f.service
 	ctx, cancel := context.WithTimeout(context.Background(), aheadTimeout)

@@ -19,7 +19,7 @@ var errNotAPiece = base.Errorf(base.BadRequest, "offset and length must be those
 
 // SendDelta helps a client that has an earlier copy, as package delta describes. If question is empty it writes the outline of
 // the piece from start up to end, and otherwise the frames of the answer. It writes nothing if the piece is better fetched whole.
-// If has names this very reply, it leaves out so many bytes. announce is told the reply's tag, and how much it is about to write.
+// If has shows that the client has the start of this same reply, that start is left out. announce is told the reply's tag, and how much it is about to write.
 //
 // It works from the rendering that a [Consent] with the same key would get as columns, but sends rows of no other instant.
 func (f *File) SendDelta(
@@ -73,7 +73,7 @@ func (f *File) reply(ctx context.Context, p filePiece, as form, question []byte)
 			return r, base.Errorf(base.BadRequest, "%v: %v", delta.ErrMalformed, err)
 		}
 	}
-	var refusal error // which no retry would mend
+	var refusal error // an error that a retry would only repeat
 	err = f.retry(ctx, func(round int) error {
 		return f.withText(ctx, p, as, round, func(text []byte, holds piece.Contents) {
 			if r.digest = holds.Digest; len(question) == 0 {

@@ -38,9 +38,9 @@ func (f *File) Send(ctx context.Context, client Client, start, end int64, compre
 type Consent struct {
 	// Key, unless it is zero, allows another instant's text and patches on it. The client has shown it, and it may export the table.
 	Key meta.KeyID
-	// Stack is what the client has of a stack that came as text.
+	// Stack says how much the client has already received of a stack that was sent as text.
 	Stack patch.Progress
-	// Columns, unless it is nil, allows frames of columns, and is what the client has of them.
+	// Columns, unless it is nil, allows frames of columns, and says how much of them the client has already received.
 	Columns *piece.Progress
 	// Announce is called before the first write.
 	Announce func(Encoding)
@@ -53,8 +53,8 @@ type Encoding struct {
 	Bytes   int64       // as they are sent, or zero if that is not known
 }
 
-// SendPiece is [File.Send] with compression, except that it does as the client consents if the bytes are one whole piece.
-// It leaves out what the client has of the same stack or columns.
+// SendPiece is [File.Send] with compression. If the bytes are one whole piece, it may send them as patches or columns, as the client's [Consent] allows.
+// It leaves out whatever the client has already received of the same stack or columns.
 func (f *File) SendPiece(ctx context.Context, client Client, start, end int64, consent Consent) error {
 	return f.send(ctx, client, start, end, true, &consent)
 }
@@ -183,7 +183,7 @@ func (d *download) onClientTime(ctx context.Context, write func() error) error {
 	if _, _, err := d.file.service.active(d.file.export.ID); err != nil {
 		return err
 	}
-	// The flag goes up before the check, so either this sees the end or interrupt sees the write.
+	// writing is set before the export is checked. So if the export ends, either this check sees that, or interrupt sees the write.
 	d.writing.Store(true)
 	defer d.writing.Store(false)
 	if err := context.Cause(ctx); err != nil {

@@ -20,7 +20,7 @@ import (
 const (
 	// A listing ends after this many pieces or sections. Each section may cost a round trip.
 	listedPieces, listedSections = 256, 16
-	// piecesPerSlice can be listed for about the cost of inspecting a slice.
+	// piecesPerSlice is how many pieces can be listed for about the cost of inspecting one slice.
 	piecesPerSlice = 16
 )
 
@@ -125,7 +125,7 @@ func (f *File) Pieces(ctx context.Context, offset int64) ([]Piece, error) {
 				return nil, err
 			}
 		} else if locate(0) != nil {
-			break // the client meets the error, if it lasts, when it asks for the rest
+			break // if the error persists, the client gets it when it asks for the rest
 		}
 		list = append(list, f.describe(p))
 		if offset = p.end; offset < f.Size() && f.startsSection(w.ctx, offset) {

@@ -8,7 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/pace"
 )
 
-// PartyOf returns whose turns work for a key takes.
+// PartyOf returns the governor's party to which work for a key is charged.
 func PartyOf(key *meta.Key) governor.Party {
 	if key.Role != meta.Partner {
 		return governor.Everyone

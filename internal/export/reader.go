@@ -26,7 +26,7 @@ type reader struct {
 	form
 	only     *filePiece
 	holds    piece.Contents
-	verbatim bool // it may yet be sent verbatim, for which it has to be left in the cache
+	verbatim bool // the piece may still be sent straight from its file, so it is left in the cache
 
 	// digest is that of the first piece, once it has arrived, if that piece holds all of the reader's bytes.
 	digest  *digest.Hash
@@ -199,7 +199,7 @@ func (r *reader) start(ctx context.Context, offset int64, spare *piece.Buffer) *
 	return result
 }
 
-// makeRoom gives up the reader's pieces if its tenure is over and others need the memory.
+// makeRoom gives up the reader's pieces if it has held them for longer than [piece.Tenure] and others need the memory.
 // It may be called from any goroutine.
 func (r *reader) makeRoom() {
 	if !r.mu.TryLock() {

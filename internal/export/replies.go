@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// keptReplyBytes bounds the replies that a node keeps. Outlines of about 40 GB of text fit, or a tenth of 2 GB as answers.
+	// keptReplyBytes bounds the replies that a node keeps. It has room for the outlines of about 40 GB of text, or for the answers for 2 GB of which a tenth has changed.
 	keptReplyBytes = 48 << 20
 	// replyOverhead is about what a reply takes besides its body.
 	replyOverhead = 512
@@ -85,7 +85,7 @@ func (r *replies) get(ctx context.Context, id replyID, produce func() (reply, er
 	return made, nil
 }
 
-// grow is called with mu held.
+// grow counts more bytes for a reply. The caller holds mu.
 func (r *replies) grow(s *sharedReply, bytes int) {
 	for s.bytes, r.bytes = s.bytes+bytes, r.bytes+bytes; r.bytes > r.limit; {
 		r.recent.RemoveOldest()

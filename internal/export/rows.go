@@ -9,7 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// Position is an offset in a file, told in terms of its rows.
+// Position describes an offset in a file by the last whole row before it.
 type Position struct {
 	Offset int64
 	// LastKey is the encoded primary key of the last whole row before Offset.
@@ -50,7 +50,7 @@ func (f *File) PageEnd(ctx context.Context, start, limit int64) (Position, error
 
 // lastRowEnd returns the last row end at or before an offset, and the key of the row that ends there.
 func (f *File) lastRowEnd(ctx context.Context, offset int64) (end int64, key []byte, err error) {
-	// If the piece before offset has no whole row there, the one before that ends with the answer.
+	// If no row of the piece ends at or before offset, the answer is the last row of an earlier piece.
 	for end = offset; end > 0; {
 		p, err := f.awaitPiece(ctx, end-1)
 		if errors.Is(err, errReleased) && f.startsPiece(ctx, end) {

@@ -1,4 +1,4 @@
-// Package export serves an export as a file that was never written.
+// Package export serves an export as if it were one file, although that file is never written anywhere.
 //
 // A file is its CSV header, if any, then the table's sections, each tiled by pieces.
 // The pieces' totals come from the write path and give every offset, length and
@@ -54,7 +54,7 @@ type Config struct {
 
 // How many pieces a node holds in memory for its clients.
 const (
-	readingPieces = 128 // being sent
+	readingPieces = 128 // being sent to clients
 	aheadPieces   = 64  // fetched before a client needs them
 )
 
@@ -161,7 +161,7 @@ func (s *Service) WireRate() int64 { return s.pacer.WireRate() }
 // SetCacheLimit replaces [Config.CacheBytes], and drops the least recently used pieces until the rest fit.
 func (s *Service) SetCacheLimit(bytes int64) { s.supplier.SetCacheLimit(bytes) }
 
-// DropCache empties the cache.
+// DropCache empties the cache. Tests use it to have pieces rendered again.
 func (s *Service) DropCache() {
 	for _, c := range s.supplier.Caches() {
 		c.Clear()

@@ -61,7 +61,7 @@ func (s *slicer) next(c *cursor, compress bool) (out []byte, err error) {
 	return out, nil
 }
 
-// nextUnopened is next for offsets that count the bytes of c's frames, headers and all.
+// nextUnopened does what [slicer.next] does when the client takes the frames as they are, so that offsets count the frames' bytes, headers included.
 func (s *slicer) nextUnopened(c cursor) []byte {
 	rest := c.unread[s.offset-c.at:]
 	s.scratch.out = append(s.scratch.out[:0], rest[:min(len(rest), sendBytes)]...)

@@ -12,7 +12,7 @@ import (
 // longestDiskWait bounds the Retry-After of a refusal for lack of disk, since progress and other tables free some disk all the time.
 const longestDiskWait = time.Minute
 
-// Until exports have been measured, a cluster is trusted to send so many bytes of text a second from each node that serves them.
+// Until exports have been measured, each node that serves them is assumed to send this many bytes of text a second.
 // These are low on purpose: they only decide how much of a rush waits for the first measurement.
 const assumedStorageRate, assumedExportRate = 10e6, 100e6
 
@@ -27,7 +27,7 @@ const (
 type application struct {
 	fresh    bool        // it needs a new instant
 	newcomer *applicant  // nil for a snapshot
-	admitted []applicant // and not yet among the active exports
+	admitted []applicant // exports that have been admitted, but are not active yet
 	members  []meta.Node
 	active   []meta.Export
 	now      base.Time
@@ -75,12 +75,13 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 type outlook struct {
 	all        forecast // at the rate that the cluster is sending now
 	unmeasured forecast // those that have only just begun, at the rate that they have shown or that is assumed
-	// saturated says that the cluster can do no more. Only then is what it sends now a measure of what it can.
+	// saturated says that the cluster can do no more. Only then does its present rate show its capacity.
 	saturated bool
 	newcomer  download
 }
 
-// addUnmeasured counts a download that has only just begun. A short lease does not wait for measurements, and makes no other export wait for them.
+// addUnmeasured counts a download that has only just begun. A short lease is counted as leastLeaseToWait,
+// so that such an export neither waits for measurements nor makes others wait.
 func (o *outlook) addUnmeasured(d download) {
 	d.lease = max(d.lease, leastLeaseToWait.Seconds())
 	o.unmeasured = o.unmeasured.with(d)

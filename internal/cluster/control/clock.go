@@ -19,7 +19,7 @@ const settleTime = 2 * time.Second
 type clock struct {
 	offset   base.Time
 	settled  bool
-	opinions map[base.NodeID]base.Time // as offsets
+	opinions map[base.NodeID]base.Time // the time that each node last reported, as an offset
 }
 
 // hear records the time that a node reports, at some point in the term.
@@ -38,7 +38,7 @@ func (c *clock) hear(node base.NodeID, reckoning base.Time, elapsed time.Duratio
 	c.settled = c.settled || elapsed > settleTime
 }
 
-// at returns the time some while into the term, or zero if it is not settled.
+// at returns the cluster's time when the term has lasted for elapsed, or zero if the clock is not settled yet.
 func (c *clock) at(elapsed time.Duration) base.Time {
 	if !c.settled {
 		return 0

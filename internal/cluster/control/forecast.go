@@ -9,7 +9,7 @@ import (
 
 const (
 	// A download must be forecast to finish within this part of the lease that it has left, since the cluster's pace
-	// can fall. The slack is cheap: a cluster that refuses an export is already sending all that it can.
+	// can fall. That margin wastes no capacity, because a cluster that refuses an export is already sending all that it can.
 	safeLeasePart = 0.7
 	// noticeableDelay is the factor by which a new export must slow a download for that to be a reason to refuse the new one.
 	noticeableDelay = 1.01

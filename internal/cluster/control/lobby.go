@@ -16,7 +16,7 @@ type applicant struct {
 	lease time.Duration
 }
 
-// lobby has the exports that have been admitted, and wait for their instant or their place in the catalog.
+// lobby holds the exports that have been admitted, but are still waiting for their instant or for their entry in the catalog.
 // Without it, each request of a rush would be judged as if it were the only one.
 type lobby struct {
 	mu      sync.Mutex

@@ -20,7 +20,7 @@ type speed struct {
 	sent int64 // since this leader was elected
 	rate int64 // in the last sample
 
-	samples     int // since it last began to move
+	samples     int // taken since the download last began to move
 	meanRate    float64
 	meanStalled float64     // the part of the time, on the node that kept it waiting longest
 	stalledOn   base.NodeID // in the last sample

@@ -51,7 +51,7 @@ type batch struct {
 func (c *Client) LastTimestamp() base.Timestamp { return base.Timestamp(c.last.Load()) }
 
 // AskTimestamp asks for a timestamp above all that were issued before the call.
-// A caller only ever joins a request that has yet to be sent.
+// To guarantee that, a caller shares a request with others only if that request has not been sent yet.
 func (c *Client) AskTimestamp() txn.PendingTimestamp {
 	c.mu.Lock()
 	if c.next == nil {

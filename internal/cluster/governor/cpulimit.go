@@ -11,7 +11,7 @@ const (
 	cpuPeriods = 5
 	// minCPULimit lets exports and repair make progress on a machine that has no idle time at all.
 	minCPULimit = 0.05
-	// usualReadings of the idle time without background work are kept: a minute's worth.
+	// usualReadings is how many readings of the idle time without background work are kept, which is a minute's worth.
 	usualReadings = 120
 	// After this many readings in a row at the lowest limit, the machine is taken to be busy for some reason other than background work.
 	relearnAfter = 20
@@ -19,7 +19,7 @@ const (
 	maxCPUFall, maxCPURise = 0.5, 1.25
 )
 
-// cpuLimit keeps most of the machine's idle time idle. A request's wait for a core grows as that shrinks.
+// cpuLimit lets background work take only a small part of the machine's idle time, because requests wait longer for a core as idle time shrinks.
 //
 // It steers by what the kernel reports, because the cost of a slice is only an estimate. The network stack, other nodes
 // and a partner on the same machine can each multiply it.

@@ -1,9 +1,9 @@
 // Package governor sets the pace of background work, which is exports and replica repair, beside live traffic.
 //
-// There is one pace, in cores' worth of work, and it is the lower of two limits. The CPU limit keeps most of the
-// machine's idle time idle. The I/O limit rises slowly, and falls when a queue builds up at the node's link or disk.
+// There is one pace, in cores' worth of work, and it is the lower of two limits. The CPU limit leaves most of the
+// machine's idle time unused. The I/O limit rises slowly, and falls when a queue builds up at the node's link or disk.
 // Sending passes a second I/O limit too, which only sending can raise.
-// Background work asks for leave in slices of under a millisecond, and parties that wait take fair turns.
+// Background work asks for permission in slices of under a millisecond, and parties that wait take fair turns.
 // With no live traffic there is no limit. The reasons are in journal/one-pace.md.
 package governor
 
@@ -47,14 +47,14 @@ type Config struct {
 	Loopback bool
 }
 
-// Governor is safe for concurrent use.
+// Governor paces one node's background work. It is safe for concurrent use.
 type Governor struct {
 	queue      queue
 	link       queue    // sending passes through this one as well
 	streams    *streams // nil unless the node is dedicated
 	samples    [signals]samples
 	sawTraffic atomic.Bool // in this period
-	refused    atomic.Bool // some of it was turned away
+	refused    atomic.Bool // a write was refused in this period
 	limited    atomic.Bool
 	writeBytes atomic.Int64
 	report     atomic.Pointer[Report]
@@ -84,12 +84,12 @@ func Start(ctx context.Context, cfg Config) *Governor {
 	return g
 }
 
-// Wait returns when a party may do work that takes about so much of a core's time.
+// Wait blocks until a party may do a piece of work. cost is about how much of a core's time that work takes.
 func (g *Governor) Wait(ctx context.Context, party Party, cost time.Duration) error {
 	return g.queue.wait(ctx, party, cost)
 }
 
-// Send calls write for consecutive parts of so many bytes, each when there is room for it on the network.
+// Send divides a transfer of the given length into parts, and calls write for each part once the pace allows it.
 func (g *Governor) Send(ctx context.Context, party Party, bytes int64, write func(from, to int64) error) error {
 	if g.streams != nil && party != Everyone {
 		leave, err := g.streams.enter(ctx, party)

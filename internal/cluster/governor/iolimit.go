@@ -35,11 +35,11 @@ const (
 )
 
 // ioLimit keeps background work below what the node's link and disk can carry.
-// Neither shows any strain until it is full, so the limit can be found only by meeting it.
+// A link or a disk shows no extra latency until it is full, so the limit rises until a queue appears, and then backs off.
 type ioLimit struct {
 	limit    float64 // cores; infinite until a queue has been seen, on a node without a link
 	fullAt   float64 // the pace that last made a queue
-	doubted  float64 // a lower pace at which there was one since, if that has not recurred
+	doubted  float64 // a lower pace at which a queue has appeared once since; it becomes fullAt if that happens again
 	used     float64 // a moving average
 	usual    [signals][]time.Duration
 	queued   int  // periods in a row that showed a queue; negative while one drains
@@ -102,7 +102,8 @@ func (l *ioLimit) lower() {
 	// seldom the cause of a queue, so that pace counts as at least minCPULimit.
 	pace := min(l.limit, max(l.used, minCPULimit))
 	if !l.falling {
-		// A link or a disk fills at the same pace each time, and a stall of the host comes at any.
+		// A link or a disk fills at the same pace each time, whereas the host can stall at any pace.
+		// So a queue at a lower pace than fullAt is believed only when it recurs.
 		recurs := pace > samePace*l.doubted && samePace*pace < l.doubted
 		if l.doubted = pace; recurs || pace > samePace*l.fullAt {
 			l.fullAt, l.doubted = pace, 0

@@ -14,10 +14,10 @@ import (
 type Party string
 
 // Everyone is the party of work that is done once for all, such as rendering a piece.
-// The others all wait on it, so it weighs as much as they do together.
+// All other parties depend on that work, so its share is as large as all of theirs together.
 const Everyone Party = ""
 
-// queue hands out time at a given rate, in fair turns.
+// queue is a token bucket of CPU time, which it shares between parties by weighted fair queueing.
 type queue struct {
 	nudge chan struct{}
 
@@ -29,7 +29,7 @@ type queue struct {
 	credit   time.Duration // negative after a grant that it did not cover
 	filledAt time.Time
 	lines    map[Party]*line // of the parties that wait
-	turn     time.Duration   // where a party that starts to wait joins in
+	turn     time.Duration   // the served time of the last grant, at which a newly waiting party starts
 	used     time.Duration
 }
 

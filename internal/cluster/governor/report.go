@@ -14,9 +14,9 @@ type Report struct {
 	// ReadP99 is the tail of a point read as the node can see it: waking up, and then the handler.
 	ReadP99     time.Duration
 	BaselineP99 time.Duration // the same, when no background work last ran
-	Share       float64       // of one core, that background work may use; negative for no limit
+	Share       float64       // the cores that background work may use; negative for no limit
 	Used        float64
-	Crowded     bool // live traffic leaves next to nothing
+	Crowded     bool // live traffic has held background work near the lowest pace for crowdedPeriods
 	Saturated   bool // background work uses its share
 	DiskBound   bool // a queue at the disk is what set the pace
 }

@@ -39,7 +39,7 @@ const (
 	minPace = 0.003
 	// A limit rises only while this much of it is used, so it is never far above what has been tried.
 	fullUse = 0.7
-	// crowdedPeriods in a row near the lowest pace mean that there is no room for another export.
+	// After crowdedPeriods in a row near the lowest pace, the node reports that it has no room for another export.
 	crowdedPeriods = 100
 )
 
@@ -88,8 +88,8 @@ func (s *steering) step(o observation) float64 {
 	return min(s.cpu.limit, s.io.limit)
 }
 
-// sendPace returns how much of a pace may go to sending. It stays in force when the pace falls below it,
-// or all the senders that were waiting for it would go at once.
+// sendPace returns the limit on sending. That limit stays in force even when the overall pace is lower,
+// because otherwise all the senders that were waiting for it would go at once.
 func (s *steering) sendPace(pace float64) float64 {
 	if pace == unlimited || math.IsInf(s.link.limit, 1) {
 		return unlimited
@@ -103,7 +103,7 @@ func (s *steering) crowded() bool { return s.starved >= crowdedPeriods }
 func (s *steering) explain(r *Report, pace float64) {
 	binding := &s.io
 	if pace > 0 && r.Used < fullUse*pace && s.link.used >= fullUse*s.link.limit {
-		// Work cannot use the pace, since its sending is held. It has that limit, and what it spends on other things.
+		// The limit on sending keeps work below the overall pace. So the real share is that limit, plus what is spent on other work.
 		binding, pace = &s.link, min(pace, s.link.limit+max(s.io.used-s.link.used, 0))
 	}
 	r.Share, r.Crowded = pace, s.crowded()

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// The parties that are sending share allStreams equally, but each may have minStreams.
+	// The parties that are sending share allStreams equally, but each may always have at least minStreams.
 	allStreams, minStreams = 64, 2
-	// A stream that takes longer than streamTenure is held back by its own client, and stops counting.
+	// A stream that takes longer than streamTenure is held back by its own client, so it no longer counts against its party's share.
 	streamTenure = time.Second
 )
 

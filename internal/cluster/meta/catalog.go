@@ -81,7 +81,7 @@ type Key struct {
 	Name       string
 	Hash       [32]byte // SHA-256 of the secret
 	Role       Role
-	Tables     []string // what a partner may export
+	Tables     []string // the tables that a partner may export, or that a writer may use
 	MaxExports int      // active at once; zero means no limit of its own
 
 	MaxLease time.Duration `msg:",omitempty"` // see [Key.LongestLease]

@@ -56,7 +56,7 @@ func (m *Machine) Vet(c Claim) ([]base.TableID, *Result) {
 	return tables, m.checkLimits(c)
 }
 
-// LeaseOf returns the lease that an export would get now. One of a named snapshot ends no later than that does.
+// LeaseOf returns the lease that an export would get now. An export of a named snapshot ends no later than the snapshot's lease.
 func (m *Machine) LeaseOf(spec *ExportSpec) time.Duration {
 	if spec.Snapshot != "" {
 		if named, refusal := m.snapshotToExport(spec.Snapshot); refusal == nil {

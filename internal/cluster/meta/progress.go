@@ -9,7 +9,7 @@ import (
 //msgp:vartuple ExportProgress
 //msgp:ignore confirmations
 
-// Progress is the difference between two versions of the catalog that only confirmations have come between.
+// Progress is the difference between two versions of the catalog, when the only changes between them were exports' confirmations.
 // Each export confirms about once a second, which is far more often than anything else in the catalog changes.
 type Progress struct {
 	Version CatalogVersion // the later one
@@ -23,11 +23,11 @@ type ExportProgress struct {
 	Needs, From base.Key
 }
 
-// confirmations are the catalog's latest changes, as far back as they are all confirmations.
+// confirmations records the catalog's changes since the last one that was not a confirmation.
 // They are not replicated: a machine that has just been opened knows of none, and nodes get the whole catalog from it.
 type confirmations struct {
 	since CatalogVersion
-	at    map[ExportID]CatalogVersion // of each export's last
+	at    map[ExportID]CatalogVersion // the version that each export's last confirmation made
 }
 
 // changed tells the nodes that their copies of the catalog are out of date.

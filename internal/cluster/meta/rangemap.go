@@ -23,8 +23,8 @@ type Range struct {
 	Remnant bool
 }
 
-// RangeMap is a list of ranges in key order. Ranges are the authority on themselves, and the map
-// only collects what they have said, so it may lag, but it never goes back and has no gaps.
+// RangeMap is a list of ranges in key order. Each range holds the true record of its own keys and members, and the map
+// only collects their reports. So the map may lag, but it never goes back and has no gaps.
 type RangeMap []Range
 
 func (m RangeMap) firstEndingAfter(key base.Key) int {

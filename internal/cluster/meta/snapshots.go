@@ -7,7 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// maxSnapshots bounds the named snapshots, as a flag bounds the exports.
+// maxSnapshots bounds the live named snapshots, as --max-exports bounds the exports.
 const maxSnapshots = 1024
 
 func (m *Machine) liveSnapshot(name string) *Snapshot {

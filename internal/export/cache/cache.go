@@ -77,7 +77,7 @@ func (c *Cache) exact(req piece.Request) *Entry {
 	return c.nearest(req, func(e *Entry) bool { return e.ts == req.TS && e.holds.Suit(req.Entitled) })
 }
 
-// Offer returns the best rendering to build a request's on, and an offer of it, or nil.
+// Offer returns the cached rendering from which the requested one can best be made by edits, and an offer that describes it. The entry is nil if there is none.
 // The offer's index is from piece.SpareIndexes.
 func (c *Cache) Offer(ctx context.Context, req piece.Request) (*Entry, piece.Offer) {
 	var room int64
@@ -133,7 +133,7 @@ func findInstant(entries []*Entry, ts base.Timestamp) (int, bool) {
 	return slices.BinarySearchFunc(entries, ts, func(e *Entry, ts base.Timestamp) int { return cmp.Compare(e.ts, ts) })
 }
 
-// share is read for a caller that will not write to b.
+// share does what [Cache.read] does, for a caller that will not write to b, so that b may share its memory with other readers.
 func (c *Cache) share(ctx context.Context, e *Entry, b *piece.Buffer) bool {
 	if c.hot.lend(e, b) {
 		return true
@@ -221,7 +221,7 @@ func (c *Cache) Add(ctx context.Context, req piece.Request, res piece.Result, b 
 	return added
 }
 
-// insert replaces any other rendering of e's instant, which suited fewer clients or e would not have been made.
+// insert adds e, and replaces any other rendering of the same instant. That one must have suited fewer clients, or e would not have been made.
 // The caller holds mu, and removes the unused files.
 func (c *Cache) insert(e *Entry) (unused []*cacheFile) {
 	i, found := findInstant(c.pieces[e.piece], e.ts)

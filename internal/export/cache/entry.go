@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	// maxFileGrowth is how many times as long as a rendering its file may grow.
+	// A piece's file may grow to maxFileGrowth times the length of one rendering, as edits are appended to it.
 	maxFileGrowth = 3
 	// soundFor is how long frames that have been written or checked may be sent without another check.
 	// For about that long they are still in the kernel's memory.
 	soundFor = 30 * time.Second
 )
 
-// Entry is a piece's rendering at one instant, as it lies in a file. Only checked changes once it is cached.
+// Entry is a piece's rendering at one instant, as it lies in a file. Once it is cached, no field changes except checked.
 type Entry struct {
 	piece piece.ID
 	ts    base.Timestamp

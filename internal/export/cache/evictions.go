@@ -16,7 +16,7 @@ const (
 )
 
 // evictions remembers most of the renderings that were dropped for want of room, to notice when one is made again.
-// Evicting alone says nothing: a single partner never comes back for a piece. The cache's mu guards it.
+// An eviction by itself is no sign of a small cache, since a single partner never comes back for a piece. The cache's mu guards it.
 type evictions struct {
 	hashes []uint64 // nil until the first
 	missed time.Time
@@ -36,7 +36,7 @@ func (v *evictions) note(id piece.ID, ts base.Timestamp) {
 	v.hashes[hash%rememberedEvictions] = hash
 }
 
-// arrived takes a rendering that has just been made.
+// arrived notes that a rendering has just been made, which shows that the cache is too small if it had been evicted.
 func (v *evictions) arrived(id piece.ID, ts base.Timestamp) {
 	if hash := hashOf(id, ts); v.hashes != nil && v.hashes[hash%rememberedEvictions] == hash {
 		v.missed = time.Now()

@@ -25,7 +25,7 @@ func newCacheFile(prefix string, serial uint64) *cacheFile {
 	return &cacheFile{path: prefix + strconv.FormatUint(serial, 10)}
 }
 
-// readFrames is read for frames, which it appends to an empty dst.
+// readFrames reads frames from the file into dst, which must be empty.
 func (c *cacheFile) readFrames(ctx context.Context, dst piece.Frames, layout patch.Layout, d *disk) (piece.Frames, error) {
 	dst, err := c.read(ctx, dst, layout, d)
 	if err != nil {

@@ -30,7 +30,7 @@ func newHotSet(scale memory.Scale) (h *hotSet, err error) {
 	return h, err
 }
 
-// lend makes b show a rendering, if that is in memory. From then on b must not be written to.
+// lend makes b share a rendering's frames, and reports false if they are not in memory. From then on b must not be written to.
 func (h *hotSet) lend(e *Entry, b *piece.Buffer) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()

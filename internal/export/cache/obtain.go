@@ -9,8 +9,8 @@ import (
 // Obtained is a piece that is in a buffer, or else has been left in the cache.
 type Obtained struct {
 	Holds piece.Contents
-	entry *Entry // if it has
-	cache *Cache // that has entry
+	entry *Entry // nil unless the piece was left in the cache
+	cache *Cache // the cache that holds entry
 }
 
 // Left reports whether the piece has been left in the cache.

@@ -18,7 +18,7 @@ const gatherBytes = 32 << 10
 
 var spareWindows = sync.Pool{New: func() any { return new([governor.MaxWrite]byte) }}
 
-// Opened is a cached piece with its file open, so that it outlasts its place in the cache.
+// Opened is a cached piece with its file open, so that it can still be sent if the cache drops it meanwhile.
 type Opened struct {
 	Obtained
 	file *os.File
@@ -52,7 +52,7 @@ func (o *Opened) Copy(ctx context.Context, w io.Writer, from, to int64) error {
 // Close closes the file.
 func (o *Opened) Close() { _ = o.file.Close() } // it was only read
 
-// copyLayout writes part of a file, and moves its position. The error is errDamaged if the file lacks some of them.
+// copyLayout writes part of a file, and moves its position. The error is errDamaged if the file lacks some of those bytes.
 func copyLayout(to io.Writer, file *os.File, layout patch.Layout) error {
 	if len(layout) == 1 && layout.Len() >= gatherBytes {
 		return copyStretch(to, file, layout[0])

@@ -12,7 +12,7 @@ import (
 // walkStep is how many renderings are looked at under one hold of the lock: well under a millisecond's work.
 const walkStep = 64
 
-// Standing is what there is to know about a rendering, in deciding whether to keep it.
+// Standing describes a rendering to the function that decides whether [Cache.Retain] keeps it.
 type Standing struct {
 	Piece piece.ID
 	TS    base.Timestamp
@@ -23,7 +23,7 @@ type Standing struct {
 // Forever is later than every instant.
 const Forever = base.Timestamp(math.MaxUint64)
 
-// standingOf is called with mu held.
+// standingOf describes an entry. The caller holds mu.
 func (c *Cache) standingOf(e *Entry) Standing {
 	used, _ := c.recent.Peek(e)
 	entries := c.pieces[e.piece]
@@ -86,7 +86,7 @@ func (c *Cache) dropIf(drop func(*Entry) bool) {
 	c.remove(unused)
 }
 
-// forgetIf is forget for some renderings of a piece.
+// forgetIf calls [Cache.forget] for each of a piece's renderings for which drop is true.
 func (c *Cache) forgetIf(unused []*cacheFile, id piece.ID, drop func(*Entry) bool) []*cacheFile {
 	for i := 0; i < len(c.pieces[id]); {
 		if e := c.pieces[id][i]; drop(e) {

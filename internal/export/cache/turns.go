@@ -8,7 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 )
 
-// answerBytes of cache traffic cost about as much as beginning one answer.
+// answerBytes is the charge for beginning one answer, given as the bytes of cache traffic that cost about as much.
 const answerBytes = 256 << 10
 
 // turns orders the callers that want to fill a cache.

@@ -8,7 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 )
 
-// Governor is an [pace.Governor] that makes nothing wait.
+// Governor is a [pace.Governor] that makes nothing wait.
 type Governor struct {
 	// Sends counts the writes that it has allowed.
 	Sends atomic.Int64

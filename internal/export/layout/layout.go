@@ -86,7 +86,7 @@ func (l *Layouts) Pieces(ctx context.Context, at Instant, section base.Extent) (
 	return l.fetch(ctx, key, section, list, func(t *Tiling) { l.pieces.Add(key, t) })
 }
 
-// fetch lists the parts of whole, once for all who wait. That goes on if a caller gives up.
+// fetch lists the parts of whole. Concurrent callers share one request, which continues even if a caller gives up.
 func (l *Layouts) fetch(ctx context.Context, key part, whole base.Extent, list func(context.Context) ([]base.Extent, error), keep func(*Tiling)) (*Tiling, error) {
 	result := l.flights.DoChan(fmt.Sprintf("%d %d %x", key.TS, key.Table, key.section), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
@@ -110,7 +110,7 @@ func (l *Layouts) fetch(ctx context.Context, key part, whole base.Extent, list f
 	}
 }
 
-// Retain forgets the sections of the instants that have no active export in v. Their pieces give way to others in time.
+// Retain forgets the sections of the instants that have no active export in v. Their lists of pieces are left to be evicted by newer ones.
 func (l *Layouts) Retain(v *meta.View) {
 	active := map[Instant]bool{}
 	for i := range v.Exports {

@@ -46,7 +46,7 @@ var nanosPerByte = [workKinds]float64{
 	ToPeer: float64(governor.SendCost), ToClient: float64(governor.SendCost),
 }
 
-// batchBytes of cache traffic take about as long as rendering a block.
+// batchBytes is the amount of cache traffic that takes about as long as rendering a block.
 const batchBytes = 256 << 10
 
 // Pacer counts each kind of work, and asks the governor for room to do it.
@@ -73,7 +73,7 @@ func New(g Governor, m *metrics.Set) *Pacer {
 // Limited reports whether there is live traffic to make way for.
 func (p *Pacer) Limited() bool { return p.governor.Limited() }
 
-// GiveWay is for a slice to call every 50 to 100 µs, beside live traffic. It costs far less than asking the governor.
+// GiveWay lets live requests run in the middle of a slice of work, which should call it every 50 to 100 µs. It costs far less than asking the governor.
 // Idle cores are not enough for a request: the kernel may queue its thread behind this one, and Go may have no thread watching the network.
 func (p *Pacer) GiveWay() {
 	if p.Limited() {
@@ -84,12 +84,12 @@ func (p *Pacer) GiveWay() {
 
 type partyKey struct{}
 
-// WithParty charges to a party what is done for its client under ctx.
+// WithParty returns a context under which the work done for a client is charged to a party.
 func WithParty(ctx context.Context, party governor.Party) context.Context {
 	return context.WithValue(ctx, partyKey{}, party)
 }
 
-// Send calls write for consecutive parts of so many bytes, for a client or a peer, as fast as there is room.
+// Send divides a transfer to a client or a peer into parts, and calls write for each part once the governor allows it.
 func (p *Pacer) Send(ctx context.Context, w Work, bytes int64, write func(from, to int64) error) error {
 	return p.governor.Send(ctx, w.party(ctx), bytes, func(from, to int64) error {
 		p.count(w, to-from)
@@ -134,7 +134,7 @@ func (p *Pacer) Charge(ctx context.Context, w Work, bytes int64) error {
 	return p.governor.Wait(ctx, w.party(ctx), time.Duration(nanosPerByte[w]*float64(bytes)))
 }
 
-// party returns whose turns the work takes: the client's, unless it serves all clients.
+// party returns the party that the work is charged to. That is the client's, unless the work serves all clients.
 func (w Work) party(ctx context.Context) governor.Party {
 	if party, known := ctx.Value(partyKey{}).(governor.Party); known && (w == ToClient || w == Inspecting || w == Unpacking) {
 		return party

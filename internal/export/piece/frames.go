@@ -23,7 +23,7 @@ import (
 // In a cache's file each CRC also covers the frame's place: see [Frames.Bind].
 //
 // A block is some whole rows. It is one frame, or several if its rows are long. Where a piece is wanted as
-// columns, a block of [columns] may stand in the place of a zstd frame. Only our client can read such a run.
+// columns, a block of [columns] may stand in the place of a zstd frame. Only the Go client can read such a run.
 type Frames []byte
 
 // SliceBytes is the most text that a frame holds, and so the most that is rendered between two waits for the governor.
@@ -58,7 +58,7 @@ func (f Frames) PlainLen() (total int64) {
 	return total
 }
 
-// Sum extends the sum of a [Tag] over frames that have passed [Frames.Check].
+// Sum extends the checksum in a [Tag] over more frames, which must be ones that have passed [Frames.Check].
 func (f Frames) Sum(sum uint32) uint32 {
 	for ; len(f) > 0; _, _, f = f.Cut() {
 		sum = crc32.Update(sum, castagnoli, f[crcAt:frameHeaderLen])
@@ -120,7 +120,7 @@ func (c *Codec) AppendPacked(dst, plain []byte) []byte {
 	return encoder.EncodeAll(plain, dst)
 }
 
-// AppendFrame adds plain, which is a slice at most, to f.
+// AppendFrame compresses plain, which has at most [SliceBytes], and adds it to f as one frame.
 func (c *Codec) AppendFrame(f Frames, plain []byte) Frames {
 	return f.Append(len(plain), func(dst []byte) []byte { return c.AppendPacked(dst, plain) })
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/patch"
 )
 
-// A client asks for a piece as frames of columns with one header, and learns from another that it has got them.
+// A client asks for a piece as frames of columns with AcceptColumnsHeader. An answer that holds such frames has ColumnsHeader.
 const (
 	AcceptColumnsHeader = "Tidemark-Accept-Columns" // holds a [Progress]
 	ColumnsHeader       = "Tidemark-Columns"        // holds a [Tag]

@@ -31,7 +31,7 @@ type Request struct {
 	// Only a piece's home sets these fields, in a request to a replica.
 	From   base.Key // where to begin
 	Offer  Offer
-	Stored bool // the home would rather render the rows itself, unless they can be edits
+	Stored bool // the home wants the stored rows, to render them itself, unless the replica can answer with edits
 }
 
 // MaxRowBytes is more than the piece's rows take as they are stored. At worst a float has nine bytes there, and two in CSV.
@@ -49,16 +49,16 @@ type Offer struct {
 	Index     patch.Shape
 	IndexData []byte      `msg:"-"`
 	Digest    digest.Hash `msg:"-"`
-	List      bool        // the index stays behind, and the changes are to be listed if that is quick
+	List      bool        // the asker has not sent its index, and wants a list of the changes if that is quick to make
 
 	// The replica fills in these fields.
-	Written []base.Key `msg:"-"` // between the two instants
+	Written []base.Key `msg:"-"` // the keys that were written between the two instants
 	Known   bool       `msg:"-"`
 }
 
 // Change is a row that may differ between the offered rendering and the instant that is asked for.
 type Change struct {
-	Key  []byte // as the index has it
+	Key  []byte // in the form that the index uses
 	Text []byte // empty if the instant has no such row
 }
 
@@ -74,12 +74,12 @@ type Result struct {
 	Edited bool         // the frames and the index build on the offer
 	Edits  []patch.Edit // where the frames go among the offer's, unless they are a patch
 
-	// The answer to an offer that asks for a list has these fields. It has edits instead
+	// These fields answer an offer that asks for a list. The result has edits instead
 	// if nothing has changed, and is the zero result if the changes cannot be listed.
 	Listed  bool
 	Changes []Change // in key order
 
-	// A request that takes stored rows may get those, with End and nothing else.
+	// Stored says that stored rows follow in place of frames. End is then the only other field that is set.
 	Stored  bool
 	RowSize int64
 	RowSum  uint32
@@ -107,7 +107,7 @@ func PlainContents(ts base.Timestamp, bytes int64) Contents {
 	return Contents{Shape: patch.Shape{Base: bytes, Total: bytes}, Oldest: ts}
 }
 
-// Suit reports whether the frames may be sent for the instant that they stand for.
+// Suit reports whether a client may be sent the frames. They must be unpatched, or hold only instants that the client is entitled to.
 func (c Contents) Suit(client Entitlement) bool { return !c.Shape.Patched() || client.Covers(c.Oldest) }
 
 // Tally is the totals of some rows in one format.

@@ -12,7 +12,7 @@ import (
 type ID struct {
 	Format  base.Format
 	Span    base.Span
-	Columns bool // the rows are packed as columns, for our client, and not as compressed text
+	Columns bool // the rows are packed as columns, for the Go client, and not as compressed text
 }
 
 // TableKeyLen is how much of a key names its table.

@@ -20,7 +20,7 @@ const Tenure = time.Second
 type Pool struct {
 	slots   *semaphore.Weighted
 	waiters atomic.Int32
-	refused atomic.Pointer[time.Time] // when tryGet last failed
+	refused atomic.Pointer[time.Time] // when TryGet last failed
 }
 
 // Buffer holds one piece. It has one owner, who must release it.
@@ -90,7 +90,7 @@ func (b *Buffer) Mark() (rewind func()) {
 	return func() { b.Frames, b.Index, b.Rows = b.Frames[:frames], b.Index[:index], b.Rows[:rows] }
 }
 
-// Spares keeps memory for reuse, since each garbage collection shows in the latency of live requests.
+// Spares keeps memory for reuse, because each garbage collection adds to the latency of live requests.
 type Spares struct{ pool sync.Pool }
 
 // SpareFrames is memory for frames.
@@ -99,7 +99,7 @@ var SpareFrames Spares
 // SpareIndexes is memory for indexes, which are shorter.
 var SpareIndexes Spares
 
-// Grow returns b with room for so many more bytes.
+// Grow returns b with room for the given number of further bytes.
 func (s *Spares) Grow(b []byte, bytes int64) []byte {
 	if b == nil {
 		if spare, ok := s.pool.Get().(*[]byte); ok {
@@ -122,7 +122,7 @@ type SharedFrames struct {
 	users  atomic.Int32
 }
 
-// Share returns b's frames for other buffers to show. From then on b must not be written to. The caller must let them go.
+// Share returns b's frames, for other buffers to use through [Buffer.Show]. From then on b must not be written to. The caller must call [SharedFrames.LetGo].
 func (b *Buffer) Share() *SharedFrames {
 	b.shared = &SharedFrames{frames: b.Frames}
 	b.shared.users.Store(2)

@@ -12,9 +12,9 @@ import (
 )
 
 // A row is unchanged between two instants if both see the same version of it.
-// No checksum is trusted for that: totals only check the outcome.
+// Checksums are never used to decide that. The totals only check the result afterwards.
 
-// errAfresh means that an offer is of no use, and the piece is to be rendered from nothing.
+// errAfresh means that an offer is of no use, and the piece must be rendered from scratch.
 var errAfresh = errors.New("the offered rendering cannot be built on")
 
 const (
@@ -53,7 +53,7 @@ func (r *job) changes(ctx context.Context, old *indexCursor) ([]piece.Change, er
 	return nil, errAfresh // a version says when it began, but not whether it lasted until a later offer's instant
 }
 
-// lookUp returns the changes to the keys that were written, or errAfresh if they take more than so many bytes.
+// lookUp returns the changes to the keys that were written, or errAfresh if they take more than room bytes.
 func (r *job) lookUp(ctx context.Context, room int64) (changes []piece.Change, err error) {
 	err = r.rows.LookUp(r.req.Offer.Written, r.req.Offer.TS, func(key base.Key, row schema.Row) error {
 		c := r.changeTo([]byte(key[len(r.prefix):]), row)

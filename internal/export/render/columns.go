@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// columnBlockBytes of text make a block of columns. Nearly every piece is shorter, and so is one block.
+	// columnBlockBytes is how much text makes one block of columns. Nearly every piece is shorter, and so is one block.
 	columnBlockBytes = 6 << 20
 	// A block's worth of text is compressed every sampleStride bytes, to see whether columns are clearly shorter.
 	sampleStride = 1 << 20
@@ -63,7 +63,7 @@ func (r *job) renderColumns(ctx context.Context, span base.Span) error {
 	return endBlock()
 }
 
-// appendBlock is [columns.Encoder.AppendBlock], or something like it.
+// appendBlock appends one block of columns, as [columns.Encoder.AppendBlock] does.
 type appendBlock func(dst []byte, worked func(bytes int)) []byte
 
 // endColumns adds the block of the rows that were noted last, whose text is given.
@@ -101,7 +101,7 @@ func (n *Renderer) PackLines(ctx context.Context, table *schema.Table, format ba
 }
 
 // packBlock adds some rows to the frames as columns, or as compressed text if that is shorter.
-// Text wins for a few rows of many columns, and where one column repeats another.
+// Text is shorter for a few rows of many columns, and where one column repeats another.
 func (r *job) packBlock(ctx context.Context, text []byte, block appendBlock) (err error) {
 	unpaced := 0
 	worked := func(bytes int) {

@@ -8,13 +8,13 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/patch"
 )
 
-// Instants share renderings. The rows that have changed since a nearby instant become edits, of one of two grains:
+// Instants share renderings. The rows that have changed since a nearby instant become edits, of one of two kinds:
 //
 //   - Rows, for a client that takes patches. They edit the text, so it is the client that applies them.
 //   - Blocks, for any other. They edit the frames, so the home can apply them without opening any.
 //
-// Making edits takes the changes, which a replica has, and the old index, which the piece's home has. If rows are wanted from
-// another node, and that knows which few keys were written, it lists the changes for the home. Otherwise it is given the index.
+// Making edits takes the changes, which a replica has, and the old index, which the piece's home has. If the home wants edits of rows,
+// and a replica on another node knows the few keys that were written, the replica lists the changes for the home. Otherwise the home sends it the index.
 // Either way the home only appends the edits to the piece's file. It never reads the old rendering.
 
 // indexDiscount is how many bytes of an index can be read for the cost of comparing one.
@@ -40,7 +40,7 @@ func (r *job) edit(ctx context.Context, find func(context.Context, *indexCursor)
 	case offer.Room > 0:
 		err = e.editRows(ctx, old, changes)
 	case r.req.Columns && len(changes) > 0:
-		return res, errAfresh // a piece is one block of columns, so none would be kept
+		return res, errAfresh // a piece of columns is a single block, so editing it by blocks would reuse nothing
 	default:
 		err = e.editBlocks(ctx, old, changes)
 		res.Edits = e.content.Edits

@@ -82,9 +82,9 @@ type until uint8
 
 const (
 	untilEnd   until = iota
-	untilKey         // and not past it
-	untilRow         // one has been passed
-	untilBlock       // one has ended
+	untilKey         // stop before the given key
+	untilRow         // stop after one row
+	untilBlock       // stop at the end of a block
 )
 
 // pass is the inner loop of every patch, so it decodes in place.

@@ -24,13 +24,13 @@ import (
 // BlockBytes is how much text makes a block. Smaller ones compress worse, but a changed row spoils less.
 const BlockBytes = 32 << 10
 
-// giveWayBytes of text take about 50 µs to make.
+// giveWayBytes is how much text is made between two calls of [pace.Pacer.GiveWay], which takes about 50 µs.
 const giveWayBytes = 8 << 10
 
 // errSurplus stops a scan that could otherwise fill any amount of memory.
 var errSurplus = errors.New("the replica holds more bytes than its totals say")
 
-// Renderer is a node's means of rendering. It is safe for concurrent use.
+// Renderer renders pieces from a node's replicas. It is safe for concurrent use.
 type Renderer struct {
 	source  Source
 	codec   *piece.Codec
@@ -116,7 +116,7 @@ type job struct {
 	unpaced int      // bytes that have been searched for changes
 
 	done       piece.Tally // of the rows so far
-	text       []byte      // those that have not been compressed
+	text       []byte      // the text of the rows that have not been compressed yet
 	compressed int64       // bytes
 }
 

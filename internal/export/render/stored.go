@@ -11,7 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// A storage node works at a slow pace, and an export node at none. So where an export node has to ask a voter,
+// The governor slows a storage node's work, but not an export node's. So where an export node has to ask a voter,
 // the voter only scans, and sends the rows as they are stored, each after its length as a varint. The export node renders them.
 
 var errBadRows = errors.New("the rows from a replica are cut short")

@@ -11,7 +11,7 @@ import (
 )
 
 // Home returns the node that caches a piece, at every instant and in every form. Rendezvous hashing moves only the
-// pieces of a node that comes or goes, and nodes that disagree for a moment lose only a scan.
+// pieces of a node that comes or goes, and if two nodes disagree for a moment, that costs only an extra scan.
 func (s *Supplier) Home(span base.Span) meta.Node {
 	home := meta.Node{ID: s.source.Self()}
 	hash, best := hashOf(span.Start), uint64(0)

@@ -93,7 +93,7 @@ func (s *Supplier) fill(ctx context.Context, req piece.Request, b *piece.Buffer)
 	return &got.Holds, nil
 }
 
-// assemble appends to b what the ranges that hold a piece now make of it, checks that against its totals, and adds its digest.
+// assemble has a piece rendered by the ranges that now hold its keys, and appends the parts to b. It checks the whole against the piece's totals, and adds its digest.
 func (s *Supplier) assemble(ctx context.Context, req piece.Request, b *piece.Buffer) (whole piece.Result, err error) {
 	var renderers []base.NodeID
 	offered := req.Offer
@@ -170,7 +170,7 @@ func (s *Supplier) convert(ctx context.Context, req piece.Request, b *piece.Buff
 	return res, err == nil
 }
 
-// renderAt keeps the offer's index off the network, if a list of changes will do.
+// renderAt asks one node to render. Where a list of changes is enough, it asks for that, to avoid sending the offer's index.
 func (s *Supplier) renderAt(ctx context.Context, node meta.Node, req piece.Request, b *piece.Buffer) (piece.Result, error) {
 	if req.Offer.Room > 0 && node.ID != s.source.Self() {
 		brief := req
@@ -198,7 +198,7 @@ func (s *Supplier) askReplica(ctx context.Context, node meta.Node, req piece.Req
 	return s.renderer.RenderStored(ctx, req, res.End, b)
 }
 
-// onExportNode reports whether this node has no live traffic to make way for.
+// onExportNode reports whether this node is an export node, and so has no live traffic to make way for.
 func (s *Supplier) onExportNode() bool {
 	v, err := s.source.View()
 	if err != nil {

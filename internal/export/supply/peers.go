@@ -25,7 +25,7 @@ const (
 	renderPath = "/export/v4/render" // the first part of a span from a replica
 
 	keepAliveEvery = 150 * time.Millisecond
-	firstPatience  = 900 * time.Millisecond // of silence; it grows with each round
+	firstPatience  = 900 * time.Millisecond // how long a peer may be silent; it grows with each round
 	callTimeout    = 12 * time.Second       // for a peer that keeps talking, but whose disk is stuck
 	suspectFor     = 3 * time.Second        // long enough for the cluster to notice a death
 )

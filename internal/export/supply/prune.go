@@ -16,7 +16,7 @@ import (
 const (
 	// spareFor is how long it may lie unused while the table has other exports.
 	spareFor = 20 * time.Second
-	// lingerFor is the same when it has none. It bridges the gaps between exports that end quickly.
+	// lingerFor is how long it may lie unused while the table has no export. It bridges the gaps between exports that end quickly.
 	lingerFor = 3 * time.Second
 )
 

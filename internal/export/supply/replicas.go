@@ -26,7 +26,7 @@ func (a *awaited) add(node base.NodeID, n int) {
 	a.from[node] += n
 }
 
-// sort puts those with the fewest first, and keeps the order of equals.
+// sort puts the nodes with the fewest awaited renderings first, and keeps the order of equals.
 func (a *awaited) sort(nodes []meta.Node) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

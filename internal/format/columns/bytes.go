@@ -20,7 +20,7 @@ const (
 	stepBytes = 64 << 10
 	// zstdWindow lets a piece's longest column refer back to its start.
 	zstdWindow = 4 << 20
-	// planeSample is how much of a plane shows whether it repeats itself.
+	// planeSample is how much of a plane is sampled to see whether it repeats itself.
 	planeSample = 4 << 10
 	// leastPacked is the length below which no compressor makes up for its header.
 	leastPacked = 24

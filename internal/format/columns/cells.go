@@ -20,7 +20,7 @@ type span struct{ start, end uint32 }
 
 func (c *cells) at(i int) []byte { return c.data[c.spans[i].start:c.spans[i].end] }
 
-// prepare returns c's memory, with room for so many bytes and the slack after them. It leaves n spans to be set.
+// prepare returns c's memory, with room for the given bytes and the slack after them. The caller must then set n spans.
 func (c *cells) prepare(n, bytes int) (out []byte) {
 	c.spans = slices.Grow(c.spans[:0], n)[:n]
 	c.data = slices.Grow(c.data[:0], bytes+slack)[:bytes]
@@ -33,7 +33,7 @@ func put(out []byte, at int, text []byte) int {
 	if len(text) > slack {
 		return at + copy(out[at:], text)
 	}
-	// The compiler makes a call of any copy that is longer than a register.
+	// The copy is done a register at a time, because the compiler turns any longer copy into a function call.
 	to, from := (*[slack]byte)(out[at:at+slack]), (*[slack]byte)(text[:slack])
 	*(*[16]byte)(to[:]) = *(*[16]byte)(from[:])
 	*(*[16]byte)(to[16:]) = *(*[16]byte)(from[16:])

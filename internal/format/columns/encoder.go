@@ -40,7 +40,7 @@ type packer struct {
 // paceBytes is the least work that is reported at once.
 const paceBytes = 16 << 10
 
-// worked counts work that took about as long as zstd takes over so many bytes of text.
+// worked counts some work, measured as the bytes of text that zstd would compress in the same time.
 func (p *packer) worked(bytes int) {
 	if p.unpaced += bytes; p.unpaced >= paceBytes {
 		p.pace(p.unpaced)
@@ -48,7 +48,7 @@ func (p *packer) worked(bytes int) {
 	}
 }
 
-// steps cuts a loop over values into short ones, and counts a byte's work for so many values.
+// steps cuts a loop over values into short ones, and counts one byte of work for every valuesPerByte values.
 func (p *packer) steps(values []int64, valuesPerByte int) iter.Seq[[]int64] {
 	return func(yield func([]int64) bool) {
 		for step := range slices.Chunk(values, paceBytes) {

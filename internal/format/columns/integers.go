@@ -16,7 +16,7 @@ const (
 	dictionaryIntegers        // a count, so many distinct integers, and the offsets of indexes into those
 )
 
-// dictionaryShare is how many times as many values as distinct ones make a dictionary of integers worth trying.
+// A dictionary of integers is tried only if there are at least dictionaryShare values for each distinct one.
 const dictionaryShare = 4
 
 // integers yields a run a few at a time, so that they are used while they are in the processor's cache.

@@ -8,10 +8,10 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// zstdStep takes up to a millisecond.
+// zstdStep is how much zstd compresses between two reports of work, which takes up to a millisecond.
 const zstdStep = 32 << 10
 
-// leastSampled is the length up to which zstd is always tried, since a table of codes weighs so much there.
+// leastSampled is the length up to which zstd is always tried, since a Huffman table would be a large part of so short a run.
 const leastSampled = 256
 
 // zstdUse says how hard to try zstd on a run of bytes.
@@ -22,7 +22,7 @@ const (
 	sampled zstdUse = true  // only if it wins on a sample; it is slow on planes and vocabularies, and seldom wins there
 )
 
-// appendBytes takes a way that is slower to read only if it is clearly shorter.
+// appendBytes appends a run of bytes. It chooses an encoding that is slower to read only if that is clearly shorter.
 func (p *packer) appendBytes(dst, data []byte, use zstdUse) []byte {
 	if len(data) == 0 {
 		return dst
@@ -42,7 +42,7 @@ func (p *packer) appendBytes(dst, data []byte, use zstdUse) []byte {
 	return append(append(dst[:start], rawBytes), data...)
 }
 
-// zstdMayWin looks at a sample of data, of which Huffman codes made so many bytes.
+// zstdMayWin judges from a sample of data whether zstd may beat Huffman codes, which took size bytes.
 func (p *packer) zstdMayWin(data []byte, size int) bool {
 	if len(data) <= leastSampled {
 		return true
@@ -52,7 +52,7 @@ func (p *packer) zstdMayWin(data []byte, size int) bool {
 }
 
 // repeats reports whether a sixteenth of a sample has been seen before in it, in stretches long enough to be worth a reference
-// where a byte takes about so many bits. It takes a tenth of the time that zstd would.
+// when a byte otherwise takes about byteBits. It takes a tenth of the time that zstd would.
 func repeats(sample []byte, byteBits int) bool {
 	const referenceBits, tableBits = 24, 11
 	var seen [1 << tableBits]uint32
@@ -73,7 +73,7 @@ func middle(data []byte, n int) []byte {
 	return data[(len(data)-n)/2:][:n]
 }
 
-// estimateHuffman returns how long Huffman codes would make data, if all were like a sample.
+// estimateHuffman returns how long Huffman codes would make data, judging by a sample.
 func (p *packer) estimateHuffman(data []byte) int {
 	p.plane = p.appendHuffman(p.plane[:0], middle(data, planeSample))
 	return len(p.plane) * len(data) / planeSample
@@ -92,7 +92,7 @@ func (p *packer) appendHuffman(dst, data []byte) []byte {
 	return dst
 }
 
-// estimateZstd returns how long zstd would make data, if all were like so many bytes in its middle.
+// estimateZstd returns how long zstd would make data, judging by a sample of the given length from its middle.
 func (p *packer) estimateZstd(data []byte, sample int) int {
 	return len(p.compress(middle(data, sample))) * len(data) / sample
 }

@@ -58,7 +58,7 @@ func (p *packer) appendIntegers(dst []byte, values []int64) []byte {
 	return keepShorter(p.appendOffsets(dst, deltas), start, second)
 }
 
-// deltasHelp judges by a sample. Differences may help if they have clearly fewer bits than the values' own offsets.
+// deltasHelp judges from a sample whether to store differences. They may help if they have clearly fewer bits than the values' own offsets.
 // They are sure to if neighbours are also far nearer to each other than to values from elsewhere in the run.
 func deltasHelp(values []int64) (may, sure bool) {
 	const samples, farBits = 512, 6
@@ -77,7 +77,7 @@ func deltasHelp(values []int64) (may, sure bool) {
 	return may, may && near < far
 }
 
-// appendOffsets takes at least one value.
+// appendOffsets appends values as offsets from the least of them. There must be at least one value.
 func (p *packer) appendOffsets(dst []byte, values []int64) []byte {
 	least, greatest := values[0], values[0]
 	for some := range p.steps(values, 8) {
@@ -145,7 +145,7 @@ func (p *packer) commonStep(values []int64, least int64) (step uint64) {
 	return step
 }
 
-// appendFloats takes the floats' bits.
+// appendFloats appends a column of floats, which are given as their bits.
 func (p *packer) appendFloats(dst []byte, floats []int64) []byte {
 	scaled := p.scratch.take(len(floats))
 	for places := range maxPlaces + 1 {

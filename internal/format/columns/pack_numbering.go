@@ -13,7 +13,7 @@ type key struct{ low, high uint64 }
 // keyBatch is how many keys are made before they are numbered. Both loops then seldom wait for a branch.
 const keyBatch = 1024
 
-// keyMasks has ones in the first so many bytes.
+// keyMasks[n] has ones in the first n bytes of a key.
 var keyMasks = func() (masks [maxWordBytes + 1]key) {
 	for n := range masks {
 		masks[n] = key{1<<(8*n) - 1, 1<<(8*max(n-8, 0)) - 1}
@@ -38,7 +38,7 @@ type numbering struct {
 	batch    [keyBatch]key
 }
 
-// reset makes ready for about so many distinct keys.
+// reset empties the table, and sizes it for about the expected number of distinct keys.
 func (n *numbering) reset(expected int) {
 	n.distinct, n.indexes = n.distinct[:0], n.indexes[:0]
 	n.resize(expected)
@@ -177,7 +177,7 @@ func (p *packer) alphabetical(t texts) []int64 {
 	return entries
 }
 
-// radixSort returns entries in the order of their bits as unsigned numbers, without so many of the lowest. It overwrites them.
+// radixSort returns entries in the order of their bits as unsigned numbers, ignoring the lowest ignoredBits. It overwrites them.
 func (p *packer) radixSort(entries []int64, ignoredBits int) []int64 {
 	spare := p.scratch.take(len(entries))
 	for shift := ignoredBits; shift < 64; shift += 8 {

@@ -17,7 +17,7 @@ type texts struct {
 // textPadding is the room after a run of strings, for loads that read a little past its end.
 const textPadding = 64
 
-// newTexts returns room for so many strings, of so many bytes in all. It lasts until the next column.
+// newTexts returns room for count strings, of the given bytes in all. It lasts until the next column.
 func (p *packer) newTexts(count, bytes int) texts {
 	return texts{p.textScratch.take(bytes + textPadding)[:0], p.scratch.take(count)[:0]}
 }
@@ -103,7 +103,7 @@ func (p *packer) appendDistinct(dst []byte, t texts) []byte {
 	return keepShorter(p.appendLiterally(dst, t, tried), start, second)
 }
 
-// wordsSuffice reports whether words, which took so many bytes, are sure enough to be shortest. Trying zstd would take three times as long as they did.
+// wordsSuffice reports whether the encoding as words, which took size bytes, is so likely to be shortest that zstd need not be tried. That would take three times as long.
 func (p *packer) wordsSuffice(size int, data []byte) bool {
 	if len(data) <= 2*planeSample {
 		return false
@@ -114,7 +114,7 @@ func (p *packer) wordsSuffice(size int, data []byte) bool {
 	return len(data) > 2*stepBytes && 5*size < 3*p.estimateZstd(data, stepBytes)
 }
 
-// appendLiterally leaves out what each string has of the one before, if that is much, as it is with keys.
+// appendLiterally appends the strings' own bytes. It leaves out the prefix that each shares with the one before, if that saves much, as it does for keys.
 func (p *packer) appendLiterally(dst []byte, t texts, zstd zstdUse) []byte {
 	shared, total, data := p.scratch.take(t.len()), 0, t.padded()
 	var before, start int64
@@ -134,7 +134,7 @@ func (p *packer) appendLiterally(dst []byte, t texts, zstd zstdUse) []byte {
 	return p.appendPlain(appendCount(p.appendIntegers(append(dst, prefixedStrings), shared), total), rests, zstd)
 }
 
-// sharedLen returns how many of their first bytes, up to most, a and b have in common. Both have eight more than that.
+// sharedLen returns how many of their first bytes, up to most, a and b have in common. Both must have eight bytes of padding beyond most.
 func sharedLen(a, b []byte, most int) int {
 	for n := 0; n < most; n += 8 {
 		if differ := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differ != 0 {

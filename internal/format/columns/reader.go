@@ -9,7 +9,7 @@ import (
 // slack is the room after each run of bytes that a reader makes, for copies that write a little past its end.
 const slack = 32
 
-// A block's columns take at most so many bytes of memory for each byte of its text, and so many more.
+// Decoding a block takes at most memoryFactor bytes of memory for each byte of its text, plus memoryAllowance.
 // The worst is a table of one-letter strings.
 const memoryFactor, memoryAllowance = 48, 1 << 20
 

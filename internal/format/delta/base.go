@@ -12,7 +12,7 @@ import (
 const (
 	// windowBytes is more than any row takes in either format.
 	windowBytes = 3 * schema.MaxRowBytes
-	// damagedRows is how many rows in a row may be unreadable before a search loses its way.
+	// damagedRows is how many consecutive unreadable rows a search can skip.
 	damagedRows = 4
 )
 
@@ -72,7 +72,7 @@ func (b *Base) fill() bool {
 	for w := &b.window; b.next == w.len() && b.source != nil; {
 		unfinished := w.text[w.start(w.len()):]
 		if len(unfinished) == windowBytes {
-			unfinished = nil // it is no row
+			unfinished = nil // it is too long to be a row
 		}
 		kept := copy(w.text, unfinished)
 		n, err := io.ReadFull(b.source, w.text[kept:windowBytes])

@@ -46,7 +46,7 @@ type Outline struct {
 	Rows              int
 	WholeBytes        int64 // that the piece takes on the wire
 	GroupRows         int
-	// Groups has the sum of each group's row hashes. The last one's reaches back, if need be, so as to have GroupRows too.
+	// Groups has the sum of each group's row hashes. If the last group is short, its sum also covers rows of the group before, so that it too has GroupRows.
 	Groups []byte
 	// Samples has the hashes of a few rows, which show about how many the client has.
 	Samples []byte
@@ -59,14 +59,14 @@ type Question struct {
 	Spare     []byte // in order, the hashes of the base's rows that are in no group that was found
 }
 
-// rows is some text, taken apart.
+// rows is some text, divided into rows.
 type rows struct {
 	text   []byte
 	ends   []int
 	hashes []uint32
 }
 
-// split leaves out an unfinished row at the end.
+// split divides text into rows, and leaves out an unfinished row at the end.
 func split(format base.Format, text []byte) rows {
 	r := rows{text: text, ends: appendRowEnds(nil, format, text)}
 	r.hashes = make([]uint32, len(r.ends))
@@ -117,7 +117,7 @@ func shortHash(hash uint32) (short [rowHashBytes]byte) {
 	return [...]byte{byte(hash), byte(hash >> 8), byte(hash >> 16)}
 }
 
-// bitmap has its first bit in the lowest of its first byte.
+// bitmap is a list of bits, which starts at the lowest bit of the first byte.
 type bitmap []byte
 
 func bitmapBytes(bits int) int { return (bits + 7) / 8 }

@@ -8,7 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// scatterCost is about how many times as many bytes a row takes in an answer as it does among all of its piece.
+// scatterCost is the factor by which a row takes more bytes in an answer than in its whole piece, where it compresses better.
 const scatterCost = 1.5
 
 // Plan is what a client has found of a piece in its base.

@@ -67,7 +67,7 @@ func (c *column) add(v *schema.Value) {
 	}
 }
 
-// endPage is told how many times as long the column may become. Making room for that at once spares the copies of growing by steps.
+// endPage ends a page. growth is the factor by which the column may still grow, and making room for that at once avoids repeated copying.
 func (c *column) endPage(growth float64) {
 	c.end.bytes = len(c.plain)
 	if c.pages = append(c.pages, c.end); len(c.pages) == 1 && cap(c.plain) < 2*len(c.plain) {

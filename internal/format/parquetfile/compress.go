@@ -11,7 +11,7 @@ import (
 // compressor makes a zstd frame of each page of a chunk.
 //
 // zstd's search for repeats takes three quarters of its time, and finds little in identifiers, amounts or times. So the first page
-// is compressed with the search and without, and the others go without it unless it saved more than a part in searchGain.
+// is compressed with the search and without, and the others go without it unless it saved more than 1/searchGain of the size.
 type compressor struct {
 	encoder *zstd.Encoder
 	huffman huff0.Scratch
@@ -28,10 +28,10 @@ func newCompressor() (*compressor, error) {
 	return &compressor{encoder: encoder}, err
 }
 
-// startChunk makes the next page the one that decides.
+// startChunk makes the next page decide whether the search is used for the pages after it.
 func (c *compressor) startChunk() { c.pages = 0 }
 
-// compress overwrites dst.
+// compress returns a page as a zstd frame, in the memory of dst.
 func (c *compressor) compress(dst, page []byte) []byte {
 	if c.pages++; c.pages > 1 && !c.search && len(page) > 0 {
 		return c.appendLiterals(dst[:0], page)

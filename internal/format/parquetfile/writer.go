@@ -38,7 +38,7 @@ type Export struct {
 }
 
 // Writer takes an NDJSON export in whole lines, and converts several row groups at once.
-// They need no ending if the writer is abandoned: each finishes by itself, and touches nothing but its own memory.
+// An abandoned writer needs no cleanup, because each conversion finishes by itself, and touches nothing but its own memory.
 type Writer struct {
 	out        io.Writer
 	table      *schema.Table
@@ -103,7 +103,7 @@ func (w *Writer) convertOpen() {
 // Flush stores the row groups that have ended. It leaves the open one out, since the same lines must always give the same bytes.
 func (w *Writer) Flush() error { return w.storeUntil(0) }
 
-// storeUntil stores the row groups that are ready, and waits for more until no more than so many are left.
+// storeUntil stores the row groups that are ready, and waits for more until at most left are still being converted.
 func (w *Writer) storeUntil(left int) error {
 	for len(w.converting) > left || len(w.converting) > 0 && len(w.converting[0].done) > 0 {
 		g := w.converting[0]

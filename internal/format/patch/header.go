@@ -2,7 +2,7 @@ package patch
 
 import "fmt"
 
-// A client asks for a piece as a stack with one header, and learns from another that it has got one.
+// A client asks for a piece as a stack with AcceptHeader. An answer that holds a stack has ShapeHeader.
 const (
 	AcceptHeader = "Tidemark-Accept-Patches" // holds a [Progress]
 	ShapeHeader  = "Tidemark-Patched"        // holds a [Shape]

@@ -170,7 +170,7 @@ type Builder struct {
 // Keep passes over n bytes.
 func (b *Builder) Keep(n int64) { b.kept += n }
 
-// Replace drops some bytes, and puts in the next add of those that are added.
+// Replace drops some bytes, and puts in their place the next add bytes of the data that [Builder.Encode] is given.
 func (b *Builder) Replace(drop, add int64) {
 	if drop == 0 && add == 0 {
 		return
@@ -183,7 +183,7 @@ func (b *Builder) Replace(drop, add int64) {
 	last.Drop, last.Add.End = last.Drop+drop, b.added
 }
 
-// Encode returns the patch, given all that is added. With no edits there is none.
+// Encode returns the patch, given all of the bytes that its edits add. The patch is empty if there are no edits.
 func (b *Builder) Encode(added []byte) []byte {
 	if len(b.Edits) == 0 {
 		return nil

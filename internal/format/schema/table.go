@@ -6,7 +6,7 @@
 //     bytes that did not come from the same [Table].
 //   - Equal values have equal encodings, and encoded keys sort as their values do.
 //   - The bytes of a rendered line never change between releases: stored totals and
-//     half-finished downloads depend on them. The files in testdata hold them still.
+//     half-finished downloads depend on them. Golden files in testdata check that.
 package schema
 
 import (

@@ -54,7 +54,7 @@ func (b *downloadBody) begin() {
 	}
 }
 
-// Write flushes, since the next bytes may be long in coming.
+// Write sends p and flushes it, since the next bytes may not come for a while.
 func (b *downloadBody) Write(p []byte) (int, error) {
 	b.begin()
 	n, err := b.w.Write(p)

@@ -121,7 +121,7 @@ func (s *server) replyExport(c *call, status int, e *meta.Export) error {
 	return c.reply(status, described)
 }
 
-// usageIfAny returns nil while the meta group cannot give its figures.
+// usageIfAny returns the meta leader's figures, or nil if it cannot give them in time.
 func (s *server) usageIfAny(c *call) *meta.Usage {
 	ctx, cancel := context.WithTimeout(c.ctx(), usageTimeout)
 	defer cancel()
@@ -203,7 +203,7 @@ func (s *server) downloadURLs(v *meta.View, e *meta.Export) (urls []string) {
 	return urls
 }
 
-// partnerURL is empty for a node that the view does not have.
+// partnerURL returns the URL at which partners reach a node, or "" if the view does not have that node.
 func partnerURL(v *meta.View, id base.NodeID) string {
 	if n := v.Node(id); n != nil {
 		return n.PartnerURL()

@@ -44,7 +44,7 @@ func (s *server) status(c *call) error {
 	return c.reply(http.StatusOK, status)
 }
 
-// publicURL is empty for a node that has none.
+// publicURL returns a node's --public-url, or "" if it has none.
 func publicURL(v *meta.View, id base.NodeID) string {
 	if n := v.Node(id); n != nil {
 		return n.PublicURL
@@ -52,7 +52,7 @@ func publicURL(v *meta.View, id base.NodeID) string {
 	return ""
 }
 
-// startedAt is zero for a node that has not reported.
+// startedAt returns when a node's process started, or zero if the node has not reported.
 func startedAt(load meta.Load) time.Time {
 	if load.Started == 0 {
 		return time.Time{}

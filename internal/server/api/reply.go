@@ -129,7 +129,7 @@ func (c *call) replyDone(err error) error {
 	return err
 }
 
-// shortListBytes take a third of a millisecond at 200 Mbit/s, so they need not wait for the governor.
+// A list of up to shortListBytes takes a third of a millisecond at 200 Mbit/s, so it need not wait for the governor.
 const shortListBytes = 8 << 10
 
 // replyList answers {"name": [...]}.

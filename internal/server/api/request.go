@@ -65,7 +65,7 @@ func (s *server) withBody(c *call, limit int, use func(body []byte) error) error
 	}
 }
 
-// drain reads a refused body, within reason. Many clients read no answer until they have sent all.
+// drain reads and discards a refused body, up to a limit, because many clients read no answer until they have sent the whole request.
 func drain(c *call) {
 	const most = 4 * maxTxnBytes
 	if c.r.ContentLength <= most {

@@ -2,7 +2,7 @@
 // to a [Cluster] and to the export service.
 //
 // Invariants:
-//   - Nothing is said not to exist until a fresh view has been asked.
+//   - A request gets "not found" only after the node's view of the catalog has been refreshed.
 //   - A 2xx to a download means export bytes, and a failure after that aborts the connection.
 //   - Connections and requests are bounded in number, size and time.
 //   - Keys and download URLs never reach a log.
@@ -167,7 +167,7 @@ func (s *server) serve(c *call, route *route) error {
 	if conn != nil {
 		conn.MarkAuthenticated()
 		if route.administers(c.r) && conn.Abandoned() {
-			// The request may have waited out a pause of this node. Its client may have repeated it elsewhere, and then undone it.
+			// The request may have been waiting while this node was paused. Its client may since have repeated it on another node, and then undone its effect.
 			return base.Errorf(base.Unavailable, "the client closed its connection before the request was read")
 		}
 	}

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// streamSilence is how long a stream may bring nothing, or take nothing. It is far longer than any call.
+	// streamSilence is how long a stream's client may send nothing, or read nothing, before the stream is closed. It is far longer than any call.
 	streamSilence = 2 * time.Minute
-	// idleWorkers are kept for each stream, with their stacks and buffers.
+	// idleWorkers is how many idle workers each stream keeps, with their stacks and buffers.
 	idleWorkers = 16
 )
 

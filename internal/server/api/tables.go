@@ -111,7 +111,7 @@ func (s *server) splitTable(c *call) error {
 	return c.replyDone(s.Cluster.SplitTable(c.ctx(), keys))
 }
 
-// nodeURL is empty for a node that the view does not have.
+// nodeURL returns a node's own URL, or "" if the view does not have that node.
 func nodeURL(v *meta.View, id base.NodeID) string {
 	if n := v.Node(id); n != nil {
 		return n.URL

@@ -104,7 +104,7 @@ func (cs *connections) evict(chosen func(*Conn) bool) {
 	slices.SortFunc(idle, func(a, b candidate) int { return cmp.Compare(a.since, b.since) })
 	for _, c := range idle[:1+len(idle)/64] {
 		cs.forget(c.conn)
-		_ = UnderTLS(c.conn).Close() // TLS's own farewell could block
+		_ = UnderTLS(c.conn).Close() // closing the TLS connection itself sends close_notify, which could block
 	}
 }
 

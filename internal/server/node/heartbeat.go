@@ -41,7 +41,7 @@ func (n *Node) heartbeatLoop(m *member) {
 		}
 		close(answered)
 
-		// Any request with an unknown key or table asks for a heartbeat, so a flood of them must not set the pace.
+		// Any request with an unknown key or table asks for a heartbeat, so this pause keeps a flood of those from flooding the meta leader.
 		time.Sleep(2 * time.Millisecond)
 		select {
 		case <-b.wanted:

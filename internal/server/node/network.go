@@ -15,7 +15,7 @@ import (
 
 const (
 	snapshotPath = "/snapshot"
-	// repairCost is what either end is charged for a byte of a snapshot. That is a third of its true cost,
+	// repairCost is what the governor at either end charges for a byte of a snapshot. That is a third of its true cost,
 	// because a range that lacks a replica is more urgent than any export.
 	repairCost = time.Nanosecond
 )

@@ -14,6 +14,6 @@ type peerInfo struct {
 	Node    base.NodeID
 	Members []meta.Node
 	Serving bool   // it has heard from the meta group lately
-	Seen    uint64 // the furthest that it knows the asker's log to have come
+	Seen    uint64 // the highest sequence number of the asker's log that it has seen
 	Role    meta.NodeRole
 }

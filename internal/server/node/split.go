@@ -15,8 +15,8 @@ import (
 
 const (
 	splitTime = 25 * time.Second
-	// seedsPerNode is how many ranges for each node are spread by moves before the rest are split off.
-	// With fewer, longer runs of neighbours would share their nodes, and a scan would sit on those.
+	// seedsPerNode is how many ranges for each node are first split off and moved, before the remaining splits are made in place.
+	// With fewer, long runs of neighbouring ranges would share their nodes, and a scan would keep only those nodes busy.
 	seedsPerNode = 8
 	// parallelSplits bounds the ranges that one request is splitting at a time.
 	parallelSplits = 64

@@ -61,8 +61,8 @@ func (n *Node) askPeers(ctx context.Context, addrs []string) map[string]peerInfo
 	return answers
 }
 
-// proveCurrent returns once enough peers have said that this store has lost nothing that they
-// saw it have. A store that has gone back may have forgotten a vote or an entry that it
+// proveCurrent returns once enough peers have confirmed that this store's log is at least as far on as they
+// last saw it. A store that was rolled back may have forgotten a vote or an entry that it
 // acknowledged, so it must never act under its old name again.
 func (n *Node) proveCurrent(ctx context.Context) error {
 	id, seq, isCopy := n.folder.Identity(), n.log.Load().Seq(), n.folder.IsCopy()

@@ -22,12 +22,12 @@ import (
 const (
 	keepEvery   = 200 * time.Millisecond
 	surveyEvery = 500 * time.Millisecond
-	// thoroughEvery is how often a round looks at replicas to which nothing seems to have happened.
+	// thoroughEvery is how often a round visits every replica, even those that have shown no activity.
 	thoroughEvery = time.Second
 	taskTime      = 5 * time.Second
 	// hurriesPerSecond bounds the early heartbeats of all nodes together, in case all of them have something to report at once.
 	hurriesPerSecond = 500
-	// unpinsPerSecond spreads the end of an instant over about a second in production. Each unpin saves three replicas,
+	// unpinsPerSecond spreads the end of an instant over about a second in production. Each unpin makes three replicas save their state,
 	// and live requests would queue behind a thousand at once.
 	unpinsPerSecond = 250
 	// A range with more than liveLoad has live traffic, and not just upkeep.

@@ -27,7 +27,7 @@ const (
 	asksPerAbort, longestAbort = 4, 500 * time.Millisecond
 )
 
-// suspect is an attempt that has been in a replica for long.
+// suspect is an attempt that has stayed in a replica so long that its coordinator may have abandoned it.
 type suspect struct {
 	ranges.Orphan
 	in *replica.Replica

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// certificate is the one that a node shows to clients. It can be replaced while the node runs.
+// certificate is the TLS certificate that a node shows to clients. It can be replaced while the node runs.
 // Peers need none, since they prove themselves with the cluster secret.
 type certificate struct {
 	certFile, keyFile string

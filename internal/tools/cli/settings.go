@@ -15,7 +15,7 @@ import (
 
 const minSplitBytes, minExportDiskBytes = 64 << 10, 1_000_000
 
-// What --memory-limit is by default, in a node's help and in that of a local cluster.
+// These describe the default of --memory-limit, in the help of a node and in that of a local cluster.
 const (
 	ownMemory    = "half of the machine's"
 	sharedMemory = "none, but the nodes' rows share an eighth of the machine's"

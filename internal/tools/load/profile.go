@@ -19,7 +19,7 @@ type notations struct {
 	shapes   map[class]string
 }
 
-// class is the same for equal values. The fields are named for numbers.
+// class is a summary of a value that is the same for all equal values. Its fields are named for their use with numbers.
 type class struct {
 	negative          bool
 	magnitude, digits int
@@ -49,7 +49,7 @@ type numbers struct {
 	whole, scale int  // the most digits before and after the mark
 	leastScale   int  // the fewest after it
 	grouped      bool // some value has a thousands separator
-	groupedWhole bool // and no fraction
+	groupedWhole bool // some value has a thousands separator and no fraction
 	scientific   bool
 	notInt64     bool
 	notFloat64   bool
@@ -224,7 +224,7 @@ func (p *profile) addTime(text string, h conventions, verbatim bool) {
 		p.times.ruledOut = true
 		return
 	}
-	// A time that names no zone is not known to be the instant that one with a zone is.
+	// Times with a zone and times without one may not be mixed, since nothing says which zone the latter are in.
 	p.times.add(class{}, strconv.AppendBool(nil, zone != ""))
 }
 

@@ -7,7 +7,7 @@ import (
 	"math/bits"
 )
 
-// maxRememberedKeys is about 150 MB of hashes. It is a variable for the sake of tests.
+// maxRememberedKeys bounds the hashes of keys in memory, to about 150 MB. It is a variable for the sake of tests.
 var maxRememberedKeys = 7 << 20
 
 // repeats finds keys that occur twice, by their 64-bit hashes. When the hashes no longer fit in memory, it

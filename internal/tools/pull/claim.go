@@ -79,7 +79,7 @@ func (c *claim) check() error {
 	return nil
 }
 
-// release leaves the files of a run that has taken over as they are. The next run replaces any that it fails to remove.
+// release gives up the claim. If another run has taken over, it leaves that run's files alone. The next run replaces any file that it fails to remove.
 func (c *claim) release() {
 	c.paths.removeOwn(c.token)
 	if c.check() == nil {

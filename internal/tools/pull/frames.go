@@ -55,7 +55,7 @@ func (f *frameWriter) Write(p []byte) (int, error) {
 	return len(p), f.err()
 }
 
-// Mark has stored called, on another goroutine, once the output ends with the writes so far.
+// Mark arranges for stored to be called, on another goroutine, once the writes so far have been stored and no later one has.
 func (f *frameWriter) Mark(stored func()) error {
 	before, done := f.nextTurn()
 	go func() {

@@ -69,7 +69,7 @@ func (r *run) download(ctx context.Context) (_ finished, _ Sums, err error) {
 // packer turns an export's text into the file's bytes, some time after it is written.
 type packer interface {
 	io.Writer
-	// Mark has stored called once the file ends with the text so far. That may be never.
+	// Mark arranges for stored to be called when the file ends exactly with the text so far. That may never happen.
 	Mark(stored func()) error
 	// Flush stores what it can.
 	Flush() error

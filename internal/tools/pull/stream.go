@@ -15,7 +15,7 @@ import (
 // readerGrace is how long an interrupted stream waits for a reader that is not reading.
 const readerGrace = 2 * time.Second
 
-// zstdWindowBytes compresses rows as well as the default window, which is eight times as long and slower.
+// A window of zstdWindowBytes compresses rows as well as the default one, which is eight times as long and slower.
 const zstdWindowBytes = 1 << 20
 
 // ToWriter pulls into w. It rides out dropped links and dead nodes like [Job.ToFile], but keeps no state, and deletes the
@@ -78,7 +78,7 @@ func (s *stream) write(ctx context.Context, w io.Writer, export client.Export, f
 		err = s.writeParquet(ctx, stored, export)
 	}
 	if file, ok := w.(interface{ Sync() error }); ok && err == nil {
-		err = syncFile(file) // some disks report errors no sooner
+		err = syncFile(file) // some disks report a failed write only now
 	}
 	if err != nil {
 		_, _ = io.WriteString(w, s.marker.stored) // if the reader has gone, nobody is misled
