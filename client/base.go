@@ -57,12 +57,7 @@ func (e *earlierCopy) appendRows(ctx context.Context, dst []byte, turn baseTurn,
 	}
 	if e.rows == nil {
 		// A resumed download passes over terabytes here, so the reading has to stop with it.
-		e.rows = delta.NewBase(e.table, e.format, base.ReaderFunc(func(p []byte) (int, error) {
-			if err := ctx.Err(); err != nil {
-				return 0, err
-			}
-			return e.source.Read(p)
-		}))
+		e.rows = delta.NewBase(e.table, e.format, base.ContextReader(ctx, e.source))
 	}
 	dst = e.rows.AppendRows(dst, outline.FirstKey, outline.LastKey, limit)
 	e.exhausted.Store(e.rows.Exhausted())

@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/quarrytide/tidemark/internal/system/host"
 )
 
 // idleMeter measures how many cores are idle, of those that this process may use.
@@ -17,10 +17,8 @@ type idleMeter struct {
 
 // read returns the average since the last call. The first call has no average to return.
 func (m *idleMeter) read() (cores float64, known bool) {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for bad arguments
 	last := *m
-	*m = idleMeter{at: time.Now(), own: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	*m = idleMeter{at: time.Now(), own: host.ProcessCPU()}
 	m.machine, m.machineKnown = machineIdleTime()
 	elapsed := float64(m.at.Sub(last.at))
 	// GOMAXPROCS follows a container's CPU quota, of which the machine's figures know nothing.

@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 const copyBufferBytes = 1 << 20
@@ -57,7 +59,7 @@ func fingerprintOf(ctx context.Context, path string, size int64) (fingerprint, e
 	}
 	defer f.Close()
 	var d fingerprint
-	_, err = io.CopyBuffer(&d, contextReader{ctx, io.LimitReader(f, size)}, make([]byte, copyBufferBytes))
+	_, err = io.CopyBuffer(&d, base.ContextReader(ctx, io.LimitReader(f, size)), make([]byte, copyBufferBytes))
 	return d, err
 }
 
@@ -68,19 +70,6 @@ func (d *fingerprint) matches(ctx context.Context, path string) (bool, error) {
 	}
 	got, err := fingerprintOf(ctx, path, d.Size)
 	return got == *d, err
-}
-
-// contextReader lets an interrupt stop the reading of a huge file.
-type contextReader struct {
-	ctx context.Context
-	r   io.Reader
-}
-
-func (r contextReader) Read(p []byte) (int, error) {
-	if r.ctx.Err() != nil {
-		return 0, context.Cause(r.ctx)
-	}
-	return r.r.Read(p)
 }
 
 func renameDurably(from, to string) error {

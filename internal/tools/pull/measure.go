@@ -23,7 +23,7 @@ type Measurement struct {
 // Measure reads a copy, and writes the export that it holds to text. The copy may be plain or in zstd,
 // or Parquet if it is a file that can be read at any offset.
 func Measure(ctx context.Context, stored io.Reader, text io.Writer) (m Measurement, err error) {
-	buffered := bufio.NewReaderSize(contextReader{ctx, stored}, copyBufferBytes)
+	buffered := bufio.NewReaderSize(base.ContextReader(ctx, stored), copyBufferBytes)
 	start, err := buffered.Peek(zstd.HeaderMaxSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return m, err
