@@ -1,4 +1,4 @@
-// Package control is what the meta group's leader does, and how other nodes ask it to.
+// Package control implements the meta group's leader, and the client through which other nodes call it.
 //
 // The leader issues timestamps, pins instants, runs schedules, ends exports, purges tables and moves replicas.
 // All that it keeps in memory can be lost: it comes from heartbeats, and the next leader gathers it again.
@@ -73,7 +73,7 @@ func (c *Client) Lead(ctx context.Context, cfg Config) {
 	every(ctx, searchPause, func() {
 		switch r := cfg.Host.Replica(base.MetaRange); {
 		case r == nil:
-			_ = wait.For(ctx, outsiderPause) // every looks at ctx too
+			_ = wait.For(ctx, outsiderPause) // if ctx has ended, the loop in every stops
 		case r.Leads():
 			c.leadTerm(ctx, cfg, r)
 		}
