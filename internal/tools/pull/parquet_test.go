@@ -2,11 +2,16 @@ package pull
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -79,6 +84,54 @@ func TestAnInterruptedParquetPullKeepsItsRowGroups(t *testing.T) {
 	if result := p.finish(1, ""); result.ResumedFrom < result.Bytes*2/5 {
 		t.Errorf("it went on from byte %d of %d", result.ResumedFrom, result.Bytes)
 	}
+}
+
+// The Parquet writer takes only whole lines, so the half of one that a broken connection leaves must never reach it.
+func TestAParquetPullThatIsCutInMidLine(t *testing.T) {
+	t.Run("goes on in the same run", func(t *testing.T) {
+		p := newPullTest(t)
+		p.job.Container = Parquet
+		cuts := p.cutInMidLine(func() {})
+		p.finish(1, "")
+		must.Equal(t, "cuts", cuts.Load(), 1)
+	})
+	t.Run("goes on in the next run", func(t *testing.T) {
+		p := newPullTest(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		p.job.Container, p.job.Parallel = Parquet, 1
+		p.cutInMidLine(cancel)
+		if _, err := p.job.ToFile(ctx, p.paths.target); !errors.Is(err, context.Canceled) {
+			t.Fatalf("an interrupted run gave %v", err)
+		}
+		p.wantNoTarget()
+		p.cluster.SetFault(nil)
+		p.cluster.SetPieces(fake.Pieces(2, testPieces, 3000))
+		if from := p.finish(1, "").ResumedFrom; from == 0 || p.want[from-1] != '\n' {
+			t.Errorf("it went on from byte %d, which follows no whole line", from)
+		}
+	})
+}
+
+// cutInMidLine has the cluster send plain text, and break the connection once, inside a line near the middle of the export.
+// resumed is called when the rest of that line is asked for.
+func (p *pullTest) cutInMidLine(resumed func()) (cuts *atomic.Int64) {
+	cuts = new(atomic.Int64)
+	at := len(p.want)/2 + bytes.IndexByte(p.want[len(p.want)/2:], '\n') - 5
+	p.cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		r.Header.Del("Accept-Encoding")
+		offset, _ := strconv.Atoi(r.URL.Query().Get("offset")) // absent is 0
+		length, _ := strconv.Atoi(r.URL.Query().Get("length"))
+		switch {
+		case !fake.IsDownload(r) || at < offset || at >= offset+length:
+		case cuts.CompareAndSwap(0, 1):
+			w = fake.CutAfter(w, at-offset)
+		default:
+			resumed()
+		}
+		serve(w, r)
+	})
+	return cuts
 }
 
 func TestADamagedParquetPartIsNotContinued(t *testing.T) {
