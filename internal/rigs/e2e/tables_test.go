@@ -32,6 +32,7 @@ func awaitRanges(t *testing.T, c *client.Client, count int) {
 
 // Transactions are decided in the table that is deleted, and add one to a row of each of two others.
 func TestDeletingATableLeavesItsTransactionsWholeInOthers(t *testing.T) {
+	t.Parallel()
 	const writers = 32
 	cluster := startCluster(t, 3)
 	c := newClient(t, cluster, client.Config{})
@@ -79,6 +80,7 @@ func TestDeletingATableLeavesItsTransactionsWholeInOthers(t *testing.T) {
 }
 
 func TestADeletedTableOutlastsAnOutageButNotTheLossOfItsDisks(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, 5)
 	c := newClient(t, cluster, client.Config{})
 	noError(t, c.CreateTable(t.Context(), counters("t")))
@@ -110,6 +112,7 @@ func TestADeletedTableOutlastsAnOutageButNotTheLossOfItsDisks(t *testing.T) {
 
 // Each transaction is decided in the table "first", and also adds to a row of "kept".
 func TestARepeatOutlivesTheTableThatDecidedIt(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, 3)
 	c, api := newClient(t, cluster, client.Config{}), newCaller(t, cluster)
 	put := func(table string, id int) string {
@@ -144,6 +147,7 @@ func TestARepeatOutlivesTheTableThatDecidedIt(t *testing.T) {
 
 // Writers repeat each transaction until it is answered, and then once more, while its anchor comes and goes and a node dies.
 func TestRepeatsApplyOnceWhileTheirFirstTableIsReplaced(t *testing.T) {
+	t.Parallel()
 	const writers, replacements = 16, 6
 	cluster := startCluster(t, 3)
 	c := newClient(t, cluster, client.Config{})
