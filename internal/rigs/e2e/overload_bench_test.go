@@ -41,10 +41,14 @@ func BenchmarkOverload(b *testing.B) {
 			run("stall=kill", func(o *overload) { o.stall(o.cluster.Nodes()[0].Kill) })
 		}
 	}
-	for _, via := range []route{goClient, impatientHTTP} {
-		b.Run(fmt.Sprintf("%s/%s/closed=600", hotKeys, via), func(b *testing.B) {
-			startOverload(b, 5, hotKeys, via).measure(func(o *overload) { o.closedLoop(600) })
-		})
+	for _, via := range []route{goClient, plainHTTP, impatientHTTP} {
+		run := func(name string, load func(*overload)) {
+			b.Run(fmt.Sprintf("%s/%s/%s", hotKeys, via, name), func(b *testing.B) { startOverload(b, 5, hotKeys, via).measure(load) })
+		}
+		for _, clients := range []int{600, 3000} {
+			run(fmt.Sprint("closed=", clients), func(o *overload) { o.closedLoop(clients) })
+		}
+		run("open=3x", func(o *overload) { o.openLoop(3 * *overloadCapacity) })
 	}
 }
 
@@ -144,7 +148,7 @@ func (o *overload) measure(load func(*overload)) {
 	for unit, value := range map[string]float64{
 		"ns/op": 0, "commits/s": float64(sum) / float64(len(steady)), "commits/worst-s": float64(slices.Min(steady)),
 		"%failed": 100 * float64(o.failed) / float64(o.failed+len(o.waits)), "refusals": float64(len(o.refusals)),
-		"wait-p50-ms": ms(o.waits, 0.5), "wait-max-ms": ms(o.waits, 1),
+		"wait-p50-ms": ms(o.waits, 0.5), "wait-max-ms": ms(o.waits, 1), "answer-max-ms": o.longestAnswer.Seconds() * 1000,
 		"refusal-p50-ms": ms(o.refusals, 0.5), "refusal-p99-ms": ms(o.refusals, 0.99), "read-p50-ms": ms(reads, 0.5),
 	} {
 		o.b.ReportMetric(value, unit)

@@ -68,6 +68,7 @@ type overload struct {
 	commitsBySecond [3600]int
 	waits           []time.Duration // of the transactions that had an outcome in time
 	refusals        []time.Duration // how long each 429 took. The Go client does not tell, so there they are zero.
+	longestAnswer   time.Duration   // to a plain request, whatever it said
 	failed          int
 	added, inDoubt  int64 // to the balances
 }
@@ -134,6 +135,12 @@ func (o *overload) noteRefusal(took time.Duration) {
 	o.refusals = append(o.refusals, took)
 }
 
+func (o *overload) noteAnswer(took time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.longestAnswer = max(o.longestAnswer, took)
+}
+
 func (o *overload) send(ops []client.Op, due time.Time, limit time.Duration) {
 	ctx, cancel := context.WithDeadline(o.b.Context(), due.Add(limit))
 	defer cancel()
@@ -166,6 +173,9 @@ func (o *overload) sendPlain(ctx context.Context, ops []client.Op) (committed, d
 	for {
 		began := time.Now()
 		status, retryAfter := o.post(ctx, header, body)
+		if status != 0 {
+			o.noteAnswer(time.Since(began))
+		}
 		switch status {
 		case http.StatusOK:
 			return true, false

@@ -18,7 +18,11 @@ import (
 
 // The methods in this file are called only after a successful View, so the node is a member.
 
-const commitTime = 10 * time.Second
+const (
+	commitTime = 10 * time.Second
+	// A transaction that is still waiting for locked rows answerTime after it came is refused, unless it has had less than leastLockWait for that.
+	answerTime, leastLockWait = 3 * time.Second, time.Second
+)
 
 // Self implements [api.Cluster].
 func (n *Node) Self() base.NodeID {
@@ -62,7 +66,7 @@ func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, 
 	if err := n.checkRoom(req); err != nil {
 		return 0, err
 	}
-	m := n.member.Load()
+	m, arrived := n.member.Load(), time.Now()
 	turn, err := m.writes.Enter(client, identify(req), n.leadersOf(req))
 	if err != nil {
 		if client.Err() == nil {
@@ -74,6 +78,7 @@ func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, 
 	defer cancel()
 	n.governor.NoteTraffic()
 	req.Waited = turn.Waited
+	req.LockWait = max(answerTime-time.Since(arrived), leastLockWait)
 	ts, err := m.coordinator.Commit(ctx, req)
 	code := base.CodeOf(err)
 	turn.Leave(err == nil || code == base.ConditionFailed || code == base.Overflow)

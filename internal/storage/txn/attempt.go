@@ -92,7 +92,7 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 			case reply.Status == ranges.Stale:
 				a.noteVeto(reply.Veto)
 				obstacle = errGivenUp
-			case reply.Status == ranges.Die || waited > maxWait:
+			case reply.Status == ranges.Die || waited > maxWait || a.hasWaitedEnough(true):
 				a.troubled, a.clash, obstacle = reply.Clash.Key, reply.Clash, errContended
 			default:
 				again = append(again, byRange(a.cluster, batches[i])...)

@@ -22,6 +22,9 @@ type transaction struct {
 	repeat string
 	age    ranges.Age
 	wanted func() bool
+	began  base.Time // on this node
+	// lockWait is [Request.LockWait].
+	lockWait time.Duration
 	// receipts are the keys under which its other tables keep its outcome. There are none without a repeat.
 	receipts []base.Key
 
@@ -39,6 +42,7 @@ type transaction struct {
 var (
 	errRetry     = errors.New("the attempt did not commit")
 	errContended = errors.New("other transactions kept its rows locked")
+	errCrowded   = errors.New("more transactions are waiting for its rows than can have them soon")
 	errGivenUp   = errors.New("a range gave up waiting for it")
 )
 
@@ -49,7 +53,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		return 0, failure
 	}
 	t := &transaction{
-		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted,
+		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted, began: c.cluster.Now(), lockWait: req.LockWait,
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
 	if t.repeat != "" {
@@ -76,6 +80,8 @@ func (t *transaction) giveUp() error {
 	switch {
 	case t.doubt:
 		return base.Errorf(base.OutcomeUnknown, "the transaction may have committed: %v", t.obstacle)
+	case errors.Is(t.obstacle, errCrowded):
+		return base.Errorf(base.Busy, "the transaction was not committed: %v", t.obstacle)
 	case errors.Is(t.obstacle, errContended):
 		return base.Errorf(base.Conflict, "the transaction was not committed: %v", t.obstacle)
 	}

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -12,11 +13,15 @@ import (
 )
 
 const (
-	// maxLine is how many transactions on one node may wait for one key. More get a conflict.
+	// maxLine is how many transactions on one node may wait for one key. More are refused.
 	maxLine = 256
 	// turnTime is a low guess at how long each one ahead will take.
 	turnTime     = time.Millisecond
 	longestPause = 50 * time.Millisecond
+	// The front of a line may wait frontGrace longer than the rest, because its claims have begun to empty its keys.
+	// It always gets frontRounds of its own rounds, or one whose rounds are slow could never outlast a stream of sharers.
+	frontGrace  = time.Second
+	frontRounds = 5
 )
 
 // lines queues a node's transactions by the key that they were refused, oldest first.
@@ -78,22 +83,37 @@ func (t *transaction) awaitTurn(ctx context.Context, pause time.Duration) bool {
 		t.leaveLine()
 		p := &place{t.clash, t.age}
 		if !t.lines.join(p) {
+			t.obstacle = errCrowded
 			return false
 		}
 		t.place = p
 	}
 	t.clash = ranges.Clash{}
 	for t.cluster.Sleep(ctx, pause) == nil && (t.wanted == nil || t.wanted()) {
-		if t.place == nil {
-			return true
+		ahead := 0
+		if t.place != nil {
+			ahead = t.lines.ahead(t.place)
 		}
-		ahead := t.lines.ahead(t.place)
+		if errors.Is(t.obstacle, errContended) && t.hasWaitedEnough(ahead == 0) {
+			t.obstacle = errCrowded
+			return false
+		}
 		if ahead == 0 {
 			return true
 		}
 		pause = min(time.Duration(ahead)*turnTime, longestPause)
 	}
 	return false
+}
+
+// hasWaitedEnough reports whether to stop waiting for other transactions' locks. One in doubt goes on, since it could not be told
+// that nothing was written.
+func (t *transaction) hasWaitedEnough(atFront bool) bool {
+	limit := t.lockWait
+	if atFront {
+		limit = max(limit+frontGrace, frontRounds*t.round)
+	}
+	return t.lockWait > 0 && !t.doubt && t.cluster.Now().Sub(t.began) > limit
 }
 
 func (t *transaction) leaveLine() {

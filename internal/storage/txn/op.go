@@ -36,6 +36,8 @@ type Request struct {
 	Repeat string
 	// Waited is how long ago its first copy came. The older of two transactions that clash goes first.
 	Waited time.Duration
+	// LockWait, unless it is zero, is how long it may go on waiting for rows that others have locked. It is then refused as busy.
+	LockWait time.Duration
 	// Wanted, if not nil, is asked between attempts whether anyone still waits for the answer.
 	Wanted func() bool
 }
