@@ -20,7 +20,6 @@ const (
 	MethodVouch   transport.Method = 6 // what do you remember of me?
 	MethodInit    transport.Method = 7 // create the cluster
 	MethodObserve transport.Method = 8 // an export node asks for new entries, or for a snapshot
-	MethodAge     transport.Method = 9 // how old is the first copy of this transaction?
 )
 
 // Book is a node's address book, with its best guess at who is alive.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
@@ -31,7 +30,6 @@ type member struct {
 	router      *route.Router
 	coordinator *txn.Coordinator
 	writes      *admission.Writes
-	ages        *lru.Cache[uint64, ranges.Age] // see [member.firstAge]
 	keeper      *upkeep.Keeper
 	steps       stepTimes
 }
@@ -46,9 +44,6 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		return nil, err
 	}
 	m := &member{node: n, steps: newStepTimes(n.metrics)}
-	if m.ages, err = lru.New[uint64, ranges.Age](agesKept); err != nil {
-		return nil, err
-	}
 	nudged := make(chan struct{}, 1)
 	m.host, err = replica.Start(replica.Config{
 		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger, Clock: boottime.Now,

@@ -34,13 +34,6 @@ func (n *Node) handlePeers() {
 			reply(nil, errStarting)
 		}
 	})
-	t.Handle(route.MethodAge, func(question []byte, reply func([]byte, error)) {
-		if m := n.member.Load(); m != nil {
-			reply(m.serveAge(question))
-		} else {
-			reply(nil, errStarting)
-		}
-	})
 	t.Handle(route.MethodRunning, func(body []byte, reply func([]byte, error)) {
 		if m := n.member.Load(); m != nil {
 			reply(m.keeper.ServeRunning(body))

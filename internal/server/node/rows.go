@@ -78,9 +78,6 @@ func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, 
 	defer cancel()
 	n.governor.NoteTraffic()
 	req.Waited = turn.Waited
-	if req.Repeat != "" {
-		req.FirstAge = func(own ranges.Age) ranges.Age { return m.firstAge(req, own) }
-	}
 	req.LockWait = max(answerTime-time.Since(arrived), leastLockWait)
 	ts, err := m.coordinator.Commit(ctx, req)
 	code := base.CodeOf(err)

@@ -25,7 +25,6 @@ type transaction struct {
 	began  base.Time // on this node
 	// lockWait is [Request.LockWait].
 	lockWait time.Duration
-	firstAge func(ranges.Age) ranges.Age
 	// receipts are the keys under which its other tables keep its outcome. There are none without a repeat.
 	receipts []base.Key
 
@@ -54,7 +53,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		return 0, failure
 	}
 	t := &transaction{
-		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted, began: c.cluster.Now(), lockWait: req.LockWait, firstAge: req.FirstAge,
+		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted, began: c.cluster.Now(), lockWait: req.LockWait,
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
 	if t.repeat != "" {

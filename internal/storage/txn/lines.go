@@ -81,12 +81,6 @@ func (l *lines) ahead(p *place) (count int) {
 func (t *transaction) awaitTurn(ctx context.Context, pause time.Duration) bool {
 	if t.clash.Key != "" && (t.place == nil || t.place.Clash != t.clash) {
 		t.leaveLine()
-		if t.firstAge != nil {
-			if first := t.firstAge(t.age); first < t.age {
-				t.age = first + 1 + ranges.Age(t.cluster.Random()%ageNoise)
-			}
-			t.firstAge = nil
-		}
 		p := &place{t.clash, t.age}
 		if !t.lines.join(p) {
 			t.obstacle = errCrowded

@@ -5,7 +5,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
-	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
 // Kind is what an operation does to its row.
@@ -37,9 +36,6 @@ type Request struct {
 	Repeat string
 	// Waited is how long ago its first copy came. The older of two transactions that clash goes first.
 	Waited time.Duration
-	// FirstAge, if not nil, is given the transaction's age once, when it first has to queue for a row.
-	// It returns the age of the first copy that queued on any node.
-	FirstAge func(own ranges.Age) ranges.Age
 	// LockWait, unless it is zero, is how long it may go on waiting for rows that others have locked. It is then refused as busy.
 	LockWait time.Duration
 	// Wanted, if not nil, is asked between attempts whether anyone still waits for the answer.
