@@ -42,7 +42,7 @@ func main() {
 		return nil
 	})
 	flag.StringVar(&o.Dir, "dir", "", "new `folder` for the record, data and logs (default a temporary one, kept if a promise broke)")
-	flag.StringVar(&o.local.Binary, "binary", "", "the tidemark `executable` (default built from this module, with clocks that can be stepped)")
+	flag.StringVar(&o.local.Binary, "binary", "", "the tidemark `executable`, for the nodes and for a partner that runs pull (default built from this module, with clocks that can be stepped; with --url, no such partner)")
 	flag.IntVar(&o.local.Nodes, "nodes", 5, "storage nodes to start")
 	flag.IntVar(&o.local.ExportNodes, "export-nodes", 2, "export nodes to start; with 0, their kinds of fault are left out")
 	flag.DurationVar(&o.local.WaitLimit, "wait-limit", 2*time.Second, "how long a write or a pin may take while only export nodes fail; 0 on a busy machine")
@@ -91,13 +91,14 @@ func (o options) run() (verdict history.Verdict, err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-	if o.urls != "" {
-		return faults.Observe(ctx, o.Config, strings.Split(o.urls, ","), cmp.Or(o.key, os.Getenv("TIDEMARK_KEY")))
-	}
-	if o.local.Binary == "" {
+	if o.local.Binary == "" && o.urls == "" {
 		if o.local.Binary, err = faults.Build(ctx, o.Dir); err != nil {
 			return verdict, err
 		}
+	}
+	o.Command = o.local.Binary
+	if o.urls != "" {
+		return faults.Observe(ctx, o.Config, strings.Split(o.urls, ","), cmp.Or(o.key, os.Getenv("TIDEMARK_KEY")))
 	}
 	return faults.Inject(ctx, o.Config, o.local)
 }

@@ -17,9 +17,6 @@ import (
 
 const (
 	deadAfter = 8 * time.Second
-	healLimit = 2 * time.Minute
-	// steadyFor is how long the cluster must look whole, since its status may be a little old.
-	steadyFor = 2 * time.Second
 	// buildUp is how long a crowd or wide rows load the cluster before each fault.
 	buildUp = 5 * time.Second
 )
@@ -230,31 +227,12 @@ func (n *nemesis) setMembers(everyone []*localcluster.Node) {
 // awaitWhole returns when the cluster became whole: every member serves, it knows of no others,
 // and every range has all its replicas.
 func (n *nemesis) awaitWhole(ctx context.Context, b *injection) (since time.Duration, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, healLimit)
-	defer cancel()
-	var last error
-	for since = n.record.Now(); sleep(ctx, 100*time.Millisecond); {
-		select {
-		case err := <-n.crashes:
-			return since, err
-		default:
-		}
-		if flaw := n.flaw(ctx, b); flaw != nil {
-			if since = n.record.Now(); ctx.Err() == nil {
-				last = flaw
-			}
-		} else if n.record.Now()-since >= steadyFor {
-			return since, nil
-		}
-	}
-	return since, errors.Join(fmt.Errorf("not whole after %v", healLimit), last)
+	return n.awaitFlawless(ctx, n.crashes, func(ctx context.Context) error { return n.flaw(ctx, b) })
 }
 
 func (n *nemesis) flaw(ctx context.Context, b *injection) error {
-	for _, node := range n.everyone() {
-		if call := n.once(ctx, node.URL, firstTimeout, request{path: "/healthz"}); !call.OK() {
-			return fmt.Errorf("node %d does not serve: %v", node.Number, call)
-		}
+	if err := n.silentNode(ctx); err != nil {
+		return err
 	}
 	s, ok := n.status(ctx)
 	up := 0

@@ -21,7 +21,12 @@ func Report(out io.Writer, v history.Verdict) {
 		v.Committed, v.Failed, v.Abandoned, v.InDoubt, v.Repeats)
 	fmt.Fprintf(out, "point reads   %d\n", v.Reads)
 	fmt.Fprintf(out, "exports       %d, in %d parts of %d MB together; %d answers of 410\n", v.Exports, v.Fetches, v.FetchedBytes/1e6, v.Refusals)
-	fmt.Fprintf(out, "Go clients    %d writes to streams, %d requests for a base\n\n", v.StreamWrites, v.BaseRequests)
+	fmt.Fprintf(out, "Go clients    %d writes to streams, %d requests for a base\n", v.StreamWrites, v.BaseRequests)
+	fmt.Fprintf(out, "pull command  %d copies, %d of them resumed after a kill\n", v.CommandCopies, v.CommandResumes)
+	if v.CleanupTime > 0 {
+		fmt.Fprintf(out, "cleanup       %.1f s\n", v.CleanupTime.Seconds())
+	}
+	fmt.Fprintln(out)
 	if len(v.Faults) > 0 {
 		reportFaults(out, v)
 	} else {

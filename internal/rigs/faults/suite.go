@@ -29,13 +29,20 @@ type Config struct {
 	Rate     int           // plain transactions a second at most, and as many point reads; the Go client adds a quarter to each
 	Crowd    int           // multiplies the number of writers, to overload the cluster; 0 means 1
 	Wide     bool          // accounts have 2 KB, and the rows of the table that keeps being replaced 128 KB
+	Command  string        // the tidemark executable, if one partner is to use its pull command
 	Log      io.Writer     // takes a line for each fault
 }
 
-// Observe runs the clients against a cluster that somebody else breaks. The cluster must be whole
-// again soon after the duration, and hold no other exports. The run's tables stay in it.
+// Observe runs the clients against a cluster that somebody else breaks. After the duration, every URL must
+// serve again and the cluster must heal. It must hold no other exports by then. The run's tables stay in it.
 func Observe(ctx context.Context, cfg Config, urls []string, key string) (history.Verdict, error) {
-	return cfg.run(ctx, urls, key, func(*workload) { sleep(ctx, cfg.Duration) })
+	return cfg.run(ctx, urls, key, func(w *workload) {
+		sleep(ctx, cfg.Duration)
+		w.calm.Store(true)
+		if _, err := w.awaitFlawless(context.WithoutCancel(ctx), nil, w.outwardFlaw); err != nil {
+			w.record.Complain(history.Healing, "%v", err)
+		}
+	})
 }
 
 func (cfg Config) run(ctx context.Context, urls []string, key string, during func(*workload)) (history.Verdict, error) {

@@ -47,6 +47,8 @@ type workload struct {
 	rate    int
 	crowd   int
 	wide    bool
+	dir     string
+	command string // the tidemark executable, or empty
 	tables  [tableCount]string
 	passing string // the name of [history.PassingTable]
 	finish  context.Context
@@ -65,7 +67,7 @@ type workload struct {
 }
 
 func newWorkload(c *caller, cfg Config) *workload {
-	w := &workload{caller: c, seed: cfg.Seed, rate: cfg.Rate, crowd: max(cfg.Crowd, 1), wide: cfg.Wide, acknowledged: make(chan history.Txn)}
+	w := &workload{caller: c, seed: cfg.Seed, rate: cfg.Rate, crowd: max(cfg.Crowd, 1), wide: cfg.Wide, dir: cfg.Dir, command: cfg.Command, acknowledged: make(chan history.Txn)}
 	run := rand.Uint32() // a cluster may hold the tables of earlier runs
 	for i := range w.tables {
 		w.tables[i] = fmt.Sprintf("faults_%08x_%d", run, i)
@@ -107,6 +109,9 @@ func (w *workload) run(ctx context.Context, during func()) error {
 	clients = append(clients, slices.Repeat([]func(context.Context, *rand.Rand){w.witness}, witnessCount)...)
 	for range (w.crowd - 1) * writerCount {
 		clients = append(clients, w.crowdWriter)
+	}
+	if w.command != "" {
+		clients = append(clients, w.commandPartner)
 	}
 	var running sync.WaitGroup
 	for i, work := range clients {
@@ -173,9 +178,10 @@ func (w *workload) awaitCleanup(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, cleanupLimit)
 	defer cancel()
 	var last status
-	for sleep(ctx, 200*time.Millisecond) {
+	for start := w.record.Now(); sleep(ctx, 200*time.Millisecond); {
 		if s, ok := w.status(ctx); ok {
 			if last = s; s.Snapshots == 0 && s.HistoryBytes == 0 && s.CacheBytes == 0 {
+				w.record.Add(history.Event{Cleanup: &history.Span{Start: start, End: w.record.Now()}})
 				return
 			}
 		}

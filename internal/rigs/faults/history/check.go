@@ -32,11 +32,13 @@ const (
 type Verdict struct {
 	Broken map[Promise][]string // the evidence, by promise; empty if all were kept
 
-	Committed, Failed, Abandoned int // transactions
-	InDoubt, Repeats             int // attempts: without an outcome; after one
-	Reads                        int
-	Exports, Fetches, Refusals   int // Refusals are 410s
-	FetchedBytes                 int64
+	Committed, Failed, Abandoned  int // transactions
+	InDoubt, Repeats              int // attempts: without an outcome; after one
+	Reads                         int
+	Exports, Fetches, Refusals    int // Refusals are 410s
+	FetchedBytes                  int64
+	CommandCopies, CommandResumes int // files from the pull command; those of them that it resumed
+	CleanupTime                   time.Duration
 	Traffic
 
 	Faults     []Fault
@@ -116,6 +118,8 @@ func (c *checker) file(e Event) {
 		c.StalledPull = append(c.StalledPull, *e.Stall)
 	case e.Fault != nil:
 		c.Faults = append(c.Faults, *e.Fault)
+	case e.Cleanup != nil:
+		c.CleanupTime = e.Cleanup.Length()
 	case e.Traffic != nil:
 		c.Traffic = *e.Traffic
 	case e.Complaint != nil:

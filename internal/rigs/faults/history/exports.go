@@ -136,6 +136,13 @@ func (c *checker) checkBytes(x *export, fetch *Fetch, f *file) {
 	}
 	c.Fetches++
 	c.FetchedBytes += fetch.Bytes
+	switch fetch.How {
+	case ByResumedCommand:
+		c.CommandResumes++
+		fallthrough
+	case ByCommand:
+		c.CommandCopies++
+	}
 	end, size := fetch.Offset+fetch.Bytes, int64(len(f.bytes))
 	problem := ""
 	switch {

@@ -108,6 +108,12 @@ type Export struct {
 	Body        string `json:",omitempty"` // kept of the last exports, to name the rows that differ
 }
 
+// These ways of fetching stand for a whole file from the pull command. The second kept bytes of a run that was killed.
+const (
+	ByCommand        = "pull"
+	ByResumedCommand = "pull+resume"
+)
+
 // Fetch is one request to a download URL.
 type Fetch struct {
 	Call
@@ -167,6 +173,7 @@ type Event struct {
 	Release   *Release   `json:",omitempty"`
 	Stall     *Span      `json:",omitempty"` // a download wanted bytes and got none
 	Fault     *Fault     `json:",omitempty"`
+	Cleanup   *Span      `json:",omitempty"` // from the last export's end until the cluster held nothing for exports
 	Traffic   *Traffic   `json:",omitempty"`
 	Complaint *Complaint `json:",omitempty"`
 }

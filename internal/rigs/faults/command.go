@@ -1,0 +1,105 @@
+package faults
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
+)
+
+const (
+	// maxKills bounds how often the pull of one copy is killed, so that every copy is finished.
+	maxKills = 4
+	// commandRate is low enough that most kills come in the middle of a download.
+	commandRate = "200KB"
+)
+
+// pulled is what the pull command prints.
+type pulled struct {
+	ID          string `json:"export_id"`
+	TS          uint64 `json:"snapshot_ts,string"`
+	Rows, Bytes int64
+	Checksum    string
+	ResumedFrom int64 `json:"resumed_from"`
+}
+
+// commandPartner takes one copy after another with the pull command, which it keeps killing and starting again.
+func (w *workload) commandPartner(ctx context.Context, rng *rand.Rand) {
+	for sleep(ctx, between(rng, 0, 2*time.Second)) {
+		if err := w.pullWithCommand(rng, anyExport(rng)); err != nil {
+			w.record.Complain(history.Progress, "the pull command: %v", err)
+		}
+	}
+}
+
+// pullWithCommand makes one copy, and records the file as one fetch of the whole export.
+func (w *workload) pullWithCommand(rng *rand.Rand, x history.Export) error {
+	path := filepath.Join(w.dir, fmt.Sprintf("pull-%d.%s", w.serial.Add(1), x.Format))
+	x.Start, x.Lease, x.Idle = w.record.Now(), longLease, longLease
+	var result *pulled
+	for kills := rng.IntN(maxKills + 1); result == nil; kills-- {
+		life := time.Duration(0)
+		if kills > 0 {
+			life = between(rng, time.Millisecond, 3*time.Second)
+		}
+		var err error
+		if result, err = w.runPull(w.tables[x.Table], path, life); err != nil {
+			return err
+		}
+	}
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	x.End, x.ID, x.TS, x.Rows, x.Bytes, x.Checksum = w.record.Now(), result.ID, result.TS, result.Rows, result.Bytes, result.Checksum
+	f := history.Fetch{
+		Call:   history.Call{Span: x.Span, Status: http.StatusOK},
+		Export: x.ID, How: history.ByCommand, Bytes: int64(len(file)), CRC: crc32.ChecksumIEEE(file), Whole: true, Until: x.Bytes,
+	}
+	if result.ResumedFrom > 0 {
+		f.How = history.ByResumedCommand
+	}
+	w.record.Add(history.Event{Export: &x})
+	w.record.Add(history.Event{Fetch: &f})
+	// The command does not fail if an outage keeps it from deleting its export.
+	w.must(w.finish, request{method: http.MethodDelete, path: "/v1/exports/" + x.ID})
+	if _, err := os.Stat(path + ".part"); !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s.part is left beside a finished copy", path)
+	}
+	return os.Remove(path)
+}
+
+// runPull runs the command once, and kills it after life unless that is zero. A run that was killed gives neither a result nor an error.
+func (w *workload) runPull(table, path string, life time.Duration) (*pulled, error) {
+	cmd := exec.CommandContext(w.finish, w.command, "pull", table, "-o", path, "--json",
+		"--lease", longLease.String(), "--idle", longLease.String(), "--limit-rate", commandRate)
+	cmd.Env = append(os.Environ(), "TIDEMARK_URL="+strings.Join(w.shuffledNodes(), ","), "TIDEMARK_KEY="+w.key)
+	var out, messages bytes.Buffer
+	cmd.Stdout, cmd.Stderr = &out, &messages
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	if life > 0 {
+		defer time.AfterFunc(life, func() { _ = cmd.Process.Kill() }).Stop() // it may have ended by itself
+	}
+	switch err := cmd.Wait(); {
+	case life > 0 && !cmd.ProcessState.Exited() && w.finish.Err() == nil:
+		return nil, nil
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w: %s", path, err, &messages)
+	}
+	var result pulled
+	return &result, json.Unmarshal(out.Bytes(), &result)
+}
