@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
@@ -18,6 +19,7 @@ func (w *workload) replacer(ctx context.Context, rng *rand.Rand) {
 		if w.calm.Load() {
 			continue
 		}
+		w.replacing.Store(true)
 		w.remove("/v1/tables/" + w.passing)
 		w.must(w.finish, createTable(w.passing))
 	}
@@ -43,7 +45,8 @@ func (w *workload) tableOf(key history.Key) string {
 // excuse marks a 404 that a transaction may get because the passing table is missing. It also creates the table, since
 // a DELETE that a paused node held up can arrive at any time, and the transaction cannot be settled without it.
 func (w *workload) excuse(call history.Call, t history.Txn) history.Call {
-	if call.Code == "table_not_found" && slices.ContainsFunc(t.Ops, func(op history.Op) bool { return op.Table == history.PassingTable }) {
+	writesThere := slices.ContainsFunc(t.Ops, func(op history.Op) bool { return op.Table == history.PassingTable })
+	if call.Code == "table_not_found" && writesThere && w.replacing.Load() && strings.Contains(call.Message, w.passing) {
 		call.Code = history.TableMissing
 		go w.once(w.finish, w.shuffledNodes()[0], firstTimeout, createTable(w.passing)) // a silent node must not add to the write's time
 	}

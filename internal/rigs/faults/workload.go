@@ -59,9 +59,10 @@ type workload struct {
 	serving atomic.Pointer[string] // the node that last began to send a download
 	// calm is set between faults. It holds back the crowd, the widest rows and the deletion of tables,
 	// since ranges that keep appearing, moving or lagging would never let the cluster look whole.
-	calm    atomic.Bool
-	settled ring[settledTxn]
-	ended   ring[*download]
+	calm      atomic.Bool
+	replacing atomic.Bool // a DELETE of the passing table has been sent
+	settled   ring[settledTxn]
+	ended     ring[*download]
 
 	acknowledged chan history.Txn // for the witnesses
 }
