@@ -34,7 +34,7 @@ func (s *Store) UnflushedHistoryBytes() int64 { return s.unflushed.after(s.fresh
 
 // SetTight says whether history is short of room. While it is, deleted history is given back sooner, and for smaller gains.
 func (s *Store) SetTight(tight bool) {
-	if s.reclaimer.tight.Swap(tight) != tight {
+	if s.pacer.tight.Swap(tight) != tight {
 		s.reclaimer.nudge()
 	}
 }

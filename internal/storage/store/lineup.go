@@ -41,18 +41,18 @@ type job struct {
 // width is how many compactions may write at once when they take no rests.
 func width() int { return max(1, min(runtime.GOMAXPROCS(0)/2, 4)) }
 
-// concurrency implements Pebble's CompactionConcurrencyRange.
+// concurrency implements Pebble's CompactionConcurrencyRange. Pebble goes beyond lower only while it is far behind.
 func (l *lineup) concurrency() (lower, upper int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	most := cmp.Or(l.room, mostBegun)
+	lower = 1
 	if len(l.desired) > 0 {
-		return most, most
+		lower = cmp.Or(l.room, mostBegun)
 	}
-	return 1, min(most, width())
+	return lower, max(lower, width())
 }
 
-// fit lets only as many compactions begin as a disk with some free units has room for, but at least one.
+// fit lets only as many compactions begin for the reclaimer as a disk with some free units has room for, but at least one.
 func (l *lineup) fit(freeUnits uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -12,6 +12,10 @@ import (
 
 const (
 	minMemTableBytes = 2 << 20
+	mostUnitBytes    = 64 << 20
+	// smallDiskL0Files makes level 0 due at 64 files, or about a sixteenth of a small disk. A load in key order would otherwise
+	// leave a third of the disk there, and the first compactions after it would need more room than the disk guard keeps.
+	smallDiskL0Files = 2 * 64 // Pebble halves it
 	// dueSublevels is the depth at which level 0 is compacted. That rewrites the level below, however little the flushes held.
 	dueSublevels = 4
 )
@@ -19,12 +23,11 @@ const (
 // unitBytes is the scale of the store's flushes and compactions. On a small disk it is smaller,
 // so that one of them cannot use up the room in which the disk guard acts.
 func unitBytes(cfg Config) int64 {
-	const most = 64 << 20
 	disk, err := cfg.FS.GetDiskUsage(cfg.FS.PathDir(cfg.Dir))
 	if err != nil {
-		return most // a file system in memory has no size
+		return mostUnitBytes // a file system in memory has no size
 	}
-	return int64(min(max(disk.TotalBytes/128, minMemTableBytes), most))
+	return int64(min(max(disk.TotalBytes/128, minMemTableBytes), mostUnitBytes))
 }
 
 func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
@@ -57,6 +60,9 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 				cfg.Logger.Warn("writes wait for the store", "reason", info.Reason)
 			},
 		},
+	}
+	if unit < mostUnitBytes {
+		o.L0CompactionFileThreshold = smallDiskL0Files
 	}
 	o.TargetFileSizes[0] = unit / 8
 	for i := range o.Levels {

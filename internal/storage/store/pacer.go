@@ -31,6 +31,8 @@ type pacer struct {
 	waiters atomic.Int32 // how many callers wait for a flush or a compaction to end
 	rest    atomic.Int64 // a time.Duration
 	careful atomic.Bool  // with the disk
+	short   atomic.Bool  // the disk is
+	tight   atomic.Bool  // see [Store.SetTight]
 	lineup  lineup
 }
 
@@ -79,6 +81,12 @@ func (p *pacer) restNow(awaited bool) time.Duration {
 	return time.Duration(p.rest.Load())
 }
 
+// pressing reports whether work should keep its core between turns. On a busy machine, work
+// that gives way gets so little of a core that the disk would fill before its room came back.
+func (p *pacer) pressing(awaited bool) bool {
+	return p != nil && (p.short.Load() || awaited && p.tight.Load() && p.waiters.Load() > 0)
+}
+
 // awaitPlace returns when a file may be written, and reports whether someone may be waiting for it.
 // Compactions that rest go one at a time, so that the pace is the same however many have begun.
 func (p *pacer) awaitPlace(file string) (awaited bool) {
@@ -102,11 +110,11 @@ func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 		if err == nil {
 			p.lineup.fit(disk.AvailBytes / uint64(unit))
 		}
+		now.diskShort = err != nil || disk.AvailBytes < max(uint64(roomyUnits*unit), disk.TotalBytes/roomyShare)
 		if now.asked {
 			m := s.db.Metrics()
 			size := s.options.MemTableSize
 			now.filling, now.memTables = total-written[i] > int64(size), int((m.MemTable.Size+size-1)/size)
-			now.diskShort = err != nil || disk.AvailBytes < max(uint64(roomyUnits*unit), disk.TotalBytes/roomyShare)
 			now.sublevels = int(m.Levels[0].Sublevels)
 		}
 		written[i] = total
@@ -118,4 +126,5 @@ func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 func (p *pacer) set(now pressure) {
 	p.rest.Store(int64(now.rest()))
 	p.careful.Store(now.careful())
+	p.short.Store(now.diskShort)
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -44,8 +43,6 @@ type reclaimer struct {
 
 	stretchBytes int64 // bounds one compaction, and so the spare disk that it needs
 	edgeBytes    int64 // about how far the files at a stretch's two ends reach beyond it
-
-	tight atomic.Bool // see [Store.SetTight]
 
 	mu    sync.Mutex
 	fresh []statemachine.Interval
@@ -111,6 +108,8 @@ func (r *reclaimer) publish(freeing, left []statemachine.Interval) {
 	r.taken, r.left = bounded(freeing), bounded(left)
 }
 
+func (r *reclaimer) tight() bool { return r.store.pacer.tight.Load() }
+
 func (r *reclaimer) nudge() {
 	wait.Signal(r.wake)
 }
@@ -139,7 +138,7 @@ func (r *reclaimer) round(ctx context.Context) {
 	ended := make(chan struct{})
 	defer close(ended)
 	patience := hurryAfter
-	if r.tight.Load() {
+	if r.tight() {
 		patience = 0
 	}
 	defer time.AfterFunc(patience, func() { r.store.pacer.hurrying(func() { <-ended }) }).Stop()
@@ -231,7 +230,7 @@ func (r *reclaimer) gather(ctx context.Context) error {
 			r.waiting, covered, last = append(r.waiting, in), covered+r.store.estimate(in), time.Now()
 		}
 		quiet := time.Since(last) >= quietAfter && (last.IsZero() || r.store.pacer.restNow(true) == 0)
-		much := (covered >= r.edgeBytes || r.tight.Load()) && (len(fresh) == 0 || time.Since(began) >= burstTime)
+		much := (covered >= r.edgeBytes || r.tight()) && (len(fresh) == 0 || time.Since(began) >= burstTime)
 		if much || quiet || time.Since(began) >= gatherLimit {
 			return nil
 		}
@@ -267,7 +266,7 @@ func (r *reclaimer) worthwhile(s stretch) bool {
 	}
 	gain := r.gain(s)
 	read := min(r.store.estimate(s.Interval)+r.edgeBytes, r.store.DiskBytes(s.Start[0]))
-	if r.tight.Load() && isHeld(s.Start) {
+	if r.tight() && isHeld(s.Start) {
 		return gain > read/tightRewriteRatio
 	}
 	return gain >= max(minGainBytes, read/rewriteRatio)

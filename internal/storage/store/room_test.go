@@ -29,13 +29,13 @@ func eventually(t *testing.T, what string, done func() bool) {
 	}
 }
 
-func TestOnAShortDiskOneCompactionBeginsAtATime(t *testing.T) {
+func TestOnAShortDiskNoCompactionBeginsOnlyToStandStill(t *testing.T) {
 	t.Parallel()
 	s := open(t, shortFS{vfs.NewMem()})
 	s.pacer.lineup.favor([]statemachine.Interval{spaceOf('h')})
 	eventually(t, "the limit to fall", func() bool {
 		lower, upper := s.options.CompactionConcurrencyRange()
-		return lower == 1 && upper == 1
+		return lower == 1 && upper == width()
 	})
 }
 
@@ -100,4 +100,17 @@ func TestDeletedHistoryIsCountedOnceAndNeverIncludesLaterRecords(t *testing.T) {
 	half := statemachine.Interval{Start: recordKey(0), End: recordKey(records / 2)}
 	r.note([]statemachine.Interval{half, half, {Start: recordKey(10), End: recordKey(records / 4)}})
 	must.Equal(t, "deleted three times over", s.DeletedHistoryBytes(), s.estimate(half))
+}
+
+func TestWorkGivesWayUnlessTheDiskNeedsIt(t *testing.T) {
+	var p pacer
+	p.set(pressure{asked: true, sublevels: urgentSublevels + 1})
+	must.Equal(t, "with room", p.pressing(true), false)
+	p.tight.Store(true)
+	must.Equal(t, "with little room for history, while nobody waits", p.pressing(true), false)
+	p.hurrying(func() {
+		must.Equal(t, "awaited work, and other work", []bool{p.pressing(true), p.pressing(false)}, []bool{true, false})
+	})
+	p.set(pressure{diskShort: true})
+	must.Equal(t, "on a short disk", p.pressing(false), true)
 }

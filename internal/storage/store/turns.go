@@ -40,7 +40,7 @@ func (t *turn) endIfDue() {
 	}
 	if rest := t.pacer.restNow(t.awaited); rest > 0 {
 		time.Sleep(rest * min(took/turnLength, mostStretch))
-	} else {
+	} else if !t.pacer.pressing(t.awaited) {
 		runtime.Gosched()
 		wait.YieldThread()
 	}
