@@ -171,12 +171,27 @@ With the partners on six cores, a later build's night took as long, and passed.
 A third night of one node at `bef268e`, and an earlier one of 5 + 0, were cut off by our own time limits before they gave figures.
 We did not find why the cold nights were quicker. The nights of 5 + 2 owe little to giving way, since their storage nodes do not render.
 
+### Without export nodes, and with the partners on six cores
+
+We had found that 22 busy cores slow reads on all the others, but had applied that only to the nights with an export node. We assumed that partners who are fed at a slow pace
+are never busy together. So we ran the nights without export nodes again, at `31b8821`, with no change but the partners' cores. The two kinds alternated on one quiet guest, with baselines of 60 s. These are all six runs.
+
+| Topology | Seconds | Baseline read p99 | Reads | Writes | Verdict |
+|---|--:|--:|---|---|---|
+| 1 + 0 | 160.3 | 0.67 ms | 1.08, 1.16, 1.11 | 1.00, 1.04, 1.05 | Passed |
+| 1 + 0 | 157.5 | 0.71 ms | 1.10, 1.26, 1.02 | 1.00, 1.07, 1.04 | Passed |
+| 1 + 0 | 120.3 | 0.68 ms | 1.13, 1.20, 1.08 | 1.03, 1.04, 1.03 | Passed |
+| 5 + 0 | 40.4 | 0.86 ms | 1.07, 1.07, 1.06 | 1.08, 1.08, 1.38 | Passed |
+| 5 + 0 | 53.5 | 1.20 ms | 0.98, 1.03, 0.92 | 1.05, 1.10, 1.16 | Passed |
+| 5 + 0 | 32.1 | 0.90 ms | 1.05, 1.06, 1.00 | 1.02, 1.03, 0.96 | Passed |
+
+Seconds with a read p99 of 2 to 3 ms came about as often in the single node's baselines as in its nights. We think that the earlier failures came from the partners' bursts, which reached the node through the host.
+That is not proved: the failed nights ran on another day's guest and a slightly older build, and did not alternate with these. The single node also took 120 to 160 s here against 87 s there, so a slower pace may be part of why it passed.
+
 ## What is left
 
-- **One storage node still fails its worst 5 s.** Its nights have a few stalls of 7 to 27 ms. Some fall in a collection, and most do not. One baseline had them too.
-  Both nights at `bef268e` had their worst window 75 to 80 s in, near the end, and both cold nights about 5 to 10 s in. A flush, the release of history and the partners' bursts
-  on 24 cores are the suspects. **Not tried:** that night with the partners on six cores, and holding background work while the collector marks.
-- **Five storage nodes without export nodes slowed from 190 to 30 MB/s** in their one night, on a busy host, and reads were no better for it. That is below the CPU limit's floor,
+- With the partners on 24 cores of the same guest, one storage node failed its worst 5 s, through a few stalls of 7 to 27 ms. **Not tried:** holding background work while the collector marks.
+- In their one night on a busy host, five storage nodes without export nodes slowed from 190 to 30 MB/s, and reads were no better for it. That is below the CPU limit's floor,
   so we think that [the I/O limit took stalls for queues](one-pace.md#stalls-of-the-host).
 - A node's own collections still mark a second at 2 to 5 ms on four cores. Its heap has only about 55,000 objects, yet marking takes 35 ms of CPU, half of it on first touching them.
 - Fewer processors for each storage node saved 2.9 of 9.2 cores, but writes went from 14 to 21 ms, and reads were no better.
