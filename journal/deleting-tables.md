@@ -23,6 +23,12 @@ A range is passed over only if most of its voters are on nodes that have been re
 Silence is not enough, since the decision may come back with the node. At first, 2 s of it ruled out a node that was being drained.
 A stall of two such nodes could then have torn a transaction.
 
+## Requests that outlast the ranges
+
+An independent check on separate machines found 5 transactions, of 26,000 on a table that was often deleted, that took their whole 10 s and then got `unavailable`.
+A closed range answers `table_not_found`, but a request that had been held up until the purge found no range at all, and went on looking for a leader. It kept its place in the admission window meanwhile, and a read did the same for 5 s.
+The router now ends any call for a purged table. The answer is `table_not_found`, unless an attempt may have committed. Ending calls as soon as the table is deleted would be wrong, because closed ranges still have decisions to give out.
+
 ## Repeats
 
 A repeat's outcome was kept only at its home, and so went with that table. If the table was created again within the ten minutes,

@@ -13,6 +13,7 @@ type Map struct {
 	mu     sync.RWMutex
 	ranges meta.RangeMap
 	meta   meta.Range
+	tables *meta.Catalog // as of the last Prune
 }
 
 // Find returns the range that holds a key. The empty key stands for the meta group.
@@ -69,4 +70,12 @@ func (m *Map) Prune(c *meta.Catalog) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.ranges.Prune(c)
+	m.tables = c
+}
+
+// purged reports whether a key lies in a table that [Map.Prune] has forgotten.
+func (m *Map) purged(key base.Key) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return key != "" && m.tables != nil && m.tables.Purged(key.Table())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -35,6 +36,9 @@ func (r *Router) Read(ctx context.Context, key base.Key) (ranges.Version, base.N
 			return ranges.Version{}, 0, base.Errorf(base.Unavailable, "the outcome of a transaction on the row is not known yet")
 		}
 		got = r.readOnce(ctx, key)
+	}
+	if _, purged := errors.AsType[*txn.PurgedError](got.err); purged {
+		return ranges.Version{}, 0, base.Errorf(base.TableNotFound, "%v", got.err)
 	}
 	if got.err != nil {
 		return ranges.Version{}, 0, base.Errorf(base.Unavailable, "the row's range has no working leader")

@@ -106,11 +106,14 @@ func (r *Router) try(c *call, done func(response)) {
 	}
 }
 
-// do tries until some replica takes the call, or patience runs out.
+// do tries until some replica takes the call, its table is purged, or patience runs out.
 func (r *Router) do(ctx context.Context, c *call, patience time.Duration) ([]byte, error) {
 	began := time.Now()
 	responses := make(chan response, 1)
 	for pause := time.Duration(0); ctx.Err() == nil; pause = min(max(2*pause, minPause), maxPause) {
+		if r.Map.purged(c.Key) {
+			return nil, &txn.PurgedError{Table: c.Key.Table()}
+		}
 		r.try(c, func(resp response) { responses <- resp })
 		select {
 		case <-ctx.Done():

@@ -1,11 +1,14 @@
 package route
 
 import (
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
 func TestACallTriesTheLeaderAndEveryReplica(t *testing.T) {
@@ -52,5 +55,17 @@ func TestACommandThatMayHaveRunIsNotSentAgain(t *testing.T) {
 		if _, final, err := (&call{harmless: c.harmless}).outcome(response{Status: c.status}); final != c.final || (err != nil) != c.fails {
 			t.Errorf("%+v: final is %t, with the error %v", c, final, err)
 		}
+	}
+}
+
+func TestCallsForAPurgedTableAreNotTried(t *testing.T) {
+	r := New(&Map{}, nil, nil) // a try would find no host
+	r.Map.Prune(&meta.Catalog{LastTable: 1})
+	_, err := r.do(t.Context(), newReadCall(actRead, base.RowKey(1, []byte("k")), nil), time.Hour)
+	if purged, is := errors.AsType[*txn.PurgedError](err); !is || purged.Table != 1 || !errors.Is(err, txn.ErrNotApplied) {
+		t.Errorf("the call got %v", err)
+	}
+	if r.Map.purged("") || r.Map.purged(base.RowKey(2, []byte("k"))) {
+		t.Error("the meta group, or a table that is newer than the catalog, counts as purged")
 	}
 }

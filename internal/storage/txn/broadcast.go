@@ -29,6 +29,8 @@ func Broadcast(ctx context.Context, cluster Cluster, spans []base.Span, command 
 		var failure error
 		for _, reply := range replies {
 			switch {
+			case isPurged(reply.Err):
+				return reply.Err
 			case reply.Err != nil:
 				failure = reply.Err
 			case reply.Status == ranges.Refused:

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -69,11 +70,23 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		if ts, err := t.twoPhase(ctx); !errors.Is(err, errRetry) {
 			return ts, err
 		}
+		if purged, is := errors.AsType[*PurgedError](t.obstacle); is {
+			return 0, t.lostTable(req.Ops, purged.Table)
+		}
 		if !t.awaitTurn(ctx, backoff/2+time.Duration(c.cluster.Random()%uint64(backoff/2))) {
 			break
 		}
 	}
 	return 0, t.giveUp()
+}
+
+// lostTable answers for a transaction that has outlasted the ranges of one of its tables.
+func (t *transaction) lostTable(ops []Op, table base.TableID) error {
+	if t.doubt {
+		return t.giveUp()
+	}
+	op := ops[slices.IndexFunc(ops, func(op Op) bool { return op.Key.Table() == table })]
+	return base.Errorf(base.TableNotFound, "table %q has been deleted", op.Table.Definition().Name)
 }
 
 func (t *transaction) giveUp() error {

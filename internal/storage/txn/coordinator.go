@@ -25,6 +25,17 @@ import (
 // After any other error it may have been, or may yet be.
 var ErrNotApplied = errors.New("no leader took the command")
 
+// PurgedError is the [ErrNotApplied] of a command for a deleted table whose ranges are gone. No later try can succeed.
+type PurgedError struct{ Table base.TableID }
+
+func (e *PurgedError) Error() string { return "the table has been deleted" }
+func (e *PurgedError) Unwrap() error { return ErrNotApplied }
+
+func isPurged(err error) bool {
+	_, is := errors.AsType[*PurgedError](err)
+	return is
+}
+
 // Reply is a range's answer, or why there is none.
 type Reply struct {
 	ranges.Result
@@ -128,7 +139,7 @@ func (c *Coordinator) receive(ctx context.Context, pending PendingTimestamp) (ba
 	return ts, err
 }
 
-// insist sends a decision until it is answered or ctx ends.
+// insist sends a decision until it is answered, its table is purged, or ctx ends.
 // doubt says that some copy other than the answered one may have been applied.
 func (c *Coordinator) insist(ctx context.Context, command ranges.Command) (reply Reply, doubt bool) {
 	for patience := lockedPatience; ; patience = fullPatience {
@@ -140,6 +151,9 @@ func (c *Coordinator) insist(ctx context.Context, command ranges.Command) (reply
 			c.end(command.Decide.Txn) // others may reach its anchor when we cannot
 		}
 		doubt = doubt || reply.Err != nil && !errors.Is(reply.Err, ErrNotApplied)
+		if isPurged(reply.Err) {
+			return reply, doubt
+		}
 		if err := c.cluster.Sleep(ctx, retryPause); err != nil {
 			return Reply{Err: err}, doubt
 		}

@@ -524,3 +524,37 @@ func TestAFailureThatOnlyItsAnchorHasIsRecordedEverywhereBeforeItIsAnswered(t *t
 		c.ranges[0] = emptyTable(1)
 	}
 }
+
+func TestATransactionEndsAtOnceWhenItsTableIsPurged(t *testing.T) {
+	for name, test := range map[string]struct {
+		purgedAt func(ranges.Command) bool
+		first    error // what the first such command gets, if it is not that the table is purged
+		want     base.Code
+	}{
+		"before it prepares":       {purgedAt: func(c ranges.Command) bool { return c.Prepare != nil }, want: base.TableNotFound},
+		"before it decides":        {purgedAt: func(c ranges.Command) bool { return c.Decide != nil }, want: base.TableNotFound},
+		"after a decision is lost": {purgedAt: func(c ranges.Command) bool { return c.Decide != nil }, first: errLost, want: base.OutcomeUnknown},
+		"before it is applied":     {purgedAt: func(c ranges.Command) bool { return c.Commit != nil }, want: base.OutcomeUnknown},
+	} {
+		for _, repeat := range []string{"", "r"} {
+			t.Run(name, func(t *testing.T) {
+				c, purged := newCluster(t), false
+				c.network = func(command ranges.Command) Reply {
+					if !purged && test.purgedAt(command) {
+						if purged = true; test.first != nil {
+							return Reply{Err: test.first}
+						}
+					}
+					if purged {
+						return Reply{Err: &PurgedError{Table: 1}}
+					}
+					return c.apply(command)
+				}
+				began := c.now
+				_, err := c.commit(repeat, transfer...)
+				must.Equal(t, "code", base.CodeOf(err), test.want)
+				must.Equal(t, "it paused more than once", c.now.Sub(began) > retryPause, false)
+			})
+		}
+	}
+}
