@@ -34,7 +34,6 @@ type usage struct {
 
 // Keep sets the garbage collector by what the process holds, for ever. GOGC and GOMEMLIMIT override it.
 func (p Plan) Keep(log *slog.Logger) {
-	tuneMalloc()
 	runtime.GC()
 	var warned, trimDue time.Time
 	var percent, limit int64

@@ -5,11 +5,13 @@ package memory
 
 #ifdef __GLIBC__
 #include <malloc.h>
-static void fix_thresholds(int bytes) { mallopt(M_MMAP_THRESHOLD, bytes); mallopt(M_TRIM_THRESHOLD, bytes); }
-static void trim(void) { malloc_trim(0); }
+static void trim(int threshold) {
+	mallopt(M_MMAP_THRESHOLD, threshold);
+	mallopt(M_TRIM_THRESHOLD, threshold);
+	malloc_trim(0);
+}
 #else
-static void fix_thresholds(int bytes) {}
-static void trim(void) {}
+static void trim(int threshold) {}
 #endif
 */
 import "C"
@@ -20,8 +22,6 @@ import "C"
 // mappedBytes is the size from which an allocation has a mapping of its own. A block with the widest row is smaller.
 const mappedBytes = 2 << 20
 
-// tuneMalloc stops glibc from raising its thresholds to the size of a memtable, after which each arena keeps twice that.
-func tuneMalloc() { C.fix_thresholds(mappedBytes) }
-
-// trimMalloc gives the free pages inside the arenas back to the system.
-func trimMalloc() { C.trim() }
+// trimMalloc gives the free pages inside the arenas back to the system. It also stops glibc from raising its thresholds
+// to the size of a memtable, after which each arena keeps twice that. A node with memory to spare never calls it.
+func trimMalloc() { C.trim(mappedBytes) }

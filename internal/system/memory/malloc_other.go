@@ -4,5 +4,4 @@ package memory
 
 // Without cgo, the store's blocks and memtables are on Go's heap.
 
-func tuneMalloc() {}
 func trimMalloc() {}
