@@ -36,14 +36,15 @@ func newBudgeted(t *testing.T, cfg localcluster.Config) *budgeted {
 
 // watch fails the test if a node's files of history and cache exceed the budget at any time before the test ends.
 func (b *budgeted) watch(n *localcluster.Node) {
-	var peak, mostHistory int64
+	var peak int64
+	seen := false
 	for ; b.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
 		// The cache shrinks before history grows, so this order never adds up two different moments' worst.
-		history := int64(b.historyFilesOf(b.Context(), n))
-		peak, mostHistory = max(peak, history+host.FileBytes(filepath.Join(n.Dir, "cache"))[0]), max(mostHistory, history)
+		history, answered := b.historyFilesOf(b.Context(), n)
+		peak, seen = max(peak, int64(history)+host.FileBytes(filepath.Join(n.Dir, "cache"))[0]), seen || answered
 	}
-	if peak > budgetBytes || mostHistory == 0 {
-		b.Errorf("node %d was seen with up to %d bytes for exports, of %d allowed, and up to %d of history", n.Number, peak, budgetBytes, mostHistory)
+	if peak > budgetBytes || !seen {
+		b.Errorf("node %d held up to %d bytes for exports, of %d allowed; that it ever gave its metrics is %v", n.Number, peak, budgetBytes, seen)
 	}
 	b.Logf("the peak of node %d was %d%% of the budget", n.Number, 100*peak/budgetBytes)
 }
@@ -149,6 +150,20 @@ func TestTheBudgetTakesTheCacheThenNewInstantsThenTheInstantThatFreesMost(t *tes
 	b.wantFile(young)
 }
 
+// The writes would fill the budget in about a second, which is less than it takes to end an instant and free its files.
+func TestABurstOfWritesCannotOverrunTheBudget(t *testing.T) {
+	t.Parallel()
+	b := newBudgeted(t, localcluster.Config{Nodes: 3})
+	old := b.export(client.ExportRequest{})
+	b.wantFile(old)
+	b.fillTo(0.7, old)
+	young := b.export(client.ExportRequest{})
+	b.fillTo(0.7, young)
+	b.untilKept(young)
+	b.wantStates("[expiredbudget active]", old, young)
+	b.wantFile(young)
+}
+
 func TestAnExportNodeOverItsBudgetDropsObserversAndEndsNothing(t *testing.T) {
 	t.Parallel()
 	cluster := startWatched(t, localcluster.Config{Nodes: 1, ExportNodes: 1})
@@ -171,14 +186,14 @@ func TestAnExportNodeOverItsBudgetDropsObserversAndEndsNothing(t *testing.T) {
 }
 
 // historyFilesOf waits for a node's answer for as long as the node runs. It returns zero for one that is down.
-func (b *budgeted) historyFilesOf(running context.Context, n *localcluster.Node) float64 {
+func (b *budgeted) historyFilesOf(running context.Context, n *localcluster.Node) (bytes float64, answered bool) {
 	for n.PID() != 0 && running.Err() == nil {
 		ctx, cancel := context.WithTimeout(running, time.Second)
 		history, err := metricOf(ctx, b.cluster, n, "tidemark_store_history_bytes")
 		if cancel(); err == nil {
-			return history
+			return history, true
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
-	return 0
+	return 0, false
 }

@@ -18,6 +18,8 @@ const (
 	budgetEvery = 250 * time.Millisecond
 	// The cache leaves this part of the budget free, for the history that is written between two checks.
 	budgetMarginPart = 20
+	// History leaves this part free, since its size in files is known only roughly before it is flushed.
+	budgetErrorPart = 40
 	// Unflushed history counts at its size before compression. Near the limit, it is flushed once it is this part of the budget.
 	budgetDoubtPart = 40
 )
@@ -26,10 +28,12 @@ const (
 func UsableBytes(budget int64) int64 { return budget - budget/budgetMarginPart }
 
 // diskBudget keeps the files that a node holds for exports within its ExportDiskBytes. It gives the cache whatever history
-// leaves. If history alone is too large, the node reports that to the meta leader, which ends pins. See journal/disk-budget.md.
+// leaves. If history alone is too large, the node reports that to the meta leader,
+// which ends pins. Meanwhile what does not fit waits in memory. See journal/disk-budget.md.
 type diskBudget struct {
 	keeper     *Keeper
 	last       atomic.Pointer[meta.Budget]
+	cacheLimit int64
 	smallCache atomic.Bool // there is no room for one, or for what partners come back for
 }
 
@@ -57,13 +61,15 @@ func (b *diskBudget) balance() meta.Budget {
 	if pressure >= control.NoCache {
 		room = 0
 	}
-	k.Exports.SetCacheLimit(max(room, 0))
+	b.giveCache(max(room, 0))
 	b.smallCache.Store(room <= 0 || k.Exports.CacheTooSmall())
 
 	budget := needing(files + unflushed)
 	if db.SetTight(budget.Full() || pressure >= control.NoNewPins); budget.Full() {
 		// Near the limit the figure decides whether pins end, so it must not count what is deleted, or what compression will save.
-		flushed := func() meta.Budget { return needing(db.HistoryFileBytes() - db.DeletedHistoryBytes()) }
+		flushed := func() meta.Budget {
+			return needing(db.HistoryFileBytes() - db.DeletedHistoryBytes() + db.WaitingHistoryBytes())
+		}
 		budget = flushed()
 		if unflushed > k.ExportDiskBytes/budgetDoubtPart && budget.Excess() <= 0 && needing(budget.History+unflushed).Full() {
 			k.Host.Checkpoint()
@@ -72,6 +78,18 @@ func (b *diskBudget) balance() meta.Budget {
 	}
 	budget.Used = db.HistoryFileBytes() + k.Exports.CacheBytes()
 	return budget
+}
+
+// giveCache lets the cache have some of the budget, and history the rest. Neither gets more until the other has given it up.
+func (b *diskBudget) giveCache(bytes int64) {
+	k := b.keeper
+	leave := func(forCache int64) {
+		k.Host.Store.SetHistoryLimit(k.ExportDiskBytes - k.ExportDiskBytes/budgetErrorPart - max(forCache, k.Exports.CacheBytes()))
+	}
+	leave(max(bytes, b.cacheLimit))
+	k.Exports.SetCacheLimit(bytes)
+	b.cacheLimit = bytes
+	leave(bytes)
 }
 
 // heldPins returns the live pins that take room on this node, the one whose end would free most first.

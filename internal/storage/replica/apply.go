@@ -131,13 +131,12 @@ func (r *Replica) applyCommand(e *raftpb.Entry) {
 	r.store.index = e.Index
 	out := r.machine.Apply(e.Term, e.Data[proposalIDLen:])
 	r.store.index = 0
+	r.saveBeforeScan = r.saveBeforeScan || out.SaveBeforeScan
 	switch {
 	case out.Child != nil:
 		r.split(out.Child)
 	case out.Save:
-		r.save()
-	case out.SaveBeforeScan:
-		r.saveBeforeScan = true
+		r.saveIfRoom()
 	}
 	if done := r.claim(binary.BigEndian.Uint64(e.Data)); done != nil {
 		r.answer(out, done)

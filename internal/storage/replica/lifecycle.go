@@ -24,6 +24,9 @@ func (h *Host) load() error {
 	view := h.Store.View()
 	view.Scan(rangeKey(statemachine.StateSpace, 0), rangeKey(statemachine.StateSpace, math.MaxUint64), func(key, value []byte) bool {
 		id := base.RangeID(binary.BigEndian.Uint64(key[len(statemachine.StateSpace):]))
+		if string(key) == releasedKey(id) {
+			return true // open reads it
+		}
 		if rec := records[id]; string(key) != partKey(id, 0) { // a later part, or the settled layer
 			rec.state = append(rec.state, value...)
 			records[id] = rec
@@ -73,6 +76,9 @@ func (h *Host) open(id base.RangeID, rec record) *Replica {
 		pending: map[uint64]proposal{}, applied: rec.applied, saved: rec.applied.Index, stateBytes: len(rec.state),
 	}
 	r.store.Buffer = r.buffer
+	if at := r.buffer.Get(releasedKey(id)); at != nil {
+		r.releasedAt = binary.BigEndian.Uint64(at)
+	}
 	var err error
 	if r.machine, err = h.Open(id, rec.state, &r.store); err != nil {
 		h.Fail(err)
@@ -246,6 +252,7 @@ func (r *Replica) erase() {
 	}
 	r.deleteParts(0)
 	r.buffer.Delete(settledKey(r.rangeID))
+	r.buffer.Delete(releasedKey(r.rangeID))
 	r.buffer.Commit()
 	r.host.Store.Flush()
 }

@@ -66,3 +66,6 @@ func rangeKey(space string, id base.RangeID) string {
 
 // settledKey is where the settled layer of a [statemachine.Layered] is saved. It comes right after the parts of the replica's record.
 func settledKey(id base.RangeID) string { return rangeKey(statemachine.StateSpace, id) + "+" }
+
+// releasedKey is where the index is saved up to which a replica's deletions of history have run ahead of its record.
+func releasedKey(id base.RangeID) string { return rangeKey(statemachine.StateSpace, id) + "!" }

@@ -50,8 +50,9 @@ type Replica struct {
 	waiters []waiter
 	stopped bool
 
-	stateBytes     int  // the state in the store is no longer than this
-	saveBeforeScan bool // see [statemachine.Outcome]
+	stateBytes     int    // the state in the store is no longer than this
+	saveBeforeScan bool   // see [statemachine.Outcome]
+	releasedAt     uint64 // unless it is zero, the store has the deletions of history up to this index, ahead of what is saved
 }
 
 // Leadership says who leads a range, as far as a replica knows.

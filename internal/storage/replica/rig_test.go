@@ -31,9 +31,9 @@ const (
 // its own while it waits for the log, so a pause in the log's writer might never end.
 func init() { syncEvery = 0 }
 
-// notebook is a machine with three commands. "KEY TEXT" adds to a key's value, so that a command
+// notebook is a machine with five commands. "KEY TEXT" adds to a key's value, so that a command
 // which is lost, or applied twice, shows. "split KEY" gives the keys from there on to secondRange.
-// "keep TEXT" replaces a text that is part of its state.
+// "keep TEXT" replaces a text that is part of its state. "hold KEY TEXT" sets a record of history, and "release KEY" deletes it.
 type notebook struct {
 	kept            []byte
 	descriptor      base.Descriptor
@@ -79,6 +79,11 @@ func (n *notebook) Apply(_ uint64, command []byte) statemachine.Outcome {
 		out.Child = &statemachine.Child{Descriptor: right, State: statemachine.Encode(nil, &right)}
 	} else if word == "keep" {
 		n.kept = []byte(rest)
+	} else if key, text, _ := strings.Cut(statemachine.HistorySpace+rest, " "); word == "hold" {
+		n.store.Set(key, []byte(text))
+	} else if word == "release" {
+		n.store.DeleteRange(key, key+"\x00")
+		out.Save = true
 	} else {
 		n.store.Set(statemachine.RowSpace+word, slices.Concat(n.store.Get(statemachine.RowSpace+word), []byte(rest)))
 	}

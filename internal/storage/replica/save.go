@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -24,10 +25,30 @@ func (r *Replica) save() {
 	if settled != nil {
 		r.buffer.Set(settledKey(r.rangeID), settled)
 	}
+	if r.releasedAt != 0 && r.whole() {
+		r.buffer.Delete(releasedKey(r.rangeID))
+		r.releasedAt = 0
+	}
 	r.buffer.Commit()
 	r.saved, r.savedAt, r.saveBeforeScan = r.applied.Index, r.host.now(), false
 	r.host.stateBytes.Add(uint64(len(state) + len(settled)))
 }
+
+// saveIfRoom saves, unless the store has no room for the buffer's history. The history then waits in memory for an instant
+// to end, and writes go on. The deletions of an instant that has ended do not wait. The caller holds r.mu.
+func (r *Replica) saveIfRoom() {
+	at := max(r.releasedAt, r.applied.Index)
+	if r.buffer.Admit() {
+		r.save()
+	} else if r.buffer.CommitReleases(releasedKey(r.rangeID), binary.BigEndian.AppendUint64(nil, at)) {
+		r.releasedAt = at
+		r.saveIfRoom() // for what is left
+	}
+}
+
+// whole reports whether the store has all the records that the machine counts on. After a crash it may lack
+// the history of an instant that had ended, until the replica has applied that end again. The caller holds r.mu.
+func (r *Replica) whole() bool { return r.applied.Index >= r.releasedAt }
 
 func setRecord(buffer *store.Buffer, id base.RangeID, rec record) {
 	for key, value := range rec.values(id) {
@@ -43,12 +64,15 @@ func (r *Replica) deleteParts(from int) {
 }
 
 // InspectForScan is [Replica.Inspect] for a caller that will read the machine's records from a view of the store.
+// It does not call f while some of them are missing.
 func (r *Replica) InspectForScan(f func(statemachine.Machine)) {
 	r.Inspect(func(m statemachine.Machine) {
 		if r.saveBeforeScan {
 			r.save()
 		}
-		f(m)
+		if r.whole() {
+			f(m)
+		}
 	})
 }
 
@@ -59,34 +83,34 @@ func (h *Host) SavedStateBytes() uint64 { return h.stateBytes.Load() }
 // While the state is large it waits for more, or each wide row would cost a copy of all the rows that are prepared.
 func (r *Replica) saveIfLarge() {
 	if r.buffer.Bytes() >= max(r.host.Memory.Count(saveBytes), r.stateBytes/2) {
-		r.save()
+		r.saveIfRoom()
 	}
 }
 
-// saveIfOlder saves what has waited for longer than age, and returns the index that is saved.
-func (r *Replica) saveIfOlder(age time.Duration) uint64 {
+// saveIfOlder calls save if something has waited for longer than age, and returns the index that is saved.
+func (r *Replica) saveIfOlder(age time.Duration, save func(*Replica)) uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.stopped && r.saved != r.applied.Index && r.host.now()-r.savedAt >= age {
-		r.save()
+		save(r)
 	}
 	return r.saved
 }
 
-// saveAll saves what has waited for longer than age, and returns how far each replica is saved.
-func (h *Host) saveAll(age time.Duration) indexes {
+// saveAll calls save for the replicas that have waited for longer than age, and returns how far each is saved.
+func (h *Host) saveAll(age time.Duration, save func(*Replica)) indexes {
 	saved := indexes{}
 	for _, r := range h.Replicas() {
-		saved[r.rangeID] = r.saveIfOlder(age)
+		saved[r.rangeID] = r.saveIfOlder(age, save)
 	}
 	return saved
 }
 
-// Checkpoint makes all that is applied durable.
-func (h *Host) Checkpoint() { h.checkpoint() }
+// Checkpoint makes all that is applied durable in the store, but for replicas whose history has no room there.
+func (h *Host) Checkpoint() { h.checkpoint((*Replica).saveIfRoom) }
 
-func (h *Host) checkpoint() (durable indexes) {
-	durable = h.saveAll(0)
+func (h *Host) checkpoint(save func(*Replica)) (durable indexes) {
+	durable = h.saveAll(0, save)
 	h.Store.Flush()
 	return durable
 }

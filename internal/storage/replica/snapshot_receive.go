@@ -83,6 +83,14 @@ func (h *Host) importSnapshot(body io.Reader) error {
 	if err := files.Finish(); err != nil {
 		return err
 	}
+	if !files.Admit() { // the history of the replica that it replaces may be what is in the way
+		h.lifecycle.Lock()
+		err := h.makeWay(d, rec)
+		if h.lifecycle.Unlock(); err != nil {
+			return err
+		}
+		files.AwaitRoom(h.ctx)
+	}
 	return h.install(d, rec, files)
 }
 
@@ -123,25 +131,30 @@ func (r *Replica) reaches(p raftlog.Position) bool {
 func (h *Host) install(d base.Descriptor, rec record, files *store.Import) error {
 	h.lifecycle.Lock()
 	defer h.lifecycle.Unlock()
-	if err := h.admit(d, rec); err != nil {
+	if err := h.makeWay(d, rec); err != nil {
 		return err
-	}
-	if old := h.Replica(d.ID); old == nil {
-		h.Store.Flush() // a split that made room for this must not be replayed over it
-	} else {
-		if err := old.halt(); err != nil {
-			return err
-		}
-		old.erase()
-		// It went on applying until it halted, so it may have split or overtaken the snapshot.
-		if err := h.admit(d, rec); err != nil {
-			return err
-		}
 	}
 	files.Commit()
 	h.add(d.ID, rec).start(0)
 	h.Logger.Info("installed a replica", "range", d.ID)
 	return nil
+}
+
+// makeWay erases whatever this node has of a range, if a snapshot may replace that. The caller holds h.lifecycle.
+func (h *Host) makeWay(d base.Descriptor, rec record) error {
+	if err := h.admit(d, rec); err != nil {
+		return err
+	}
+	old := h.Replica(d.ID)
+	if old == nil {
+		h.Store.Flush() // a split that made room for this must not be replayed over it
+		return nil
+	}
+	if err := old.halt(); err != nil {
+		return err
+	}
+	old.erase()
+	return h.admit(d, rec) // it went on applying until it halted, so it may have split or overtaken the snapshot
 }
 
 // fieldReader reads the fields of a snapshot. After an error, they are all empty.

@@ -147,7 +147,7 @@ func (r *Replica) ship(to base.ReplicaID, pace func(ctx context.Context, bytes i
 	h := r.host
 	var s snapshot
 	r.Inspect(func(m statemachine.Machine) {
-		if member, ok := m.Descriptor().On(to.Node()); ok && member.ID == to || isObserver(to) {
+		if member, ok := m.Descriptor().On(to.Node()); r.whole() && (ok && member.ID == to || isObserver(to)) {
 			r.save()
 			s = snapshot{m.Descriptor(), record{to, r.applied, m.AppendState(nil)}, m.Intervals(), h.Store.View()}
 		}

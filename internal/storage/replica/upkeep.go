@@ -35,7 +35,7 @@ func (h *Host) upkeep() {
 			return
 		case <-grown:
 		case <-ticker.C:
-			if saved := h.saveAll(saveEvery); flushed() {
+			if saved := h.saveAll(saveEvery, (*Replica).saveIfRoom); flushed() {
 				durable, flushing, flushed = flushing, saved, h.Store.Mark()
 			}
 			if durable != nil && h.Log.Size() > h.LogBytes+h.LogBytes/8 && !h.shedLog(durable) {
@@ -57,7 +57,7 @@ func (h *Host) shedLog(durable indexes) bool {
 
 // trimLog keeps what members still need. If that is so much that the log cannot be cut, it gives up those furthest behind.
 func (h *Host) trimLog() bool {
-	durable := h.checkpoint()
+	durable := h.checkpoint((*Replica).save)
 	for holds := h.holds(durable); ; holds = holds[:len(holds)/2] {
 		spent := durable.without(holds)
 		if shorter := h.cutLog(func() error { return h.Log.Trim(h.LogBytes, spent.of) }); shorter || len(holds) == 0 {

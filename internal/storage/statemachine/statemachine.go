@@ -89,7 +89,7 @@ type Outcome struct {
 	// and Poll returns it once they have.
 	Reply Reply
 	Poll  func() Reply
-	// Save asks for the state to be written to the store before anyone sees the result.
+	// Save asks for the command's deletions to reach the store soon, so that their room comes back.
 	Save bool
 	// SaveBeforeScan asks for that only before the store is next read from outside the machine.
 	SaveBeforeScan bool

@@ -24,6 +24,11 @@ type Buffer struct {
 	cleared []statemachine.Interval
 	bytes   int
 	history int64 // the part of bytes that [unflushed] counts
+
+	admitted  int64   // the part of history for which room has been taken
+	claim     claim   // while it waits for room
+	packing   float64 // the part of its size that history takes in files
+	sampledAt int64   // history, when packing was measured
 }
 
 // write is void if its key lies in an interval that was cleared after it.
@@ -168,6 +173,8 @@ func (b *Buffer) Commit() {
 	s := b.store
 	batch := s.db.NewBatchWithSize(b.bytes + 8*len(b.writes) + 1024)
 	defer batch.Close()
+	b.withdraw()
+	b.admit()
 	for _, in := range b.cleared {
 		s.check(batch.DeleteRange([]byte(in.Start), []byte(in.End), nil))
 	}
@@ -189,5 +196,5 @@ func (b *Buffer) Commit() {
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.writes, b.cleared, b.bytes, b.history = map[string]write{}, nil, 0, 0
+	b.writes, b.cleared, b.bytes, b.history, b.admitted = map[string]write{}, nil, 0, 0, 0
 }

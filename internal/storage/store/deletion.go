@@ -31,10 +31,22 @@ func (s *Store) covered(deleted []deletion) (bytes int64) {
 		if d.Start = max(d.Start, counted); d.Start >= d.End {
 			continue
 		}
-		size := s.estimate(d.Interval)
+		size := s.share(d.Interval)
 		if bytes += min(size, d.most); size <= d.most { // otherwise a newer deletion inside it may cover the rest
 			counted = d.End
 		}
 	}
 	return bytes
+}
+
+// share is like [Store.estimate], which counts every block that an interval touches. For many small intervals that adds up
+// to more than the store has, so their shares leave out the blocks that hold their ends, and are right on average.
+// A large one keeps them, since it is better to put off the end of an instant than to end it for nothing.
+func (s *Store) share(in statemachine.Interval) int64 {
+	const large = 8
+	touched, ends := s.estimate(in), s.estimate(statemachine.Interval{Start: in.End, End: in.End})
+	if touched >= large*ends {
+		return touched
+	}
+	return max(touched-ends, 0)
 }

@@ -41,7 +41,8 @@ func (s *Store) SetTight(tight bool) {
 
 // unflushed counts history from when it is set in a buffer until a flush has passed its batch.
 type unflushed struct {
-	bytes atomic.Int64
+	bytes    atomic.Int64
+	admitted atomic.Int64 // the part that has left its buffer, or is about to
 
 	mu      sync.Mutex
 	batches []committedHistory
@@ -67,7 +68,14 @@ func (u *unflushed) after(flushed uint64) int64 {
 			return false
 		}
 		u.bytes.Add(-batch.bytes)
+		u.admitted.Add(-batch.bytes)
 		return true
 	})
 	return u.bytes.Load()
+}
+
+// admittedAfter is like after, but leaves out what is still in buffers.
+func (u *unflushed) admittedAfter(flushed uint64) int64 {
+	u.after(flushed)
+	return u.admitted.Load()
 }

@@ -25,6 +25,9 @@ type Import struct {
 	writer *sstable.Writer
 	space  byte // of the writer's keys
 
+	history  int64 // bytes of the finished files that are history
+	admitted int64 // the part of those for which room has been taken
+
 	firstRow, lastRow []byte   // for the row cache
 	outcomes          []uint64 // for the filter
 }
@@ -86,7 +89,14 @@ func (im *Import) closeFile() error {
 	if im.writer = nil; w == nil {
 		return nil
 	}
-	return w.Close()
+	if err := w.Close(); err != nil || !isHeld(string(im.space)) {
+		return err
+	}
+	table, err := w.Metadata()
+	if err == nil {
+		im.history += int64(table.Size)
+	}
+	return err
 }
 
 // Finish writes out the last file.
@@ -99,6 +109,7 @@ func (im *Import) Commit() {
 		im.store.Flush()
 	}
 	im.paths = nil
+	im.leaveRoom()
 	if im.firstRow != nil {
 		rows := statemachine.Interval{Start: string(im.firstRow), End: string(im.lastRow) + "\x00"}
 		im.store.voidRows(rows)
@@ -110,6 +121,7 @@ func (im *Import) Commit() {
 // Discard removes whatever was not committed.
 func (im *Import) Discard() {
 	err := im.closeFile()
+	im.leaveRoom()
 	for _, path := range im.paths {
 		err = errors.Join(err, im.store.cfg.FS.Remove(path))
 	}

@@ -13,6 +13,7 @@ import (
 const (
 	minMemTableBytes = 2 << 20
 	mostUnitBytes    = 64 << 20
+	blockBytes       = 8 << 10
 	// smallDiskL0Files makes level 0 due at 64 files, or about a sixteenth of a small disk. A load in key order would otherwise
 	// leave a third of the disk there, and the first compactions after it would need more room than the disk guard keeps.
 	smallDiskL0Files = 2 * 64 // Pebble halves it
@@ -67,7 +68,7 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 	o.TargetFileSizes[0] = unit / 8
 	for i := range o.Levels {
 		o.Levels[i] = pebble.LevelOptions{
-			BlockSize:    8 << 10,
+			BlockSize:    blockBytes,
 			FilterPolicy: bloom.FilterPolicy(10),
 			Compression:  func() *block.CompressionProfile { return block.SnappyCompression },
 		}

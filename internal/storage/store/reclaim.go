@@ -122,6 +122,9 @@ func (r *reclaimer) round(ctx context.Context) {
 	r.waiting = r.store.bridge(r.waiting, r.edgeBytes)
 	r.boundGains()
 	stretches := r.stretches()
+	if first := slices.IndexFunc(stretches, func(s stretch) bool { return isHeld(s.Start) }); first > 0 && r.tight() {
+		stretches = slices.Concat(stretches[first:], stretches[:first]) // history before the rows of replicas that have gone
+	}
 	var due, freeing, left []statemachine.Interval
 	for _, s := range stretches {
 		if r.worthwhile(s) {
@@ -147,13 +150,21 @@ func (r *reclaimer) round(ctx context.Context) {
 	}
 	r.waiting = nil
 	for _, s := range stretches {
-		if !r.worthwhile(s) {
+		if !r.worthwhile(s) || !isHeld(s.Start) && r.historyIsUrgent() {
 			r.waiting = append(r.waiting, s.deleted...)
 		} else if r.compact(ctx, s.Interval) != nil {
 			r.note(s.deleted) // the disk is full, or the store is closing; any other error fails the store
 		}
 	}
 	r.publish(nil, r.waiting)
+}
+
+// historyIsUrgent reports whether new history waits for room, and another round would give some back.
+func (r *reclaimer) historyIsUrgent() bool {
+	waiting := r.store.WaitingHistoryBytes() > 0
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return waiting && slices.ContainsFunc(r.fresh, func(in statemachine.Interval) bool { return isHeld(in.Start) })
 }
 
 // boundGains measures the deletions that have just begun to wait, and forgets those that no longer do.
@@ -231,7 +242,8 @@ func (r *reclaimer) gather(ctx context.Context) error {
 		}
 		quiet := time.Since(last) >= quietAfter && (last.IsZero() || r.store.pacer.restNow(true) == 0)
 		much := (covered >= r.edgeBytes || r.tight()) && (len(fresh) == 0 || time.Since(began) >= burstTime)
-		if much || quiet || time.Since(began) >= gatherLimit {
+		needed := r.tight() && r.store.WaitingHistoryBytes() > 0
+		if much || quiet || needed || time.Since(began) >= gatherLimit {
 			return nil
 		}
 	}
@@ -253,9 +265,9 @@ func (r *reclaimer) reaches(start, end string) bool {
 	return start[0] == end[0] && r.store.estimate(statemachine.Interval{Start: start, End: end}) <= r.stretchBytes
 }
 
-func (r *reclaimer) gain(s stretch) (gain int64) {
+func (r *reclaimer) gain(s stretch, sizeOf func(statemachine.Interval) int64) (gain int64) {
 	for _, in := range s.deleted {
-		gain += min(r.store.estimate(in), r.mostGain[in])
+		gain += min(sizeOf(in), r.mostGain[in])
 	}
 	return gain
 }
@@ -264,10 +276,9 @@ func (r *reclaimer) worthwhile(s stretch) bool {
 	if len(s.deleted) > maxDeletions {
 		return true
 	}
-	gain := r.gain(s)
 	read := min(r.store.estimate(s.Interval)+r.edgeBytes, r.store.DiskBytes(s.Start[0]))
 	if r.tight() && isHeld(s.Start) {
-		return gain > read/tightRewriteRatio
+		return r.gain(s, r.store.share) > read/tightRewriteRatio
 	}
-	return gain >= max(minGainBytes, read/rewriteRatio)
+	return r.gain(s, r.store.estimate) >= max(minGainBytes, read/rewriteRatio)
 }

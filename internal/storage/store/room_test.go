@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -99,7 +100,7 @@ func TestDeletedHistoryIsCountedOnceAndNeverIncludesLaterRecords(t *testing.T) {
 
 	half := statemachine.Interval{Start: recordKey(0), End: recordKey(records / 2)}
 	r.note([]statemachine.Interval{half, half, {Start: recordKey(10), End: recordKey(records / 4)}})
-	must.Equal(t, "deleted three times over", s.DeletedHistoryBytes(), s.estimate(half))
+	must.Equal(t, "deleted three times over", s.DeletedHistoryBytes(), s.share(half))
 }
 
 func TestWorkGivesWayUnlessTheDiskNeedsIt(t *testing.T) {
@@ -113,4 +114,21 @@ func TestWorkGivesWayUnlessTheDiskNeedsIt(t *testing.T) {
 	})
 	p.set(pressure{diskShort: true})
 	must.Equal(t, "on a short disk", p.pressing(false), true)
+}
+
+func TestManySmallDeletionsCountForNoMoreThanTheyCover(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem())
+	s.stop()
+	s.background.Wait()
+	storeRecords(t, s)
+	b, rng := s.NewBuffer(), rand.New(rand.NewPCG(1, 2))
+	for i := 0; i < records; i += 10 { // one record in ten, where a block has eight
+		at := i + rng.IntN(10)
+		b.DeleteRange(recordKey(at), recordKey(at)+"~")
+	}
+	b.Commit()
+	if deleted, files := s.DeletedHistoryBytes(), s.HistoryFileBytes(); deleted < files/20 || deleted > files/5 {
+		t.Errorf("%d of %d bytes count as deleted, and a tenth were", deleted, files)
+	}
 }

@@ -30,7 +30,7 @@ type Config struct {
 	Dir        string
 	MustExist  bool  // an empty folder is damage, and not a new store
 	CacheBytes int64 // for memtables, blocks and rows together
-	// HistoryBytes, unless it is zero, is how much history the files should hold at most. See [Store.Overdrawn].
+	// HistoryBytes, unless it is zero, is how much history the files should hold at most. See [Buffer.Admit] and [Store.Overdrawn].
 	HistoryBytes int64
 	Logger       *slog.Logger
 	// Fail is called when the store cannot be read or written, other than for want of room. It must not return.
@@ -52,6 +52,7 @@ type Store struct {
 	written   atomic.Int64
 	unflushed unflushed
 	overdraft overdraft
+	quota     quota
 
 	running    context.Context // ends on Close
 	stop       context.CancelFunc
@@ -79,6 +80,7 @@ func Open(cfg Config) (*Store, error) {
 	s := &Store{cfg: cfg, repeats: newRepeatFilter(), preloader: newPreloader()}
 	s.options = options(cfg, unit, &s.pacer)
 	s.reclaimer = newReclaimer(s, unit)
+	s.quota.limit.Store(cfg.HistoryBytes)
 	s.fresh = newFreshness(s.options.MemTableSize)
 	s.options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
 		cfg.Logger.Debug("flushed", "what", info)

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// scanHistory returns the keys of history that a scan of a replica finds, or "refused".
+func scanHistory(h *Host) (keys string) {
+	keys = "refused"
+	h.Replica(firstRange).InspectForScan(func(statemachine.Machine) {
+		view := h.Store.View()
+		defer view.Close()
+		keys = ""
+		view.Scan(statemachine.HistorySpace, statemachine.HistorySpace+"~", func(key, _ []byte) bool {
+			keys += string(key[1:])
+			return true
+		})
+	})
+	return keys
+}
+
+func TestHistoryWithNoRoomWaitsInMemoryWhileWritesAndReleasesGoOn(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		leader, text := r.leader("k", 1), strings.Repeat("x", 1000)
+		run := func(command, mark string) {
+			r.check(propose(leader, command))
+			r.check(propose(leader, "k "+mark))
+			r.awaitValue(3, "k", value(leader, "k"))
+			r.host(1).Checkpoint()
+			r.host(3).Checkpoint()
+		}
+		run("hold a "+text, "1")
+		for _, id := range []base.NodeID{1, 3} {
+			r.host(id).Store.SetHistoryLimit(1)
+		}
+		run("hold b "+text, "2")
+		must.Equal(t, "the leader's store with no room", scanHistory(r.host(1)), "a")
+		run("release a", "3")
+		must.Equal(t, "after a release", scanHistory(r.host(1)), "")
+		r.reads(leader, "k", "123")
+
+		// Node 3 comes back with the state from before the release, and without the history that this state counts on.
+		r.isolate(3)
+		r.crash(3)
+		r.start(3)
+		rep := r.host(3).Replica(firstRange)
+		rep.mu.Lock()
+		saved, releasedAt := rep.saved, rep.releasedAt
+		rep.mu.Unlock()
+		must.Equal(t, "the release ran ahead of the saved state", releasedAt > saved, true)
+		r.heal()
+		r.awaitValue(3, "k", "123")
+		r.host(3).Checkpoint()
+		must.Equal(t, "once it has replayed the log", scanHistory(r.host(3)), "b")
+		must.Equal(t, "the mark is gone", rep.buffer.Get(releasedKey(firstRange)) == nil, true)
+
+		r.host(1).Store.SetHistoryLimit(1 << 20)
+		r.host(1).Checkpoint()
+		must.Equal(t, "the leader's store once it has room", scanHistory(r.host(1)), "b")
+	})
+}
+
+func TestAReplicaThatHasYetToReplayAReleaseIsNeitherScannedNorShipped(t *testing.T) {
+	withRig(t, 2, 1, func(t *testing.T, r *rig) {
+		leader, observer := r.leader("k", 1), base.NewReplicaID(0, 2)
+		leader.mu.Lock()
+		leader.releasedAt = leader.applied.Index + 1
+		leader.mu.Unlock()
+		must.Equal(t, "a scan", scanHistory(r.host(1)), "refused")
+		_, err := leader.ship(observer, port{}.Pace)
+		must.Equal(t, "a snapshot is refused", errors.Is(err, errChanged), true)
+		r.check(propose(leader, "k a"))
+		must.Equal(t, "a scan afterwards", scanHistory(r.host(1)), "")
+	})
+}

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+const historyLimit = 1 << 20
+
+func TestHistoryStaysWithinItsLimitAndFillsItHoweverWellItCompresses(t *testing.T) {
+	t.Parallel()
+	for _, randomBytes := range []int{100, 500, recordBytes} {
+		s, random := open(t, vfs.NewMem()), rand.NewChaCha8([32]byte{})
+		s.cfg.CacheBytes = 1 << 30
+		s.SetHistoryLimit(historyLimit)
+		buffers := []*Buffer{s.NewBuffer(), s.NewBuffer(), s.NewBuffer()}
+		for i := 0; s.WaitingHistoryBytes() < historyLimit/2; i++ {
+			value, b := make([]byte, recordBytes), buffers[i%len(buffers)]
+			must.Get(random.Read(value[:randomBytes]))
+			if b.Set(recordKey(i), value); b.Bytes() > 50_000 && b.Admit() {
+				b.Commit()
+			}
+			if i%200 == 0 {
+				s.Flush()
+			}
+		}
+		s.Flush()
+		if files := s.HistoryFileBytes(); files > historyLimit*41/40 || files < historyLimit*9/10 {
+			t.Errorf("with %d random bytes in a record, the files have %d bytes of %d", randomBytes, files, historyLimit)
+		}
+	}
+}
+
+func TestTheLimitOnHistoryGivesWayBeforeMemoryRunsOut(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem())
+	s.SetHistoryLimit(1)
+	b := s.NewBuffer()
+	for i := 0; i == 0 || !b.Admit(); i++ {
+		b.Set(recordKey(i), make([]byte, recordBytes))
+	}
+	must.Equal(t, "records that waited", b.Bytes()/recordBytes, int(s.cfg.CacheBytes/waitingPart)/recordBytes)
+	b.Commit()
+	s.Flush()
+	must.Equal(t, "waiting, unflushed and admitted", []int64{s.WaitingHistoryBytes(), s.UnflushedHistoryBytes(), s.unflushed.admitted.Load()}, []int64{0, 0, 0})
+}
+
+func TestCommittingReleasesAloneChangesNothingThatTheBufferShows(t *testing.T) {
+	t.Parallel()
+	s, rng := open(t, vfs.NewMem()), rand.New(rand.NewPCG(1, 2))
+	b, want := s.NewBuffer(), model{}
+	for step := range 3000 {
+		space, n := "chi"[rng.IntN(3)], rng.IntN(20)
+		key := fmt.Sprintf("%c%02d", space, n)
+		switch roll := rng.IntN(20); roll {
+		case 0:
+			b.Commit()
+		case 1, 2:
+			b.CommitReleases("s", nil)
+		case 3, 4, 5:
+			end := fmt.Sprintf("%c%02d", space, n+1+rng.IntN(5))
+			b.DeleteRange(key, end)
+			maps.DeleteFunc(want, func(k, _ string) bool { return key <= k && k < end })
+		default:
+			want[key] = fmt.Sprint(step)
+			b.Set(key, []byte(want[key]))
+		}
+		var got []string
+		b.Scan("a", "j", func(key, value []byte) bool {
+			got = append(got, string(key)+"="+string(value))
+			return true
+		})
+		must.Equal(t, "a scan", got, want.scan("a", "j", len(want)))
+		must.Equal(t, "a record", string(b.Get(key)), want[key])
+	}
+	b.Commit()
+	s.Flush()
+	must.Equal(t, "unflushed history", s.UnflushedHistoryBytes(), 0)
+}
+
+func TestAnImportWaitsUntilDeletedHistoryHasMadeRoomForIt(t *testing.T) {
+	t.Parallel()
+	const limit = records * recordBytes * 5 / 4
+	s, random := open(t, vfs.NewMem()), rand.NewChaCha8([32]byte{1})
+	storeRecords(t, s)
+	s.SetHistoryLimit(limit)
+	im := s.NewImport()
+	defer im.Discard()
+	for i := range records / 2 {
+		value := make([]byte, recordBytes)
+		must.Get(random.Read(value))
+		must.Do(im.Set([]byte(recordKey(records+i)), value))
+	}
+	must.Do(im.Finish())
+	must.Equal(t, "admitted at once", im.Admit(), false)
+
+	var waiting sync.WaitGroup
+	waiting.Go(func() { im.AwaitRoom(t.Context()) })
+	eventually(t, "it to count as waiting", func() bool { return s.WaitingHistoryBytes() >= records/2*recordBytes })
+	s.SetTight(true)
+	deleteMost(s)
+	waiting.Wait()
+	im.Commit()
+	if files := s.HistoryFileBytes(); files > limit {
+		t.Errorf("the files have %d bytes of %d", files, limit)
+	}
+	must.Equal(t, "waiting, unflushed and admitted", []int64{s.WaitingHistoryBytes(), s.UnflushedHistoryBytes(), s.unflushed.admitted.Load()}, []int64{0, 0, 0})
+}
