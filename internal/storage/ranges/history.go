@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -12,8 +13,8 @@ import (
 
 //msgp:vartuple Bucket
 
-// Shelf is a key prefix in the history space, under which buckets are stored. A range has a shelf of its
-// own until it splits. No other range has records there, so one deletion can remove many neighbouring
+// Shelf is a key prefix in the history space, under which buckets are stored. A range owns the shelves that end
+// with its id and its count of splits. No other range has records there, so one deletion can remove many neighbouring
 // buckets. After a split the buckets stay where they are, and each half has its own keys in them.
 type Shelf string
 
@@ -21,7 +22,15 @@ func shelfOf(id base.RangeID, splits uint32) Shelf {
 	return Shelf(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(id)), splits))
 }
 
-func (s *State) shelf() Shelf { return shelfOf(s.Descriptor.ID, s.Splits) }
+// ownShelf is the range's shelf for the buckets that have some newest pin. It begins with that pin, after an id that no range has.
+// So the shelves that an ended instant empties lie together whatever their range, and fill whole files.
+func (s *State) ownShelf(newest base.Timestamp) Shelf {
+	return Shelf(appendTimestamp(make([]byte, 8), newest)) + shelfOf(s.Descriptor.ID, s.Splits)
+}
+
+func (s *State) owns(shelf Shelf) bool {
+	return strings.HasSuffix(string(shelf), string(shelfOf(s.Descriptor.ID, s.Splits)))
+}
 
 // commonShelf is shared by all ranges. It is under the id of the meta group, which keeps no history. On it, the versions that
 // the same pins see lie together whatever their range. So they fill whole files, which can be deleted without being read.
@@ -37,7 +46,7 @@ func (s *State) shelfFor(b Bucket) Shelf {
 	if len(s.Pins) <= fewPins || b.Oldest == s.Pins[0].TS {
 		return commonShelf
 	}
-	return s.shelf()
+	return s.ownShelf(b.Newest)
 }
 
 func (s Shelf) whole() statemachine.Interval {
@@ -95,20 +104,21 @@ func (r *Range) keep(key base.Key, old Version, ts base.Timestamp, bytes int64) 
 
 // dropUnseenBuckets uses as few deletions as it can: each slows the store's reads until it is compacted.
 func (r *Range) dropUnseenBuckets() {
-	own, extend := r.state.shelf(), false
 	var runs []statemachine.Interval
+	var open Shelf // that of the last run, while no bucket that is seen has come after it there
 	r.state.Buckets = slices.DeleteFunc(r.state.Buckets, func(b Bucket) bool {
 		i := r.firstPinFrom(b.Oldest)
 		unseen := i == len(r.state.Pins) || !b.seenAt(r.state.Pins[i].TS)
 		switch {
+		case !unseen && b.Shelf == open:
+			open = ""
 		case !unseen:
-			extend = extend && b.Shelf != own
-		case b.Shelf != own:
+		case !r.state.owns(b.Shelf):
 			r.drop(b.prefix())
-		case extend:
+		case b.Shelf == open:
 			runs[len(runs)-1].End = within(b.prefix(), r.span()).End
 		default:
-			runs, extend = append(runs, within(b.prefix(), r.span())), true
+			runs, open = append(runs, within(b.prefix(), r.span())), b.Shelf
 		}
 		return unseen
 	})
@@ -120,11 +130,13 @@ func (r *Range) dropUnseenBuckets() {
 
 // historyIntervals returns the parts of the store that hold this range's history.
 func (r *Range) historyIntervals() []statemachine.Interval {
-	own := r.state.shelf()
-	all := []statemachine.Interval{own.whole()}
+	var all []statemachine.Interval
+	listed := map[Shelf]bool{}
 	for _, b := range r.state.Buckets {
-		if b.Shelf != own {
+		if !r.state.owns(b.Shelf) {
 			all = append(all, within(b.prefix(), r.span()))
+		} else if !listed[b.Shelf] {
+			all, listed[b.Shelf] = append(all, b.Shelf.whole()), true
 		}
 	}
 	return all

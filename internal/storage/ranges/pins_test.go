@@ -3,6 +3,7 @@ package ranges
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -186,4 +187,23 @@ func TestAScanCrosses100000DeletedKeys(t *testing.T) {
 	r.write(110, puts...)
 	r.write(120, del(0), del(gap+1))
 	r.wantInstant(100, "0,1", "100001,1")
+}
+
+// The store can unlink a file unread only if all of its records are released.
+func TestWhatTheOldestOfManyPinsReleaseLiesBeforeAllThatStays(t *testing.T) {
+	const pins = 2 * fewPins
+	var shelves [pins][]Shelf // by newest pin
+	for _, id := range []base.RangeID{7, 1 << 61} {
+		s := State{Descriptor: base.Descriptor{ID: id}}
+		for n := range pins {
+			s.Pins = append(s.Pins, Pin{TS: base.Timestamp(100 * (n + 1))})
+		}
+		for n := 1; n < pins; n++ {
+			shelf := s.shelfFor(Bucket{Oldest: s.Pins[1].TS, Newest: s.Pins[n].TS})
+			must.Equal(t, "it owns the shelf", s.owns(shelf), true)
+			shelves[n] = append(shelves[n], shelf)
+		}
+		must.Equal(t, "it owns the first release's shelf, and the common one", []bool{s.owns(shelfOf(id, 0)), s.owns(commonShelf)}, []bool{true, false})
+	}
+	must.Equal(t, "in order of their newest pins", slices.IsSorted(slices.Concat(shelves[:]...)), true)
 }

@@ -33,7 +33,7 @@ type State struct {
 
 	Pins      []Pin // oldest first
 	Buckets   []Bucket
-	Splits    uint32 // names the range's [Shelf], with its id
+	Splits    uint32 // with the range's id, it ends each [Shelf] that the range owns
 	LastArmed base.Timestamp
 	LastSeal  base.Timestamp
 

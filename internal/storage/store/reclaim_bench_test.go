@@ -22,9 +22,9 @@ type releaseRig struct {
 	buffer *Buffer
 }
 
-func newReleaseRig(b *testing.B) *releaseRig {
+func newReleaseRig(b *testing.B, fs vfs.FS) *releaseRig {
 	s := must.Get(Open(Config{
-		FS: vfs.Default, Dir: b.TempDir(), CacheBytes: 1 << 30, Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
+		FS: fs, Dir: b.TempDir(), CacheBytes: 1 << 30, Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
 	}))
 	b.Cleanup(func() { s.Close() })
 	return &releaseRig{s, b, rand.NewChaCha8([32]byte{}), s.NewBuffer()}
@@ -88,7 +88,7 @@ func BenchmarkRelease(b *testing.B) {
 	for _, order := range []string{"range-first", "bucket-first"} {
 		for _, ranges := range []int{32, 128, 512} {
 			b.Run(fmt.Sprint(order, "/ranges=", ranges), func(b *testing.B) {
-				r, prefix := newReleaseRig(b), orders[order]
+				r, prefix := newReleaseRig(b, vfs.Default), orders[order]
 				for i := range recordsPerBucket * buckets * ranges {
 					r.keep(prefix(i%ranges, i/ranges%buckets))
 				}
@@ -100,46 +100,66 @@ func BenchmarkRelease(b *testing.B) {
 	}
 }
 
-// BenchmarkReleaseOfForty reports what it costs to end 40 instants ten at a time, oldest first, under each rule for which
-// buckets lie together whatever their range. The night has 1.08 writes a row. Run it with -benchtime 1x.
-func BenchmarkReleaseOfForty(b *testing.B) {
-	rules := map[string]func(oldest, newest int) bool{
-		"few-pins":        func(_, newest int) bool { return newest < 8 },
-		"few-pins-or-old": func(oldest, newest int) bool { return newest < 8 || oldest == 0 },
-		"all":             func(_, _ int) bool { return true },
+// scaledFS makes a store's memtables, files and levels a 32nd of their usual size, so that it has the shape of one with 32 times the data.
+type scaledFS struct{ vfs.FS }
+
+func (scaledFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 128 * minMemTableBytes, AvailBytes: 1 << 40}, nil
+}
+
+// fortyLayout gives the keys of a bucket, and the prefix of the one deletion that takes it when instants end oldest first.
+type fortyLayout func(rangeNo, oldest, newest int) (prefix, dropped string)
+
+func commonShelf(rangeNo, oldest, newest int) (prefix, dropped string) {
+	prefix = fmt.Sprintf("h0%02d%02d%05d", newest, oldest, 3*rangeNo)
+	return prefix, prefix
+}
+
+// unlessCommon keeps on the common shelf the buckets that were made with few pins, and those that the oldest instant sees.
+func unlessCommon(format string) fortyLayout {
+	return func(rangeNo, oldest, newest int) (prefix, dropped string) {
+		if newest < 8 || oldest == 0 {
+			return commonShelf(rangeNo, oldest, newest)
+		}
+		dropped = fmt.Sprintf(format, 3*rangeNo, newest)
+		return fmt.Sprintf("%s%02d", dropped, oldest), dropped
 	}
-	for _, spread := range []float64{0.2, 1.08} { // the writes a row during which the instants are taken
-		for _, rule := range []string{"few-pins", "few-pins-or-old", "all"} {
-			b.Run(fmt.Sprint("spread=", spread, "/", rule), func(b *testing.B) { measureForty(b, spread, rules[rule]) })
+}
+
+// BenchmarkReleaseOfForty reports what it costs to end 40 instants ten at a time, oldest first, with each order of history's
+// keys. The night has 1.08 writes a row, and the store is scaled down: 3 million rows stand for a production node. Run it with -benchtime 1x.
+func BenchmarkReleaseOfForty(b *testing.B) {
+	layouts := map[string]fortyLayout{"range-first": unlessCommon("h1%05d%02d"), "newest-first": unlessCommon("h1%02[2]d%05[1]d"), "common": commonShelf}
+	for _, rows := range []int{250_000, 1_000_000, 3_000_000} {
+		for _, spread := range []float64{0.2, 1.08} { // the writes a row during which the instants are taken
+			for _, layout := range []string{"range-first", "newest-first", "common"} {
+				b.Run(fmt.Sprint("rows=", rows, "/spread=", spread, "/", layout), func(b *testing.B) { measureForty(b, rows, spread, layouts[layout]) })
+			}
 		}
 	}
 }
 
-func measureForty(b *testing.B, spread float64, shared func(oldest, newest int) bool) {
-	const instants, ranges, rows = 40, 20, 2_000_000
-	r := newReleaseRig(b)
-	prefix := func(rangeNo, oldest, newest int) string {
-		if shared(oldest, newest) {
-			return fmt.Sprintf("h0%02d%02d%05d", newest, oldest, 3*rangeNo)
-		}
-		return fmt.Sprintf("h1%05d%02d%02d", 3*rangeNo, newest, oldest)
-	}
+func measureForty(b *testing.B, rows int, spread float64, layout fortyLayout) {
+	const instants, rowsPerRange = 40, 3200
+	r, ranges := newReleaseRig(b, scaledFS{vfs.Default}), rows/rowsPerRange
 	firstSeer := make([]int, rows) // of each row's current version
-	for write := range int(1.08 * rows) {
-		row, newest := r.random.Uint64()%rows, min(int(float64(write)/rows/spread*instants), instants-1)
+	for write := range int(1.08 * float64(rows)) {
+		row, newest := int(r.random.Uint64()%uint64(rows)), min(int(float64(write)/float64(rows)/spread*instants), instants-1)
 		if firstSeer[row] <= newest {
-			r.keep(prefix(int(row%ranges), firstSeer[row], newest))
+			prefix, _ := layout(row%ranges, firstSeer[row], newest)
+			r.keep(prefix)
 		}
 		firstSeer[row] = newest + 1
 	}
 	r.finishFilling()
 	for left := 10; left <= instants; left += 10 { // the oldest instant that is left
 		r.release(fmt.Sprint("to", left), ranges, func(rangeNo int) {
-			r.buffer.DeleteRange(fmt.Sprintf("h1%05d%02d", 3*rangeNo, left-10), fmt.Sprintf("h1%05d%02d", 3*rangeNo, left))
+			dropped := map[string]bool{}
 			for newest := left - 10; newest < left; newest++ {
 				for oldest := range newest + 1 {
-					if shared(oldest, newest) {
-						r.drop(prefix(rangeNo, oldest, newest))
+					if _, prefix := layout(rangeNo, oldest, newest); !dropped[prefix] {
+						dropped[prefix] = true
+						r.drop(prefix)
 					}
 				}
 			}
