@@ -150,12 +150,24 @@ func (g *group) tick(diskStalled bool) {
 		g.handOver(0)
 	case !g.leading:
 		g.replaceDeadLeader()
-		if g.deposed != 0 && g.stepper.now-g.deposed > electionTicks*tick {
+		if g.deposed != 0 && g.stepper.now-g.deposed > g.outcomeTime(diskStalled) {
 			g.deposed = 0
 			g.failPending(math.MaxUint64, ErrUnknown)
 			g.schedule() // which fails the waiters
 		}
 	}
+}
+
+// followTime is under the time for which a coordinator waits for a command.
+const followTime = 3 * time.Second
+
+// outcomeTime returns how long a deposed leader keeps its proposals open. While it follows its successor,
+// it will learn what became of them, though logging and applying large ones may take longer than an election.
+func (g *group) outcomeTime(diskStalled bool) time.Duration {
+	if !diskStalled && g.stepper.now-g.promise.since < electionTicks*tick {
+		return followTime
+	}
+	return electionTicks * tick
 }
 
 // process hands out the work that Raft has ready.

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 func TestACrashKeepsEveryAcknowledgedCommand(t *testing.T) {
@@ -72,6 +73,24 @@ func TestACommandThatSurvivesItsLeaderIsNotCalledLost(t *testing.T) {
 		if err := <-answer; err != nil && !errors.Is(err, ErrUnknown) {
 			t.Fatalf("the command was applied, and got %v", err)
 		}
+	})
+}
+
+func TestADeposedLeaderThatHearsItsSuccessorWaitsForTheOutcome(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		old := r.leader("k", 1)
+		r.lose(func(_, to base.NodeID, m *message) bool {
+			return to == 1 && (m.Type == raftpb.MsgApp || m.Type == raftpb.MsgAppResp)
+		})
+		answer := submit(old, "k 1")
+		time.Sleep(tick)
+		r.lose(func(from, to base.NodeID, m *message) bool {
+			return from == 1 && m.Type == raftpb.MsgHeartbeat || to == 1 && (m.Type == raftpb.MsgApp || m.Type == raftpb.MsgAppResp)
+		})
+		r.reads(r.leader("k", 2, 3), "k", "1")
+		time.Sleep(2 * electionTicks * tick) // in which it gets heartbeats, but not the entries
+		r.heal()
+		must.Equal(t, "the command's answer", <-answer, nil)
 	})
 }
 
