@@ -42,6 +42,7 @@ type group struct {
 	promise   promise
 	sleep     sleep
 	backlog   backlog
+	resend    resend
 	throttled []throttled // oldest first
 	// ready says which followers could lead at once. One that has just restarted
 	// has the whole log well before it has applied it, and writes would wait for that.
@@ -113,6 +114,9 @@ func (g *group) receive(m *message) {
 		g.stepHeartbeatAnswer(m.Message)
 	} else {
 		g.step(m.Message)
+	}
+	if m.Type == raftpb.MsgHeartbeatResp || m.Type == raftpb.MsgAppResp {
+		g.resendTo(base.ReplicaID(m.From))
 	}
 	switch {
 	case m.kind == sleepNotice:

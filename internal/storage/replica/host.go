@@ -92,6 +92,7 @@ type Host struct {
 	toApply    chan *Replica
 	proposals  atomic.Uint64 // the last proposal id
 	sendSlots  chan struct{} // for snapshots
+	resendTurn chan struct{} // held while reading old entries for a follower
 	receiving  atomic.Int32  // snapshots
 	stateBytes atomic.Uint64 // saved since the start
 	seeding    sync.Mutex    // held while sending an observer its snapshot
@@ -112,12 +113,13 @@ const (
 // Start brings up the replicas that the store holds.
 func Start(cfg Config) (*Host, error) {
 	h := &Host{
-		Config:    cfg,
-		started:   cfg.Clock(),
-		steps:     newQueue[func()](),
-		toApply:   make(chan *Replica, maxReplicas),
-		sendSlots: make(chan struct{}, snapshotSlots),
-		byID:      map[base.RangeID]*Replica{},
+		Config:     cfg,
+		started:    cfg.Clock(),
+		steps:      newQueue[func()](),
+		toApply:    make(chan *Replica, maxReplicas),
+		sendSlots:  make(chan struct{}, snapshotSlots),
+		resendTurn: make(chan struct{}, 1),
+		byID:       map[base.RangeID]*Replica{},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.proposals.Store(rand.Uint64()) // so that commands from before a restart match nothing

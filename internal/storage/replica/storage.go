@@ -34,9 +34,12 @@ func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
 
 func (s storage) Entries(lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
 	switch g := s.replica.group; {
-	case g != nil && g.readsForProbe:
+	case g == nil:
+	case g.isOld(lo):
+		return g.resend.from(lo, hi), nil
+	case g.readsForProbe:
 		maxSize = min(maxSize, probeBytes)
-	case g != nil && g.readsToApply:
+	case g.readsToApply:
 		entries, err := s.replica.entries(s.Group, lo, hi, min(maxSize, g.stepper.applyShare()))
 		g.moreToApply = uint64(len(entries)) < hi-lo
 		return entries, err

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// A follower that has been away needs entries that are only on the leader's disk, scattered among those of other ranges.
+// Raft would read megabytes of them at once on the Raft goroutine, and every range on the node would wait.
+// So Raft is told that there are none. Another goroutine reads them a slice at a time, and Raft then sends each slice.
+// journal/returning-node.md has the measurements.
+const (
+	// recentEntries is how far behind the applied index Raft may read the log by itself.
+	recentEntries = 64
+	// A read costs about a system call for each entry, so a slice takes about a millisecond.
+	sliceEntries, sliceBytes = 512, 1 << 20
+	// After a slice, the node rests restFactor times as long as the read took, which leaves the reading a fifth of a core.
+	// longestRest keeps a slow disk from being slowed further, since the follower has to gain on the live writes.
+	restFactor  = 4
+	longestRest = 5 * time.Millisecond
+)
+
+// resend is a leader's work for the followers that need old entries.
+type resend struct {
+	reading []base.ReplicaID // those for which a slice is being read
+	// These two are set only while Raft is being made to send.
+	slice      []raftpb.Entry
+	finishesUp bool // Raft may read what has been applied since the last slice was read
+}
+
+// isOld reports whether an entry is too old for Raft to read. Raft reads applied entries as a leader only to send them.
+func (g *group) isOld(index uint64) bool {
+	return index+recentEntries <= g.appliedIndex && !g.resend.finishesUp && g.raft.BasicStatus().RaftState == raft.StateLeader
+}
+
+// from returns the slice, if it begins at lo and ends before hi.
+func (r *resend) from(lo, hi uint64) []raftpb.Entry {
+	if len(r.slice) == 0 || r.slice[0].Index != lo || lo+uint64(len(r.slice)) > hi {
+		return nil
+	}
+	return slices.Clip(r.slice)
+}
+
+// resendTo starts reading a follower's next slice, if it needs one and has room for it.
+// It is called for each of the follower's answers, so a slow follower is sent less.
+func (g *group) resendTo(to base.ReplicaID) {
+	if !g.leading || g.halted() || slices.Contains(g.resend.reading, to) {
+		return
+	}
+	next := g.nextFor(to)
+	if next == 0 || !g.isOld(next) {
+		return
+	}
+	g.resend.reading = append(g.resend.reading, to)
+	urgent := g.lacksMajorityWithout(to)
+	g.host.running.Go(func() { g.readSlice(to, next, urgent) })
+}
+
+// nextFor returns the entry that a follower is to be sent next, or zero if its place is unknown or it has no room.
+func (g *group) nextFor(follower base.ReplicaID) (next uint64) {
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == uint64(follower) && p.State == tracker.StateReplicate && !p.IsPaused() {
+			next = p.Next
+		}
+	})
+	return next
+}
+
+// lacksMajorityWithout reports whether the range's writes have to wait for a follower.
+func (g *group) lacksMajorityWithout(follower base.ReplicaID) bool {
+	voters, working := 0, 0
+	for _, member := range g.Descriptor().Replicas {
+		if !member.Learner {
+			voters++
+		}
+	}
+	g.eachCaughtUp(func(id base.ReplicaID, p tracker.Progress) {
+		if id != follower && !p.IsLearner {
+			working++
+		}
+	})
+	return working <= voters/2
+}
+
+// readSlice runs on a goroutine of its own. The node's ranges take turns, except for those whose writes are waiting.
+func (g *group) readSlice(to base.ReplicaID, next uint64, urgent bool) {
+	h := g.host
+	if !urgent {
+		select {
+		case h.resendTurn <- struct{}{}:
+			defer func() { <-h.resendTurn }()
+		case <-h.ctx.Done():
+			return
+		}
+	}
+	// Applied entries never change, so the slice is right whatever happens to the leader meanwhile.
+	began, end := h.now(), g.Progress()+1
+	slice, _ := g.entries(g.log, next, min(next+sliceEntries, end), sliceBytes) // if the log has been cut, Raft asks for a snapshot
+	h.steps.push(func() { g.sendSlice(to, slice, next+uint64(len(slice)) == end) })
+	if !urgent {
+		_ = wait.For(h.ctx, min(restFactor*(h.now()-began), longestRest)) // fails only when the host stops
+	}
+}
+
+// sendSlice has Raft send a slice, unless the follower no longer needs it. After the last slice, Raft reads
+// the rest by itself. Otherwise a busy range would always have applied more by the time that a slice was read.
+func (g *group) sendSlice(to base.ReplicaID, slice []raftpb.Entry, last bool) {
+	r := &g.resend
+	r.reading = slices.DeleteFunc(r.reading, func(id base.ReplicaID) bool { return id == to })
+	if len(slice) == 0 || g.halted() {
+		return
+	}
+	// Raft makes an append at each answer to a heartbeat. This answer has no context, so it confirms no lease.
+	prompt := raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: uint64(to), To: uint64(g.id), Term: g.raft.BasicStatus().Term}
+	r.slice = slice
+	g.step(prompt)
+	if r.slice = nil; last && g.nextFor(to) == slice[len(slice)-1].Index+1 {
+		r.finishesUp = true
+		g.step(prompt)
+		r.finishesUp = false
+	}
+}
