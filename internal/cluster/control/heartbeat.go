@@ -20,6 +20,8 @@ const (
 	MapPage = 1000
 	// downAfter is the silence after which a node counts as down.
 	downAfter = 2 * time.Second
+	// loadSettles is how long a new leader may take to report a load that it measured wholly as the leader.
+	loadSettles = 5 * time.Second
 )
 
 // nodeReport is a node's latest report. The zero value stands for a node that was down when the term began.
@@ -41,6 +43,20 @@ type rangeReport struct {
 	moving   *placement.Move
 	restAt   time.Time // the range is left alone until then, so that the map can catch up
 	handedAt time.Time // of its last handover
+	term     uint64
+	termAt   time.Time // when that term was first reported
+}
+
+// noteLoad takes in the load that a range's leader reports. A new leader reports too little at first.
+// If that were believed, its node would seem idle however many ranges it had just been given, and would be given more.
+func (r *rangeReport) noteLoad(term uint64, load int64, now time.Time) {
+	if term != r.term {
+		r.term, r.termAt = term, now
+	}
+	if now.Sub(r.termAt) < loadSettles {
+		load = max(load, r.load)
+	}
+	r.load = load
 }
 
 func lookup[K comparable, V any](m map[K]*V, key K) *V {
@@ -173,7 +189,8 @@ func (l *Leader) record(hb *Heartbeat) {
 	n.survey = *hb.Survey
 	for _, led := range n.survey.Led {
 		r := lookup(l.ranges, led.Range.Descriptor.ID)
-		r.heard, r.leader, r.caughtUp, r.load = now, hb.Node, led.CaughtUp, led.Load
+		r.heard, r.leader, r.caughtUp = now, hb.Node, led.CaughtUp
+		r.noteLoad(led.Range.Term, led.Load, now)
 		if r.bytes = led.Bytes; r.bytes > 0 { // the meta group has no rows, and no table
 			r.table = led.Range.Descriptor.Span.Start.Table()
 		}
