@@ -3,11 +3,10 @@
 package control
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -592,8 +591,8 @@ func (z *Held) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Led) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -602,6 +601,14 @@ func (z *Led) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.CaughtUp)
 	o = msgp.AppendInt64(o, z.Load)
 	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Behind)))
+	for za0001 := range z.Behind {
+		o, err = z.Behind[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -646,6 +653,27 @@ func (z *Led) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind")
+			return
+		}
+		if cap(z.Behind) >= int(zb0002) {
+			z.Behind = (z.Behind)[:zb0002]
+		} else {
+			z.Behind = make([]base.NodeID, zb0002)
+		}
+		for za0001 := range z.Behind {
+			bts, err = z.Behind[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Behind", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -660,7 +688,10 @@ func (z *Led) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Led) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.IntSize + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.Range.Msgsize() + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Behind {
+		s += z.Behind[za0001].Msgsize()
+	}
 	return
 }
 

@@ -37,6 +37,7 @@ type rangeReport struct {
 	heard    time.Time
 	leader   base.NodeID
 	caughtUp int
+	behind   []base.NodeID
 	load     int64
 	table    base.TableID
 	bytes    int64
@@ -189,7 +190,7 @@ func (l *Leader) record(hb *Heartbeat) {
 	n.survey = *hb.Survey
 	for _, led := range n.survey.Led {
 		r := lookup(l.ranges, led.Range.Descriptor.ID)
-		r.heard, r.leader, r.caughtUp = now, hb.Node, led.CaughtUp
+		r.heard, r.leader, r.caughtUp, r.behind = now, hb.Node, led.CaughtUp, led.Behind
 		r.noteLoad(led.Range.Term, led.Load, now)
 		if r.bytes = led.Bytes; r.bytes > 0 { // the meta group has no rows, and no table
 			r.table = led.Range.Descriptor.Span.Start.Table()

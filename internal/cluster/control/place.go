@@ -90,7 +90,7 @@ func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []place
 			planned.Moving = &placement.Move{}
 		}
 		if report.leader != 0 && now.Sub(report.heard) < downAfter {
-			planned.Leader = report.leader
+			planned.Leader, planned.Behind = report.leader, report.behind
 		}
 		ranges = append(ranges, planned)
 	}

@@ -75,9 +75,10 @@ type Survey struct {
 // Led is a leader's report of its range.
 type Led struct {
 	Range    meta.Range
-	CaughtUp int   // voters
-	Load     int64 // requests a second
-	Bytes    int64 // of its rows, as NDJSON
+	CaughtUp int           // voters
+	Load     int64         // requests a second
+	Bytes    int64         // of its rows, as NDJSON
+	Behind   []base.NodeID // with a voter that has yet to get or apply much of the log
 }
 
 // Held is the history that one export needs in the ranges that a node leads.

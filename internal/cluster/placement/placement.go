@@ -26,10 +26,11 @@ func (n Node) takes() bool { return n.Up && !n.Leaving && !n.Full }
 type Range struct {
 	Descriptor base.Descriptor
 	Leader     base.NodeID
-	Want       int   // replicas
-	Load       int64 // requests a second
-	Moving     *Move // under way
-	NewLeader  bool  // so Load is not yet to be trusted
+	Want       int           // replicas
+	Load       int64         // requests a second
+	Moving     *Move         // under way
+	NewLeader  bool          // it has lately been handed over
+	Behind     []base.NodeID // whose replicas are catching up
 }
 
 // Move is a change for one range: add a replica, then remove one; hand over
@@ -163,10 +164,15 @@ func (p *planner) isSteady(r Range) bool {
 
 // shiftLeader hands a range over if that clearly narrows the gap between two nodes' loads.
 // The margin keeps noise in the loads from moving leaders back and forth.
+//
+// A node that is catching up on any range is given none, since that work takes all of its cores.
 func (p *planner) shiftLeader(r Range) (Move, bool) {
-	to := slices.MinFunc(r.Descriptor.Replicas, func(a, b base.Replica) int {
-		return cmp.Compare(p.led[a.ID.Node()], p.led[b.ID.Node()])
-	}).ID.Node()
+	to := r.Leader
+	for _, member := range r.Descriptor.Replicas {
+		if node := member.ID.Node(); !p.behind[node] && p.led[node] < p.led[to] {
+			to = node
+		}
+	}
 	margin := max(r.weight()/2, p.led[r.Leader]/8)
 	return Move{Lead: to}, p.led[r.Leader]-p.led[to] > r.weight()+margin
 }

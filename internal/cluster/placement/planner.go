@@ -15,6 +15,7 @@ type planner struct {
 	shares   map[share]int
 	arrivals map[base.NodeID]int
 	led      map[base.NodeID]int64 // load
+	behind   map[base.NodeID]bool  // on some range
 	ring     ring
 	sets     sets
 
@@ -28,7 +29,7 @@ func newPlanner(nodes []Node, ranges []Range) *planner {
 	p := &planner{
 		ring: newRing(nodes), nodes: map[base.NodeID]Node{}, replicas: map[base.NodeID]int{},
 		shares: map[share]int{}, arrivals: map[base.NodeID]int{}, led: map[base.NodeID]int64{},
-		ranked: map[base.TableID][]base.NodeID{},
+		behind: map[base.NodeID]bool{}, ranked: map[base.TableID][]base.NodeID{},
 	}
 	p.sets = sets{all: make([]int, len(p.ring.nodes)), byTable: map[base.TableID]*tableSets{}}
 	for _, n := range nodes {
@@ -41,6 +42,9 @@ func newPlanner(nodes []Node, ranges []Range) *planner {
 			p.adjust(r, member.ID.Node(), +1)
 		}
 		p.led[r.Leader] += r.weight()
+		for _, node := range r.Behind {
+			p.behind[node] = true
+		}
 		if r.Moving != nil {
 			p.count(r, *r.Moving)
 		}

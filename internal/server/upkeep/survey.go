@@ -32,18 +32,18 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 	}
 	survey := &control.Survey{Evict: k.guardDisk(view), OverBudget: k.guardBudget(view)}
 	held := map[meta.ExportID]int64{}
-	for i, caughtUp := range k.Host.CaughtUp(led) {
+	for i, standing := range k.Host.Standings(led) {
 		w, report := k.replicas[led[i]], control.Led{Range: route.Describe(led[i])}
 		d := report.Range.Descriptor
 		if report.Range.Leader != k.Host.Node || d.Generation == 0 {
 			continue
 		}
 		for _, member := range d.Replicas {
-			if !member.Learner && slices.Contains(caughtUp, member.ID) {
+			if !member.Learner && slices.Contains(standing.CaughtUp, member.ID) {
 				report.CaughtUp++
 			}
 		}
-		report.Load, report.Bytes = w.load, w.report.Bytes
+		report.Load, report.Bytes, report.Behind = w.load, w.report.Bytes, standing.Behind
 		survey.Led = append(survey.Led, report)
 		for _, pin := range w.report.Pins {
 			for _, e := range exportsAt[pin.TS] {

@@ -155,39 +155,6 @@ func (r *Replica) recordCommit() {
 	})
 }
 
-// CaughtUp returns, on a leader, the members that are alive and close behind it, itself included.
-func (r *Replica) CaughtUp() []base.ReplicaID { return r.host.CaughtUp([]*Replica{r})[0] }
-
-// CaughtUp is [Replica.CaughtUp] for many replicas at once.
-func (h *Host) CaughtUp(replicas []*Replica) [][]base.ReplicaID {
-	found := make(chan [][]base.ReplicaID, 1)
-	h.steps.push(func() {
-		all := make([][]base.ReplicaID, len(replicas))
-		for i, r := range replicas {
-			if r.group != nil && r.group.leading {
-				r.group.eachCaughtUp(func(id base.ReplicaID, _ tracker.Progress) { all[i] = append(all[i], id) })
-			}
-		}
-		found <- all
-	})
-	select {
-	case all := <-found:
-		return all
-	case <-h.ctx.Done():
-		return make([][]base.ReplicaID, len(replicas))
-	}
-}
-
-func (g *group) eachCaughtUp(visit func(base.ReplicaID, tracker.Progress)) {
-	g.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, p tracker.Progress) {
-		id := base.ReplicaID(raftID)
-		near := p.State == tracker.StateReplicate && p.Match+closeEnough >= g.hard.Commit
-		if id == g.id || near && g.host.Network.Alive(id.Node()) && !g.isMissing(id) {
-			visit(id, p)
-		}
-	})
-}
-
 // HandOver passes leadership to the replica on a node or, given zero, to the best one.
 func (r *Replica) HandOver(ctx context.Context, to base.NodeID) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*electionTicks*tick)

@@ -56,6 +56,10 @@ func (g *group) isMissing(id base.ReplicaID) bool {
 	return s != nil && s.lastNoticeAt != 0 && g.stepper.now-s.lastNoticeAt < noticeTime
 }
 
+func (g *group) isSendingSnapshot(id base.ReplicaID) bool {
+	return g.snapshots[id] != nil && g.snapshots[id].sending
+}
+
 // found notes that a member has sent a message, which shows that its node has the replica.
 func (g *group) found(id base.ReplicaID) {
 	if s := g.snapshots[id]; s != nil {

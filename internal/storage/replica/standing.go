@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// Standing is how a range's members stand, as its leader sees them. It is empty on any other replica.
+type Standing struct {
+	CaughtUp []base.ReplicaID // alive, with nearly all of the log; the leader is one
+	Behind   []base.NodeID    // with a voter that is known to have much to get or to apply
+}
+
+// CaughtUp returns, on a leader, the members that are alive and close behind it, itself included.
+func (r *Replica) CaughtUp() []base.ReplicaID { return r.host.Standings([]*Replica{r})[0].CaughtUp }
+
+// Standings returns the standing of each of some replicas' ranges.
+func (h *Host) Standings(replicas []*Replica) []Standing {
+	found := make(chan []Standing, 1)
+	h.steps.push(func() {
+		all := make([]Standing, len(replicas))
+		for i, r := range replicas {
+			if r.group != nil && r.group.leading {
+				r.group.eachCaughtUp(func(id base.ReplicaID, _ tracker.Progress) { all[i].CaughtUp = append(all[i].CaughtUp, id) })
+				all[i].Behind = r.group.behind()
+			}
+		}
+		found <- all
+	})
+	select {
+	case all := <-found:
+		return all
+	case <-h.ctx.Done():
+		return make([]Standing, len(replicas))
+	}
+}
+
+func (g *group) eachCaughtUp(visit func(base.ReplicaID, tracker.Progress)) {
+	g.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, p tracker.Progress) {
+		id := base.ReplicaID(raftID)
+		near := p.State == tracker.StateReplicate && p.Match+closeEnough >= g.hard.Commit
+		if id == g.id || near && g.host.Network.Alive(id.Node()) && !g.isMissing(id) {
+			visit(id, p)
+		}
+	})
+}
+
+// behind gives a follower the benefit of the doubt while a new leader is finding its place.
+func (g *group) behind() (nodes []base.NodeID) {
+	g.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, p tracker.Progress) {
+		id, has := base.ReplicaID(raftID), p.Match
+		if id == g.id || p.IsLearner {
+			return
+		}
+		if p.State == tracker.StateProbe {
+			has = p.Next - 1
+		}
+		ready, heard := g.ready[id]
+		slow := heard && !ready && !g.sleep.asleep // a sleeping group's last news may be old
+		if slow || has+closeEnough < g.hard.Commit || g.isSendingSnapshot(id) || !g.host.Network.Alive(id.Node()) {
+			nodes = append(nodes, id.Node())
+		}
+	})
+	return nodes
+}
