@@ -75,6 +75,9 @@ const (
 	leaderMoves = 16
 	// baseLoad is what leading an idle range counts for, in requests a second.
 	baseLoad = 100
+	// A node's caches are cold for the ranges that it takes over, and each handover pauses a range. So a node comes to
+	// a usual share of the load in rampSteps steps, of at least leastStep requests a second each.
+	rampSteps, leastStep = 4, 500
 )
 
 // Plan returns the moves to start now: repairs first, then those that even the nodes out.
@@ -174,5 +177,11 @@ func (p *planner) shiftLeader(r Range) (Move, bool) {
 		}
 	}
 	margin := max(r.weight()/2, p.led[r.Leader]/8)
-	return Move{Lead: to}, p.led[r.Leader]-p.led[to] > r.weight()+margin
+	return Move{Lead: to}, p.led[r.Leader]-p.led[to] > r.weight()+margin && p.canAbsorb(to, r)
+}
+
+// canAbsorb reports whether a node may be handed a range now, or must first get used to those that it has just been handed.
+func (p *planner) canAbsorb(node base.NodeID, r Range) bool {
+	step := max(p.load/int64(len(p.nodes))/rampSteps, leastStep)
+	return p.newLoad[node] == 0 || p.newLoad[node]+r.Load <= step
 }

@@ -15,6 +15,8 @@ type planner struct {
 	shares   map[share]int
 	arrivals map[base.NodeID]int
 	led      map[base.NodeID]int64 // load
+	newLoad  map[base.NodeID]int64 // of the ranges that it has lately been handed, or is being handed
+	load     int64                 // of all ranges
 	behind   map[base.NodeID]bool  // on some range
 	ring     ring
 	sets     sets
@@ -29,7 +31,7 @@ func newPlanner(nodes []Node, ranges []Range) *planner {
 	p := &planner{
 		ring: newRing(nodes), nodes: map[base.NodeID]Node{}, replicas: map[base.NodeID]int{},
 		shares: map[share]int{}, arrivals: map[base.NodeID]int{}, led: map[base.NodeID]int64{},
-		behind: map[base.NodeID]bool{}, ranked: map[base.TableID][]base.NodeID{},
+		newLoad: map[base.NodeID]int64{}, behind: map[base.NodeID]bool{}, ranked: map[base.TableID][]base.NodeID{},
 	}
 	p.sets = sets{all: make([]int, len(p.ring.nodes)), byTable: map[base.TableID]*tableSets{}}
 	for _, n := range nodes {
@@ -42,6 +44,9 @@ func newPlanner(nodes []Node, ranges []Range) *planner {
 			p.adjust(r, member.ID.Node(), +1)
 		}
 		p.led[r.Leader] += r.weight()
+		if p.load += r.Load; r.NewLeader {
+			p.newLoad[r.Leader] += r.Load
+		}
 		for _, node := range r.Behind {
 			p.behind[node] = true
 		}
@@ -90,6 +95,7 @@ func (p *planner) count(r Range, m Move) {
 		if s.Lead != 0 {
 			p.led[r.Leader] -= r.weight()
 			p.led[s.Lead] += r.weight()
+			p.newLoad[s.Lead] += r.Load
 		}
 	}
 }
