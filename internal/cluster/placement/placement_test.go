@@ -297,3 +297,44 @@ func TestARangeWithANewLeaderKeepsItButMaySpread(t *testing.T) {
 		t.Errorf("moves: %+v", moves)
 	}
 }
+
+// newReturned returns a settled cluster in which node 1 has just come back, and leads nothing.
+func newReturned(t *testing.T) *cluster {
+	c := newCluster(t, 3, 48)
+	for i := range c.ranges {
+		c.ranges[i].Leader, c.ranges[i].Load = base.NodeID(2+i%2), 1000
+	}
+	return c
+}
+
+func TestANodeThatIsBehindOnOneRangeIsHandedNone(t *testing.T) {
+	c := newReturned(t)
+	c.ranges[0].Behind = []base.NodeID{1}
+	if moves := Plan(c.nodes, c.ranges); len(moves) > 0 {
+		t.Errorf("moves: %+v", moves)
+	}
+	c.ranges[0].Behind = []base.NodeID{2}
+	if moves := Plan(c.nodes, c.ranges); !slices.ContainsFunc(moves, func(m Move) bool { return m.Range.ID%2 == 0 && m.Lead == 1 }) {
+		t.Errorf("a node that is behind hands nothing over: %+v", moves)
+	}
+}
+
+func TestANodeTakesItsLoadInSteps(t *testing.T) {
+	c := newReturned(t)
+	for step := range rampSteps - 1 {
+		for i := range c.ranges {
+			c.ranges[i].NewLeader = false
+		}
+		moves := Plan(c.nodes, c.ranges)
+		if want := len(c.ranges) / len(c.nodes) / rampSteps; len(moves) != want {
+			t.Fatalf("step %d has %d handovers, want %d", step, len(moves), want)
+		}
+		for _, m := range moves {
+			c.carryOut(m)
+			c.ranges[m.Range.ID-2].NewLeader = true
+		}
+		if moves := Plan(c.nodes, c.ranges); len(moves) > 0 {
+			t.Fatalf("step %d is followed at once by %+v", step, moves)
+		}
+	}
+}

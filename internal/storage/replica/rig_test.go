@@ -93,9 +93,10 @@ func (n *notebook) Apply(_ uint64, command []byte) statemachine.Outcome {
 // rig is some hosts on disks that can crash, joined by a network that can lose chosen messages.
 // It runs on synctest's clock, so time passes only when nothing is left to do, however busy the machine.
 type rig struct {
-	t     *testing.T
-	disks map[base.NodeID]*vfs.MemFS
-	began time.Time
+	t        *testing.T
+	disks    map[base.NodeID]*vfs.MemFS
+	began    time.Time
+	logBytes int64
 
 	suspended atomic.Int64 // time that the hosts' clock has counted, and their timers have not
 
@@ -109,8 +110,13 @@ type rig struct {
 
 // withRig starts nodes 1 to n. The first few hold firstRange, and node 1 leads it.
 func withRig(t *testing.T, nodes, members base.NodeID, test func(*testing.T, *rig)) {
+	withLogOf(t, 32<<10, nodes, members, test)
+}
+
+// withLogOf is withRig for nodes that keep so many bytes of log.
+func withLogOf(t *testing.T, logBytes int64, nodes, members base.NodeID, test func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{t: t, began: time.Now(), disks: map[base.NodeID]*vfs.MemFS{}, hosts: map[base.NodeID]*Host{}}
+		r := &rig{t: t, began: time.Now(), logBytes: logBytes, disks: map[base.NodeID]*vfs.MemFS{}, hosts: map[base.NodeID]*Host{}}
 		r.heal()
 		defer func() {
 			for id := range r.disks {
@@ -150,7 +156,7 @@ func (r *rig) start(id base.NodeID) {
 	r.check(err)
 	h, err := Start(Config{
 		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: logger, Clock: r.clock,
-		LogBytes: 32 << 10, Open: openNotebook, Changed: func() {}, Fail: fail,
+		LogBytes: r.logBytes, Open: openNotebook, Changed: func() {}, Fail: fail,
 	})
 	r.check(err)
 	r.mu.Lock()

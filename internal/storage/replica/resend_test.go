@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// leaveBehind keeps node 3 from getting a few slices' worth of commands, and returns the value that they give b.
+func leaveBehind(r *rig, leader *Replica) (want string) {
+	r.isolate(3)
+	// Each command is a message of its own, so the leader's window for node 3 fills, as it does for a node that has died.
+	for i := range 4 * sliceEntries {
+		r.check(propose(leader, fmt.Sprint("b ", i%10)))
+		want += fmt.Sprint(i % 10)
+	}
+	return want
+}
+
+// withLongLog is withRig for three members whose logs are never cut.
+func withLongLog(t *testing.T, test func(*testing.T, *rig, *Replica)) {
+	withLogOf(t, 16<<20, 3, 3, func(t *testing.T, r *rig) {
+		test(t, r, r.leader("b", 1))
+		must.Equal(t, "snapshots", r.installed, 0)
+	})
+}
+
+func TestOldEntriesGoInSlicesAndInTurn(t *testing.T) {
+	withLongLog(t, func(t *testing.T, r *rig, leader *Replica) {
+		want := leaveBehind(r, leader)
+		var sent, largest int
+		leader.host.resendTurn <- struct{}{} // as if another range's read were stuck on the disk
+		r.lose(func(_, to base.NodeID, m *message) bool {
+			if to == 3 && m.Type == raftpb.MsgApp {
+				sent, largest = sent+len(m.Entries), max(largest, len(m.Entries))
+			}
+			return false
+		})
+		time.Sleep(time.Second)
+		r.check(propose(leader, "b ."))
+		must.Equal(t, "what node 3 has applied out of turn", value(r.host(3).Holding("b"), "b"), "")
+		if behind := leader.host.Standings([]*Replica{leader})[0].Behind; !slices.Equal(behind, []base.NodeID{3}) {
+			t.Errorf("the nodes that are behind are %v, want 3", behind)
+		}
+
+		<-leader.host.resendTurn
+		r.awaitValue(3, "b", want+".")
+		r.heal()
+		must.Equal(t, "the entries in the largest append", largest, sliceEntries)
+		if sent > len(want)+recentEntries {
+			t.Errorf("%d entries were sent for %d commands", sent, len(want))
+		}
+		r.await("nobody to be behind", func() bool { return len(leader.host.Standings([]*Replica{leader})[0].Behind) == 0 })
+	})
+}
+
+func TestAFollowerThatWritesWaitForNeedsNoTurn(t *testing.T) {
+	withLongLog(t, func(t *testing.T, r *rig, leader *Replica) {
+		want := leaveBehind(r, leader)
+		leader.host.resendTurn <- struct{}{}
+		r.crash(2)
+		r.heal()
+		r.check(propose(leader, "b ."))
+		r.awaitValue(3, "b", want+".")
+	})
+}
+
+func TestTheLastSliceIsFollowedByWhatWasAppliedMeanwhile(t *testing.T) {
+	withLongLog(t, func(t *testing.T, r *rig, leader *Replica) {
+		want := leaveBehind(r, leader)
+		leader.host.resendTurn <- struct{}{}
+		r.heal()
+		time.Sleep(time.Second)
+		follower, _ := leader.Descriptor().On(3)
+		r.check(leader.withGroup(func(g *group) {
+			next := g.nextFor(follower.ID)
+			slice, _ := g.entries(g.log, next, next+sliceEntries, sliceBytes)
+			g.sendSlice(follower.ID, slice, true)
+		}))
+		r.awaitValue(3, "b", want)
+	})
+}
+
+func TestANewLeaderGoesOnWithOldEntries(t *testing.T) {
+	withLongLog(t, func(t *testing.T, r *rig, leader *Replica) {
+		want := leaveBehind(r, leader)
+		leader.host.resendTurn <- struct{}{}
+		r.heal()
+		time.Sleep(time.Second)
+		r.check(leader.HandOver(t.Context(), 2))
+		<-leader.host.resendTurn // its slice comes after it has stopped leading
+		r.check(propose(r.leader("b", 2), "b ."))
+		r.awaitValue(3, "b", want+".")
+	})
+}
