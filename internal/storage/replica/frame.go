@@ -28,7 +28,7 @@ const (
 	sleepNotice             // a heartbeat, after which the leader sends no more
 	wakeUp                  // asks a sleeping leader for a heartbeat
 	noReplica               // the addressee of the last message is not on this node
-	lagging                 // the answer to a heartbeat, from a follower that would be slow to lead
+	lagging                 // the answer to a heartbeat, from a follower that would be slow to lead, or is stopping
 	hints                   // records that the leader has read, in place of entries; Raft never sees it
 	tail                    // an observer's last entry; or, in answer, the entries that follow and the last that is applied
 	tooOld                  // in answer to that: the log no longer has the entries that follow

@@ -239,7 +239,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 		}
 	case raftpb.MsgHeartbeatResp:
 		behind := g.backlog.long(g.hard.Commit, g.appliedIndex, g.stepper.now)
-		if behind || g.hard.Commit > g.appliedIndex+closeEnough || g.host.writer.stalled(g.stepper.now) {
+		if behind || g.hard.Commit > g.appliedIndex+closeEnough || g.host.writer.stalled(g.stepper.now) || g.host.leaving.Load() {
 			g.stepper.out.add(g.rangeID, lagging, m)
 			return
 		}
@@ -260,6 +260,7 @@ func (g *group) noteLeader(rd *raft.Ready) {
 		first := rd.Entries[len(rd.Entries)-1].Index
 		g.lease = lease{termStart: first, structural: first, serial: g.lease.serial}
 		g.deposed = 0
+		clear(g.ready)
 		g.host.Changed()
 	}
 	g.leadership.Store(&Leadership{Node: base.ReplicaID(status.Lead).Node(), Term: status.Term})

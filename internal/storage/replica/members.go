@@ -200,6 +200,11 @@ func (g *group) handOver(to base.NodeID) bool {
 // It returns when the successors have been elected, or when ctx ends.
 func (h *Host) Leave(ctx context.Context) {
 	h.leaving.Store(true)
+	h.steps.push(func() {
+		for _, g := range h.raft.groups {
+			g.declineToLead()
+		}
+	})
 	for handing := true; handing && wait.For(ctx, pollEvery) == nil; {
 		handing = false
 		err := h.inRaft(func() {
@@ -215,6 +220,14 @@ func (h *Host) Leave(ctx context.Context) {
 		if err != nil {
 			return
 		}
+	}
+}
+
+// declineToLead tells the leader now what the answer to its next heartbeat would. The planner is about to
+// find this node idle, and a handover that the follower ignores keeps the range from writing for an election's time.
+func (g *group) declineToLead() {
+	if status := g.raft.BasicStatus(); !g.leading && status.Lead != raft.None {
+		g.stepper.out.add(g.rangeID, lagging, &raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: status.ID, To: status.Lead, Term: status.Term})
 	}
 }
 
