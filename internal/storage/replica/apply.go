@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"runtime"
 	"slices"
 	"time"
 
@@ -35,7 +36,7 @@ func (h *Host) applyLoop() {
 			r.committed = nil
 			r.inboxMu.Unlock()
 
-			rest := r.apply(committed)
+			rest := r.applyInTurn(committed)
 
 			r.inboxMu.Lock()
 			if len(rest) > 0 {
@@ -47,6 +48,31 @@ func (h *Host) applyLoop() {
 			r.inboxMu.Unlock()
 		}
 	}
+}
+
+// backlogEntries is more entries than a follower applies at once while it keeps up. A bulk load has fewer, larger ones.
+const backlogEntries = 256
+
+// backlogWorkers is how many workers may apply backlogs at once. If all did, then on a node
+// that has just returned, every request that it is sent would wait for a core.
+func backlogWorkers() int { return max(runtime.GOMAXPROCS(0)/2, 1) }
+
+// applyInTurn is apply, except that it returns all of a follower's backlog while enough other backlogs are being applied.
+// A follower that is elected meanwhile no longer waits.
+func (r *Replica) applyInTurn(committed []raftpb.Message) (rest []raftpb.Message) {
+	entries := 0
+	for i := range committed {
+		entries += len(committed[i].Entries)
+	}
+	if entries >= backlogEntries && r.rangeID != base.MetaRange && !r.Leads() && !r.Observes() {
+		select {
+		case r.host.backlogTurns <- struct{}{}:
+			defer func() { <-r.host.backlogTurns }()
+		default:
+			return committed
+		}
+	}
+	return r.apply(committed)
 }
 
 // apply returns the entries that must wait. Those are a follower's, while the store has no room for their history.

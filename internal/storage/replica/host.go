@@ -86,17 +86,18 @@ type Host struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	steps      *queue[func()] // run by the Raft goroutine
-	raft       stepper        // owned by the Raft goroutine
-	writer     logWriter
-	toApply    chan *Replica
-	proposals  atomic.Uint64 // the last proposal id
-	sendSlots  chan struct{} // for snapshots
-	resendTurn chan struct{} // held while reading old entries for a follower
-	receiving  atomic.Int32  // snapshots
-	stateBytes atomic.Uint64 // saved since the start
-	seeding    sync.Mutex    // held while sending an observer its snapshot
-	leaving    atomic.Bool   // the node is shutting down, and wants no leadership
+	steps        *queue[func()] // run by the Raft goroutine
+	raft         stepper        // owned by the Raft goroutine
+	writer       logWriter
+	toApply      chan *Replica
+	proposals    atomic.Uint64 // the last proposal id
+	sendSlots    chan struct{} // for snapshots
+	resendTurn   chan struct{} // held while reading old entries for a follower
+	backlogTurns chan struct{} // one is held while applying a follower's backlog
+	receiving    atomic.Int32  // snapshots
+	stateBytes   atomic.Uint64 // saved since the start
+	seeding      sync.Mutex    // held while sending an observer its snapshot
+	leaving      atomic.Bool   // the node is shutting down, and wants no leadership
 
 	lifecycle sync.Mutex // held to add or remove a replica, other than by a split
 	mu        sync.RWMutex
@@ -113,13 +114,14 @@ const (
 // Start brings up the replicas that the store holds.
 func Start(cfg Config) (*Host, error) {
 	h := &Host{
-		Config:     cfg,
-		started:    cfg.Clock(),
-		steps:      newQueue[func()](),
-		toApply:    make(chan *Replica, maxReplicas),
-		sendSlots:  make(chan struct{}, snapshotSlots),
-		resendTurn: make(chan struct{}, 1),
-		byID:       map[base.RangeID]*Replica{},
+		Config:       cfg,
+		started:      cfg.Clock(),
+		steps:        newQueue[func()](),
+		toApply:      make(chan *Replica, maxReplicas),
+		sendSlots:    make(chan struct{}, snapshotSlots),
+		resendTurn:   make(chan struct{}, 1),
+		backlogTurns: make(chan struct{}, backlogWorkers()),
+		byID:         map[base.RangeID]*Replica{},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.proposals.Store(rand.Uint64()) // so that commands from before a restart match nothing

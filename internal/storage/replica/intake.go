@@ -16,6 +16,8 @@ const (
 	mostUnappliedBytes = 512 << 20
 	// One range has up to applyBatchBytes of that, and may always have leastApplyBatchBytes.
 	applyBatchBytes, leastApplyBatchBytes = 4 << 20, 64 << 10
+	// It has up to applyBatchEntries, since after a restart each is a read of the log on the Raft goroutine.
+	applyBatchEntries = 1024
 	// inflightBytes of a range's entries may be on their way to one follower.
 	inflightBytes = 8 << 20
 )

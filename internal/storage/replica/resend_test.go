@@ -61,7 +61,7 @@ func TestOldEntriesGoInSlicesAndInTurn(t *testing.T) {
 }
 
 func TestAFollowerThatWritesWaitForNeedsNoTurn(t *testing.T) {
-	withLongLog(t, func(t *testing.T, r *rig, leader *Replica) {
+	withLongLog(t, func(_ *testing.T, r *rig, leader *Replica) {
 		want := leaveBehind(r, leader)
 		leader.host.resendTurn <- struct{}{}
 		r.crash(2)
@@ -72,7 +72,7 @@ func TestAFollowerThatWritesWaitForNeedsNoTurn(t *testing.T) {
 }
 
 func TestTheLastSliceIsFollowedByWhatWasAppliedMeanwhile(t *testing.T) {
-	withLongLog(t, func(t *testing.T, r *rig, leader *Replica) {
+	withLongLog(t, func(_ *testing.T, r *rig, leader *Replica) {
 		want := leaveBehind(r, leader)
 		leader.host.resendTurn <- struct{}{}
 		r.heal()
@@ -97,5 +97,27 @@ func TestANewLeaderGoesOnWithOldEntries(t *testing.T) {
 		<-leader.host.resendTurn // its slice comes after it has stopped leading
 		r.check(propose(r.leader("b", 2), "b ."))
 		r.awaitValue(3, "b", want+".")
+	})
+}
+
+func TestAFollowersBacklogWaitsForItsTurnUntilItLeads(t *testing.T) {
+	withLongLog(t, func(t *testing.T, r *rig, leader *Replica) {
+		want, follower := leaveBehind(r, leader), r.host(3).Holding("b")
+		r.awaitValue(2, "b", want)
+		for _, h := range []*Host{r.host(2), r.host(3)} {
+			for range cap(h.backlogTurns) {
+				h.backlogTurns <- struct{}{}
+			}
+		}
+		r.heal()
+		r.await("node 3 to have the log", func() bool { return len(leader.CaughtUp()) == 3 })
+		r.check(propose(leader, "b ."))
+		r.awaitValue(2, "b", want+".") // it keeps up, so it needs no turn
+		time.Sleep(time.Second)
+		must.Equal(t, "what node 3 has applied out of turn", value(follower, "b"), "")
+
+		r.lose(func(from, _ base.NodeID, m *message) bool { return from == 2 && m.Type == raftpb.MsgPreVote })
+		r.crash(1)
+		r.reads(r.leader("b", 3), "b", want+".")
 	})
 }
