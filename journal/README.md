@@ -74,6 +74,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [leases](leases.md) | Leader leases, and suspended machines | |
 | [replica-sets](replica-sets.md) | Placing replicas on a ring | |
 | [catching-up](catching-up.md) | Catching up by snapshot | |
+| [returning-node](returning-node.md) | Bringing a node back without slowing the others | |
 | [probes](probes.md) | Keeping one stuck follower from overloading its leaders | |
 | [transport](transport.md) | A transport of our own, in place of gRPC | |
 | [cut-link](cut-link.md) | Passing calls around one cut link | |
