@@ -64,57 +64,59 @@ func onTransactions(cluster *fake.Cluster, fault func(attempt int, w http.Respon
 }
 
 func TestCallsGoToTheLeader(t *testing.T) {
-	t.Parallel()
-	cluster := fake.New(t, 3)
-	c := cluster.Client(t, client.Config{})
-	awaitRoutes(t, c, 3)
-	for id, want := range map[int]int{0: 0, 99: 0, 100: 1, 199: 1, 200: 2, 299: 2} {
-		if got := readFrom(t, c, id); got != want {
-			t.Errorf("row %d was read from node %d, want %d", id, got, want)
+	fake.Simulate(t, func(t *testing.T) {
+		cluster := fake.New(t, 3)
+		c := cluster.Client(t, client.Config{})
+		awaitRoutes(t, c, 3)
+		for id, want := range map[int]int{0: 0, 99: 0, 100: 1, 199: 1, 200: 2, 299: 2} {
+			if got := readFrom(t, c, id); got != want {
+				t.Errorf("row %d was read from node %d, want %d", id, got, want)
+			}
 		}
-	}
 
-	var servedBy atomic.Int32
-	cluster.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-		if r.Method == http.MethodPost {
-			servedBy.Store(int32(node))
+		var servedBy atomic.Int32
+		cluster.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if r.Method == http.MethodPost {
+				servedBy.Store(int32(node))
+			}
+			serve(w, r)
+		})
+		_, err := c.Commit(t.Context(), client.Put("ledger", []byte(`{"memo":"x","id":250}`)), client.Delete("ledger", key(1)))
+		if err != nil || servedBy.Load() != 2 {
+			t.Errorf("the transaction went to node %d (%v), want its first key's leader, 2", servedBy.Load(), err)
 		}
-		serve(w, r)
 	})
-	_, err := c.Commit(t.Context(), client.Put("ledger", []byte(`{"memo":"x","id":250}`)), client.Delete("ledger", key(1)))
-	if err != nil || servedBy.Load() != 2 {
-		t.Errorf("the transaction went to node %d (%v), want its first key's leader, 2", servedBy.Load(), err)
-	}
 }
 
 func TestABusyLeaderIsSparedTheCoordinating(t *testing.T) {
-	t.Parallel()
-	cluster := fake.New(t, 3)
-	c := cluster.Client(t, client.Config{})
-	awaitRoutes(t, c, 3)
-	arrived, release := make(chan int), make(chan struct{})
-	cluster.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-		if r.Method == http.MethodPost {
-			arrived <- node
-			<-release
-		}
-		serve(w, r)
-	})
-	var commits sync.WaitGroup
-	var nodes []int
-	for range 9 {
-		commits.Go(func() {
-			if _, err := c.Commit(t.Context(), client.Delete("ledger", key(1)), client.Delete("ledger", key(250))); err != nil {
-				t.Error(err)
+	fake.Simulate(t, func(t *testing.T) {
+		cluster := fake.New(t, 3)
+		c := cluster.Client(t, client.Config{})
+		awaitRoutes(t, c, 3)
+		arrived, release := make(chan int), make(chan struct{})
+		cluster.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if r.Method == http.MethodPost {
+				arrived <- node
+				<-release
 			}
+			serve(w, r)
 		})
-		nodes = append(nodes, <-arrived)
-	}
-	close(release)
-	commits.Wait()
-	if want := []int{0, 0, 0, 0, 0, 2, 2, 2, 0}; !slices.Equal(nodes, want) {
-		t.Errorf("the transactions went to nodes %v, want %v", nodes, want)
-	}
+		var commits sync.WaitGroup
+		var nodes []int
+		for range 9 {
+			commits.Go(func() {
+				if _, err := c.Commit(t.Context(), client.Delete("ledger", key(1)), client.Delete("ledger", key(250))); err != nil {
+					t.Error(err)
+				}
+			})
+			nodes = append(nodes, <-arrived)
+		}
+		close(release)
+		commits.Wait()
+		if want := []int{0, 0, 0, 0, 0, 2, 2, 2, 0}; !slices.Equal(nodes, want) {
+			t.Errorf("the transactions went to nodes %v, want %v", nodes, want)
+		}
+	})
 }
 
 func TestOnlyTheGivenURLNeedsToWork(t *testing.T) {
@@ -125,7 +127,7 @@ func TestOnlyTheGivenURLNeedsToWork(t *testing.T) {
 			if addr != cluster.Nodes[0].Listener.Addr().String() {
 				<-ctx.Done()
 			}
-			return new(net.Dialer).DialContext(ctx, network, addr)
+			return cluster.Dial(ctx, network, addr)
 		}, OnRetry: func(err error, _ time.Duration) {
 			if !strings.Contains(err.Error(), cluster.Nodes[0].URL) {
 				t.Errorf("a call was spent on finding out: %v", err)
@@ -222,52 +224,54 @@ func TestAPausedNodeIsLeft(t *testing.T) {
 }
 
 func TestALongTransactionOnALiveNodeIsNotRepeated(t *testing.T) {
-	t.Parallel()
-	cluster := fake.New(t, 2)
-	onTransactions(cluster, func(attempt int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-		if attempt > 1 {
-			t.Error("it was sent again")
+	fake.Simulate(t, func(t *testing.T) {
+		cluster := fake.New(t, 2)
+		onTransactions(cluster, func(attempt int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if attempt > 1 {
+				t.Error("it was sent again")
+			}
+			time.Sleep(1200 * time.Millisecond)
+			serve(w, r)
+		})
+		if _, err := cluster.Client(t, client.Config{}).Commit(t.Context(), client.Delete("ledger", key(1))); err != nil {
+			t.Fatal(err)
 		}
-		time.Sleep(1200 * time.Millisecond)
-		serve(w, r)
 	})
-	if _, err := cluster.Client(t, client.Config{}).Commit(t.Context(), client.Delete("ledger", key(1))); err != nil {
-		t.Fatal(err)
-	}
 }
 
 func TestANodeThatCommitsOthersKeepsATransactionThoughItsProbesAreLate(t *testing.T) {
-	t.Parallel()
-	cluster := fake.New(t, 1)
-	c := cluster.Client(t, client.Config{})
-	var copies atomic.Int32
-	cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-		switch {
-		case r.URL.Path == "/healthz":
-			fake.Hang(r)
-		case r.Header.Get("Idempotency-Key") == "slow" && copies.Add(1) == 1:
-			time.Sleep(1200 * time.Millisecond)
+	fake.Simulate(t, func(t *testing.T) {
+		cluster := fake.New(t, 1)
+		c := cluster.Client(t, client.Config{})
+		var copies atomic.Int32
+		cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			switch {
+			case r.URL.Path == "/healthz":
+				fake.Hang(r)
+			case r.Header.Get("Idempotency-Key") == "slow" && copies.Add(1) == 1:
+				time.Sleep(1200 * time.Millisecond)
+			}
+			serve(w, r)
+		})
+		slow := make(chan error)
+		go func() {
+			_, err := c.CommitWithKey(t.Context(), "slow", client.Delete("ledger", key(1)))
+			slow <- err
+		}()
+		for {
+			select {
+			case err := <-slow:
+				if err != nil || copies.Load() != 1 {
+					t.Errorf("it was sent %d times, and ended with error %v", copies.Load(), err)
+				}
+				return
+			case <-time.After(time.Millisecond):
+				if _, err := c.Commit(t.Context(), client.Delete("ledger", key(2))); err != nil {
+					t.Error(err)
+				}
+			}
 		}
-		serve(w, r)
 	})
-	slow := make(chan error)
-	go func() {
-		_, err := c.CommitWithKey(t.Context(), "slow", client.Delete("ledger", key(1)))
-		slow <- err
-	}()
-	for {
-		select {
-		case err := <-slow:
-			if err != nil || copies.Load() != 1 {
-				t.Errorf("it was sent %d times, and ended with error %v", copies.Load(), err)
-			}
-			return
-		case <-time.After(time.Millisecond):
-			if _, err := c.Commit(t.Context(), client.Delete("ledger", key(2))); err != nil {
-				t.Error(err)
-			}
-		}
-	}
 }
 
 func TestALostAnswerAppliesOnce(t *testing.T) {
@@ -289,7 +293,6 @@ func TestALostAnswerAppliesOnce(t *testing.T) {
 }
 
 func TestWhatSettlesATransaction(t *testing.T) {
-	t.Parallel()
 	const lost base.Code = "lost"
 	for _, tc := range []struct{ first, then, want base.Code }{
 		{base.BadRequest, "", base.BadRequest},
@@ -305,28 +308,29 @@ func TestWhatSettlesATransaction(t *testing.T) {
 		{base.OutcomeUnknown, base.TableNotFound, base.OutcomeUnknown},
 	} {
 		t.Run(fmt.Sprintf("%s then %s", tc.first, tc.then), func(t *testing.T) {
-			t.Parallel()
-			cluster := fake.New(t, 1)
-			onTransactions(cluster, func(attempt int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-				code := tc.then
-				if attempt == 1 {
-					code = tc.first
-				}
-				switch code {
-				case "":
-					serve(w, r)
-				case lost:
-					fake.LoseAnswer(r, serve)
-				default:
-					fake.Refuse(w, base.Errorf(code, "no"))
+			fake.Simulate(t, func(t *testing.T) {
+				cluster := fake.New(t, 1)
+				onTransactions(cluster, func(attempt int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+					code := tc.then
+					if attempt == 1 {
+						code = tc.first
+					}
+					switch code {
+					case "":
+						serve(w, r)
+					case lost:
+						fake.LoseAnswer(r, serve)
+					default:
+						fake.Refuse(w, base.Errorf(code, "no"))
+					}
+				})
+				c := cluster.Client(t, client.Config{RetryFor: time.Second})
+				_, err := c.CommitWithKey(t.Context(), "mine", client.Delete("ledger", key(1)))
+				unknown, isUnknown := errors.AsType[*client.UnknownOutcomeError](err)
+				if client.CodeOf(err) != tc.want || isUnknown != (tc.want == base.OutcomeUnknown) || (isUnknown && unknown.IdempotencyKey != "mine") {
+					t.Errorf("got %q (%v), want %q", client.CodeOf(err), err, tc.want)
 				}
 			})
-			c := cluster.Client(t, client.Config{RetryFor: time.Second})
-			_, err := c.CommitWithKey(t.Context(), "mine", client.Delete("ledger", key(1)))
-			unknown, isUnknown := errors.AsType[*client.UnknownOutcomeError](err)
-			if client.CodeOf(err) != tc.want || isUnknown != (tc.want == base.OutcomeUnknown) || (isUnknown && unknown.IdempotencyKey != "mine") {
-				t.Errorf("got %q (%v), want %q", client.CodeOf(err), err, tc.want)
-			}
 		})
 	}
 }
@@ -346,14 +350,15 @@ func TestCancellingASentTransactionLeavesItUnknown(t *testing.T) {
 }
 
 func TestARefusedConnectionWritesNothing(t *testing.T) {
-	t.Parallel()
-	cluster := fake.New(t, 1)
-	c := cluster.Client(t, client.Config{RetryFor: 100 * time.Millisecond, Transport: &http.Transport{DisableKeepAlives: true}})
-	readFrom(t, c, 1)
-	cluster.Nodes[0].Close()
-	if _, err := c.Commit(t.Context(), client.Delete("ledger", key(1))); client.CodeOf(err) != client.Unavailable {
-		t.Errorf("got %v", err)
-	}
+	fake.Simulate(t, func(t *testing.T) {
+		cluster := fake.New(t, 1)
+		c := cluster.Client(t, client.Config{RetryFor: 100 * time.Millisecond, Transport: &http.Transport{DisableKeepAlives: true, DialContext: cluster.Dial}})
+		readFrom(t, c, 1)
+		cluster.Nodes[0].Close()
+		if _, err := c.Commit(t.Context(), client.Delete("ledger", key(1))); client.CodeOf(err) != client.Unavailable {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestRetryAfterIsHonoured(t *testing.T) {

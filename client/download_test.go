@@ -151,7 +151,6 @@ func TestDownloadOverALinkThatKeepsDropping(t *testing.T) {
 }
 
 func TestADropEarlyInAnAnswerDoesNotEndCompression(t *testing.T) {
-	t.Parallel()
 	for name, tc := range map[string]struct {
 		cuts []int // of the first answers
 		want string
@@ -161,41 +160,43 @@ func TestADropEarlyInAnAnswerDoesNotEndCompression(t *testing.T) {
 		"until the link is fit": {[]int{10, 10, 10, 10, 10, 100_000}, "zzzzppz"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			d := newDownload(t, 1, 2_000_000)
-			var mu sync.Mutex
-			var asked string // z for zstd, p for plain
-			d.onDownloads(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-				mu.Lock()
-				if len(asked) < len(tc.cuts) {
-					w = fake.CutAfter(w, tc.cuts[len(asked)])
-				}
-				asked += cmp.Or(r.Header.Get("Accept-Encoding"), "plain")[:1]
-				mu.Unlock()
-				serve(w, r)
+			fake.Simulate(t, func(t *testing.T) {
+				d := newDownload(t, 1, 2_000_000)
+				var mu sync.Mutex
+				var asked string // z for zstd, p for plain
+				d.onDownloads(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+					mu.Lock()
+					if len(asked) < len(tc.cuts) {
+						w = fake.CutAfter(w, tc.cuts[len(asked)])
+					}
+					asked += cmp.Or(r.Header.Get("Accept-Encoding"), "plain")[:1]
+					mu.Unlock()
+					serve(w, r)
+				})
+				d.mustRun(client.DownloadOptions{})
+				must.Equal(t, "the requests", asked, tc.want)
 			})
-			d.mustRun(client.DownloadOptions{})
-			must.Equal(t, "the requests", asked, tc.want)
 		})
 	}
 }
 
 func TestDownloadAsksTheSameNodeAfterOneDrop(t *testing.T) {
-	t.Parallel()
-	d := newDownload(t, 12, 5000)
-	var first sync.Map // the node that was asked for each offset
-	d.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-		w.Header().Set("Connection", "close") // on a used connection, net/http would try again by itself
-		if offset := r.URL.Query().Get("offset"); fake.IsDownload(r) {
-			if asked, again := first.LoadOrStore(offset, node); !again {
-				panic(http.ErrAbortHandler)
-			} else if asked != node {
-				t.Errorf("the piece at %s was asked of node %d, and then of %d", offset, asked, node)
+	fake.Simulate(t, func(t *testing.T) {
+		d := newDownload(t, 12, 5000)
+		var first sync.Map // the node that was asked for each offset
+		d.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			w.Header().Set("Connection", "close") // on a used connection, net/http would try again by itself
+			if offset := r.URL.Query().Get("offset"); fake.IsDownload(r) {
+				if asked, again := first.LoadOrStore(offset, node); !again {
+					panic(http.ErrAbortHandler)
+				} else if asked != node {
+					t.Errorf("the piece at %s was asked of node %d, and then of %d", offset, asked, node)
+				}
 			}
-		}
-		serve(w, r)
+			serve(w, r)
+		})
+		d.mustRun(client.DownloadOptions{})
 	})
-	d.mustRun(client.DownloadOptions{})
 }
 
 func TestAFailedHomesPiecesGoToAnotherHomeBeforeAnyOtherNode(t *testing.T) {
@@ -284,58 +285,60 @@ func TestADownloadFollowsPiecesToTheirNewHome(t *testing.T) {
 }
 
 func TestADistantHomeIsAwaitedBeforeAnotherNodeIsAsked(t *testing.T) {
-	t.Parallel()
-	d := newDownloadFromOneHome(t, 4, 5000)
-	d.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-		if !fake.IsDownload(r) {
-			if time.Sleep(600 * time.Millisecond); r.URL.Path == "/healthz" {
-				time.Sleep(600 * time.Millisecond) // for the new connection
+	fake.Simulate(t, func(t *testing.T) {
+		d := newDownloadFromOneHome(t, 4, 5000)
+		d.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if !fake.IsDownload(r) {
+				if time.Sleep(600 * time.Millisecond); r.URL.Path == "/healthz" {
+					time.Sleep(600 * time.Millisecond) // for the new connection
+				}
+			} else if node != 0 {
+				t.Error("a piece was asked of a node that is not its home")
 			}
-		} else if node != 0 {
-			t.Error("a piece was asked of a node that is not its home")
-		}
-		serve(w, r)
+			serve(w, r)
+		})
+		d.mustRun(client.DownloadOptions{})
 	})
-	d.mustRun(client.DownloadOptions{})
 }
 
 func TestAPieceThatIsCutBeforeItsFirstByteStaysWithANodeThatSendsOthers(t *testing.T) {
-	t.Parallel()
-	const cuts = 4
-	d := newDownloadFromOneHome(t, 2, 5000)
-	var wire atomic.Int64
-	var asked [2]atomic.Int32
-	waiting := make(chan struct{}, 2*cuts)
-	d.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-		w.Header().Set("Connection", "close") // on a used connection, net/http would try again by itself
-		switch first := r.URL.Query().Get("offset") == "0"; {
-		case !fake.IsDownload(r):
-		case node != 0:
-			t.Error("a piece was asked of a node that is not its home")
-			for range cuts { // so that the other piece ends
-				waiting <- struct{}{}
+	fake.Simulate(t, func(t *testing.T) {
+		const cuts = 4
+		d := newDownloadFromOneHome(t, 2, 5000)
+		var wire atomic.Int64
+		var asked [2]atomic.Int32
+		waiting := make(chan struct{}, 2*cuts)
+		d.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			w.Header().Set("Connection", "close") // on a used connection, net/http would try again by itself
+			switch first := r.URL.Query().Get("offset") == "0"; {
+			case !fake.IsDownload(r):
+			case node != 0:
+				t.Error("a piece was asked of a node that is not its home")
+				for range cuts { // so that the other piece ends
+					waiting <- struct{}{}
+				}
+			case first && asked[0].Add(1) <= cuts: // it is cut once the other has gained a few bytes
+				before := wire.Load()
+				for waiting <- struct{}{}; wire.Load() == before; {
+					time.Sleep(time.Millisecond)
+				}
+				panic(http.ErrAbortHandler)
+			case !first && asked[1].Add(1) == 1:
+				whole := httptest.NewRecorder()
+				serve(whole, r)
+				maps.Copy(w.Header(), whole.Header())
+				for range cuts {
+					<-waiting
+					must.Get(w.Write(whole.Body.Next(10)))
+					w.(http.Flusher).Flush()
+				}
+				must.Get(w.Write(whole.Body.Bytes()))
+				return
 			}
-		case first && asked[0].Add(1) <= cuts: // it is cut once the other has gained a few bytes
-			before := wire.Load()
-			for waiting <- struct{}{}; wire.Load() == before; {
-				time.Sleep(time.Millisecond)
-			}
-			panic(http.ErrAbortHandler)
-		case !first && asked[1].Add(1) == 1:
-			whole := httptest.NewRecorder()
-			serve(whole, r)
-			maps.Copy(w.Header(), whole.Header())
-			for range cuts {
-				<-waiting
-				must.Get(w.Write(whole.Body.Next(10)))
-				w.(http.Flusher).Flush()
-			}
-			must.Get(w.Write(whole.Body.Bytes()))
-			return
-		}
-		serve(w, r)
+			serve(w, r)
+		})
+		d.mustRun(client.DownloadOptions{WireBytes: &wire})
 	})
-	d.mustRun(client.DownloadOptions{WireBytes: &wire})
 }
 
 func TestPiecesThatWaitShareTheirProbesOfANode(t *testing.T) {
@@ -406,36 +409,36 @@ func TestDownloadLeavesABadNode(t *testing.T) {
 
 // The last but one of six pieces lags at its home. The last piece's home has served the third, and is soon idle.
 func TestALaggingPieceMovesToTheNextPiecesHome(t *testing.T) {
-	t.Parallel()
 	const home, second = 1, 2
 	for name, sent := range map[string]int{"before its first byte": 0, "halfway": 2500} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			d := newDownload(t, 6, 5000)
-			// Leaving a node for being slow or silent is a retry. A move is not.
-			d.client = d.Client(t, client.Config{OnRetry: func(err error, _ time.Duration) { t.Errorf("it retried after: %v", err) }})
-			lagging := must.Get(d.client.Pieces(t.Context(), d.export.ID, 0))[4]
-			var mu sync.Mutex
-			var asked []string
-			d.onDownloads(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-				r.Header.Del("Accept-Encoding")
-				whole := httptest.NewRecorder()
-				serve(whole, r)
-				into := must.Get(strconv.ParseInt(r.URL.Query().Get("offset"), 10, 64)) - lagging.Offset
-				if into >= 0 && into < lagging.Bytes {
-					mu.Lock()
-					asked = append(asked, fmt.Sprintf("node %d from %d", node, into))
-					mu.Unlock()
-					if node == home {
-						_, _ = w.Write(whole.Body.Next(sent))
-						w.(http.Flusher).Flush()
-						fake.Hang(r)
+			fake.Simulate(t, func(t *testing.T) {
+				d := newDownload(t, 6, 5000)
+				// Leaving a node for being slow or silent is a retry. A move is not.
+				d.client = d.Client(t, client.Config{OnRetry: func(err error, _ time.Duration) { t.Errorf("it retried after: %v", err) }})
+				lagging := must.Get(d.client.Pieces(t.Context(), d.export.ID, 0))[4]
+				var mu sync.Mutex
+				var asked []string
+				d.onDownloads(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+					r.Header.Del("Accept-Encoding")
+					whole := httptest.NewRecorder()
+					serve(whole, r)
+					into := must.Get(strconv.ParseInt(r.URL.Query().Get("offset"), 10, 64)) - lagging.Offset
+					if into >= 0 && into < lagging.Bytes {
+						mu.Lock()
+						asked = append(asked, fmt.Sprintf("node %d from %d", node, into))
+						mu.Unlock()
+						if node == home {
+							_, _ = w.Write(whole.Body.Next(sent))
+							w.(http.Flusher).Flush()
+							fake.Hang(r)
+						}
 					}
-				}
-				_, _ = whole.Body.WriteTo(w)
+					_, _ = whole.Body.WriteTo(w)
+				})
+				d.mustRun(client.DownloadOptions{})
+				must.Equal(t, "the requests for the piece", strings.Join(asked, ", "), fmt.Sprintf("node %d from 0, node %d from %d", home, second, sent))
 			})
-			d.mustRun(client.DownloadOptions{})
-			must.Equal(t, "the requests for the piece", strings.Join(asked, ", "), fmt.Sprintf("node %d from 0, node %d from %d", home, second, sent))
 		})
 	}
 }
@@ -571,27 +574,28 @@ func TestDownloadReportsExpiry(t *testing.T) {
 }
 
 func TestASlowWriterHoldsLittleAndIsNotIdle(t *testing.T) {
-	t.Parallel()
-	d := newDownload(t, 30, 1000)
-	var fetched, pings atomic.Int32
-	d.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-		if fake.IsDownload(r) {
-			fetched.Add(1)
-		} else if strings.HasSuffix(r.URL.Path, "/pieces") {
-			pings.Add(1)
+	fake.Simulate(t, func(t *testing.T) {
+		d := newDownload(t, 30, 1000)
+		var fetched, pings atomic.Int32
+		d.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if fake.IsDownload(r) {
+				fetched.Add(1)
+			} else if strings.HasSuffix(r.URL.Path, "/pieces") {
+				pings.Add(1)
+			}
+			serve(w, r)
+		})
+		errFull := errors.New("disk full")
+		err := d.run(client.DownloadOptions{Parallel: 3, OnPiece: func(client.Position) error {
+			for deadline := time.Now().Add(20 * time.Second); pings.Load() < 3 && time.Now().Before(deadline); {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return errFull
+		}})
+		if !errors.Is(err, errFull) || pings.Load() < 3 || fetched.Load() != 3 {
+			t.Errorf("while the writer stood still, it fetched %d pieces and showed itself %d times: %v", fetched.Load(), pings.Load(), err)
 		}
-		serve(w, r)
 	})
-	errFull := errors.New("disk full")
-	err := d.run(client.DownloadOptions{Parallel: 3, OnPiece: func(client.Position) error {
-		for deadline := time.Now().Add(20 * time.Second); pings.Load() < 3 && time.Now().Before(deadline); {
-			time.Sleep(10 * time.Millisecond)
-		}
-		return errFull
-	}})
-	if !errors.Is(err, errFull) || pings.Load() < 3 || fetched.Load() != 3 {
-		t.Errorf("while the writer stood still, it fetched %d pieces and showed itself %d times: %v", fetched.Load(), pings.Load(), err)
-	}
 }
 
 func TestDownloadKeepsToItsRate(t *testing.T) {

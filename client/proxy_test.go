@@ -107,12 +107,14 @@ func TestAProxysSizeLimitIsFinal(t *testing.T) {
 }
 
 func TestAWrongURLIsNamed(t *testing.T) {
-	t.Parallel()
-	other := httptest.NewServer(foreignPages["200 in HTML"])
-	defer other.Close()
-	c := fake.New(t, 1).Client(t, client.Config{URLs: []string{other.URL + "/wiki"}, RetryFor: 200 * time.Millisecond})
-	_, err := c.Exports(t.Context())
-	if !errors.Is(err, client.ErrNoContact) || !strings.Contains(err.Error(), other.URL+"/wiki answered 200 OK, and not as a Tidemark node does") {
-		t.Errorf("got %v", err)
-	}
+	fake.Simulate(t, func(t *testing.T) {
+		cluster := fake.New(t, 1)
+		other := cluster.Serve(foreignPages["200 in HTML"])
+		defer other.Close()
+		c := cluster.Client(t, client.Config{URLs: []string{other.URL + "/wiki"}, RetryFor: 200 * time.Millisecond})
+		_, err := c.Exports(t.Context())
+		if !errors.Is(err, client.ErrNoContact) || !strings.Contains(err.Error(), other.URL+"/wiki answered 200 OK, and not as a Tidemark node does") {
+			t.Errorf("got %v", err)
+		}
+	})
 }

@@ -171,18 +171,19 @@ func TestASilentStreamIsLeftAndThenClosed(t *testing.T) {
 }
 
 func TestALongTransactionOnALiveStreamIsNotRepeated(t *testing.T) {
-	t.Parallel()
-	s := startStreaming(t)
-	s.set(func(_ net.Conn, f stream.Frame, run func() stream.Frame, reply func(stream.Frame)) {
-		if f.Kind == stream.Commit {
-			time.Sleep(6 * time.Second) // longer than a stream may be silent
+	fake.Simulate(t, func(t *testing.T) {
+		s := startStreaming(t)
+		s.set(func(_ net.Conn, f stream.Frame, run func() stream.Frame, reply func(stream.Frame)) {
+			if f.Kind == stream.Commit {
+				time.Sleep(6 * time.Second) // longer than a stream may be silent
+			}
+			reply(run())
+		})
+		before := s.calls.Load()
+		if err := s.commit(t.Context()); err != nil || s.calls.Load() != before+1 || s.open.Load() != 1 {
+			t.Fatalf("it ran %d times on %d streams, with the error %v", s.calls.Load()-before, s.open.Load(), err)
 		}
-		reply(run())
 	})
-	before := s.calls.Load()
-	if err := s.commit(t.Context()); err != nil || s.calls.Load() != before+1 || s.open.Load() != 1 {
-		t.Fatalf("it ran %d times on %d streams, with the error %v", s.calls.Load()-before, s.open.Load(), err)
-	}
 }
 
 func TestCancellingATransactionOnAStreamTellsTheNode(t *testing.T) {

@@ -33,6 +33,8 @@ type Cluster struct {
 	// Homes, if set before an export is made, is how many of the nodes hold its pieces.
 	Homes int
 
+	network *memoryNetwork // nil for real sockets
+
 	mu      sync.Mutex
 	table   client.Table
 	pieces  [][]byte // what the next export will hold
@@ -50,13 +52,13 @@ type export struct {
 
 // New starts a cluster that lasts until the test ends.
 func New(t testing.TB, nodes int) *Cluster {
-	c := &Cluster{commits: map[string]int{}, table: client.Table{
+	c := &Cluster{network: networkOf(t), commits: map[string]int{}, table: client.Table{
 		Name: "ledger", PrimaryKey: []string{"id"},
 		Columns: []client.Column{{Name: "id", Type: schema.Int64}, {Name: "memo", Type: schema.String}},
 	}}
 	for i := range nodes {
 		routes := c.routes(i)
-		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		node := c.Serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			c.mu.Lock()
 			fault := c.fault
 			c.mu.Unlock()
@@ -79,6 +81,9 @@ func New(t testing.TB, nodes int) *Cluster {
 func (c *Cluster) Client(t testing.TB, cfg client.Config) *client.Client {
 	if cfg.Key = cmp.Or(cfg.Key, Key); cfg.URLs == nil {
 		cfg.URLs = []string{c.Nodes[0].URL}
+	}
+	if c.network != nil && cfg.DialContext == nil {
+		cfg.DialContext = c.Dial
 	}
 	made, err := client.New(cfg)
 	if err != nil {
