@@ -107,6 +107,8 @@ func TestPingsMeasureAndThenStop(t *testing.T) {
 		}
 	})
 	a.mustEcho(t, b.addr, "")
+	// This comes first, because a process that is held up looks idle.
+	eventually(t, "five round trips are measured", func() bool { return samples.Load() >= 5 })
 	var writes uint64
 	eventually(t, "the connection is idle", func() bool {
 		before := writes
@@ -114,8 +116,8 @@ func TestPingsMeasureAndThenStop(t *testing.T) {
 		writes = a.Stats().Writes + b.Stats().Writes
 		return writes == before
 	})
-	if samples.Load() < 5 || !a.Reachable(b.addr) {
-		t.Errorf("%d round trips were measured; reachable: %v", samples.Load(), a.Reachable(b.addr))
+	if !a.Reachable(b.addr) {
+		t.Error("an idle peer is unreachable")
 	}
 }
 
