@@ -1,0 +1,32 @@
+# Tests that fail only on a busy machine
+
+**The problem.** Four runs of CI in a row each failed on a different test, and three of those failures were bugs in the product. One run takes 14 minutes, so repeating it finds little.
+
+## Two ways to look
+
+- **Crowding.** We ran 8 to 20 end-to-end tests at once on 9 to 11 cores, each in its own process, beside the unit tests, about 1,000 times in all.
+- **Freezing.** A wrapper for `go test -exec` stopped each unit test's process for 0.5 s, at random intervals of up to 0.3 s. In a few minutes it found three of the four client tests that crowding had found, and ten more.
+
+| Failure | Cause | Change |
+|---|---|---|
+| The test of a swamped leader saw no prompt refusal | A node dropped every answer of [a slow meta leader](overload.md#a-slow-meta-leader). | The product waits longer. |
+| A transaction of 16 MB got 504 with no fault planted | See below. | The product waits longer. |
+| `TestHistoryCannotFillTheDisk` had writes refused | Compactions fell behind on busy cores. | The product keeps them ahead. |
+| Four of the client's tests failed in one run, and one hung | The client rightly leaves a node that is silent for 350 ms, and a process that is held up looks the same. | Fourteen tests run on a simulated clock, over pipes, with the same assertions. The rest keep real sockets. |
+| `TestPingsMeasureAndThenStop`, when frozen | It took a process that was held up for an idle link. | It waits for its pings first. |
+| None was seen, but two processes could choose the same ports | Ports were only checked to be free. | A local cluster reserves them. |
+
+## A deposed leader's proposals
+
+A leader that lost its place gave its open proposals up after 0.7 s, as of unknown outcome. We first took the 504 for an election that starvation had caused.
+In 24 crowded runs of `TestInterface`, nine in ten changes of leader were planned handovers. Nearly every replica that gave up with entries unapplied had heard from its successor in the last 0.1 s, and only had yet to log or apply them.
+Such a replica now waits for up to 3 s. One that hears no leader, or whose disk has stalled, still gives up after 0.7 s, so that its caller can ask the new leader.
+Two of 24 runs failed before, and none of 24 after, which is too few to prove much. A unit test fails without the change.
+
+An idempotency key on the test's transaction would also have made it pass. That would have hidden a 504 that users get for no fault.
+
+## Left open
+
+- One of those two failures came from a node that had heard nothing for 4 s. A 504 is then the right answer, and the test would still fail.
+- The tests of `internal/export` that allow no retry fail when they are frozen, since their clients use the real clock. They never failed when crowded.
+- The fault suite takes about 600 of the end-to-end tests' 800 s. It keeps two to three cores busy and checks times, so it still runs alone.
