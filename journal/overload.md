@@ -108,8 +108,6 @@ With 600 writers on 36 rows and no faults, old and new both commit 400 to 900 a 
 | A newcomer joins a key's line without trying first, if three are ahead | 671 and 371 a second, against 910 and 418. Removed. |
 | A window of 4 | 630 a second against 350 to 410, and a worst wait of 9 s against 12. Left out: a window that shrank on clashes would make other transactions wait behind one hot row. |
 
-An age that all nodes agree on would probably help the clients that move between nodes. It needs the client to send one.
-
 ## A slow meta leader
 
 **The problem.** The test of a swamped leader failed now and then on a busy machine, and we suspected the new window. Counting its answers showed something else.
@@ -137,3 +135,38 @@ Transactions in 20 s, from one client at each of three idle nodes whose links ha
 The counts also depend on which nodes lead. The test itself is unchanged.
 
 **Left open.** The 3,500 clients still got 503s, and under one commit a second in their first seconds, when the relay shared their starved process. A read that is passed to a leader still has a fixed 500 ms for each try.
+
+### A limit on the wait for locks
+
+The record of that run shows what the 24 to 35 s were. They are the sum of six to ten tries, most of which the suite's client gave up after 1, 2, 3 s and so on. A Raft round took about half a second on that core, so a key that cannot be shared
+changed hands only every second or two. One request could still wait 2 s for admission and 10 s for locks, and then got 409 with no `Retry-After`.
+
+A transaction that still waits for locks 3 s after it arrived now gets 429 (`bc436c2`). The first in a line gets a second more, and at least five of its own rounds, because its claims have begun to empty its keys.
+We did not use 409, since common HTTP libraries obey `Retry-After` only on 429 and 503. A transaction in doubt is never refused.
+
+`BenchmarkOverload` had five nodes on one core, its clients on another, and 36 rows. Old and new ran side by side three times, on a busy host, and the balances were right in every run.
+
+| Load | Build | Commits a second | Longest answer to one request, s | Longest wait over all tries, s |
+|---|---|---|---|---|
+| 600 plain clients | Before | 258, 293, 320 | 10.0, 9.1, 9.2 | 13.5, 9.1, 9.2 |
+| | After | 300, 282, 507 | 4.4, 4.4, 4.1 | **18.4, 16.9, 15.4** |
+| 600 callers of the Go client | Before | 385, 260, 348 | | 7.7, 16.4, 9.0 |
+| | After | 526, 272, 481 | | 9.4, 16.0, 9.4 |
+| 1,500 a second by plain HTTP, each given up after 5 s | Before | 705, 557, 397 | | |
+| | After | 509, 493, 581 | | |
+
+So answers come sooner, and the commits differ by less than the runs do. The price is that the unluckiest plain client waits longer in all, since it is away from its line for a second after each refusal.
+
+We tried the following with a limit of 2 s after admission. The fault suite ran for 50 s on one core, as above.
+
+| Variant | Transactions settled a second | Longest write over all tries, s | Plain requests that took over 5 s | Verdict |
+|---|---|---|---|---|
+| No limit | 116, 125, 132 | 26, 32, 29 | 114, 201, 99 | |
+| The limit | 129, 177, 106 | 27, 19, 28 | 3, 1, 15 | Kept |
+| And an attempt waits for younger ones for only three rounds, not about 22 | 129, 113, 124 | 25, 30, 26 | 3, 6, 9 | No gain |
+| And all nodes agree on a transaction's age, which it registers at its anchor's leader (`59be709`) | 104, 173, 135 | 30, 21, 26 | 8, 0, 7 | Removed (`d0844e0`). The benchmark's longest wait was also the same, 14 s against 15. |
+| The limit, and repeats or all newcomers join a line without trying first | 154 and 135, against 163 | 23 and 25, against 27 | 1 and 2 | No gain, in one run each |
+| The limit, and a fixed window of 4, 8 or 16, to shorten the rounds | 58, 115 and 102, against 176 | 36, 17 and 20, against 21 | 0 | Refusals took the CPU, since this client ignores `Retry-After`. |
+
+We had expected a common age to shorten the longest writes. It did not, and we now think that they are simply as long as the line for the key. Only quicker rounds, or fewer clients, would shorten that.
+On one seed of three, 714, the build without the limit also had a range that was still under-replicated after 2 minutes, before any fault.
