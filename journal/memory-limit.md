@@ -69,7 +69,7 @@ The peaks now stand near 390 MiB because the collector lets garbage fill what is
 | 5501, with `GOMAXPROCS=16` | 3 | A second suite | | 393 | **The same, and the export nodes lacked observers after 2 minutes.** |
 | 5501 likewise, old and new side by side | 0 | Each other | 741 | 392 | **Both lacked observers after 2 minutes,** before their first fault. The old build's downloads also gave up. |
 
-We take the slow work to be downloads from storage nodes that have no idle time, and so run at their lowest pace. We did not confirm that. The suite's checker does not know of `--export-disk-bytes`, and so accepts no `budget` that this flag causes.
+We take the slow work to be downloads from storage nodes that have no idle time, and so run at their lowest pace. We did not confirm that. The suite's checker does not know of `--export-disk-bytes`, and so accepts no `budget` that this flag causes. With seed 70108, the logs show instants ended at 22 to 24 MB of history, as documented.
 Nine of the floods, those with transactions and wide rows, peaked at 402 MiB beside a running suite.
 
 The default settings are no slower. Three nodes and the load shared four cores, with 600,000 rows, 4,000 row writes and 4,000 reads a second. The runs alternated, and the new build is `0c75380` with `5d804bf`.
@@ -83,7 +83,7 @@ At first every node fixed glibc's thresholds at its start. An export then kept 2
 
 ## Wrong guesses
 
-- **That the overshoot under faults came from catching up, or from a starved collector.** Snapshots hardly showed in the profiles. The runtime's limit on the collector's CPU never came on in the runs that we profiled.
+- **That the overshoot under faults came from catching up, or from a starved collector.** Snapshots hardly showed in the profiles. The runtime's limit on the collector's CPU had not come on at the peaks of 548 and 577 MiB. It had at the peak of 741 MiB, once the live heap left the collector no room.
 - **That setting the collector is free.** Both calls stop the world. The first version made them up to 20 times a second, and the release before it twice. They are now made only for a real change (`8f3c65b`).
 - **That the lists of pieces were the last cost of pieces times instants.** The cache's index has 550 bytes for each rendering, and a patch takes almost no disk. An export node in production
   could have reached four million renderings. The index now forgets the oldest beyond 400,000.
