@@ -152,6 +152,7 @@ func TestTheBudgetTakesTheCacheThenNewInstantsThenTheInstantThatFreesMost(t *tes
 
 // The writes would fill the budget in about a second, which is less than it takes to end an instant and free its files.
 func TestABurstOfWritesCannotOverrunTheBudget(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	b := newBudgeted(t, localcluster.Config{Nodes: 3})
 	old := b.export(client.ExportRequest{})

@@ -50,7 +50,7 @@ func (r *releaseRig) finishFilling() {
 func (r *releaseRig) settle() (shrank time.Time) {
 	size, shrank := fileBytes(r.cfg.FS, r.cfg.Dir), time.Now()
 	for busy := time.Now(); time.Since(busy) < 2*quietAfter; time.Sleep(100 * time.Millisecond) {
-		if r.Metrics().Compact.NumInProgress > 0 {
+		if freeing, _ := r.reclaimer.outstanding(); len(freeing) > 0 || r.Metrics().Compact.NumInProgress > 0 {
 			busy = time.Now()
 		}
 		if now := fileBytes(r.cfg.FS, r.cfg.Dir); now < size-mb {
