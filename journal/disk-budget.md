@@ -34,6 +34,36 @@ We killed a node whose history filled 80% of its budget, ended that instant, fil
 beside the first's, and reached 164%. A follower now stops applying entries while its history is over 95% of the budget and a sixteenth of that is about to be given back, for at most 10 s.
 The same steps peak at 95%. Waiting inside the store's commit would have been simpler, but would have held up leaders too, and with them live writes.
 
+## A limit that was passed
+
+The fault suite, with `--wide` and a budget of 24 MB, had nodes report 26.7 MB. We had blamed history that grew faster than an instant could be ended. Sampling each node every 10 ms under seed 90316 showed three causes.
+
+1. **Both peaks that we traced came with installed replicas.** A snapshot brought its history in whatever the room, while the files of the replica that it replaced were still there.
+2. **The figure for deleted history was far too high:** up to 47 MB, in 21 MB of files. Pebble's estimate counts every block that an interval touches, and a release makes hundreds of small deletions.
+   Overlapping deletions also counted twice. So the node saw no excess, and ended no instant.
+3. **A burst was flushed before an instant could end.** A test that writes 140% of the budget in a few seconds peaked at 132 to 134%.
+
+| Option | |
+|---|---|
+| End instants sooner, by the rate of growth | A burst that stops at 80% looks just like one that will not stop, so this breaks the other promise. Not built. |
+| Shorten the path from the node to the meta leader and back | It raises the rate that the limit withstands, and still depends on a leader being there. Not built. |
+| Hold up flushes | The deletions that make room are queued behind them, and full memtables stop live writes. Not built. |
+| Let a replica give up an instant by itself | It is the only way with no exception. But the instants that see the next replaced version would end, and not the one that frees most, even while room is on its way. Not built. |
+| **Leave history in the replicas' buffers until the files have room** (`04a0c21`) | Chosen. The log has those writes, so nothing is at risk, and no write waits. |
+
+A buffer that does not fit at its raw size has 64 KiB of it compressed as a sample, so that rows which compress well end no instant early. What waits counts as history, so it ends an instant at the same 92%.
+The release must then reach the store without the rest of the buffer, which has the surviving instants' new history. That breaks the rule that a batch holds all of a replica's changes up to an index.
+So the batch records the release's index, and after a crash the replica is neither scanned nor copied until it has applied that far. A snapshot that does not fit erases the replica that it replaces, and waits up to 10 s.
+
+| On four busy cores | Before | After |
+|---|--:|--:|
+| The burst, as a part of 12 MB | 132 to 134% in 2 runs | At most 97% in 6 runs |
+| Seed 90316, the first seven or eight faults, of 24 MB | 26.4 MB | 23.6 MB |
+
+A first version reached 28.0 MB under that seed, with five more clusters on the same cores. Freeing took 14 s and more there, so snapshots gave up waiting. We then mended the estimate, put history before rows
+in a round, and stopped that work from yielding its core. We did not measure those apart, or repeat so heavy a load. In both builds the suite reports the exports that so small a limit ends, which it does not model,
+and both spent about three minutes in the fault that cuts off the export nodes. [The manual](../docs/operations.md#the-disk-for-exports) lists the cases in which the limit still gives way.
+
 ## What the cache keeps
 
 The cache dropped a piece once no active export needed it, even if a named snapshot still did. A partner who began 30 s after the last had ended cost a second scan of the table.
@@ -45,10 +75,11 @@ and 1/256 of the rows' bytes. With wide rows that is 17% of them, or 58 minutes,
 
 ## Wrong guesses
 
+- **That the limit was passed because history grew quickly.** It was mostly installed replicas. We had built the waiting buffers before a trace showed that.
 - **That the figure could ignore the catalog.** A node that has just returned, or is in the middle of a release, has history that is about to go. The first version would have ended
   a live instant for it. This was found by reading, and no test plants it.
 
 ## Left
 
 The second copy that a compaction holds of its input is not counted, and neither are files that an open scan keeps after a compaction.
-With a budget of a few megabytes, one compaction can take in all of the history. No budget above 12 MB has been filled.
+With a budget of a few megabytes, one compaction can take in all of the history. No budget above 24 MB has been filled.

@@ -71,8 +71,60 @@ since most rows have not been written since before it. `BenchmarkReleaseOfForty`
 
 Putting every bucket there was worse than expected. We take the reason to be that most are much smaller than a file at this size, so no deletion covers one whole.
 
-The cost of instants that are hours apart still grows with the bytes, at about one byte read for each byte freed. A production node that ends ten of 40 such instants at once would compact for
-minutes. Partners who confirm their progress spread that work over the night, and a schedule avoids it.
+That left instants that are hours apart at about one byte read for each byte freed, or minutes on a production node.
+
+## Shelves that begin with the newest instant
+
+When instants end oldest first, a bucket is released with its newest instant. A range's own shelf began with the range, so each file had a released half and a live half.
+Now a range has a shelf for each newest instant, and its key begins with that instant (`b15ee81`). The released shelves of all ranges then lie together, and the store joins them into one deletion.
+A range makes one deletion for each ended instant, where the common shelf would need up to 40. A bucket already recorded its shelf, so old buckets stay where they are.
+
+The earlier benchmark had 20 ranges and files as large as its buckets, which could not tell a fixed cost from one that grows. It now scales the store's files down by 32, and has production's bytes in each range at that scale.
+These are single runs, of the first 30 instants together. The first two rows ran beside the fault suite.
+
+| History | Freed | Range first: read, longest step | Newest instant first |
+|--:|--:|---|---|
+| 0.46 GB | 343 MB | 478 MB, 16 s | 73 MB, 2.9 s |
+| 1.8 GB | 1,372 MB | 1,756 MB, 6.8 s | 374 MB, 6.2 s |
+| 5.5 GB, the shape of a production node | 4,113 MB | 3,902 MB, 16 s | 158 MB, 4.4 s |
+
+What is still read varies from run to run, and does not follow the size. We take it to be level 0 and the files at which a flush cuts the joined deletion. At production's scale the last row would be 0.4 to 3.4 GB for each ten instants.
+One run of that row, on four cores that also had four spinning processes and up to eight other tests, read 2.4 GB and took 83 s for the first twenty instants. Its second release came before the first was freed. We did not find out why it read so much.
+Instants that end in a random order were not measured.
+
+The price is more deletions when very many instants end at once. In `BenchmarkHistory` with 160 instants and wide rows, ending all but the oldest took a node 7.7 s of CPU in 10 s, against 4.3 s.
+After those 10 s its files still had 188 MB, against 160 MB, and 0.2 MB after the last instant. A second run that waited 40 s found 160 MB and none. The slowest write during that release took 14 to 17 ms, against 13.
+
+| Option | Against |
+|---|---|
+| Punch holes in files where blocks are released | Compactions and seeks still read those blocks, unless the span is excised first. File sizes would not fall either. |
+| Ingest the joined deletion as one file, so that no flush cuts it | Commits would have to wait for the ingestion, since nothing may be written into the stretch meanwhile. Not tried. |
+
+## Freeing one instant ended all the others
+
+`TestTheDiskGuardActsInOrder` failed now and then. The guard ended one instant at 23.5 MB free, and 1.5 s later found 8.5 MB and ended the rest. We sampled the disk every millisecond beside Pebble's events.
+Free space fell in every run, to between 6 and 12 MB, for about 0.2 s in the run that we read. The test failed only when a heartbeat fell in that moment.
+
+A release [lets Pebble begin 16 compactions](compaction-order.md), of which most stand still. Each keeps every file that the store had when it began. So nothing was unlinked, not even the 11 MB of the ended instant
+that had been dropped, until the last of them had written its copy. A production node's reserve is as small in units of a memtable if its disk is under 200 GB.
+
+| Change (`e6f8a27`) | Effect |
+|---|---|
+| One compaction begins for each eight memtables' worth of free disk | The least free space was 15 to 28 MB in 24 runs. The guard ends all instants under 13.4. |
+| The guard counts compactions' copies, replaced files and deletions in progress as free, down to an eighth of the reserve | It covers the one large compaction that remains, and a release that outlasts the guard's 5 s. Unit tests show it; those runs did not need it. |
+
+`TestHistoryCannotFillTheDisk` had writes refused on crowded cores, before that change and after it. History was not the cause. Replaced rows piled up from 105 to 200 MB, because a compaction that yields its core every 200 µs
+gets little of a busy one. And the load had left 91 MB in level 0, so single compactions wrote 35 MB. We ran these side by side, twice each, beside six spinning processes on four cores.
+
+| Build | Passed | Least free, MB |
+|---|---|---|
+| As before both changes, but for the guard's count | 0 of 2 | 1.8 to 3.4 |
+| No yielding | 1 of 2 | 1.4 to 18 |
+| **That, and level 0 due at 64 files** (`41b278d`, only on a short or small disk) | 4 of 4 | 14 to 28 |
+| Those, and flushes that wait for compactions when the disk is nearly out | 4 of 4 | 9 to 36 |
+
+The last gained nothing. In an earlier round, level 0's limit without the first change passed 1 of 2, with or without stopping writes at 16 files deep.
+Our first fix had also limited Pebble's own compactions to one, and the test failed 6 of 6 times beside the fault suite, so we took that back. Writes that outrun compactions for long enough can still fill a small disk.
 
 ## A compaction that filled a disk
 
