@@ -17,6 +17,15 @@ import (
 // look is what a cluster of one node shows at one time.
 type look struct{ underReplicated, compactions, missingObservers int }
 
+// inProcess answers every request however long that takes, so a client that is held up does not repeat one.
+type inProcess struct{ http.Handler }
+
+func (p inProcess) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	p.ServeHTTP(w, r)
+	return w.Result(), nil
+}
+
 // awaitLooks runs [AwaitSettled] against a node that shows the next look at each request for its status,
 // and the last look from then on. It returns how many times the status was asked for.
 func awaitLooks(ctx context.Context, t *testing.T, looks ...look) (int, error) {
@@ -26,7 +35,7 @@ func awaitLooks(ctx context.Context, t *testing.T, looks ...look) (int, error) {
 	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, r *http.Request) {
 		asked.Add(1)
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(client.Status{UnderReplicated: current().underReplicated, Nodes: []client.Node{{ID: 1, URL: "http://" + r.Host}}})
+		_ = json.NewEncoder(w).Encode(client.Status{UnderReplicated: current().underReplicated, Nodes: []client.Node{{ID: 1, URL: "http://" + r.URL.Host}}})
 	})
 	mux.HandleFunc("/metrics", func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprintf(w, "tidemark_store_bytes 7\ntidemark_store_compactions %d\ntidemark_observers_missing %d\n", current().compactions, current().missingObservers)
@@ -34,7 +43,7 @@ func awaitLooks(ctx context.Context, t *testing.T, looks ...look) (int, error) {
 	node := httptest.NewServer(mux)
 	defer node.Close()
 	cfg := client.Config{URLs: []string{node.URL}, Key: "key"}
-	c := must.Get(client.New(cfg))
+	c := must.Get(client.New(client.Config{URLs: cfg.URLs, Key: cfg.Key, Transport: inProcess{mux}}))
 	defer c.Close()
 	err := AwaitSettled(ctx, c, cfg, t.Errorf)
 	return int(asked.Load()), err
