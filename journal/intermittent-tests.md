@@ -14,6 +14,8 @@
 | `TestHistoryCannotFillTheDisk` had writes refused | Compactions fell behind on busy cores. | The product keeps them ahead. |
 | Four of the client's tests failed in one run, and one hung | The client rightly leaves a node that is silent for 350 ms, and a process that is held up looks the same. | Fourteen tests run on a simulated clock, over pipes, with the same assertions. The rest keep real sockets. |
 | `TestPingsMeasureAndThenStop`, when frozen | It took a process that was held up for an idle link. | It waits for its pings first. |
+| The bench missed a planted bug | Its fake cluster spoiled only the first export, and made a second, clean one when the client repeated the request. | The fake honours the idempotency key, and a new case forces the repeat. |
+| The bench's wait for a settled cluster took one look too many | The client repeated a request that was held up. | Its status requests are answered in the process, and cannot time out. |
 | None was seen, but two processes could choose the same ports | Ports were only checked to be free. | A local cluster reserves them. |
 
 ## A deposed leader's proposals
@@ -29,4 +31,5 @@ An idempotency key on the test's transaction would also have made it pass. That 
 
 - One of those two failures came from a node that had heard nothing for 4 s. A 504 is then the right answer, and the test would still fail.
 - The tests of `internal/export` that allow no retry fail when they are frozen, since their clients use the real clock. They never failed when crowded.
+- The bench's tests offer a fixed load. With six copies of them on crowded cores, they fell behind and ran out of file descriptors.
 - The fault suite takes about 600 of the end-to-end tests' 800 s. It keeps two to three cores busy and checks times, so it still runs alone.

@@ -29,6 +29,7 @@ type bugs struct {
 	lostWrite  bool                    // one transaction is acknowledged and not applied
 	staleReads bool                    // reads give the version before the newest
 	slowAnswer bool                    // not a bug: one transaction commits, and its answer never comes
+	lostExport bool                    // not a bug: the first export is made, and the connection breaks before the answer
 }
 
 type fakeRow struct {
@@ -50,10 +51,11 @@ type fake struct {
 	lastAdd  string                    // the key last added to
 	transfer int                       // how many have been committed
 	files    [][]byte
+	exports  map[string]client.Export // by idempotency key
 }
 
 func startFake(t *testing.T, b bugs) client.Config {
-	f := &fake{bugs: b, rows: map[string]*fakeRow{}, seen: map[string]base.Timestamp{}}
+	f := &fake{bugs: b, rows: map[string]*fakeRow{}, seen: map[string]base.Timestamp{}, exports: map[string]client.Export{}}
 	mux := http.NewServeMux()
 	answer := func(v any) func(*http.Request) (any, error) {
 		return func(*http.Request) (any, error) { return v, nil }
@@ -75,10 +77,13 @@ func startFake(t *testing.T, b bugs) client.Config {
 			f.mu.Lock()
 			v, err := h(r)
 			f.mu.Unlock()
-			if errors.Is(err, errNoAnswer) {
+			switch {
+			case errors.Is(err, errNoAnswer):
 				<-r.Context().Done()
 				return
-			} else if err != nil {
+			case errors.Is(err, http.ErrAbortHandler):
+				panic(err)
+			case err != nil:
 				w.Header().Set("Tidemark-Error", string(base.CodeOf(err)))
 				w.WriteHeader(http.StatusNotFound)
 				v = map[string]any{"error": base.AsError(err)}
@@ -160,6 +165,10 @@ func (f *fake) commit(r *http.Request) (any, error) {
 }
 
 func (f *fake) export(r *http.Request) (any, error) {
+	repeat := r.Header.Get("Idempotency-Key")
+	if earlier, ok := f.exports[repeat]; ok && repeat != "" {
+		return earlier, nil
+	}
 	format, _ := base.ParseFormat(body[client.ExportRequest](r).Format)
 	first := len(f.files) == 0
 	var lines [][]byte
@@ -177,10 +186,14 @@ func (f *fake) export(r *http.Request) (any, error) {
 	id := strconv.Itoa(len(f.files))
 	f.files = append(f.files, file)
 	url := f.url + "/download/" + id
-	return client.Export{
+	f.exports[repeat] = client.Export{
 		ID: id, Format: format.String(), SnapshotTS: f.now, URL: url, URLs: []string{url},
 		Rows: int64(len(lines)), Bytes: int64(len(file)), Checksum: checksum(file),
-	}, nil
+	}
+	if first && f.lostExport {
+		return nil, http.ErrAbortHandler
+	}
+	return f.exports[repeat], nil
 }
 
 func checksum(lines []byte) string { return fmt.Sprintf("%016x", schema.Checksum(lines)) }

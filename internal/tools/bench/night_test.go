@@ -75,12 +75,13 @@ func TestPlantedBugsFailTheirGate(t *testing.T) {
 		bugs
 		gate string
 	}{
-		"missing row":      {bugs{lines: func(l [][]byte) [][]byte { return slices.Delete(l, 500, 501) }}, "copies"},
-		"missing last row": {bugs{lines: func(l [][]byte) [][]byte { return l[:len(l)-1] }}, "copies"},
-		"swapped pieces":   {bugs{lines: func(l [][]byte) [][]byte { return slices.Concat(l[:100], l[200:300], l[100:200], l[300:]) }}, "copies"},
-		"torn transfer":    {bugs{torn: true}, "copies"},
-		"lost write":       {bugs{lostWrite: true}, "no write lost"},
-		"stale reads":      {bugs{staleReads: true}, "reads"},
+		"missing row":       {bugs{lines: func(l [][]byte) [][]byte { return slices.Delete(l, 500, 501) }}, "copies"},
+		"missing last row":  {bugs{lines: func(l [][]byte) [][]byte { return l[:len(l)-1] }}, "copies"},
+		"swapped pieces":    {bugs{lines: func(l [][]byte) [][]byte { return slices.Concat(l[:100], l[200:300], l[100:200], l[300:]) }}, "copies"},
+		"torn transfer":     {bugs{torn: true}, "copies"},
+		"torn, asked twice": {bugs{torn: true, lostExport: true}, "copies"},
+		"lost write":        {bugs{lostWrite: true}, "no write lost"},
+		"stale reads":       {bugs{staleReads: true}, "reads"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
