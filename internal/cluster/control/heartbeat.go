@@ -90,7 +90,7 @@ func (l *Leader) members() (nodes []meta.Node) {
 // storageNodes returns the members whose disks and load decide what the cluster admits.
 func (l *Leader) storageNodes() []meta.Node { return meta.StorageNode.Among(l.members()) }
 
-// heartbeat takes a node's report, and tells it what it has yet to hear.
+// heartbeat records a node's report, and answers with the changes that the node has not seen.
 func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	b := &Briefing{Ranges: []meta.Range{route.Describe(l.replica)}}
 	var catalog *meta.Catalog
@@ -174,7 +174,7 @@ func (l *Leader) timeToServe(logged base.Time) base.Time {
 	return now
 }
 
-// record files a heartbeat. The caller holds l.mu.
+// record stores what a heartbeat reports. The caller holds l.mu.
 func (l *Leader) record(hb *Heartbeat) {
 	now := time.Now()
 	n := lookup(l.nodes, hb.Node)

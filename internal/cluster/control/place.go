@@ -27,7 +27,7 @@ const (
 	restAfterHandover = 3 * time.Second
 	restAfterFailure  = 500 * time.Millisecond
 	// wideMeta is the size of the meta group in a cluster that has that many nodes.
-	// Everything stops without it, so it is built to survive two losses.
+	// The whole cluster stops without the meta group, so that group is sized to survive the loss of two nodes.
 	wideMeta = 5
 )
 
@@ -48,8 +48,8 @@ func (l *Leader) situation() situation {
 		s.members, s.ranges = slices.Clone(m.Catalog.Nodes), append(s.ranges, m.Ranges...)
 		s.exports, s.replicas, s.pins = activeExports(m), m.Catalog.Replicas, len(m.Catalog.Pins)
 	})
-	// This order is the planner's ring. A node with a new disk takes its old place in
-	// it. Machines with similar names may fail together, and are seldom neighbours.
+	// The planner's ring is ordered by a hash of each node's address. So a node with a new disk takes its old place
+	// in the ring, and machines with similar names, which may fail together, are seldom neighbours.
 	place := func(n meta.Node) uint32 { return crc32.ChecksumIEEE([]byte(n.Addr)) }
 	slices.SortStableFunc(s.members, func(a, b meta.Node) int { return cmp.Compare(place(a), place(b)) })
 	s.storage = meta.StorageNode.Among(s.members)

@@ -57,7 +57,7 @@ type Heartbeat struct {
 	Map     meta.MapVersion
 
 	Load     meta.Load
-	Survey   *Survey `msg:",omitempty"` // now and then
+	Survey   *Survey `msg:",omitempty"` // only in some heartbeats
 	Activity []meta.Activity
 }
 
@@ -104,7 +104,7 @@ type Briefing struct {
 	Marks  []Mark
 }
 
-// Mark is how far a node's log is known to have come.
+// Mark is the highest sequence number that a node's log is known to have reached.
 type Mark struct {
 	Node base.NodeID
 	Seq  uint64

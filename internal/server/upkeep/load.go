@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/system/host"
 )
 
 // saturatedCore is how much of each second a core is busy, on a node that can do no more.
@@ -18,7 +18,7 @@ const saturatedCore = 800 * time.Millisecond
 // Load returns the figures of the node's load that the keeper measures: its disk, its budget for exports, and its CPU time.
 func (k *Keeper) Load() meta.Load {
 	load := k.diskLoad()
-	load.Budget, load.DiskBound, load.CPU = k.diskBudget.budget(), k.diskBudget.smallCache.Load(), processCPU()
+	load.Budget, load.DiskBound, load.CPU = k.diskBudget.budget(), k.diskBudget.smallCache.Load(), host.ProcessCPU()
 	return load
 }
 
@@ -40,12 +40,6 @@ func (k *Keeper) diskLoad() meta.Load {
 		look() // what has come back since the first look is in neither figure
 	}
 	return load
-}
-
-func processCPU() time.Duration {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only on a bad argument
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // processStart anchors the monotonic clock.

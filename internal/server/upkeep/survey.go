@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/system/host"
 )
 
 // makeSurvey describes the ranges that this node leads, for the meta leader.
@@ -22,7 +23,7 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 	}
 	k.historyBytes.Store(history)
 	k.filling.read(k.Host.Store.Written(), uptime())
-	k.cpu.read(int64(processCPU()), uptime())
+	k.cpu.read(int64(host.ProcessCPU()), uptime())
 
 	exportsAt := map[base.Timestamp][]*meta.Export{}
 	for i := range view.Exports {
