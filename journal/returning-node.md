@@ -29,6 +29,36 @@ We reproduced it on one machine, and logged every round of the Raft goroutine ov
 
 The library has no call that means "the entries are ready now", so the leader steps an answer to a heartbeat in the follower's name. It has no context, so it confirms no lease.
 
+## Figures
+
+Seven storage nodes had one core each, were about 80% busy, and shared a disk with other jobs. `tidemark bench --control 38s --window 1s --series` sent 11,000 row writes and 8,000 reads a second,
+Zipf 0.99, to 1.5 million rows in 56 ranges. A fifth of the reads were plain HTTP, to random nodes. One node was killed, and started 20 s later. The builds alternated, on three seeds that were not used for tuning.
+Each ratio is the highest mean of five consecutive one-second p99s in the 16 s after the restart, over the median second of the baseline. That is not the gate's own measure, and noise alone raises it above 1.
+
+| Build | Worst second's write p99, ms | Write ratio | Read ratio | Seconds with plain reads' p99 over 50 ms | First leadership after, s |
+|---|---|---|---|---|---|
+| Before, `31b8821` | 664, 704, 729 | 8.2, 7.4, 6.1 | 6.3, 2.1, 1.7 | 5, 4, 7 | 4, 4, 7 |
+| With the slices | 68, 109, 79 | 1.5, 1.6, 1.3 | 1.5, 2.6, 1.5 | 4, 4, 6 | 5, 5, 6 |
+| Also keeping loads, and waiting for the whole node | 86, 131, 97 | 2.0, 1.6, 2.0 | 2.4, 1.2, 7.2 | 7, 4, 6 | 8, 5, 7 |
+| All changes, `37a4739` | 79, 66, 84 | 1.2, 1.2, 1.3 | 1.4, 1.6, 2.1 | 2, 2, 2 | 10, 10, 10 |
+
+The slices give nearly all of the gain. The planner's changes end the swing to 22 leaderships and the failed handovers, but these runs show no clear gain in latency from them.
+The steps were never measured by themselves in repeated runs. We kept both because here a handover has no round trips and no cold cache to pay for, so real machines must decide.
+The last build also has other work of the same day. In the run with a read ratio of 7.2, reads were still slow at the end, and we do not know why.
+
+| Other cases, one run each | Result |
+|---|---|
+| A graceful stop | The worst second's write p99 fell from 664 ms to 112, where the baselines' worst were 80 and 146. |
+| Away for 45 s, beyond the log, with wide rows | 25 snapshots arrived in 4 s. The ratios were 2.0 for writes and 2.1 for reads. |
+| Away for 75 s, within the log, with wide rows, on nodes about 90% busy | It led again after 16 s. The ratios were 3.3 and 2.6. The worst two seconds came with its first handovers, and we did not trace them. |
+
+## What is left
+
+- Reads are not reliably within 1.5 times, by this measure.
+- Plain reads that are sent to the returning node have a p99 of about 100 ms for 2 s, and up to 400 ms in a cluster of four. The node could fail `/healthz` until it has caught up,
+  but a cluster whose nodes all restart would then serve later. We did not build that.
+- No run had a network's round trips, or a table beyond memory. The second spike on real machines fits the handovers, but that is an inference.
+
 ## Wrong guesses
 
 We expected the harm to come through the returning node itself: through its slow acknowledgements, its connections, or the admission window. It led nothing
