@@ -77,18 +77,18 @@ func TestACommandThatSurvivesItsLeaderIsNotCalledLost(t *testing.T) {
 }
 
 func TestADeposedLeaderThatHearsItsSuccessorWaitsForTheOutcome(t *testing.T) {
-	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+	withRig(t, 5, 5, func(t *testing.T, r *rig) {
 		old := r.leader("k", 1)
-		r.lose(func(_, to base.NodeID, m *message) bool {
-			return to == 1 && (m.Type == raftpb.MsgApp || m.Type == raftpb.MsgAppResp)
+		// Only the successor gets the command, so it commits after the handover, and the old leader gets no entries.
+		r.lose(func(from, to base.NodeID, m *message) bool {
+			return m.Type == raftpb.MsgApp && (to == 1 || from == 1 && to != 2)
 		})
 		answer := submit(old, "k 1")
 		time.Sleep(tick)
-		r.lose(func(from, to base.NodeID, m *message) bool {
-			return from == 1 && m.Type == raftpb.MsgHeartbeat || to == 1 && (m.Type == raftpb.MsgApp || m.Type == raftpb.MsgAppResp)
-		})
-		r.reads(r.leader("k", 2, 3), "k", "1")
-		time.Sleep(2 * electionTicks * tick) // in which it gets heartbeats, but not the entries
+		r.check(old.HandOver(t.Context(), 2))
+		r.reads(r.leader("k", 2), "k", "1")
+		time.Sleep(2 * electionTicks * tick)
+		must.Equal(t, "answers before it has the entries", len(answer), 0)
 		r.heal()
 		must.Equal(t, "the command's answer", <-answer, nil)
 	})
