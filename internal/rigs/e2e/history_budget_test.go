@@ -36,15 +36,14 @@ func newBudgeted(t *testing.T, cfg localcluster.Config) *budgeted {
 
 // watch fails the test if a node's files of history and cache exceed the budget at any time before the test ends.
 func (b *budgeted) watch(n *localcluster.Node) {
-	var peak int64
-	seen := false
+	var peak, mostHistory int64
 	for ; b.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
 		// The cache shrinks before history grows, so this order never adds up two different moments' worst.
-		history, answered := b.historyFilesOf(b.Context(), n)
-		peak, seen = max(peak, int64(history)+host.FileBytes(filepath.Join(n.Dir, "cache"))[0]), seen || answered
+		history := int64(b.historyFilesOf(b.Context(), n))
+		peak, mostHistory = max(peak, history+host.FileBytes(filepath.Join(n.Dir, "cache"))[0]), max(mostHistory, history)
 	}
-	if peak > budgetBytes || !seen {
-		b.Errorf("node %d held up to %d bytes for exports, of %d allowed; that it ever gave its metrics is %v", n.Number, peak, budgetBytes, seen)
+	if peak > budgetBytes || mostHistory == 0 {
+		b.Errorf("node %d was seen with up to %d bytes for exports, of %d allowed, and up to %d of history", n.Number, peak, budgetBytes, mostHistory)
 	}
 	b.Logf("the peak of node %d was %d%% of the budget", n.Number, 100*peak/budgetBytes)
 }
@@ -187,14 +186,14 @@ func TestAnExportNodeOverItsBudgetDropsObserversAndEndsNothing(t *testing.T) {
 }
 
 // historyFilesOf waits for a node's answer for as long as the node runs. It returns zero for one that is down.
-func (b *budgeted) historyFilesOf(running context.Context, n *localcluster.Node) (bytes float64, answered bool) {
+func (b *budgeted) historyFilesOf(running context.Context, n *localcluster.Node) float64 {
 	for n.PID() != 0 && running.Err() == nil {
 		ctx, cancel := context.WithTimeout(running, time.Second)
 		history, err := metricOf(ctx, b.cluster, n, "tidemark_store_history_bytes")
 		if cancel(); err == nil {
-			return history, true
+			return history
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
-	return 0, false
+	return 0
 }

@@ -100,7 +100,7 @@ func TestDeletedHistoryIsCountedOnceAndNeverIncludesLaterRecords(t *testing.T) {
 
 	half := statemachine.Interval{Start: recordKey(0), End: recordKey(records / 2)}
 	r.note([]statemachine.Interval{half, half, {Start: recordKey(10), End: recordKey(records / 4)}})
-	must.Equal(t, "deleted three times over", s.DeletedHistoryBytes(), s.share(half))
+	must.Equal(t, "deleted three times over", s.DeletedHistoryBytes(), s.estimate(half))
 }
 
 func TestWorkGivesWayUnlessTheDiskNeedsIt(t *testing.T) {
