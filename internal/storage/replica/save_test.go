@@ -2,12 +2,16 @@ package replica
 
 import (
 	"errors"
+	"log/slog"
 	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
 // scanHistory returns the keys of history that a scan of a replica finds, or "refused".
@@ -23,6 +27,18 @@ func scanHistory(h *Host) (keys string) {
 		})
 	})
 	return keys
+}
+
+// peekAtDisk returns the indexes with which a crashed node's replica will open. One that runs replays its log at once, and changes them.
+func (r *rig) peekAtDisk(id base.NodeID) (saved, releasedAt uint64) {
+	db := must.Get(store.Open(store.Config{
+		FS: r.disks[id].CrashClone(vfs.CrashCloneCfg{}), Dir: "/store", CacheBytes: 1 << 20,
+		Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
+	}))
+	h := &Host{Config: Config{Store: db, Open: openNotebook}}
+	rep := h.open(firstRange, decodeRecord(db.NewBuffer().Get(partKey(firstRange, 0))))
+	r.check(db.Close())
+	return rep.saved, rep.releasedAt
 }
 
 func TestHistoryWithNoRoomWaitsInMemoryWhileWritesAndReleasesGoOn(t *testing.T) {
@@ -48,12 +64,10 @@ func TestHistoryWithNoRoomWaitsInMemoryWhileWritesAndReleasesGoOn(t *testing.T) 
 		// Node 3 comes back with the state from before the release, and without the history that this state counts on.
 		r.isolate(3)
 		r.crash(3)
+		saved, releasedAt := r.peekAtDisk(3)
+		must.Equal(t, "the release ran ahead of the saved state", releasedAt > saved, true)
 		r.start(3)
 		rep := r.host(3).Replica(firstRange)
-		rep.mu.Lock()
-		saved, releasedAt := rep.saved, rep.releasedAt
-		rep.mu.Unlock()
-		must.Equal(t, "the release ran ahead of the saved state", releasedAt > saved, true)
 		r.heal()
 		r.awaitValue(3, "k", "123")
 		r.host(3).Checkpoint()
