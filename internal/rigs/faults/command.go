@@ -24,6 +24,8 @@ const (
 	maxKills = 4
 	// commandRate is low enough that most kills come in the middle of a download.
 	commandRate = "200KB"
+	// exitExpired is the command's exit code when its export has ended.
+	exitExpired = 3
 )
 
 // pulled is what the pull command prints.
@@ -56,6 +58,10 @@ func (w *workload) pullWithCommand(rng *rand.Rand, x history.Export) error {
 		}
 		var err error
 		if result, err = w.runPull(w.tables[x.Table], path, life); err != nil {
+			if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == exitExpired {
+				w.record.Add(history.Event{CommandExpiry: &history.Call{Span: history.Span{Start: x.Start, End: w.record.Now()}, Message: err.Error()}})
+				return nil
+			}
 			return err
 		}
 	}

@@ -57,6 +57,7 @@ type checker struct {
 	rows    map[Key]*timeline
 	exports map[string]*export
 	pins    [][]Call
+	expired []Call // runs of the pull command
 }
 
 func (c *checker) broke(p Promise, format string, args ...any) {
@@ -118,6 +119,8 @@ func (c *checker) file(e Event) {
 		c.StalledPull = append(c.StalledPull, *e.Stall)
 	case e.Fault != nil:
 		c.Faults = append(c.Faults, *e.Fault)
+	case e.CommandExpiry != nil:
+		c.expired = append(c.expired, *e.CommandExpiry)
 	case e.Cleanup != nil:
 		c.CleanupTime = e.Cleanup.Length()
 	case e.Traffic != nil:

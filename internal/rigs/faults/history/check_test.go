@@ -87,6 +87,17 @@ func TestARightRecordPasses(t *testing.T) {
 	}
 }
 
+func TestOnlyAFullDiskMayEndThePullCommandsExport(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		s := newStory()
+		s.fault.EvictsPins = full
+		v := Check(append(s.events(), Event{CommandExpiry: &Call{Span: s.fault.Span}}))
+		if excused := v.Broken[FullTerm] == nil; excused != full {
+			t.Errorf("with a full disk %v, the end was excused: %v", full, excused)
+		}
+	}
+}
+
 func TestEachLieIsCaught(t *testing.T) {
 	like := func(r *Read, other Read) { r.Version, r.Row = other.Version, other.Row }
 	for name, lie := range map[string]struct {

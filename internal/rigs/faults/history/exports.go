@@ -58,6 +58,11 @@ func (c *checker) checkExports() {
 		}
 		c.checkEnd(x)
 	}
+	for _, run := range c.expired {
+		if !c.diskWasFull(run.Span) {
+			c.broke(FullTerm, "no cause for the end of the pull command's export: %v", run)
+		}
+	}
 }
 
 func (f *file) render(x *export, keys []Key, lines []*timeline) {
@@ -203,15 +208,17 @@ func (c *checker) explained(x *export, gone *Fetch) bool {
 	case "idle":
 		return x.longestSilence(gone.End) >= x.Idle
 	case "budget":
-		return x.Budget > 0 || slices.ContainsFunc(c.Faults, func(f Fault) bool {
-			return f.EvictsPins && f.Overlaps(Span{x.pinned().Start, gone.End})
-		})
+		return x.Budget > 0 || c.diskWasFull(Span{x.pinned().Start, gone.End})
 	case "released":
 		return slices.ContainsFunc(x.releases, func(r *Release) bool {
 			return r.Start < gone.End && (r.Below == 0 || gone.Offset < r.Below)
 		})
 	}
 	return false
+}
+
+func (c *checker) diskWasFull(during Span) bool {
+	return slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.EvictsPins && f.Overlaps(during) })
 }
 
 // longestSilence returns the longest that the server can have gone without a request for bytes.

@@ -176,6 +176,8 @@ type Event struct {
 	Cleanup   *Span      `json:",omitempty"` // from the last export's end until the cluster held nothing for exports
 	Traffic   *Traffic   `json:",omitempty"`
 	Complaint *Complaint `json:",omitempty"`
+
+	CommandExpiry *Call `json:",omitempty"` // the pull command said that its export had ended
 }
 
 // Recorder writes events to a file, as JSON lines. Its methods may be called concurrently.
