@@ -9,7 +9,7 @@ Every promise held in each run of this table.
 
 | Build | Run | Size |
 |---|---|---|
-| `db3183f`, `72fab82`, `732b254` | Three runs on separate machines with `--url ... --seed 7`, before export nodes existed. They gave the times for separate machines. | 429,000 operations |
+| `db3183f`, `72fab82`, `732b254` | Three runs on separate machines with `--url ... --seed 7`, before export nodes existed. They had power cuts, partitions, a disk capped at 30 operations a second (writes took up to 3.4 s), and three wall clocks stepped at once by 3 to 7 hours. | 429,000 operations |
 | `1cf139b` | `--duration 0 --every-role --seed 11`, with no export nodes. | |
 | Not recorded | `--duration 0 --every-role --seed 13 --rate 300`. | 26 faults, 279,000 operations |
 | Not recorded | Faults of storage nodes with two export nodes present, on seeds 11 and 12 | 69 faults, 567,000 operations |
@@ -77,3 +77,34 @@ They ran against the first release, `1dd3f3f`.
 
 The longest write with two of five nodes down was about 5 s in older tables, and 15 s in the newest. We ran seed 5150 of the same suite against four builds side by side, once each.
 With two nodes killed, it was 12.5 s at `56fc634` and 10.4 s at `980e2bd`. With two cut off, it was 14.3 and 10.0 s. So two-round commits and adaptive admission did not cause the rise. We ran no build older than `56fc634`.
+
+## Power cuts and partitions with export nodes
+
+Export nodes, commits that are answered before they are logged, and states that are saved in parts had never met a real power cut. So we listed the promises afresh and compared them with what the suite records.
+The suite never ran `pull` itself, and with `--url` it did not require the cluster to heal. It now does both. It also excused any 404 of a transaction that wrote to the table that keeps being replaced, and now the 404 must name that table.
+No fault test had a table of many pieces, ran `load`, or deleted a key. A second checker, which shares no code with the suite or the product, did those beside it, with transactions of 200 rows that each span a table of 70 MB.
+Both checkers repeat each transaction until it is settled, before the replay.
+
+First we showed that the check can fail.
+
+| Planted fault | Result |
+|---|---|
+| On one machine, every node's folder was rolled back by 5 s | The suite reported nine promises broken, and the second checker 78 breaches. The same run with only a kill passed. |
+| On separate machines, a build that never syncs its log lost power on all nodes | The suite reported ten promises broken, among them 4,740 reads and 34 exports. So the power cuts do drop unsynced writes. |
+
+Each run below had five storage nodes, two export nodes and the clients on eight virtual machines. Every promise held, no node crashed, and no run was repeated.
+
+| Build | Run | Operations | Longest write |
+|---|---|--:|--:|
+| `2c11adb` | Seed 1101, nodes of one core, the fixed plan of 26 faults. The second checker made 65 copies. | 532,000 | 18.5 s |
+| The changes for a returning node, before they were rebased as `d169a5a` | Seed 2201, nodes of one core with `--memory-limit 512MiB`, 37 random faults. The second checker made 41 copies. | 332,000 | 15.2 s |
+| `440a2bb` | Seed 3301, storage nodes of two cores, the fixed plan and 12 more faults. It gave [the current figures](../docs/promises.md#on-separate-machines). | 666,000 | 21.3 s |
+| `440a2bb` | Seed 3302, `--wide` and `--export-disk-bytes 24MB`, four power cuts, without the second checker. The limit ended no export, so history may never have reached it. | 55,000 | Not kept |
+
+The first run showed two delays. Five transactions whose table was deleted under them waited for their whole 10 s deadline, and `31ceec9` ends such a request at once.
+Two commits through the Go client took 14 s while one node was cut off for 8 s, and so ended 6 to 7 s after the link had come back. TCP's doubling pauses would explain that, since they add up to 12.6 s, but we did not confirm it.
+The run of seed 3301 had no such commit, and nothing was changed for it.
+
+These runs did not step clocks, fill disks, use TLS, or measure read latency. Their tables are far smaller than a node's memory.
+
+One weakness of the suite remains. If a fault of a storage node follows one of export nodes at once, a write that meets both can be blamed on the export nodes. That was seen once, at `--rate 3000`.
