@@ -93,3 +93,29 @@ func TestAReplicaThatHasYetToReplayAReleaseIsNeitherScannedNorShipped(t *testing
 		must.Equal(t, "a scan afterwards", scanHistory(r.host(1)), "")
 	})
 }
+
+// Node 3 skips a split, so the new range has a majority only once node 1 has sent it a snapshot.
+// Node 1 must therefore replay its release with no leader to tell it that this was committed.
+func TestAReleaseThatRanAheadIsReplayedWithoutALeader(t *testing.T) {
+	withRig(t, 3, 3, func(_ *testing.T, r *rig) {
+		left, text := r.leader("b", 1), strings.Repeat("x", 1000)
+		r.crash(3)
+		r.check(propose(left, "split m"))
+		right := r.leader("x", 1)
+		r.outrun(left, "b")
+		r.check(propose(right, "x 1"))
+		r.check(propose(right, "hold a "+text))
+		r.host(1).Checkpoint()
+		r.host(1).Store.SetHistoryLimit(1)
+		r.check(propose(right, "hold b "+text))
+		r.check(propose(right, "release a"))
+		r.host(1).Checkpoint()
+
+		r.crash(1, 2)
+		r.start(1)
+		r.start(3)
+		r.check(propose(r.leader("b", 1, 3), "c 1"))
+		r.check(propose(r.leader("x", 1, 3), "x 2"))
+		r.awaitValue(3, "x", "12")
+	})
+}

@@ -20,7 +20,10 @@ type storage struct {
 
 func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
 	hard := s.HardState()
-	hard.Commit = max(hard.Commit, s.start.Index)
+	// A release that ran ahead had been applied, and so was committed. The replica must replay it without
+	// a leader, because it sends no snapshot until then, and the range may need one to elect a leader.
+	last, _ := s.LastIndex()
+	hard.Commit = max(hard.Commit, s.start.Index, min(s.replica.releasedAt, last))
 	var conf raftpb.ConfState
 	for _, r := range s.replica.Descriptor().Replicas {
 		if r.Learner {
