@@ -52,12 +52,24 @@ The last build also has other work of the same day. In the run with a read ratio
 | Away for 45 s, beyond the log, with wide rows | 25 snapshots arrived in 4 s. The ratios were 2.0 for writes and 2.1 for reads. |
 | Away for 75 s, within the log, with wide rows, on nodes about 90% busy | It led again after 16 s. The ratios were 3.3 and 2.6. The worst two seconds came with its first handovers, and we did not trace them. |
 
+## On separate machines
+
+We repeated the reference rush on 12 storage and 4 export nodes, with one storage node killed 10 s into the night and started again 20 s later. Each line is one night, on different machines.
+
+| Build | Write p99 in the windows of 5 s after the restart | Reads: night, worst 30 s, worst 5 s | Writes, likewise | Longest wait |
+|---|---|---|---|--:|
+| Before | 1.5 to 2.1 s in four of them | 1.35, 1.98, 2.76 | 9.5, 11, 11 | 60 s |
+| `91ba469` | 139, 138, 151, 145, 210, 153 and 128 ms, against a baseline of 131 | 1.33, 1.45, 1.53 | 1.55, 1.66, 1.00 | 60 s |
+
+Both spikes are gone. This does not say which change removed the second one. The later night was void too: reads rose from 14 to 21 ms after the last copy was done, as the hosts took more CPU, and that gave the 1.53.
+The death itself cost one window, with reads at 317 ms and writes at 1.2 s. A plain rush just before it, on the same machines, took 58 s and passed, with reads at 0.88, 0.92 and 0.89.
+
 ## What is left
 
 - Reads are not reliably within 1.5 times, by this measure.
 - Plain reads that are sent to the returning node have a p99 of about 100 ms for 2 s, and up to 400 ms in a cluster of four. The node could fail `/healthz` until it has caught up,
   but a cluster whose nodes all restart would then serve later. We did not build that.
-- No run had a network's round trips, or a table beyond memory. The second spike on real machines fits the handovers, but that is an inference.
+- No run since the changes has had a table beyond memory on separate machines.
 
 ## Wrong guesses
 
