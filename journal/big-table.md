@@ -25,10 +25,30 @@ The night was void for latency. The first baseline began while a node was still 
 So the ratio of 1.03 over the night flatters it. Against the second baseline it is 1.50.
 
 **A returning node hurt more than a dying one.** A storage node was killed 799 s into the run, and started again 20 s later. Write p99 was 1.4 and 0.8 s in the two windows after the kill,
-and 4.8, 5.0 and 1.1 s in the three after the restart. Read p99 reached 41 ms. We have not traced this.
+and 4.8, 5.0 and 1.1 s in the three after the restart. Read p99 reached 41 ms. [The causes were found later](returning-node.md).
+
+## A smaller table with production's churn
+
+To give the slow partner its 1.08 writes a row, we ran the whole night at `c09affb` on one 32-core guest, with 6 million wide rows, which are 10 GB. Five storage and two export nodes each had three cores,
+`--memory-limit 1GiB`, and 2 GiB in all with the page cache, for about 6.5 GB of files. **They all shared one disk.** A storage node was killed 10 minutes into the night, and started 20 s later.
+
+    tidemark bench --rows 6000000 --width 1667 --writes 4500 --reads 10000 --start staggered --spread 19m --slow 24m \
+        --warmup 90s --baseline 5m --expect-losses 1 --load-cpus 21-24 --partner-cpus 25-30
+
+All 41 copies equalled the replay, all 1.8 million transactions committed, and cleanup took 3.3 s. The longest wait was 115 s. History peaked at 3.3 GB in all nodes, no export ended early, and no node held over 913 MiB.
+The node's return did not show in the latency.
+
+The night was void again. Its first baseline swung between 1.3 and 25 ms, while the host took 5% of the CPU and other light jobs ran on the guest. That makes the ratio of 0.89 over the night meaningless, so these are the medians of the windows of 5 s.
+
+| First baseline | While the 40 partners came | With only the slow partner | Second baseline |
+|--:|--:|--:|--:|
+| 2.6 ms | **5.8 ms** | 2.3 ms | 2.6 ms |
+
+So with a calm baseline, the night would probably have failed. Holding an instant under that churn cost reads nothing, and the quick partners did the harm.
+We suspect that the export nodes' scans queued ahead of the storage nodes' reads at the shared disk, but did not measure that. An export node has no pace, so it needs a disk of its own.
 
 ## What it does not show
 
-- The writes were Zipf 0.99, at 6,750 rows a second, so the slowest partner saw 0.19 writes a row. Production's 1.08 would have needed 39,000 wide rows a second.
-  [History at that churn](history-buckets.md) is measured only on small tables.
+- On the table of 100 GB, the writes were Zipf 0.99, at 6,750 rows a second, so the slowest partner saw 0.19 writes a row. Production's 1.08 would have needed 39,000 wide rows a second.
+  History at that churn is measured only on smaller tables.
 - The machines' disks are virtual, and the host may have cached what the nodes could not.
