@@ -100,10 +100,11 @@ Each run below had five storage nodes, two export nodes and the clients on eight
 | The changes for a returning node, before they were rebased as `d169a5a` | Seed 2201, nodes of one core with `--memory-limit 512MiB`, 37 random faults. The second checker made 41 copies. | 332,000 | 15.2 s |
 | `440a2bb` | Seed 3301, storage nodes of two cores, the fixed plan and 12 more faults. It gave [the current figures](../docs/promises.md#on-separate-machines). | 666,000 | 21.3 s |
 | `440a2bb` | Seed 3302, `--wide` and `--export-disk-bytes 24MB`, four power cuts, without the second checker. The limit ended no export, so history may never have reached it. | 55,000 | Not kept |
+| `91ba469` | Seed 4401, nodes of one core, the fixed plan, after the last fix. The second checker made 59 copies. | 517,000 | 15.1 s |
 
 The first run showed two delays. Five transactions whose table was deleted under them waited for their whole 10 s deadline, and `31ceec9` ends such a request at once.
 Two commits through the Go client took 14 s while one node was cut off for 8 s, and so ended 6 to 7 s after the link had come back. TCP's doubling pauses would explain that, since they add up to 12.6 s, but we did not confirm it.
-The run of seed 3301 had no such commit, and nothing was changed for it.
+The run of seed 3301 had no such commit, but that of seed 4401 had one again. Nothing has been changed for it.
 
 These runs did not step clocks, fill disks, use TLS, or measure read latency. Their tables are far smaller than a node's memory.
 
