@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"reflect"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/format/stream"
@@ -67,7 +69,7 @@ type call struct {
 // do makes attempts until one settles the call, and returns the answer's body.
 func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
+		return nil, ended(ctx)
 	}
 	retry := c.newRetrier()
 	uncertain := false
@@ -94,7 +96,9 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		uncertain = uncertain || (f.uncertain && call.effect >= idempotent)
 		err := f.err
 		// If a node did run the call although a proxy answered in its place, the repeat fails, and the outcome is reported as unknown.
-		if call.effect != once || !f.uncertain || f.foreign {
+		if ctx.Err() != nil {
+			err = ended(ctx)
+		} else if call.effect != once || !f.uncertain || f.foreign {
 			err = retry.next(ctx, n, f)
 		}
 		if err == nil && uncertain && call.repeatFor > 0 && boottime.Now() > repeatUntil {
@@ -122,7 +126,10 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 			}
 		})
 		defer watchdog.Stop()
-		resp, err = c.transport.RoundTrip(c.request(ctx, n, call))
+		var f *failure
+		if resp, f = c.roundTrip(n, c.request(ctx, n, call)); f != nil {
+			return nil, f
+		}
 	}
 	if err != nil {
 		return nil, linkFailure(n, err)
@@ -146,6 +153,28 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 		n.committed.Add(1)
 	}
 	return body, nil
+}
+
+// roundTrip sends a request to n, and returns the start of its answer.
+//
+// Whether the request may have been sent is learned from the transport's own account of its connections. The type of an error
+// cannot tell: a cancelled request returns the cause that its caller chose, and TLS gives the same errors before and after a handshake.
+func (c *Client) roundTrip(n *node, req *http.Request) (*http.Response, *failure) {
+	var sought, connected atomic.Bool
+	trace := &httptrace.ClientTrace{
+		GetConn: func(string) { sought.Store(true) },
+		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
+	}
+	resp, err := c.transport.RoundTrip(req.WithContext(httptrace.WithClientTrace(req.Context(), trace)))
+	switch {
+	case err == nil:
+		return resp, nil
+	case connected.Load():
+		return nil, linkFailure(n, err)
+	}
+	f := connectFailure(n, err)
+	f.uncertain = !sought.Load() // a caller's transport may give no account
+	return nil, f
 }
 
 // patience returns how long an attempt waits before it is given up, or its node is watched.

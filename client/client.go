@@ -34,6 +34,9 @@ const (
 	idleConnsPerNode = 1024
 	idleConnTimeout  = 50 * time.Second
 	connectTimeout   = 10 * time.Second
+	// deadLinkTime is how long a connection may go unacknowledged. A NAT that has forgotten one drops its packets and says nothing,
+	// and probes cannot tell, since they take other connections. It leaves most of DefaultRetryFor for another attempt.
+	deadLinkTime = 8 * time.Second
 )
 
 // Config says how to reach a cluster. Only URLs is required.
@@ -114,7 +117,6 @@ func (c *Client) Close() {
 func newTransport(cfg Config) *http.Transport {
 	t := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         cfg.DialContext,
 		TLSClientConfig:     cfg.TLS,
 		TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: idleConnsPerNode,
@@ -123,11 +125,14 @@ func newTransport(cfg Config) *http.Transport {
 		Protocols:           new(http.Protocols),
 	}
 	t.Protocols.SetHTTP1(true) // HTTP/2 would put every request to a node on one connection
-	if t.DialContext == nil {
-		t.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, network, addr)
-			return rawconn.Wrap(conn), err
-		}
+	dial := cfg.DialContext
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: connectTimeout}).DialContext
+	}
+	t.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := dial(ctx, network, addr)
+		rawconn.CloseIfUnanswered(conn, deadLinkTime)
+		return rawconn.Wrap(conn), err
 	}
 	return t
 }

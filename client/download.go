@@ -97,7 +97,9 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 	for f := range queue {
 		awaited, ready := len(f.done) == 0, time.Now()
 		// A wide window holds many pieces that have arrived, and a caller that has given up wants none of them.
-		if err := cmp.Or(<-f.done, context.Cause(ctx)); err != nil {
+		if err := <-f.done; ctx.Err() != nil {
+			return ended(ctx)
+		} else if err != nil {
 			return err
 		}
 		// On a long link pieces arrive together. The writer waits only for the first, but it has been idle for all of them.
@@ -116,7 +118,7 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 		d.window.leave(f.Piece, f.took, awaited)
 	}
 	if at.Offset < export.Bytes && ctx.Err() != nil {
-		return context.Cause(ctx)
+		return ended(ctx)
 	}
 	if at != (Position{Offset: export.Bytes, Checksum: want}) {
 		return fmt.Errorf("export %s should have %d bytes with checksum %s, but its pieces make %d with %s",

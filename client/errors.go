@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -72,26 +73,41 @@ const (
 
 // failure is what went wrong with one attempt.
 type failure struct {
-	err        error
-	code       Code // empty unless a node answered, or a proxy found the request too large
-	transient  bool // another attempt may succeed
-	uncertain  bool // the request may have taken effect
-	foreign    bool // something other than a node answered
-	disowned   bool // whatever answered does not know our key, signature or paths
-	retryAfter time.Duration
+	err         error
+	code        Code // empty unless a node answered, or a proxy found the request too large
+	transient   bool // another attempt may succeed
+	uncertain   bool // the request may have taken effect
+	unreachable bool // no node takes connections at the address
+	foreign     bool // something other than a node answered
+	disowned    bool // whatever answered does not know our key, signature or paths
+	retryAfter  time.Duration
 }
 
-// linkFailure describes an attempt that got no whole answer.
+// ended returns the error of a call whose context has ended. The context's cause goes in only as text. It is the caller's own error,
+// and under an errgroup that of another call, so its code would say nothing true of this one.
+func ended(ctx context.Context) error {
+	if cause := context.Cause(ctx).Error(); cause != ctx.Err().Error() {
+		return fmt.Errorf("%w: %s", ctx.Err(), cause)
+	}
+	return ctx.Err()
+}
+
+// linkFailure describes an attempt that may have been sent, and got no whole answer.
 func linkFailure(n *node, err error) *failure {
-	f := &failure{err: fmt.Errorf("%s: %w", n.url, err), transient: true, uncertain: true}
+	return &failure{err: fmt.Errorf("%s: %w", n.url, err), transient: true, uncertain: true}
+}
+
+// connectFailure describes an attempt that got no connection.
+func connectFailure(n *node, err error) *failure {
+	f := linkFailure(n, err)
 	if op, ok := errors.AsType[*net.OpError](err); ok && (op.Op == "dial" || op.Op == "proxyconnect") {
-		f.uncertain = false
+		f.unreachable = true
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, notTLS := errors.AsType[tls.RecordHeaderError](err)
 	if untrusted || notTLS {
 		// If a node has answered at this address before, the settings are right, and something else has taken the node's place for now.
-		f.transient, f.uncertain = n.answered.Load(), false
+		f.transient, f.unreachable = n.answered.Load(), true
 	}
 	return f
 }

@@ -151,7 +151,7 @@ func (f *fetch) pick(retry *retrier) *node {
 
 // linkDropped reports whether an attempt's connection broke, though the node had not refused and the client had not given up.
 func linkDropped(ctx context.Context, fail *failure) bool {
-	if fail == nil || fail.code != "" || fail.foreign || !fail.uncertain {
+	if fail == nil || fail.code != "" || fail.foreign || fail.unreachable || !fail.transient {
 		return false
 	}
 	return ctx.Err() == nil && !errors.Is(fail.err, errMoved) && !errors.Is(fail.err, errSlow) && !errors.Is(fail.err, errSilent)
@@ -211,8 +211,8 @@ func (f *fetch) attempt(
 	req := request(ctx, n)
 	start := time.Now()
 	f.asked.Store(true)
-	resp, err := f.client.transport.RoundTrip(req)
-	if err == nil {
+	resp, fail := f.client.roundTrip(n, req)
+	if fail == nil {
 		defer resp.Body.Close()
 		if resp.StatusCode != http.StatusOK || !hasExportBytes(resp.Header) {
 			fail := refusal(n, resp)
@@ -222,20 +222,21 @@ func (f *fetch) attempt(
 		f.digest = cmp.Or(resp.Header.Get(digest.Header), f.digest)
 		n.noteAnswer()
 		body.Reader = resp.Body
-		err = receive(resp.Header, body)
+		err := receive(resp.Header, body)
+		if err == nil {
+			f.took = time.Since(start)
+			return nil
+		}
+		fail = linkFailure(n, err)
 	}
-	if err == nil {
-		f.took = time.Since(start)
-		return nil
-	}
-	if errors.Is(err, errMoved) {
+	if errors.Is(fail.err, errMoved) {
 		retry.failed = f.pace.slowNodes() // the node that it moves to may have failed it before
 	}
-	if errors.Is(err, errSlow) {
+	if errors.Is(fail.err, errSlow) {
 		f.detours++
 		f.pace.avoid(n)
 	}
-	return linkFailure(n, err)
+	return fail
 }
 
 // hasExportBytes tells a node's answer to a download from a proxy's own page.

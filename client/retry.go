@@ -36,7 +36,7 @@ func (r *retrier) stretch(limit time.Duration) time.Duration { return limit << m
 // next waits until another attempt is due, or returns the error that ends the call.
 func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	if ctx.Err() != nil {
-		return context.Cause(ctx)
+		return ended(ctx)
 	}
 	if f.code == "" {
 		r.client.nodes.suspect(n)
@@ -67,7 +67,7 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	case <-time.After(wait):
 		return nil
 	case <-ctx.Done():
-		return fmt.Errorf("%w, after: %w", context.Cause(ctx), err)
+		return fmt.Errorf("%w, after: %w", ended(ctx), err)
 	}
 }
 

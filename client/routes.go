@@ -41,7 +41,19 @@ func (c *Client) routesOf(ctx context.Context, table string) (*routes, error) {
 	if r, ok := c.routes.Load(table); ok {
 		return r.(*routes), nil
 	}
+	r, joined, err := c.lookUp(ctx, table)
+	if err != nil && joined {
+		// That lookup was sent before this call began, so its failure may be out of date. The next one was not.
+		r, _, err = c.lookUp(ctx, table)
+	}
+	return r, err
+}
+
+// lookUp fetches a table's definition, or joins a fetch that is under way.
+func (c *Client) lookUp(ctx context.Context, table string) (r *routes, joined bool, err error) {
+	began := false
 	lookup := c.routeLookups.DoChan(table, func() (any, error) {
+		began = true
 		def, err := c.Table(c.background, table)
 		if err != nil {
 			return nil, err
@@ -57,9 +69,9 @@ func (c *Client) routesOf(ctx context.Context, table string) (*routes, error) {
 	select {
 	case result := <-lookup:
 		r, _ := result.Val.(*routes)
-		return r, result.Err
+		return r, !began, result.Err
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return nil, false, ended(ctx)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -40,9 +41,8 @@ func (op Op) If(version Timestamp) Op {
 // Get reads the row with a key, given as a JSON object. The read is linearizable.
 // An absent row is an error with the code [RowNotFound].
 func (c *Client) Get(ctx context.Context, table string, key json.RawMessage) (Row, error) {
-	_, cached := c.routes.Load(table)
 	row, err := c.get(ctx, table, key)
-	if cached && CodeOf(err) == BadRequest {
+	if CodeOf(err) == BadRequest {
 		c.routes.Delete(table) // the table may have been created anew with another key
 		return c.get(ctx, table, key)
 	}
@@ -157,8 +157,9 @@ func (op Op) routingKey(table *routes) ([]byte, error) {
 // NewIdempotencyKey returns a key that has never been used.
 func NewIdempotencyKey() string { return rand.Text() }
 
+// checkIdempotencyKey refuses what a node would take for no key. HTTP drops the blanks around a header's value.
 func checkIdempotencyKey(key string) error {
-	if key == "" || !httpguts.ValidHeaderFieldValue(key) {
+	if strings.Trim(key, " \t") == "" || !httpguts.ValidHeaderFieldValue(key) {
 		return base.Errorf(BadRequest, "%q cannot be an idempotency key", key)
 	}
 	return nil

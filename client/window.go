@@ -54,7 +54,7 @@ func (w *window) enter(ctx context.Context, p Piece) error {
 		select {
 		case <-w.changed:
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return ended(ctx)
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net/url"
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -24,6 +25,7 @@ type jsonParser struct {
 	input    bytes.Buffer // the one reader that the decoder neither copies nor changes
 	decoder  jsontext.Decoder
 	unquoted []byte
+	texts    url.Values // unless it is nil, it gets each value as it was written
 }
 
 var jsonParsers = sync.Pool{New: func() any { return new(jsonParser) }}
@@ -34,7 +36,7 @@ var decoderOptions = []jsontext.Options{jsontext.AllowDuplicateNames(true)}
 func (t *Table) newJSONParser(input []byte) *jsonParser {
 	p := jsonParsers.Get().(*jsonParser)
 	p.bind(t)
-	p.input = *bytes.NewBuffer(input)
+	p.input, p.texts = *bytes.NewBuffer(input), nil
 	p.decoder.Reset(&p.input, decoderOptions...)
 	return p
 }
@@ -153,10 +155,12 @@ func (p *jsonParser) readValue(column int) error {
 	case (value[0] == '"') != c.kind.quoted():
 		return badRequest("column %q takes %s, not %.64s", c.name, jsonForms[c.kind], []byte(value))
 	case value[0] == '"':
-		return p.Set(column, p.unquote(value))
-	default:
-		return p.Set(column, value)
+		value = p.unquote(value)
 	}
+	if p.texts != nil {
+		p.texts.Set(c.name, string(value))
+	}
+	return p.Set(column, value)
 }
 
 func (p *jsonParser) readEnd() error {

@@ -110,22 +110,19 @@ func (t *Table) ParseKeyQuery(query url.Values) ([]byte, error) {
 	return b.key()
 }
 
-// KeyQuery turns a JSON key into the query that [Table.ParseKeyQuery] reads.
+// KeyQuery turns a JSON key into the query that [Table.ParseKeyQuery] reads. Each value keeps its own text,
+// so the query names the same key even if the table has since been made again with other types.
 func (t *Table) KeyQuery(jsonObject []byte) (url.Values, error) {
 	p := t.newJSONParser(jsonObject)
 	defer p.release()
+	p.texts = make(url.Values, len(t.key))
 	if err := p.readObject(keyOnly); err != nil {
 		return nil, err
 	}
 	if err := p.checkKey(); err != nil {
 		return nil, err
 	}
-	query := make(url.Values, len(t.key))
-	for _, i := range t.key {
-		text, _ := t.columns[i].appendText(nil, p.cell(i))
-		query.Set(t.columns[i].name, string(text))
-	}
-	return query, nil
+	return p.texts, nil
 }
 
 func (t *Table) notInKey(column int) error {
