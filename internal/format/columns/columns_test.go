@@ -81,9 +81,9 @@ func fuzzed() (samples []sample) {
 	return samples
 }
 
-// wantTextOrError checks what is promised for any bytes at all.
+// wantTextOrError checks what is promised for any bytes at all, and that the decoder's own checks found any fault.
 func wantTextOrError(t *testing.T, d *Decoder, block []byte, textBytes int) {
-	if text, err := d.AppendText(nil, block, textBytes); err == nil && len(text) != textBytes || err != nil && len(text) > 0 {
+	if text, err := d.AppendText(nil, block, textBytes); err == nil && len(text) != textBytes || err != nil && (len(text) > 0 || err.Error() != ErrMalformed.Error()) {
 		t.Fatalf("got %d bytes for %d, and the error %v", len(text), textBytes, err)
 	}
 }

@@ -1,6 +1,7 @@
 package columns
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
@@ -50,7 +51,7 @@ func (d *Decoder) AppendText(dst, block []byte, textBytes int) (text []byte, err
 		if failure := recover(); failure == (malformed{}) {
 			text, err = dst, ErrMalformed
 		} else if failure != nil {
-			panic(failure)
+			text, err = dst, fmt.Errorf("%w: %v", ErrMalformed, failure)
 		}
 	}()
 	require(0 <= textBytes && textBytes <= MaxTextBytes)

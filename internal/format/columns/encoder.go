@@ -93,7 +93,7 @@ func (e *Encoder) AppendBlock(dst []byte, worked func(bytes int)) []byte {
 		switch c.Type {
 		case schema.String:
 			v.Text = slices.Grow(v.Text, textPadding)
-			dst = p.appendStrings(dst, texts{v.Text, v.Low})
+			dst = p.appendStrings(dst, texts{v.Text, v.Low}, c.Nullable && mayFillABatch(v.Nulls))
 		case schema.Float64:
 			dst = p.appendFloats(dst, v.Low)
 		case schema.Decimal:
@@ -103,6 +103,17 @@ func (e *Encoder) AppendBlock(dst []byte, worked func(bytes int)) []byte {
 		}
 	}
 	return dst
+}
+
+// mayFillABatch reports whether some batch of a decoder's could have only nulls. The last batch may have a single row.
+func mayFillABatch(nulls []int64) bool {
+	run := 0
+	for _, null := range nulls {
+		if run = (run + 1) * int(null); run == minBatchRows {
+			break
+		}
+	}
+	return run > 0
 }
 
 func appendCount(dst []byte, n int) []byte { return binary.AppendUvarint(dst, uint64(n)) }

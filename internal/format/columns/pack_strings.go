@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -41,7 +42,8 @@ func (t *texts) at(i int) []byte { return t.data[t.start(i):t.ends[i]] }
 // padded returns the bytes, and textPadding more of any value.
 func (t *texts) padded() []byte { return t.data[:len(t.data)+textPadding] }
 
-func (p *packer) appendStrings(dst []byte, t texts) []byte {
+// appendStrings writes a column's strings. emptyBatches says that a decoder may ask for none of them at a time.
+func (p *packer) appendStrings(dst []byte, t texts, emptyBatches bool) []byte {
 	if t.len() == 0 {
 		return dst
 	}
@@ -54,7 +56,20 @@ func (p *packer) appendStrings(dst []byte, t texts) []byte {
 		}
 	}
 	second := len(dst)
-	return keepShorter(p.appendDistinct(dst, t), start, second)
+	if dst = p.appendDistinct(dst, t); emptyBatches && dst[second] == patternStrings {
+		dst = p.asDictionary(dst, second, t.len())
+	}
+	return keepShorter(dst, start, second)
+}
+
+// asDictionary turns the count strings at dst[start:] into a dictionary whose entries are each used once, in order, which adds a few bytes.
+// Clients of release 4dc95b4 panic when they print an empty batch of a pattern, but they print a dictionary's strings all at once.
+func (p *packer) asDictionary(dst []byte, start, count int) []byte {
+	indexes := p.scratch.take(count)
+	for i := range indexes {
+		indexes[i] = int64(i)
+	}
+	return p.appendIntegers(slices.Insert(dst, start, appendCount([]byte{dictionaryStrings}, count)...), indexes)
 }
 
 // dictionaryOf returns the distinct strings, and each string's index among them, unless over half are distinct.

@@ -87,6 +87,9 @@ func (s *patterned) print(out *cells, n int) {
 	const wordBytes = 8
 	stride := len(s.cell) + wordBytes // so that no move reaches the next cell
 	data := out.prepare(n, n*stride)
+	if n == 0 { // a batch of nulls
+		return
+	}
 	for i := range out.spans {
 		out.spans[i] = span{uint32(i * stride), uint32(put(data, i*stride, s.cell))}
 	}
