@@ -14,7 +14,7 @@ import (
 const (
 	// magic starts with a byte that starts neither an HTTP request nor a TLS record.
 	magic       = "\xd7TMARK"
-	wireVersion = 2
+	wireVersion = 3
 	maxAddr     = 512
 )
 

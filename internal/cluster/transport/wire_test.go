@@ -16,7 +16,7 @@ func TestWireFormatIsStable(t *testing.T) {
 		appendFrame(nil, header{kindRequest, 9, 258}, []byte("hi")),
 		ping{1, 2, 3}.appendFrame(nil),
 	)
-	want := "d7544d41524b 02 4c" +
+	want := "d7544d41524b 03 4c" +
 		"0700000000000000 0300 0400 613a31 62623a32" +
 		"02000000 02 09 0201000000000000 6869" +
 		"18000000 05 00 0000000000000000 0100000000000000 0200000000000000 0300000000000000"
@@ -29,7 +29,8 @@ func TestBadPreambles(t *testing.T) {
 	for input, want := range map[string]string{
 		"\xd7GARBAGE":   "not a Tidemark peer",
 		magic + "\x01L": "another release, and all nodes of a cluster must run the same: it speaks wire version 1",
-		magic + "\x02X": "unknown kind",
+		magic + "\x02B": "it speaks wire version 2, and this node 3",
+		magic + "\x03X": "unknown kind",
 		magic:           "EOF",
 	} {
 		if _, err := readPreamble(strings.NewReader(input)); err == nil || !strings.Contains(err.Error(), want) {

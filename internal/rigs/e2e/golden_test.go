@@ -117,8 +117,8 @@ func collectDebts(t *testing.T, archive string) {
 		}
 		var identity struct{ Format int }
 		noError(t, json.Unmarshal([]byte(readText(t, filepath.Join(n.Dir, "data", "identity.json"))), &identity))
-		if identity.Format == 1 {
-			t.Errorf("node %d's folder still has format 1, so the first release would open it", n.Number)
+		if identity.Format < 3 {
+			t.Errorf("node %d's folder still has format %d, so an earlier release would open it", n.Number, identity.Format)
 		}
 	}
 }

@@ -193,7 +193,7 @@ func TestUpgradeOneNodeAtATimeIsRefusedAndLosesNothing(t *testing.T) {
 	one.Kill()
 	downgrade := u.command(u.first, one.Command[1:]...)
 	downgrade.Stderr = nil
-	if out, err := downgrade.CombinedOutput(); err == nil || !strings.Contains(string(out), "has disk format 2, and this release reads format 1") {
+	if out, err := downgrade.CombinedOutput(); err == nil || !strings.Contains(string(out), "has disk format 3, and this release reads format 1") {
 		t.Fatalf("on an upgraded folder, the first release gave %v and %s", err, out)
 	}
 	u.install(u.today, one, three)

@@ -21,9 +21,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 )
 
-// diskFormat is the version of everything in a node's folder. Format 2 only adds to format 1: node roles,
-// observers, schedules and keys' lease limits, which the first release would ignore, and so apply the log differently.
-const diskFormat, oldestDiskFormat = 2, 1
+// diskFormat is the version of everything in a node's folder. Each format only adds to the one before it: fields and
+// records that an earlier release would ignore, and so apply the log differently.
+const diskFormat, oldestDiskFormat = 3, 1
 
 // Identity says which node a store belongs to, and holds what the node needs to find its cluster again.
 type Identity struct {

@@ -48,14 +48,16 @@ func TestAnotherFormatIsRefusedAndNotSetAside(t *testing.T) {
 	}
 }
 
-func TestTheFirstFormatIsRaisedOnlyByMigrating(t *testing.T) {
-	f := memberFolder(t)
-	must.Do(f.Update(func(id *Identity) { id.Format = 1 }), f.Load(), f.Update(func(*Identity) {}), f.Load())
-	want := f.Identity()
-	must.Equal(t, "the format after loading and saving", want.Format, 1)
-	must.Do(f.Migrate(), f.Load())
-	want.Format = 2
-	must.Equal(t, "the identity after migrating", f.Identity(), want)
+func TestAnEarlierFormatIsRaisedOnlyByMigrating(t *testing.T) {
+	for _, format := range []int{1, 2} {
+		f := memberFolder(t)
+		must.Do(f.Update(func(id *Identity) { id.Format = format }), f.Load(), f.Update(func(*Identity) {}), f.Load())
+		want := f.Identity()
+		must.Equal(t, "the format after loading and saving", want.Format, format)
+		must.Do(f.Migrate(), f.Load())
+		want.Format = 3
+		must.Equal(t, "the identity after migrating", f.Identity(), want)
+	}
 }
 
 func TestACopyIsNoticed(t *testing.T) {
