@@ -11,18 +11,18 @@ const (
 	Roomy        Pressure = iota
 	NoNewPins             // and no new replicas
 	NoCache               // the node drops its cached pieces
-	EvictingPins          // the pin that would free most is ended, again and again
-	NoPins                // every pin that takes room on the node is ended at once
+	EvictingPins          // the fewest pins that make up the shortfall are ended, again and again
+	NoPins                // every pin that takes room worth having is ended at once
 	NoWrites
 )
 
-// PressureOf returns the pressure on a node's disk.
-func PressureOf(load meta.Load) Pressure {
+// headroom returns the room that a node wants to keep free, and the room that it can count on.
+func headroom(load meta.Load) (reserve, free int64) {
 	const gib = 1 << 30
-	reserve := min(load.DiskBytes/5, max(2*gib, load.DiskBytes/100))
+	reserve = min(load.DiskBytes/5, max(2*gib, load.DiskBytes/100))
 	// Ending a pin takes a few seconds to free anything, so the disk guard counts what will be written in that time as used already.
 	const secondsToFree = 3
-	free := load.DiskFree
+	free = load.DiskFree
 	if load.HistoryBytes > 0 {
 		free -= min(secondsToFree*load.DiskFilling, reserve)
 	}
@@ -31,7 +31,12 @@ func PressureOf(load meta.Load) Pressure {
 	if free >= reserve/8 && free < reserve/2 {
 		free = min(free+load.DiskReturning, reserve/2)
 	}
-	switch {
+	return reserve, free
+}
+
+// PressureOf returns the pressure on a node's disk.
+func PressureOf(load meta.Load) Pressure {
+	switch reserve, free := headroom(load); {
 	case load.DiskFree < reserve/16:
 		return NoWrites
 	case free >= reserve:
@@ -44,4 +49,22 @@ func PressureOf(load meta.Load) Pressure {
 		return EvictingPins
 	}
 	return NoPins
+}
+
+// MustFree returns how many bytes of its live history a node must give up for the sake of its disk.
+// leaving is its other history, which has been released already.
+func MustFree(load meta.Load, live, leaving int64) int64 {
+	reserve, free := headroom(load)
+	// Pins that hold no more than this between them cannot move the node by a level, so they stay for as long as writes go on.
+	trifle := reserve / 256
+	switch PressureOf(load) {
+	case NoWrites:
+		return live
+	case NoPins:
+		return live - trifle
+	case EvictingPins:
+		return min(reserve/2-free-leaving, live-trifle)
+	default:
+		return 0
+	}
 }

@@ -37,7 +37,7 @@ func TestEvictions(t *testing.T) {
 		want      []base.Timestamp
 	}{
 		{1000, time.Hour, nil}, // the survey is out of date
-		{700, time.Hour, pins[:1]},
+		{700, time.Hour, pins},
 		{700, time.Second, nil},
 		{300, 0, pins},
 	} {
@@ -72,6 +72,23 @@ func TestRoomThatIsComingBackEndsNoPins(t *testing.T) {
 	} {
 		load := meta.Load{DiskBytes: disk, DiskFree: c.free, DiskReturning: c.returning, DiskFilling: c.filling, HistoryBytes: 1}
 		if got := PressureOf(load); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
+
+func TestTheDiskGuardFreesWhatHelps(t *testing.T) {
+	const disk = 128_000 // so the reserve is 25,600, and 100 bytes are a trifle
+	for _, c := range []struct{ free, live, leaving, want int64 }{
+		{12_800, 9000, 0, 0},
+		{12_000, 9000, 0, 800},
+		{12_000, 9000, 500, 300},
+		{12_000, 500, 0, 400},
+		{6000, 9000, 0, 8900},
+		{6000, 100, 0, 0},
+		{1500, 100, 0, 100},
+	} {
+		if got := MustFree(meta.Load{DiskBytes: disk, DiskFree: c.free}, c.live, c.leaving); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}
 	}

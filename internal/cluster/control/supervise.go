@@ -89,10 +89,8 @@ func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []
 // evictions returns the pins that must end now for the sake of a node's disk.
 func (r *nodeReport) evictions(sinceLast time.Duration) []base.Timestamp {
 	switch pins, pressure := r.survey.Evict, PressureOf(r.load); {
-	case pressure >= NoPins:
+	case len(pins) > 0 && (pressure >= NoPins || pressure == EvictingPins && sinceLast > evictEvery):
 		return pins
-	case pressure == EvictingPins && sinceLast > evictEvery:
-		return pins[:min(1, len(pins))]
 	case sinceLast > overBudgetEvery:
 		return r.survey.OverBudget
 	}

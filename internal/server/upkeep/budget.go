@@ -1,8 +1,6 @@
 package upkeep
 
 import (
-	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -12,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 const (
@@ -67,17 +66,20 @@ func (b *diskBudget) balance() meta.Budget {
 	budget := needing(files + unflushed)
 	if db.SetTight(budget.Full() || pressure >= control.NoNewPins); budget.Full() {
 		// Near the limit the figure decides whether pins end, so it must not count what is deleted, or what compression will save.
-		flushed := func() meta.Budget {
-			return needing(db.HistoryFileBytes() - db.DeletedHistoryBytes() + db.WaitingHistoryBytes())
-		}
-		budget = flushed()
+		budget = b.measure()
 		if unflushed > k.ExportDiskBytes/budgetDoubtPart && budget.Excess() <= 0 && needing(budget.History+unflushed).Full() {
 			k.Host.Checkpoint()
-			budget = flushed()
+			budget = b.measure()
 		}
 	}
 	budget.Used = db.HistoryFileBytes() + k.Exports.CacheBytes()
 	return budget
+}
+
+// measure returns the budget with the history that is in files or waits for room there, less what has been deleted.
+func (b *diskBudget) measure() meta.Budget {
+	db := b.keeper.Host.Store
+	return meta.Budget{Limit: b.keeper.ExportDiskBytes, History: db.HistoryFileBytes() - db.DeletedHistoryBytes() + db.WaitingHistoryBytes()}
 }
 
 // giveCache lets the cache have some of the budget, and history the rest. Neither gets more until the other has given it up.
@@ -92,25 +94,18 @@ func (b *diskBudget) giveCache(bytes int64) {
 	leave(bytes)
 }
 
-// heldPins returns the live pins that take room on this node, the one whose end would free most first.
-// leaving is the history, as NDJSON, of pins that have been released but that the ranges have yet to drop.
-func (k *Keeper) heldPins(view *meta.View) (live []ranges.PinReport, leaving int64) {
-	sums := map[base.Timestamp]ranges.PinReport{}
-	for r, w := range k.replicas {
-		span := r.Descriptor().Span
-		for _, pin := range w.report.Pins {
-			switch sum := sums[pin.TS]; {
-			case pin.Held == 0:
-			case span.Start == "" || view.Released(pin.TS, span):
-				leaving += pin.Alone
-			default:
-				sums[pin.TS] = ranges.PinReport{TS: pin.TS, Held: sum.Held + pin.Held, Alone: sum.Alone + pin.Alone}
+// holdings looks at the history of each replica as it is now.
+func (k *Keeper) holdings(view *meta.View) *holdings {
+	var h holdings
+	for r := range k.replicas {
+		r.Inspect(func(m statemachine.Machine) {
+			if rng, ok := m.(*ranges.Range); ok {
+				buckets, pins := rng.History()
+				h.add(buckets, slices.DeleteFunc(pins, func(ts base.Timestamp) bool { return view.Released(ts, rng.Descriptor().Span) }))
 			}
-		}
+		})
 	}
-	return slices.SortedFunc(maps.Values(sums), func(a, b ranges.PinReport) int {
-		return cmp.Or(cmp.Compare(b.Alone, a.Alone), cmp.Compare(b.Held, a.Held), cmp.Compare(a.TS, b.TS))
-	}), leaving
+	return &h
 }
 
 // guardBudget returns the pins that must end for this node's history to fit its budget. An export node drops an observer instead.
@@ -120,21 +115,17 @@ func (k *Keeper) guardBudget(view *meta.View) []base.Timestamp {
 	case k.feed != nil:
 		k.shedObserver(2*budgetEvery, func(r ranges.Report) int64 { return r.HistoryBytes })
 	default:
-		live, leaving := k.heldPins(view)
-		excess := float64(budget.Excess()) / float64(budget.History) * float64(k.historyBytes.Load())
-		return enoughPins(live, int64(math.Ceil(excess))-leaving)
+		// The files are measured again, and after the ranges. The last figure may include history that a range has dropped since.
+		h := k.holdings(view)
+		return h.toFree(h.excess(k.diskBudget.measure()))
 	}
 	return nil
 }
 
-// enoughPins returns the shortest prefix of pins whose end is sure to free the given
-// bytes of history, counted as NDJSON. If no prefix is enough, it returns them all.
-func enoughPins(pins []ranges.PinReport, bytes int64) (enough []base.Timestamp) {
-	for _, pin := range pins {
-		if bytes <= 0 {
-			break
-		}
-		enough, bytes = append(enough, pin.TS), bytes-pin.Alone
+// excess returns how much live history must go for the files to fit a budget. It takes all history to compress alike.
+func (h *holdings) excess(budget meta.Budget) int64 {
+	if budget.Excess() <= 0 {
+		return 0
 	}
-	return enough
+	return int64(math.Ceil(float64(budget.Excess())/float64(budget.History)*float64(h.live+h.leaving))) - h.leaving
 }

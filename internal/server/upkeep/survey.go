@@ -61,7 +61,7 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 }
 
 // guardDisk acts when this node's disk is low even without the cache. On a storage node it returns the pins
-// that take room here, ordered by how much their end would free. On an export node it drops observers.
+// that must end. On an export node it drops observers.
 func (k *Keeper) guardDisk(view *meta.View) (evict []base.Timestamp) {
 	pressure := func() control.Pressure { return control.PressureOf(k.diskLoad()) }
 	if pressure() < control.EvictingPins {
@@ -72,10 +72,8 @@ func (k *Keeper) guardDisk(view *meta.View) (evict []base.Timestamp) {
 	switch now := pressure(); {
 	case now < control.EvictingPins:
 	case k.feed == nil:
-		live, _ := k.heldPins(view)
-		for _, pin := range live {
-			evict = append(evict, pin.TS)
-		}
+		h := k.holdings(view)
+		evict = h.toFree(control.MustFree(k.diskLoad(), h.live, h.leaving))
 	case now < control.NoPins:
 		k.shedObserver(shedEvery, size)
 	default:

@@ -37,6 +37,14 @@ func (r *Range) Report() Report {
 	}
 }
 
+// History returns the range's buckets, which the caller must neither change nor keep, and a new list of its pins, oldest first.
+func (r *Range) History() (buckets []Bucket, pins []base.Timestamp) {
+	for _, p := range r.state.Pins {
+		pins = append(pins, p.TS)
+	}
+	return r.state.Buckets, pins
+}
+
 // holdings sums up the buckets. Writes keep it current, since a busy range is asked for its report several times a second.
 type holdings struct {
 	bytes int64
