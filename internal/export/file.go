@@ -84,8 +84,8 @@ func (s *Service) active(id meta.ExportID) (*meta.View, *meta.Export, error) {
 	if e == nil {
 		return nil, nil, base.Errorf(base.Unavailable, "export %s is not active on this node: ask again", id)
 	}
-	if e.Ended != "" {
-		return nil, nil, base.Expired(e.Ended)
+	if err := e.Refusal(); err != nil {
+		return nil, nil, err
 	}
 	return v, e, nil
 }

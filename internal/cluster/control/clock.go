@@ -1,41 +1,97 @@
 package control
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
-// settleTime is how long a new leader waits for a second node to report the time.
-const settleTime = 2 * time.Second
+const (
+	// settleTime is how long after the first opinion a new leader waits for one that it can trust.
+	settleTime = 2 * time.Second
+	// Two wall clocks that are within agreement of each other are both taken to be right.
+	agreement = time.Second
+)
 
 // clock is the cluster's time during one term, kept as an offset from the clock of the leader's host.
 //
-// It starts at the last time in the log, which leaves out the gap between the two leaders. Every node has gone
-// on counting through that gap, and uses its wall clock to count across its own restart. The leader moves
-// forward to the second highest time that the nodes report, so that no single wrong clock can end a lease.
+// It starts at the last time in the log, which leaves out the gap between the two leaders. The nodes fill that gap in. One
+// that has kept running has counted through it, and is believed. One that has restarted can only guess by its wall
+// clock, and is believed if another agrees. So no single wrong clock ends a lease, or hides an outage.
 type clock struct {
-	offset   base.Time
-	settled  bool
-	opinions map[base.NodeID]base.Time // the time that each node last reported, as an offset
+	offset  base.Time
+	settled bool
+	// doubt is set if the gap may have been longer than the clock allows for. Every command of the term carries it.
+	doubt *meta.Doubt
+
+	opinions map[base.NodeID]*opinion
+	since    time.Duration // when in the term the first opinion was whole
 }
 
-// hear records the time that a node reports, at some point in the term.
-func (c *clock) hear(node base.NodeID, reckoning base.Time, elapsed time.Duration, members int) {
+// opinion is what one node has said of the time.
+type opinion struct {
+	first   Reckoning
+	offset  base.Time // the highest that it has implied, since a report that is delayed implies too little
+	counted bool
+	// whole says that it has reported twice. A node's first report has waited while the node searched for the leader.
+	whole bool
+}
+
+// hear records the time that a node reports, at some point in the term. voters is the size of the meta group.
+func (c *clock) hear(node base.NodeID, r Reckoning, elapsed time.Duration, members []meta.Node, voters int) {
 	if c.settled {
 		return
 	}
 	if c.opinions == nil {
-		c.opinions = map[base.NodeID]base.Time{}
+		c.opinions = map[base.NodeID]*opinion{}
 	}
-	c.opinions[node] = reckoning.Add(-elapsed)
-	if need := min(2, members); len(c.opinions) >= need {
-		offsets := slices.Sorted(maps.Values(c.opinions))
-		c.offset, c.settled = max(c.offset, offsets[len(offsets)-need]), true
+	if c.opinions[node] == nil {
+		c.opinions[node] = &opinion{first: r, offset: r.Time.Add(-elapsed), counted: r.Counted}
+		return
 	}
-	c.settled = c.settled || elapsed > settleTime
+	o := c.opinions[node]
+	o.offset, o.whole = max(o.offset, r.Time.Add(-elapsed)), o.whole || r != o.first || r.Time == 0
+	if !o.whole {
+		return
+	}
+	c.since = cmp.Or(c.since, elapsed)
+	var absent []base.NodeID
+	for _, n := range members {
+		if o := c.opinions[n.ID]; !n.Lost && (o == nil || !o.whole) {
+			absent = append(absent, n.ID)
+		}
+	}
+	c.settle(voters, absent, elapsed-c.since > settleTime)
+}
+
+// settle sets the clock, if enough is known or it is too late to wait for more.
+func (c *clock) settle(voters int, absent []base.NodeID, late bool) {
+	heard := slices.DeleteFunc(slices.Collect(maps.Values(c.opinions)), func(o *opinion) bool { return !o.whole })
+	if len(heard) < min(2, voters) && !late {
+		return
+	}
+	slices.SortFunc(heard, func(a, b *opinion) int { return cmp.Compare(b.offset, a.offset) })
+	for i, o := range heard {
+		seconded := i+1 < len(heard) && o.offset.Sub(heard[i+1].offset) <= agreement && c.offset.Sub(o.offset) <= agreement
+		if o.counted || seconded || len(heard) == 1 && len(absent) == 0 {
+			c.offset, c.settled = max(c.offset, o.offset), true
+			return
+		}
+	}
+	if len(absent) > 0 && !late {
+		return
+	}
+	// No two clocks agree. The highest is not followed, since it may be wrong, and a node that is absent can tell whether it is.
+	if c.settled = true; len(heard) > 1 {
+		c.offset = max(c.offset, heard[1].offset)
+	}
+	if by := heard[0].offset.Sub(c.offset); by > agreement && len(absent) > 0 {
+		c.doubt = &meta.Doubt{By: by, Absent: absent}
+	}
 }
 
 // at returns the cluster's time when the term has lasted for elapsed, or zero if the clock is not settled yet.
@@ -52,5 +108,49 @@ func (l *Leader) now() base.Time {
 	return l.clock.at(l.elapsed())
 }
 
+// stamp puts the time on a command.
+func (l *Leader) stamp(c *meta.Command) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c.Now, c.Doubt = l.clock.at(l.elapsed()), l.clock.doubt
+}
+
 // elapsed returns how long the term has lasted, with any time for which this machine was suspended.
 func (l *Leader) elapsed() time.Duration { return l.Host.Clock() - l.beganOnHost }
+
+// timeFor takes in a node's opinion, and returns the time to put in its briefing, or zero if it must wait.
+// logged is the last time in the log. The caller holds l.mu.
+func (l *Leader) timeFor(hb *Heartbeat, catalog *meta.Catalog, logged base.Time) base.Time {
+	if !l.clock.settled {
+		voters, _ := countVoters(l.replica.Descriptor(), nil)
+		if l.clock.hear(hb.Node, hb.Clock, l.elapsed(), catalog.Nodes, voters); l.clock.doubt != nil {
+			l.Logger.Warn("the nodes' clocks disagree on how long the cluster was down: exports whose leases may have run out wait for another node",
+				"by", l.clock.doubt.By, "absent", l.clock.doubt.Absent)
+		}
+	}
+	now := l.timeToServe(logged)
+	if now == 0 || !slices.Contains(catalog.Witnesses, hb.Node) {
+		return now
+	}
+	// The node would forget its own reckoning if it were given the time, so its word is logged first.
+	word := &meta.Witness{Node: hb.Node, Ahead: hb.Clock.Time.Sub(now)}
+	go func() { _, _ = l.propose(l.ctx, &meta.Command{Witness: word}) }() // if this fails, its next heartbeat does it
+	return 0
+}
+
+// timeToServe returns the time, once the log has caught up with it. The caller holds l.mu.
+//
+// Leases may have run out since the last term, or while this process was paused or its machine suspended. A node
+// starts to serve once it is given the time, so it is given none until the catalog has caught up with that time.
+func (l *Leader) timeToServe(logged base.Time) base.Time {
+	now := l.clock.at(l.elapsed())
+	woke := now > l.lastTime.Add(downAfter)
+	if l.lastTime = now; now != 0 && (l.firstTime == 0 || woke) {
+		l.firstTime = now
+		go func() { _, _ = l.propose(l.ctx, &meta.Command{}) }() // if this fails, the next round of supervise does it
+	}
+	if logged < l.firstTime {
+		return 0
+	}
+	return now
+}

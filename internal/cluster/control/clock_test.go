@@ -1,51 +1,76 @@
 package control
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 func TestANewLeaderSetsTheClock(t *testing.T) {
 	const (
 		logged = time.Hour // the last time in the log
+		right  = 9 * logged
 		year   = 365 * 24 * time.Hour
 		ms     = time.Millisecond
+		late   = settleTime + time.Second
 		unset  = time.Duration(0)
 	)
-	// An opinion is what a node thinks the time was when the term began. It says so a while later.
-	type opinion struct {
+	// A report is what a node thinks the time was when the term began. It says so a while later.
+	type report struct {
 		node        base.NodeID
 		began, when time.Duration
+		counted     bool
 	}
+	guess := func(node base.NodeID, began, when time.Duration) []report {
+		return []report{{node, began, when, false}, {node, began, when + ms, false}}
+	}
+	count := func(node base.NodeID, began, when time.Duration) []report {
+		return []report{{node, began, when, true}, {node, began, when + ms, true}}
+	}
+	type all = [][]report
 	for name, c := range map[string]struct {
-		members  int
-		opinions []opinion
-		want     time.Duration // when the term began
+		members     int
+		reports     all
+		want, doubt time.Duration // want is when the term began
 	}{
-		"a failover counts":                    {3, []opinion{{1, logged + 900*ms, 10 * ms}, {2, logged + 901*ms, 200 * ms}}, logged + 900*ms},
-		"a full outage counts":                 {3, []opinion{{1, 9 * logged, 10 * ms}, {2, 9*logged + ms, 20 * ms}}, 9 * logged},
-		"a fast clock is heard first":          {3, []opinion{{1, year, 10 * ms}, {2, logged + ms, 20 * ms}}, logged + ms},
-		"a fast clock is heard second":         {3, []opinion{{1, logged + ms, 10 * ms}, {2, year, 20 * ms}}, logged + ms},
-		"a fast clock cannot second itself":    {3, []opinion{{1, year, 10 * ms}, {1, year, 20 * ms}}, unset},
-		"a clock that stays alone is ignored":  {3, []opinion{{1, year, 10 * ms}, {1, year, settleTime + ms}}, logged},
-		"slow clocks never take the time back": {3, []opinion{{1, ms, 10 * ms}, {2, -year, 20 * ms}}, logged},
-		"it is set only once":                  {5, []opinion{{1, logged, ms}, {2, logged, ms}, {3, year, ms}, {4, year, ms}}, logged},
-		"a lone member is believed":            {1, []opinion{{1, 9 * logged, 10 * ms}}, 9 * logged},
-		"nobody has spoken":                    {3, nil, unset},
+		"a failover counts":                       {3, all{count(1, logged+900*ms, ms), count(2, logged+901*ms, 200*ms)}, logged + 901*ms, 0},
+		"a report that waited counts for nothing": {3, all{{{1, logged, ms, true}, {2, logged, ms, true}}, count(1, right, 5*ms), count(2, right, 5*ms)}, right, 0},
+		"a full outage counts":                    {3, all{guess(1, right, ms), guess(2, right-ms, ms)}, right, 0},
+		"however late the first report is":        {3, all{guess(1, right, time.Minute), guess(2, right, time.Minute+9*ms)}, right, 0},
+		"a fast clock is outvoted":                {3, all{guess(1, year, ms), guess(2, right, ms), guess(3, right, ms)}, right, 0},
+		"a slow clock is outvoted":                {3, all{guess(1, 2*logged, ms), guess(2, right, ms), guess(3, right, ms)}, right, 0},
+		"a count beats a fast guess":              {3, all{guess(1, year, ms), count(2, right, ms)}, right, 0},
+		"a count beats a slow guess":              {3, all{guess(1, 2*logged, ms), count(2, right, ms)}, right, 0},
+		"two that were reset wait for a third":    {3, all{guess(1, -year, ms), guess(2, -year, ms), count(3, right, 9*ms)}, right, 0},
+		"a fast clock cannot second itself":       {3, all{guess(1, year, ms), guess(1, year, 9*ms)}, unset, 0},
+		"two that disagree wait for a third":      {3, all{guess(1, 2*logged, ms), guess(2, right, ms)}, unset, 0},
+		"and without it there is doubt":           {3, all{guess(1, 2*logged, ms), guess(2, right, ms), guess(2, right, late)}, 2 * logged, 7 * logged},
+		"a clock that stays alone is doubted":     {3, all{guess(1, right, ms), guess(1, right, late)}, logged, 8 * logged},
+		"of three that disagree, the middle":      {3, all{guess(1, year, ms), guess(2, right, ms), guess(3, 2*logged, ms)}, right, 0},
+		"slow clocks never take the time back":    {2, all{guess(1, ms, ms), guess(2, -year, ms)}, logged, 0},
+		"it is set only once":                     {5, all{guess(1, logged, ms), guess(2, logged, ms), guess(3, year, ms), guess(4, year, ms)}, logged, 0},
+		"a lone member is believed":               {1, all{guess(1, right, ms)}, right, 0},
+		"nobody has spoken":                       {3, nil, unset, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
+			var members []meta.Node
+			for i := range c.members {
+				members = append(members, meta.Node{ID: base.NodeID(i + 1)})
+			}
 			clock := clock{offset: base.Time(logged)}
-			for _, o := range c.opinions {
-				clock.hear(o.node, base.Time(o.began+o.when), o.when, c.members)
+			for _, r := range slices.Concat(c.reports...) {
+				clock.hear(r.node, Reckoning{base.Time(r.began + r.when), r.counted}, r.when, members, c.members)
 			}
 			if c.want != unset {
 				c.want += time.Minute
 			}
-			if got := time.Duration(clock.at(time.Minute)); got != c.want {
-				t.Errorf("a minute into the term it is %v, want %v", got, c.want)
-			}
+			must.Equal(t, "the time, a minute into the term", time.Duration(clock.at(time.Minute)), c.want)
+			must.Equal(t, "the doubt", cmp.Or(clock.doubt, new(meta.Doubt)).By, c.doubt)
 		})
 	}
 }

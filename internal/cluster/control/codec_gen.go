@@ -319,12 +319,12 @@ func (z *Briefing) Msgsize() (s int) {
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Survey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -346,14 +346,23 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Seq)
 		// string "Clock"
 		o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
-		o, err = z.Clock.MarshalMsg(o)
+		// map header, size 2
+		// string "Time"
+		o = append(o, 0x82, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+		o, err = z.Clock.Time.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Clock")
+			err = msgp.WrapError(err, "Clock", "Time")
 			return
 		}
+		// string "Counted"
+		o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Clock.Counted)
 		// string "Wall"
 		o = append(o, 0xa4, 0x57, 0x61, 0x6c, 0x6c)
 		o = msgp.AppendTime(o, z.Wall)
+		// string "Refuses"
+		o = append(o, 0xa7, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x73)
+		o = msgp.AppendBool(o, z.Refuses)
 		// string "Catalog"
 		o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x61, 0x6c, 0x6f, 0x67)
 		o, err = z.Catalog.MarshalMsg(o)
@@ -375,7 +384,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Load")
 			return
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Survey"
 			o = append(o, 0xa6, 0x53, 0x75, 0x72, 0x76, 0x65, 0x79)
 			if z.Survey == nil {
@@ -439,15 +448,50 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Clock":
-			bts, err = z.Clock.UnmarshalMsg(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Clock")
 				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Clock")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Time":
+					bts, err = z.Clock.Time.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Clock", "Time")
+						return
+					}
+				case "Counted":
+					z.Clock.Counted, bts, err = msgp.ReadBoolBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Clock", "Counted")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Clock")
+						return
+					}
+				}
 			}
 		case "Wall":
 			z.Wall, bts, err = msgp.ReadTimeBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Wall")
+				return
+			}
+		case "Refuses":
+			z.Refuses, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refuses")
 				return
 			}
 		case "Catalog":
@@ -486,16 +530,16 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Activity":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Activity")
 				return
 			}
-			if cap(z.Activity) >= int(zb0002) {
-				z.Activity = (z.Activity)[:zb0002]
+			if cap(z.Activity) >= int(zb0003) {
+				z.Activity = (z.Activity)[:zb0003]
 			} else {
-				z.Activity = make([]meta.Activity, zb0002)
+				z.Activity = make([]meta.Activity, zb0003)
 			}
 			for za0001 := range z.Activity {
 				bts, err = z.Activity[za0001].UnmarshalMsg(bts)
@@ -518,7 +562,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 4 + msgp.Uint64Size + 6 + z.Clock.Msgsize() + 5 + msgp.TimeSize + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 5 + z.Load.Msgsize() + 7
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 4 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 5 + z.Load.Msgsize() + 7
 	if z.Survey == nil {
 		s += msgp.NilSize
 	} else {
@@ -749,6 +793,71 @@ func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Mark) Msgsize() (s int) {
 	s = 1 + z.Node.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Reckoning) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Time"
+	o = append(o, 0x82, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+	o, err = z.Time.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	// string "Counted"
+	o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Counted)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Reckoning) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Time":
+			bts, err = z.Time.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
+		case "Counted":
+			z.Counted, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counted")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Reckoning) Msgsize() (s int) {
+	s = 1 + 5 + z.Time.Msgsize() + 8 + msgp.BoolSize
 	return
 }
 

@@ -27,7 +27,9 @@ const (
 // nodeReport is a node's latest report. The zero value stands for a node that was down when the term began.
 type nodeReport struct {
 	heard   time.Time
-	wall    time.Time // its time of day then
+	absent  time.Duration // of the leader's [presence], by then
+	refuses bool          // it answers users with 503
+	wall    time.Time     // its time of day then
 	catalog meta.CatalogVersion
 	load    meta.Load
 	survey  Survey
@@ -67,15 +69,15 @@ func lookup[K comparable, V any](m map[K]*V, key K) *V {
 	return m[key]
 }
 
-// silence returns for how long this leader has not heard from a node. The caller holds l.mu.
+// silence returns for how long this leader has listened, and not heard from a node. The caller holds l.mu.
 func (l *Leader) silence(id base.NodeID) time.Duration {
-	switch n := l.nodes[id]; {
+	switch n, now := l.nodes[id], l.presence.now(); {
 	case n == nil:
-		return time.Since(l.began)
+		return now.Sub(l.began)
 	case n.heard.IsZero():
-		return time.Since(l.began) + downAfter
+		return now.Sub(l.began) + downAfter
 	default:
-		return time.Since(n.heard)
+		return now.Sub(n.heard) + n.absent
 	}
 }
 
@@ -113,10 +115,7 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	defer l.mu.Unlock()
 	l.record(hb)
 	l.news = append(l.news, news...)
-	if !l.clock.settled {
-		l.clock.hear(hb.Node, hb.Clock, l.elapsed(), len(meta.StorageNode.Among(catalog.Nodes)))
-	}
-	b.Clock = l.timeToServe(logged)
+	b.Clock = l.timeFor(hb, catalog, logged)
 	for _, n := range catalog.Nodes {
 		if !l.up(n) {
 			b.Down = append(b.Down, n.ID)
@@ -157,31 +156,16 @@ func (s *Survey) newsTo(known meta.RangeMap) (news []meta.Range) {
 	return news
 }
 
-// timeToServe returns the time to put in a briefing, given the last time in the log. The caller holds l.mu.
-//
-// Leases may have run out since the last term, or while this process was paused or its machine suspended. A node
-// starts to serve once it is given the time, so it is given none until the catalog has caught up with that time.
-func (l *Leader) timeToServe(logged base.Time) base.Time {
-	now := l.clock.at(l.elapsed())
-	woke := now > l.lastTime.Add(downAfter)
-	if l.lastTime = now; now != 0 && (l.firstTime == 0 || woke) {
-		l.firstTime = now
-		go func() { _, _ = l.propose(l.ctx, &meta.Command{}) }() // if this fails, the next round of supervise does it
-	}
-	if logged < l.firstTime {
-		return 0
-	}
-	return now
-}
-
 // record stores what a heartbeat reports. The caller holds l.mu.
 func (l *Leader) record(hb *Heartbeat) {
 	now := time.Now()
 	n := lookup(l.nodes, hb.Node)
 	n.heard, n.wall, n.catalog, n.load = now, hb.Wall, hb.Catalog, hb.Load
+	l.presence.attend()
+	n.absent, n.refuses = l.presence.absent, hb.Refuses
 	for _, a := range hb.Activity {
 		e := lookup(l.exports, a.Export)
-		e.active = now
+		e.usedAt(hb.Node, l.presence.now())
 		e.speed.note(hb.Node, a)
 	}
 	if hb.Survey == nil {

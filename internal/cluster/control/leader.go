@@ -53,6 +53,7 @@ type Leader struct {
 
 	mu        sync.Mutex
 	clock     clock
+	presence  presence
 	firstTime base.Time // at which the clock was settled, or the leader woke from a long stop
 	lastTime  base.Time // of the last briefing
 	nodes     map[base.NodeID]*nodeReport
@@ -87,6 +88,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 		Config: cfg, ctx: ctx, replica: r, began: time.Now(), beganOnHost: cfg.Host.Clock(), oracle: meta.Oracle{Term: r.Leadership().Term},
 		nodes: map[base.NodeID]*nodeReport{}, ranges: map[base.RangeID]*rangeReport{}, exports: map[meta.ExportID]*exportReport{},
 	}
+	l.presence.last = l.began
 	l.pinner.wake = make(chan struct{}, 1)
 	for _, id := range cfg.Book.Down() {
 		l.nodes[id] = &nodeReport{}
@@ -143,7 +145,7 @@ func (l *Leader) inspect(f func(*meta.Machine)) {
 
 // propose applies a command. A refusal is in the result; an error means that the term is over.
 func (l *Leader) propose(ctx context.Context, c *meta.Command) (meta.Result, error) {
-	c.Now = l.now()
+	l.stamp(c)
 	type answer struct {
 		result meta.Result
 		err    error

@@ -49,8 +49,9 @@ type Heartbeat struct {
 	Cluster string
 	Node    base.NodeID
 	Seq     uint64    // of its log
-	Clock   base.Time // the node's own idea of the cluster's time, which carries that time over a failover
+	Clock   Reckoning // carries the cluster's time over a failover
 	Wall    time.Time // its time of day, for schedules
+	Refuses bool      // its view is out of date, so it answers users with 503
 
 	// These are the versions of the catalog and the range map that the node has.
 	Catalog meta.CatalogVersion
@@ -61,12 +62,18 @@ type Heartbeat struct {
 	Activity []meta.Activity
 }
 
+// Reckoning is a node's own idea of the cluster's time.
+type Reckoning struct {
+	Time base.Time // zero if it has none
+	// Counted says that this process was told the time, and has counted since. Otherwise it has guessed by its wall clock.
+	Counted bool
+}
+
 // Survey describes the ranges that a node leads.
 type Survey struct {
 	Led  []Led
 	Held []Held
-	// Evict has the pins that take room on this node, if its disk is nearly full.
-	// The one whose end would free most comes first.
+	// Evict has the pins that must end because this node's disk is nearly full.
 	Evict []base.Timestamp
 	// OverBudget has the pins that must end for the node's history to fit its [meta.Budget].
 	OverBudget []base.Timestamp

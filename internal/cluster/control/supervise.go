@@ -23,10 +23,19 @@ const (
 	overBudgetEvery = 3 * time.Second
 )
 
+// exportReport is what the leader knows of an export's use. Its times are on the leader's [presence].
 type exportReport struct {
-	active    time.Time // when a client last did anything
-	overSince time.Time // zero while it is within its budget
+	active    time.Time     // when a client last did anything
+	via       []base.NodeID // the nodes at which it has been used
+	excused   time.Time     // when a node that its client may be asking last could not serve it
+	overSince time.Time     // zero while it is within its budget
 	speed     speed
+}
+
+func (r *exportReport) usedAt(node base.NodeID, now time.Time) {
+	if r.active = now; !slices.Contains(r.via, node) {
+		r.via = append(r.via, node)
+	}
 }
 
 // supervise advances the replicated clock, which ends leases. It also
@@ -45,7 +54,7 @@ func (l *Leader) supervise() {
 			}
 		}
 	})
-	commands := append(l.overdue(active, l.storageNodes()), meta.Command{})
+	commands := append(l.overdue(active, l.members()), meta.Command{})
 	for _, id := range leavers {
 		commands = append(commands, meta.Command{Forget: id})
 	}
@@ -64,17 +73,24 @@ func activeExports(m *meta.Machine) []meta.Export {
 func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []meta.Command) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now, held := time.Now(), l.heldBytes()
+	now, held := l.presence.now(), l.heldBytes()
+	unable := slices.DeleteFunc(slices.Clone(members), func(n meta.Node) bool {
+		return !n.Staying() || l.up(n) && (l.nodes[n.ID] == nil || !l.nodes[n.ID].refuses)
+	})
 	ids := map[meta.ExportID]bool{}
 	for _, e := range active {
 		ids[e.ID] = true
-		if reason := lookup(l.exports, e.ID).judge(e, held[e.ID], now); reason != "" {
+		r := lookup(l.exports, e.ID)
+		if e.Doubt > 0 || slices.ContainsFunc(unable, func(n meta.Node) bool { return l.mayBeAsking(r, e, n) }) {
+			r.excused = now
+		}
+		if reason := r.judge(e, held[e.ID], now); reason != "" {
 			commands = append(commands, meta.Command{EndExport: &meta.EndExport{ID: e.ID, Reason: reason}})
 		}
 	}
 	maps.DeleteFunc(l.exports, func(id meta.ExportID, _ *exportReport) bool { return !ids[id] })
 
-	for _, n := range members {
+	for _, n := range meta.StorageNode.Among(members) {
 		if r := l.nodes[n.ID]; r != nil && l.up(n) {
 			for _, ts := range r.evictions(now.Sub(l.evicted)) {
 				l.Logger.Warn("ending a snapshot to free disk space", "snapshot_ts", ts, "node", n.ID, "free_bytes", r.load.DiskFree,
@@ -84,6 +100,19 @@ func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []
 		}
 	}
 	return commands
+}
+
+// mayBeAsking reports whether an export's client may be asking a node that can neither serve it nor say so.
+// A partner with one URL stays with its node, however long that is away. The caller holds l.mu.
+func (l *Leader) mayBeAsking(r *exportReport, e meta.Export, n meta.Node) bool {
+	switch silence := l.silence(n.ID); {
+	case slices.Contains(r.via, n.ID):
+		return true
+	case silence > l.lastTime.Sub(e.Created)+downAfter:
+		return false // it was down already when the export's URL was given out
+	default:
+		return r.via == nil && n.Role == meta.ExportNode || silence <= l.DeadAfter
+	}
 }
 
 // evictions returns the pins that must end now for the sake of a node's disk.
@@ -111,7 +140,7 @@ func (r *exportReport) judge(e meta.Export, held holding, now time.Time) base.En
 	case now.Sub(r.overSince) >= overBudgetFor && held.certain > e.Budget:
 		return base.EndBudget
 	}
-	if now.Sub(r.active)-idleSlack > e.Idle {
+	if min(now.Sub(r.active), now.Sub(r.excused))-idleSlack > e.Idle {
 		return base.EndIdle
 	}
 	return ""

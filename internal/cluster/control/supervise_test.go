@@ -2,6 +2,7 @@ package control
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -38,4 +39,71 @@ func TestARangeThatTwoNodesReportDoesNotEndAnExport(t *testing.T) {
 	must.Equal(t, "endings with one range of 60 bytes", len(endings()), 0)
 	report(1, 8, 60)
 	must.Equal(t, "endings with two", endings(), []meta.Command{{EndExport: &meta.EndExport{ID: export.ID, Reason: base.EndBudget}}})
+}
+
+// idleRig is a leader with one export, whose idle limit is 5 s. Node 1 is its own, and node 3 is an export node.
+type idleRig struct {
+	*Leader
+	members []meta.Node
+}
+
+func newIdleRig() idleRig {
+	l := &Leader{Config: Config{DeadAfter: time.Minute}, began: time.Now(), nodes: map[base.NodeID]*nodeReport{}, exports: map[meta.ExportID]*exportReport{}}
+	return idleRig{l, []meta.Node{{ID: 1}, {ID: 2}, {ID: 3, Role: meta.ExportNode}}}
+}
+
+// endsWithin has some nodes send heartbeats, and reports whether the export is ended meanwhile.
+func (r idleRig) endsWithin(d time.Duration, heartbeats ...Heartbeat) bool {
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(superviseEvery) {
+		r.lastTime = base.Time(time.Since(r.began))
+		if len(r.overdue([]meta.Export{{ID: "e", Idle: 5 * time.Second}}, r.members)) > 0 {
+			return true
+		}
+		for i := range heartbeats {
+			r.record(&heartbeats[i])
+		}
+	}
+	return false
+}
+
+var (
+	one, two, three = Heartbeat{Node: 1}, Heartbeat{Node: 2}, Heartbeat{Node: 3}
+	threeInUse      = Heartbeat{Node: 3, Activity: []meta.Activity{{Export: "e"}}}
+)
+
+func TestALeadersOwnPauseCountsAgainstNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newIdleRig()
+		must.Equal(t, "it ends while in use", r.endsWithin(time.Minute, one, two, threeInUse), false)
+		time.Sleep(time.Hour)
+		must.Equal(t, "a node is up on waking", r.up(r.members[1]), true)
+		must.Equal(t, "it ends on waking", r.endsWithin(3*time.Second, one, two, three), false)
+		must.Equal(t, "it ends once it is idle", r.endsWithin(5*time.Second, one, two, three), true)
+		r.endsWithin(superviseEvery, one)
+		for range 3 {
+			time.Sleep(time.Second)
+			r.record(&one)
+		}
+		must.Equal(t, "a node that stays silent is up", r.up(r.members[1]), false)
+	})
+}
+
+func TestAnExportIsNotIdleWhileItsNodeCannotServe(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, during []Heartbeat
+		ends           bool
+	}{
+		"its node is cut off":              {[]Heartbeat{one, two, threeInUse}, []Heartbeat{one, two}, false},
+		"before its first request":         {[]Heartbeat{one, two, three}, []Heartbeat{one, two}, false},
+		"its node is heard, but gives 503": {[]Heartbeat{one, two, threeInUse}, []Heartbeat{one, two, {Node: 3, Refuses: true}}, false},
+		"another node is dead":             {[]Heartbeat{one, two, threeInUse}, []Heartbeat{one, three}, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newIdleRig()
+			r.endsWithin(2*time.Second, c.before...)
+			must.Equal(t, name+": it ends before the node is dead", r.endsWithin(r.DeadAfter, c.during...), false)
+			must.Equal(t, name+": it ends within an hour", r.endsWithin(time.Hour, c.during...), c.ends)
+			must.Equal(t, name+": it ends once all nodes serve", r.endsWithin(8*time.Second, one, two, three), true)
+		})
+	}
 }

@@ -29,6 +29,8 @@ type Catalog struct {
 	Snapshots []Snapshot // the live ones
 	Schedules []Schedule `msg:",omitempty"`
 	Exports   []Export   // the active ones, and the last few to end
+
+	Witnesses []base.NodeID `msg:",omitempty"` // any of these can settle the last [Doubt], while that stands
 }
 
 // Node is a member of the cluster.
@@ -112,6 +114,8 @@ type Snapshot struct {
 
 	TakenAt  time.Time `msg:",omitempty"` // the instant by the wall clock, for display only
 	Schedule string    `msg:",omitempty"` // the schedule that took it, while that exists
+
+	Doubt time.Duration `msg:",omitempty"` // how much sooner the lease may really end; see [Doubt]
 }
 
 // ExportID names an export.
@@ -142,6 +146,9 @@ type Export struct {
 	Needs     base.Key       // the start of the first section that it may still read
 	Ended     base.EndReason // empty while it is active
 	SHA256    string         `msg:",omitempty"` // of the whole file, if the client that deleted the export gave it
+
+	Doubt  time.Duration `msg:",omitempty"` // how much sooner the lease may really end; see [Doubt]
+	Lapsed bool          `msg:"-"`          // only in a node's copy; see [View.At]
 }
 
 // ExportSpec asks for an export.

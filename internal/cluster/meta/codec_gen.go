@@ -185,12 +185,16 @@ func (z Budget) Msgsize() (s int) {
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Schedules == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.Witnesses == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -323,6 +327,18 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "Exports", za0008)
 				return
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "Witnesses"
+			o = append(o, 0xa9, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Witnesses)))
+			for za0009 := range z.Witnesses {
+				o, err = z.Witnesses[za0009].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Witnesses", za0009)
+					return
+				}
 			}
 		}
 	}
@@ -597,6 +613,25 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Witnesses":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witnesses")
+				return
+			}
+			if cap(z.Witnesses) >= int(zb0013) {
+				z.Witnesses = (z.Witnesses)[:zb0013]
+			} else {
+				z.Witnesses = make([]base.NodeID, zb0013)
+			}
+			for za0009 := range z.Witnesses {
+				bts, err = z.Witnesses[za0009].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Witnesses", za0009)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -642,6 +677,10 @@ func (z *Catalog) Msgsize() (s int) {
 	s += 8 + msgp.ArrayHeaderSize
 	for za0008 := range z.Exports {
 		s += z.Exports[za0008].Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0009 := range z.Witnesses {
+		s += z.Witnesses[za0009].Msgsize()
 	}
 	return
 }
@@ -831,72 +870,80 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
-	if z.RaiseCeiling == false {
+	if z.Doubt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.BeginPin == nil {
+	if z.RaiseCeiling == false {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
+	if z.BeginPin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
 	if z.FinishPin == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10
+		zb0001Mask |= 0x20
 	}
-	if z.Claim == nil {
-		zb0001Len--
-		zb0001Mask |= 0x40
-	}
-	if z.EndExport == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Confirm == nil {
+	if z.Claim == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.DeleteSnapshot == "" {
+	if z.EndExport == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.CreateSchedule == nil {
+	if z.Confirm == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.DeleteSchedule == "" {
+	if z.DeleteSnapshot == "" {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.CreateTable == nil {
+	if z.CreateSchedule == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.DeleteTable == "" {
+	if z.DeleteSchedule == "" {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.CloseFirst == false {
+	if z.CreateTable == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.CreateKey == nil {
+	if z.DeleteTable == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
+	if z.CloseFirst == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.DeleteKey == "" {
-		zb0001Len--
-		zb0001Mask |= 0x20000
-	}
-	if z.Join == nil {
+	if z.CreateKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
+	if z.DeleteKey == "" {
+		zb0001Len--
+		zb0001Mask |= 0x80000
+	}
+	if z.Join == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
+	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -911,18 +958,40 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Doubt"
+			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
+			if z.Doubt == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "By"
+				o = append(o, 0x82, 0xa2, 0x42, 0x79)
+				o = msgp.AppendDuration(o, z.Doubt.By)
+				// string "Absent"
+				o = append(o, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Doubt.Absent)))
+				for za0001 := range z.Doubt.Absent {
+					o, err = z.Doubt.Absent[za0001].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Doubt", "Absent", za0001)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
 			// string "RaiseCeiling"
 			o = append(o, 0xac, 0x52, 0x61, 0x69, 0x73, 0x65, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.RaiseCeiling)
 		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "BeginPin"
 			o = append(o, 0xa8, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x50, 0x69, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.BeginPin)))
-			for za0001 := range z.BeginPin {
-				o, err = z.BeginPin[za0001].MarshalMsg(o)
+			for za0002 := range z.BeginPin {
+				o, err = z.BeginPin[za0002].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "BeginPin", za0001)
+					err = msgp.WrapError(err, "BeginPin", za0002)
 					return
 				}
 			}
@@ -934,7 +1003,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Cut")
 			return
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "FinishPin"
 			o = append(o, 0xa9, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x50, 0x69, 0x6e)
 			if z.FinishPin == nil {
@@ -954,7 +1023,26 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "EvictPin")
 			return
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Witness"
+			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
+			if z.Witness == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Node"
+				o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+				o, err = z.Witness.Node.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Witness", "Node")
+					return
+				}
+				// string "Ahead"
+				o = append(o, 0xa5, 0x41, 0x68, 0x65, 0x61, 0x64)
+				o = msgp.AppendDuration(o, z.Witness.Ahead)
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Claim"
 			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
 			if z.Claim == nil {
@@ -967,7 +1055,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "EndExport"
 			o = append(o, 0xa9, 0x45, 0x6e, 0x64, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 			if z.EndExport == nil {
@@ -980,7 +1068,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Confirm"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d)
 			if z.Confirm == nil {
@@ -995,12 +1083,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Confirm.Offset)
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "DeleteSnapshot"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.DeleteSnapshot)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "CreateSchedule"
 			o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			if z.CreateSchedule == nil {
@@ -1013,12 +1101,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "DeleteSchedule"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteSchedule)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "CreateTable"
 			o = append(o, 0xab, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			if z.CreateTable == nil {
@@ -1031,12 +1119,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "DeleteTable"
 			o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteTable)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "CloseFirst"
 			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.CloseFirst)
@@ -1048,7 +1136,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PurgeTable")
 			return
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "CreateKey"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.CreateKey == nil {
@@ -1061,12 +1149,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "DeleteKey"
 			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -1093,14 +1181,14 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
-			for za0002 := range z.Ranges {
-				o, err = z.Ranges[za0002].MarshalMsg(o)
+			for za0003 := range z.Ranges {
+				o, err = z.Ranges[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0002)
+					err = msgp.WrapError(err, "Ranges", za0003)
 					return
 				}
 			}
@@ -1133,6 +1221,65 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Now")
 				return
 			}
+		case "Doubt":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Doubt = nil
+			} else {
+				if z.Doubt == nil {
+					z.Doubt = new(Doubt)
+				}
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Doubt")
+					return
+				}
+				for zb0002 > 0 {
+					zb0002--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Doubt")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "By":
+						z.Doubt.By, bts, err = msgp.ReadDurationBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Doubt", "By")
+							return
+						}
+					case "Absent":
+						var zb0003 uint32
+						zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Doubt", "Absent")
+							return
+						}
+						if cap(z.Doubt.Absent) >= int(zb0003) {
+							z.Doubt.Absent = (z.Doubt.Absent)[:zb0003]
+						} else {
+							z.Doubt.Absent = make([]base.NodeID, zb0003)
+						}
+						for za0001 := range z.Doubt.Absent {
+							bts, err = z.Doubt.Absent[za0001].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Doubt", "Absent", za0001)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Doubt")
+							return
+						}
+					}
+				}
+			}
 		case "RaiseCeiling":
 			z.RaiseCeiling, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1140,21 +1287,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "BeginPin":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "BeginPin")
 				return
 			}
-			if cap(z.BeginPin) >= int(zb0002) {
-				z.BeginPin = (z.BeginPin)[:zb0002]
+			if cap(z.BeginPin) >= int(zb0004) {
+				z.BeginPin = (z.BeginPin)[:zb0004]
 			} else {
-				z.BeginPin = make([]base.TableID, zb0002)
+				z.BeginPin = make([]base.TableID, zb0004)
 			}
-			for za0001 := range z.BeginPin {
-				bts, err = z.BeginPin[za0001].UnmarshalMsg(bts)
+			for za0002 := range z.BeginPin {
+				bts, err = z.BeginPin[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "BeginPin", za0001)
+					err = msgp.WrapError(err, "BeginPin", za0002)
 					return
 				}
 			}
@@ -1186,6 +1333,52 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "EvictPin")
 				return
+			}
+		case "Witness":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Witness = nil
+			} else {
+				if z.Witness == nil {
+					z.Witness = new(Witness)
+				}
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Witness")
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Witness")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						bts, err = z.Witness.Node.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Witness", "Node")
+							return
+						}
+					case "Ahead":
+						z.Witness.Ahead, bts, err = msgp.ReadDurationBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Witness", "Ahead")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Witness")
+							return
+						}
+					}
+				}
 			}
 		case "Claim":
 			if msgp.IsNil(bts) {
@@ -1232,14 +1425,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Confirm == nil {
 					z.Confirm = new(Confirm)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Confirm")
 					return
 				}
-				for zb0003 > 0 {
-					zb0003--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Confirm")
@@ -1248,13 +1441,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "ID":
 						{
-							var zb0004 string
-							zb0004, bts, err = msgp.ReadStringBytes(bts)
+							var zb0007 string
+							zb0007, bts, err = msgp.ReadStringBytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Confirm", "ID")
 								return
 							}
-							z.Confirm.ID = ExportID(zb0004)
+							z.Confirm.ID = ExportID(zb0007)
 						}
 					case "Offset":
 						z.Confirm.Offset, bts, err = msgp.ReadInt64Bytes(bts)
@@ -1388,21 +1581,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0005) {
-				z.Ranges = (z.Ranges)[:zb0005]
+			if cap(z.Ranges) >= int(zb0008) {
+				z.Ranges = (z.Ranges)[:zb0008]
 			} else {
-				z.Ranges = make([]Range, zb0005)
+				z.Ranges = make([]Range, zb0008)
 			}
-			for za0002 := range z.Ranges {
-				bts, err = z.Ranges[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Ranges {
+				bts, err = z.Ranges[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0002)
+					err = msgp.WrapError(err, "Ranges", za0003)
 					return
 				}
 			}
@@ -1420,9 +1613,18 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Command) Msgsize() (s int) {
-	s = 3 + 4 + z.Now.Msgsize() + 13 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
-	for za0001 := range z.BeginPin {
-		s += z.BeginPin[za0001].Msgsize()
+	s = 3 + 4 + z.Now.Msgsize() + 6
+	if z.Doubt == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 3 + msgp.DurationSize + 7 + msgp.ArrayHeaderSize
+		for za0001 := range z.Doubt.Absent {
+			s += z.Doubt.Absent[za0001].Msgsize()
+		}
+	}
+	s += 13 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.BeginPin {
+		s += z.BeginPin[za0002].Msgsize()
 	}
 	s += 4 + z.Cut.Msgsize() + 10
 	if z.FinishPin == nil {
@@ -1430,7 +1632,13 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.FinishPin.Msgsize()
 	}
-	s += 9 + z.EvictPin.Msgsize() + 6
+	s += 9 + z.EvictPin.Msgsize() + 8
+	if z.Witness == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 5 + z.Witness.Node.Msgsize() + 6 + msgp.DurationSize
+	}
+	s += 6
 	if z.Claim == nil {
 		s += msgp.NilSize
 	} else {
@@ -1473,8 +1681,8 @@ func (z *Command) Msgsize() (s int) {
 		s += z.Join.Msgsize()
 	}
 	s += 6 + z.Drain.Msgsize() + 7 + z.Forget.Msgsize() + 7 + msgp.ArrayHeaderSize
-	for za0002 := range z.Ranges {
-		s += z.Ranges[za0002].Msgsize()
+	for za0003 := range z.Ranges {
+		s += z.Ranges[za0003].Msgsize()
 	}
 	return
 }
@@ -1646,6 +1854,90 @@ func (z *CreateTable) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Doubt) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "By"
+	o = append(o, 0x82, 0xa2, 0x42, 0x79)
+	o = msgp.AppendDuration(o, z.By)
+	// string "Absent"
+	o = append(o, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Absent)))
+	for za0001 := range z.Absent {
+		o, err = z.Absent[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Absent", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Doubt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "By":
+			z.By, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "By")
+				return
+			}
+		case "Absent":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Absent")
+				return
+			}
+			if cap(z.Absent) >= int(zb0002) {
+				z.Absent = (z.Absent)[:zb0002]
+			} else {
+				z.Absent = make([]base.NodeID, zb0002)
+			}
+			for za0001 := range z.Absent {
+				bts, err = z.Absent[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Absent", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Doubt) Msgsize() (s int) {
+	s = 1 + 3 + msgp.DurationSize + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Absent {
+		s += z.Absent[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *EndExport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -1742,8 +2034,8 @@ func (z *EndExport) Msgsize() (s int) {
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -1752,6 +2044,10 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.SHA256 == "" {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Doubt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1853,6 +2149,11 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "SHA256"
 			o = append(o, 0xa6, 0x53, 0x48, 0x41, 0x32, 0x35, 0x36)
 			o = msgp.AppendString(o, z.SHA256)
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "Doubt"
+			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
+			o = msgp.AppendDuration(o, z.Doubt)
 		}
 	}
 	return
@@ -2004,6 +2305,12 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SHA256")
 				return
 			}
+		case "Doubt":
+			z.Doubt, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doubt")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2018,7 +2325,7 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Export) Msgsize() (s int) {
-	s = 3 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 10 + msgp.StringPrefixSize + len(z.OwnerName) + 6 + z.Table.Msgsize() + 10 + msgp.StringPrefixSize + len(z.TableName) + 7 + z.Format.Msgsize() + 3 + z.TS.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 8 + msgp.TimeSize + 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256)
+	s = 3 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 10 + msgp.StringPrefixSize + len(z.OwnerName) + 6 + z.Table.Msgsize() + 10 + msgp.StringPrefixSize + len(z.TableName) + 7 + z.Format.Msgsize() + 3 + z.TS.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 8 + msgp.TimeSize + 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 6 + msgp.DurationSize
 	return
 }
 
@@ -4296,8 +4603,8 @@ func (z Sections) Msgsize() (s int) {
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -4306,6 +4613,10 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Schedule == "" {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Doubt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4351,6 +4662,11 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Schedule"
 			o = append(o, 0xa8, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.Schedule)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Doubt"
+			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
+			o = msgp.AppendDuration(o, z.Doubt)
 		}
 	}
 	return
@@ -4429,6 +4745,12 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Schedule")
 				return
 			}
+		case "Doubt":
+			z.Doubt, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doubt")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4447,7 +4769,7 @@ func (z *Snapshot) Msgsize() (s int) {
 	for za0001 := range z.Tables {
 		s += z.Tables[za0001].Msgsize()
 	}
-	s += 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 8 + msgp.TimeSize + 9 + msgp.StringPrefixSize + len(z.Schedule)
+	s += 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 8 + msgp.TimeSize + 9 + msgp.StringPrefixSize + len(z.Schedule) + 6 + msgp.DurationSize
 	return
 }
 
@@ -4632,51 +4954,69 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
-	// string "Descriptor"
-	o = append(o, 0x87, 0xaa, 0x44, 0x65, 0x73, 0x63, 0x72, 0x69, 0x70, 0x74, 0x6f, 0x72)
-	o, err = z.Descriptor.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Descriptor")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	if z.DoubtTerm == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
-	// string "Now"
-	o = append(o, 0xa3, 0x4e, 0x6f, 0x77)
-	o, err = z.Now.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Now")
-		return
-	}
-	// string "Catalog"
-	o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x61, 0x6c, 0x6f, 0x67)
-	o, err = z.Catalog.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Catalog")
-		return
-	}
-	// string "Ranges"
-	o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
-	for za0001 := range z.Ranges {
-		o, err = z.Ranges[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Descriptor"
+		o = append(o, 0xaa, 0x44, 0x65, 0x73, 0x63, 0x72, 0x69, 0x70, 0x74, 0x6f, 0x72)
+		o, err = z.Descriptor.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Ranges", za0001)
+			err = msgp.WrapError(err, "Descriptor")
 			return
 		}
+		// string "Now"
+		o = append(o, 0xa3, 0x4e, 0x6f, 0x77)
+		o, err = z.Now.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Now")
+			return
+		}
+		// string "Catalog"
+		o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x61, 0x6c, 0x6f, 0x67)
+		o, err = z.Catalog.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Catalog")
+			return
+		}
+		// string "Ranges"
+		o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
+		for za0001 := range z.Ranges {
+			o, err = z.Ranges[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranges", za0001)
+				return
+			}
+		}
+		// string "MapVersion"
+		o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.MapVersion))
+		// string "LastNode"
+		o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x4e, 0x6f, 0x64, 0x65)
+		o, err = z.LastNode.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LastNode")
+			return
+		}
+		// string "LastKey"
+		o = append(o, 0xa7, 0x4c, 0x61, 0x73, 0x74, 0x4b, 0x65, 0x79)
+		o = msgp.AppendUint64(o, uint64(z.LastKey))
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "DoubtTerm"
+			o = append(o, 0xa9, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x54, 0x65, 0x72, 0x6d)
+			o = msgp.AppendUint64(o, z.DoubtTerm)
+		}
 	}
-	// string "MapVersion"
-	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.MapVersion))
-	// string "LastNode"
-	o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x4e, 0x6f, 0x64, 0x65)
-	o, err = z.LastNode.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "LastNode")
-		return
-	}
-	// string "LastKey"
-	o = append(o, 0xa7, 0x4c, 0x61, 0x73, 0x74, 0x4b, 0x65, 0x79)
-	o = msgp.AppendUint64(o, uint64(z.LastKey))
 	return
 }
 
@@ -4761,6 +5101,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.LastKey = KeyID(zb0004)
 			}
+		case "DoubtTerm":
+			z.DoubtTerm, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DoubtTerm")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4779,7 +5125,7 @@ func (z *State) Msgsize() (s int) {
 	for za0001 := range z.Ranges {
 		s += z.Ranges[za0001].Msgsize()
 	}
-	s += 11 + msgp.Uint64Size + 9 + z.LastNode.Msgsize() + 8 + msgp.Uint64Size
+	s += 11 + msgp.Uint64Size + 9 + z.LastNode.Msgsize() + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size
 	return
 }
 
@@ -5016,5 +5362,70 @@ func (z *Usage) Msgsize() (s int) {
 		s += z.Exports[za0002].Msgsize()
 	}
 	s += 7 + msgp.IntSize + 16 + msgp.IntSize + 5 + msgp.IntSize + 13 + msgp.Int64Size + 11 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Witness) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Node"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	// string "Ahead"
+	o = append(o, 0xa5, 0x41, 0x68, 0x65, 0x61, 0x64)
+	o = msgp.AppendDuration(o, z.Ahead)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Witness) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			bts, err = z.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Ahead":
+			z.Ahead, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ahead")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Witness) Msgsize() (s int) {
+	s = 1 + 5 + z.Node.Msgsize() + 6 + msgp.DurationSize
 	return
 }

@@ -10,7 +10,8 @@ import (
 // Command is one entry of the meta group's log. At most one field after Now is set;
 // with none, it only moves the clock.
 type Command struct {
-	Now base.Time
+	Now   base.Time
+	Doubt *Doubt `msg:",omitempty"` // goes with Now
 
 	// RaiseCeiling opens a new window of timestamps, and abandons any pin that is not ready.
 	RaiseCeiling bool           `msg:",omitempty"`
@@ -20,6 +21,7 @@ type Command struct {
 	FinishPin *FinishPin     `msg:",omitempty"`
 	// EvictPin ends every export and snapshot that uses a pin, to free disk space.
 	EvictPin base.Timestamp `msg:",omitempty"`
+	Witness  *Witness       `msg:",omitempty"`
 
 	Claim          *Claim     `msg:",omitempty"` // without a new pin
 	EndExport      *EndExport `msg:",omitempty"`

@@ -124,6 +124,9 @@ func (m *Machine) createExport(c Claim, ts base.Timestamp, table base.TableID, n
 	if named != nil && named.Deadline < e.Deadline {
 		e.Deadline, e.ExpiresAt = named.Deadline, named.ExpiresAt
 	}
+	if named != nil {
+		e.Doubt = max(0, e.Deadline.Sub(named.Deadline.Add(-named.Doubt)))
+	}
 	header := mustCompile(m.table(spec.Table).Definition).Header(spec.Format)
 	e.Size.Bytes += int64(len(header))
 	e.Size.Checksum += schema.Checksum(header)

@@ -35,6 +35,7 @@ type State struct {
 	MapVersion MapVersion
 	LastNode   base.NodeID
 	LastKey    KeyID
+	DoubtTerm  uint64 `msg:",omitempty"` // of the last [Doubt]
 }
 
 // Machine is the state machine. Only [Machine.Window] is safe for concurrent use.
@@ -100,6 +101,7 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	}
 	m.Now = max(m.Now, c.Now)
 	m.expireLeases()
+	m.doubtLeases(term, c.Doubt)
 	result := m.dispatch(term, &c)
 	return statemachine.Outcome{Reply: &result}
 }
@@ -117,6 +119,8 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.finishPin(c.FinishPin)
 	case c.EvictPin != 0:
 		m.evictPin(c.EvictPin)
+	case c.Witness != nil:
+		m.hearWitness(c.Witness)
 	case c.Claim != nil:
 		return m.claim(*c.Claim, 0)
 	case c.EndExport != nil:

@@ -5,18 +5,43 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
 // clock is a node's copy of the cluster's time. It runs on [boottime.Now] between heartbeats.
-type clock struct{ offset atomic.Int64 }
+type clock struct {
+	offset  atomic.Int64
+	known   atomic.Bool
+	counted atomic.Bool // it has been told the time since the process started
+}
 
 func (c *clock) now() base.Time { return base.Time(c.offset.Load()).Add(boottime.Now()) }
 
-func (c *clock) set(now base.Time) { c.offset.Store(int64(now.Add(-boottime.Now()))) }
+func (c *clock) set(now base.Time) {
+	c.offset.Store(int64(now.Add(-boottime.Now())))
+	c.known.Store(true)
+}
+
+// hear takes in a time that the leader read at some moment of a round trip that has just ended.
+// A clock that fits that is left alone, since an answer that was slow to come would otherwise set it back.
+func (c *clock) hear(told base.Time, roundTrip time.Duration) {
+	if c.counted.Load() {
+		told = min(max(c.now(), told), told.Add(roundTrip))
+	}
+	c.set(told)
+	c.counted.Store(true)
+}
+
+func (c *clock) reckoning() control.Reckoning {
+	if !c.known.Load() {
+		return control.Reckoning{}
+	}
+	return control.Reckoning{Time: c.now(), Counted: c.counted.Load()}
+}
 
 // resume guesses the cluster's time after a restart. This is the only place where the
-// wall clock counts, and a new meta leader never goes by one node's guess alone.
+// wall clock counts, and a new meta leader goes by one node's guess only if the cluster has no other node.
 func (c *clock) resume(epoch time.Time) {
 	if !epoch.IsZero() {
 		c.set(base.Time(time.Since(epoch)))

@@ -54,12 +54,13 @@ func (n *Node) heartbeatLoop(m *member) {
 func (n *Node) heartbeat(m *member, activity []meta.Activity) (heard, current bool) {
 	id, sent := n.folder.Identity(), boottime.Now()
 	hb := &control.Heartbeat{
-		Cluster: id.Cluster, Node: id.Node, Seq: m.host.Log.Seq(), Wall: time.Now(), Clock: n.clock.now(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
-		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity,
+		Cluster: id.Cluster, Node: id.Node, Seq: m.host.Log.Seq(), Wall: time.Now(), Clock: n.clock.reckoning(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
+		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: int64(sent) >= n.briefing.goodTo.Load(),
 	}
 	old := n.briefing.view.Load()
 	if old != nil {
 		hb.Catalog = old.Version
+		n.briefing.view.Store(n.upToNow(old))
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), heartbeatTries*n.meta.Patience())
 	defer cancel()
@@ -73,11 +74,14 @@ func (n *Node) heartbeat(m *member, activity []meta.Activity) (heard, current bo
 	case resp.Briefing.Stranger:
 		n.leave(old)
 	}
+	if resp.Briefing.Clock != 0 {
+		n.clock.hear(resp.Briefing.Clock, boottime.Now()-sent)
+	}
 	n.absorb(m, resp.Briefing)
 	if resp.Briefing.Clock == 0 {
 		return true, false
 	}
-	n.clock.set(resp.Briefing.Clock)
+	n.briefing.view.Store(n.upToNow(n.briefing.view.Load()))
 	// A map that lags does no harm, but a node that was away may have gaps in it until the last page.
 	current = len(resp.Briefing.Ranges) <= control.MapPage
 	if current || int64(sent) < n.briefing.goodTo.Load() {
@@ -104,7 +108,7 @@ func (n *Node) absorb(m *member, b *control.Briefing) {
 	if b.Catalog == nil {
 		return
 	}
-	view := meta.NewView(*b.Catalog)
+	view := n.upToNow(meta.NewView(*b.Catalog))
 	old := n.briefing.view.Swap(view)
 	n.exports.Prune(view)
 	if old != nil {
@@ -115,6 +119,14 @@ func (n *Node) absorb(m *member, b *control.Briefing) {
 		n.briefing.request() // the leader waits to hear that every node knows
 		m.keeper.Nudge()
 	}
+}
+
+// upToNow returns a view that serves no export past its lease, even if the meta group is slow to end it.
+func (n *Node) upToNow(view *meta.View) *meta.View {
+	if r := n.clock.reckoning(); r.Counted {
+		return view.At(r.Time)
+	}
+	return view
 }
 
 // sameTables reports whether two views have the same tables. Counting is

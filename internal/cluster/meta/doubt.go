@@ -1,0 +1,83 @@
+package meta
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// Doubt says that an outage may have been longer than the cluster's time allows for. That happens when all nodes have restarted,
+// and the wall clocks of those that are up disagree. Each lease then runs on, but is not served while it may have run out.
+type Doubt struct {
+	By     time.Duration
+	Absent []base.NodeID // any of these can settle it
+}
+
+// Witness is the word of a node that was absent when a [Doubt] arose.
+type Witness struct {
+	Node  base.NodeID
+	Ahead time.Duration // of the cluster's time, by that node's reckoning
+}
+
+// lapseSlack is how long the end of a lease may take to be logged, and to reach a node.
+const lapseSlack = 2 * time.Second
+
+// doubtLeases takes in a term's doubt, once.
+func (m *Machine) doubtLeases(term uint64, d *Doubt) {
+	if d == nil || term <= m.DoubtTerm {
+		return
+	}
+	m.DoubtTerm = term
+	m.Catalog.Witnesses = d.Absent
+	m.eachLease(func(_ *base.Time, doubt *time.Duration) { *doubt += d.By })
+}
+
+// hearWitness takes from each doubted lease the time that two clocks say it has lost.
+func (m *Machine) hearWitness(w *Witness) {
+	if !slices.Contains(m.Catalog.Witnesses, w.Node) {
+		return
+	}
+	m.Catalog.Witnesses = nil
+	m.eachLease(func(deadline *base.Time, doubt *time.Duration) {
+		*deadline, *doubt = deadline.Add(-min(max(w.Ahead, 0), *doubt)), 0
+	})
+	m.expireLeases()
+}
+
+func (m *Machine) eachLease(change func(deadline *base.Time, doubt *time.Duration)) {
+	for i := range m.Catalog.Exports {
+		if e := &m.Catalog.Exports[i]; e.Ended == "" {
+			change(&e.Deadline, &e.Doubt)
+		}
+	}
+	for i := range m.Catalog.Snapshots {
+		change(&m.Catalog.Snapshots[i].Deadline, &m.Catalog.Snapshots[i].Doubt)
+	}
+	m.changed()
+}
+
+// At returns a view in which the exports whose leases may have run out by now have lapsed. It may be v itself.
+func (v *View) At(now base.Time) *View {
+	lapses := func(e Export) bool { return e.Ended == "" && !e.Lapsed && e.Deadline.Add(lapseSlack-e.Doubt) <= now }
+	if !slices.ContainsFunc(v.Exports, lapses) {
+		return v
+	}
+	next := *v
+	next.Exports = slices.Clone(v.Exports)
+	for i, e := range next.Exports {
+		next.Exports[i].Lapsed = e.Lapsed || lapses(e)
+	}
+	return &next
+}
+
+// Refusal returns why an export may not be served, or nil.
+func (e *Export) Refusal() error {
+	switch {
+	case e.Ended != "":
+		return base.Expired(e.Ended)
+	case e.Lapsed:
+		return base.Errorf(base.Unavailable, "the lease of export %s may have run out, and the cluster has yet to settle that: ask again", e.ID)
+	}
+	return nil
+}

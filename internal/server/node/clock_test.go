@@ -1,0 +1,27 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func TestASlowAnswerDoesNotSetTheClockBack(t *testing.T) {
+	const day = 24 * time.Hour
+	var c clock
+	days := func() time.Duration { return time.Duration(c.now()).Round(day) / day }
+	must.Equal(t, "a new node's reckoning", c.reckoning(), control.Reckoning{})
+	c.resume(time.Now().Add(-50 * day))
+	must.Equal(t, "a guess is a count", c.reckoning().Counted, false)
+	c.hear(base.Time(10*day), 100*day)
+	must.Equal(t, "a guess gives way", days(), 10)
+	c.hear(base.Time(8*day), 5*day)
+	must.Equal(t, "a count that fits stays", days(), 10)
+	c.hear(base.Time(8*day), day)
+	must.Equal(t, "one that is ahead comes back", days(), 9)
+	c.hear(base.Time(12*day), day)
+	must.Equal(t, "one that is behind goes on", days(), 12)
+}
