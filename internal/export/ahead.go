@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 const (
@@ -68,24 +69,26 @@ func (f *File) renderAhead(ctx context.Context, offset int64, as form) {
 	for i := max(at, v.reached[id]) + 1; i <= at+reach && i < sections.Len() && v.running < maxSectionsAhead; i++ {
 		v.reached[id] = i
 		v.running++
-		go func() {
-			f.fillOwnPieces(header+sections.End(f.id.format, i-1), header+sections.End(f.id.format, i), as)
+		contain.Go(func() error {
+			return f.fillOwnPieces(header+sections.End(f.id.format, i-1), header+sections.End(f.id.format, i), as)
+		}, func(err error) {
+			s.logPanic(err)
 			v.mu.Lock()
 			defer v.mu.Unlock()
 			v.running--
-		}()
+		})
 	}
 }
 
 // fillOwnPieces caches the pieces between two offsets whose home is this node. It stops at the first failure, since a client that needs the piece will try again.
-func (f *File) fillOwnPieces(start, end int64, as form) {
+func (f *File) fillOwnPieces(start, end int64, as form) error {
 	s := f.service
 	ctx, cancel := context.WithTimeout(context.Background(), aheadTimeout)
 	defer cancel()
 	for start < end {
 		p, err := f.pieceAt(ctx, start)
 		if err != nil {
-			return
+			return err
 		}
 		req := f.request(p, as)
 		if start = p.end; s.supplier.Home(req.Span).ID != s.source.Self() {
@@ -93,11 +96,12 @@ func (f *File) fillOwnPieces(start, end int64, as form) {
 		}
 		b := s.ahead.TryGet()
 		if b == nil {
-			return
+			break
 		}
-		err = s.supplier.Prefetch(ctx, req, b)
+		err = contain.Call(func() error { return s.supplier.Prefetch(ctx, req, b) })
 		if b.Release(); err != nil {
-			return
+			return err
 		}
 	}
+	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/columns"
 	"github.com/quarrytide/tidemark/internal/format/delta"
 	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 var errNotAPiece = base.Errorf(base.BadRequest, "offset and length must be those of one listed piece")
@@ -41,7 +42,7 @@ func (f *File) SendDelta(
 	} else if p.start != start || p.end != end {
 		return errNotAPiece
 	}
-	reply, err := s.replies.get(ctx, replyID{f.id, start, xxh3.Hash128(question)}, func() (reply, error) { return f.reply(ctx, p, as, question) })
+	reply, err := f.awaitReply(ctx, p, as, question)
 	if err != nil {
 		return err
 	}
@@ -61,6 +62,22 @@ func (f *File) SendDelta(
 		f.renderAhead(ctx, end, as)
 	}
 	return nil
+}
+
+// awaitReply returns once ctx has ended, although a rendering that has begun for the reply goes on.
+func (f *File) awaitReply(ctx context.Context, p filePiece, as form, question []byte) (reply, error) {
+	var made reply
+	done := make(chan error, 1)
+	contain.Go(func() (err error) {
+		made, err = f.service.replies.get(ctx, replyID{f.id, p.start, xxh3.Hash128(question)}, func() (reply, error) { return f.reply(ctx, p, as, question) })
+		return err
+	}, func(err error) { done <- err })
+	select {
+	case err := <-done:
+		return made, err
+	case <-ctx.Done():
+		return reply{}, context.Cause(ctx)
+	}
 }
 
 func (f *File) reply(ctx context.Context, p filePiece, as form, question []byte) (r reply, err error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/cache"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/digest"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 // readAhead is how many pieces a reader fetches beyond the one that it is in.
@@ -154,7 +155,7 @@ func (r *reader) fetchAhead(ctx context.Context) {
 // start fetches the piece that holds offset. Given a buffer, it tries once. Otherwise it keeps trying,
 // and holds no buffer between attempts, so that a dead range does not keep memory from other readers.
 func (r *reader) start(ctx context.Context, offset int64, spare *piece.Buffer) *fetch {
-	leaveCached := r.verbatim
+	as, leaveCached := r.form, r.verbatim
 	ctx, cancel := context.WithCancel(ctx)
 	f, s := r.file, r.file.service
 	result := &fetch{cancel: cancel, done: make(chan struct{})}
@@ -162,15 +163,18 @@ func (r *reader) start(ctx context.Context, offset int64, spare *piece.Buffer) *
 		offset = r.only.start
 	}
 	attempt := func(round int, b *piece.Buffer) error {
-		p, err := f.pieceAt(ctx, offset)
-		if err == nil {
-			result.end.Store(p.end)
-			result.Obtained, err = f.load(ctx, p, r.form, round, b, leaveCached)
-		}
-		if err == nil {
+		var p filePiece
+		err := contain.Call(func() (err error) {
+			if p, err = f.pieceAt(ctx, offset); err == nil {
+				result.end.Store(p.end)
+				result.Obtained, err = f.load(ctx, p, as, round, b, leaveCached)
+			}
+			return err
+		})
+		if s.logPanic(err); err == nil {
 			result.at = p.start
 			length := result.Holds.Shape.Total
-			if r.columns {
+			if as.columns {
 				length = result.Holds.Tag.Bytes
 			}
 			result.end.Store(p.start + length)
@@ -182,20 +186,21 @@ func (r *reader) start(ctx context.Context, offset int64, spare *piece.Buffer) *
 		result.buffer, result.unread = b, b.Frames
 		return nil
 	}
-	go func() {
-		defer close(result.done)
+	contain.Go(func() error {
 		if spare != nil {
-			result.err = attempt(0, spare)
-			return
+			return attempt(0, spare)
 		}
-		result.err = f.retry(ctx, func(round int) error {
+		return f.retry(ctx, func(round int) error {
 			b, err := s.reading.Get(ctx)
 			if err != nil {
 				return err
 			}
 			return attempt(round, b)
 		})
-	}()
+	}, func(err error) {
+		result.err = err
+		close(result.done)
+	})
 	return result
 }
 
@@ -245,7 +250,7 @@ func (f *fetch) arrived() bool {
 	}
 }
 
-// discard stops a fetch and frees its buffer, without waiting for a disk that may be stuck.
+// discard stops a fetch and frees its buffer, without waiting for a rendering that has begun, or a disk that may be stuck.
 func (f *fetch) discard() {
 	f.cancel()
 	if !f.arrived() {

@@ -19,6 +19,7 @@ package export
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -35,6 +36,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/export/supply"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -109,7 +111,6 @@ func New(cfg Config) (*Service, error) {
 		log:         cfg.Logger,
 		codec:       codec,
 		unpacker:    unpacker{codec: codec, memory: cfg.Memory},
-		layouts:     layout.New(cfg.Source, cfg.Memory),
 		reading:     piece.NewPool(cfg.Memory.Bytes(readingPieces)),
 		ahead:       piece.NewPool(cfg.Memory.Bytes(aheadPieces)),
 		views:       make(chan *meta.View, 1),
@@ -125,6 +126,7 @@ func New(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.layouts = layout.New(dividing{cfg.Source, s.supplier}, cfg.Memory)
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	s.sweeper.Go(func() { s.sweep(ctx) })
@@ -133,6 +135,9 @@ func New(cfg Config) (*Service, error) {
 
 // TakeActivity returns the exports that clients have used since the last call.
 func (s *Service) TakeActivity() []meta.Activity { return s.activity.take() }
+
+// NoteUse records that a client has asked for an export's bytes, although it has been refused.
+func (s *Service) NoteUse(id meta.ExportID) { s.activity.note(id, 0) }
 
 // Prune drops what no active export in v can read, or is likely to build on. It returns before that is done.
 // It should see every view, since it also notes when keys appear.
@@ -172,8 +177,13 @@ func (s *Service) DropCache() {
 func (s *Service) Close() {
 	s.stop()
 	s.sweeper.Wait()
-	for _, c := range s.supplier.Caches() {
-		c.Close()
+	s.supplier.Close()
+}
+
+// logPanic reports an error if it is a panic, which a retry could otherwise hide.
+func (s *Service) logPanic(err error) {
+	if p, ok := errors.AsType[*contain.PanicError](err); ok {
+		s.log.Error("work on an export failed", "error", p)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 // watchEvery is well under the shortest idle limit, which is a second.
@@ -55,15 +56,13 @@ func (f *File) watch(ctx context.Context, request watched) *watch {
 		}
 	}
 	report()
-	go func() {
-		defer close(w.done)
+	contain.Go(func() error {
 		tick := time.NewTicker(watchEvery)
 		defer tick.Stop()
 		for {
 			select {
 			case <-w.ctx.Done():
-				request.interrupt()
-				return
+				return nil
 			case <-tick.C:
 			}
 			report()
@@ -73,7 +72,12 @@ func (f *File) watch(ctx context.Context, request watched) *watch {
 				w.cancel(base.Errorf(base.Unavailable, "part of the table could not be read for %v: try again", limit))
 			}
 		}
-	}()
+	}, func(err error) {
+		s.logPanic(err)
+		w.cancel(err)
+		request.interrupt()
+		close(w.done)
+	})
 	return w
 }
 

@@ -100,7 +100,10 @@ func (r *Router) Pieces(ctx context.Context, ts base.Timestamp, section base.Spa
 		if _, err := p.UnmarshalMsg(body); err != nil {
 			return nil, err
 		}
-		all, from = append(all, p.Extents...), p.End
+		// A piece is listed by the range in which it starts, and may reach over thousands of others.
+		if all, from = append(all, p.Extents...), p.End; len(all) > 0 {
+			from = max(from, all[len(all)-1].Span.End)
+		}
 	}
 	if !base.Tile(all, section) {
 		return nil, fmt.Errorf("the pieces at %s do not tile their section", ts)

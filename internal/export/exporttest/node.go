@@ -83,11 +83,13 @@ type rows struct {
 
 func (r rows) Span() base.Span { return r.span }
 
+func (r rows) Vacant() bool { return false }
+
 func (r rows) Written(base.Timestamp) ([]base.Key, bool) { return nil, true }
 
 func (r rows) LookUp([]base.Key, base.Timestamp, func(base.Key, schema.Row) error) error { return nil }
 
-func (r rows) Scan(part base.Span, yield func(base.Timestamp, schema.Row) error) error {
+func (r rows) Scan(part base.Span, _ func(int) error, yield func(base.Timestamp, schema.Row) error) error {
 	n, c := r.node, r.node.cluster
 	first, _ := slices.BinarySearch(c.keys, part.Start)
 	for i := first; i < len(c.Rows) && c.keys[i] < part.End; i++ {

@@ -16,11 +16,12 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 const (
-	// fetchTimeout bounds one request for sections or pieces.
+	// fetchTimeout bounds one request for sections or pieces, but not the scan that divides a long piece.
 	fetchTimeout = 10 * time.Second
 	// keptSections bounds the sections whose pieces a node remembers, over all instants: about 40 MB with
 	// ranges of the default size. A partner needs only those that it is in, and those that are rendered ahead of it.
@@ -91,15 +92,17 @@ func (l *Layouts) fetch(ctx context.Context, key part, whole base.Extent, list f
 	result := l.flights.DoChan(fmt.Sprintf("%d %d %x", key.TS, key.Table, key.section), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
 		defer cancel()
-		extents, err := list(ctx)
-		if err != nil {
-			return nil, err
-		}
-		t, err := newTiling(whole, extents)
-		if err == nil {
-			keep(t)
-		}
-		return t, err
+		return contain.Value(func() (*Tiling, error) {
+			extents, err := list(ctx)
+			if err != nil {
+				return nil, err
+			}
+			t, err := newTiling(whole, extents)
+			if err == nil {
+				keep(t)
+			}
+			return t, err
+		})
 	})
 	select {
 	case r := <-result:

@@ -30,6 +30,7 @@ const (
 	Rendering  Work = iota
 	Formatting      // scanning rows and making their text, which is then packed as columns
 	Scanning        // rows, which another node renders
+	Passing         // over rows that are later than the instant; it is charged, and not counted
 	Comparing
 	Inspecting
 	Unpacking
@@ -42,7 +43,7 @@ const (
 
 // nanosPerByte is about what each kind of work costs a core.
 var nanosPerByte = [workKinds]float64{
-	Rendering: 6, Formatting: 2.5, Scanning: 3, Comparing: 2, Inspecting: 1, Unpacking: 1.5, FromCache: 0.3, ToCache: 0.7,
+	Rendering: 6, Formatting: 2.5, Scanning: 3, Passing: 1, Comparing: 2, Inspecting: 1, Unpacking: 1.5, FromCache: 0.3, ToCache: 0.7,
 	ToPeer: float64(governor.SendCost), ToClient: float64(governor.SendCost),
 }
 
@@ -55,6 +56,7 @@ type Pacer struct {
 	counters [workKinds]prometheus.Counter
 	batches  [workKinds]atomic.Int64 // bytes that have not been paced yet
 	wire     atomic.Int64            // bytes sent to clients
+	tasks    sync.Map                // has each *task that is followed
 
 	mu       sync.Mutex
 	lastWire int64
@@ -91,6 +93,7 @@ func WithParty(ctx context.Context, party governor.Party) context.Context {
 
 // Send divides a transfer to a client or a peer into parts, and calls write for each part once the governor allows it.
 func (p *Pacer) Send(ctx context.Context, w Work, bytes int64, write func(from, to int64) error) error {
+	defer Waiting(ctx)()
 	return p.governor.Send(ctx, w.party(ctx), bytes, func(from, to int64) error {
 		p.count(w, to-from)
 		return write(from, to)
@@ -115,7 +118,9 @@ func (p *Pacer) WaitBatched(ctx context.Context, w Work, bytes int) error {
 // Flush counts the work in unfilled batches, and does not wait for it.
 func (p *Pacer) Flush() {
 	for w := range workKinds {
-		p.count(w, p.batches[w].Swap(0))
+		if bytes := p.batches[w].Swap(0); bytes > 0 {
+			p.count(w, bytes)
+		}
 	}
 }
 
@@ -131,6 +136,7 @@ func (p *Pacer) Charge(ctx context.Context, w Work, bytes int64) error {
 	if err := context.Cause(ctx); err != nil || bytes == 0 {
 		return err
 	}
+	defer Waiting(ctx)()
 	return p.governor.Wait(ctx, w.party(ctx), time.Duration(nanosPerByte[w]*float64(bytes)))
 }
 

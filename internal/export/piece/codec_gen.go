@@ -3,9 +3,9 @@
 package piece
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -325,8 +325,8 @@ func (z *Offer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -364,6 +364,15 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Stored)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Done.Rows)
+	o, err = z.Done.Size.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Done", "Size")
+		return
+	}
+	o = msgp.AppendBool(o, z.Divide)
 	return
 }
 
@@ -486,6 +495,48 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Done")
+			return
+		}
+		for zb0004 > 0 {
+			z.Done.Rows, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Done", "Rows")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			bts, err = z.Done.Size.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Done", "Size")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Divide, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Divide")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -500,15 +551,15 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Request) Msgsize() (s int) {
-	s = 1 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + z.Offer.Msgsize() + msgp.BoolSize
+	s = 1 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + z.Offer.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Done.Size.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendString(o, z.Failure)
 	o, err = z.End.MarshalMsg(o)
 	if err != nil {
@@ -550,6 +601,14 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Stored)
 	o = msgp.AppendInt64(o, z.RowSize)
 	o = msgp.AppendUint32(o, z.RowSum)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0003 := range z.Runs {
+		o, err = z.Runs[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -744,6 +803,27 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if cap(z.Runs) >= int(zb0006) {
+			z.Runs = (z.Runs)[:zb0006]
+		} else {
+			z.Runs = make([]base.Extent, zb0006)
+		}
+		for za0003 := range z.Runs {
+			bts, err = z.Runs[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Runs", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -766,7 +846,10 @@ func (z *Result) Msgsize() (s int) {
 	for za0002 := range z.Changes {
 		s += 1 + msgp.BytesPrefixSize + len(z.Changes[za0002].Key) + msgp.BytesPrefixSize + len(z.Changes[za0002].Text)
 	}
-	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size
+	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0003 := range z.Runs {
+		s += z.Runs[za0003].Msgsize()
+	}
 	return
 }
 

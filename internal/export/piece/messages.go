@@ -31,8 +31,15 @@ type Request struct {
 	// Only a piece's home sets these fields, in a request to a replica.
 	From   base.Key // where to begin
 	Offer  Offer
-	Stored bool // the home wants the stored rows, to render them itself, unless the replica can answer with edits
+	Stored bool  // the home wants the stored rows, to render them itself, unless the replica can answer with edits
+	Done   Tally // of the rows before From
+
+	// Divide says that the span is too long for a piece, and asks a replica for Runs in place of frames.
+	Divide bool
 }
+
+// Unfinished reports whether there may be rows from r.From on. The keys after a piece's last row can be any number of ranges.
+func (r Request) Unfinished() bool { return r.From < r.Span.End && r.Done.Rows < r.Want.Rows }
 
 // MaxRowBytes is more than the piece's rows take as they are stored. At worst a float has nine bytes there, and two in CSV.
 func (r Request) MaxRowBytes() int64 { return 6 * r.Want.Size.Bytes }
@@ -83,6 +90,9 @@ type Result struct {
 	Stored  bool
 	RowSize int64
 	RowSum  uint32
+
+	// Runs answer a request to divide. They are the rows, cut wherever [Parts] says, each with its first key and no end.
+	Runs []base.Extent
 }
 
 // Contents says what some frames hold: plain text, or a stack of patches on another instant's.

@@ -26,6 +26,12 @@ const (
 	MaxIndexBytes = 32 << 20
 )
 
+// MaxBytes is the most NDJSON that a piece may have. It is twice the largest size at which ranges cut their segments.
+const MaxBytes = 8 << 20
+
+// Parts reports whether rows that start at two offsets of a longer extent's NDJSON belong to different pieces.
+func Parts(a, b int64) bool { return a/(MaxBytes/2) != b/(MaxBytes/2) }
+
 // IndexSum extends the checksum of an index over more of it.
 func IndexSum(sum uint32, index []byte) uint32 { return crc32.Update(sum, castagnoli, index) }
 

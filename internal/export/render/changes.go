@@ -79,7 +79,7 @@ func (r *job) compare(ctx context.Context, old *indexCursor) (changes []piece.Ch
 		changes = append(changes, piece.Change{Key: next})
 		old.pass(untilRow, nil)
 	}
-	err = r.rows.Scan(r.req.Span, func(written base.Timestamp, row schema.Row) error {
+	err = r.scan(ctx, r.req.Span, 0, func(written base.Timestamp, row schema.Row) error {
 		key := r.keyOf(row)
 		for gone, ok := old.key(); ok && string(gone) < string(key); gone, ok = old.key() {
 			drop(gone)

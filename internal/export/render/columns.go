@@ -45,7 +45,7 @@ func (r *job) renderColumns(ctx context.Context, span base.Span) error {
 		text, paced = text[:0], 0
 		return err
 	}
-	err := r.rows.Scan(span, func(_ base.Timestamp, row schema.Row) error {
+	err := r.scan(ctx, span, r.done.Rows, func(_ base.Timestamp, row schema.Row) error {
 		start := len(text)
 		text = r.table.AppendLine(text, r.req.Format, row)
 		r.noteRow(r.keyOf(row), text[start:])

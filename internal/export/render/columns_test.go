@@ -22,7 +22,7 @@ type copies struct {
 	rows []schema.Row
 }
 
-func (c copies) Scan(_ base.Span, yield func(base.Timestamp, schema.Row) error) (err error) {
+func (c copies) Scan(_ base.Span, _ func(int) error, yield func(base.Timestamp, schema.Row) error) (err error) {
 	for i := 0; i < len(c.rows) && err == nil; i++ {
 		err = yield(1, c.rows[i])
 	}
@@ -56,7 +56,7 @@ func TestAPieceIsNeverLongerAsColumnsThanAsText(t *testing.T) {
 			r := job{
 				codec: codec, table: table, out: new(piece.Buffer),
 				pacer: pace.New(governor.Start(t.Context(), governor.Config{Dedicated: true}), metrics.New(nil, nil)),
-				req:   piece.Request{Format: base.CSV, Span: replica.Span(), Columns: asColumns, Want: piece.Tally{Size: base.Size{Bytes: int64(len(want))}}},
+				req:   piece.Request{Format: base.CSV, Span: replica.Span(), Columns: asColumns, Want: piece.Tally{Rows: int64(tc.rows), Size: base.Size{Bytes: int64(len(want))}}},
 			}
 			must.Get(r.run(t.Context(), replica))
 			must.Do(r.out.Frames.Check(int64(len(want))))

@@ -79,6 +79,18 @@ func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffe
 			return piece.Result{}, nil
 		}
 	}
+	if req.From != req.Span.Start { // a piece may span thousands of ranges that have none of its rows, and those need not queue
+		var vacant piece.Result
+		err := n.source.Scan(req.TS, req.Rest(), func(rows Rows) error {
+			if rows.Vacant() {
+				vacant.End = rows.Span().End
+			}
+			return nil
+		})
+		if err != nil || vacant.End != "" {
+			return vacant, err
+		}
+	}
 	return n.inSlot(ctx, func() (res piece.Result, err error) {
 		r := job{codec: n.codec, pacer: n.pacer, table: table, req: req, out: b}
 		err = n.source.Scan(req.TS, req.Rest(), func(rows Rows) (err error) {
@@ -91,7 +103,9 @@ func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffe
 
 // inSlot calls render once a scan slot is free.
 func (n *Renderer) inSlot(ctx context.Context, render func() (piece.Result, error)) (piece.Result, error) {
-	if err := n.scans.Acquire(ctx, 1); err != nil {
+	resume := pace.Waiting(ctx)
+	err := n.scans.Acquire(ctx, 1)
+	if resume(); err != nil {
 		return piece.Result{}, err
 	}
 	defer n.scans.Release(1)
@@ -123,7 +137,10 @@ type job struct {
 func (r *job) run(ctx context.Context, rows Rows) (res piece.Result, err error) {
 	defer r.borrowText()()
 	r.rows, r.prefix, r.key = rows, r.req.Span.Prefix(), []byte(base.RowKey(r.req.Span.Start.Table(), nil))
-	if r.req.Offer.List {
+	switch {
+	case r.req.Divide:
+		return r.divide(ctx)
+	case r.req.Offer.List:
 		return r.list(ctx)
 	}
 	rewind := r.out.Mark()
@@ -178,7 +195,7 @@ func (r *job) render(ctx context.Context, span base.Span, cutAt int) error {
 	if r.req.Columns {
 		return r.renderColumns(ctx, span)
 	}
-	err := r.rows.Scan(span, func(_ base.Timestamp, row schema.Row) error {
+	err := r.scan(ctx, span, r.done.Rows, func(_ base.Timestamp, row schema.Row) error {
 		if r.addRow(row); len(r.text) < cutAt {
 			return nil
 		}

@@ -28,9 +28,12 @@ type Source interface {
 // Rows is a span of a replica, at an instant.
 type Rows interface {
 	Span() base.Span
+	// Vacant reports whether the span is known, without a scan, to have no row.
+	Vacant() bool
 	// Scan yields the rows of a part of the span in key order, each with the time at which it was
-	// written. A row is valid only during the call. Scan stops at yield's first error.
-	Scan(part base.Span, yield func(written base.Timestamp, row schema.Row) error) error
+	// written. A row is valid only during the call. It tells passed the length of each later version that
+	// it has to read on the way. Scan stops at the first error of either.
+	Scan(part base.Span, passed func(bytes int) error, yield func(written base.Timestamp, row schema.Row) error) error
 	// LookUp yields, in order, keys that were all written between this instant and another, each with
 	// its row or nil. It is otherwise like Scan.
 	LookUp(keys []base.Key, other base.Timestamp, yield func(base.Key, schema.Row) error) error

@@ -27,7 +27,7 @@ func (r *job) copyRows(ctx context.Context) (piece.Result, error) {
 		}
 		return r.pacer.Wait(ctx, pace.Scanning, bytes)
 	}
-	err := r.rows.Scan(r.rows.Span(), func(_ base.Timestamp, row schema.Row) error {
+	err := r.scan(ctx, r.rows.Span(), 0, func(_ base.Timestamp, row schema.Row) error {
 		before := len(r.out.Rows)
 		r.out.Rows = append(binary.AppendUvarint(r.out.Rows, uint64(len(row))), row...)
 		if before/giveWayBytes < len(r.out.Rows)/giveWayBytes {
@@ -69,7 +69,7 @@ type storedRows struct {
 
 func (s storedRows) Span() base.Span { return s.span }
 
-func (s storedRows) Scan(_ base.Span, yield func(base.Timestamp, schema.Row) error) (err error) {
+func (s storedRows) Scan(_ base.Span, _ func(int) error, yield func(base.Timestamp, schema.Row) error) (err error) {
 	for at := 0; at < len(s.data) && err == nil; {
 		length, start := varint(s.data, at)
 		if start > len(s.data) || length > uint64(len(s.data)-start) {

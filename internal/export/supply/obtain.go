@@ -11,25 +11,27 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 // Load makes one attempt to put a piece into b: from its home, or failing that from the replicas.
 // If leaveCached is set and the piece is in this node's cache, it may leave it there instead.
+// Once it has begun to make the piece, it does not return just because ctx has ended.
 func (s *Supplier) Load(ctx context.Context, req piece.Request, b *piece.Buffer, leaveCached bool) (cache.Obtained, error) {
 	if home := s.Home(req.Span); home.ID != s.source.Self() {
 		borrow := func(ctx context.Context, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
 			return s.borrow(ctx, home, req, b)
 		}
-		if got, err := s.borrowed.Obtain(ctx, borrow, req, b, leaveCached); err == nil {
+		if got, err := s.borrowed.Obtain(ctx, s.lasting(borrow), req, b, leaveCached); err == nil {
 			return got, nil
 		}
 	}
-	return s.cache.Obtain(ctx, s.fill, req, b, leaveCached)
+	return s.cache.Obtain(ctx, s.lasting(s.fill), req, b, leaveCached)
 }
 
 // Prefetch puts a piece into this node's cache, unless it is there. b is room to work in.
 func (s *Supplier) Prefetch(ctx context.Context, req piece.Request, b *piece.Buffer) error {
-	_, err := s.cache.FillInTurn(ctx, s.fill, req, b)
+	_, err := s.cache.FillInTurn(ctx, s.lasting(s.fill), req, b)
 	return err
 }
 
@@ -41,7 +43,7 @@ func (s *Supplier) servePiece(ctx context.Context, req piece.Request, b *piece.B
 			return piece.Result{}, err
 		}
 	}
-	got, err := s.cache.Obtain(ctx, s.fill, req, b, false)
+	got, err := s.cache.Obtain(ctx, s.lasting(s.fill), req, b, false)
 	return piece.Result{End: req.Span.End, Tally: req.Want, Holds: got.Holds}, err
 }
 
@@ -97,7 +99,7 @@ func (s *Supplier) fill(ctx context.Context, req piece.Request, b *piece.Buffer)
 func (s *Supplier) assemble(ctx context.Context, req piece.Request, b *piece.Buffer) (whole piece.Result, err error) {
 	var renderers []base.NodeID
 	offered := req.Offer
-	for req.From < req.Span.End {
+	for req.Unfinished() {
 		part, node, err := s.renderAnywhere(ctx, req, b)
 		if err != nil {
 			return piece.Result{}, err
@@ -106,7 +108,7 @@ func (s *Supplier) assemble(ctx context.Context, req piece.Request, b *piece.Buf
 		whole.Holds = piece.PlainContents(req.TS, whole.Holds.Shape.Total+part.Holds.Shape.Total)
 		whole.Edited, whole.Edits = part.Edited, part.Edits // an edit is the only part
 		renderers = append(renderers, node)
-		req.From, req.Offer = part.End, piece.Offer{}
+		req.From, req.Done, req.Offer = part.End, whole.Tally, piece.Offer{}
 	}
 	if whole.Tally != req.Want || !whole.Edited && whole.Holds.Shape.Total != req.Want.Size.Bytes {
 		s.metrics.Mismatches.Inc()
@@ -212,7 +214,9 @@ func (s *Supplier) awaitReplica(ctx context.Context, node meta.Node, req piece.R
 	s.awaited.add(node.ID, 1)
 	defer s.awaited.add(node.ID, -1)
 	if node.ID == s.source.Self() {
-		return s.renderer.Render(ctx, req, b)
+		res, err := contain.Value(func() (piece.Result, error) { return s.renderer.Render(ctx, req, b) }) // so that the other replicas are asked
+		s.logPanic(err)
+		return res, err
 	}
 	if err := s.pacer.Wait(ctx, pace.ToPeer, len(req.Offer.IndexData)); err != nil {
 		return piece.Result{}, err

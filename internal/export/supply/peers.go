@@ -7,26 +7,31 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/system/contain"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // Nodes ask each other for frames with a POST whose body is a [piece.Request], after its length. The answer is a run
 // of big-endian 32-bit words. Zero means "still working"; any other is the length of a [piece.Result],
 // which follows, and then come the frames. So a busy peer can be told from a dead one within
-// a second, and is not given up on, which would only add to the load.
+// a second, and is not given up on, which would only add to the load. A call has no other limit on its time,
+// so a node whose disk is stuck falls silent too.
 const (
 	piecePath  = "/export/v4/piece"  // a whole, checked piece from its home
 	renderPath = "/export/v4/render" // the first part of a span from a replica
 
 	keepAliveEvery = 150 * time.Millisecond
 	firstPatience  = 900 * time.Millisecond // how long a peer may be silent; it grows with each round
-	callTimeout    = 12 * time.Second       // for a peer that keeps talking, but whose disk is stuck
+	stuckAfter     = 12 * time.Second       // for one step of work, or one write of an answer
 	suspectFor     = 3 * time.Second        // long enough for the cluster to notice a death
 )
 
@@ -35,6 +40,7 @@ var errSilent = errors.New("the peer went silent")
 // peers calls other nodes, and remembers which of them failed to answer lately.
 type peers struct {
 	client   *http.Client
+	live     func() []meta.Node
 	failedAt sync.Map // base.NodeID to the time.Time of the failure
 }
 
@@ -48,7 +54,8 @@ func (p *peers) suspected(node base.NodeID) bool {
 // call appends a peer's frames to b. After an error b is as it was.
 func (p *peers) call(ctx context.Context, node meta.Node, path string, req piece.Request, b *piece.Buffer) (piece.Result, error) {
 	rewind := b.Mark()
-	res, err := p.exchange(ctx, "http://"+node.Addr+path, req, b)
+	defer pace.Waiting(ctx)()
+	res, err := p.exchange(ctx, node, path, req, b)
 	switch {
 	case err != nil:
 		rewind()
@@ -61,14 +68,18 @@ func (p *peers) call(ctx context.Context, node meta.Node, path string, req piece
 	return res, err
 }
 
-func (p *peers) exchange(ctx context.Context, url string, req piece.Request, b *piece.Buffer) (res piece.Result, err error) {
-	ctx, cancelTimeout := context.WithTimeout(ctx, callTimeout)
-	defer cancelTimeout()
+func (p *peers) exchange(ctx context.Context, node meta.Node, path string, req piece.Request, b *piece.Buffer) (res piece.Result, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	patience := firstPatience * time.Duration(min(1+req.Round, 4))
-	silence := time.AfterFunc(patience, func() { cancel(errSilent) })
-	defer silence.Stop()
+	answer := &watchedReader{patience: firstPatience * time.Duration(min(1+req.Round, 4))}
+	answer.silence = time.AfterFunc(answer.patience, func() {
+		// Frames come at the pace of the peer's governor, with no words between them. So a peer that is up may pause for longer.
+		if reads := answer.reads.Load(); answer.begun.Load() && p.outwait(ctx, node.ID, func() bool { return answer.reads.Load() != reads }) {
+			return
+		}
+		cancel(errSilent)
+	})
+	defer answer.silence.Stop()
 
 	body := bytes.NewBuffer(piece.SpareIndexes.Grow(nil, 0))
 	if err := errors.Join(writeMessage(body, &req), writeIndex(body, req)); err != nil {
@@ -79,7 +90,7 @@ func (p *peers) exchange(ctx context.Context, url string, req piece.Request, b *
 			piece.SpareIndexes.Put(body.Bytes())
 		}
 	}()
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body.Bytes()))
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+node.Addr+path, bytes.NewReader(body.Bytes()))
 	if err != nil {
 		return res, err
 	}
@@ -91,7 +102,24 @@ func (p *peers) exchange(ctx context.Context, url string, req piece.Request, b *
 	if resp.StatusCode != http.StatusOK {
 		return res, fmt.Errorf("the peer answered %s", resp.Status)
 	}
-	return readAnswer(&watchedReader{resp.Body, silence, patience}, req, b)
+	answer.r = resp.Body
+	if err := readMessage(answer, &res); err != nil {
+		return res, err
+	}
+	answer.begun.Store(true)
+	return res, readPayloads(answer, req, res, b)
+}
+
+// outwait reports whether heard comes true within stuckAfter, and while a node stays up.
+func (p *peers) outwait(ctx context.Context, node base.NodeID, heard func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, stuckAfter)
+	defer cancel()
+	for !heard() {
+		if !slices.ContainsFunc(p.live(), func(n meta.Node) bool { return n.ID == node }) || wait.For(ctx, keepAliveEvery) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // watchedReader lets a timer fire only if a single read takes too long.
@@ -99,9 +127,12 @@ type watchedReader struct {
 	r        io.Reader
 	silence  *time.Timer
 	patience time.Duration
+	reads    atomic.Int64
+	begun    atomic.Bool // the result has come
 }
 
 func (w *watchedReader) Read(p []byte) (int, error) {
+	w.reads.Add(1)
 	w.silence.Reset(w.patience)
 	return w.r.Read(p)
 }
@@ -115,27 +146,48 @@ func (s *Supplier) peerHandler(buffers *piece.Pool, produce func(context.Context
 			http.Error(w, "malformed request: "+err.Error(), http.StatusBadRequest)
 			return
 		}
-		// The deadline frees the buffer if the peer stops reading. If no deadline can be set, the buffer is freed when the connection ends.
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(callTimeout))
+		ctx, unfollow := s.pacer.Follow(r.Context())
+		defer unfollow()
+		out := peerWriter{w}
 
-		var res piece.Result
-		stop := keepAlive(w)
-		b, err := buffers.Get(r.Context())
-		if err == nil {
-			defer b.Release()
-			res, err = produce(r.Context(), req, b)
-		}
-		for i := 0; i < len(res.Changes) && err == nil; i++ {
-			err = s.pacer.WaitBatched(r.Context(), pace.ToPeer, int(res.Changes[i].Size()))
-		}
-		stop()
-		if err != nil {
+		var b *piece.Buffer
+		defer func() {
+			if b != nil {
+				b.Release()
+			}
+		}()
+		res, err := contain.Value(func() (res piece.Result, err error) {
+			defer s.keepAlive(out)()
+			resume := pace.Waiting(ctx)
+			b, err = buffers.Get(ctx)
+			if resume(); err == nil {
+				res, err = produce(ctx, req, b)
+			}
+			for i := 0; i < len(res.Changes) && err == nil; i++ {
+				err = s.pacer.WaitBatched(ctx, pace.ToPeer, int(res.Changes[i].Size()))
+			}
+			return res, err
+		})
+		if s.logPanic(err); err != nil {
 			res = piece.Result{Failure: err.Error()}
 		}
-		if writeAnswer(w, res, b, func(payload []byte) error { return s.sendToPeer(r.Context(), w, payload) }) != nil {
+		if writeAnswer(out, res, b, func(payload []byte) error { return s.sendToPeer(ctx, out, payload) }) != nil {
 			panic(http.ErrAbortHandler)
 		}
 	}
+}
+
+// peerWriter flushes each write, and gives it a deadline that frees the buffer if the peer stops reading.
+type peerWriter struct{ w http.ResponseWriter }
+
+func (p peerWriter) Write(data []byte) (int, error) {
+	control := http.NewResponseController(p.w)
+	_ = control.SetWriteDeadline(time.Now().Add(stuckAfter)) // without one, the buffer is freed when the connection ends
+	n, err := p.w.Write(data)
+	if err != nil {
+		return n, err
+	}
+	return n, control.Flush()
 }
 
 func readRequest(body io.Reader) (req piece.Request, err error) {
@@ -152,27 +204,29 @@ func readRequest(body io.Reader) (req piece.Request, err error) {
 	return req, err
 }
 
-// keepAlive writes "still working" to w until stop is called.
-func keepAlive(w http.ResponseWriter) (stop func()) {
-	quit := make(chan struct{})
-	var running sync.WaitGroup
-	running.Go(func() {
+// keepAlive writes "still working" to w until stop is called, unless the request has lasted long and the node is stuck.
+func (s *Supplier) keepAlive(w io.Writer) (stop func()) {
+	began, quit, ended := time.Now(), make(chan struct{}), make(chan struct{})
+	contain.Go(func() error {
 		tick := time.NewTicker(keepAliveEvery)
 		defer tick.Stop()
 		for {
 			select {
 			case <-quit:
-				return
+				return nil
 			case <-tick.C:
 			}
-			if _, err := w.Write(make([]byte, 4)); err != nil || http.NewResponseController(w).Flush() != nil {
-				return
+			if time.Since(began) > stuckAfter && s.pacer.Stuck(stuckAfter) {
+				continue
+			}
+			if _, err := w.Write(make([]byte, 4)); err != nil {
+				return err
 			}
 		}
-	})
+	}, func(error) { close(ended) }) // the peer notices the silence
 	return func() {
 		close(quit)
-		running.Wait()
+		<-ended
 	}
 }
 

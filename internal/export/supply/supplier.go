@@ -4,6 +4,7 @@
 // Invariants:
 //   - No piece is cached or handed on before it has matched its totals.
 //   - A stack is handed on only for a client that is entitled to every instant in it.
+//   - Work on a piece ends when no export needs it, or when a node fails. It never ends because it has taken long.
 package supply
 
 import (
@@ -14,6 +15,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -76,6 +78,7 @@ type Supplier struct {
 	borrowed *cache.Cache // of other homes' pieces, while clients pass through them
 	peers    *peers
 	awaited  awaited
+	closed   atomic.Bool
 }
 
 // New returns a supplier with empty caches, and registers its handlers for peers.
@@ -94,7 +97,7 @@ func New(cfg Config) (*Supplier, error) {
 	}
 	s := &Supplier{
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
-		cache: own, borrowed: borrowed, peers: &peers{client: cfg.Peers},
+		cache: own, borrowed: borrowed, peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
 	}
 	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(homePieces)), s.servePiece))
 	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(renderPieces)), s.renderer.Render))

@@ -69,30 +69,27 @@ func writeAnswer(w io.Writer, res piece.Result, b *piece.Buffer, write func(payl
 	return err
 }
 
-// readAnswer reads a result, and appends what follows it to b.
-func readAnswer(body io.Reader, req piece.Request, b *piece.Buffer) (res piece.Result, err error) {
-	if err := readMessage(body, &res); err != nil {
-		return res, err
-	}
+// readPayloads appends to b what follows a result.
+func readPayloads(body io.Reader, req piece.Request, res piece.Result, b *piece.Buffer) (err error) {
 	kept := len(b.Frames)
 	// Frames of bytes that do not compress are a little longer than those bytes, and so is a stack.
 	if b.Frames, err = readPayload(body, &piece.SpareFrames, b.Frames, res.FrameSize, 2*req.Want.Size.Bytes+piece.MaxMessageBytes); err != nil {
-		return res, err
+		return err
 	}
 	if b.Index, err = readPayload(body, &piece.SpareIndexes, b.Index, res.IndexSize, piece.MaxIndexBytes); err != nil {
-		return res, err
+		return err
 	}
 	if b.Rows, err = readPayload(body, &piece.SpareFrames, b.Rows, res.RowSize, req.MaxRowBytes()); err != nil {
-		return res, err
+		return err
 	}
 	if piece.IndexSum(0, b.Rows) != res.RowSum {
-		return res, piece.ErrDamaged
+		return piece.ErrDamaged
 	}
 	// Reading to the end lets the connection be used again.
 	if _, err := io.Copy(io.Discard, body); err != nil {
-		return res, err
+		return err
 	}
-	return res, b.Frames[kept:].Check(res.Holds.Shape.Total)
+	return b.Frames[kept:].Check(res.Holds.Shape.Total)
 }
 
 // readPayload appends size bytes to dst.

@@ -193,7 +193,7 @@ func (h holding) check(m model, sum *figures) {
 	}
 }
 
-// auditHistory compares figures for a whole table, since a split leaves its bytes with the left half.
+// auditHistory compares figures for a whole table, since a split may share its bytes out by an estimate.
 func (w *world) auditHistory(table base.TableID) {
 	var holdings []holding
 	for _, g := range w.rangeGroups() {

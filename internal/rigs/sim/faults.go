@@ -88,7 +88,7 @@ func (w *world) asLeader(do func(*metaLeader)) func() {
 
 func (w *world) split() {
 	w.lastRange++
-	command := ranges.Command{Key: pick(w, w.keys...).encoded, Split: &ranges.Split{Right: w.lastRange}}
+	command := ranges.NewSplit(pick(w, w.keys...).encoded, w.lastRange)
 	if middle := w.owner(command.Key).witness.asRange().Report().Middle; middle != "" && w.chance(0.3) {
 		command.Key = middle
 	}

@@ -75,7 +75,7 @@ func (n *Node) splitAt(ctx context.Context, keys []base.Key) error {
 
 func (m *member) split(ctx context.Context, key base.Key) error {
 	for ctx.Err() == nil {
-		reply := m.Send(ctx, time.Second, ranges.Command{Key: key, Split: &ranges.Split{Right: control.NewRangeID()}})[0]
+		reply := m.Send(ctx, time.Second, ranges.NewSplit(key, control.NewRangeID()))[0]
 		if reply.Err == nil && reply.Status == ranges.OK {
 			return nil
 		}

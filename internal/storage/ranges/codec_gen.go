@@ -387,8 +387,8 @@ func (z *Clash) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -489,15 +489,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Split == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 1
-		o = append(o, 0x91)
+		// array header, size 2
+		o = append(o, 0x92)
 		o, err = z.Split.Right.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Split", "Right")
 			return
 		}
+		o = msgp.AppendBool(o, z.Split.DivideHistory)
 	}
 	o = msgp.AppendBool(o, z.Close)
+	o = msgp.AppendBool(o, z.Cuts)
 	return
 }
 
@@ -772,6 +774,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0006--; zb0006 == 0 {
 					break
 				}
+				z.Split.DivideHistory, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Split", "DivideHistory")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
 				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -787,6 +797,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Close, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Close")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cuts, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cuts")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -843,9 +861,9 @@ func (z *Command) Msgsize() (s int) {
 	if z.Split == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Split.Right.Msgsize()
+		s += 1 + z.Split.Right.Msgsize() + msgp.BoolSize
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1663,8 +1681,8 @@ func (z *Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -1675,8 +1693,8 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Ready)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
 	for za0001 := range z.Segments {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Segments[za0001].Start.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Segments", za0001, "Start")
@@ -1687,12 +1705,18 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Segments", za0001, "Totals")
 			return
 		}
+		o, err = z.Segments[za0001].Oldest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Segments", za0001, "Oldest")
+			return
+		}
 	}
 	o, err = z.Section.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Section")
 		return
 	}
+	o = msgp.AppendBool(o, z.Cuts)
 	return
 }
 
@@ -1772,6 +1796,14 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				bts, err = z.Segments[za0001].Oldest.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Segments", za0001, "Oldest")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1787,6 +1819,14 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		bts, err = z.Section.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Section")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cuts, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cuts")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1808,9 +1848,9 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Pin) Msgsize() (s int) {
 	s = 1 + z.TS.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Segments {
-		s += 1 + z.Segments[za0001].Start.Msgsize() + z.Segments[za0001].Totals.Msgsize()
+		s += 1 + z.Segments[za0001].Start.Msgsize() + z.Segments[za0001].Totals.Msgsize() + z.Segments[za0001].Oldest.Msgsize()
 	}
-	s += z.Section.Msgsize()
+	s += z.Section.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -2478,8 +2518,8 @@ func (z *Result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Start.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Start")
@@ -2488,6 +2528,11 @@ func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Totals.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Totals")
+		return
+	}
+	o, err = z.Oldest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Oldest")
 		return
 	}
 	return
@@ -2518,6 +2563,14 @@ func (z *Segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Oldest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Oldest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2532,7 +2585,7 @@ func (z *Segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Segment) Msgsize() (s int) {
-	s = 1 + z.Start.Msgsize() + z.Totals.Msgsize()
+	s = 1 + z.Start.Msgsize() + z.Totals.Msgsize() + z.Oldest.Msgsize()
 	return
 }
 
@@ -2675,13 +2728,14 @@ func (z Shelf) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Split) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Right.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Right")
 		return
 	}
+	o = msgp.AppendBool(o, z.DivideHistory)
 	return
 }
 
@@ -2702,6 +2756,14 @@ func (z *Split) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DivideHistory, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DivideHistory")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2716,7 +2778,7 @@ func (z *Split) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Split) Msgsize() (s int) {
-	s = 1 + z.Right.Msgsize()
+	s = 1 + z.Right.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -2764,8 +2826,8 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa8, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
 		for za0001 := range z.Segments {
-			// array header, size 2
-			o = append(o, 0x92)
+			// array header, size 3
+			o = append(o, 0x93)
 			o, err = z.Segments[za0001].Start.MarshalMsg(o)
 			if err != nil {
 				err = msgp.WrapError(err, "Segments", za0001, "Start")
@@ -2774,6 +2836,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			o, err = z.Segments[za0001].Totals.MarshalMsg(o)
 			if err != nil {
 				err = msgp.WrapError(err, "Segments", za0001, "Totals")
+				return
+			}
+			o, err = z.Segments[za0001].Oldest.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Segments", za0001, "Oldest")
 				return
 			}
 		}
@@ -2963,6 +3030,14 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					bts, err = z.Segments[za0001].Totals.UnmarshalMsg(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Segments", za0001, "Totals")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					bts, err = z.Segments[za0001].Oldest.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Segments", za0001, "Oldest")
 						return
 					}
 					if zb0003--; zb0003 == 0 {
@@ -3176,7 +3251,7 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *State) Msgsize() (s int) {
 	s = 3 + 11 + z.Descriptor.Msgsize() + 6 + z.Table.Msgsize() + 13 + msgp.Int64Size + 4 + z.Now.Msgsize() + 9 + msgp.ArrayHeaderSize
 	for za0001 := range z.Segments {
-		s += 1 + z.Segments[za0001].Start.Msgsize() + z.Segments[za0001].Totals.Msgsize()
+		s += 1 + z.Segments[za0001].Start.Msgsize() + z.Segments[za0001].Totals.Msgsize() + z.Segments[za0001].Oldest.Msgsize()
 	}
 	s += 13 + z.HighestWrite.Msgsize() + 14 + z.HighestDelete.Msgsize() + 9 + msgp.Uint64Size + 9 + msgp.ArrayHeaderSize
 	for za0002 := range z.Prepared {

@@ -10,7 +10,7 @@ import (
 //msgp:vartuple Command OnePhase Prepare Decide Commit Split Write Add TxnID Bounds Result Clash
 
 // Command is one entry of a range's log. It goes to the range that holds Key,
-// and at most one of the fields after Now is set.
+// and at most one of the fields from OnePhase to Close is set.
 type Command struct {
 	Key base.Key
 	Now base.Time // by the sender's copy of the cluster clock
@@ -27,6 +27,9 @@ type Command struct {
 	Unpin []base.Timestamp // these instants are over
 	Split *Split           // Key becomes the start of a range
 	Close bool             // the table has been deleted: take no more transactions
+
+	// Cuts goes with Arm: see [Pin]. Entries of disk formats 1 and 2 lack it.
+	Cuts bool
 
 	// Unhurried lets the leader hold the command back, to share a Raft round with the next. It is not logged.
 	Unhurried bool `msg:"-"`
@@ -99,7 +102,16 @@ type Commit struct {
 }
 
 // Split cuts a range in two. The left half keeps the range's id.
-type Split struct{ Right base.RangeID }
+type Split struct {
+	Right base.RangeID
+	// DivideHistory leaves each half only the buckets in which it has a version. Entries of disk formats 1 and 2 lack it, and give both halves all.
+	DivideHistory bool
+}
+
+// NewSplit returns the command that makes key the start of a new range.
+func NewSplit(key base.Key, right base.RangeID) Command {
+	return Command{Key: key, Split: &Split{Right: right, DivideHistory: true}}
+}
 
 // Write is all that a transaction does to one row: check its version, add to it, then replace it.
 type Write struct {

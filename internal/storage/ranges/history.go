@@ -49,8 +49,10 @@ func (s *State) shelfFor(b Bucket) Shelf {
 	return s.ownShelf(b.Newest)
 }
 
+// never is later than every timestamp.
+const never = ^base.Timestamp(0)
+
 func (s Shelf) whole() statemachine.Interval {
-	const never = ^base.Timestamp(0)
 	return statemachine.Interval{Start: Bucket{Shelf: s}.prefix(), End: Bucket{Shelf: s, Oldest: never, Newest: never}.prefix()}
 }
 
@@ -59,8 +61,8 @@ func (s Shelf) whole() statemachine.Interval {
 // them costs at most one range deletion however many there are.
 type Bucket struct {
 	Oldest, Newest base.Timestamp
-	// Bytes is the size of the versions as NDJSON. A split leaves the count with the left
-	// half: every pin in the bucket has both halves in one section, so they go together.
+	// Bytes is the size of the versions as NDJSON. A split may share it out by an estimate, but keeps
+	// the sum: every pin in the bucket has both halves in one section, so they go together.
 	Bytes int64
 	Shelf Shelf
 }

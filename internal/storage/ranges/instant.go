@@ -19,6 +19,7 @@ type Instant struct {
 	Span    base.Span
 	ts      base.Timestamp
 	buckets []Bucket         // all of the range's
+	later   []base.Span      // in order: those whose current rows were all written after the instant
 	unready []base.Timestamp // the pins that writes may still join
 	written keylog.Log
 }
@@ -34,12 +35,23 @@ func (r *Range) At(ts base.Timestamp) (Instant, bool) {
 			in.unready = append(in.unready, p.TS)
 		}
 	}
+	for i, s := range r.state.Segments {
+		if s.Oldest <= ts {
+			continue
+		}
+		span := extentOf(r.state.Segments, i, in.Span.End).Span
+		if last := len(in.later) - 1; last >= 0 && in.later[last].End == span.Start {
+			in.later[last].End = span.End
+		} else {
+			in.later = append(in.later, span)
+		}
+	}
 	return in, true
 }
 
 // Scan yields the rows of span, which must lie within the instant's, in key order.
 func (in Instant) Scan(view statemachine.Scanner, span base.Span, yield func(schema.Row) error) error {
-	return in.Read(view, span).Scan(span, func(_ base.Timestamp, row schema.Row) error { return yield(row) })
+	return in.Read(view, span).Scan(span, nil, func(_ base.Timestamp, row schema.Row) error { return yield(row) })
 }
 
 //msgp:ignore Reading
@@ -61,14 +73,49 @@ func (in Instant) Read(view statemachine.Scanner, span base.Span) *Reading {
 // Span returns the keys that can be scanned.
 func (r *Reading) Span() base.Span { return r.span }
 
-// Scan yields the rows of a part of the span in key order, each with the timestamp of its version.
-func (r *Reading) Scan(part base.Span, yield func(base.Timestamp, schema.Row) error) (err error) {
+// Vacant reports whether the span is known, without a scan, to have no row at the instant.
+func (r *Reading) Vacant() bool {
+	if len(r.in.unskipped(r.span)) > 0 {
+		return false
+	}
+	vacant := true
+	for _, b := range r.in.buckets {
+		if vacant && b.seenAt(r.in.ts) {
+			records := within(b.prefix(), r.span)
+			r.view.Scan(records.Start, records.End, func(_, _ []byte) bool {
+				vacant = false
+				return false
+			})
+		}
+	}
+	return vacant
+}
+
+// unskipped returns the parts of a span in which the instant may see current rows.
+func (in Instant) unskipped(span base.Span) (parts []base.Span) {
+	for _, later := range in.later {
+		if !later.Overlaps(span) {
+			continue
+		}
+		if span.Start < later.Start {
+			parts = append(parts, base.Span{Start: span.Start, End: later.Start})
+		}
+		span.Start = min(later.End, span.End)
+	}
+	if span.Start < span.End {
+		parts = append(parts, span)
+	}
+	return parts
+}
+
+// Scan yields the rows of a part of the span in key order, each with the timestamp of its version. It may have to read any number of
+// later versions in between. It tells passed, unless that is nil, the length of each, and stops at the first error of either function.
+func (r *Reading) Scan(part base.Span, passed func(bytes int) error, yield func(base.Timestamp, schema.Row) error) (err error) {
 	if r.old == nil {
 		r.old = r.history(0)
 	}
 	old := r.old[r.oldBefore(part.Start):r.oldBefore(part.End)]
-	rows := within(statemachine.RowSpace, part)
-	r.view.Scan(rows.Start, rows.End, func(key, value []byte) bool {
+	current := func(key, value []byte) bool {
 		for key = key[len(statemachine.RowSpace):]; len(old) > 0 && bytes.Compare(old[0].key, key) < 0; old = old[1:] {
 			if err = yield(old[0].TS, old[0].Row); err != nil {
 				return false
@@ -76,9 +123,16 @@ func (r *Reading) Scan(part base.Span, yield func(base.Timestamp, schema.Row) er
 		}
 		if v := decodeVersion(value); v.TS <= r.in.ts {
 			err = yield(v.TS, v.Row)
+		} else if passed != nil {
+			err = passed(len(key) + len(value))
 		}
 		return err == nil
-	})
+	}
+	for _, span := range r.in.unskipped(part) {
+		if rows := within(statemachine.RowSpace, span); err == nil {
+			r.view.Scan(rows.Start, rows.End, current)
+		}
+	}
 	for ; err == nil && len(old) > 0; old = old[1:] {
 		err = yield(old[0].TS, old[0].Row)
 	}
@@ -118,7 +172,7 @@ func (r *Reading) lookUp(key base.Key, yield func(base.Key, schema.Row) error) (
 		})
 	}
 	if !found {
-		err = r.Scan(base.Span{Start: key, End: key + "\x00"}, take)
+		err = r.Scan(base.Span{Start: key, End: key + "\x00"}, nil, take)
 	}
 	if err == nil && !found {
 		return yield(key, nil)

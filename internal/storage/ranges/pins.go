@@ -1,9 +1,11 @@
 package ranges
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 //msgp:vartuple Pin
@@ -23,6 +25,9 @@ type Pin struct {
 	// They become the instant's pieces, in the store, when the pin is ready.
 	Segments []Segment
 	Section  base.Extent // once ready: the range's span and totals at that moment
+
+	// Cuts has the pin's segments cut as they grow, and the range's own dated (see [Segment]) when they are cut.
+	Cuts bool
 }
 
 func (r *Range) pin(ts base.Timestamp) *Pin {
@@ -32,7 +37,7 @@ func (r *Range) pin(ts base.Timestamp) *Pin {
 	return nil
 }
 
-func (r *Range) arm(ts base.Timestamp) Result {
+func (r *Range) arm(ts base.Timestamp, cuts bool) Result {
 	if r.pin(ts) != nil {
 		return Result{}
 	}
@@ -42,7 +47,7 @@ func (r *Range) arm(ts base.Timestamp) Result {
 	}
 	r.state.LastArmed = ts
 	r.written.Begin(ts, base.Extent{Span: r.span(), Totals: sumOf(r.state.Segments)})
-	r.state.Pins = append(r.state.Pins, Pin{TS: ts, Segments: slices.Clone(r.state.Segments)})
+	r.state.Pins = append(r.state.Pins, Pin{TS: ts, Segments: slices.Clone(r.state.Segments), Cuts: cuts})
 	r.pinsChanged()
 	return Result{}
 }
@@ -73,9 +78,31 @@ func (r *Range) countForPins(key base.Key, ts base.Timestamp, change base.Totals
 		if p.Ready {
 			panic("a write at " + ts.String() + " came after the instant " + p.TS.String() + " was complete")
 		}
-		p.Segments[segmentOf(p.Segments, key)].Totals.Add(change)
+		j := segmentOf(p.Segments, key)
+		if p.Segments[j].Totals.Add(change); p.Cuts && p.Segments[j].outgrows(r.state.SegmentBytes) {
+			r.halvePiece(p, j)
+		}
 	}
 }
+
+// halvePiece cuts one of a pin's segments by the rows that the pin sees so far. A bulk load can put any number of them there before the pin is ready.
+func (r *Range) halvePiece(p *Pin, i int) {
+	whole, span := p.Segments[i], extentOf(p.Segments, i, r.span().End).Span
+	var left base.Totals
+	var at base.Key
+	// Its error only says that the key has been found.
+	_ = Instant{ts: p.TS, buckets: r.state.Buckets}.Scan(r.store, span, func(row schema.Row) error {
+		if whole.isHalvedBy(left) {
+			at = base.RowKey(span.Start.Table(), r.table.AppendKey(nil, row))
+			return errEnough
+		}
+		left.Add(r.table.Measure(row))
+		return nil
+	})
+	p.Segments = cut(p.Segments, i, at, left)
+}
+
+var errEnough = errors.New("the scan has gone far enough")
 
 // readyPins completes the sealed pins that no prepared write can join any more.
 func (r *Range) readyPins() {

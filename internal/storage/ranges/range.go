@@ -128,14 +128,14 @@ func (r *Range) dispatch(c *Command) statemachine.Outcome {
 			delete(r.decisions, txn)
 		}
 	case c.Arm != 0:
-		return r.answer(r.arm(c.Arm))
+		return r.answer(r.arm(c.Arm, c.Cuts))
 	case c.Seal != 0:
 		r.seal(c.Seal)
 		return r.await(c.Key, func() (Result, bool) { return r.sealed(c.Seal) })
 	case c.Unpin != nil:
 		r.unpin(c.Unpin)
 	case c.Split != nil:
-		result, child := r.split(c.Key, c.Split.Right)
+		result, child := r.split(c.Key, c.Split)
 		out := r.answer(result)
 		out.Child = child
 		return out

@@ -51,6 +51,8 @@ type rig struct {
 	db     *store.Store
 	buffer *store.Buffer
 	now    base.Time
+	// unsaved says that the buffer must be saved before the store is scanned.
+	unsaved bool
 }
 
 func openRig(t testing.TB, db *store.Store, state []byte) *rig {
@@ -67,7 +69,7 @@ func (r *rig) apply(c Command) statemachine.Outcome {
 		c.Key = r.span().Start
 	}
 	out := r.Apply(1, statemachine.Encode(nil, &c))
-	if out.Save {
+	if r.unsaved = r.unsaved || out.SaveBeforeScan; out.Save {
 		r.buffer.Commit()
 	}
 	return out
@@ -106,7 +108,7 @@ func (r *rig) write(ts base.Timestamp, writes ...Write) {
 
 func (r *rig) pinAt(ts base.Timestamp) base.Extent {
 	r.t.Helper()
-	r.expect(OK, Command{Arm: ts})
+	r.expect(OK, Command{Arm: ts, Cuts: true})
 	return r.expect(OK, Command{Seal: ts}).Section
 }
 
@@ -114,7 +116,7 @@ func (r *rig) release(ts ...base.Timestamp) { r.expect(OK, Command{Unpin: ts}) }
 
 // splitAt returns the right half, which shares the store.
 func (r *rig) splitAt(id int) *rig {
-	return openRig(r.t, r.db, r.apply(Command{Key: key(id), Split: &Split{Right: 3}}).Child.State)
+	return openRig(r.t, r.db, r.apply(NewSplit(key(id), 3+base.RangeID(id))).Child.State)
 }
 
 func (r *rig) wantRow(id int, want string) {

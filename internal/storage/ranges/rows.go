@@ -117,6 +117,6 @@ func (r *Range) replace(key base.Key, old Version, ts base.Timestamp, row schema
 		r.keep(key, old, ts, was.In[base.NDJSON].Bytes)
 	}
 	r.countForPins(key, ts, change)
-	r.count(key, change)
+	r.count(key, ts, change)
 	return now
 }

@@ -16,9 +16,19 @@ import (
 type Segment struct {
 	Start  base.Key
 	Totals base.Totals
+	// Oldest is no later than the version of any of its current rows. So a scan of an earlier
+	// instant passes over the segment unread, however many rows have been inserted since.
+	Oldest base.Timestamp
 }
 
 func (s Segment) bytes() int64 { return s.Totals.In[base.NDJSON].Bytes }
+
+func (s Segment) outgrows(bytes int64) bool { return s.bytes() > bytes && s.Totals.Rows >= 2 }
+
+// isHalvedBy reports whether the segment should be cut after its first rows, which have the given totals.
+func (s Segment) isHalvedBy(left base.Totals) bool {
+	return 2*left.In[base.NDJSON].Bytes >= s.bytes() || left.Rows == s.Totals.Rows-1
+}
 
 // segmentOf returns the index of the segment that holds key.
 func segmentOf(segments []Segment, key base.Key) int {
@@ -41,17 +51,14 @@ func sumOf(segments []Segment) (sum base.Totals) {
 }
 
 // count records a change to one row, and halves its segment if that has grown too large.
-func (r *Range) count(key base.Key, change base.Totals) {
+func (r *Range) count(key base.Key, ts base.Timestamp, change base.Totals) {
 	i := segmentOf(r.state.Segments, key)
 	s := &r.state.Segments[i]
 	s.Totals.Add(change)
-	if s.bytes() <= r.state.SegmentBytes || s.Totals.Rows < 2 {
+	if s.Oldest = min(s.Oldest, ts); !s.outgrows(r.state.SegmentBytes) {
 		return
 	}
-	whole := *s
-	left, at := r.measure(extentOf(r.state.Segments, i, r.span().End).Span, func(left base.Totals) bool {
-		return 2*left.In[base.NDJSON].Bytes >= whole.bytes() || left.Rows == whole.Totals.Rows-1
-	})
+	left, at := r.measure(extentOf(r.state.Segments, i, r.span().End).Span, s.isHalvedBy)
 	r.cut(i, at, left)
 	r.mergeSmallSegments()
 }
@@ -71,11 +78,36 @@ func (r *Range) measure(span base.Span, enough func(base.Totals) bool) (sum base
 }
 
 // cut starts a new segment at a key inside segment i, given the totals to its left.
-func (r *Range) cut(i int, at base.Key, left base.Totals) {
-	right := Segment{Start: at, Totals: r.state.Segments[i].Totals}
+func cut(segments []Segment, i int, at base.Key, left base.Totals) []Segment {
+	right := segments[i]
+	right.Start, segments[i].Totals = at, left
 	right.Totals.Sub(left)
-	r.state.Segments[i].Totals = left
-	r.state.Segments = slices.Insert(r.state.Segments, i+1, right)
+	return slices.Insert(segments, i+1, right)
+}
+
+// cut does that to one of the range's own segments, and dates both parts.
+func (r *Range) cut(i int, at base.Key, left base.Totals) {
+	r.state.Segments = cut(r.state.Segments, i, at, left)
+	r.date(i)
+	r.date(i + 1)
+}
+
+// date raises a segment's Oldest to the version of its oldest row, if that spares some pin a scan.
+func (r *Range) date(i int) {
+	s := &r.state.Segments[i]
+	pins := r.state.Pins[r.firstPinFrom(s.Oldest):] // those that have to scan it
+	if !slices.ContainsFunc(pins, func(p Pin) bool { return p.Cuts }) {
+		return
+	}
+	oldest, rows := never, within(statemachine.RowSpace, extentOf(r.state.Segments, i, r.span().End).Span)
+	r.store.Scan(rows.Start, rows.End, func(_, value []byte) bool {
+		oldest = min(oldest, decodeVersion(value).TS)
+		return oldest > pins[0].TS
+	})
+	if oldest > pins[0].TS {
+		// Until the buffer is saved, the store may have older versions than these, and lack their copies in history.
+		s.Oldest, r.saveBeforeScan = oldest, true
+	}
 }
 
 // boundaryAt makes key the start of a segment, and returns that segment's index.
@@ -96,6 +128,7 @@ func (r *Range) mergeSmallSegments() {
 	for _, s := range r.state.Segments[1:] {
 		if last := &merged[len(merged)-1]; last.bytes()+s.bytes() <= r.state.SegmentBytes/4 {
 			last.Totals.Add(s.Totals)
+			last.Oldest = min(last.Oldest, s.Oldest)
 		} else {
 			merged = append(merged, s)
 		}

@@ -9,7 +9,7 @@ import (
 
 // split gives the keys from at onwards to a new range. No row or history moves, since both are
 // filed by row key: only the state and the lists of pieces are divided.
-func (r *Range) split(at base.Key, id base.RangeID) (Result, *statemachine.Child) {
+func (r *Range) split(at base.Key, s *Split) (Result, *statemachine.Child) {
 	if at == r.span().Start {
 		return Result{}, nil
 	}
@@ -21,17 +21,74 @@ func (r *Range) split(at base.Key, id base.RangeID) (Result, *statemachine.Child
 	r.dividePieces(at)
 	whole := r.gather()
 	whole.Descriptor.Generation++
-	whole.Splits++
 
-	right := whole.part(base.Span{Start: at, End: r.span().End})
-	right.Descriptor.ID = id
-	right.Buckets = slices.Clone(right.Buckets)
-	for i := range right.Buckets {
-		right.Buckets[i].Bytes = 0
+	left, right := whole.part(base.Span{Start: r.span().Start, End: at}), whole.part(base.Span{Start: at, End: r.span().End})
+	right.Descriptor.ID = s.Right
+	if s.DivideHistory {
+		left.Buckets, right.Buckets = r.divideBuckets(&left, &right)
+	} else {
+		right.Buckets = slices.Clone(right.Buckets)
+		for i := range right.Buckets {
+			right.Buckets[i].Bytes = 0
+		}
 	}
-	r.index(whole.part(base.Span{Start: r.span().Start, End: at}))
+	// The left half goes on owning its shelves unless the right has a share of one.
+	if right.Splits++; !s.DivideHistory || slices.ContainsFunc(right.Buckets, func(b Bucket) bool { return whole.owns(b.Shelf) }) {
+		left.Splits++
+	}
+	r.index(left)
 	r.save = true
 	return Result{}, &statemachine.Child{Descriptor: right.Descriptor, State: statemachine.Encode(nil, &right)}
+}
+
+// measuredSegments bounds, in segments, the history that a split reads to find how many bytes of it go to the right half.
+const measuredSegments = 2
+
+// divideBuckets returns the buckets in which each half has a version. Any other would cost that half a deletion for nothing.
+// Where there is too much to measure, a bucket's bytes are shared out as the halves' current rows are.
+func (r *Range) divideBuckets(left, right *State) (lefts, rights []Bucket) {
+	type found struct {
+		left, right, unmeasured bool
+		rightBytes              int64
+	}
+	buckets := r.state.Buckets
+	all, halves := make([]found, len(buckets)), make([]statemachine.Interval, 0, 2*len(buckets))
+	for _, b := range buckets {
+		halves = append(halves, within(b.prefix(), left.Descriptor.Span), within(b.prefix(), right.Descriptor.Span))
+	}
+	allowance := measuredSegments * r.state.SegmentBytes
+	statemachine.ScanEach(r.store, halves, func(i int, _, value []byte) bool {
+		f := &all[i/2]
+		if i%2 == 0 {
+			f.left = true
+			return false
+		}
+		if f.right, f.unmeasured = true, allowance <= 0; !f.unmeasured {
+			bytes := r.table.Measure(decodeVersion(value).Row).In[base.NDJSON].Bytes
+			f.rightBytes, allowance = f.rightBytes+bytes, allowance-bytes
+		}
+		return f.left && !f.unmeasured
+	})
+
+	const parts = 1024
+	rightParts := parts * (1 + sumOf(right.Segments).In[base.NDJSON].Bytes) / (2 + sumOf(r.state.Segments).In[base.NDJSON].Bytes)
+	for i, b := range buckets {
+		f, moved := all[i], b
+		switch {
+		case f.right && !f.left:
+			f.rightBytes = b.Bytes
+		case f.unmeasured:
+			f.rightBytes = max(f.rightBytes, b.Bytes*rightParts/parts)
+		}
+		if moved.Bytes = min(f.rightBytes, b.Bytes); f.right {
+			rights = append(rights, moved)
+		}
+		// After an earlier estimate, it may count bytes that are another range's.
+		if b.Bytes -= moved.Bytes; f.left || b.Bytes > 0 {
+			lefts = append(lefts, b)
+		}
+	}
+	return lefts, rights
 }
 
 // part returns the state of some of the range's keys. span must begin at a segment.

@@ -27,6 +27,22 @@ type Peeker interface {
 	Peek(key string, yield func(value []byte))
 }
 
+// MultiScanner is a [Scanner] for which many scans cost less together than apart.
+type MultiScanner interface {
+	ScanEach(intervals []Interval, yield func(i int, key, value []byte) bool)
+}
+
+// ScanEach scans each interval in turn, until its end or until yield returns false. i is the interval's index.
+func ScanEach(s Scanner, intervals []Interval, yield func(i int, key, value []byte) bool) {
+	if multi, ok := s.(MultiScanner); ok {
+		multi.ScanEach(intervals, yield)
+		return
+	}
+	for i, in := range intervals {
+		s.Scan(in.Start, in.End, func(key, value []byte) bool { return yield(i, key, value) })
+	}
+}
+
 // Store is a machine's storage. Writes are visible to it at once, and reach the disk
 // together with the machine's state, or not at all. A store that cannot be read stops
 // the node, so there are no errors. Values are never empty, and never changed once set or got.

@@ -140,7 +140,29 @@ func (b *Buffer) sorted(keep func(key string) bool) []keyedWrite {
 
 // Scan implements [statemachine.Store].
 func (b *Buffer) Scan(start, end string, yield func(key, value []byte) bool) {
-	writes := b.sorted(func(key string) bool { return start <= key && key < end })
+	view := b.store.View()
+	defer view.Close()
+	b.merge(view, b.sorted(func(key string) bool { return start <= key && key < end }), start, end, yield)
+}
+
+// ScanEach implements [statemachine.MultiScanner].
+func (b *Buffer) ScanEach(intervals []statemachine.Interval, yield func(i int, key, value []byte) bool) {
+	if len(intervals) == 0 {
+		return
+	}
+	view := b.store.View()
+	defer view.Close()
+	writes := b.sorted(func(string) bool { return true })
+	from := func(key string) int {
+		return sort.Search(len(writes), func(i int) bool { return writes[i].key >= key })
+	}
+	for i, in := range intervals {
+		b.merge(view, writes[from(in.Start):from(in.End)], in.Start, in.End, func(key, value []byte) bool { return yield(i, key, value) })
+	}
+}
+
+// merge scans an interval of the store as the buffered writes in it leave it.
+func (b *Buffer) merge(view *View, writes []keyedWrite, start, end string, yield func(key, value []byte) bool) {
 	more := true
 	yieldWrite := func() {
 		if w := writes[0]; w.value != nil {
@@ -148,8 +170,6 @@ func (b *Buffer) Scan(start, end string, yield func(key, value []byte) bool) {
 		}
 		writes = writes[1:]
 	}
-	view := b.store.View()
-	defer view.Close()
 	view.Scan(start, end, func(key, value []byte) bool {
 		for more && len(writes) > 0 && writes[0].key < string(key) {
 			yieldWrite()
