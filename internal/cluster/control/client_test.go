@@ -40,6 +40,7 @@ func newOracleClient(t *testing.T, delay time.Duration) (c *Client, batches, iss
 		})
 	})
 	wire.Listen(listener)
+	wire.Identify(transport.Identity{Cluster: "test", Node: 1}, nil)
 	return NewClient(wire, func() []string { return []string{addr} }), batches, issued
 }
 

@@ -45,6 +45,8 @@ type Node struct {
 	Role NodeRole `msg:",omitempty" json:",omitempty"`
 	// PublicURL, if set, is what partners are given in place of URL. Several nodes may share one.
 	PublicURL string `msg:",omitempty" json:",omitempty"`
+	// Moves counts the changes of Addr. Of two reports of an address, the one with more moves is the later.
+	Moves uint32 `msg:",omitempty" json:",omitempty"`
 }
 
 // NodeRole is the job that a node has for its whole life.

@@ -3322,8 +3322,8 @@ func (z MapVersion) Msgsize() (s int) {
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Role == 0 {
 		zb0001Len--
@@ -3332,6 +3332,10 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.PublicURL == "" {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Moves == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3369,6 +3373,11 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "PublicURL"
 			o = append(o, 0xa9, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x55, 0x52, 0x4c)
 			o = msgp.AppendString(o, z.PublicURL)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Moves"
+			o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
+			o = msgp.AppendUint32(o, z.Moves)
 		}
 	}
 	return
@@ -3444,6 +3453,12 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PublicURL")
 				return
 			}
+		case "Moves":
+			z.Moves, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moves")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3458,7 +3473,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.Uint8Size + 10 + msgp.StringPrefixSize + len(z.PublicURL)
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.Uint8Size + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 6 + msgp.Uint32Size
 	return
 }
 

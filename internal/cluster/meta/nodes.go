@@ -56,7 +56,9 @@ func (m *Machine) staying() int {
 func (m *Machine) join(n Node) Result {
 	m.changed()
 	if known := find(m.Catalog.Nodes, func(o Node) bool { return o.Token == n.Token }); known != nil {
-		known.Addr, known.URL, known.PublicURL = n.Addr, n.URL, n.PublicURL
+		if n.Moves >= known.Moves {
+			known.Addr, known.Moves, known.URL, known.PublicURL = n.Addr, n.Moves, n.URL, n.PublicURL
+		}
 		return Result{Node: known.ID}
 	}
 	// A new store at an old address means that the old store is gone, so there is no need to wait for it to return.

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -17,44 +18,80 @@ const (
 	MethodMeta    transport.Method = 3 // a request to the meta group's leader
 	MethodPoke    transport.Method = 4 // the catalog has changed: send a heartbeat now
 	MethodRunning transport.Method = 5 // which of these attempts is the coordinator still running?
-	MethodVouch   transport.Method = 6 // what do you remember of me?
-	MethodInit    transport.Method = 7 // create the cluster
 	MethodObserve transport.Method = 8 // an export node asks for new entries, or for a snapshot
+
+	MethodVouch = transport.Open | 1 // who are you, and what do you remember of me?
+	MethodInit  = transport.Open | 2 // create the cluster
+	MethodGuest = transport.Open | 3 // ask the meta leader for me, since I am no member
 )
 
 // Book is a node's address book, with its best guess at who is alive.
 type Book struct {
 	Transport *transport.Transport
-	addrs     atomic.Pointer[map[base.NodeID]string]
+	places    atomic.Pointer[map[base.NodeID]place]
 	down      atomic.Pointer[[]base.NodeID]
+}
+
+// place is where a member is, as [meta.Node] has it.
+type place struct {
+	addr  string
+	moves uint32
+	lost  bool
 }
 
 // NewBook returns an empty book.
 func NewBook(t *transport.Transport) *Book {
 	b := &Book{Transport: t}
-	b.addrs.Store(&map[base.NodeID]string{})
+	b.places.Store(&map[base.NodeID]place{})
 	b.SetDown(nil)
 	return b
 }
 
-// Learn enters members' addresses. Entries are never removed, since ids are never reused.
+// Learn enters members' addresses, unless it has later ones. Entries are never removed, since ids are never reused.
 func (b *Book) Learn(members []meta.Node) {
 	for {
-		old := b.addrs.Load()
-		addrs := maps.Clone(*old)
+		old := b.places.Load()
+		places := maps.Clone(*old)
 		for _, n := range members {
-			if addrs[n.ID] = n.Addr; n.Lost {
-				addrs[n.ID] = "" // another store answers there now
+			p := places[n.ID]
+			if p.lost = n.Lost; n.Moves >= p.moves {
+				p.addr, p.moves = n.Addr, n.Moves
 			}
+			places[n.ID] = p
 		}
-		if b.addrs.CompareAndSwap(old, &addrs) {
+		if b.places.CompareAndSwap(old, &places) {
 			return
 		}
 	}
 }
 
-// Addr returns a node's address, or "" if it has none.
-func (b *Book) Addr(id base.NodeID) string { return (*b.addrs.Load())[id] }
+// Addr returns a node's address, or "" if it has none or another member answers there.
+func (b *Book) Addr(id base.NodeID) string {
+	p := (*b.places.Load())[id]
+	if p.lost || p.addr == "" {
+		return ""
+	}
+	if occupant := b.Transport.Occupant(p.addr); occupant != 0 && occupant != id {
+		return ""
+	}
+	return p.addr
+}
+
+// Admit says whether a member may be at addr. If it has moved there, the book follows it, but only once it has
+// stopped answering where it was. So a node never talks to both a folder and a copy of it.
+func (b *Book) Admit(id transport.Identity, addr string) error {
+	p, known := (*b.places.Load())[id.Node]
+	switch {
+	case !known || p.addr == addr:
+		return nil
+	case id.Moves <= p.moves:
+		return fmt.Errorf("node %d has moved to %s, so the folder at %s is out of date", id.Node, p.addr, addr)
+	case b.Addr(id.Node) != "" && b.Transport.Probe(p.addr):
+		return fmt.Errorf("node %d may still be running at %s, so it is not yet taken to be at %s", id.Node, p.addr, addr)
+	}
+	b.Learn([]meta.Node{{ID: id.Node, Addr: addr, Moves: id.Moves, Lost: p.lost}})
+	return nil
+}
 
 // SetDown records which nodes the meta leader has not heard from.
 func (b *Book) SetDown(ids []base.NodeID) { b.down.Store(&ids) }

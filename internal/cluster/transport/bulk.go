@@ -21,7 +21,7 @@ const (
 // give each request a context that ends when the transfer stalls.
 func (t *Transport) BulkClient() *http.Client { return t.bulkClient }
 
-// BulkMux returns the routes that only peers can reach.
+// BulkMux returns the routes that only members of this cluster can reach.
 func (t *Transport) BulkMux() *http.ServeMux { return t.bulkMux }
 
 func (t *Transport) startBulk() {
@@ -60,7 +60,15 @@ func (t *Transport) dialBulk(ctx context.Context, _, addr string) (_ net.Conn, e
 		return nil, err
 	}
 	c := tls.Client(raw, t.tls)
-	if err := t.shake(raw, func() error { return c.HandshakeContext(ctx) }); err != nil {
+	err = t.shake(raw, func() error {
+		stop := context.AfterFunc(ctx, func() { raw.Close() })
+		_, _, err := t.greet(c, connBulk, addr)
+		if !stop() {
+			return ctx.Err()
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	return c, nil

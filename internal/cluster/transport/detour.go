@@ -57,10 +57,11 @@ func decodeRelayed(b []byte) (r relayed, ok bool) {
 
 // The last byte of a relay's reply says what the rest is.
 const (
-	relayedReply  byte = iota
-	relayedError       // the text of the far node's error
-	relayedUnsent      // why the call was not passed on
-	relayedLost        // why no answer came
+	relayedReply    byte = iota
+	relayedError         // the text of the far node's error
+	relayedUnsent        // why the call was not passed on
+	relayedLost          // why no answer came
+	relayedTooLarge      // nothing: the far node's reply did not fit
 )
 
 func packOutcome(body []byte, err error) []byte {
@@ -68,6 +69,8 @@ func packOutcome(body []byte, err error) []byte {
 	switch {
 	case err == nil:
 		return append(body, relayedReply)
+	case errors.Is(err, ErrTooLarge):
+		return []byte{relayedTooLarge}
 	case remote:
 		return append([]byte(err.Error()), relayedError)
 	case errors.Is(err, ErrNotSent):
@@ -77,7 +80,7 @@ func packOutcome(body []byte, err error) []byte {
 }
 
 func unpackOutcome(via string, reply []byte, err error) ([]byte, error) {
-	if errors.Is(err, ErrNotSent) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+	if errors.Is(err, ErrNotSent) || errors.Is(err, ErrTooLarge) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return nil, err
 	}
 	if err != nil || len(reply) == 0 {
@@ -88,6 +91,8 @@ func unpackOutcome(via string, reply []byte, err error) ([]byte, error) {
 		return body, nil
 	case relayedError:
 		return nil, RemoteError(body)
+	case relayedTooLarge:
+		return nil, errReplyTooLarge
 	case relayedUnsent:
 		return nil, fmt.Errorf("%w on by %s: %s", ErrNotSent, via, body)
 	default:
@@ -131,7 +136,7 @@ func (t *Transport) requestVia(via string, r relayed, done func([]byte, error)) 
 // detourTo returns the relay for a peer that is down. If there is none, it tries out one of the connected peers.
 func (t *Transport) detourTo(addr string) (via string) {
 	t.mu.Lock()
-	p := t.peers[addr]
+	p := t.peers[target{addr: addr}]
 	if p == nil || p.link != nil {
 		t.mu.Unlock()
 		return ""
@@ -140,7 +145,7 @@ func (t *Transport) detourTo(addr string) (via string) {
 	if via = p.detour.via; via == "" && t.now() >= p.detour.probeAt {
 		p.detour.probeAt = t.now() + probeEvery
 		for _, other := range t.peers {
-			if other.connected() && other.addr != t.addr {
+			if other.connected() && !other.open && other.addr != t.addr {
 				candidates = append(candidates, other.addr)
 			}
 		}
@@ -162,7 +167,7 @@ func (t *Transport) detourTo(addr string) (via string) {
 func (t *Transport) replaceDetour(addr, old, via string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	p := t.peers[addr]
+	p := t.peers[target{addr: addr}]
 	if p == nil || p.link != nil || p.detour.via != old {
 		return false
 	}

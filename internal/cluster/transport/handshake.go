@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -47,42 +48,73 @@ func (t *Transport) shake(raw net.Conn, handshake func() error) error {
 	return nil
 }
 
-// dialLive connects to addr, and returns the link that has adopted the connection.
-func (t *Transport) dialLive(addr string) (*link, error) {
-	if addr == t.addr {
+// dialLive connects to a target, and returns the link that has adopted the connection.
+func (t *Transport) dialLive(to target) (*link, error) {
+	if to.addr == t.addr {
 		near, far := loopback()
-		server, err := t.serve(addr, far)
+		near.node = t.helloTo(to.addr).Node
+		server, err := t.serve(to, far)
 		if err != nil {
 			return nil, err
 		}
 		t.workers.Go(server.run)
-		return t.adopt(addr, near, true)
+		return t.adopt(to, near, true)
 	}
 
-	raw, err := dial(t.ctx, addr, connLive)
+	kind := connLive
+	if to.open {
+		kind = connOpen
+	}
+	raw, err := dial(t.ctx, to.addr, kind)
 	if err != nil {
 		return nil, err
 	}
 	var l *link
 	err = t.shake(raw, func() error {
 		c := t.secure(raw, tls.Client)
-		ours := hello{t.incarnation, t.addr, addr}
-		if _, err := c.stream.Write(ours.encode()); err != nil {
-			return explainHangUp(err)
-		}
-		theirs, err := readHello(c.stream)
+		ours, theirs, err := t.greet(c.stream, kind, to.addr)
 		if err != nil {
 			return err
 		}
-		c.incarnation = theirs.incarnation
-		if shareable(ours, theirs) {
-			l, err = t.agree(addr, c)
+		c.incarnation, c.node = theirs.incarnation, theirs.Node
+		if !to.open && shareable(ours, theirs) {
+			l, err = t.agree(to, c)
 		} else {
-			l, err = t.adopt(addr, c, true)
+			l, err = t.adopt(to, c, true)
 		}
 		return err
 	})
 	return l, err
+}
+
+// greet exchanges hellos and verdicts with the node that was dialled at addr.
+func (t *Transport) greet(stream io.ReadWriter, kind connKind, addr string) (ours, theirs hello, err error) {
+	ours = t.helloTo(addr)
+	if _, err := stream.Write(ours.encode()); err != nil {
+		return ours, theirs, explainHangUp(err)
+	}
+	if theirs, err = readHello(stream); err != nil {
+		return ours, theirs, err
+	}
+	if err := readVerdict(stream); err != nil {
+		return ours, theirs, err
+	}
+	refusal := t.judge(kind, ours, theirs)
+	_, err = stream.Write(appendVerdict(nil, refusal))
+	return ours, theirs, cmp.Or(refusal, err)
+}
+
+// welcome is the other end of greet.
+func (t *Transport) welcome(stream io.ReadWriter, kind connKind) (ours, theirs hello, err error) {
+	if theirs, err = readHello(stream); err != nil {
+		return ours, theirs, err
+	}
+	ours = t.helloTo(theirs.from)
+	refusal := t.judge(kind, ours, theirs)
+	if _, err := stream.Write(appendVerdict(ours.encode(), refusal)); refusal != nil || err != nil {
+		return ours, theirs, cmp.Or(refusal, err)
+	}
+	return ours, theirs, readVerdict(stream)
 }
 
 // explainHangUp adds the likely cause to an error of the TLS handshake. A node hangs up without a word on
@@ -95,21 +127,18 @@ func explainHangUp(err error) error {
 }
 
 // acceptLive is the other end of dialLive.
-func (t *Transport) acceptLive(raw net.Conn) (*link, error) {
+func (t *Transport) acceptLive(raw net.Conn, kind connKind) (*link, error) {
 	c := t.secure(raw, tls.Server)
-	theirs, err := readHello(c.stream)
+	ours, theirs, err := t.welcome(c.stream, kind)
 	if err != nil {
 		return nil, err
 	}
-	ours := hello{t.incarnation, t.addr, theirs.from}
-	if _, err := c.stream.Write(ours.encode()); err != nil {
-		return nil, err
+	c.incarnation, c.node = theirs.incarnation, theirs.Node
+	from := target{theirs.from, kind == connOpen}
+	if !from.open && shareable(theirs, ours) {
+		return t.agree(from, c)
 	}
-	c.incarnation = theirs.incarnation
-	if shareable(theirs, ours) {
-		return t.agree(theirs.from, c)
-	}
-	return t.serve(theirs.from, c)
+	return t.serve(from, c)
 }
 
 func (t *Transport) secure(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) *conn {
@@ -127,7 +156,7 @@ func shareable(dialer, acceptor hello) bool {
 // agree settles whether c becomes the pair's one connection. The end with the higher incarnation
 // decides alone, before c has carried a frame, so that two nodes that dial each other at once
 // neither lose nor reorder anything.
-func (t *Transport) agree(addr string, c *conn) (*link, error) {
+func (t *Transport) agree(to target, c *conn) (*link, error) {
 	const keep, drop = 1, 0
 	if t.incarnation < c.incarnation {
 		var verdict [1]byte
@@ -137,9 +166,9 @@ func (t *Transport) agree(addr string, c *conn) (*link, error) {
 		if verdict[0] != keep {
 			return nil, errDuplicate
 		}
-		return t.adopt(addr, c, true)
+		return t.adopt(to, c, true)
 	}
-	l, err := t.adopt(addr, c, false)
+	l, err := t.adopt(to, c, false)
 	if err != nil {
 		_, _ = c.stream.Write([]byte{drop}) // if this fails, the hang-up that follows tells the peer the same
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -31,8 +32,19 @@ type node struct {
 	hung   atomic.Int64 // calls of methodHang
 }
 
-// startAt starts a node that listens on l and advertises addr.
+var lastNode atomic.Uint32
+
+func admitAll(Identity, string) error { return nil }
+
+// startAt starts a member of the tests' cluster that listens on l and advertises addr.
 func startAt(t testing.TB, l net.Listener, addr string, secret []byte) *node {
+	n := startOutsider(t, l, addr, secret)
+	n.Identify(Identity{Cluster: "ours", Node: base.NodeID(lastNode.Add(1))}, admitAll)
+	return n
+}
+
+// startOutsider starts a node that has no cluster.
+func startOutsider(t testing.TB, l net.Listener, addr string, secret []byte) *node {
 	n := &node{Transport: must.Get(New(Config{Addr: addr, Secret: secret}))}
 	t.Cleanup(func() { n.Close() })
 	n.Handle(methodEcho, func(body []byte, reply func([]byte, error)) { reply(body, nil) })

@@ -22,14 +22,17 @@ const (
 	readBufferSize = 16 << 10 // one TLS record
 )
 
-var errQueueFull = errors.New("the send queue is full")
+var (
+	errQueueFull     = errors.New("the send queue is full")
+	errReplyTooLarge = fmt.Errorf("the request ran, but its reply is %w", ErrTooLarge)
+)
 
 // A link is the life of one live connection: its send queue, pending calls, reader and writer. It
 // exists before its connection, so that frames can wait for a dial, and it dies with it, so that
 // none is ever sent twice.
 type link struct {
-	t       *Transport
-	addr    string
+	t *Transport
+	target
 	conn    atomic.Pointer[conn] // set once, under t.mu
 	wake    chan struct{}        // the writer has work
 	gapOver *time.Timer          // likewise
@@ -65,7 +68,8 @@ func (l *link) sendLocked(h header, body []byte, limit int) error {
 	case l.cause != nil:
 		return l.cause
 	case len(body) > MaxBody:
-		return fmt.Errorf("a body of %d bytes is over the limit of %d", len(body), MaxBody)
+		l.t.log.Error("a message for a peer is too large to send", "addr", l.addr, "method", h.method, "bytes", len(body), "limit", MaxBody)
+		return fmt.Errorf("a body of %d bytes is %w, whose limit is %d", len(body), ErrTooLarge, MaxBody)
 	case len(l.queue)+headerSize+len(body) > limit:
 		return errQueueFull
 	}
@@ -183,29 +187,39 @@ func (l *link) dispatch(h header, body []byte) {
 	if !l.used.Load() {
 		l.used.Store(true)
 	}
-	switch handle := l.t.handlers[h.method].Load(); {
+	handle := l.t.handlers[h.method].Load()
+	if l.open && h.method&Open == 0 {
+		handle = nil
+	}
+	switch {
 	case h.kind == kindReply:
 		l.finish(h.id, body, nil)
 	case h.kind == kindError:
 		l.finish(h.id, nil, RemoteError(body))
+	case h.kind == kindTooLarge:
+		l.finish(h.id, nil, errReplyTooLarge)
 	case h.kind == kindRequest && handle == nil:
-		l.reply(h.id, nil, fmt.Errorf("%s has no handler for method %d", l.t.addr, h.method))
+		l.reply(h, nil, fmt.Errorf("%s has no handler for method %d", l.t.addr, h.method))
 	case h.kind == kindRequest:
-		(*handle)(body, func(body []byte, err error) { l.reply(h.id, body, err) })
+		(*handle)(body, func(body []byte, err error) { l.reply(h, body, err) })
 	case handle != nil:
 		(*handle)(body, nil)
 	}
 }
 
-func (l *link) reply(id callID, body []byte, err error) {
+func (l *link) reply(request header, body []byte, err error) {
 	if err == nil {
-		if err = l.send(header{kind: kindReply, id: id}, body, maxQueue); err == nil {
+		if err = l.send(header{kindReply, request.method, request.id}, body, maxQueue); err == nil {
 			return
 		}
 		err = fmt.Errorf("the request ran, but its reply was dropped: %w", err)
 	}
+	kind := kindError
+	if errors.Is(err, ErrTooLarge) && len(body) > MaxBody {
+		kind = kindTooLarge
+	}
 	// If this fails too, the caller sees its connection close or its timeout pass.
-	_ = l.send(header{kind: kindError, id: id}, []byte(err.Error()), maxQueueForErrors)
+	_ = l.send(header{kind, request.method, request.id}, []byte(err.Error()), maxQueueForErrors)
 }
 
 // close ends the link and fails its calls. Only the first cause counts.

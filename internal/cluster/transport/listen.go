@@ -88,9 +88,10 @@ func (t *Transport) acceptPeer(raw net.Conn, first []byte) {
 		}
 		if kind == connBulk {
 			bulk = tls.Server(raw, t.tls)
-			return bulk.Handshake()
+			_, _, err = t.welcome(bulk, kind)
+			return err
 		}
-		live, err = t.acceptLive(raw)
+		live, err = t.acceptLive(raw, kind)
 		return err
 	})
 	switch {

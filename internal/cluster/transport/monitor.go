@@ -117,7 +117,7 @@ func (l *link) tick() {
 	c := l.conn.Load()
 	if c == nil {
 		if l.redialTicks--; l.redialTicks == 0 {
-			l.t.markDown(l.addr, errSlowRedial)
+			l.t.markDown(l.target, errSlowRedial)
 		}
 		return
 	}
@@ -138,6 +138,8 @@ func (l *link) tick() {
 	l.mu.Unlock()
 	if dead {
 		l.close(errSilent)
+	} else if l.open && !ask {
+		l.t.forgetIfUnused(l)
 	}
 }
 

@@ -19,9 +19,9 @@ const (
 
 var errReplaced = errors.New("the peer has made a new connection")
 
-// peer is the state of one address. Its plain fields are guarded by Transport.mu.
+// peer is the state of one target. Its plain fields are guarded by Transport.mu.
 type peer struct {
-	addr     string
+	target
 	link     *link // where frames go; it may be waiting for its connection. Nil while the peer is down.
 	down     error // why link is nil
 	detour   detour
@@ -37,7 +37,7 @@ func (p *peer) connected() bool { return p.link != nil && p.link.conn.Load() != 
 func (t *Transport) Reachable(addr string) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	p := t.peers[addr]
+	p := t.peers[target{addr: addr}]
 	if p == nil {
 		return true
 	}
@@ -45,41 +45,44 @@ func (t *Transport) Reachable(addr string) bool {
 	return p.link != nil
 }
 
-// linkTo returns the link that takes frames for addr, or the reason why addr is down.
-func (t *Transport) linkTo(addr string) (*link, error) {
+// linkTo returns the link that takes frames for a target, or the reason why that is down.
+func (t *Transport) linkTo(to target) (*link, error) {
 	t.mu.RLock()
-	if p := t.peers[addr]; p != nil {
+	if p := t.peers[to]; p != nil {
 		defer t.mu.RUnlock()
 		p.lastUsed.Store(int64(t.now()))
 		return p.link, p.down
 	}
 	t.mu.RUnlock()
 
-	if len(addr) > maxAddr {
+	if len(to.addr) > maxAddr {
 		return nil, fmt.Errorf("the address is over the limit of %d bytes", maxAddr)
+	}
+	if !to.open && t.member.Load() == nil {
+		return nil, errNoMember
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.ctx.Err() != nil {
 		return nil, errClosed
 	}
-	p := t.peerLocked(addr)
+	p := t.peerLocked(to)
 	p.lastUsed.Store(int64(t.now()))
 	t.startDialingLocked(p, 0)
 	return p.link, p.down
 }
 
-func (t *Transport) peerLocked(addr string) *peer {
-	p := t.peers[addr]
+func (t *Transport) peerLocked(to target) *peer {
+	p := t.peers[to]
 	if p == nil {
-		p = &peer{addr: addr, link: t.newLinkLocked(addr), redial: make(chan struct{}, 1)}
-		t.peers[addr] = p
+		p = &peer{target: to, link: t.newLinkLocked(to), redial: make(chan struct{}, 1)}
+		t.peers[to] = p
 	}
 	return p
 }
 
-func (t *Transport) newLinkLocked(addr string) *link {
-	l := &link{t: t, addr: addr, wake: make(chan struct{}, 1), gapOver: time.NewTimer(0), calls: calls{pending: make(map[callID]call)}}
+func (t *Transport) newLinkLocked(to target) *link {
+	l := &link{t: t, target: to, wake: make(chan struct{}, 1), gapOver: time.NewTimer(0), calls: calls{pending: make(map[callID]call)}}
 	t.links[l] = struct{}{}
 	return l
 }
@@ -93,15 +96,15 @@ func (t *Transport) appendLinks(dst []*link) []*link {
 	return dst
 }
 
-// adopt makes c the connection to addr, and returns its link for the caller to run. Unless forced,
+// adopt makes c the connection to a target, and returns its link for the caller to run. Unless forced,
 // it keeps an existing connection to the same process instead, and returns errDuplicate.
-func (t *Transport) adopt(addr string, c *conn, force bool) (*link, error) {
+func (t *Transport) adopt(to target, c *conn, force bool) (*link, error) {
 	t.mu.Lock()
 	if t.ctx.Err() != nil {
 		t.mu.Unlock()
 		return nil, errClosed
 	}
-	p := t.peerLocked(addr)
+	p := t.peerLocked(to)
 	var old *link
 	if p.connected() {
 		old = p.link
@@ -112,7 +115,7 @@ func (t *Transport) adopt(addr string, c *conn, force bool) (*link, error) {
 		}
 	}
 	if p.link == nil || old != nil {
-		p.link = t.newLinkLocked(addr)
+		p.link = t.newLinkLocked(to)
 	}
 	l, wasDown := p.link, p.down != nil
 	p.down, p.detour = nil, detour{}
@@ -123,22 +126,22 @@ func (t *Transport) adopt(addr string, c *conn, force bool) (*link, error) {
 		old.close(errReplaced)
 	}
 	if wasDown {
-		t.log.Info("peer is reachable", "addr", addr)
+		t.log.Info("peer is reachable", "addr", to.addr)
 	}
 	return l, nil
 }
 
 // serve answers the requests that come on c, and sends none of its own there.
-func (t *Transport) serve(addr string, c *conn) (*link, error) {
+func (t *Transport) serve(to target, c *conn) (*link, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.ctx.Err() != nil {
 		return nil, errClosed
 	}
-	if p := t.peers[addr]; p != nil {
+	if p := t.peers[to]; p != nil {
 		wait.Signal(p.redial)
 	}
-	l := t.newLinkLocked(addr)
+	l := t.newLinkLocked(to)
 	l.conn.Store(c)
 	return l, nil
 }
@@ -148,7 +151,7 @@ func (t *Transport) serve(addr string, c *conn) (*link, error) {
 func (t *Transport) retire(l *link, cause error) {
 	t.mu.Lock()
 	delete(t.links, l)
-	p := t.peers[l.addr]
+	p := t.peers[l.target]
 	current := p != nil && p.link == l
 	silent := errors.Is(cause, errSilent)
 	switch {
@@ -159,7 +162,7 @@ func (t *Transport) retire(l *link, cause error) {
 		p.link, p.down = nil, cause
 		t.startDialingLocked(p, 0)
 	default:
-		p.link = t.newLinkLocked(p.addr)
+		p.link = t.newLinkLocked(p.target)
 		p.link.redialTicks = redialTicks
 		t.startDialingLocked(p, minBackoff)
 	}
@@ -185,7 +188,7 @@ func (t *Transport) keepDialing(p *peer, delay time.Duration) {
 	began := t.now()
 	for t.sleep(delay-rand.N(delay/2+1), p.redial) && t.shouldDial(p) {
 		delay = min(max(2*delay, minBackoff), maxBackoff)
-		l, err := t.dialLive(p.addr)
+		l, err := t.dialLive(p.target)
 		switch {
 		case err == nil:
 			t.workers.Go(l.run)
@@ -193,7 +196,7 @@ func (t *Transport) keepDialing(p *peer, delay time.Duration) {
 		case errors.Is(err, errDuplicate) && t.now()-began < handshakeTimeout:
 			// The duplicate connection that was chosen is about to arrive, or to be found dead.
 		default:
-			t.markDown(p.addr, err)
+			t.markDown(p.target, err)
 		}
 	}
 }
@@ -206,16 +209,30 @@ func (t *Transport) shouldDial(p *peer) bool {
 		return false
 	}
 	if p.link == nil && t.now()-time.Duration(p.lastUsed.Load()) > forgetAfter {
-		delete(t.peers, p.addr)
+		delete(t.peers, p.target)
 		return false
 	}
 	return true
 }
 
-// markDown records a failed dial, and fails the calls that waited for it.
-func (t *Transport) markDown(addr string, cause error) {
+// forgetIfUnused closes a link for the [Open] methods that nobody has asked for lately. Nodes use those only when they start.
+func (t *Transport) forgetIfUnused(l *link) {
 	t.mu.Lock()
-	p := t.peers[addr]
+	p := t.peers[l.target]
+	unused := p != nil && p.link == l && !p.dialing && t.now()-time.Duration(p.lastUsed.Load()) > forgetAfter
+	if unused {
+		delete(t.peers, l.target)
+	}
+	t.mu.Unlock()
+	if unused {
+		l.close(errClosed)
+	}
+}
+
+// markDown records a failed dial, and fails the calls that waited for it.
+func (t *Transport) markDown(to target, cause error) {
+	t.mu.Lock()
+	p := t.peers[to]
 	if p == nil || p.connected() {
 		t.mu.Unlock()
 		return

@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 // maxCorked bounds what a socket gathers for one system call.
@@ -73,10 +75,11 @@ func (s *socket) flushLocked() error {
 
 // conn is an authenticated live connection.
 type conn struct {
-	stream      net.Conn // the plain text
-	socket      *socket  // closing this never blocks, as closing TLS can
-	incarnation uint64   // the peer's
-	inMemory    bool     // to this process, so that its writes cost no packets
+	stream      net.Conn    // the plain text
+	socket      *socket     // closing this never blocks, as closing TLS can
+	incarnation uint64      // the peer's
+	node        base.NodeID // likewise
+	inMemory    bool        // to this process, so that its writes cost no packets
 }
 
 // loopback returns the two ends of a connection from this node to itself.

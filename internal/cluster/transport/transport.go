@@ -6,6 +6,7 @@
 //
 // Invariants:
 //   - Only holders of the cluster's secret are heard, and no check depends on the time of day.
+//   - Only the [Open] methods pass between nodes that have not admitted each other as members of one cluster.
 //   - A frame is written at most once. Frames to one address arrive in order, or not at all,
 //     except for calls that go round a cut link through a third node.
 //   - Every call ends exactly once. [ErrNotSent] means that the request never reached its addressee;
@@ -30,6 +31,18 @@ import (
 // Method selects the handler of a message or a call. Zero is the transport's own.
 type Method uint8
 
+// Open marks the methods that any holder of the secret may call, whether it is a member of this cluster, of another or of none.
+// They have connections of their own, and their bodies must say whom they are for.
+const Open Method = 0x80
+
+// target is where a connection leads, and whether it is for the [Open] methods or for all the others.
+type target struct {
+	addr string
+	open bool
+}
+
+func (m Method) at(addr string) target { return target{addr, m&Open != 0} }
+
 // MaxBody is the size of the largest message, request or reply.
 const MaxBody = 64 << 20
 
@@ -38,6 +51,9 @@ var (
 	ErrNotSent = errors.New("request not sent")
 	// ErrTimeout means that no reply came in time. It matches [context.DeadlineExceeded].
 	ErrTimeout = fmt.Errorf("no reply in time: %w", context.DeadlineExceeded)
+	// ErrTooLarge means that a request, or its reply, is over [MaxBody]. Sending it again cannot help.
+	// A request that is too large was not sent, and its error matches [ErrNotSent] too.
+	ErrTooLarge = errors.New("too large for a peer connection")
 
 	errClosed = errors.New("transport closed")
 )
@@ -79,6 +95,7 @@ type Transport struct {
 	log         *slog.Logger
 	started     time.Time
 
+	member      atomic.Pointer[membership] // nil until Identify
 	handlers    [256]atomic.Pointer[handler]
 	onRoundTrip atomic.Pointer[func(string, time.Duration)]
 	counters    counters
@@ -94,11 +111,11 @@ type Transport struct {
 	workers sync.WaitGroup
 
 	mu    sync.RWMutex // taken before any link's mu
-	peers map[string]*peer
+	peers map[target]*peer
 	links map[*link]struct{}
 }
 
-// New returns a Transport that can call at once, and can be called after [Transport.Listen].
+// New returns a Transport that can call at once, and can be called after [Transport.Listen]. See also [Transport.Identify].
 func New(cfg Config) (*Transport, error) {
 	if len(cfg.Addr) > maxAddr {
 		return nil, fmt.Errorf("address is %d bytes long, over the limit of %d", len(cfg.Addr), maxAddr)
@@ -114,7 +131,7 @@ func New(cfg Config) (*Transport, error) {
 		log:         cfg.Logger,
 		started:     time.Now(),
 		writeBudget: float64(max(leastWrites, writesPerCore*runtime.GOMAXPROCS(0))),
-		peers:       make(map[string]*peer),
+		peers:       make(map[target]*peer),
 		links:       make(map[*link]struct{}),
 	}
 	if t.log == nil {
@@ -143,7 +160,7 @@ func (t *Transport) OnRoundTrip(f func(addr string, rtt time.Duration)) {
 // Send queues a copy of a one-way message, which may yet be lost. It returns false if the message
 // is known to be undeliverable.
 func (t *Transport) Send(addr string, m Method, body []byte) bool {
-	l, err := t.linkTo(addr)
+	l, err := t.linkTo(m.at(addr))
 	return err == nil && l.send(header{kind: kindMessage, method: m}, body, maxQueue) == nil
 }
 
@@ -178,7 +195,7 @@ func (t *Transport) Call(ctx context.Context, addr string, m Method, body []byte
 
 func (t *Transport) request(addr string, m Method, body []byte, timeout time.Duration, done func([]byte, error)) (*link, callID, error) {
 	l, id, err := t.requestDirect(addr, m, body, timeout, done)
-	if err != nil {
+	if err != nil && m&Open == 0 && !errors.Is(err, ErrTooLarge) {
 		if via := t.detourTo(addr); via != "" {
 			return t.requestVia(via, relayed{addr, m, timeout, body}, done)
 		}
@@ -187,7 +204,7 @@ func (t *Transport) request(addr string, m Method, body []byte, timeout time.Dur
 }
 
 func (t *Transport) requestDirect(addr string, m Method, body []byte, timeout time.Duration, done func([]byte, error)) (*link, callID, error) {
-	l, err := t.linkTo(addr)
+	l, err := t.linkTo(m.at(addr))
 	if err != nil {
 		return nil, 0, notSent(addr, err)
 	}

@@ -81,11 +81,10 @@ func TestSizeLimits(t *testing.T) {
 	a, b := start(t), start(t)
 	huge := make([]byte, MaxBody+1)
 	b.Handle(methodNote, func(body []byte, reply func([]byte, error)) { reply(huge[:len(body)+1], nil) })
-	if _, err := a.Call(t.Context(), b.addr, methodNote, huge); !errors.Is(err, ErrNotSent) {
+	if _, err := a.Call(t.Context(), b.addr, methodNote, huge); !errors.Is(err, ErrNotSent) || !errors.Is(err, ErrTooLarge) {
 		t.Errorf("a request over the limit: %v", err)
 	}
-	var remote RemoteError
-	if _, err := a.Call(t.Context(), b.addr, methodNote, huge[:MaxBody]); !errors.As(err, &remote) {
+	if _, err := a.Call(t.Context(), b.addr, methodNote, huge[:MaxBody]); !errors.Is(err, ErrTooLarge) || errors.Is(err, ErrNotSent) {
 		t.Errorf("a request at the limit, with a reply over it: %v", err)
 	}
 
@@ -161,6 +160,7 @@ func TestOnlyHoldersOfTheSecretAreHeard(t *testing.T) {
 	a.BulkMux().HandleFunc("/", func(http.ResponseWriter, *http.Request) { t.Error("a stranger reached a bulk handler") })
 	for _, certs := range [][]tls.Certificate{stranger.tls.Certificates, nil} {
 		careless := must.Get(New(Config{Secret: testSecret}))
+		careless.Identify(Identity{Cluster: "ours"}, admitAll)
 		careless.tls = &tls.Config{Certificates: certs, InsecureSkipVerify: true}
 		if _, err := careless.Call(t.Context(), a.addr, methodEcho, nil); !errors.Is(err, ErrNotSent) {
 			t.Errorf("a careless stranger's call: %v", err)

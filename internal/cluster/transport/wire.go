@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 // The formats in this file are described in docs/formats-log-and-wire.md.
@@ -24,6 +26,7 @@ type connKind byte
 const (
 	connLive connKind = 'L'
 	connBulk connKind = 'B'
+	connOpen connKind = 'O' // live, for the [Open] methods
 )
 
 var errOtherRelease = errors.New("the peer runs another release, and all nodes of a cluster must run the same")
@@ -41,40 +44,72 @@ func readPreamble(r io.Reader) (connKind, error) {
 		return 0, errors.New("not a Tidemark peer")
 	case version != wireVersion:
 		return 0, fmt.Errorf("%w: it speaks wire version %d, and this node %d", errOtherRelease, version, wireVersion)
-	case kind != connLive && kind != connBulk:
+	case kind != connLive && kind != connBulk && kind != connOpen:
 		return 0, fmt.Errorf("unknown kind of connection %q", kind)
 	}
 	return kind, nil
 }
 
-// hello is what each end of a live connection says first.
+// hello is what each end of a connection says first.
 type hello struct {
 	incarnation uint64
-	from        string // the sender's advertised address
-	to          string // the address by which the sender knows the receiver
+	Identity
+	from string // the sender's advertised address
+	to   string // the address by which the sender knows the receiver
 }
 
 func (h hello) encode() []byte {
 	b := binary.LittleEndian.AppendUint64(nil, h.incarnation)
-	b = binary.LittleEndian.AppendUint16(b, uint16(len(h.from)))
-	b = binary.LittleEndian.AppendUint16(b, uint16(len(h.to)))
-	return append(append(b, h.from...), h.to...)
+	b = binary.LittleEndian.AppendUint32(b, uint32(h.Node))
+	b = binary.LittleEndian.AppendUint32(b, h.Moves)
+	return appendText(appendText(appendText(b, h.Cluster), h.from), h.to)
 }
 
-func readHello(r io.Reader) (hello, error) {
-	var b [12]byte
+func readHello(r io.Reader) (h hello, err error) {
+	var b [16]byte
 	if _, err := io.ReadFull(r, b[:]); err != nil {
 		return hello{}, err
 	}
-	from, to := int(binary.LittleEndian.Uint16(b[8:])), int(binary.LittleEndian.Uint16(b[10:]))
-	if max(from, to) > maxAddr {
-		return hello{}, fmt.Errorf("the peer sent an address of %d bytes", max(from, to))
+	h.incarnation = binary.LittleEndian.Uint64(b[:])
+	h.Node, h.Moves = base.NodeID(binary.LittleEndian.Uint32(b[8:])), binary.LittleEndian.Uint32(b[12:])
+	for _, text := range []*string{&h.Cluster, &h.from, &h.to} {
+		if *text, err = readText(r); err != nil {
+			return hello{}, err
+		}
 	}
-	addrs := make([]byte, from+to)
-	if _, err := io.ReadFull(r, addrs); err != nil {
-		return hello{}, err
+	return h, nil
+}
+
+// A verdict follows each end's reading of the other's hello. It is why that end refuses the connection, or empty.
+func appendVerdict(dst []byte, refusal error) []byte {
+	if refusal == nil {
+		return appendText(dst, "")
 	}
-	return hello{binary.LittleEndian.Uint64(b[:]), string(addrs[:from]), string(addrs[from:])}, nil
+	return appendText(dst, refusal.Error())
+}
+
+func readVerdict(r io.Reader) error {
+	refusal, err := readText(r)
+	if refusal != "" {
+		return fmt.Errorf("refused: %s", refusal)
+	}
+	return err
+}
+
+func appendText(dst []byte, text string) []byte {
+	return append(binary.LittleEndian.AppendUint16(dst, uint16(len(text))), text...)
+}
+
+func readText(r io.Reader) (string, error) {
+	var size [2]byte
+	if _, err := io.ReadFull(r, size[:]); err != nil {
+		return "", err
+	}
+	text := make([]byte, binary.LittleEndian.Uint16(size[:]))
+	if _, err := io.ReadFull(r, text); err != nil {
+		return "", err
+	}
+	return string(text), nil
 }
 
 type frameKind uint8
@@ -85,6 +120,7 @@ const (
 	kindReply
 	kindError
 	kindPing
+	kindTooLarge // in place of a reply
 )
 
 // callID pairs a reply with its request. It counts up from one on each connection.
@@ -114,7 +150,7 @@ func readHeader(r *bufio.Reader) (header, int, error) {
 	}
 	size := binary.LittleEndian.Uint32(b)
 	h := header{frameKind(b[4]), Method(b[5]), callID(binary.LittleEndian.Uint64(b[6:]))}
-	if h.kind < kindMessage || h.kind > kindPing || size > MaxBody || (h.kind == kindPing && size != pingSize) {
+	if h.kind < kindMessage || h.kind > kindTooLarge || size > MaxBody || (h.kind == kindPing && size != pingSize) {
 		return header{}, 0, fmt.Errorf("malformed frame of kind %d and %d bytes", h.kind, size)
 	}
 	_, err = r.Discard(headerSize)

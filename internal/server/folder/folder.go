@@ -34,6 +34,9 @@ type Identity struct {
 	Members []meta.Node `json:"members,omitempty"`
 
 	Role meta.NodeRole `json:"role,omitempty"`
+	// Addr is where the node last started, and Moves is how often that has changed since it joined.
+	Addr  string `json:"addr,omitempty"`
+	Moves uint32 `json:"moves,omitempty"`
 	// Epoch is when the cluster's clock began, by this machine's wall clock.
 	Epoch time.Time `json:"epoch,omitzero"`
 	// Birthmark detects a copied folder. It is the change time of a file that is never written again, which no copy can preserve.

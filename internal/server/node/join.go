@@ -36,25 +36,22 @@ type founding struct {
 var errExists = base.Errorf(base.AlreadyExists, "the cluster has already been created")
 
 func (n *Node) self() meta.Node {
-	return meta.Node{Addr: n.Addr, URL: n.URL, PublicURL: n.PublicURL.String(), Token: n.folder.Identity().Token, Role: n.folder.Role()}
+	id := n.folder.Identity()
+	return meta.Node{ID: id.Node, Addr: n.Addr, Moves: id.Moves, URL: n.URL, PublicURL: n.PublicURL.String(), Token: id.Token, Role: n.folder.Role()}
 }
 
 // join gives a new store its id: from the cluster if there is one, or else by being told to found it.
 func (n *Node) join(ctx context.Context) error {
 	n.Logger.Info("waiting to join a cluster, or for the init command")
 	for {
-		addrs := n.addresses(n.folder.Identity().Members)
-		for _, t := range n.askPeers(ctx, sample(addrs, joinSample)) {
-			if t.Cluster == "" {
-				continue
+		known := n.folder.Identity().Members
+		answers := n.askPeers(ctx, sample(n.addresses(known), joinSample))
+		if addr, err := clusterToJoin(answers, known); err != nil {
+			n.Logger.Error("cannot tell which cluster to join", "error", err)
+		} else if t := answers[addr]; addr != "" {
+			if resp, err := n.askVia(ctx, addr, t.Cluster, &control.Request{Command: &meta.Command{Join: new(n.self())}}); err == nil {
+				return n.folder.Update(func(id *folder.Identity) { id.Cluster, id.Node, id.Members = t.Cluster, resp.Result.Node, t.Members })
 			}
-			if err := n.folder.Update(func(id *folder.Identity) { id.Members = t.Members }); err != nil {
-				return err
-			}
-			if resp, err := n.askMeta(ctx, &control.Request{Command: &meta.Command{Join: new(n.self())}}); err == nil {
-				return n.folder.Update(func(id *folder.Identity) { id.Cluster, id.Node = t.Cluster, resp.Result.Node })
-			}
-			break
 		}
 		select {
 		case <-ctx.Done():

@@ -86,6 +86,7 @@ type Node struct {
 	clock     clock
 	briefing  briefing
 	governor  *governor.Governor
+	callers   callers
 
 	log       atomic.Pointer[raftlog.Log]
 	member    atomic.Pointer[member] // once it has joined
@@ -222,6 +223,7 @@ func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.identify()
 	close(n.joined)
 	return n.startMember(db)
 }
@@ -252,6 +254,9 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	if id.Removed {
 		return nil, fmt.Errorf("this node was removed from its cluster: empty %s to add it again", n.Dir)
 	}
+	if err := n.countMove(); err != nil {
+		return nil, err
+	}
 	disk, err := vfs.Default.GetDiskUsage(n.Dir)
 	if err != nil {
 		return nil, err
@@ -263,7 +268,10 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	}
 	log.Shrink(n.Memory.Scale)
 	n.log.Store(log)
-	if id.Node != 0 {
+	if id.Node != 0 && id.Format < firstFormatWithOwnMarks {
+		err = log.OutrunForeignMarks(id.Node)
+	}
+	if err == nil && id.Node != 0 {
 		err = n.proveCurrent(ctx)
 	}
 	if err == nil {

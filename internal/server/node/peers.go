@@ -13,6 +13,7 @@ func (n *Node) handlePeers() {
 	t := n.transport
 	t.Handle(route.MethodVouch, n.serveVouch)
 	t.Handle(route.MethodInit, n.serveInit)
+	t.Handle(route.MethodGuest, n.serveGuest)
 	t.Handle(route.MethodPoke, func([]byte, func([]byte, error)) { n.briefing.request() })
 	t.Handle(route.MethodMeta, func(body []byte, reply func([]byte, error)) { n.meta.Serve(body, reply, n.metaGuess) })
 	t.Handle(route.MethodRaft, func(frame []byte, _ func([]byte, error)) {

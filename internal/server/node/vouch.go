@@ -18,11 +18,13 @@ import (
 const (
 	vouchTime  = time.Second
 	retryPause = 100 * time.Millisecond
+	// firstFormatWithOwnMarks is the first disk format whose nodes hear only their own cluster.
+	firstFormatWithOwnMarks = 3
 )
 
 // serveVouch tells a starting node what this one remembers of it.
 func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
-	var asker base.NodeID
+	var asker vouchQuestion
 	log := n.log.Load()
 	if _, err := asker.UnmarshalMsg(body); err != nil || log == nil {
 		reply(nil, errStarting)
@@ -31,7 +33,10 @@ func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 	go func() {
 		id := n.folder.Identity()
 		_, stale := n.View()
-		t := peerInfo{id.Token, id.Cluster, id.Node, id.Members, stale == nil, log.Witnessed(asker), n.folder.Role()}
+		t := peerInfo{
+			Token: id.Token, Cluster: id.Cluster, Node: id.Node, Members: id.Members, Role: n.folder.Role(), Addr: n.Addr, Moves: id.Moves,
+			Serving: stale == nil, Seen: log.Witnessed(asker.Node), Callers: n.callers.note(asker, id.Cluster),
+		}
 		reply(statemachine.Encode(nil, &t), nil)
 	}()
 }
@@ -42,11 +47,12 @@ func (n *Node) askPeers(ctx context.Context, addrs []string) map[string]peerInfo
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	answers := map[string]peerInfo{}
+	id, answers := n.folder.Identity(), map[string]peerInfo{}
+	question := statemachine.Encode(nil, &vouchQuestion{id.Cluster, id.Node, n.Addr, hasMoved(id)})
 	for _, addr := range addrs {
 		asking.Go(func() {
 			var t peerInfo
-			body, err := n.transport.Call(ctx, addr, route.MethodVouch, statemachine.Encode(nil, n.folder.Identity().Node))
+			body, err := n.transport.Call(ctx, addr, route.MethodVouch, question)
 			if err == nil {
 				_, err = t.UnmarshalMsg(body)
 			}
@@ -66,32 +72,37 @@ func (n *Node) askPeers(ctx context.Context, addrs []string) map[string]peerInfo
 // acknowledged, so it must never act under its old name again.
 func (n *Node) proveCurrent(ctx context.Context) error {
 	id, seq, isCopy := n.folder.Identity(), n.log.Load().Seq(), n.folder.IsCopy()
-	members := id.Members
+	s := &search{cluster: id.Cluster, self: n.self(), members: slices.Clone(id.Members)}
 	for round := 1; ; round++ {
-		heard, serving, grew := map[base.NodeID]bool{id.Node: true}, false, false
-		for _, t := range n.askPeers(ctx, n.addresses(meta.StorageNode.Among(members))) {
-			if t.Cluster != id.Cluster || t.Node == id.Node || t.Role != meta.StorageNode {
+		heard, serving := map[base.NodeID]bool{id.Node: true}, false
+		answers := n.askPeers(ctx, n.addresses(meta.StorageNode.Among(s.members), s.leads()...))
+		fellows, settled, err := s.take(answers)
+		if err != nil {
+			return err
+		}
+		for _, t := range fellows {
+			if t.Role != meta.StorageNode {
 				continue
 			}
 			if t.Seen > seq {
 				return fmt.Errorf("%w: node %d saw its log reach %d, and it ends at %d", replica.ErrWentBack, t.Node, t.Seen, seq)
 			}
 			heard[t.Node], serving = true, serving || t.Serving
-			for _, m := range t.Members {
-				if !slices.ContainsFunc(members, func(o meta.Node) bool { return o.ID == m.ID }) {
-					members, grew = append(slices.Clip(members), m), true
-				}
-			}
 		}
-		if !grew && (serving || enoughWitnesses(members, heard, isCopy)) {
-			n.book.Learn(members)
+		// Until all the nodes of a copied cluster are up, an original could pass for one that has not moved.
+		silent := slices.DeleteFunc(slices.Clone(n.Join), func(addr string) bool { _, answered := answers[addr]; return answered })
+		mayMix := isCopy && hasMoved(id) && len(silent) > 0
+		if settled && (serving || enoughWitnesses(s.members, heard, isCopy) && !mayMix) {
+			if err := n.saveMembers(s.members); err != nil {
+				return err
+			}
 			if isCopy {
 				return n.folder.AcceptCopy()
 			}
 			return nil
 		}
 		if round%50 == 0 {
-			n.Logger.Warn("waiting for peers to confirm that this node's data is current", "heard", len(heard)-1, "copied", isCopy)
+			n.Logger.Warn("waiting for peers to confirm that this node's data is current", "heard", len(heard)-1, "copied", isCopy, "silent", silent)
 		}
 		if err := wait.For(ctx, retryPause); err != nil {
 			return err
@@ -113,9 +124,9 @@ func enoughWitnesses(members []meta.Node, heard map[base.NodeID]bool, isCopy boo
 	return missing == 0 || !isCopy && missing <= all/2 && missing < all-1
 }
 
-// addresses returns those of some members and of the nodes named at start, without repeats.
-func (n *Node) addresses(members []meta.Node) []string {
-	addrs := slices.Clone(n.Join)
+// addresses returns those of some members, those of the nodes named at start, and any more, without repeats.
+func (n *Node) addresses(members []meta.Node, more ...string) []string {
+	addrs := slices.Concat(n.Join, more)
 	for _, m := range members {
 		addrs = append(addrs, m.Addr)
 	}

@@ -26,6 +26,21 @@ func (l *Log) Witnessed(node base.NodeID) uint64 {
 	return l.marks.highest[node]
 }
 
+// OutrunForeignMarks mends the log of a node whose peers have taken another cluster's Seqs for its own, as those of disk formats 1 and 2 could.
+// Marks spread to every node, so the proof is a mark of this node itself that its Seq has not reached: no rollback leaves that.
+// The Seq then jumps beyond any such mark, and the node is not taken to have gone back.
+func (l *Log) OutrunForeignMarks(self base.NodeID) error {
+	const jump = 1 << 40 // a cluster that synced every millisecond would need 35 years
+	if l.Witnessed(self) <= l.Seq() {
+		return nil
+	}
+	if err := l.files.makeRoom(l.Seq()); err != nil {
+		return err
+	}
+	l.encoder.begin(l.Witnessed(self)+jump, l.files.floor, l.marks.unsaved())
+	return l.commit(true, nil)
+}
+
 type mark struct {
 	node base.NodeID
 	seq  uint64

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// A node that is not acting as a member cannot reach the meta leader. It has a member ask on its behalf.
+
+// guestMay reports whether a node that is no member may make a request.
+func guestMay(req *control.Request) bool { return req.Command != nil && req.Command.Join != nil }
+
+// askVia is [Node.askMeta] by way of the node at addr, which passes the request on only if it belongs to the cluster.
+func (n *Node) askVia(ctx context.Context, addr, cluster string, req *control.Request) (resp control.Response, err error) {
+	ctx, cancel := context.WithTimeout(ctx, metaTime+vouchTime)
+	defer cancel()
+	body, err := n.transport.Call(ctx, addr, route.MethodGuest, statemachine.Encode(nil, &guestRequest{cluster, statemachine.Encode(nil, req)}))
+	if err == nil {
+		_, err = resp.UnmarshalMsg(body)
+	}
+	if err == nil && resp.Result.Err != nil {
+		err = resp.Result.Err
+	}
+	return resp, err
+}
+
+func (n *Node) serveGuest(body []byte, reply func([]byte, error)) {
+	var guest guestRequest
+	var req control.Request
+	_, err := guest.UnmarshalMsg(body)
+	if err == nil {
+		_, err = req.UnmarshalMsg(guest.Request)
+	}
+	go func() {
+		switch {
+		case err != nil:
+			reply(nil, err)
+		case n.member.Load() == nil:
+			reply(nil, errStarting)
+		case guest.Cluster != n.folder.Identity().Cluster:
+			reply(nil, errors.New("the node belongs to another cluster"))
+		case !guestMay(&req):
+			reply(nil, errors.New("only a member may ask that"))
+		default:
+			resp, err := n.askMeta(context.Background(), &req)
+			if resp.Result.Err != nil {
+				err = nil // the guest finds the refusal in the response
+			}
+			reply(statemachine.Encode(nil, &resp), err)
+		}
+	}()
+}

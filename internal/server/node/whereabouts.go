@@ -1,0 +1,169 @@
+package node
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+)
+
+// The catalog has the members' addresses, but it can change only once they have found each other. So each store counts
+// its own changes of address, and of two reports of where a member is, the one with more moves is believed.
+
+// countMove records the address at which this store is starting.
+func (n *Node) countMove() error {
+	id := n.folder.Identity()
+	if id.Addr == n.Addr {
+		return nil
+	}
+	// A folder of an earlier format has its address only among the members'.
+	stayed := id.Addr == "" && slices.ContainsFunc(id.Members, func(m meta.Node) bool { return m.ID == id.Node && m.Addr == n.Addr })
+	return n.folder.Update(func(id *folder.Identity) {
+		if id.Addr = n.Addr; id.Node != 0 && !stayed {
+			id.Moves++
+		}
+	})
+}
+
+// hasMoved reports whether a store is at another address than its cluster last had for it.
+func hasMoved(id folder.Identity) bool {
+	return slices.ContainsFunc(id.Members, func(m meta.Node) bool { return m.ID == id.Node && m.Addr != id.Addr })
+}
+
+// saveMembers writes only if there is news, so that an ordinary start needs no room on the disk.
+func (n *Node) saveMembers(members []meta.Node) error {
+	if slices.Equal(members, n.folder.Identity().Members) {
+		return nil
+	}
+	return n.folder.Update(func(id *folder.Identity) { id.Members = members })
+}
+
+// identify opens the transport to the other members, once this store has been vouched for or has joined.
+func (n *Node) identify() {
+	id := n.folder.Identity()
+	n.book.Learn(append(slices.Clone(id.Members), n.self()))
+	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Node: id.Node, Moves: id.Moves}, n.book.Admit)
+}
+
+// clusterToJoin returns the address of a node whose cluster a new store should join, or "" if no answer names one.
+// A store that replaces one that was set aside knows some members, and joins no cluster but theirs.
+func clusterToJoin(answers map[string]peerInfo, known []meta.Node) (string, error) {
+	isKnown := func(m meta.Node) bool {
+		return slices.ContainsFunc(known, func(o meta.Node) bool { return o.Token == m.Token })
+	}
+	chosen := ""
+	for addr, t := range answers {
+		switch {
+		case t.Cluster == "" || len(known) > 0 && !slices.ContainsFunc(t.Members, isKnown):
+		case chosen != "" && answers[chosen].Cluster != t.Cluster:
+			return "", fmt.Errorf("the nodes at %s and %s belong to different clusters, so take one of them out of --join", min(chosen, addr), max(chosen, addr))
+		case chosen == "" || t.Serving && !answers[chosen].Serving:
+			chosen = addr
+		}
+	}
+	return chosen, nil
+}
+
+// callers holds the addresses from which members have asked to be vouched for.
+type callers struct {
+	mu    sync.Mutex
+	addrs map[base.NodeID]string
+}
+
+// note records a member that has moved, and returns the addresses of all such.
+func (c *callers) note(q vouchQuestion, cluster string) []string {
+	if !q.Moved || q.Cluster != cluster {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.addrs == nil {
+		c.addrs = map[base.NodeID]string{}
+	}
+	c.addrs[q.Node] = q.Addr
+	return slices.Collect(maps.Values(c.addrs))
+}
+
+// search is what a starting member has found out about where the others are.
+type search struct {
+	cluster string
+	self    meta.Node
+	members []meta.Node // in which its own entry stays as it was saved
+	callers []string    // other members that have moved, and that --join may not name
+}
+
+// leads returns the addresses to ask, besides those of the storage nodes and of --join.
+func (s *search) leads() []string {
+	if i := s.index(s.self.ID); i >= 0 {
+		return append(slices.Clone(s.callers), s.members[i].Addr)
+	}
+	return s.callers
+}
+
+func (s *search) index(id base.NodeID) int {
+	return slices.IndexFunc(s.members, func(m meta.Node) bool { return m.ID == id })
+}
+
+// take learns from one round of answers, and returns those of the other members. If settled is false, the round
+// has shown more to ask or two claims to one id, and the node must not start on it. An error means that it must not start at all.
+func (s *search) take(answers map[string]peerInfo) (fellows []peerInfo, settled bool, err error) {
+	byID := map[base.NodeID]peerInfo{}
+	settled = true
+	for _, t := range answers {
+		switch other, seen := byID[t.Node]; {
+		case t.Cluster != s.cluster:
+		case t.Node == s.self.ID && t.Addr != s.self.Addr:
+			return nil, false, fmt.Errorf("node %d is running at %s too, so one of the two folders is a copy: stop that node, or empty this folder", t.Node, t.Addr)
+		case seen && other.Addr != t.Addr:
+			settled = false
+		case t.Node != s.self.ID:
+			byID[t.Node] = t
+		}
+	}
+	if !settled {
+		return nil, false, nil
+	}
+	before, leads := slices.Clone(s.members), len(s.callers)
+	for _, t := range byID {
+		for _, m := range t.Members {
+			if err := s.learn(m); err != nil {
+				return nil, false, err
+			}
+		}
+		s.callers = append(s.callers, t.Callers...)
+	}
+	for _, t := range byID {
+		i := s.index(t.Node)
+		if i >= 0 && t.Moves < s.members[i].Moves {
+			continue // a folder that was left behind
+		}
+		if fellows = append(fellows, t); i >= 0 {
+			s.members[i].Addr, s.members[i].Moves = t.Addr, t.Moves
+		}
+	}
+	slices.Sort(s.callers)
+	s.callers = slices.Compact(s.callers)
+	return fellows, slices.Equal(before, s.members) && len(s.callers) == leads, nil
+}
+
+// learn takes in another member's report of a node.
+func (s *search) learn(m meta.Node) error {
+	i := s.index(m.ID)
+	switch mine := m.ID == s.self.ID; {
+	case mine && m.Moves > 0 && m.Moves >= s.self.Moves && m.Addr != s.self.Addr:
+		return fmt.Errorf("node %d has moved to %s, and this folder is from before that: start the folder that was moved, or empty this one", m.ID, m.Addr)
+	case mine && m.Moves > s.self.Moves:
+		return fmt.Errorf("%w: it has forgotten a change of its address", replica.ErrWentBack)
+	case i < 0:
+		s.members = append(s.members, m)
+	case !mine && m.Moves > s.members[i].Moves:
+		s.members[i].Addr, s.members[i].Moves = m.Addr, m.Moves
+	}
+	return nil
+}
