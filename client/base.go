@@ -50,7 +50,10 @@ func (e *earlierCopy) nextTurn() baseTurn {
 
 // appendRows waits for a turn, and appends the rows between a piece's keys. Without an outline it only passes the turn on.
 func (e *earlierCopy) appendRows(ctx context.Context, dst []byte, turn baseTurn, outline *delta.Outline, limit int) []byte {
-	<-turn.begin // every fetch ends its turn, and soon once ctx has ended
+	select {
+	case <-turn.begin:
+	case <-ctx.Done(): // a fetch that has failed may never take its turn
+	}
 	defer close(turn.end)
 	if outline == nil || ctx.Err() != nil {
 		return dst

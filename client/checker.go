@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/digest"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 // digestsAtOnce is how many digests a [Checker] asks for ahead of the bytes. A node may have to render a piece for each.
@@ -45,13 +46,21 @@ func (c *Client) NewChecker(ctx context.Context, export Export) *Checker {
 	_, path := splitDownloadURL(export.URL)
 	group.Go(func() {
 		defer close(queue)
-		for p, err := range c.allPieces(ctx, export, export.ConfirmedBytes) {
-			e := &expected{Piece: p.Piece, done: make(chan error, 1)}
-			if queue <- e; err != nil {
-				e.done <- err
-				return
+		err := contain.Call(func() error {
+			for p, err := range c.allPieces(ctx, export, export.ConfirmedBytes) {
+				if err != nil {
+					return err
+				}
+				e := &expected{Piece: p.Piece, done: make(chan error, 1)}
+				queue <- e
+				group.Go(func() { e.done <- contain.Call(func() error { return c.fetchDigest(ctx, path, e) }) })
 			}
-			group.Go(func() { e.done <- c.fetchDigest(ctx, path, e) })
+			return nil
+		})
+		if err != nil {
+			failed := &expected{done: make(chan error, 1)}
+			failed.done <- err
+			queue <- failed
 		}
 	})
 	stop := func() {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/columns"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 const (
@@ -85,13 +86,16 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 		c.nodes.learn(root)
 	}
 
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	var group sync.WaitGroup
 	defer group.Wait()
-	defer cancel()
+	defer cancel(nil)
 	queue := make(chan *fetch, max(opts.Parallel, maxWindowPieces)+1) // room for the window, and a failure
-	group.Go(func() { d.keepAlive(ctx, max(opts.Idle, shortestIdle)/3) })
-	group.Go(func() { d.list(ctx, &group, opts.From.Offset, queue) })
+	group.Go(func() { orCancel(cancel, func() { d.keepAlive(ctx, max(opts.Idle, shortestIdle)/3) }) })
+	group.Go(func() {
+		defer close(queue)
+		orCancel(cancel, func() { d.list(ctx, &group, opts.From.Offset, queue) })
+	})
 
 	at := opts.From
 	for f := range queue {
@@ -127,6 +131,13 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 	return nil
 }
 
+// orCancel does work that helps a call. A panic in it ends that call, and not the caller's program.
+func orCancel(cancel context.CancelCauseFunc, work func()) {
+	if err := contain.Call(func() error { work(); return nil }); err != nil {
+		cancel(err)
+	}
+}
+
 // download is what the fetches of one [Client.Download] share.
 type download struct {
 	client  *Client
@@ -140,13 +151,13 @@ type download struct {
 	window  *window
 	wire    *atomic.Int64
 	idle    atomic.Int64 // nanoseconds that the writer has waited for pieces
+	fetched atomic.Int64 // pieces
 	asked   atomic.Bool  // a request for bytes has started since keepAlive last looked
 }
 
 // list queues a fetch for each piece from offset on, and starts it once it has a place in the window.
 // Its own failure is queued too, so that the pieces before it are still written.
 func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64, queue chan<- *fetch) {
-	defer close(queue)
 	for p, err := range d.client.allPieces(ctx, d.export, offset) {
 		f := &fetch{download: d, Piece: p.Piece, second: p.nextNode, listing: p.took, done: make(chan error, 1)}
 		if err == nil && p.Offset != offset {
@@ -166,7 +177,7 @@ func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64
 		if d.base != nil {
 			f.turn = d.base.nextTurn()
 		}
-		group.Go(func() { f.done <- f.run(ctx) })
+		group.Go(func() { f.done <- contain.Call(func() error { return f.run(ctx) }) })
 		offset += f.Bytes
 	}
 }

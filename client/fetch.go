@@ -90,6 +90,7 @@ func (f *fetch) run(ctx context.Context) error {
 	f.assignment = f.pace.choose(f.client.nodes.learn(f.Node), f.client.nodes.learn(f.second))
 	defer f.assignment.end()
 	defer f.packed.drop()
+	defer f.fetched.Add(1)
 	f.client.nodes.awaitFirstProbe(f.assignment.node(), stallCheck+probeRoundTrips*f.listing)
 
 	if f.base != nil && f.fromBase(ctx) {
@@ -102,7 +103,7 @@ func (f *fetch) run(ctx context.Context) error {
 		if f.shape.Patched() && !f.takesPatches() {
 			f.restart()
 		}
-		n, had, path := f.pick(&retry), f.arrived(), f.path.Load()
+		n, had, fetched, path := f.pick(&retry), f.arrived(), f.fetched.Load(), f.path.Load()
 		fail := f.attempt(ctx, n, &retry, f.request, f.receive)
 		if fail == nil {
 			f.pace.record(n, f.took)
@@ -132,8 +133,14 @@ func (f *fetch) run(ctx context.Context) error {
 			excused = true
 			continue
 		}
+		if fetched != f.fetched.Load() { // the piece may only be waiting its turn on a busy node
+			retry.since = time.Now()
+		}
 		if err := retry.next(ctx, n, fail); err != nil {
 			return err
+		}
+		if fail.code == Busy { // a node's limits on downloads are its own, so another may have room
+			retry.failed = append(retry.failed, n)
 		}
 	}
 }
@@ -205,7 +212,8 @@ func (f *fetch) attempt(
 	defer cancel(nil)
 	sent := f.pace.bytesFrom(n)
 	body := &watchedBody{ctx: ctx, download: f.download, node: n, sent: sent}
-	go f.watch(ctx, cancel, n, body, n.patience(retry.stretch(stallCheck)), f.pace.limit()<<min(f.detours, 6), f.absentHome(n))
+	interval, slow, absent := n.patience(retry.stretch(stallCheck)), f.pace.limit()<<min(f.detours, 6), f.absentHome(n)
+	go orCancel(cancel, func() { f.watch(ctx, cancel, n, body, interval, slow, absent) })
 	defer func(before int64) { f.crowdedOut = body.received == 0 && sent.Load() > before }(sent.Load())
 
 	req := request(ctx, n)

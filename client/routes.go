@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 const (
@@ -54,17 +55,7 @@ func (c *Client) lookUp(ctx context.Context, table string) (r *routes, joined bo
 	began := false
 	lookup := c.routeLookups.DoChan(table, func() (any, error) {
 		began = true
-		def, err := c.Table(c.background, table)
-		if err != nil {
-			return nil, err
-		}
-		r := &routes{client: c, name: table, rowPath: tablePath(table) + "/row"}
-		if r.schema, err = schema.Compile(def); err != nil {
-			return nil, err
-		}
-		r.refreshSoon()
-		c.routes.Store(table, r)
-		return r, nil
+		return contain.Value(func() (*routes, error) { return c.fetchRoutes(table) })
 	})
 	select {
 	case result := <-lookup:
@@ -73,6 +64,20 @@ func (c *Client) lookUp(ctx context.Context, table string) (r *routes, joined bo
 	case <-ctx.Done():
 		return nil, false, ended(ctx)
 	}
+}
+
+func (c *Client) fetchRoutes(table string) (*routes, error) {
+	def, err := c.Table(c.background, table)
+	if err != nil {
+		return nil, err
+	}
+	r := &routes{client: c, name: table, rowPath: tablePath(table) + "/row"}
+	if r.schema, err = schema.Compile(def); err != nil {
+		return nil, err
+	}
+	r.refreshSoon()
+	c.routes.Store(table, r)
+	return r, nil
 }
 
 // leader returns the node that is thought to lead an encoded key's range, or nil.
@@ -109,23 +114,22 @@ func (r *routes) refreshSoon() {
 	if r == nil || r.refreshing.Load() || r.refreshing.Swap(true) {
 		return
 	}
-	go func() {
-		r.refresh()
+	contain.Go(r.refresh, func(error) { // the old routes still work, at the price of a hop
 		gap := refreshGap
 		if list := r.ranges.Load(); list != nil {
 			gap += time.Duration(len(list.starts)) * refreshGapPerRange
 		}
 		time.AfterFunc(gap, func() { r.refreshing.Store(false) })
-	}()
+	})
 }
 
-func (r *routes) refresh() {
+func (r *routes) refresh() error {
 	// The next call that is misrouted starts another, so this one need not try for long.
 	ctx, cancel := context.WithTimeout(r.client.background, routesMaxAge)
 	defer cancel()
 	ranges, err := r.client.Ranges(ctx, r.name)
 	if err != nil {
-		return // the old routes still work, at the price of a hop
+		return err
 	}
 	list := &rangeList{fetched: time.Now()}
 	known := make(map[string]*node)
@@ -140,4 +144,5 @@ func (r *routes) refresh() {
 		list.leaders = append(list.leaders, known[rng.Leader])
 	}
 	r.ranges.Store(list)
+	return nil
 }

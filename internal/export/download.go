@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/pace"
@@ -95,15 +96,19 @@ type download struct {
 	begun     bool // there has been a write
 	writing   atomic.Bool
 	delivered uint64 // at the last poll
+	// stalledSince is nil unless a write has been blocked for a while, and the client has taken nothing meanwhile.
+	stalledSince atomic.Pointer[time.Time]
 }
 
 func (f *File) startDownload(ctx context.Context, client Client, start, end int64, compress bool) *download {
 	d := &download{file: f, client: client, compress: compress, reader: f.newReader(start, end), delivered: client.Delivered()}
 	d.watch = f.watch(ctx, d)
+	f.service.downloads.Store(d, nil)
 	return d
 }
 
 func (d *download) close() {
+	d.file.service.downloads.Delete(d)
 	d.watch.close()
 	d.reader.close()
 }
@@ -186,6 +191,7 @@ func (d *download) onClientTime(ctx context.Context, write func() error) error {
 	// writing is set before the export is checked. So if the export ends, either this check sees that, or interrupt sees the write.
 	d.writing.Store(true)
 	defer d.writing.Store(false)
+	d.stalledSince.Store(nil)
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
@@ -200,7 +206,13 @@ func (d *download) poll() bool {
 	d.reader.makeRoom()
 	before := d.delivered
 	d.delivered = d.client.Delivered()
-	return !d.writing.Load() || d.delivered != before
+	active := !d.writing.Load() || d.delivered != before
+	if active {
+		d.stalledSince.Store(nil)
+	} else {
+		d.stalledSince.CompareAndSwap(nil, new(time.Now()))
+	}
+	return active
 }
 
 func (d *download) interrupt() {

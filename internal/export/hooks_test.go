@@ -53,3 +53,6 @@ func (f *File) Prepare(ctx context.Context, offset int64, key meta.KeyID, column
 	_, err := f.load(ctx, must.Get(f.pieceAt(ctx, offset)), form{f.service.entitled.of(key), columns}, 0, b, true)
 	return err
 }
+
+// Fillers returns how many callers are making the node's own pieces, or waiting their turn to.
+func (s *Service) Fillers() int { return s.supplier.Caches()[0].Fillers() }

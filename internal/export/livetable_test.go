@@ -292,6 +292,7 @@ type liveNode struct {
 	governor   exporttest.Governor
 	cacheDir   string
 	metrics    *prometheus.Registry
+	lost       atomic.Pointer[base.Key] // if set, no range from here on can be read
 }
 
 func (n *liveNode) cacheFiles() []string {
@@ -324,7 +325,7 @@ func (n *liveNode) Pieces(_ context.Context, ts base.Timestamp, _ base.Span) ([]
 }
 
 func (n *liveNode) Scan(ts base.Timestamp, span base.Span, read func(render.Rows) error) error {
-	if n.id != 1 {
+	if lost := n.lost.Load(); n.id != 1 || lost != nil && span.Start >= *lost {
 		return render.ErrNotHere
 	}
 	return n.table.read(ts, func(in ranges.Instant, view statemachine.Scanner) error {

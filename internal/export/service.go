@@ -82,6 +82,7 @@ type Service struct {
 
 	entitled       entitlements
 	activity       activity
+	downloads      sync.Map // has each *download that may be broken off
 	prefetcher     prefetcher
 	reading, ahead *piece.Pool
 	comparisons    *semaphore.Weighted // of a piece with a client's earlier copy

@@ -91,3 +91,13 @@ func (c *Cache) FillInTurn(ctx context.Context, fill FillFunc, req piece.Request
 	}
 	return inBuffer, err
 }
+
+// Fillers returns how many callers have a turn, or are waiting for one. Tests use it.
+func (c *Cache) Fillers() (count int) {
+	c.turns.mu.Lock()
+	defer c.turns.mu.Unlock()
+	for _, f := range c.turns.byPiece {
+		count += f.count
+	}
+	return count
+}

@@ -73,6 +73,7 @@ type Node struct {
 	Asked   atomic.Int64 // requests from peers
 	Lagging atomic.Bool  // its replicas do not have the pin
 	Corrupt atomic.Bool  // its replicas have the wrong rows
+	Panics  atomic.Bool  // its scans panic
 	Paused  atomic.Bool  // it takes connections from peers, and says nothing
 	CutOff  atomic.Bool  // its view is stale
 	// ScanDelay is how long a scan takes to start, as a [time.Duration].

@@ -6,18 +6,34 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// Governor is a [pace.Governor] that makes nothing wait.
+// Governor is a [pace.Governor] that makes nothing wait, unless it is shut.
 type Governor struct {
 	// Sends counts the writes that it has allowed.
 	Sends atomic.Int64
 	// NarrowLink makes those writes small.
 	NarrowLink atomic.Bool
+	// Shut makes all work but sending wait, and Waiting counts the goroutines that do.
+	Shut    atomic.Bool
+	Waiting atomic.Int64
+	// Charged is the cost of the work that it has allowed, as a [time.Duration].
+	Charged atomic.Int64
 }
 
 // Wait implements [pace.Governor].
-func (*Governor) Wait(context.Context, governor.Party, time.Duration) error { return nil }
+func (g *Governor) Wait(ctx context.Context, _ governor.Party, cost time.Duration) (err error) {
+	g.Charged.Add(int64(cost))
+	if g.Shut.Load() {
+		g.Waiting.Add(1)
+		defer g.Waiting.Add(-1)
+	}
+	for g.Shut.Load() && err == nil {
+		err = wait.For(ctx, time.Millisecond)
+	}
+	return err
+}
 
 // Send implements [pace.Governor].
 func (g *Governor) Send(_ context.Context, _ governor.Party, bytes int64, write func(from, to int64) error) (err error) {

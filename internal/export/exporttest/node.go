@@ -70,6 +70,9 @@ func (n *Node) Scan(_ base.Timestamp, span base.Span, read func(render.Rows) err
 	if _, ok := local.Descriptor.On(n.id); !ok || n.Lagging.Load() {
 		return render.ErrNotHere
 	}
+	if n.Panics.Load() {
+		panic("a bug in a scan")
+	}
 	time.Sleep(time.Duration(n.ScanDelay.Load()))
 	span.End = min(span.End, local.Descriptor.Span.End)
 	return read(rows{n, span})

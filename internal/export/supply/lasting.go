@@ -25,7 +25,10 @@ var errUnwanted = errors.New("no export needs the piece any more")
 func (s *Supplier) outlast(caller context.Context, req piece.Request) (_ context.Context, end func()) {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(caller))
 	stop := context.AfterFunc(caller, func() {
-		for s.wanted(req) && wait.For(ctx, wantedEvery) == nil {
+		for s.wanted(req) {
+			if wait.For(ctx, wantedEvery) != nil {
+				return
+			}
 		}
 		cancel(errUnwanted)
 	})

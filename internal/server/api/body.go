@@ -42,7 +42,7 @@ func newDownloadBody(c *call, writeHead func()) *downloadBody {
 			listener.LimitUnsent(b.socket)
 		}
 	}
-	// The export's idle limit ends a stalled download, so the write deadline is lifted. That fails only if the server has no deadlines.
+	// A stalled download ends at the export's idle limit, or when its room is needed, so the write deadline is lifted. That fails only if the server has no deadlines.
 	_ = b.control.SetWriteDeadline(time.Time{})
 	return b
 }

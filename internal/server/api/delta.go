@@ -33,7 +33,7 @@ func (s *server) delta(c *call) error {
 	if err != nil {
 		return err
 	}
-	leave, err := s.admitDownload(&e)
+	leave, err := s.admitDownload(c.ctx(), &e)
 	if err != nil {
 		return err
 	}

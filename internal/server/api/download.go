@@ -78,24 +78,12 @@ func (s *server) download(c *call) error {
 		writeHead(c.w, &e, part, as)
 		return nil
 	}
-	leave, err := s.admitDownload(&e)
+	leave, err := s.admitDownload(c.ctx(), &e)
 	if err != nil {
 		return err
 	}
 	defer leave()
 	return s.send(c, &e, file, part, as)
-}
-
-// admitDownload counts a download against its export's and its key's limits, until leave is called.
-func (s *server) admitDownload(e *meta.Export) (leave func(), err error) {
-	if !s.perExport.Take(e.ID) {
-		return nil, base.Errorf(base.Busy, "this export already has %d downloads on this node", maxDownloadsPerExport)
-	}
-	if !s.perOwner.Take(e.Owner) {
-		s.perExport.Give(e.ID)
-		return nil, base.Errorf(base.Busy, "the exports of this export's key already have %d downloads on this node", s.perOwner.Limit)
-	}
-	return func() { s.perOwner.Give(e.Owner); s.perExport.Give(e.ID) }, nil
 }
 
 // takesZstd reports whether a body may be compressed. In HTTP/1.0, which nginx speaks to nodes by default, an aborted
