@@ -48,7 +48,7 @@ func (c *Client) Metrics(ctx context.Context) ([]byte, error) {
 
 // CreateKey creates an API key and returns it with its secret, which cannot be had again.
 func (c *Client) CreateKey(ctx context.Context, key Key) (Key, error) {
-	return exchange[Key](ctx, c, call{method: http.MethodPost, path: "/v1/keys", effect: once}, key)
+	return exchange[Key](ctx, c, call{method: http.MethodPost, path: "/v1/keys", effect: once, admin: true}, key)
 }
 
 // Keys lists the API keys, without their secrets.

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/stream"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
@@ -56,6 +57,8 @@ type call struct {
 	effect         effect
 	idempotencyKey string
 	repeatFor      time.Duration // if set, how long after an attempt the cluster is sure to recognise a repeat of it
+	admin          bool          // it changes the catalog or the membership, so it gets an idempotency key of its own
+	sent           string        // the date of the present attempt, if it has one
 	authorization  []string      // nil: the client's key
 	table          *routes       // set for calls that are routed by key
 	key            []byte
@@ -72,7 +75,11 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		return nil, ended(ctx)
 	}
 	retry := c.newRetrier()
-	uncertain := false
+	uncertain, redated := false, false
+	callersKey := call.idempotencyKey
+	if call.admin {
+		call.idempotencyKey = NewIdempotencyKey()
+	}
 	var repeatUntil time.Duration // on a clock that goes on while this machine is suspended
 	for {
 		leader := call.table.leader(call.key)
@@ -86,6 +93,10 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		body, f := c.attemptInTurn(ctx, n, call, &retry)
 		if f == nil {
 			return body, nil
+		}
+		if f.code == Conflict && call.admin && !redated { // its date was too early, and the answer has the time
+			redated = true
+			continue
 		}
 		if f.code == ConditionFailed || f.code == Overflow || f.code == SnapshotExpired {
 			return nil, f.err // these are decided after the idempotency record is checked
@@ -105,7 +116,7 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 			err = fmt.Errorf("a repeat after more than %v could be applied twice: %w", call.repeatFor, f.err)
 		}
 		if err != nil && uncertain {
-			return nil, &UnknownOutcomeError{IdempotencyKey: call.idempotencyKey, Last: err}
+			return nil, &UnknownOutcomeError{IdempotencyKey: callersKey, Last: err}
 		} else if err != nil {
 			return nil, err
 		}
@@ -113,6 +124,7 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 }
 
 func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrier) ([]byte, *failure) {
+	call.sent = c.clock.date(call)
 	resp, err := c.overStream(ctx, n, call, retry)
 	if resp == nil && err == nil {
 		ctx, cancel := context.WithCancelCause(ctx)
@@ -135,6 +147,7 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 		return nil, linkFailure(n, err)
 	}
 	defer resp.Body.Close()
+	c.clock.note(resp)
 	if _, forwarded := resp.Header["Tidemark-Leader"]; forwarded {
 		call.table.refreshSoon()
 	}
@@ -226,6 +239,9 @@ func (c *Client) request(ctx context.Context, n *node, call *call) *http.Request
 	if call.idempotencyKey != "" {
 		req.Header["Idempotency-Key"] = []string{call.idempotencyKey}
 	}
+	if call.sent != "" {
+		req.Header[base.SentHeader] = []string{call.sent}
+	}
 	if call.body != nil {
 		req.Header["Content-Type"] = jsonType
 		req.Body, req.ContentLength = io.NopCloser(bytes.NewReader(call.body)), int64(len(call.body))
@@ -273,6 +289,6 @@ func get[T any](ctx context.Context, c *Client, path, query string) (T, error) {
 }
 
 func (c *Client) remove(ctx context.Context, path string) error {
-	_, err := c.do(ctx, &call{method: http.MethodDelete, path: path, effect: deletion})
+	_, err := c.do(ctx, &call{method: http.MethodDelete, path: path, effect: deletion, admin: true})
 	return err
 }

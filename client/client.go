@@ -70,6 +70,7 @@ type Client struct {
 	retryFor      time.Duration
 	onRetry       func(error, time.Duration)
 	nodes         *nodeSet
+	clock         clusterClock
 
 	routes       sync.Map // table name to *routes
 	routeLookups singleflight.Group

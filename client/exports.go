@@ -93,9 +93,9 @@ func wholePieces(list []byte) []Piece {
 	return pieces
 }
 
-// CreateSnapshot pins an instant under a name, or returns the snapshot that has that name.
+// CreateSnapshot pins an instant under a name, or returns the snapshot that has that name and the same tables.
 func (c *Client) CreateSnapshot(ctx context.Context, req SnapshotRequest) (Snapshot, error) {
-	return exchange[Snapshot](ctx, c, call{method: http.MethodPost, path: "/v1/snapshots", effect: idempotent}, req)
+	return exchange[Snapshot](ctx, c, call{method: http.MethodPost, path: "/v1/snapshots", effect: idempotent, admin: true}, req)
 }
 
 // Snapshots lists the live snapshots. A partner sees only its own tables in them.

@@ -31,7 +31,7 @@ type Schedule struct {
 
 // CreateSchedule creates a schedule, or returns the one that has the same name and settings.
 func (c *Client) CreateSchedule(ctx context.Context, req ScheduleRequest) (Schedule, error) {
-	return exchange[Schedule](ctx, c, call{method: http.MethodPost, path: "/v1/schedules", effect: idempotent}, req)
+	return exchange[Schedule](ctx, c, call{method: http.MethodPost, path: "/v1/schedules", effect: idempotent, admin: true}, req)
 }
 
 // Schedules lists the schedules.

@@ -85,7 +85,11 @@ func (c *Client) overStream(ctx context.Context, n *node, call *call, retry *ret
 		return nil, nil
 	}
 	w := streamWaiters.Get().(*streamWaiter)
-	id, ok := s.begin(call.frame, w.done)
+	frame := call.frame
+	if call.sent != "" {
+		frame.Head = []byte(call.idempotencyKey + stream.SentMark + call.sent)
+	}
+	id, ok := s.begin(frame, w.done)
 	if !ok {
 		streamWaiters.Put(w)
 		return nil, nil

@@ -11,7 +11,7 @@ func tablePath(name string) string { return "/v1/tables/" + url.PathEscape(name)
 
 // CreateTable creates a table. It succeeds if the same table exists already.
 func (c *Client) CreateTable(ctx context.Context, table Table) error {
-	_, err := exchange[Table](ctx, c, call{method: http.MethodPost, path: "/v1/tables", effect: idempotent}, table)
+	_, err := exchange[Table](ctx, c, call{method: http.MethodPost, path: "/v1/tables", effect: idempotent, admin: true}, table)
 	c.routes.Delete(table.Name)
 	return err
 }

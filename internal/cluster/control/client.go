@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,15 +41,24 @@ func NewClient(t *transport.Transport, candidates func() []string) *Client {
 }
 
 // Call asks the meta leader, until it answers or ctx ends. A refusal is returned as the error.
+// If the request is a change that may have been made, the error's code is OutcomeUnknown.
 func (c *Client) Call(ctx context.Context, req *Request) (Response, error) {
-	addr, hinted := *c.leader.Load(), false
+	addr, hinted, doubt := *c.leader.Load(), false, false
 	for {
 		resp, err := c.try(ctx, addr, req)
 		if err == nil && !resp.Elsewhere {
-			if resp.Result.Err != nil {
-				return resp, resp.Result.Err
+			switch refusal := resp.Result.Err; {
+			case refusal == nil:
+				return resp, nil
+			case doubt && (refusal.Code == base.Unavailable || refusal.Code == base.Busy): // these say nothing of another copy
+				return resp, unknownOutcome(refusal)
 			}
-			return resp, nil
+			return resp, resp.Result.Err
+		}
+		if req.changes() && (resp.Begun || err != nil && !errors.Is(err, transport.ErrNotSent)) {
+			if doubt = true; req.Command != nil && req.Command.Origin != nil {
+				req.Command.Origin.Doubted = true
+			}
 		}
 		// A node's hint about the leader may be as stale as the one before it, so the client never follows two hints in a row.
 		if hinted = !hinted && resp.Leader != "" && resp.Leader != addr; hinted {
@@ -56,11 +66,20 @@ func (c *Client) Call(ctx context.Context, req *Request) (Response, error) {
 			continue
 		}
 		if wait.For(ctx, searchPause) != nil {
-			return resp, base.Errorf(base.Unavailable, "the meta group has no working leader")
+			if doubt {
+				return resp, unknownOutcome(errNoLeader)
+			}
+			return resp, errNoLeader
 		}
 		candidates := c.candidates()
 		addr = candidates[int(c.turn.Add(1))%len(candidates)]
 	}
+}
+
+var errNoLeader = base.Errorf(base.Unavailable, "the meta group has no working leader")
+
+func unknownOutcome(cause *base.Error) error {
+	return base.Errorf(base.OutcomeUnknown, "the change may have been made: %s", cause.Message)
 }
 
 func (c *Client) try(ctx context.Context, addr string, req *Request) (resp Response, err error) {

@@ -5,7 +5,6 @@ package control
 import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -865,8 +864,8 @@ func (z *Reckoning) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -884,25 +883,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.CreateTable == nil {
-		zb0001Len--
-		zb0001Mask |= 0x10
-	}
-	if z.CreateSchedule == nil {
+	if z.Sections == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Sections == nil {
-		zb0001Len--
-		zb0001Mask |= 0x80
-	}
 	if z.Usage == false {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x40
 	}
 	if z.Balance == false {
 		zb0001Len--
-		zb0001Mask |= 0x200
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -953,32 +944,6 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "CreateTable"
-			o = append(o, 0xab, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
-			if z.CreateTable == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o, err = z.CreateTable.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateTable")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "CreateSchedule"
-			o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
-			if z.CreateSchedule == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o, err = z.CreateSchedule.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateSchedule")
-					return
-				}
-			}
-		}
 		// string "Export"
 		o = append(o, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 		o, err = z.Export.MarshalMsg(o)
@@ -986,7 +951,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Export")
 			return
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "Sections"
 			o = append(o, 0xa8, 0x53, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			if z.Sections == nil {
@@ -1009,12 +974,12 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			o = msgp.AppendBool(o, z.Usage)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Balance"
 			o = append(o, 0xa7, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65)
 			o = msgp.AppendBool(o, z.Balance)
@@ -1095,40 +1060,6 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Claim.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Claim")
-					return
-				}
-			}
-		case "CreateTable":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.CreateTable = nil
-			} else {
-				if z.CreateTable == nil {
-					z.CreateTable = new(schema.Definition)
-				}
-				bts, err = z.CreateTable.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateTable")
-					return
-				}
-			}
-		case "CreateSchedule":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.CreateSchedule = nil
-			} else {
-				if z.CreateSchedule == nil {
-					z.CreateSchedule = new(meta.Schedule)
-				}
-				bts, err = z.CreateSchedule.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateSchedule")
 					return
 				}
 			}
@@ -1228,18 +1159,6 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Claim.Msgsize()
 	}
-	s += 12
-	if z.CreateTable == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.CreateTable.Msgsize()
-	}
-	s += 15
-	if z.CreateSchedule == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.CreateSchedule.Msgsize()
-	}
 	s += 7 + z.Export.Msgsize() + 9
 	if z.Sections == nil {
 		s += msgp.NilSize
@@ -1254,8 +1173,8 @@ func (z *Request) Msgsize() (s int) {
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Elsewhere == false {
 		zb0001Len--
@@ -1265,13 +1184,17 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
+	if z.Begun == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
 	if z.Briefing == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8
+		zb0001Mask |= 0x10
 	}
 	if z.Usage == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1288,6 +1211,11 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa6, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72)
 			o = msgp.AppendString(o, z.Leader)
 		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Begun"
+			o = append(o, 0xa5, 0x42, 0x65, 0x67, 0x75, 0x6e)
+			o = msgp.AppendBool(o, z.Begun)
+		}
 		// string "Result"
 		o = append(o, 0xa6, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74)
 		o, err = z.Result.MarshalMsg(o)
@@ -1295,7 +1223,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Result")
 			return
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "Briefing"
 			o = append(o, 0xa8, 0x42, 0x72, 0x69, 0x65, 0x66, 0x69, 0x6e, 0x67)
 			if z.Briefing == nil {
@@ -1315,7 +1243,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Sections")
 			return
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			if z.Usage == nil {
@@ -1360,6 +1288,12 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Leader, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Leader")
+				return
+			}
+		case "Begun":
+			z.Begun, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Begun")
 				return
 			}
 		case "Result":
@@ -1422,7 +1356,7 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Response) Msgsize() (s int) {
-	s = 1 + 10 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Leader) + 7 + z.Result.Msgsize() + 9
+	s = 1 + 10 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Leader) + 6 + msgp.BoolSize + 7 + z.Result.Msgsize() + 9
 	if z.Briefing == nil {
 		s += msgp.NilSize
 	} else {

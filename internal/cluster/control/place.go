@@ -13,7 +13,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/placement"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
-	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -192,16 +191,18 @@ func (l *Leader) awaitBalance(ctx context.Context) error {
 	return nil
 }
 
-func (l *Leader) createTable(ctx context.Context, def schema.Definition) (meta.Result, error) {
+// placeTable gives a new table its first range.
+func (l *Leader) placeTable(c *meta.CreateTable) *base.Error {
 	s := l.situation()
 	l.mu.Lock()
 	nodes, ranges, _ := l.forPlanner(s)
 	l.mu.Unlock()
 	holders := placement.First(nodes, ranges, s.replicas)
 	if holders == nil {
-		return meta.Result{Err: base.Errorf(base.Unavailable, "too few nodes are up to keep %d replicas", s.replicas)}, nil
+		return base.Errorf(base.Unavailable, "too few nodes are up to keep %d replicas", s.replicas)
 	}
-	return l.command(ctx, &meta.Command{CreateTable: &meta.CreateTable{Definition: def, Range: NewRangeID(), Nodes: holders}})
+	c.Range, c.Nodes = NewRangeID(), holders
+	return nil
 }
 
 // NewRangeID returns an id for a new range. It is random, so that a split needs no other group.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false
@@ -13,15 +12,13 @@ import (
 
 // Request is a question for the meta leader. Exactly one field is set. All are safe to repeat.
 type Request struct {
-	Timestamps     int                `msg:",omitempty"`
-	Heartbeat      *Heartbeat         `msg:",omitempty"`
-	Command        *meta.Command      `msg:",omitempty"`
-	Claim          *meta.Claim        `msg:",omitempty"`
-	CreateTable    *schema.Definition `msg:",omitempty"`
-	CreateSchedule *meta.Schedule     `msg:",omitempty"`
-	Export         meta.ExportID      `msg:",omitempty"`
-	Sections       *SectionsOf        `msg:",omitempty"`
-	Usage          bool               `msg:",omitempty"`
+	Timestamps int           `msg:",omitempty"`
+	Heartbeat  *Heartbeat    `msg:",omitempty"`
+	Command    *meta.Command `msg:",omitempty"`
+	Claim      *meta.Claim   `msg:",omitempty"`
+	Export     meta.ExportID `msg:",omitempty"`
+	Sections   *SectionsOf   `msg:",omitempty"`
+	Usage      bool          `msg:",omitempty"`
 	// Balance is answered once the planner has nothing left to move, or has had long enough.
 	Balance bool `msg:",omitempty"`
 }
@@ -37,6 +34,8 @@ type Response struct {
 	// Elsewhere says that the node is not the leader. Leader is then the node's guess at who is.
 	Elsewhere bool   `msg:",omitempty"`
 	Leader    string `msg:",omitempty"`
+	// Begun goes with Elsewhere if the node led when the request came, and so may have carried it out.
+	Begun bool `msg:",omitempty"`
 
 	Result   meta.Result
 	Briefing *Briefing     `msg:",omitempty"`

@@ -12,6 +12,11 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
+// changes reports whether a user must be told if the request may have been carried out. A confirmation of progress need not be.
+func (r *Request) changes() bool {
+	return r.Claim != nil || r.Command != nil && r.Command.Confirm == nil
+}
+
 // serve answers a request, or says to ask elsewhere if this term is over.
 func (l *Leader) serve(ctx context.Context, req *Request) Response {
 	if l.confirm(ctx) != nil {
@@ -24,7 +29,7 @@ func (l *Leader) serve(ctx context.Context, req *Request) Response {
 func (l *Leader) answer(ctx context.Context, req *Request) Response {
 	resp, err := l.dispatch(ctx, req)
 	if err != nil || l.stopped.Load() {
-		return Response{Elsewhere: true}
+		return Response{Elsewhere: true, Begun: req.changes() && l.now() != 0}
 	}
 	return resp
 }
@@ -41,10 +46,6 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Result, err = l.command(ctx, req.Command)
 	case req.Claim != nil:
 		resp.Result, err = l.claim(ctx, *req.Claim)
-	case req.CreateTable != nil:
-		resp.Result, err = l.createTable(ctx, *req.CreateTable)
-	case req.CreateSchedule != nil:
-		resp.Result, err = l.createSchedule(ctx, *req.CreateSchedule)
 	case req.Export != "":
 		resp.Result = l.export(req.Export)
 	case req.Sections != nil:
@@ -69,16 +70,47 @@ func (l *Leader) export(id meta.ExportID) meta.Result {
 
 // command applies a user's change, and tells the nodes.
 func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, error) {
-	result, err := l.propose(ctx, c)
-	if err != nil || result.Err != nil || c.Confirm != nil {
+	result, err := l.apply(ctx, c)
+	for err == nil && result.Early {
+		result, err = l.apply(ctx, c)
+	}
+	if err != nil || result.Err != nil || c.Confirm != nil || c.Answering != nil {
 		return result, err
 	}
 	l.requestHeartbeats()
-	if c.CreateTable != nil || c.DeleteTable != "" {
-		// A node that still took the name to mean the deleted table would acknowledge writes that nobody can read.
-		err = l.awaitNodes(ctx)
+	if c.CreateTable != nil || c.DeleteTable != "" || c.DeleteKey != "" { // once these are answered, no node may act as if they had not been made
+		var version meta.CatalogVersion
+		l.inspect(func(m *meta.Machine) { version = m.Catalog.Version })
+		err = l.awaitNodes(ctx, version)
 	}
 	return result, err
+}
+
+// apply fills in what only the leader knows, and proposes a command. A repeat gets its first result, whatever would refuse it by now.
+func (l *Leader) apply(ctx context.Context, c *meta.Command) (meta.Result, error) {
+	var answer *meta.Result
+	l.inspect(func(m *meta.Machine) {
+		if answer = m.Screen(c); c.CreateTable != nil {
+			c.CreateTable.Known = m.Freed(c.CreateTable.Definition.Name)
+		}
+	})
+	var refusal meta.Result
+	switch {
+	case answer != nil:
+		return *answer, nil
+	case c.CreateTable != nil:
+		// A node that still took the name to mean a deleted table would read from that, and acknowledge writes that nobody can read.
+		if err := l.awaitNodes(ctx, c.CreateTable.Known); err != nil {
+			return meta.Result{}, err
+		}
+		refusal.Err = l.placeTable(c.CreateTable)
+	case c.CreateSchedule != nil:
+		refusal.Err = l.dateSchedule(c.CreateSchedule)
+	}
+	if refusal.Err != nil {
+		return refusal, nil
+	}
+	return l.propose(ctx, c)
 }
 
 // requestHeartbeats asks every node for a heartbeat now, so that it hears of a change at once.
@@ -90,17 +122,15 @@ func (l *Leader) requestHeartbeats() {
 	}
 }
 
-// awaitNodes returns once every node has the present catalog, or has stopped serving because it lacks it.
-func (l *Leader) awaitNodes(ctx context.Context) error {
-	var version meta.CatalogVersion
-	l.inspect(func(m *meta.Machine) { version = m.Catalog.Version })
+// awaitNodes returns once every node has a version of the catalog, or has stopped serving because it lacks it.
+func (l *Leader) awaitNodes(ctx context.Context, version meta.CatalogVersion) error {
 	members, deadline := l.members(), time.Now().Add(ViewTime)
 	behind := func(n meta.Node) bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		r := l.nodes[n.ID]
 		if r == nil || r.heard.IsZero() {
-			return time.Since(l.began) < ViewTime
+			return version > 0 && time.Since(l.began) < ViewTime
 		}
 		return r.catalog < version && time.Since(r.heard) < ViewTime
 	}

@@ -115,10 +115,11 @@ func (l *Leader) awaitFiring(ctx context.Context, name string) (waited time.Dura
 }
 
 // createSchedule starts a schedule from the time on which the nodes agree.
-func (l *Leader) createSchedule(ctx context.Context, s meta.Schedule) (meta.Result, error) {
+// dateSchedule gives a new schedule the time from which it runs.
+func (l *Leader) dateSchedule(s *meta.Schedule) *base.Error {
 	var known bool
 	if s.Created, known = l.wallClock(); !known {
-		return meta.Result{Err: base.Errorf(base.Unavailable, "too few nodes have told the meta leader the time")}, nil
+		return base.Errorf(base.Unavailable, "too few nodes have told the meta leader the time")
 	}
-	return l.command(ctx, &meta.Command{CreateSchedule: &s})
+	return nil
 }

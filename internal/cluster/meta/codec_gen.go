@@ -84,6 +84,75 @@ func (z Activity) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Answering) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Subject"
+	o = append(o, 0x82, 0xa7, 0x53, 0x75, 0x62, 0x6a, 0x65, 0x63, 0x74)
+	o = msgp.AppendString(o, string(z.Subject))
+	// string "Freed"
+	o = append(o, 0xa5, 0x46, 0x72, 0x65, 0x65, 0x64)
+	o = msgp.AppendUint64(o, uint64(z.Freed))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Answering) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Subject":
+			{
+				var zb0002 string
+				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Subject")
+					return
+				}
+				z.Subject = Subject(zb0002)
+			}
+		case "Freed":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Freed")
+					return
+				}
+				z.Freed = CatalogVersion(zb0003)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Answering) Msgsize() (s int) {
+	s = 1 + 8 + msgp.StringPrefixSize + len(string(z.Subject)) + 6 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Bottleneck) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendString(o, string(z))
@@ -870,80 +939,88 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(26)
+	var zb0001Mask uint32 /* 26 bits */
 	_ = zb0001Mask
 	if z.Doubt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.RaiseCeiling == false {
+	if z.Origin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.BeginPin == nil {
+	if z.RaiseCeiling == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
+	if z.BeginPin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
 	if z.FinishPin == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x40
 	}
 	if z.Witness == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x100
 	}
 	if z.Claim == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x200
 	}
 	if z.EndExport == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200
+		zb0001Mask |= 0x400
 	}
 	if z.Confirm == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x800
 	}
 	if z.DeleteSnapshot == "" {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x1000
 	}
 	if z.CreateSchedule == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x2000
 	}
 	if z.DeleteSchedule == "" {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x4000
 	}
 	if z.CreateTable == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x8000
 	}
 	if z.DeleteTable == "" {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x10000
 	}
 	if z.CloseFirst == false {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x20000
 	}
 	if z.CreateKey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask |= 0x80000
 	}
 	if z.DeleteKey == "" {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x100000
+	}
+	if z.Answering == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	if z.Join == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x400000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask |= 0x2000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -980,11 +1057,24 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Origin"
+			o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
+			if z.Origin == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Origin.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Origin")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "RaiseCeiling"
 			o = append(o, 0xac, 0x52, 0x61, 0x69, 0x73, 0x65, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.RaiseCeiling)
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "BeginPin"
 			o = append(o, 0xa8, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x50, 0x69, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.BeginPin)))
@@ -1003,7 +1093,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Cut")
 			return
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "FinishPin"
 			o = append(o, 0xa9, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x50, 0x69, 0x6e)
 			if z.FinishPin == nil {
@@ -1023,7 +1113,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "EvictPin")
 			return
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -1042,7 +1132,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Witness.Ahead)
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Claim"
 			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
 			if z.Claim == nil {
@@ -1055,7 +1145,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "EndExport"
 			o = append(o, 0xa9, 0x45, 0x6e, 0x64, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 			if z.EndExport == nil {
@@ -1068,7 +1158,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Confirm"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d)
 			if z.Confirm == nil {
@@ -1083,12 +1173,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Confirm.Offset)
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "DeleteSnapshot"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.DeleteSnapshot)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "CreateSchedule"
 			o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			if z.CreateSchedule == nil {
@@ -1101,12 +1191,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "DeleteSchedule"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteSchedule)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "CreateTable"
 			o = append(o, 0xab, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			if z.CreateTable == nil {
@@ -1119,12 +1209,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "DeleteTable"
 			o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteTable)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "CloseFirst"
 			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.CloseFirst)
@@ -1136,7 +1226,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PurgeTable")
 			return
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "CreateKey"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.CreateKey == nil {
@@ -1149,12 +1239,25 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "DeleteKey"
 			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "Answering"
+			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
+			if z.Answering == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Answering.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Answering")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -1181,7 +1284,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -1278,6 +1381,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					}
+				}
+			}
+		case "Origin":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Origin = nil
+			} else {
+				if z.Origin == nil {
+					z.Origin = new(Origin)
+				}
+				bts, err = z.Origin.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Origin")
+					return
 				}
 			}
 		case "RaiseCeiling":
@@ -1551,6 +1671,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DeleteKey")
 				return
 			}
+		case "Answering":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Answering = nil
+			} else {
+				if z.Answering == nil {
+					z.Answering = new(Answering)
+				}
+				bts, err = z.Answering.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Answering")
+					return
+				}
+			}
 		case "Join":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1622,6 +1759,12 @@ func (z *Command) Msgsize() (s int) {
 			s += z.Doubt.Absent[za0001].Msgsize()
 		}
 	}
+	s += 7
+	if z.Origin == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Origin.Msgsize()
+	}
 	s += 13 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
 	for za0002 := range z.BeginPin {
 		s += z.BeginPin[za0002].Msgsize()
@@ -1674,7 +1817,13 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.CreateKey.Msgsize()
 	}
-	s += 10 + msgp.StringPrefixSize + len(z.DeleteKey) + 5
+	s += 10 + msgp.StringPrefixSize + len(z.DeleteKey) + 10
+	if z.Answering == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Answering.Msgsize()
+	}
+	s += 5
 	if z.Join == nil {
 		s += msgp.NilSize
 	} else {
@@ -1755,29 +1904,47 @@ func (z Confirm) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CreateTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Definition"
-	o = append(o, 0x83, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	o, err = z.Definition.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Definition")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Known == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Range"
-	o = append(o, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
-	o, err = z.Range.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Range")
-		return
-	}
-	// string "Nodes"
-	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-	for za0001 := range z.Nodes {
-		o, err = z.Nodes[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Definition"
+		o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.Definition.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Nodes", za0001)
+			err = msgp.WrapError(err, "Definition")
 			return
+		}
+		// string "Range"
+		o = append(o, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+		o, err = z.Range.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Range")
+			return
+		}
+		// string "Nodes"
+		o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+		for za0001 := range z.Nodes {
+			o, err = z.Nodes[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Nodes", za0001)
+				return
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Known"
+			o = append(o, 0xa5, 0x4b, 0x6e, 0x6f, 0x77, 0x6e)
+			o = msgp.AppendUint64(o, uint64(z.Known))
 		}
 	}
 	return
@@ -1832,6 +1999,16 @@ func (z *CreateTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Known":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Known")
+					return
+				}
+				z.Known = CatalogVersion(zb0003)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1850,6 +2027,87 @@ func (z *CreateTable) Msgsize() (s int) {
 	for za0001 := range z.Nodes {
 		s += z.Nodes[za0001].Msgsize()
 	}
+	s += 6 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Done) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Hash == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Result"
+		o = append(o, 0xa6, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74)
+		o, err = z.Result.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Result")
+			return
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Hash"
+			o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
+			o = msgp.AppendBytes(o, z.Hash)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Done) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Result":
+			bts, err = z.Result.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Result")
+				return
+			}
+		case "Hash":
+			z.Hash, bts, err = msgp.ReadBytesBytes(bts, z.Hash)
+			if err != nil {
+				err = msgp.WrapError(err, "Hash")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Done) Msgsize() (s int) {
+	s = 1 + 7 + z.Result.Msgsize() + 5 + msgp.BytesPrefixSize + len(z.Hash)
 	return
 }
 
@@ -2883,6 +3141,153 @@ func (z Firing) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Tables == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Created"
+		o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
+		o, err = z.Created.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Created")
+			return
+		}
+		// string "Deleted"
+		o = append(o, 0xa7, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64)
+		o, err = z.Deleted.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Deleted")
+			return
+		}
+		// string "Exists"
+		o = append(o, 0xa6, 0x45, 0x78, 0x69, 0x73, 0x74, 0x73)
+		o = msgp.AppendBool(o, z.Exists)
+		// string "Freed"
+		o = append(o, 0xa5, 0x46, 0x72, 0x65, 0x65, 0x64)
+		o = msgp.AppendUint64(o, uint64(z.Freed))
+		// string "Unanswered"
+		o = append(o, 0xaa, 0x55, 0x6e, 0x61, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x65, 0x64)
+		o = msgp.AppendUint64(o, uint64(z.Unanswered))
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Tables"
+			o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+			for za0001 := range z.Tables {
+				o = msgp.AppendString(o, z.Tables[za0001])
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Created":
+			bts, err = z.Created.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Created")
+				return
+			}
+		case "Deleted":
+			bts, err = z.Deleted.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deleted")
+				return
+			}
+		case "Exists":
+			z.Exists, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Exists")
+				return
+			}
+		case "Freed":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Freed")
+					return
+				}
+				z.Freed = CatalogVersion(zb0002)
+			}
+		case "Unanswered":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unanswered")
+					return
+				}
+				z.Unanswered = KeyID(zb0003)
+			}
+		case "Tables":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables")
+				return
+			}
+			if cap(z.Tables) >= int(zb0004) {
+				z.Tables = (z.Tables)[:zb0004]
+			} else {
+				z.Tables = make([]string, zb0004)
+			}
+			for za0001 := range z.Tables {
+				z.Tables[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tables", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *History) Msgsize() (s int) {
+	s = 1 + 8 + z.Created.Msgsize() + 8 + z.Deleted.Msgsize() + 7 + msgp.BoolSize + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Tables {
+		s += msgp.StringPrefixSize + len(z.Tables[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -3665,6 +4070,123 @@ func (z *NodeUsage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.Bare == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.Doubted == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendBytes(o, z.ID)
+		// string "Key"
+		o = append(o, 0xa3, 0x4b, 0x65, 0x79)
+		o = msgp.AppendUint64(o, uint64(z.Key))
+		// string "Sent"
+		o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
+		o, err = z.Sent.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sent")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Bare"
+			o = append(o, 0xa4, 0x42, 0x61, 0x72, 0x65)
+			o = msgp.AppendBool(o, z.Bare)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Doubted"
+			o = append(o, 0xa7, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Doubted)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadBytesBytes(bts, z.ID)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Key":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Key")
+					return
+				}
+				z.Key = KeyID(zb0002)
+			}
+		case "Sent":
+			bts, err = z.Sent.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sent")
+				return
+			}
+		case "Bare":
+			z.Bare, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bare")
+				return
+			}
+		case "Doubted":
+			z.Doubted, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doubted")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Origin) Msgsize() (s int) {
+	s = 1 + 3 + msgp.BytesPrefixSize + len(z.ID) + 4 + msgp.Uint64Size + 5 + z.Sent.Msgsize() + 5 + msgp.BoolSize + 8 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -4126,8 +4648,8 @@ func (z RangeMap) Msgsize() (s int) {
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Err == nil {
 		zb0001Len--
@@ -4152,6 +4674,14 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Early == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.Answering == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4237,6 +4767,24 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Claims[za0001].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Claims", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Early"
+			o = append(o, 0xa5, 0x45, 0x61, 0x72, 0x6c, 0x79)
+			o = msgp.AppendBool(o, z.Early)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Answering"
+			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
+			if z.Answering == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Answering.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Answering")
 					return
 				}
 			}
@@ -4368,6 +4916,29 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Early":
+			z.Early, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Early")
+				return
+			}
+		case "Answering":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Answering = nil
+			} else {
+				if z.Answering == nil {
+					z.Answering = new(Answering)
+				}
+				bts, err = z.Answering.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Answering")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4409,6 +4980,12 @@ func (z *Result) Msgsize() (s int) {
 	s += 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Claims {
 		s += z.Claims[za0001].Msgsize()
+	}
+	s += 6 + msgp.BoolSize + 10
+	if z.Answering == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Answering.Msgsize()
 	}
 	return
 }
@@ -4792,12 +5369,16 @@ func (z *Snapshot) Msgsize() (s int) {
 func (z *SnapshotSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Firing == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Origin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4832,6 +5413,19 @@ func (z *SnapshotSpec) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Due"
 				o = append(o, 0xa3, 0x44, 0x75, 0x65)
 				o = msgp.AppendTime(o, z.Firing.Due)
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Origin"
+			o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
+			if z.Origin == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Origin.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Origin")
+					return
+				}
 			}
 		}
 	}
@@ -4939,6 +5533,23 @@ func (z *SnapshotSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Origin":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Origin = nil
+			} else {
+				if z.Origin == nil {
+					z.Origin = new(Origin)
+				}
+				bts, err = z.Origin.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Origin")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4962,6 +5573,12 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 9 + msgp.StringPrefixSize + len(z.Firing.Schedule) + 5 + msgp.TimeSize + 4 + msgp.TimeSize
+	}
+	s += 7
+	if z.Origin == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Origin.Msgsize()
 	}
 	return
 }
@@ -5141,6 +5758,34 @@ func (z *State) Msgsize() (s int) {
 		s += z.Ranges[za0001].Msgsize()
 	}
 	s += 11 + msgp.Uint64Size + 9 + z.LastNode.Msgsize() + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Subject) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Subject) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Subject(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Subject) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
 	return
 }
 

@@ -7,11 +7,13 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// Command is one entry of the meta group's log. At most one field after Now is set;
+// Command is one entry of the meta group's log. At most one field after Origin is set;
 // with none, it only moves the clock.
 type Command struct {
 	Now   base.Time
 	Doubt *Doubt `msg:",omitempty"` // goes with Now
+	// Origin goes with an admin's change. Older logs have none.
+	Origin *Origin `msg:",omitempty"`
 
 	// RaiseCeiling opens a new window of timestamps, and abandons any pin that is not ready.
 	RaiseCeiling bool           `msg:",omitempty"`
@@ -37,6 +39,7 @@ type Command struct {
 	PurgeTable  base.TableID `msg:",omitempty"` // its ranges are closed and finished, so they can go
 	CreateKey   *Key         `msg:",omitempty"`
 	DeleteKey   string       `msg:",omitempty"`
+	Answering   *Answering   `msg:",omitempty"`
 
 	// Join adds the node with this token, or changes its address.
 	Join   *Node       `msg:",omitempty"`
@@ -70,6 +73,7 @@ type SnapshotSpec struct {
 	Tables []string
 	Lease  time.Duration
 	Firing *Firing `msg:",omitempty"` // nil for a user's snapshot
+	Origin *Origin `msg:",omitempty"` // nil for a schedule's
 }
 
 // EndExport ends an export, if it has not ended.
@@ -90,6 +94,8 @@ type CreateTable struct {
 	Definition schema.Definition
 	Range      base.RangeID
 	Nodes      []base.NodeID
+	// Known is a version of the catalog that every node has, unless it has stopped serving.
+	Known CatalogVersion `msg:",omitempty"`
 }
 
 // Result answers a command.
@@ -102,6 +108,10 @@ type Result struct {
 	Snapshot *Snapshot      `msg:",omitempty"`
 	Schedule *Schedule      `msg:",omitempty"`
 	Claims   []Result       `msg:",omitempty"`
+	// Early says that a table was not created, because a node may still take its name to mean a deleted one.
+	Early bool `msg:",omitempty"`
+	// Answering must be sent back before a bare deletion is answered.
+	Answering *Answering `msg:",omitempty"`
 }
 
 func failure(code base.Code, format string, args ...any) Result {

@@ -45,6 +45,9 @@ func (m *Machine) Vet(c Claim) ([]base.TableID, *Result) {
 		return nil, refusal
 	}
 	if spec.Snapshot != "" {
+		if m.hidden(spec.Snapshot, m.key(spec.Owner)) {
+			return nil, noSnapshot(spec.Snapshot)
+		}
 		s, refusal := m.snapshotToExport(spec.Snapshot)
 		if refusal != nil {
 			return nil, refusal

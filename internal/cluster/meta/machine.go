@@ -23,6 +23,8 @@ import (
 const (
 	endedExportSpace   = statemachine.MetaSpace + "e"
 	endedSnapshotSpace = statemachine.MetaSpace + "n"
+	doneSpace          = statemachine.MetaSpace + "d"
+	historySpace       = statemachine.MetaSpace + "h"
 	sectionsSpace      = statemachine.MetaSpace + "s"
 )
 
@@ -102,7 +104,11 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	m.Now = max(m.Now, c.Now)
 	m.expireLeases()
 	m.doubtLeases(term, c.Doubt)
-	result := m.dispatch(term, &c)
+	apply := m.dispatch
+	if c.Origin != nil {
+		apply = m.administer
+	}
+	result := apply(term, &c)
 	return statemachine.Outcome{Reply: &result}
 }
 
@@ -143,6 +149,8 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.createKey(*c.CreateKey)
 	case c.DeleteKey != "":
 		return m.deleteKey(c.DeleteKey)
+	case c.Answering != nil:
+		m.answering(c.Answering)
 	case c.Join != nil:
 		return m.join(*c.Join)
 	case c.Drain != 0:

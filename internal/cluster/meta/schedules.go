@@ -57,14 +57,28 @@ func (c *Catalog) Schedule(name string) *Schedule {
 	return find(c.Schedules, func(s Schedule) bool { return s.Name == name })
 }
 
-// scheduleOwning returns the schedule for whose snapshots a name is reserved, and the time in that name. It may return nil.
-func (m *Machine) scheduleOwning(name string) (*Schedule, time.Time) {
+// splitSnapshotName is the inverse of [Schedule.SnapshotName]. The schedule is "" for a name of any other form.
+func splitSnapshotName(name string) (schedule string, due time.Time) {
 	if i := strings.LastIndex(name, scheduleMark); i >= 0 {
 		if due, err := time.Parse(time.RFC3339, name[i+len(scheduleMark):]); err == nil {
-			return m.Catalog.Schedule(name[:i]), due
+			return name[:i], due
 		}
 	}
-	return nil, time.Time{}
+	return "", time.Time{}
+}
+
+// squatter returns a live snapshot that has a name which a new schedule may come to need, or nil.
+func (m *Machine) squatter(s *Schedule) *Snapshot {
+	return find(m.Catalog.Snapshots, func(live Snapshot) bool {
+		schedule, due := splitSnapshotName(live.Name)
+		return schedule == s.Name && due.After(s.Created)
+	})
+}
+
+// scheduleOwning returns the schedule for whose snapshots a name is reserved, and the time in that name. It may return nil.
+func (m *Machine) scheduleOwning(name string) (*Schedule, time.Time) {
+	schedule, due := splitSnapshotName(name)
+	return m.Catalog.Schedule(schedule), due
 }
 
 func (m *Machine) createSchedule(s Schedule) Result {

@@ -22,7 +22,30 @@ func (m *Machine) snapshot(name string) (*Snapshot, *Result) {
 	if reason := m.endOfSnapshot(name); reason != "" {
 		return nil, &Result{Err: base.Expired(reason)}
 	}
-	return nil, new(failure(base.SnapshotNotFound, "there is no snapshot %q", name))
+	return nil, noSnapshot(name)
+}
+
+func noSnapshot(name string) *Result {
+	return new(failure(base.SnapshotNotFound, "there is no snapshot %q", name))
+}
+
+// hidden reports whether a name is that of a snapshot or a schedule with none of a partner's tables.
+// It is false if the name's tables are not known.
+func (m *Machine) hidden(name string, from *Key) bool {
+	if from == nil || from.Role != Partner {
+		return false
+	}
+	tables := m.history(subject("snapshot", name)).Tables
+	owner, _ := m.scheduleOwning(name)
+	if live := m.liveSnapshot(name); live != nil {
+		tables = nil
+		for _, id := range live.Tables {
+			tables = append(tables, find(m.Catalog.Tables, hasID(id)).Definition.Name)
+		}
+	} else if owner = cmp.Or(owner, m.Catalog.Schedule(name)); owner != nil {
+		tables = owner.Tables
+	}
+	return tables != nil && !slices.ContainsFunc(tables, func(t string) bool { return slices.Contains(from.Tables, t) })
 }
 
 // endOfSnapshot returns why a snapshot that is not live has ended, or "" if there never was one.
@@ -38,6 +61,9 @@ func (m *Machine) endOfSnapshot(name string) base.EndReason {
 }
 
 func (m *Machine) vetSnapshot(spec *SnapshotSpec) ([]base.TableID, *Result) {
+	if answer := m.screen(spec.Origin, nil); answer != nil {
+		return nil, answer
+	}
 	refusal := m.vetSnapshotName(spec)
 	if refusal != nil {
 		return nil, refusal
@@ -46,6 +72,8 @@ func (m *Machine) vetSnapshot(spec *SnapshotSpec) ([]base.TableID, *Result) {
 	switch existing := m.liveSnapshot(spec.Name); {
 	case refusal != nil:
 		return nil, refusal
+	case existing != nil && !slices.Equal(existing.Tables, tables):
+		return nil, new(failure(base.AlreadyExists, "snapshot %q exists with other tables: choose another name", spec.Name))
 	case existing != nil:
 		return nil, &Result{Snapshot: new(*existing)}
 	case len(m.Catalog.Snapshots) >= maxSnapshots:
@@ -78,7 +106,12 @@ func (m *Machine) createSnapshot(c Claim, ts base.Timestamp, tables []base.Table
 		m.Catalog.Schedule(s.Schedule).Last = firing.Due
 	}
 	m.Catalog.Snapshots = append(m.Catalog.Snapshots, s)
-	return Result{Snapshot: &s, Created: true}
+	result := Result{Snapshot: &s, Created: true}
+	if o := c.Snapshot.Origin; o != nil {
+		m.setHistory(subject("snapshot", s.Name), History{Created: m.Now, Exists: true, Tables: c.Snapshot.Tables})
+		m.noteDone(o, result, nil)
+	}
+	return result
 }
 
 func (m *Machine) deleteSnapshot(name string) Result {

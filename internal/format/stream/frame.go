@@ -22,6 +22,8 @@ const (
 	MaxCalls = 512
 	// MaxCallBytes bounds the head and the body of a call together, so that no call holds up the others for long.
 	MaxCallBytes = 16 << 10
+	// SentMark stands between the idempotency key and the time in the head of a commit. No key can hold it.
+	SentMark = "\n"
 
 	headerBytes = 11
 	bufferBytes = 16 << 10 // one TLS record
@@ -33,7 +35,7 @@ type Kind uint8
 // The kinds of frame.
 const (
 	Read   Kind = iota + 1 // the head is a table's name, and the body is the query of a point read
-	Commit                 // the head is an idempotency key, and the body is a transaction
+	Commit                 // the head is an idempotency key, perhaps with [SentMark] and a time, and the body is a transaction
 	Cancel                 // the client no longer waits for a transaction, which is answered all the same
 	Ping                   // a node sends it back at once
 	Answer                 // the head is what [AppendHead] writes, and the body is that of the HTTP answer

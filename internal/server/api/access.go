@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,10 +11,16 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // lookupTimeout bounds a question to the meta group that the real work has to wait for.
 const lookupTimeout = 4 * time.Second
+
+// revokedEvery is how often long work checks its caller's key.
+const revokedEvery = 100 * time.Millisecond
+
+var errNoKey = base.Errorf(base.Unauthorized, "the key is unknown, or has been deleted")
 
 func bearer(r *http.Request) string {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
@@ -41,13 +48,40 @@ func (s *server) authorize(c *call, roles []meta.Role) (err error) {
 	}
 	key := c.view.Key(hash)
 	if key == nil {
-		return base.Errorf(base.Unauthorized, "the key is unknown, or has been deleted")
+		return errNoKey
 	}
 	if !slices.Contains(roles, key.Role) {
 		return base.Errorf(base.Forbidden, "the key %q has the role %s, which may not make this call", key.Name, key.Role)
 	}
 	c.key = key
 	return nil
+}
+
+// standing returns an error unless a key that was authorized earlier is known to exist still. A nil key passes.
+func (s *server) standing(key *meta.Key) error {
+	if key == nil {
+		return nil
+	}
+	view, err := s.Cluster.View()
+	if err == nil && view.Key(key.Hash) == nil {
+		return errNoKey
+	}
+	return err
+}
+
+// revoked reports whether a key that was authorized earlier is known to have been deleted.
+func (s *server) revoked(key *meta.Key) bool { return errors.Is(s.standing(key), errNoKey) }
+
+// untilRevoked returns a context for long work, which ends soon after the caller's key is deleted.
+func (s *server) untilRevoked(c *call) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(c.ctx())
+	go func() {
+		defer cancel()
+		for wait.For(ctx, revokedEvery) == nil && !s.revoked(c.key) {
+			continue
+		}
+	}()
+	return ctx, cancel
 }
 
 // refresh gives the call a view that shows every change made before now.

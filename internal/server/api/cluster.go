@@ -23,6 +23,8 @@ type Cluster interface {
 type Directory interface {
 	// Self returns this node's id.
 	Self() base.NodeID
+	// Now returns the cluster's time. It holds only after a successful View.
+	Now() base.Time
 	// View returns the node's copy of the catalog, without I/O. It fails with Unavailable
 	// if the node has not heard from the meta group lately, or has not joined yet.
 	View() (*meta.View, error)
@@ -41,7 +43,7 @@ type Rows interface {
 	Read(ctx context.Context, key base.Key) (row schema.Row, version base.Timestamp, servedBy base.NodeID, err error)
 	// ReadAtOnce is Read if this node can answer from its memory. Otherwise it reports false, and never waits.
 	ReadAtOnce(key base.Key) (row schema.Row, version base.Timestamp, ok bool)
-	// Commit runs a transaction.
+	// Commit runs a transaction. req.Wanted says whether the caller's key still exists.
 	Commit(ctx context.Context, req txn.Request) (base.Timestamp, error)
 }
 
@@ -53,23 +55,23 @@ type Exports interface {
 	// ReleaseExport ends an export, and keeps the hash of its file if the client has given one.
 	ReleaseExport(ctx context.Context, id meta.ExportID, sha256 string) error
 	ConfirmExport(ctx context.Context, id meta.ExportID, offset int64) error
-	CreateSnapshot(ctx context.Context, name string, tables []string, lease time.Duration) (s meta.Snapshot, created bool, err error)
-	DeleteSnapshot(ctx context.Context, name string) error
-	CreateSchedule(ctx context.Context, wanted meta.Schedule) (s meta.Schedule, created bool, err error)
-	DeleteSchedule(ctx context.Context, name string) error
+	CreateSnapshot(ctx context.Context, o *meta.Origin, name string, tables []string, lease time.Duration) (s meta.Snapshot, created bool, err error)
+	DeleteSnapshot(ctx context.Context, o *meta.Origin, name string) error
+	CreateSchedule(ctx context.Context, o *meta.Origin, wanted meta.Schedule) (s meta.Schedule, created bool, err error)
+	DeleteSchedule(ctx context.Context, o *meta.Origin, name string) error
 }
 
-// Administration changes the catalog and the membership.
+// Administration changes the catalog and the membership. A change that fails with any code but OutcomeUnknown was not made.
 type Administration interface {
 	// Init creates the cluster with its first admin key, or fails with AlreadyExists.
 	Init(ctx context.Context, admin meta.Key) error
-	CreateTable(ctx context.Context, def schema.Definition) (created bool, err error)
-	DeleteTable(ctx context.Context, name string) error
+	CreateTable(ctx context.Context, o *meta.Origin, def schema.Definition) (created bool, err error)
+	DeleteTable(ctx context.Context, o *meta.Origin, name string) error
 	// SplitTable makes each key the start of a range, and spreads the ranges over the nodes.
 	SplitTable(ctx context.Context, keys []base.Key) error
-	CreateKey(ctx context.Context, key meta.Key) error // assigns the id
-	DeleteKey(ctx context.Context, name string) error
+	CreateKey(ctx context.Context, o *meta.Origin, key meta.Key) error // assigns the id
+	DeleteKey(ctx context.Context, o *meta.Origin, name string) error
 	// RemoveNode starts moving a node's replicas away. It leaves the cluster when it has none.
-	RemoveNode(ctx context.Context, id base.NodeID) error
+	RemoveNode(ctx context.Context, o *meta.Origin, id base.NodeID) error
 	Usage(ctx context.Context) (meta.Usage, error)
 }

@@ -41,11 +41,11 @@ func (s *server) createExport(c *call) error {
 		return err
 	}
 	// The repeat is identified by the spec and not by the body, so that it may encode the same request differently.
-	spec.Repeat = repeatOf(c, fmt.Appendf(nil, "%q %s %q %d %d %d", spec.Table, spec.Format, spec.Snapshot, spec.Lease, spec.Idle, spec.Budget))
+	spec.Repeat = c.change.repeat(c.key, fmt.Appendf(nil, "%q %s %q %d %d %d", spec.Table, spec.Format, spec.Snapshot, spec.Lease, spec.Idle, spec.Budget))
 	spec.Owner = c.key.ID
 	e, err := s.Cluster.CreateExport(c.ctx(), spec)
 	if err != nil {
-		return err
+		return s.auditChange(c, false, err, "export created", "table", spec.Table, "format", spec.Format.String(), "snapshot", spec.Snapshot)
 	}
 	s.audit(c, "export created", "export", e.ID, "table", e.TableName, "format", e.Format.String(),
 		"snapshot_ts", e.TS.String(), "snapshot", e.Snapshot, "rows", e.Rows, "bytes", e.Size.Bytes)
@@ -230,13 +230,11 @@ func (s *server) deleteExport(c *call) error {
 var sha256Pattern = regexp.MustCompile(`^[[:xdigit:]]{64}$`)
 
 func (s *server) release(c *call, e *meta.Export, sha256 string) error {
-	if e.Ended == "" {
-		if err := s.Cluster.ReleaseExport(c.ctx(), e.ID, sha256); err != nil {
-			return err
-		}
-		s.audit(c, "export deleted", "export", e.ID)
+	if e.Ended != "" {
+		return c.replyDone(nil)
 	}
-	return c.replyDone(nil)
+	err := s.Cluster.ReleaseExport(c.ctx(), e.ID, sha256)
+	return c.replyDone(s.auditChange(c, true, err, "export deleted", "export", e.ID))
 }
 
 func (s *server) confirmProgress(c *call) error {

@@ -44,6 +44,11 @@ func (f *fakeCluster) failed() (err error) {
 	return err
 }
 
+// fakeNow is the time on a fake cluster's clock, which stands still.
+const fakeNow = base.Time(time.Hour)
+
+func (f *fakeCluster) Now() base.Time { return fakeNow }
+
 func (f *fakeCluster) View() (stale *meta.View, _ error) {
 	if f.set(func() { stale = f.stale }); stale != nil {
 		return stale, nil
@@ -120,7 +125,7 @@ func (f *fakeCluster) ConfirmExport(_ context.Context, id meta.ExportID, offset 
 	return nil
 }
 
-func (f *fakeCluster) CreateSnapshot(_ context.Context, name string, _ []string, _ time.Duration) (s meta.Snapshot, created bool, _ error) {
+func (f *fakeCluster) CreateSnapshot(_ context.Context, _ *meta.Origin, name string, _ []string, _ time.Duration) (s meta.Snapshot, created bool, _ error) {
 	s = meta.Snapshot{Name: name, TS: exporttest.TS, Tables: []base.TableID{exporttest.TableID}}
 	f.data.Change(func(c *meta.Catalog) {
 		if created = len(c.Snapshots) == 0; created {
@@ -130,16 +135,18 @@ func (f *fakeCluster) CreateSnapshot(_ context.Context, name string, _ []string,
 	return s, created, nil
 }
 
-func (f *fakeCluster) DeleteSnapshot(_ context.Context, name string) error {
+func (f *fakeCluster) DeleteSnapshot(_ context.Context, _ *meta.Origin, name string) error {
 	f.data.Change(func(c *meta.Catalog) {
 		c.Snapshots = slices.DeleteFunc(c.Snapshots, func(s meta.Snapshot) bool { return s.Name == name })
 	})
 	return nil
 }
 
-func (f *fakeCluster) Init(ctx context.Context, admin meta.Key) error { return f.CreateKey(ctx, admin) }
+func (f *fakeCluster) Init(ctx context.Context, admin meta.Key) error {
+	return f.CreateKey(ctx, nil, admin)
+}
 
-func (f *fakeCluster) CreateTable(_ context.Context, def schema.Definition) (created bool, _ error) {
+func (f *fakeCluster) CreateTable(_ context.Context, _ *meta.Origin, def schema.Definition) (created bool, _ error) {
 	f.data.Change(func(c *meta.Catalog) {
 		if created = !slices.ContainsFunc(c.Tables, func(t meta.Table) bool { return t.Definition.Name == def.Name }); created {
 			c.Tables = append(c.Tables, meta.Table{ID: base.TableID(100 + c.Version), Definition: def})
@@ -148,7 +155,7 @@ func (f *fakeCluster) CreateTable(_ context.Context, def schema.Definition) (cre
 	return created, nil
 }
 
-func (f *fakeCluster) DeleteTable(_ context.Context, name string) error {
+func (f *fakeCluster) DeleteTable(_ context.Context, _ *meta.Origin, name string) error {
 	f.data.Change(func(c *meta.Catalog) {
 		c.Tables = slices.DeleteFunc(c.Tables, func(t meta.Table) bool { return t.Definition.Name == name })
 	})
@@ -160,7 +167,7 @@ func (f *fakeCluster) SplitTable(_ context.Context, keys []base.Key) error {
 	return nil
 }
 
-func (f *fakeCluster) CreateKey(_ context.Context, key meta.Key) (err error) {
+func (f *fakeCluster) CreateKey(_ context.Context, _ *meta.Origin, key meta.Key) (err error) {
 	f.data.Change(func(c *meta.Catalog) {
 		if slices.ContainsFunc(c.Keys, func(k meta.Key) bool { return k.Name == key.Name }) {
 			err = base.Errorf(base.AlreadyExists, "it exists")
@@ -172,14 +179,14 @@ func (f *fakeCluster) CreateKey(_ context.Context, key meta.Key) (err error) {
 	return err
 }
 
-func (f *fakeCluster) DeleteKey(_ context.Context, name string) error {
+func (f *fakeCluster) DeleteKey(_ context.Context, _ *meta.Origin, name string) error {
 	f.data.Change(func(c *meta.Catalog) {
 		c.Keys = slices.DeleteFunc(c.Keys, func(k meta.Key) bool { return k.Name == name })
 	})
 	return nil
 }
 
-func (f *fakeCluster) RemoveNode(_ context.Context, id base.NodeID) error {
+func (f *fakeCluster) RemoveNode(_ context.Context, _ *meta.Origin, id base.NodeID) error {
 	f.record(id)
 	return nil
 }

@@ -35,7 +35,7 @@ func (s *server) forwardCommit(c *call) error {
 		body = bytes.Clone(body) // the transport may still be reading it when the buffer is reused
 		resp, err := s.Forward(ctx, func(ctx context.Context, baseURL string) *http.Request {
 			req, _ := http.NewRequestWithContext(ctx, http.MethodPost, baseURL+txnPath, bytes.NewReader(body)) // the URL is a member's
-			copyHeaders(req.Header, c.r.Header, "Authorization", "Idempotency-Key", "Content-Type")
+			copyHeaders(req.Header, c.r.Header, "Authorization", idempotencyHeader, base.SentHeader, "Content-Type")
 			// With an Idempotency-Key, net/http would resend it by itself, and could then report only the second try's failure.
 			req.GetBody = nil
 			return req
@@ -51,7 +51,7 @@ func (s *server) forwardCommit(c *call) error {
 		case err != nil:
 			return base.Errorf(base.OutcomeUnknown, "the transaction may have committed: the storage node that ran it did not answer")
 		}
-		copyHeaders(c.w.Header(), resp.Header, "Tidemark-Error", "Retry-After", "WWW-Authenticate")
+		copyHeaders(c.w.Header(), resp.Header, "Tidemark-Error", "Retry-After", "WWW-Authenticate", base.TimeHeader)
 		c.replyEncoded(resp.StatusCode, answer)
 		return nil
 	})

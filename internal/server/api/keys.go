@@ -73,11 +73,12 @@ func (s *server) createKey(c *call) error {
 	if key.Role == meta.Partner && key.MaxExports == 0 {
 		key.MaxExports = defaultPartnerExports
 	}
+	origin := c.origin(key.Name, key.Role, key.Tables, key.MaxExports, key.MaxLease)
 	secret := newSecret(&key)
-	if err := s.Cluster.CreateKey(c.ctx(), key); err != nil {
+	err = s.Cluster.CreateKey(c.ctx(), origin, key)
+	if s.auditChange(c, true, err, "key created", "name", key.Name, "role", key.Role, "tables", key.Tables) != nil {
 		return err
 	}
-	s.audit(c, "key created", "name", key.Name, "role", key.Role, "tables", key.Tables)
 	return c.reply(http.StatusCreated, describeKey(key, secret))
 }
 
@@ -94,11 +95,8 @@ func (s *server) listKeys(c *call) error {
 
 func (s *server) deleteKey(c *call) error {
 	name := c.r.PathValue("name")
-	if err := s.Cluster.DeleteKey(c.ctx(), name); err != nil {
-		return err
-	}
-	s.audit(c, "key deleted", "name", name)
-	return c.replyDone(nil)
+	err := s.Cluster.DeleteKey(c.ctx(), c.origin(name), name)
+	return c.replyDone(s.auditChange(c, true, err, "key deleted", "name", name))
 }
 
 func describeKey(key meta.Key, secret string) client.Key {

@@ -28,7 +28,7 @@ func TestTheLongestKeysFitInAHeaderAndLittleMoreDoes(t *testing.T) {
 			def.Columns, def.PrimaryKey = append(def.Columns, schema.Column{Name: name, Type: key.kind}), append(def.PrimaryKey, name)
 			query.Set(name, key.value)
 		}
-		must.Get(n.cluster.CreateTable(t.Context(), def))
+		must.Get(n.cluster.CreateTable(t.Context(), nil, def))
 		n.dialPlain().send("GET /v1/tables/"+table+"/row?"+query.Encode(), n.key, "").answer().wantError(404, base.RowNotFound, "no row")
 	}
 	n.dialPlain().send("GET /v1/status", n.key, "Padding: "+strings.Repeat("x", 20<<10)+"\r\n").answer().want(431)

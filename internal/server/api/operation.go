@@ -67,9 +67,6 @@ func (s *server) removeNode(c *call) error {
 	if err != nil {
 		return base.Errorf(base.BadRequest, "a node's id is a number, not %.100q", c.r.PathValue("id"))
 	}
-	if err := s.Cluster.RemoveNode(c.ctx(), base.NodeID(id)); err != nil {
-		return err
-	}
-	s.audit(c, "node draining", "target", id)
-	return c.replyDone(nil)
+	err = s.Cluster.RemoveNode(c.ctx(), c.origin(id), base.NodeID(id))
+	return c.replyDone(s.auditChange(c, true, err, "node draining", "target", id))
 }

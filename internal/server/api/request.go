@@ -2,8 +2,6 @@ package api
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
 	"io"
 	"net/url"
 	"slices"
@@ -51,6 +49,9 @@ func (s *server) withBody(c *call, limit int, use func(body []byte) error) error
 			drain(c)
 			return bodyTooLarge(limit)
 		case err == io.EOF:
+			if err := s.standing(c.key); err != nil { // the body may have been held back until now
+				return err
+			}
 			return use(bytes.TrimPrefix(body, byteOrderMark))
 		case err != nil:
 			return base.Errorf(base.BadRequest, "the request's body did not arrive whole: %v", err)
@@ -89,22 +90,6 @@ func (s *server) decode(c *call, into any) error {
 		}
 		return nil
 	})
-}
-
-// repeatOf identifies a request by its key, its Idempotency-Key header and its content.
-// It is empty if there is no such header.
-func repeatOf(c *call, content []byte) string {
-	header := c.r.Header.Get("Idempotency-Key")
-	if header == "" {
-		return ""
-	}
-	var scratch [128]byte
-	prefix := binary.BigEndian.AppendUint64(scratch[:0], uint64(c.key.ID))
-	prefix = binary.BigEndian.AppendUint32(prefix, uint32(len(header)))
-	h := sha256.New()
-	h.Write(append(prefix, header...))
-	h.Write(content)
-	return string(h.Sum(scratch[:0])[:16])
 }
 
 // query parses the query string. Where names are given, it refuses all others,

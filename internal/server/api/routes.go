@@ -25,6 +25,7 @@ type route struct {
 	signed   bool        // its path must carry an export's signature
 	handle   func(*call) error
 	download bool                // it may last for hours, so it has a limit of its own
+	hot      bool                // its answers leave out the time, unless they are errors
 	observe  func(time.Duration) // optional
 }
 
@@ -58,8 +59,8 @@ func (s *server) routes() []route {
 		{pattern: "DELETE /v1/tables/{table}", roles: admins, handle: s.deleteTable},
 		{pattern: "GET /v1/tables/{table}/ranges", roles: writers, handle: s.listRanges},
 		{pattern: "POST /v1/tables/{table}/split", roles: writers, handle: s.splitTable},
-		{pattern: readPattern, roles: writers, handle: s.readRow, observe: s.ObserveRead},
-		{pattern: TxnPattern, roles: writers, handle: commit},
+		{pattern: readPattern, roles: writers, handle: s.readRow, hot: true, observe: s.ObserveRead},
+		{pattern: TxnPattern, roles: writers, handle: commit, hot: true},
 		{pattern: "GET " + stream.Path, roles: writers, handle: s.openStream},
 
 		{pattern: "POST /v1/exports", roles: partners, handle: s.createExport},

@@ -66,7 +66,11 @@ func (s *server) commit(c *call) error {
 			if err != nil {
 				return err
 			}
-			ts, err := s.Cluster.Commit(c.ctx(), txn.Request{Ops: ops, Repeat: repeatOf(c, body)})
+			key := c.key
+			ts, err := s.Cluster.Commit(c.ctx(), txn.Request{
+				Ops: ops, Repeat: c.change.repeat(key, body), Expires: c.change.sent.Add(base.RequestLifetime), Undated: c.change.undated,
+				Wanted: func() bool { return !s.revoked(key) },
+			})
 			if err != nil {
 				return err
 			}

@@ -19,12 +19,10 @@ func (s *server) createSchedule(c *call) error {
 	if err != nil {
 		return err
 	}
-	schedule, created, err := s.Cluster.CreateSchedule(c.ctx(), wanted)
-	if err != nil {
+	origin := c.origin(wanted.Name, wanted.Tables, wanted.Cron, wanted.TimeZone, wanted.Lease)
+	schedule, created, err := s.Cluster.CreateSchedule(c.ctx(), origin, wanted)
+	if s.auditChange(c, created, err, "schedule created", "schedule", wanted.Name, "tables", wanted.Tables, "cron", wanted.Cron, "time_zone", wanted.TimeZone) != nil {
 		return err
-	}
-	if created {
-		s.audit(c, "schedule created", "schedule", schedule.Name, "tables", schedule.Tables, "cron", schedule.Cron, "time_zone", schedule.TimeZone)
 	}
 	return c.reply(createdOrOK(created), describeSchedule(schedule))
 }
@@ -57,11 +55,8 @@ func (s *server) listSchedules(c *call) error {
 
 func (s *server) deleteSchedule(c *call) error {
 	name := c.r.PathValue("name")
-	if err := s.Cluster.DeleteSchedule(c.ctx(), name); err != nil {
-		return err
-	}
-	s.audit(c, "schedule deleted", "schedule", name)
-	return c.replyDone(nil)
+	err := s.Cluster.DeleteSchedule(c.ctx(), c.origin(name), name)
+	return c.replyDone(s.auditChange(c, true, err, "schedule deleted", "schedule", name))
 }
 
 func describeSchedule(s meta.Schedule) client.Schedule {

@@ -16,13 +16,13 @@ import (
 
 var scheduleCreated = time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
 
-func (f *fakeCluster) CreateSchedule(_ context.Context, s meta.Schedule) (meta.Schedule, bool, error) {
+func (f *fakeCluster) CreateSchedule(_ context.Context, _ *meta.Origin, s meta.Schedule) (meta.Schedule, bool, error) {
 	s.Created, s.Last = scheduleCreated, scheduleCreated
 	f.data.Change(func(c *meta.Catalog) { c.Schedules = append(slices.Clip(c.Schedules), s) })
 	return s, true, nil
 }
 
-func (f *fakeCluster) DeleteSchedule(context.Context, string) error {
+func (f *fakeCluster) DeleteSchedule(context.Context, *meta.Origin, string) error {
 	f.data.Change(func(c *meta.Catalog) { c.Schedules = nil })
 	return nil
 }

@@ -5,6 +5,7 @@
 //   - A request gets "not found" only after the node's view of the catalog has been refreshed.
 //   - A 2xx to a download means export bytes, and a failure after that aborts the connection.
 //   - Connections and requests are bounded in number, size and time.
+//   - A caller's key is checked again after each wait that the caller can draw out.
 //   - Keys and download URLs never reach a log.
 package api
 
@@ -71,8 +72,9 @@ type call struct {
 	w http.ResponseWriter
 	r *http.Request
 	// The rest is set once the caller is known, and not on public routes.
-	view *meta.View
-	key  *meta.Key
+	view   *meta.View
+	key    *meta.Key
+	change change // only if the method is not GET
 }
 
 func (c *call) ctx() context.Context { return c.r.Context() }
@@ -136,7 +138,11 @@ func (s *server) handler(route route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		start := time.Now()
 		c := &call{w: w, r: r}
+		if !route.hot {
+			s.tellTime(c)
+		}
 		if err := s.serve(c, &route); err != nil {
+			s.tellTime(c)
 			s.fail(c, err)
 		}
 		took := time.Since(start)
@@ -155,6 +161,12 @@ func (s *server) serve(c *call, route *route) error {
 	case route.roles != nil:
 		if err := s.authorize(c, route.roles); err != nil {
 			return err
+		}
+		if c.r.Method != http.MethodGet {
+			var err error
+			if c.change, err = s.identify(c); err != nil {
+				return err
+			}
 		}
 	case route.signed:
 		if !s.signer.Opens(c.r) {

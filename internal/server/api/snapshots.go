@@ -28,12 +28,10 @@ func (s *server) createSnapshot(c *call) error {
 	if err := s.refresh(c); err != nil {
 		return err
 	}
-	snapshot, created, err := s.Cluster.CreateSnapshot(c.ctx(), req.Name, distinct(req.Tables), lease)
-	if err != nil {
+	tables := distinct(req.Tables)
+	snapshot, created, err := s.Cluster.CreateSnapshot(c.ctx(), c.origin(req.Name, tables, lease), req.Name, tables, lease)
+	if s.auditChange(c, created, err, "snapshot created", "snapshot", req.Name, "snapshot_ts", snapshot.TS.String(), "tables", req.Tables) != nil {
 		return err
-	}
-	if created {
-		s.audit(c, "snapshot created", "snapshot", snapshot.Name, "snapshot_ts", snapshot.TS.String(), "tables", req.Tables)
 	}
 	return c.reply(createdOrOK(created), describeSnapshot(c, snapshot))
 }
@@ -55,11 +53,8 @@ func (s *server) listSnapshots(c *call) error {
 
 func (s *server) deleteSnapshot(c *call) error {
 	name := c.r.PathValue("name")
-	if err := s.Cluster.DeleteSnapshot(c.ctx(), name); err != nil {
-		return err
-	}
-	s.audit(c, "snapshot deleted", "snapshot", name)
-	return c.replyDone(nil)
+	err := s.Cluster.DeleteSnapshot(c.ctx(), c.origin(name), name)
+	return c.replyDone(s.auditChange(c, true, err, "snapshot deleted", "snapshot", name))
 }
 
 // describeSnapshot leaves out the tables that the caller may not use.

@@ -12,14 +12,18 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/stream"
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/listener"
+	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
 const (
 	// streamSilence is how long a stream's client may send nothing, or read nothing, before the stream is closed. It is far longer than any call.
 	streamSilence = 2 * time.Minute
+	// revokedGrace is how long the stream of a deleted key stays open, so that the calls on it are told why they fail.
+	revokedGrace = 2 * time.Second
 	// idleWorkers is how many idle workers each stream keeps, with their stacks and buffers.
 	idleWorkers = 16
 )
@@ -85,11 +89,11 @@ func (s *server) openStream(c *call) error {
 
 	early, _ := buffered.Peek(buffered.Reader.Buffered()) // these bytes are there already
 	sc := &streamConn{
-		server: s, conn: conn, source: io.MultiReader(bytes.NewReader(early), conn), ctx: ctx, end: end, authorization: c.r.Header["Authorization"],
+		server: s, conn: conn, source: io.MultiReader(bytes.NewReader(early), conn), ctx: ctx, end: end, key: c.key, authorization: c.r.Header["Authorization"],
 		out: stream.NewWriter(conn), slots: make(chan struct{}, stream.MaxCalls), commits: map[uint32]context.CancelFunc{},
 	}
 	sc.in = stream.NewReader(sc, stream.MaxCallBytes)
-	sc.extendDeadline()
+	sc.setDeadline(streamSilence)
 	const accepted = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + stream.Protocol + "\r\n\r\n"
 	if _, err := io.WriteString(conn, accepted); err == nil {
 		sc.appointReader()
@@ -108,14 +112,16 @@ type streamConn struct {
 	conn          net.Conn
 	ctx           context.Context // ends with the stream
 	end           context.CancelFunc
-	authorization []string // checked again for every call
+	key           *meta.Key // that opened it
+	authorization []string  // checked again for every call
 	out           *stream.Writer
 	slots         chan struct{} // has a token for each call whose worker is not the reader
 
 	// These belong to the reader.
 	source   io.Reader
 	in       *stream.Reader
-	extended time.Time // when the deadline was last set
+	extended time.Duration // the [boottime.Now] at which the deadline was last set
+	closing  bool          // its key has been deleted, so the deadline stays
 
 	mu      sync.Mutex
 	idle    []*streamWorker // the last used is last
@@ -131,11 +137,26 @@ func (sc *streamConn) Read(p []byte) (int, error) {
 }
 
 // extendDeadline moves the deadline at most once a second, since changing a timer costs a good part of a read.
-func (sc *streamConn) extendDeadline() {
-	if time.Since(sc.extended) > time.Second {
-		sc.extended = time.Now()
-		_ = sc.conn.SetDeadline(sc.extended.Add(streamSilence)) // if it is closed, its next use says so
+// It reports false if the deadline has passed. The connection misses that for frames that were read before a pause, and while the machine is suspended.
+func (sc *streamConn) extendDeadline() bool {
+	switch silence := boottime.Now() - sc.extended; {
+	case silence <= time.Second:
+	case sc.closing:
+		return silence < revokedGrace
+	case silence > streamSilence:
+		return false
+	case sc.server.revoked(sc.key):
+		sc.closing = true
+		sc.setDeadline(revokedGrace)
+	default:
+		sc.setDeadline(streamSilence)
 	}
+	return true
+}
+
+func (sc *streamConn) setDeadline(after time.Duration) {
+	sc.extended = boottime.Now()
+	_ = sc.conn.SetDeadline(time.Now().Add(after)) // if it is closed, its next use says so
 }
 
 // takeWorker returns a worker that waits for a task.

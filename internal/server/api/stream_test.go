@@ -125,11 +125,15 @@ func TestAStreamAnswersAsPlainRequestsDo(t *testing.T) {
 		key, body string
 		failure   error
 	}{
-		{"k", deleteOne, nil}, {" k\t", deleteOne, nil}, {"", deleteOne, nil}, {"k", deleteOne + strings.Repeat(" ", 10_000), nil},
+		{"k", deleteOne, nil}, {" k\t", deleteOne, nil}, {"", deleteOne, nil}, {" ", deleteOne, nil}, {"k", deleteOne + strings.Repeat(" ", 10_000), nil},
 		{"k", `{"ops":`, nil}, {"k", "", nil}, {"k", deleteOne, base.Errorf(base.Busy, "not now")},
 	} {
 		n.cluster.set(func() { n.cluster.failure = c.failure })
-		plain := n.do("POST", "/v1/txn", c.body, "Idempotency-Key", c.key)
+		var header []string
+		if c.key != "" {
+			header = []string{"Idempotency-Key", c.key}
+		}
+		plain := n.do("POST", "/v1/txn", c.body, header...)
 		want, _ := n.cluster.takeLast().(txn.Request)
 		s.call(stream.Commit, 2, c.key, c.body).answerTo(2).wantSameAs(plain)
 		if got, _ := n.cluster.takeLast().(txn.Request); got.Repeat != want.Repeat || len(got.Ops) != len(want.Ops) {

@@ -8,7 +8,9 @@ import (
 	"net/textproto"
 	"net/url"
 	"runtime/debug"
+	"strings"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/stream"
 )
 
@@ -17,6 +19,7 @@ import (
 type streamWorker struct {
 	conn    *streamConn
 	call    stream.Frame
+	arrived base.Time // when the call was read, if it is a commit
 	tasks   chan streamTask
 	reading bool // it is the reader
 
@@ -77,7 +80,10 @@ func (w *streamWorker) takeFrame() bool {
 	if sc.in.Next(&w.call) != nil {
 		return false
 	}
-	sc.extendDeadline()
+	arrived := sc.server.Cluster.Now()
+	if !sc.extendDeadline() {
+		return false
+	}
 	switch w.call.Kind {
 	case stream.Read:
 		w.serve(sc.ctx)
@@ -87,6 +93,7 @@ func (w *streamWorker) takeFrame() bool {
 		}
 		other := sc.takeWorker()
 		w.call, other.call = other.call, w.call // which also gives this worker a buffer
+		other.arrived = arrived
 		other.tasks <- streamTask{ctx: sc.beginCommit(other.call.ID)}
 	case stream.Cancel:
 		sc.cancel(w.call.ID)
@@ -130,8 +137,9 @@ func (w *streamWorker) serve(ctx context.Context) {
 		w.read.URL.RawQuery = string(w.call.Body)
 		s.streams.read(w, w.read)
 	default:
-		// HTTP trims a header's value. The key is trimmed here too, because a repeat of this transaction may come as a plain request.
-		w.commit.Header.Set("Idempotency-Key", textproto.TrimString(string(w.call.Head)))
+		key, sent, _ := strings.Cut(string(w.call.Head), stream.SentMark)
+		setIfGiven(w.commit.Header, idempotencyHeader, key)
+		setIfGiven(w.commit.Header, base.SentHeader, sent)
 		w.requestBody.Reset(w.call.Body)
 		w.commit.ContentLength = int64(len(w.call.Body))
 		s.streams.commit(w, w.commit.WithContext(ctx))
@@ -141,6 +149,13 @@ func (w *streamWorker) serve(ctx context.Context) {
 	}
 	if !w.answered {
 		w.answer(w.body)
+	}
+}
+
+// setIfGiven trims a header's value as HTTP does, because a repeat of a transaction may come as a plain request.
+func setIfGiven(h http.Header, name, value string) {
+	if delete(h, name); value != "" {
+		h[name] = []string{textproto.TrimString(value)}
 	}
 }
 

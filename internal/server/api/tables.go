@@ -22,12 +22,9 @@ func (s *server) createTable(c *call) error {
 	if err != nil {
 		return err
 	}
-	created, err := s.Cluster.CreateTable(c.ctx(), table.Definition())
-	if err != nil {
+	created, err := s.Cluster.CreateTable(c.ctx(), c.origin(table.Definition()), table.Definition())
+	if s.auditChange(c, created, err, "table created", "table", def.Name) != nil {
 		return err
-	}
-	if created {
-		s.audit(c, "table created", "table", def.Name)
 	}
 	return c.reply(createdOrOK(created), table.Definition())
 }
@@ -58,11 +55,8 @@ func (s *server) getTable(c *call) error {
 
 func (s *server) deleteTable(c *call) error {
 	name := c.r.PathValue("table")
-	if err := s.Cluster.DeleteTable(c.ctx(), name); err != nil {
-		return err
-	}
-	s.audit(c, "table deleted", "table", name)
-	return c.replyDone(nil)
+	err := s.Cluster.DeleteTable(c.ctx(), c.origin(name), name)
+	return c.replyDone(s.auditChange(c, true, err, "table deleted", "table", name))
 }
 
 func (s *server) listRanges(c *call) error {
@@ -108,7 +102,9 @@ func (s *server) splitTable(c *call) error {
 	if len(keys) == 0 {
 		return c.replyDone(nil)
 	}
-	return c.replyDone(s.Cluster.SplitTable(c.ctx(), keys))
+	ctx, cancel := s.untilRevoked(c)
+	defer cancel()
+	return c.replyDone(s.Cluster.SplitTable(ctx, keys))
 }
 
 // nodeURL returns a node's own URL, or "" if the view does not have that node.

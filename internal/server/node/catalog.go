@@ -33,10 +33,15 @@ func (n *Node) askMeta(ctx context.Context, req *control.Request) (control.Respo
 // change asks for a change to the catalog, and has this node see it before the user is answered.
 func (n *Node) change(ctx context.Context, req *control.Request) (meta.Result, error) {
 	resp, err := n.askMeta(ctx, req)
-	if err == nil {
-		_, _ = n.Refresh(ctx) // the change stands even if this fails
+	if err != nil {
+		return resp.Result, err
 	}
-	return resp.Result, err
+	// The change stands even if these fail.
+	_, _ = n.Refresh(ctx)
+	if a := resp.Result.Answering; a != nil {
+		_, _ = n.askMeta(ctx, &control.Request{Command: &meta.Command{Answering: a}})
+	}
+	return resp.Result, nil
 }
 
 func (n *Node) command(ctx context.Context, c meta.Command) error {
@@ -78,8 +83,8 @@ func (n *Node) ConfirmExport(ctx context.Context, id meta.ExportID, offset int64
 }
 
 // CreateSnapshot implements [api.Cluster].
-func (n *Node) CreateSnapshot(ctx context.Context, name string, tables []string, lease time.Duration) (meta.Snapshot, bool, error) {
-	spec := &meta.SnapshotSpec{Name: name, Tables: tables, Lease: lease}
+func (n *Node) CreateSnapshot(ctx context.Context, o *meta.Origin, name string, tables []string, lease time.Duration) (meta.Snapshot, bool, error) {
+	spec := &meta.SnapshotSpec{Name: name, Tables: tables, Lease: lease, Origin: o}
 	result, err := n.change(ctx, &control.Request{Claim: &meta.Claim{Snapshot: spec, WallTime: time.Now()}})
 	if err != nil {
 		return meta.Snapshot{}, false, err
@@ -88,13 +93,13 @@ func (n *Node) CreateSnapshot(ctx context.Context, name string, tables []string,
 }
 
 // DeleteSnapshot implements [api.Cluster].
-func (n *Node) DeleteSnapshot(ctx context.Context, name string) error {
-	return n.command(ctx, meta.Command{DeleteSnapshot: name})
+func (n *Node) DeleteSnapshot(ctx context.Context, o *meta.Origin, name string) error {
+	return n.command(ctx, meta.Command{Origin: o, DeleteSnapshot: name})
 }
 
 // CreateSchedule implements [api.Cluster].
-func (n *Node) CreateSchedule(ctx context.Context, s meta.Schedule) (meta.Schedule, bool, error) {
-	result, err := n.change(ctx, &control.Request{CreateSchedule: &s})
+func (n *Node) CreateSchedule(ctx context.Context, o *meta.Origin, s meta.Schedule) (meta.Schedule, bool, error) {
+	result, err := n.change(ctx, &control.Request{Command: &meta.Command{Origin: o, CreateSchedule: &s}})
 	if err != nil {
 		return meta.Schedule{}, false, err
 	}
@@ -102,41 +107,41 @@ func (n *Node) CreateSchedule(ctx context.Context, s meta.Schedule) (meta.Schedu
 }
 
 // DeleteSchedule implements [api.Cluster].
-func (n *Node) DeleteSchedule(ctx context.Context, name string) error {
-	return n.command(ctx, meta.Command{DeleteSchedule: name})
+func (n *Node) DeleteSchedule(ctx context.Context, o *meta.Origin, name string) error {
+	return n.command(ctx, meta.Command{Origin: o, DeleteSchedule: name})
 }
 
 // CreateTable implements [api.Cluster].
-func (n *Node) CreateTable(ctx context.Context, def schema.Definition) (bool, error) {
+func (n *Node) CreateTable(ctx context.Context, o *meta.Origin, def schema.Definition) (bool, error) {
 	table, err := schema.Compile(def)
 	if err != nil {
 		return false, err
 	}
-	result, err := n.change(ctx, &control.Request{CreateTable: new(table.Definition())})
+	result, err := n.change(ctx, &control.Request{Command: &meta.Command{Origin: o, CreateTable: &meta.CreateTable{Definition: table.Definition()}}})
 	return result.Created, err
 }
 
 // DeleteTable implements [api.Cluster].
-func (n *Node) DeleteTable(ctx context.Context, name string) error {
-	return n.command(ctx, meta.Command{DeleteTable: name, CloseFirst: true})
+func (n *Node) DeleteTable(ctx context.Context, o *meta.Origin, name string) error {
+	return n.command(ctx, meta.Command{Origin: o, DeleteTable: name, CloseFirst: true})
 }
 
 // CreateKey implements [api.Cluster].
-func (n *Node) CreateKey(ctx context.Context, key meta.Key) error {
-	return n.command(ctx, meta.Command{CreateKey: &key})
+func (n *Node) CreateKey(ctx context.Context, o *meta.Origin, key meta.Key) error {
+	return n.command(ctx, meta.Command{Origin: o, CreateKey: &key})
 }
 
 // DeleteKey implements [api.Cluster].
-func (n *Node) DeleteKey(ctx context.Context, name string) error {
-	return n.command(ctx, meta.Command{DeleteKey: name})
+func (n *Node) DeleteKey(ctx context.Context, o *meta.Origin, name string) error {
+	return n.command(ctx, meta.Command{Origin: o, DeleteKey: name})
 }
 
 // RemoveNode implements [api.Cluster].
-func (n *Node) RemoveNode(ctx context.Context, id base.NodeID) error {
+func (n *Node) RemoveNode(ctx context.Context, o *meta.Origin, id base.NodeID) error {
 	if id == 0 {
 		return base.Errorf(base.NotFound, "there is no node 0")
 	}
-	return n.command(ctx, meta.Command{Drain: id})
+	return n.command(ctx, meta.Command{Origin: o, Drain: id})
 }
 
 // Usage implements [api.Cluster].

@@ -32,6 +32,9 @@ func (n *Node) Self() base.NodeID {
 	return 0
 }
 
+// Now implements [api.Cluster].
+func (n *Node) Now() base.Time { return n.clock.now() }
+
 // LiveNodes implements [api.Cluster].
 func (n *Node) LiveNodes() []meta.Node {
 	view, down := n.briefing.view.Load(), n.book.Down()
@@ -62,7 +65,8 @@ func (n *Node) ReadAtOnce(key base.Key) (schema.Row, base.Timestamp, bool) {
 // Commit implements [api.Cluster]. If the client hangs up it finishes the attempt under way,
 // so as to leave no locks behind, but makes no other.
 func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, error) {
-	req.Wanted = func() bool { return client.Err() == nil }
+	allowed := req.Wanted
+	req.Wanted = func() bool { return client.Err() == nil && allowed() }
 	if err := n.checkRoom(req); err != nil {
 		return 0, err
 	}
@@ -73,6 +77,10 @@ func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, 
 			n.governor.Refused()
 		}
 		return 0, err
+	}
+	if !allowed() {
+		turn.Leave(false)
+		return 0, base.Errorf(base.Unauthorized, "the API key has been deleted")
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), commitTime)
 	defer cancel()

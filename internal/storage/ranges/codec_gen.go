@@ -982,8 +982,8 @@ func (z *Commit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Decide) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -1027,6 +1027,8 @@ func (z *Decide) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Undated)
+	o = msgp.AppendBool(o, z.Timed)
 	return
 }
 
@@ -1163,6 +1165,22 @@ func (z *Decide) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Undated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Undated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Timed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Timed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1187,6 +1205,7 @@ func (z *Decide) Msgsize() (s int) {
 	} else {
 		s += z.Failure.Msgsize()
 	}
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1443,8 +1462,8 @@ func (z Mode) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OnePhase) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -1460,6 +1479,12 @@ func (z *OnePhase) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o, err = z.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Began")
+		return
+	}
+	o = msgp.AppendBool(o, z.Undated)
 	return
 }
 
@@ -1521,6 +1546,22 @@ func (z *OnePhase) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Began.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Began")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Undated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Undated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1539,6 +1580,7 @@ func (z *OnePhase) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
+	s += z.Began.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -1857,8 +1899,8 @@ func (z *Pin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -1893,6 +1935,7 @@ func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Receipt)
 	o = msgp.AppendDuration(o, z.Linger)
+	o = msgp.AppendBool(o, z.Undated)
 	return
 }
 
@@ -2012,6 +2055,14 @@ func (z *Prepare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Undated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Undated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2030,15 +2081,15 @@ func (z *Prepare) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.DurationSize
+	s += z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -2084,6 +2135,7 @@ func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.Receipt)
+	o = msgp.AppendBool(o, z.Undated)
 	return
 }
 
@@ -2227,6 +2279,14 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Undated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Undated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2245,7 +2305,7 @@ func (z *Prepared) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += z.TS.Msgsize() + msgp.Uint64Size + z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt)
+	s += z.TS.Msgsize() + msgp.Uint64Size + z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.BoolSize
 	return
 }
 
@@ -2786,12 +2846,20 @@ func (z *Split) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
+	if z.Lasting == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
+	}
+	if z.LastingCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	if z.Layered == false {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2911,23 +2979,36 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Closed"
 		o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
 		o = msgp.AppendBool(o, z.Closed)
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "Lasting"
+			o = append(o, 0xa7, 0x4c, 0x61, 0x73, 0x74, 0x69, 0x6e, 0x67)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lasting)))
+			for za0006 := range z.Lasting {
+				o = msgp.AppendUint32(o, uint32(z.Lasting[za0006]))
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "LastingCount"
+			o = append(o, 0xac, 0x4c, 0x61, 0x73, 0x74, 0x69, 0x6e, 0x67, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+			o = msgp.AppendInt(o, z.LastingCount)
+		}
 		// string "Pins"
 		o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
-		for za0006 := range z.Pins {
-			o, err = z.Pins[za0006].MarshalMsg(o)
+		for za0007 := range z.Pins {
+			o, err = z.Pins[za0007].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Pins", za0006)
+				err = msgp.WrapError(err, "Pins", za0007)
 				return
 			}
 		}
 		// string "Buckets"
 		o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
-		for za0007 := range z.Buckets {
-			o, err = z.Buckets[za0007].MarshalMsg(o)
+		for za0008 := range z.Buckets {
+			o, err = z.Buckets[za0008].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Buckets", za0007)
+				err = msgp.WrapError(err, "Buckets", za0008)
 				return
 			}
 		}
@@ -2948,7 +3029,7 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "LastSeal")
 			return
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Layered"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x79, 0x65, 0x72, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Layered)
@@ -3173,41 +3254,70 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Closed")
 				return
 			}
-		case "Pins":
+		case "Lasting":
 			var zb0009 uint32
 			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lasting")
+				return
+			}
+			if cap(z.Lasting) >= int(zb0009) {
+				z.Lasting = (z.Lasting)[:zb0009]
+			} else {
+				z.Lasting = make([]Epoch, zb0009)
+			}
+			for za0006 := range z.Lasting {
+				{
+					var zb0010 uint32
+					zb0010, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lasting", za0006)
+						return
+					}
+					z.Lasting[za0006] = Epoch(zb0010)
+				}
+			}
+		case "LastingCount":
+			z.LastingCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastingCount")
+				return
+			}
+		case "Pins":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pins")
 				return
 			}
-			if cap(z.Pins) >= int(zb0009) {
-				z.Pins = (z.Pins)[:zb0009]
+			if cap(z.Pins) >= int(zb0011) {
+				z.Pins = (z.Pins)[:zb0011]
 			} else {
-				z.Pins = make([]Pin, zb0009)
+				z.Pins = make([]Pin, zb0011)
 			}
-			for za0006 := range z.Pins {
-				bts, err = z.Pins[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.Pins {
+				bts, err = z.Pins[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pins", za0006)
+					err = msgp.WrapError(err, "Pins", za0007)
 					return
 				}
 			}
 		case "Buckets":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Buckets")
 				return
 			}
-			if cap(z.Buckets) >= int(zb0010) {
-				z.Buckets = (z.Buckets)[:zb0010]
+			if cap(z.Buckets) >= int(zb0012) {
+				z.Buckets = (z.Buckets)[:zb0012]
 			} else {
-				z.Buckets = make([]Bucket, zb0010)
+				z.Buckets = make([]Bucket, zb0012)
 			}
-			for za0007 := range z.Buckets {
-				bts, err = z.Buckets[za0007].UnmarshalMsg(bts)
+			for za0008 := range z.Buckets {
+				bts, err = z.Buckets[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Buckets", za0007)
+					err = msgp.WrapError(err, "Buckets", za0008)
 					return
 				}
 			}
@@ -3269,13 +3379,13 @@ func (z *State) Msgsize() (s int) {
 	for za0004 := range z.Claims {
 		s += z.Claims[za0004].Msgsize()
 	}
-	s += 5 + z.Veto.Msgsize() + 7 + msgp.ArrayHeaderSize + (len(z.Epochs) * (msgp.Uint32Size)) + 7 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
-	for za0006 := range z.Pins {
-		s += z.Pins[za0006].Msgsize()
+	s += 5 + z.Veto.Msgsize() + 7 + msgp.ArrayHeaderSize + (len(z.Epochs) * (msgp.Uint32Size)) + 7 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize + (len(z.Lasting) * (msgp.Uint32Size)) + 13 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
+	for za0007 := range z.Pins {
+		s += z.Pins[za0007].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0007 := range z.Buckets {
-		s += z.Buckets[za0007].Msgsize()
+	for za0008 := range z.Buckets {
+		s += z.Buckets[za0008].Msgsize()
 	}
 	s += 7 + msgp.Uint32Size + 10 + z.LastArmed.Msgsize() + 9 + z.LastSeal.Msgsize() + 8 + msgp.BoolSize
 	return

@@ -51,10 +51,12 @@ type Age uint64
 
 // OnePhase commits a transaction whose keys all lie in one range, if none of them is locked.
 type OnePhase struct {
-	TS     base.Timestamp
-	Age    Age
-	Repeat string  // see Decide; its anchor is the command's Key
-	Writes []Write // in key order
+	TS      base.Timestamp
+	Age     Age
+	Repeat  string    // see Decide; its anchor is the command's Key
+	Writes  []Write   // in key order
+	Began   base.Time // zero in older logs, whose commands are never overdue
+	Undated bool      // see Decide
 }
 
 // Prepare locks some keys and checks their conditions. It must be sent at most once,
@@ -71,7 +73,8 @@ type Prepare struct {
 	// write's key as well as at its anchor, whose table may be deleted while this one stays.
 	Receipt string
 	// Linger is how much longer than usual its claims should last, since its coordinator will be slow to come back.
-	Linger time.Duration
+	Linger  time.Duration
+	Undated bool // see Decide
 }
 
 // Decide settles an attempt at its anchor, which is the command's Key.
@@ -86,6 +89,10 @@ type Decide struct {
 	Repeat string
 	// Failure is also sent to the key of each receipt, and must wait while another attempt holds that.
 	Failure *base.Error
+	// Undated says that a late copy could not be told from a new transaction, so the outcome is kept for longer.
+	Undated bool
+	// Timed says that the attempt is aborted if it is overdue. Older logs do not say so.
+	Timed bool
 }
 
 // Bounds are the first and the last key that an attempt prepared in one range.

@@ -83,7 +83,7 @@ func (r *Range) AppendState(dst []byte) []byte {
 // Intervals implements [statemachine.Machine].
 func (r *Range) Intervals() []statemachine.Interval {
 	all := append(r.historyIntervals(), within(statemachine.RowSpace, r.span()))
-	for _, e := range r.state.Epochs {
+	for e := range r.epochs {
 		all = append(all, within(e.prefix(), r.span()))
 	}
 	for _, p := range r.state.Pins {

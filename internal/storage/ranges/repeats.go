@@ -18,6 +18,28 @@ type Epoch uint32
 // epochLength is the least time for which an outcome is kept. It is the promised ten minutes, with a margin.
 const epochLength = 12 * time.Minute
 
+// An undated request does not say how old it is, so only its outcome can stop a copy that comes late. Such outcomes are
+// filed in lasting epochs. One of those goes on for lastingEpochs ordinary ones, a day, unless it gets lastingCount outcomes first.
+const (
+	lastingEpochs = Epoch(24 * time.Hour / epochLength)
+	lastingCount  = 250_000
+	lastingMark   = Epoch(1) << 31 // keeps the two kinds apart in the store
+)
+
+// longestFlight is how long after it began an attempt may commit. A repeat that is sent within ten minutes, begins
+// within [base.RequestLifetime], and commits within this, finds the outcome of the first copy.
+const longestFlight = 20 * time.Second
+
+// overdue reports whether an attempt may have outlasted the outcome of another copy. If so, it vetoes
+// the attempt. The next one then passes even if it is the range's clock that is wrong.
+func (r *Range) overdue(began base.Time) bool {
+	if r.state.Now.Sub(began) <= longestFlight {
+		return false
+	}
+	r.state.Veto = max(r.state.Veto, r.state.Now.Add(-longestFlight/4))
+	return true
+}
+
 func (e Epoch) prefix() string {
 	return string(binary.BigEndian.AppendUint32([]byte(statemachine.RepeatSpace), uint32(e)))
 }
@@ -50,15 +72,38 @@ func (r *Range) epoch() Epoch { return Epoch(r.state.Now / base.Time(epochLength
 
 // record stores an outcome under the key of its anchor or receipt, so that the outcome follows that key
 // through splits. No row key is a prefix of another, so the added suffix cannot move it into another range.
-func (r *Range) record(anchor base.Key, repeat string, o Outcome) {
+func (r *Range) record(anchor base.Key, repeat string, undated bool, o Outcome) {
 	if repeat == "" {
 		return
 	}
 	now := r.epoch()
-	if !slices.Contains(r.state.Epochs, now) {
+	if undated {
+		now = r.lastingEpoch()
+		r.state.LastingCount++
+	} else if !slices.Contains(r.state.Epochs, now) {
 		r.state.Epochs = append(r.state.Epochs, now)
 	}
 	r.store.Set(now.prefix()+string(anchor)+repeat, statemachine.Encode(nil, &o))
+}
+
+// lastingEpoch returns the epoch for an undated outcome. Each is numbered by the ordinary epoch in which it began.
+func (r *Range) lastingEpoch() Epoch {
+	s, now := &r.state, r.epoch()|lastingMark
+	if last := len(s.Lasting) - 1; last < 0 || s.Lasting[last]+lastingEpochs <= now || s.Lasting[last] < now && s.LastingCount >= lastingCount {
+		s.Lasting, s.LastingCount = append(slices.Clip(s.Lasting), now), 0
+	}
+	return s.Lasting[len(s.Lasting)-1]
+}
+
+// epochs yields those that hold outcomes, of both kinds.
+func (r *Range) epochs(yield func(Epoch) bool) {
+	for _, kind := range [...][]Epoch{r.state.Epochs, r.state.Lasting} {
+		for _, e := range kind {
+			if !yield(e) {
+				return
+			}
+		}
+	}
 }
 
 // recall returns the answer to a transaction that already has an outcome.
@@ -66,7 +111,7 @@ func (r *Range) recall(anchor base.Key, repeat string) (Result, bool) {
 	if repeat == "" {
 		return Result{}, false
 	}
-	for _, e := range r.state.Epochs {
+	for e := range r.epochs {
 		value := r.store.Get(e.prefix() + string(anchor) + repeat)
 		if value == nil {
 			continue
@@ -87,5 +132,13 @@ func (r *Range) dropOldEpochs() {
 	for len(r.state.Epochs) > 0 && r.state.Epochs[0]+1 < r.epoch() {
 		r.drop(r.state.Epochs[0].prefix())
 		r.state.Epochs = r.state.Epochs[1:]
+	}
+	for now := r.epoch() | lastingMark; len(r.state.Lasting) > 0; r.state.Lasting = r.state.Lasting[1:] {
+		l := r.state.Lasting
+		dayOld, outnumbered := l[0]+2*lastingEpochs <= now, len(l) > 2 && l[1]+1 < now
+		if !dayOld && !outnumbered {
+			return
+		}
+		r.drop(l[0].prefix())
 	}
 }

@@ -31,6 +31,9 @@ type State struct {
 	Epochs []Epoch // that hold outcomes for repeats, oldest first
 	Closed bool    // the table has been deleted
 
+	Lasting      []Epoch `msg:",omitempty"` // like Epochs, for undated transactions
+	LastingCount int     `msg:",omitempty"` // of the outcomes in the last of those
+
 	Pins      []Pin // oldest first
 	Buckets   []Bucket
 	Splits    uint32 // with the range's id, it ends each [Shelf] that the range owns

@@ -20,6 +20,7 @@ type Prepared struct {
 	Barrier uint64         // the last prepare before that became known
 	Above   base.Timestamp // see [Prepare]
 	Receipt string         // likewise
+	Undated bool           // likewise
 
 	held      int // writes that are not applied yet
 	previewed bool
@@ -48,6 +49,9 @@ func (r *Range) onePhase(anchor base.Key, c *OnePhase) Result {
 	if r.state.Closed {
 		return r.deleted()
 	}
+	if c.Began != 0 && r.overdue(c.Began) {
+		return Result{Status: Stale}
+	}
 	for i := range c.Writes {
 		if status, _ := r.clash(&c.Writes[i], c.Age); status != OK || r.locks[c.Writes[i].Key] != nil {
 			return Result{Status: Wait}
@@ -61,14 +65,14 @@ func (r *Range) onePhase(anchor base.Key, c *OnePhase) Result {
 		}
 		var failure *base.Error
 		if rows[i], failure = r.evaluate(&c.Writes[i], olds[i]); failure != nil {
-			r.record(anchor, c.Repeat, Outcome{Failure: failure})
+			r.record(anchor, c.Repeat, c.Undated, Outcome{Failure: failure})
 			return Result{Status: Failed, Failure: failure}
 		}
 	}
 	for i := range c.Writes {
 		r.replace(c.Writes[i].Key, olds[i], c.TS, rows[i])
 	}
-	r.record(anchor, c.Repeat, Outcome{TS: c.TS})
+	r.record(anchor, c.Repeat, c.Undated, Outcome{TS: c.TS})
 	return Result{TS: c.TS}
 }
 
@@ -102,7 +106,7 @@ func (r *Range) prepare(c *Prepare) Result {
 	r.state.Prepares++
 	txn := &Prepared{
 		Txn: c.Txn, Age: c.Age, Anchor: c.Anchor, Since: r.state.Now, Serial: r.state.Prepares, Writes: c.Writes,
-		Above: c.Above, Receipt: c.Receipt,
+		Above: c.Above, Receipt: c.Receipt, Undated: c.Undated,
 	}
 	r.prepared[c.Txn] = txn
 	r.holdReceipt(txn)
@@ -149,19 +153,19 @@ func (r *Range) decide(anchor base.Key, c *Decide) Result {
 		if r.abort(c.Txn); r.receipts[receipt{anchor, c.Repeat}] != nil {
 			return Result{Status: Wait}
 		}
-		r.record(anchor, c.Repeat, Outcome{Failure: c.Failure})
+		r.record(anchor, c.Repeat, c.Undated, Outcome{Failure: c.Failure})
 		return Result{Status: Failed, Failure: c.Failure}
 	}
 	if r.prepared[c.Txn] == nil {
 		r.state.Veto = max(r.state.Veto, c.Txn.Began+1)
 		return Result{Status: Aborted}
 	}
-	if c.TS == 0 {
+	if c.TS == 0 || c.Timed && r.overdue(c.Txn.Began) {
 		r.abort(c.Txn)
 		return Result{Status: Aborted}
 	}
 	r.decisions[c.Txn] = Decision{Txn: c.Txn, Anchor: anchor, TS: c.TS, Since: r.state.Now, Participants: c.Participants}
-	r.record(anchor, c.Repeat, Outcome{TS: c.TS, Txn: c.Txn})
+	r.record(anchor, c.Repeat, c.Undated, Outcome{TS: c.TS, Txn: c.Txn})
 	r.commit(c.Txn, c.TS)
 	return Result{TS: c.TS, Waiting: r.prepared[c.Txn] != nil}
 }
@@ -172,7 +176,7 @@ func (r *Range) commit(id TxnID, ts base.Timestamp) {
 		return
 	}
 	txn.TS, txn.Barrier = ts, r.state.Prepares
-	r.record(txn.Writes[0].Key, txn.Receipt, Outcome{TS: ts, Txn: id})
+	r.record(txn.Writes[0].Key, txn.Receipt, txn.Undated, Outcome{TS: ts, Txn: id})
 	delete(r.receipts, txn.receipt())
 	for i := range txn.Writes {
 		r.settle(txn, txn.Writes[i].Key)

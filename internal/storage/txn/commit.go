@@ -24,8 +24,10 @@ type transaction struct {
 	age    ranges.Age
 	wanted func() bool
 	began  base.Time // on this node
-	// lockWait is [Request.LockWait].
+	// These are as in [Request].
 	lockWait time.Duration
+	expires  base.Time
+	undated  bool
 	// receipts are the keys under which its other tables keep its outcome. There are none without a repeat.
 	receipts []base.Key
 
@@ -44,6 +46,7 @@ var (
 	errRetry     = errors.New("the attempt did not commit")
 	errContended = errors.New("other transactions kept its rows locked")
 	errCrowded   = errors.New("more transactions are waiting for its rows than can have them soon")
+	errExpired   = errors.New("it took too long to arrive, and may be a late copy")
 	errGivenUp   = errors.New("a range gave up waiting for it")
 )
 
@@ -55,6 +58,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	}
 	t := &transaction{
 		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted, began: c.cluster.Now(), lockWait: req.LockWait,
+		expires: req.Expires, undated: req.Undated,
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
 	if t.repeat != "" {
@@ -73,7 +77,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		if purged, is := errors.AsType[*PurgedError](t.obstacle); is {
 			return 0, t.lostTable(req.Ops, purged.Table)
 		}
-		if !t.awaitTurn(ctx, backoff/2+time.Duration(c.cluster.Random()%uint64(backoff/2))) {
+		if errors.Is(t.obstacle, errExpired) || !t.awaitTurn(ctx, backoff/2+time.Duration(c.cluster.Random()%uint64(backoff/2))) {
 			break
 		}
 	}
@@ -95,7 +99,7 @@ func (t *transaction) giveUp() error {
 		return base.Errorf(base.OutcomeUnknown, "the transaction may have committed: %v", t.obstacle)
 	case errors.Is(t.obstacle, errCrowded):
 		return base.Errorf(base.Busy, "the transaction was not committed: %v", t.obstacle)
-	case errors.Is(t.obstacle, errContended):
+	case errors.Is(t.obstacle, errContended), errors.Is(t.obstacle, errExpired):
 		return base.Errorf(base.Conflict, "the transaction was not committed: %v", t.obstacle)
 	}
 	return base.Errorf(base.Unavailable, "the transaction was not committed: %v", t.obstacle)
@@ -107,13 +111,20 @@ func (t *transaction) retry(obstacle error) (base.Timestamp, error) {
 	return 0, errRetry
 }
 
+// expired reports whether it is too late for an attempt that began before the call.
+func (t *transaction) expired() bool { return t.expires != 0 && t.cluster.Now() > t.expires }
+
 func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
+	began := t.cluster.Now()
+	if t.expired() {
+		return t.retry(errExpired)
+	}
 	ts, err := t.timestamp(ctx)
 	if err != nil {
 		return t.retry(err)
 	}
 	reply := t.cluster.Send(ctx, fullPatience, ranges.Command{
-		Key: t.anchor, OnePhase: &ranges.OnePhase{TS: ts, Age: t.age, Repeat: t.repeat, Writes: t.writes},
+		Key: t.anchor, OnePhase: &ranges.OnePhase{TS: ts, Age: t.age, Repeat: t.repeat, Writes: t.writes, Began: began, Undated: t.undated},
 	})[0]
 	switch {
 	case reply.Err != nil:
@@ -136,6 +147,10 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 		}
 	}
 	a := &attempt{transaction: t, id: t.begin(), above: t.cluster.LastTimestamp()}
+	if t.expired() {
+		t.end(a.id)
+		return t.retry(errExpired)
+	}
 	early := t.cluster.AskTimestamp()
 
 	var ts base.Timestamp

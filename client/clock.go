@@ -1,0 +1,44 @@
+package client
+
+import (
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/boottime"
+)
+
+// freshReading is how long a reading is good enough to date an admin's change, which is compared with the times of other changes.
+const freshReading = 10 * time.Second
+
+// clusterClock follows the cluster's time, by which each attempt at a change is dated. A copy that is held up
+// on its way is then refused. The clock lags the cluster's, which at worst costs a refusal and another attempt.
+type clusterClock struct{ last atomic.Pointer[reading] }
+
+type reading struct {
+	time base.Time
+	at   time.Duration // by [boottime.Now]
+}
+
+// note takes the time from a node's answer, if it has one and is from our own cluster.
+func (c *clusterClock) note(resp *http.Response) {
+	if told := resp.Header[base.TimeHeader]; told != nil && resp.StatusCode != http.StatusUnauthorized {
+		if t, ok := base.ParseTime(told[0]); ok {
+			c.last.Store(&reading{t, boottime.Now()})
+		}
+	}
+}
+
+// date returns what to send as [base.SentHeader], or "". If the time is not known, an admin's
+// change claims to be as old as the cluster. A node that refuses it for that gives the time.
+func (c *clusterClock) date(call *call) string {
+	last, now := c.last.Load(), boottime.Now()
+	switch {
+	case call.admin && (last == nil || now-last.at > freshReading):
+		return base.Time(0).Header()
+	case call.admin || call.repeatFor > 0 && last != nil:
+		return last.time.Add(now - last.at).Header()
+	}
+	return ""
+}

@@ -1,0 +1,86 @@
+package api
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/listener"
+)
+
+const (
+	idempotencyHeader = "Idempotency-Key"
+	// clockLag allows for this node's copy of the cluster's time being behind the meta leader's. Without
+	// it, an undated request could seem older than the change that its client had made just before.
+	clockLag = time.Second
+)
+
+// change is what is known of a request that may be a repeat, or may have been held up on its way.
+type change struct {
+	idempotencyKey string
+	sent           base.Time
+	undated        bool // the client gave no time, so sent is when the request reached this machine
+}
+
+// identify reads the headers of a request that changes something. Call it before waiting for anything, such as the body.
+func (s *server) identify(c *call) (change, error) {
+	ch := change{idempotencyKey: c.r.Header.Get(idempotencyHeader), sent: s.Cluster.Now()}
+	if _, given := c.r.Header[idempotencyHeader]; given && ch.idempotencyKey == "" {
+		return ch, base.Errorf(base.BadRequest, "the Idempotency-Key is blank: give one, or leave the header out")
+	}
+	if dates := c.r.Header[base.SentHeader]; dates != nil {
+		sent, ok := base.ParseTime(dates[0])
+		if !ok {
+			return ch, base.Errorf(base.BadRequest, "%s must be a number from the header %s, not %.100q", base.SentHeader, base.TimeHeader, dates[0])
+		}
+		ch.sent = min(ch.sent, sent)
+		return ch, nil
+	}
+	ch.undated = true
+	if w, ok := c.w.(*streamWorker); ok {
+		ch.sent = w.arrived
+	} else if conn := listener.ConnOf(c.r); conn != nil {
+		ch.sent = ch.sent.Add(-conn.Waited())
+	}
+	return ch, nil
+}
+
+// repeat identifies a request by its key, its Idempotency-Key header and its content.
+// It is empty if there is no such header.
+func (ch *change) repeat(key *meta.Key, content []byte) string {
+	if ch.idempotencyKey == "" {
+		return ""
+	}
+	var scratch [128]byte
+	prefix := binary.BigEndian.AppendUint64(scratch[:0], uint64(key.ID))
+	prefix = binary.BigEndian.AppendUint32(prefix, uint32(len(ch.idempotencyKey)))
+	h := sha256.New()
+	h.Write(append(prefix, ch.idempotencyKey...))
+	h.Write(content)
+	return string(h.Sum(scratch[:0])[:16])
+}
+
+// origin describes an admin's change. settings are all that it asks for.
+func (c *call) origin(settings ...any) *meta.Origin {
+	o := &meta.Origin{Key: c.key.ID, Sent: c.change.sent, Bare: c.change.idempotencyKey == ""}
+	if c.change.undated {
+		o.Sent = o.Sent.Add(clockLag)
+	}
+	if o.Bare {
+		o.ID = []byte(rand.Text())
+	} else {
+		content, _ := encode(append(settings, c.r.Pattern)) // plain values always encode
+		o.ID = []byte(c.change.repeat(c.key, content))
+	}
+	return o
+}
+
+// tellTime gives the client the cluster's time, if this node knows it.
+func (s *server) tellTime(c *call) {
+	if _, err := s.Cluster.View(); err == nil {
+		c.w.Header().Set(base.TimeHeader, s.Cluster.Now().Header())
+	}
+}
