@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 const (
@@ -80,9 +81,13 @@ func (r *Router) serve(req *request, respond func(response)) {
 	case actPreview:
 		rep.Preview(req.Body, done)
 	case actRead:
-		go r.serveRead(rep, req.Key, done)
+		contain.Go(func() error { r.serveRead(rep, req.Key, done); return nil }, func(panicked error) {
+			if panicked != nil {
+				done(nil, panicked)
+			}
+		})
 	case actPieces:
-		go func() { done(r.servePieces(req)) }()
+		go func() { done(contain.Value(func() ([]byte, error) { return r.servePieces(req) })) }()
 	case actMembers:
 		go func() { done(nil, serveMembers(rep, req.Body)) }()
 	default:

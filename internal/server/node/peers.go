@@ -6,6 +6,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 // handlePeers sets the handlers of all that other nodes may send.
@@ -30,7 +31,7 @@ func (n *Node) handlePeers() {
 	})
 	t.Handle(route.MethodObserve, func(frame []byte, reply func([]byte, error)) {
 		if m := n.member.Load(); m != nil {
-			go func() { reply(m.host.Answer(frame)) }()
+			go func() { reply(contain.Value(func() ([]byte, error) { return m.host.Answer(frame) })) }()
 		} else {
 			reply(nil, errStarting)
 		}

@@ -209,7 +209,7 @@ func (k *Keeper) unpinOrSplit(view *meta.View, r *replica.Replica, d base.Descri
 		if !d.Span.Contains(w.report.Middle) || !k.splitPolicy(view, d).splits(w.report.Bytes, w.load) {
 			return
 		}
-		command = ranges.Command{Key: w.report.Middle, Split: &ranges.Split{Right: control.NewRangeID()}}
+		command = ranges.NewSplit(w.report.Middle, control.NewRangeID())
 		w.load = 0
 	}
 	// The command goes to this replica and no other, because another range may still need a pin that this one does not.

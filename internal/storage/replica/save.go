@@ -7,6 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 // A replica's writes wait in its buffer until there are saveBytes of them, or for saveEvery.
@@ -68,7 +69,10 @@ func (r *Replica) deleteParts(from int) {
 func (r *Replica) InspectForScan(f func(statemachine.Machine)) {
 	r.Inspect(func(m statemachine.Machine) {
 		if r.saveBeforeScan {
-			r.save()
+			// The caller may survive a panic, but the replica must not go on from half of a save.
+			if err := contain.Call(func() error { r.save(); return nil }); err != nil {
+				r.host.Fail(err)
+			}
 		}
 		if r.whole() {
 			f(m)
