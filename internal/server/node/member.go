@@ -72,6 +72,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	}
 	n.member.Store(m)
 	n.transport.BulkMux().HandleFunc("POST "+snapshotPath, m.host.ServeSnapshot)
+	n.transport.BulkMux().Handle("POST "+bigFramePath, serveBigFrames(m.host.Receive))
 	n.registerMetrics(m)
 
 	go n.meta.Lead(context.Background(), control.Config{

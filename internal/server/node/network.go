@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
 )
 
 const (
@@ -27,6 +28,10 @@ type network struct{ *Node }
 
 func (n network) Send(to base.NodeID, frame []byte) bool {
 	addr := n.book.Addr(to)
+	if addr != "" && len(frame) > transport.MaxBody {
+		n.bigFrames.send(addr, frame, n.postBulk)
+		return true
+	}
 	return addr != "" && n.transport.Send(addr, route.MethodRaft, frame)
 }
 

@@ -85,6 +85,7 @@ type Node struct {
 	metrics   *prometheus.Registry
 	clock     clock
 	briefing  briefing
+	bigFrames bigFrames
 	governor  *governor.Governor
 	callers   callers
 

@@ -46,8 +46,10 @@ func Golden(files ...string) map[string][]byte {
 	return all
 }
 
-// nobody is the network of a lone node, which never uses it.
+// nobody is the network of a lone node, which sends nothing.
 type nobody struct{ replica.Network }
+
+func (nobody) Alive(base.NodeID) bool { return true }
 
 // LoneHost runs node 1 by itself, in memory, until the test ends.
 func LoneHost(t testing.TB, open func(base.RangeID, []byte, statemachine.Store) (statemachine.Machine, error)) *replica.Host {
