@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
@@ -48,8 +50,9 @@ type Leader struct {
 	oracleMu sync.Mutex
 	oracle   meta.Oracle
 
-	pinner pinner
-	lobby  lobby
+	pinner  pinner
+	lobby   lobby
+	firings singleflight.Group // by schedule
 
 	mu        sync.Mutex
 	clock     clock

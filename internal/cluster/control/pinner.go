@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -17,10 +18,13 @@ const (
 	// Requests share an instant if each comes within gatherQuiet of the last, for up to gatherMost.
 	gatherQuiet = 150 * time.Millisecond
 	gatherMost  = 1200 * time.Millisecond
-	// pinTime bounds one attempt. Instants are pinned one at a time, so this is also
-	// how long a table with a dead range can keep others waiting.
+	// pinTime bounds one attempt. Instants are pinned one at a time, so a table with a range that is known to be down is not tried.
 	pinTime    = 8 * time.Second
 	maxWaiting = 4096
+	// A request waits for outageTime for such a range, outside the queue, and looks at it every outageEvery.
+	outageTime, outageEvery = 2 * downAfter, 200 * time.Millisecond
+	// maxClaimBytes bounds the claims in one entry of the log. Any others wait for the next instant.
+	maxClaimBytes = 4 << 20
 )
 
 // pinner is the queue of requests for a new instant.
@@ -42,7 +46,12 @@ type pinRequest struct {
 func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	c.MaxExports = l.MaxExports
 	if c.Export != nil && c.Export.Snapshot != "" {
-		c.WallTime = c.WallTime.Add(l.awaitFiring(ctx, c.Export.Snapshot))
+		spec, began := *c.Export, time.Now()
+		var refusal *base.Error
+		if spec.Snapshot, refusal = l.snapshotFor(ctx, c.Export); refusal != nil {
+			return meta.Result{Err: refusal}, nil
+		}
+		c.Export, c.WallTime = &spec, c.WallTime.Add(time.Since(began))
 	}
 	w := &pinRequest{claim: c, came: time.Now(), answer: make(chan meta.Result, 1)}
 	var answer *meta.Result
@@ -68,6 +77,11 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	if !a.fresh {
 		return l.propose(ctx, &meta.Command{Claim: &c})
 	}
+	for refusal := l.outageIn(w.tables); refusal != nil; refusal = l.outageIn(w.tables) {
+		if time.Since(w.came) > outageTime || wait.For(ctx, outageEvery) != nil {
+			return meta.Result{Err: refusal}, nil
+		}
+	}
 	if !l.pinner.add(w) {
 		return meta.Result{Err: base.Errorf(base.Busy, "too many requests are waiting for an instant")}, nil
 	}
@@ -78,6 +92,32 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	case <-l.ctx.Done():
 	}
 	return meta.Result{}, errDeposed
+}
+
+// outageIn returns an error if a range of some tables is known to lack a majority.
+func (l *Leader) outageIn(tables []base.TableID) (outage *base.Error) {
+	members, up := l.members(), map[base.NodeID]bool{}
+	l.mu.Lock()
+	for _, n := range members {
+		up[n.ID] = l.up(n)
+	}
+	l.mu.Unlock()
+	if !slices.ContainsFunc(members, func(n meta.Node) bool { return !up[n.ID] }) {
+		return nil
+	}
+	down := func(r meta.Range) bool {
+		voters, working := countVoters(r.Descriptor, up)
+		return working <= voters/2
+	}
+	l.inspect(func(m *meta.Machine) {
+		for _, t := range m.Catalog.Tables {
+			if slices.Contains(tables, t.ID) && slices.ContainsFunc(m.Ranges.Overlapping(base.TableSpan(t.ID)), down) {
+				outage = base.Errorf(base.Unavailable, "could not pin an instant: most replicas of a range of table %q are on nodes that are down", t.Definition.Name)
+				return
+			}
+		}
+	})
+	return outage
 }
 
 func (p *pinner) add(w *pinRequest) bool {
@@ -106,14 +146,30 @@ func (p *pinner) due() (tables []base.TableID, left time.Duration) {
 func (p *pinner) take(tables []base.TableID) (taken []*pinRequest) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	bytes := 0
 	p.waiting = slices.DeleteFunc(p.waiting, func(w *pinRequest) bool {
-		covered := !slices.ContainsFunc(w.tables, func(t base.TableID) bool { return !slices.Contains(tables, t) })
+		covered := bytes < maxClaimBytes && !slices.ContainsFunc(w.tables, func(t base.TableID) bool { return !slices.Contains(tables, t) })
 		if covered {
-			taken = append(taken, w)
+			taken, bytes = append(taken, w), bytes+w.claim.Msgsize()
 		}
 		return covered
 	})
 	return taken
+}
+
+// refuse gives the failure of a pin to the requests that need all of its tables. The others go
+// back to the head of the queue, since the fault may lie with a table that they did not ask for.
+func (p *pinner) refuse(taken []*pinRequest, tables []base.TableID, refusal *base.Error) {
+	innocent := slices.DeleteFunc(taken, func(w *pinRequest) bool {
+		needsAll := slices.Equal(w.tables, tables)
+		if needsAll {
+			w.answer <- meta.Result{Err: refusal}
+		}
+		return needsAll
+	})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.waiting = append(innocent, p.waiting...)
 }
 
 func (l *Leader) pinLoop() {
@@ -135,6 +191,11 @@ func (l *Leader) pinLoop() {
 func (l *Leader) pinFor(tables []base.TableID) {
 	ctx, cancel := context.WithTimeout(l.ctx, pinTime)
 	defer cancel()
+	go every(ctx, outageEvery, func() {
+		if l.outageIn(tables) != nil {
+			cancel()
+		}
+	})
 
 	ts, err := l.arm(ctx, tables)
 	// A request that arrives before the cut may share the instant, because the instant is later than every write that its client has seen.
@@ -150,9 +211,10 @@ func (l *Leader) pinFor(tables []base.TableID) {
 		l.Logger.Warn("could not pin an instant", "error", err)
 		refusal := base.AsError(err)
 		if refusal.Code == base.Unavailable {
-			refusal = base.Errorf(base.Unavailable, "could not pin an instant: %v", err)
+			refusal = cmp.Or(l.outageIn(tables), base.Errorf(base.Unavailable, "could not pin an instant: %v", err))
 		}
-		results = slices.Repeat([]meta.Result{{Err: refusal}}, len(pinRequests))
+		l.pinner.refuse(pinRequests, tables, refusal)
+		return
 	}
 	for i, w := range pinRequests {
 		w.answer <- results[i]
@@ -196,8 +258,9 @@ func (l *Leader) complete(ctx context.Context, ts base.Timestamp, tables []base.
 		finish.Sections = append(finish.Sections, s)
 	}
 	for _, w := range pinRequests {
-		w.claim.WallTime, w.claim.TakenAt = w.claim.WallTime.Add(time.Since(w.came)), takenAt
-		finish.Claims = append(finish.Claims, w.claim)
+		claim := w.claim
+		claim.WallTime, claim.TakenAt = claim.WallTime.Add(time.Since(w.came)), takenAt
+		finish.Claims = append(finish.Claims, claim)
 	}
 	// From here on the exports may exist, so the attempt's deadline no longer counts.
 	result, err := l.mustApply(l.ctx, &meta.Command{FinishPin: finish})

@@ -1,12 +1,16 @@
 package control
 
 import (
+	"context"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 func pinRequestFor(tables ...base.TableID) *pinRequest {
@@ -45,4 +49,40 @@ func TestAPinAnswersOnlyTheRequestsThatItCovers(t *testing.T) {
 			t.Fatalf("a pin of %v takes %v, want %v", tables, got, want)
 		}
 	}
+}
+
+func TestAPinThatFailsForOneTableFailsNoExportOfAnother(t *testing.T) {
+	r := newLeaderRig(t)
+	r.addTable("ledger", 1)
+	r.addTable("old", 1)
+	queue := func(c meta.Claim, tables ...base.TableID) *pinRequest {
+		c.MaxExports = r.MaxExports
+		w := &pinRequest{claim: c, tables: tables, answer: make(chan meta.Result, 1)}
+		r.pinner.add(w)
+		return w
+	}
+	both := queue(meta.Claim{Snapshot: &meta.SnapshotSpec{Name: "s", Tables: []string{"ledger", "old"}, Lease: time.Hour}}, 1, 2)
+	live, gone := queue(exportOf("a", "ledger", ""), 1), queue(exportOf("b", "old", ""), 2)
+	r.apply(meta.Command{DeleteTable: "old"})
+	r.startPinning()
+	must.Equal(t, "the answers", []base.Code{codeOf(<-both.answer), codeOf(<-live.answer), codeOf(<-gone.answer)},
+		[]base.Code{base.TableNotFound, "", base.TableNotFound})
+}
+
+func TestATableWithADeadRangeStaysOutOfTheQueue(t *testing.T) {
+	r := newLeaderRig(t)
+	for _, addr := range []string{"b", "c"} {
+		r.nodes[r.apply(meta.Command{Join: &meta.Node{Addr: addr, Token: addr}}).Node] = &nodeReport{}
+	}
+	r.addTable("dead", 1, 2, 3)
+	r.addTable("live", 1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	result, err := r.claim(ctx, exportOf("a", "dead", "")) // nothing is taking requests from the queue
+	if err != nil || codeOf(result) != base.Unavailable || !strings.Contains(result.Err.Error(), `table "dead"`) {
+		t.Fatalf("got %+v, %v", result, err)
+	}
+	must.Equal(t, "requests in the queue", len(r.pinner.waiting), 0)
+	r.startPinning()
+	must.Equal(t, "an export of the other table", codeOf(r.ask(exportOf("b", "live", ""))), "")
 }

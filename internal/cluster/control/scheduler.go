@@ -15,7 +15,13 @@ import (
 const (
 	scheduleEvery = 200 * time.Millisecond
 	// A pin that fails can hold up all others for pinTime, so the pauses between a schedule's tries grow.
+	// A refusal for lack of room costs no pin, and is tried again after firstRetry however long it lasts.
 	firstRetry, longestRetry = time.Second, time.Minute
+	// firingTime is how long an export waits for a schedule's snapshot, which is about one try.
+	firingTime = pinTime + gatherMost
+	// A partner's clock may be ahead of the cluster's by earlyBy, so an export waits for a firing that is so near.
+	// That does not apply to a schedule that fires more often than oftenEvery, since a firing is then near much of the time.
+	earlyBy, oftenEvery = 2 * time.Second, time.Minute
 )
 
 // runSchedules takes each schedule's snapshots until the term ends. It keeps nothing that the next leader needs.
@@ -39,46 +45,64 @@ func (l *Leader) runSchedules() {
 
 // fire takes a schedule's snapshot if one is due, and tries until none is.
 func (l *Leader) fire(name string) {
-	for pause := firstRetry; ; pause = min(2*pause, longestRetry) {
-		claim, err := l.dueClaim(name)
-		if err == nil && claim == nil {
+	var warnAt time.Time
+	for backoff := firstRetry; ; {
+		err, pause := l.tryFiring(l.ctx, name), firstRetry
+		if err == nil || l.ctx.Err() != nil {
 			return
 		}
-		var result meta.Result
-		if err == nil {
-			if result, err = l.claim(l.ctx, *claim); result.Err != nil {
-				err = result.Err
-			}
+		if base.CodeOf(err) != base.Busy {
+			pause = backoff
 		}
-		switch {
-		case err == nil:
-			l.Logger.Info("took a scheduled snapshot", "snapshot", result.Snapshot.Name, "snapshot_ts", result.Snapshot.TS.String())
-			return
-		case base.CodeOf(err) == base.Conflict || l.ctx.Err() != nil:
-			return
+		if now := time.Now(); !now.Before(warnAt) {
+			l.Logger.Warn("could not take a scheduled snapshot", "schedule", name, "error", err, "retry_in", pause)
+			warnAt, backoff = now.Add(backoff), min(2*backoff, longestRetry)
 		}
-		l.Logger.Warn("could not take a scheduled snapshot", "schedule", name, "error", err, "retry_in", pause)
 		if wait.For(l.ctx, pause) != nil {
 			return
 		}
 	}
 }
 
-// dueClaim returns the claim for a schedule's snapshot, or nil if it has none due, or the time is not known yet.
-func (l *Leader) dueClaim(name string) (*meta.Claim, error) {
-	s := l.schedule(name)
+// tryFiring makes one try at the snapshot that a schedule has due, if any, or joins the try that is under way.
+func (l *Leader) tryFiring(ctx context.Context, name string) error {
+	tried := l.firings.DoChan(name, func() (any, error) {
+		s, due, now, err := l.upcoming(name)
+		if s == nil || now.IsZero() || due.After(now) || err != nil {
+			return nil, err
+		}
+		result, err := l.claim(l.ctx, s.Claim(due, now))
+		switch {
+		case err != nil:
+			return nil, err
+		case result.Err == nil:
+			l.Logger.Info("took a scheduled snapshot", "snapshot", result.Snapshot.Name, "snapshot_ts", result.Snapshot.TS.String())
+		case result.Err.Code != base.Conflict:
+			return nil, result.Err
+		}
+		return nil, nil
+	})
+	select {
+	case outcome := <-tried:
+		return outcome.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// upcoming returns a copy of a schedule, or nil, with the time of the next snapshot for it to take.
+// Both times are zero if the time of day is not known yet.
+func (l *Leader) upcoming(name string) (s *meta.Schedule, due, now time.Time, err error) {
+	s = l.schedule(name)
 	now, known := l.wallClock()
 	if s == nil || !known || l.now() == 0 {
-		return nil, nil
+		return s, time.Time{}, time.Time{}, nil
 	}
 	times, err := timetable.Parse(s.Cron, s.TimeZone)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		due = times.Upcoming(s.Last, now)
 	}
-	if due := times.Upcoming(s.Last, now); !due.After(now) {
-		return new(s.Claim(due, now)), nil
-	}
-	return nil, nil
+	return s, due, now, err
 }
 
 // schedule returns a copy of a schedule, or nil.
@@ -91,27 +115,50 @@ func (l *Leader) schedule(name string) (s *meta.Schedule) {
 	return s
 }
 
-// awaitFiring waits until the snapshot that a schedule has due, if any, has been taken. Otherwise a partner
-// whose own cron line has the schedule's time would get yesterday's instant. It gives up after about one try.
-func (l *Leader) awaitFiring(ctx context.Context, name string) (waited time.Duration) {
-	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, pinTime+gatherMost)
+// snapshotFor returns the name of the snapshot that an export means. A schedule's name means the snapshot for its latest time,
+// whether that has yet to be taken or has ended. Otherwise a partner could be given an earlier night without knowing it.
+func (l *Leader) snapshotFor(ctx context.Context, spec *meta.ExportSpec) (string, *base.Error) {
+	var repeated bool
+	l.inspect(func(m *meta.Machine) { _, repeated = m.Export(spec.ID) })
+	if repeated {
+		return spec.Snapshot, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, firingTime)
 	defer cancel()
-	before := l.schedule(name)
-	pending := func() bool {
-		if s := l.schedule(name); s == nil || !s.Last.Equal(before.Last) {
-			return false
+	var asked *meta.Schedule // as it was when the time of day was first known
+	var wanted time.Time
+	for {
+		s, due, now, err := l.upcoming(spec.Snapshot)
+		if asked == nil && s != nil && !now.IsZero() {
+			asked, wanted = s, due
 		}
-		_, known := l.wallClock()
-		claim, _ := l.dueClaim(name) // the scheduler reports the error
-		return !known || claim != nil
-	}
-	for before != nil && pending() {
-		if wait.For(ctx, scheduleEvery/4) != nil {
-			break
+		switch {
+		case s == nil || !slices.Contains(s.Tables, spec.Table):
+			return spec.Snapshot, nil
+		case err != nil || now.IsZero():
+		case isAwaited(s.Last, due, now) && (s.Last.Equal(asked.Last) || s.Last.Before(wanted)):
+			err = l.tryFiring(ctx, s.Name)
+		case s.HasFired():
+			return s.SnapshotName(s.Last), nil
+		default:
+			return s.Name, nil
+		}
+		if err == nil {
+			err = wait.For(ctx, scheduleEvery/4)
+		}
+		if err != nil {
+			refusal := base.Errorf(base.Unavailable, "schedule %q has yet to take the snapshot that is due: %v", s.Name, err)
+			if cause := base.AsError(err); cause.Code == base.Busy {
+				refusal.Code, refusal.RetryAfter = base.Busy, cause.RetryAfter
+			}
+			return "", refusal
 		}
 	}
-	return time.Since(began)
+}
+
+// isAwaited reports whether an export that is asked for now must wait for a schedule's next snapshot.
+func isAwaited(last, due, now time.Time) bool {
+	return !due.After(now) || due.Sub(now) <= earlyBy && due.Sub(last) >= oftenEvery
 }
 
 // createSchedule starts a schedule from the time on which the nodes agree.

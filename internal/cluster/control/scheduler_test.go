@@ -1,0 +1,40 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func TestASchedulesNameNeverMeansAnEarlierNight(t *testing.T) {
+	r := newLeaderRig(t)
+	r.startPinning()
+	r.addTable("t", 1)
+	night := func(day int) time.Time { return time.Date(2030, 1, day, 0, 0, 0, 0, time.UTC) }
+	r.apply(meta.Command{CreateSchedule: &meta.Schedule{
+		Name: "nightly", Tables: []string{"t"}, Cron: "@daily", TimeZone: "UTC", Lease: time.Hour, Created: night(1).Add(-time.Hour),
+	}})
+	ask := func(id meta.ExportID, now time.Time, load meta.Load) string {
+		r.report(now, load)
+		result := r.ask(exportOf(id, "t", "nightly"))
+		if result.Err != nil {
+			return string(result.Err.Code)
+		}
+		return result.Export.Snapshot
+	}
+	roomy, full := meta.Load{}, meta.Load{Budget: meta.Budget{Limit: 100, History: 90}}
+	must.Equal(t, "before the first night", ask("a", night(1).Add(-time.Hour), roomy), string(base.SnapshotNotFound))
+	must.Equal(t, "the first night", ask("a", night(1), roomy), "nightly@2030-01-01T00:00:00Z")
+	must.Equal(t, "later that day", ask("b", night(1).Add(time.Hour), full), "nightly@2030-01-01T00:00:00Z")
+	must.Equal(t, "while the second is refused", ask("c", night(2), full), string(base.Busy))
+	must.Equal(t, "a repeat meanwhile", ask("a", night(2), full), "nightly@2030-01-01T00:00:00Z")
+	must.Equal(t, "once there is room", ask("c", night(2), roomy), "nightly@2030-01-02T00:00:00Z")
+	must.Equal(t, "just before the third", ask("d", night(3).Add(-time.Second/4), roomy), "nightly@2030-01-03T00:00:00Z")
+
+	r.apply(meta.Command{EvictPin: r.export("d").Export.TS})
+	must.Equal(t, "once that has ended", ask("e", night(3).Add(time.Hour), roomy), string(base.SnapshotExpired))
+	must.Equal(t, "an earlier night by its own name", codeOf(r.ask(exportOf("e", "t", "nightly@2030-01-02T00:00:00Z"))), "")
+}
