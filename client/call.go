@@ -78,6 +78,9 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 	uncertain, redated := false, false
 	callersKey := call.idempotencyKey
 	if call.admin {
+		if err := c.readClock(ctx); err != nil {
+			return nil, err
+		}
 		call.idempotencyKey = NewIdempotencyKey()
 	}
 	var repeatUntil time.Duration // on a clock that goes on while this machine is suspended
@@ -244,6 +247,8 @@ func (c *Client) request(ctx context.Context, n *node, call *call) *http.Request
 	}
 	if call.body != nil {
 		req.Header["Content-Type"] = jsonType
+	}
+	if call.body != nil || call.idempotencyKey != "" { // net/http would also resend a request that has such a key and no body
 		req.Body, req.ContentLength = io.NopCloser(bytes.NewReader(call.body)), int64(len(call.body))
 	}
 	return req.WithContext(ctx)

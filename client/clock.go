@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -30,15 +31,19 @@ func (c *clusterClock) note(resp *http.Response) {
 	}
 }
 
-// date returns what to send as [base.SentHeader], or "". If the time is not known, an admin's
-// change claims to be as old as the cluster. A node that refuses it for that gives the time.
+// date returns what to send as [base.SentHeader], or "" if the call needs no date or no node has given the time.
 func (c *clusterClock) date(call *call) string {
-	last, now := c.last.Load(), boottime.Now()
-	switch {
-	case call.admin && (last == nil || now-last.at > freshReading):
-		return base.Time(0).Header()
-	case call.admin || call.repeatFor > 0 && last != nil:
-		return last.time.Add(now - last.at).Header()
+	last := c.last.Load()
+	if last == nil || !call.admin && call.repeatFor == 0 {
+		return ""
 	}
-	return ""
+	return last.time.Add(boottime.Now() - last.at).Header()
+}
+
+// readClock asks a node for the time, unless one has given it lately.
+func (c *Client) readClock(ctx context.Context) error {
+	if last := c.clock.last.Load(); last != nil && boottime.Now()-last.at < freshReading {
+		return nil
+	}
+	return c.Healthy(ctx)
 }

@@ -108,7 +108,7 @@ func (l *Leader) apply(ctx context.Context, c *meta.Command) (meta.Result, error
 		refusal.Err = l.dateSchedule(c.CreateSchedule)
 	}
 	if refusal.Err != nil {
-		return refusal, nil
+		return refusal, nil //nolint:nilerr // a refusal is an answer, and an error would mean that the term is over
 	}
 	return l.propose(ctx, c)
 }
