@@ -11,9 +11,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 11
 	// string "Stranger"
-	o = append(o, 0x89, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x72)
+	o = append(o, 0x8b, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x72)
 	o = msgp.AppendBool(o, z.Stranger)
 	// string "Clock"
 	o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
@@ -30,6 +30,17 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Catalog.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Catalog")
+			return
+		}
+	}
+	// string "Outline"
+	o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x6c, 0x69, 0x6e, 0x65)
+	if z.Outline == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Outline.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outline")
 			return
 		}
 	}
@@ -51,6 +62,9 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Map")
 		return
 	}
+	// string "More"
+	o = append(o, 0xa4, 0x4d, 0x6f, 0x72, 0x65)
+	o = msgp.AppendBool(o, z.More)
 	// string "Ranges"
 	o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -144,6 +158,23 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Outline":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Outline = nil
+			} else {
+				if z.Outline == nil {
+					z.Outline = new(Outline)
+				}
+				bts, err = z.Outline.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Outline")
+					return
+				}
+			}
 		case "Progress":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -165,6 +196,12 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Map.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Map")
+				return
+			}
+		case "More":
+			z.More, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "More")
 				return
 			}
 		case "Ranges":
@@ -289,13 +326,19 @@ func (z *Briefing) Msgsize() (s int) {
 	} else {
 		s += z.Catalog.Msgsize()
 	}
+	s += 8
+	if z.Outline == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Outline.Msgsize()
+	}
 	s += 9
 	if z.Progress == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Progress.Msgsize()
 	}
-	s += 4 + z.Map.Msgsize() + 7 + msgp.ArrayHeaderSize
+	s += 4 + z.Map.Msgsize() + 5 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Ranges {
 		s += z.Ranges[za0001].Msgsize()
 	}
@@ -318,12 +361,20 @@ func (z *Briefing) Msgsize() (s int) {
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
+	if z.Parts == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
 	if z.Survey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200
+		zb0001Mask |= 0x400
+	}
+	if z.News == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -376,6 +427,14 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Map")
 			return
 		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Parts"
+			o = append(o, 0xa5, 0x50, 0x61, 0x72, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
+			for za0001 := range z.Parts {
+				o = msgp.AppendBytes(o, (z.Parts[za0001])[:])
+			}
+		}
 		// string "Load"
 		o = append(o, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
 		o, err = z.Load.MarshalMsg(o)
@@ -383,7 +442,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Load")
 			return
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Survey"
 			o = append(o, 0xa6, 0x53, 0x75, 0x72, 0x76, 0x65, 0x79)
 			if z.Survey == nil {
@@ -399,11 +458,23 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Activity"
 		o = append(o, 0xa8, 0x41, 0x63, 0x74, 0x69, 0x76, 0x69, 0x74, 0x79)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Activity)))
-		for za0001 := range z.Activity {
-			o, err = z.Activity[za0001].MarshalMsg(o)
+		for za0003 := range z.Activity {
+			o, err = z.Activity[za0003].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Activity", za0001)
+				err = msgp.WrapError(err, "Activity", za0003)
 				return
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "News"
+			o = append(o, 0xa4, 0x4e, 0x65, 0x77, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.News)))
+			for za0004 := range z.News {
+				o, err = z.News[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "News", za0004)
+					return
+				}
 			}
 		}
 	}
@@ -505,6 +576,25 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Map")
 				return
 			}
+		case "Parts":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parts")
+				return
+			}
+			if cap(z.Parts) >= int(zb0003) {
+				z.Parts = (z.Parts)[:zb0003]
+			} else {
+				z.Parts = make([]PartID, zb0003)
+			}
+			for za0001 := range z.Parts {
+				bts, err = msgp.ReadExactBytes(bts, (z.Parts[za0001])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0001)
+					return
+				}
+			}
 		case "Load":
 			bts, err = z.Load.UnmarshalMsg(bts)
 			if err != nil {
@@ -529,21 +619,40 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Activity":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Activity")
 				return
 			}
-			if cap(z.Activity) >= int(zb0003) {
-				z.Activity = (z.Activity)[:zb0003]
+			if cap(z.Activity) >= int(zb0004) {
+				z.Activity = (z.Activity)[:zb0004]
 			} else {
-				z.Activity = make([]meta.Activity, zb0003)
+				z.Activity = make([]meta.Activity, zb0004)
 			}
-			for za0001 := range z.Activity {
-				bts, err = z.Activity[za0001].UnmarshalMsg(bts)
+			for za0003 := range z.Activity {
+				bts, err = z.Activity[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Activity", za0001)
+					err = msgp.WrapError(err, "Activity", za0003)
+					return
+				}
+			}
+		case "News":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "News")
+				return
+			}
+			if cap(z.News) >= int(zb0005) {
+				z.News = (z.News)[:zb0005]
+			} else {
+				z.News = make([]meta.Range, zb0005)
+			}
+			for za0004 := range z.News {
+				bts, err = z.News[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "News", za0004)
 					return
 				}
 			}
@@ -561,15 +670,19 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 4 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 5 + z.Load.Msgsize() + 7
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 4 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 5 + z.Load.Msgsize() + 7
 	if z.Survey == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Survey.Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0001 := range z.Activity {
-		s += z.Activity[za0001].Msgsize()
+	for za0003 := range z.Activity {
+		s += z.Activity[za0003].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0004 := range z.News {
+		s += z.News[za0004].Msgsize()
 	}
 	return
 }
@@ -634,13 +747,19 @@ func (z *Held) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Led) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
 		return
 	}
+	o, err = z.Table.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Table")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendInt(o, z.CaughtUp)
 	o = msgp.AppendInt64(o, z.Load)
 	o = msgp.AppendInt64(o, z.Bytes)
@@ -667,6 +786,22 @@ func (z *Led) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		bts, err = z.Range.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Range")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Table.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Table")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -731,7 +866,7 @@ func (z *Led) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Led) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Range.Msgsize() + z.Table.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Behind {
 		s += z.Behind[za0001].Msgsize()
 	}
@@ -792,6 +927,126 @@ func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Mark) Msgsize() (s int) {
 	s = 1 + z.Node.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Outline) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Parts"
+	o = append(o, 0x82, 0xa5, 0x50, 0x61, 0x72, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
+	for za0001 := range z.Parts {
+		o = msgp.AppendBytes(o, (z.Parts[za0001])[:])
+	}
+	// string "Texts"
+	o = append(o, 0xa5, 0x54, 0x65, 0x78, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Texts)))
+	for za0003 := range z.Texts {
+		o = msgp.AppendBytes(o, z.Texts[za0003])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Outline) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Parts":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parts")
+				return
+			}
+			if cap(z.Parts) >= int(zb0002) {
+				z.Parts = (z.Parts)[:zb0002]
+			} else {
+				z.Parts = make([]PartID, zb0002)
+			}
+			for za0001 := range z.Parts {
+				bts, err = msgp.ReadExactBytes(bts, (z.Parts[za0001])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0001)
+					return
+				}
+			}
+		case "Texts":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Texts")
+				return
+			}
+			if cap(z.Texts) >= int(zb0003) {
+				z.Texts = (z.Texts)[:zb0003]
+			} else {
+				z.Texts = make([][]byte, zb0003)
+			}
+			for za0003 := range z.Texts {
+				z.Texts[za0003], bts, err = msgp.ReadBytesBytes(bts, z.Texts[za0003])
+				if err != nil {
+					err = msgp.WrapError(err, "Texts", za0003)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Outline) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Texts {
+		s += msgp.BytesPrefixSize + len(z.Texts[za0003])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PartID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, (z)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PartID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	bts, err = msgp.ReadExactBytes(bts, (z)[:])
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PartID) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
 	return
 }
 
@@ -957,9 +1212,9 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Sections == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 2
+				// map header, size 3
 				// string "TS"
-				o = append(o, 0x82, 0xa2, 0x54, 0x53)
+				o = append(o, 0x83, 0xa2, 0x54, 0x53)
 				o, err = z.Sections.TS.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Sections", "TS")
@@ -972,6 +1227,9 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Sections", "Table")
 					return
 				}
+				// string "Skip"
+				o = append(o, 0xa4, 0x53, 0x6b, 0x69, 0x70)
+				o = msgp.AppendInt(o, z.Sections.Skip)
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
@@ -1106,6 +1364,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "Sections", "Table")
 							return
 						}
+					case "Skip":
+						z.Sections.Skip, bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Sections", "Skip")
+							return
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -1163,7 +1427,7 @@ func (z *Request) Msgsize() (s int) {
 	if z.Sections == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 3 + z.Sections.TS.Msgsize() + 6 + z.Sections.Table.Msgsize()
+		s += 1 + 3 + z.Sections.TS.Msgsize() + 6 + z.Sections.Table.Msgsize() + 5 + msgp.IntSize
 	}
 	s += 6 + msgp.BoolSize + 8 + msgp.BoolSize
 	return
@@ -1374,9 +1638,9 @@ func (z *Response) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SectionsOf) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "TS"
-	o = append(o, 0x82, 0xa2, 0x54, 0x53)
+	o = append(o, 0x83, 0xa2, 0x54, 0x53)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -1389,6 +1653,9 @@ func (z *SectionsOf) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Table")
 		return
 	}
+	// string "Skip"
+	o = append(o, 0xa4, 0x53, 0x6b, 0x69, 0x70)
+	o = msgp.AppendInt(o, z.Skip)
 	return
 }
 
@@ -1422,6 +1689,12 @@ func (z *SectionsOf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Table")
 				return
 			}
+		case "Skip":
+			z.Skip, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Skip")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1436,7 +1709,7 @@ func (z *SectionsOf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SectionsOf) Msgsize() (s int) {
-	s = 1 + 3 + z.TS.Msgsize() + 6 + z.Table.Msgsize()
+	s = 1 + 3 + z.TS.Msgsize() + 6 + z.Table.Msgsize() + 5 + msgp.IntSize
 	return
 }
 

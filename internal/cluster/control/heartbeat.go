@@ -14,9 +14,8 @@ import (
 const (
 	// ViewTime is how long after sending a heartbeat a node may act on the answer.
 	ViewTime = 4 * time.Second
-	// MapPage is about the most entries of the range map in one briefing. If a briefing has more than
-	// this, counting the meta group's entry, the rest of the map may follow in the next one. Sending
-	// all of a large map to every node would take the leader longer than the nodes wait for an answer.
+	// MapPage is about the most entries of the range map in one message, where one with long keys counts as several.
+	// Sending all of a large map to every node would take the leader longer than the nodes wait for an answer.
 	MapPage = 1000
 	// downAfter is the silence after which a node counts as down.
 	downAfter = 2 * time.Second
@@ -99,9 +98,9 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	var news []meta.Range
 	var logged base.Time
 	l.inspect(func(m *meta.Machine) {
-		catalog, logged, news = l.catalogFor(m, hb.Catalog, b), m.Now, hb.Survey.newsTo(m.Ranges)
+		catalog, logged, news = l.catalogFor(m, hb, b), m.Now, m.Ranges.NewsIn(hb.News)
 		changed, reached := m.Ranges.Since(hb.Map, m.MapVersion, MapPage)
-		b.Ranges, b.Map = append(b.Ranges, changed...), reached
+		b.Ranges, b.Map, b.More = append(b.Ranges, changed...), reached, reached < m.MapVersion
 	})
 	switch {
 	case catalog == nil || catalog.Cluster != hb.Cluster:
@@ -129,31 +128,26 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	return b, nil
 }
 
-// catalogFor adds to a briefing whatever brings a node's catalog up to date: nothing, the exports' progress, or the whole catalog.
+// catalogFor adds to a briefing whatever brings a node's catalog up to date: nothing, the exports' progress, or the catalog itself.
 // It returns a copy of the catalog, which may lack the latest progress. All briefings share that copy, so nobody may change it.
-func (l *Leader) catalogFor(m *meta.Machine, has meta.CatalogVersion, b *Briefing) *meta.Catalog {
+func (l *Leader) catalogFor(m *meta.Machine, hb *Heartbeat, b *Briefing) *meta.Catalog {
+	if l.catalog == nil || !m.OnlyProgressSince(l.catalog.Version) {
+		encoded := statemachine.Encode(nil, &m.Catalog)
+		l.catalog, l.parts = new(meta.Catalog), cutIntoParts(encoded)
+		_, _ = l.catalog.UnmarshalMsg(encoded) // it has just been encoded
+	}
+	has := hb.Catalog
+	switch {
+	case m.OnlyProgressSince(has):
+	case l.parts == nil:
+		b.Catalog, has = l.catalog, l.catalog.Version
+	default:
+		b.Outline, has = outline(l.parts, hb.Parts), l.catalog.Version
+	}
 	if has != m.Catalog.Version {
 		b.Progress = m.ProgressSince(has)
 	}
-	whole := has != m.Catalog.Version && b.Progress == nil
-	if l.catalog == nil || l.catalog.Version != m.Catalog.Version && (whole || !m.OnlyProgressSince(l.catalog.Version)) {
-		l.catalog = new(meta.Catalog)
-		_, _ = l.catalog.UnmarshalMsg(statemachine.Encode(nil, &m.Catalog)) // it has just been encoded
-	}
-	if whole {
-		b.Catalog = l.catalog
-	}
 	return l.catalog
-}
-
-// newsTo returns the ranges in a survey that the map does not know yet. The survey may be nil.
-func (s *Survey) newsTo(known meta.RangeMap) (news []meta.Range) {
-	for i := 0; s != nil && i < len(s.Led); i++ {
-		if r := s.Led[i].Range; r.Descriptor.ID != base.MetaRange && known.IsNews(r) {
-			news = append(news, r)
-		}
-	}
-	return news
 }
 
 // record stores what a heartbeat reports. The caller holds l.mu.
@@ -173,11 +167,9 @@ func (l *Leader) record(hb *Heartbeat) {
 	}
 	n.survey = *hb.Survey
 	for _, led := range n.survey.Led {
-		r := lookup(l.ranges, led.Range.Descriptor.ID)
+		r := lookup(l.ranges, led.Range)
 		r.heard, r.leader, r.caughtUp, r.behind = now, hb.Node, led.CaughtUp, led.Behind
-		r.noteLoad(led.Range.Term, led.Load, now)
-		if r.bytes = led.Bytes; r.bytes > 0 { // the meta group has no rows, and no table
-			r.table = led.Range.Descriptor.Span.Start.Table()
-		}
+		r.noteLoad(led.Term, led.Load, now)
+		r.table, r.bytes = led.Table, led.Bytes
 	}
 }

@@ -44,6 +44,9 @@ type Leader struct {
 	began   time.Time     // for measuring other nodes' silence, which must not count a suspension of this machine
 	stopped atomic.Bool   // the replica has stopped, so what was read from it may be incomplete
 	catalog *meta.Catalog // the last copy, which briefings share; only within inspect
+	parts   []part        // of that copy, if it is large; likewise
+
+	defining atomic.Int64 // the size of the tables, keys and schedules that are being proposed
 
 	beganOnHost time.Duration // the same moment as began, on the host's clock
 
@@ -148,6 +151,14 @@ func (l *Leader) inspect(f func(*meta.Machine)) {
 
 // propose applies a command. A refusal is in the result; an error means that the term is over.
 func (l *Leader) propose(ctx context.Context, c *meta.Command) (meta.Result, error) {
+	if bytes := int64(c.Defines()); bytes > 0 {
+		pending := l.defining.Add(bytes)
+		defer l.defining.Add(-bytes)
+		var refusal *meta.Result
+		if l.inspect(func(m *meta.Machine) { refusal = m.RoomFor(c, int(pending)) }); refusal != nil {
+			return *refusal, nil
+		}
+	}
 	l.stamp(c)
 	type answer struct {
 		result meta.Result

@@ -59,7 +59,9 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	leave := l.lobby.enter(func(others []applicant) *applicant {
 		l.inspect(func(m *meta.Machine) {
 			if w.tables, answer = m.Vet(c); answer == nil {
-				a = applicationOf(m, c, w.tables, others)
+				if a = applicationOf(m, c, w.tables, others); a.fresh {
+					answer = m.Catalog.RoomForPin()
+				}
 			}
 		})
 		if answer != nil {
@@ -253,16 +255,16 @@ func (l *Leader) complete(ctx context.Context, ts base.Timestamp, tables []base.
 	if err != nil {
 		return nil, err
 	}
+	// From here on the ranges have answered, so the attempt's deadline no longer counts.
 	finish := &meta.FinishPin{TS: ts}
-	for _, s := range sections {
-		finish.Sections = append(finish.Sections, s)
+	if finish.Sections, err = l.logSections(ts, tables, sections); err != nil {
+		return nil, err
 	}
 	for _, w := range pinRequests {
 		claim := w.claim
 		claim.WallTime, claim.TakenAt = claim.WallTime.Add(time.Since(w.came)), takenAt
 		finish.Claims = append(finish.Claims, claim)
 	}
-	// From here on the exports may exist, so the attempt's deadline no longer counts.
 	result, err := l.mustApply(l.ctx, &meta.Command{FinishPin: finish})
 	l.requestHeartbeats()
 	return result.Claims, err

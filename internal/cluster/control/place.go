@@ -120,7 +120,7 @@ func (l *Leader) place() {
 	if skip {
 		return
 	}
-	for some := range slices.Chunk(news, MapPage) { // a briefing cannot divide one version of the map
+	for some := range meta.Pages(news, MapPage) { // a briefing cannot divide one version of the map
 		if _, err := l.propose(l.ctx, &meta.Command{Ranges: some}); err != nil {
 			return
 		}

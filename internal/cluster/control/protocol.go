@@ -23,10 +23,11 @@ type Request struct {
 	Balance bool `msg:",omitempty"`
 }
 
-// SectionsOf names one table at one pin.
+// SectionsOf asks for a page of the sections of one table at one pin.
 type SectionsOf struct {
 	TS    base.Timestamp
 	Table base.TableID
+	Skip  int // how many earlier pages had
 }
 
 // Response answers a [Request].
@@ -55,10 +56,13 @@ type Heartbeat struct {
 	// These are the versions of the catalog and the range map that the node has.
 	Catalog meta.CatalogVersion
 	Map     meta.MapVersion
+	Parts   []PartID `msg:",omitempty"` // those that it has of a large catalog
 
 	Load     meta.Load
 	Survey   *Survey `msg:",omitempty"` // only in some heartbeats
 	Activity []meta.Activity
+	// News has a page of the ranges that the node leads, and that differ from the map as it was last briefed.
+	News []meta.Range `msg:",omitempty"`
 }
 
 // Reckoning is a node's own idea of the cluster's time.
@@ -70,6 +74,9 @@ type Reckoning struct {
 
 // Survey describes the ranges that a node leads.
 type Survey struct {
+	// Ranges stays on the node, since their keys can be long. The leader is sent only [Heartbeat.News].
+	Ranges []meta.Range `msg:"-"`
+
 	Led  []Led
 	Held []Held
 	// Evict has the pins that must end because this node's disk is nearly full.
@@ -80,7 +87,9 @@ type Survey struct {
 
 // Led is a leader's report of its range.
 type Led struct {
-	Range    meta.Range
+	Range    base.RangeID
+	Table    base.TableID // zero for the meta group
+	Term     uint64
 	CaughtUp int           // voters
 	Load     int64         // requests a second
 	Bytes    int64         // of its rows, as NDJSON
@@ -99,15 +108,26 @@ type Briefing struct {
 	Stranger bool
 	// Clock is zero until a new leader has worked out the time.
 	Clock base.Time
-	// At most one of these is set, and neither if the node has the latest catalog.
+	// None of these is set if the node has the latest catalog. An Outline stands in for a large Catalog, and Progress applies after either.
 	Catalog  *meta.Catalog
+	Outline  *Outline
 	Progress *meta.Progress
 
 	Map    meta.MapVersion
+	More   bool         // the map has later versions, which did not fit
 	Ranges []meta.Range // the meta group, and the entries that are news to the node
 	Down   []base.NodeID
 	Full   []base.NodeID // too short of disk to take writes
 	Marks  []Mark
+}
+
+// PartID is the hash of a part of an encoded catalog.
+type PartID [16]byte
+
+// Outline describes a catalog that is too large for one briefing. See [Assembly].
+type Outline struct {
+	Parts []PartID // all, in order
+	Texts [][]byte // of some that the node lacks
 }
 
 // Mark is the highest sequence number that a node's log is known to have reached.

@@ -46,7 +46,7 @@ func (c *willingRanges) Send(_ context.Context, _ time.Duration, commands ...ran
 	replies := make([]txn.Reply, len(commands))
 	for i, command := range commands {
 		span := c.Locate(command.Key)
-		replies[i].Span, replies[i].Section = span, base.Extent{Span: span, Totals: base.Totals{Rows: 1}}
+		replies[i].Span, replies[i].Section = span, base.Extent{Span: span, Totals: base.Totals{Rows: 1, In: [2]base.Size{{Bytes: 10}}}}
 	}
 	return replies
 }
@@ -55,7 +55,7 @@ func newLeaderRig(t *testing.T) *leaderRig {
 	host := machinetest.LoneHost(t, func(_ base.RangeID, state []byte, s statemachine.Store) (statemachine.Machine, error) {
 		return meta.Open(state, s)
 	})
-	genesis := meta.Genesis("c", meta.Node{}, meta.Key{}, 1, 1<<20)
+	genesis := meta.Genesis("c", meta.Node{}, meta.Key{Role: meta.Admin}, 1, 1<<20)
 	host.Bootstrap(genesis.Descriptor, statemachine.Encode(nil, &genesis))
 	group := host.Replica(base.MetaRange)
 	for !group.Leads() {

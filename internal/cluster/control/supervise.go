@@ -160,7 +160,7 @@ func (l *Leader) heldBytes() map[meta.ExportID]holding {
 			continue
 		}
 		outdated := slices.ContainsFunc(n.survey.Led, func(led Led) bool {
-			r := l.ranges[led.Range.Descriptor.ID]
+			r := l.ranges[led.Range]
 			return r != nil && r.leader != id
 		})
 		for _, h := range n.survey.Held {

@@ -29,7 +29,7 @@ func TestARangeThatTwoNodesReportDoesNotEndAnExport(t *testing.T) {
 	}
 	report := func(node base.NodeID, id base.RangeID, bytes int64) {
 		l.record(&Heartbeat{Node: node, Survey: &Survey{
-			Led: []Led{{Range: meta.Range{Descriptor: base.Descriptor{ID: id}}}}, Held: []Held{{Export: export.ID, Bytes: bytes}},
+			Led: []Led{{Range: id}}, Held: []Held{{Export: export.ID, Bytes: bytes}},
 		}})
 	}
 	endings := func() []meta.Command { return l.overdue([]meta.Export{export}, nil) }

@@ -104,6 +104,8 @@ type PinnedTable struct {
 	Totals base.Totals
 	// From is the first key that some export still needs. It is the start of a section.
 	From base.Key
+	// Pages counts the [SectionsPage] records that it has.
+	Pages int `msg:",omitempty"`
 }
 
 // Snapshot is a pin that a user has named.

@@ -939,8 +939,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(26)
-	var zb0001Mask uint32 /* 26 bits */
+	zb0001Len := uint32(27)
+	var zb0001Mask uint32 /* 27 bits */
 	_ = zb0001Mask
 	if z.Doubt == nil {
 		zb0001Len--
@@ -958,69 +958,73 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.FinishPin == nil {
+	if z.Sections == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Witness == nil {
+	if z.FinishPin == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x80
 	}
-	if z.Claim == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.EndExport == nil {
+	if z.Claim == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Confirm == nil {
+	if z.EndExport == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.DeleteSnapshot == "" {
+	if z.Confirm == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.CreateSchedule == nil {
+	if z.DeleteSnapshot == "" {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.DeleteSchedule == "" {
+	if z.CreateSchedule == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.CreateTable == nil {
+	if z.DeleteSchedule == "" {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.DeleteTable == "" {
+	if z.CreateTable == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.CloseFirst == false {
+	if z.DeleteTable == "" {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.CreateKey == nil {
+	if z.CloseFirst == false {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x40000
 	}
-	if z.DeleteKey == "" {
+	if z.CreateKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Answering == nil {
+	if z.DeleteKey == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Join == nil {
+	if z.Answering == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
+	if z.Join == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000
+	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000
+		zb0001Mask |= 0x4000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1094,6 +1098,19 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Sections"
+			o = append(o, 0xa8, 0x53, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			if z.Sections == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Sections.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Sections")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "FinishPin"
 			o = append(o, 0xa9, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x50, 0x69, 0x6e)
 			if z.FinishPin == nil {
@@ -1113,7 +1130,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "EvictPin")
 			return
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -1132,7 +1149,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Witness.Ahead)
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Claim"
 			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
 			if z.Claim == nil {
@@ -1145,7 +1162,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "EndExport"
 			o = append(o, 0xa9, 0x45, 0x6e, 0x64, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 			if z.EndExport == nil {
@@ -1158,7 +1175,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Confirm"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d)
 			if z.Confirm == nil {
@@ -1173,12 +1190,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Confirm.Offset)
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "DeleteSnapshot"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.DeleteSnapshot)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "CreateSchedule"
 			o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			if z.CreateSchedule == nil {
@@ -1191,12 +1208,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "DeleteSchedule"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteSchedule)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "CreateTable"
 			o = append(o, 0xab, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			if z.CreateTable == nil {
@@ -1209,12 +1226,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "DeleteTable"
 			o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteTable)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "CloseFirst"
 			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.CloseFirst)
@@ -1226,7 +1243,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PurgeTable")
 			return
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "CreateKey"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.CreateKey == nil {
@@ -1239,12 +1256,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "DeleteKey"
 			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -1257,7 +1274,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -1284,7 +1301,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -1430,6 +1447,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "Cut")
 				return
+			}
+		case "Sections":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Sections = nil
+			} else {
+				if z.Sections == nil {
+					z.Sections = new(SectionsPage)
+				}
+				bts, err = z.Sections.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sections")
+					return
+				}
 			}
 		case "FinishPin":
 			if msgp.IsNil(bts) {
@@ -1769,7 +1803,13 @@ func (z *Command) Msgsize() (s int) {
 	for za0002 := range z.BeginPin {
 		s += z.BeginPin[za0002].Msgsize()
 	}
-	s += 4 + z.Cut.Msgsize() + 10
+	s += 4 + z.Cut.Msgsize() + 9
+	if z.Sections == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Sections.Msgsize()
+	}
+	s += 10
 	if z.FinishPin == nil {
 		s += msgp.NilSize
 	} else {
@@ -4204,26 +4244,9 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
 	for za0001 := range z.Tables {
-		// map header, size 3
-		// string "Table"
-		o = append(o, 0x83, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-		o, err = z.Tables[za0001].Table.MarshalMsg(o)
+		o, err = z.Tables[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Tables", za0001, "Table")
-			return
-		}
-		// string "Totals"
-		o = append(o, 0xa6, 0x54, 0x6f, 0x74, 0x61, 0x6c, 0x73)
-		o, err = z.Tables[za0001].Totals.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Tables", za0001, "Totals")
-			return
-		}
-		// string "From"
-		o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
-		o, err = z.Tables[za0001].From.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Tables", za0001, "From")
+			err = msgp.WrapError(err, "Tables", za0001)
 			return
 		}
 	}
@@ -4273,45 +4296,10 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Tables = make([]PinnedTable, zb0002)
 			}
 			for za0001 := range z.Tables {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Tables[za0001].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Tables", za0001)
 					return
-				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Tables", za0001)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Table":
-						bts, err = z.Tables[za0001].Table.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Tables", za0001, "Table")
-							return
-						}
-					case "Totals":
-						bts, err = z.Tables[za0001].Totals.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Tables", za0001, "Totals")
-							return
-						}
-					case "From":
-						bts, err = z.Tables[za0001].From.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Tables", za0001, "From")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Tables", za0001)
-							return
-						}
-					}
 				}
 			}
 		default:
@@ -4330,7 +4318,7 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Pin) Msgsize() (s int) {
 	s = 1 + 3 + z.TS.Msgsize() + 6 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Tables {
-		s += 1 + 6 + z.Tables[za0001].Table.Msgsize() + 7 + z.Tables[za0001].Totals.Msgsize() + 5 + z.Tables[za0001].From.Msgsize()
+		s += z.Tables[za0001].Msgsize()
 	}
 	return
 }
@@ -4338,27 +4326,45 @@ func (z *Pin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PinnedTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Table"
-	o = append(o, 0x83, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-	o, err = z.Table.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Table")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Pages == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Totals"
-	o = append(o, 0xa6, 0x54, 0x6f, 0x74, 0x61, 0x6c, 0x73)
-	o, err = z.Totals.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Totals")
-		return
-	}
-	// string "From"
-	o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
-	o, err = z.From.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Table"
+		o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+		o, err = z.Table.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Table")
+			return
+		}
+		// string "Totals"
+		o = append(o, 0xa6, 0x54, 0x6f, 0x74, 0x61, 0x6c, 0x73)
+		o, err = z.Totals.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Totals")
+			return
+		}
+		// string "From"
+		o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+		o, err = z.From.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Pages"
+			o = append(o, 0xa5, 0x50, 0x61, 0x67, 0x65, 0x73)
+			o = msgp.AppendInt(o, z.Pages)
+		}
 	}
 	return
 }
@@ -4399,6 +4405,12 @@ func (z *PinnedTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "From")
 				return
 			}
+		case "Pages":
+			z.Pages, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pages")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4413,7 +4425,7 @@ func (z *PinnedTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PinnedTable) Msgsize() (s int) {
-	s = 1 + 6 + z.Table.Msgsize() + 7 + z.Totals.Msgsize() + 5 + z.From.Msgsize()
+	s = 1 + 6 + z.Table.Msgsize() + 7 + z.Totals.Msgsize() + 5 + z.From.Msgsize() + 6 + msgp.IntSize
 	return
 }
 
@@ -5187,6 +5199,107 @@ func (z Sections) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize
 	for zb0003 := range z {
 		s += z[zb0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SectionsPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "TS"
+	o = append(o, 0x83, 0xa2, 0x54, 0x53)
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	// string "Table"
+	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o, err = z.Table.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Table")
+		return
+	}
+	// string "Sections"
+	o = append(o, 0xa8, 0x53, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sections)))
+	for za0001 := range z.Sections {
+		o, err = z.Sections[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sections", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SectionsPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "TS":
+			bts, err = z.TS.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TS")
+				return
+			}
+		case "Table":
+			bts, err = z.Table.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Table")
+				return
+			}
+		case "Sections":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sections")
+				return
+			}
+			if cap(z.Sections) >= int(zb0002) {
+				z.Sections = (z.Sections)[:zb0002]
+			} else {
+				z.Sections = make(Sections, zb0002)
+			}
+			for za0001 := range z.Sections {
+				bts, err = z.Sections[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sections", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SectionsPage) Msgsize() (s int) {
+	s = 1 + 3 + z.TS.Msgsize() + 6 + z.Table.Msgsize() + 9 + msgp.ArrayHeaderSize
+	for za0001 := range z.Sections {
+		s += z.Sections[za0001].Msgsize()
 	}
 	return
 }

@@ -20,6 +20,7 @@ type Command struct {
 	BeginPin     []base.TableID `msg:",omitempty"`
 	// Cut lets the oracle pass a pin that every range has armed.
 	Cut       base.Timestamp `msg:",omitempty"`
+	Sections  *SectionsPage  `msg:",omitempty"`
 	FinishPin *FinishPin     `msg:",omitempty"`
 	// EvictPin ends every export and snapshot that uses a pin, to free disk space.
 	EvictPin base.Timestamp `msg:",omitempty"`

@@ -121,6 +121,8 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.beginPin(term, c.BeginPin)
 	case c.Cut != 0:
 		return m.cut(term, c.Cut)
+	case c.Sections != nil:
+		return m.addSections(c.Sections)
 	case c.FinishPin != nil:
 		return m.finishPin(c.FinishPin)
 	case c.EvictPin != 0:

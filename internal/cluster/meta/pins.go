@@ -18,20 +18,76 @@ func (k sectionsKey) String() string {
 	return string(binary.BigEndian.AppendUint64([]byte(sectionsSpace), uint64(k.ts))) + string(base.RowKey(k.table, nil))
 }
 
+// page returns the key of one of the pages that came before the last.
+func (k sectionsKey) page(i int) string {
+	return string(binary.BigEndian.AppendUint32([]byte(k.String()), uint32(i)))
+}
+
+// SectionsPage is some of a table's sections, which follow those of its earlier pages.
+// A table can have more than one entry of the log could hold. The last page is in the [FinishPin].
+type SectionsPage struct {
+	TS       base.Timestamp
+	Table    base.TableID
+	Sections Sections
+}
+
+// FirstPage returns as many of the first sections as make about [PageBytes].
+func (s Sections) FirstPage() Sections {
+	bytes := 0
+	for i := range s {
+		if bytes += s[i].Msgsize(); bytes >= PageBytes {
+			return s[:i+1]
+		}
+	}
+	return s
+}
+
 // Sections returns the sections of a table at a ready pin, or nil.
 func (m *Machine) Sections(ts base.Timestamp, table base.TableID) Sections {
 	key := sectionsKey{ts, table}
 	if sections, ok := m.sections[key]; ok {
 		return sections
 	}
+	last := m.store.Get(key.String())
+	if last == nil {
+		return nil
+	}
 	var sections Sections
-	if value := m.store.Get(key.String()); value != nil {
-		if _, err := sections.UnmarshalMsg(value); err != nil {
-			panic(fmt.Sprintf("undecodable sections: %v", err))
-		}
-		m.sections[key] = sections
+	for i := range m.Catalog.Pinned(ts, table).Pages {
+		sections = append(sections, decodeSections(m.store.Get(key.page(i)))...)
+	}
+	m.sections[key] = append(sections, decodeSections(last)...)
+	return m.sections[key]
+}
+
+func decodeSections(value []byte) (sections Sections) {
+	if _, err := sections.UnmarshalMsg(value); err != nil {
+		panic(fmt.Sprintf("undecodable sections: %v", err))
 	}
 	return sections
+}
+
+func (m *Machine) addSections(p *SectionsPage) Result {
+	if m.unreadyPin(p.TS) == nil {
+		return abandoned()
+	}
+	t := m.Catalog.Pinned(p.TS, p.Table)
+	m.storeSections(t, sectionsKey{p.TS, p.Table}.page(t.Pages), p.Sections)
+	t.Pages++
+	return Result{}
+}
+
+func (m *Machine) storeSections(t *PinnedTable, key string, sections Sections) {
+	for _, s := range sections {
+		t.Totals.Add(s.Totals)
+	}
+	m.store.Set(key, statemachine.Encode(nil, sections))
+}
+
+func (m *Machine) dropPages(ts base.Timestamp, t PinnedTable) {
+	for i := range t.Pages {
+		m.store.Delete(sectionsKey{ts, t.Table}.page(i))
+	}
 }
 
 func (m *Machine) unreadyPin(ts base.Timestamp) *Pin {
@@ -42,7 +98,12 @@ func (m *Machine) unreadyPin(ts base.Timestamp) *Pin {
 // The ceiling must then be raised, so that its timestamp is never used again.
 func (m *Machine) abandonPins() bool {
 	before := len(m.Catalog.Pins)
-	m.Catalog.Pins = slices.DeleteFunc(m.Catalog.Pins, func(p Pin) bool { return !p.Ready })
+	m.Catalog.Pins = slices.DeleteFunc(m.Catalog.Pins, func(p Pin) bool {
+		for i := 0; !p.Ready && i < len(p.Tables); i++ {
+			m.dropPages(p.TS, p.Tables[i])
+		}
+		return !p.Ready
+	})
 	return len(m.Catalog.Pins) < before
 }
 
@@ -83,10 +144,7 @@ func (m *Machine) finishPin(c *FinishPin) Result {
 	}
 	pin.Ready = true
 	for i, sections := range c.Sections {
-		for _, s := range sections {
-			pin.Tables[i].Totals.Add(s.Totals)
-		}
-		m.store.Set(sectionsKey{c.TS, pin.Tables[i].Table}.String(), statemachine.Encode(nil, sections))
+		m.storeSections(&pin.Tables[i], sectionsKey{c.TS, pin.Tables[i].Table}.String(), sections)
 	}
 	var result Result
 	for _, claim := range c.Claims {
@@ -131,6 +189,7 @@ func (m *Machine) releaseUnneeded() {
 				t.From = max(t.From, from)
 				kept.Tables = append(kept.Tables, t)
 			} else {
+				m.dropPages(p.TS, t)
 				m.store.Delete(key.String())
 				delete(m.sections, key)
 			}

@@ -1,6 +1,8 @@
 package meta
 
 import (
+	"iter"
+	"maps"
 	"slices"
 	"sort"
 
@@ -54,29 +56,70 @@ func (m RangeMap) Overlapping(span base.Span) RangeMap {
 	return m[first:end]
 }
 
+// weight is how many entries one counts as in a page. A key can be thousands of bytes long.
+func (r *Range) weight() int {
+	const usualBytes = 256
+	return 1 + (len(r.Descriptor.Span.Start)+len(r.Descriptor.Span.End))/usualBytes
+}
+
+// FirstPage returns the first of some entries, up to the one that fills a page.
+func FirstPage(entries []Range, page int) []Range {
+	for i := range entries {
+		if page -= entries[i].weight(); page <= 0 {
+			return entries[:i+1]
+		}
+	}
+	return entries
+}
+
+// Pages divides some entries into pages.
+func Pages(entries []Range, page int) iter.Seq[[]Range] {
+	return func(yield func([]Range) bool) {
+		for left := entries; len(left) > 0; {
+			some := FirstPage(left, page)
+			if left = left[len(some):]; !yield(some) {
+				return
+			}
+		}
+	}
+}
+
 // Since returns the entries that changed after one version of the map and up to another, in key order.
-// If more than page changed, it stops short, at the first version that makes a full page.
+// If more than a page changed, it stops short, at the first version that makes a full page.
 func (m RangeMap) Since(after, upTo MapVersion, page int) (news []Range, reached MapVersion) {
 	if after >= upTo {
 		return nil, upTo
 	}
-	var versions []MapVersion
+	weights, all := map[MapVersion]int{}, 0
 	for i := range m {
 		if m[i].Version > after {
-			versions = append(versions, m[i].Version)
+			weights[m[i].Version] += m[i].weight()
+			all += m[i].weight()
 		}
 	}
-	if len(versions) > page {
-		slices.Sort(versions)
-		upTo = versions[page-1]
+	if all > page {
+		for _, upTo = range slices.Sorted(maps.Keys(weights)) {
+			if page -= weights[upTo]; page <= 0 {
+				break
+			}
+		}
 	}
-	news = make([]Range, 0, min(len(versions), page))
 	for i := range m {
 		if after < m[i].Version && m[i].Version <= upTo {
 			news = append(news, m[i])
 		}
 	}
 	return news, upTo
+}
+
+// NewsIn returns those of some tables' ranges that say anything that the map does not know.
+func (m RangeMap) NewsIn(ranges []Range) (news []Range) {
+	for _, r := range ranges {
+		if m.IsNews(r) {
+			news = append(news, r)
+		}
+	}
+	return news
 }
 
 // IsNews reports whether r says anything that the map does not know.

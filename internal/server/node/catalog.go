@@ -154,10 +154,16 @@ func (n *Node) Usage(ctx context.Context) (meta.Usage, error) {
 }
 
 // Sections implements [export.Source].
-func (n *Node) Sections(ctx context.Context, ts base.Timestamp, table base.TableID) ([]base.Extent, error) {
-	resp, err := n.askMeta(ctx, &control.Request{Sections: &control.SectionsOf{TS: ts, Table: table}})
-	if err == nil && resp.Sections == nil {
-		err = base.Errorf(base.Unavailable, "the instant %s is no longer pinned", ts)
+func (n *Node) Sections(ctx context.Context, ts base.Timestamp, table base.TableID) (all []base.Extent, _ error) {
+	for len(all) == 0 || all[len(all)-1].Span.End != base.TableSpan(table).End {
+		resp, err := n.askMeta(ctx, &control.Request{Sections: &control.SectionsOf{TS: ts, Table: table, Skip: len(all)}})
+		if err != nil {
+			return nil, err
+		}
+		if len(resp.Sections) == 0 {
+			return nil, base.Errorf(base.Unavailable, "the instant %s is no longer pinned", ts)
+		}
+		all = append(all, resp.Sections...)
 	}
-	return resp.Sections, err
+	return all, nil
 }

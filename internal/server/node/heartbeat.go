@@ -22,20 +22,39 @@ const (
 	heartbeatTries = 2
 )
 
+// outcome is how far a heartbeat got.
+type outcome int
+
+const (
+	unheard outcome = iota
+	untimed         // the leader heard, but has no time to give yet
+	partial         // more of the catalog or the map is ready to come
+	current
+)
+
+// exchange is what a node keeps from one heartbeat to the next.
+type exchange struct {
+	catalog control.Assembly
+	news    mapNews
+}
+
 func (n *Node) heartbeatLoop(m *member) {
-	b := &n.briefing
+	b, x := &n.briefing, new(exchange)
 	for {
 		b.mu.Lock()
 		answered := b.next
 		b.next = make(chan struct{})
 		b.mu.Unlock()
 
-		for activity := n.exports.TakeActivity(); ; time.Sleep(retryPause / 4) {
-			heard, current := n.heartbeat(m, activity)
-			if current {
+		for activity := n.exports.TakeActivity(); ; {
+			got := n.heartbeat(m, x, activity)
+			if got == current {
 				break
 			}
-			if heard {
+			if got != partial {
+				time.Sleep(retryPause / 4)
+			}
+			if got != unheard {
 				activity = n.exports.TakeActivity()
 			}
 		}
@@ -50,13 +69,14 @@ func (n *Node) heartbeatLoop(m *member) {
 	}
 }
 
-// heartbeat reports to the meta leader. It returns whether the leader heard, and whether the node is now up to date.
-func (n *Node) heartbeat(m *member, activity []meta.Activity) (heard, current bool) {
+// heartbeat reports to the meta leader.
+func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outcome {
 	id, sent := n.folder.Identity(), boottime.Now()
 	hb := &control.Heartbeat{
 		Cluster: id.Cluster, Node: id.Node, Seq: m.host.Log.Seq(), Wall: time.Now(), Clock: n.clock.reckoning(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
 		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: int64(sent) >= n.briefing.goodTo.Load(),
 	}
+	hb.Parts, hb.News = x.catalog.Has(), x.news.page(hb.Survey)
 	old := n.briefing.view.Load()
 	if old != nil {
 		hb.Catalog = old.Version
@@ -70,27 +90,39 @@ func (n *Node) heartbeat(m *member, activity []meta.Activity) (heard, current bo
 		n.fail(err)
 	case err != nil:
 		m.keeper.ReturnSurvey(hb.Survey)
-		return false, false
+		return unheard
 	case resp.Briefing.Stranger:
 		n.leave(old)
 	}
 	if resp.Briefing.Clock != 0 {
 		n.clock.hear(resp.Briefing.Clock, boottime.Now()-sent)
 	}
-	n.absorb(m, resp.Briefing)
-	if resp.Briefing.Clock == 0 {
-		return true, false
+	incomplete, err := x.catalog.Complete(resp.Briefing)
+	if err != nil {
+		n.fail(fmt.Errorf("decode the catalog: %w", err))
+	}
+	if x.news.answered(hb, resp.Briefing) {
+		n.briefing.request()
+	}
+	n.absorb(m, x, resp.Briefing)
+	switch {
+	case resp.Briefing.Clock == 0:
+		return untimed
+	case incomplete:
+		return partial
 	}
 	n.briefing.view.Store(n.upToNow(n.briefing.view.Load()))
 	// A map that lags does no harm, but a node that was away may have gaps in it until the last page.
-	current = len(resp.Briefing.Ranges) <= control.MapPage
-	if current || int64(sent) < n.briefing.goodTo.Load() {
+	if !resp.Briefing.More || int64(sent) < n.briefing.goodTo.Load() {
 		n.briefing.goodTo.Store(int64(sent + control.ViewTime))
 	}
-	return true, current
+	if resp.Briefing.More {
+		return partial
+	}
+	return current
 }
 
-func (n *Node) absorb(m *member, b *control.Briefing) {
+func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 	if b.Catalog != nil {
 		n.book.Learn(b.Catalog.Nodes)
 		n.meta.ShareOracle(len(meta.StorageNode.Among(b.Catalog.Nodes)))
@@ -102,13 +134,16 @@ func (n *Node) absorb(m *member, b *control.Briefing) {
 	}
 	n.ranges.Update(b.Ranges...)
 	n.briefing.mapSeen.Store(uint64(b.Map))
-	if b.Progress != nil {
-		n.briefing.view.Store(n.briefing.view.Load().With(b.Progress))
-	}
 	if b.Catalog == nil {
+		if b.Progress != nil {
+			n.briefing.view.Store(n.briefing.view.Load().With(b.Progress))
+		}
 		return
 	}
 	view := n.upToNow(meta.NewView(*b.Catalog))
+	if b.Progress != nil {
+		view = view.With(b.Progress)
+	}
 	old := n.briefing.view.Swap(view)
 	n.exports.Prune(view)
 	if old != nil {
@@ -116,6 +151,7 @@ func (n *Node) absorb(m *member, b *control.Briefing) {
 	}
 	if old == nil || !sameTables(old, view) {
 		n.ranges.Prune(b.Catalog)
+		x.news.briefed.Prune(b.Catalog)
 		n.briefing.request() // the leader waits to hear that every node knows
 		m.keeper.Nudge()
 	}

@@ -34,10 +34,14 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 	survey := &control.Survey{Evict: k.guardDisk(view), OverBudget: k.guardBudget(view)}
 	held := map[meta.ExportID]int64{}
 	for i, standing := range k.Host.Standings(led) {
-		w, report := k.replicas[led[i]], control.Led{Range: route.Describe(led[i])}
-		d := report.Range.Descriptor
-		if report.Range.Leader != k.Host.Node || d.Generation == 0 {
+		w, described := k.replicas[led[i]], route.Describe(led[i])
+		d := described.Descriptor
+		if described.Leader != k.Host.Node || d.Generation == 0 {
 			continue
+		}
+		report := control.Led{Range: d.ID, Term: described.Term}
+		if d.ID != base.MetaRange {
+			report.Table, survey.Ranges = d.Span.Start.Table(), append(survey.Ranges, described)
 		}
 		for _, member := range d.Replicas {
 			if !member.Learner && slices.Contains(standing.CaughtUp, member.ID) {
@@ -85,5 +89,10 @@ func (k *Keeper) guardDisk(view *meta.View) (evict []base.Timestamp) {
 // TakeSurvey returns the survey that waits for a heartbeat, or nil if there is none.
 func (k *Keeper) TakeSurvey() *control.Survey { return k.survey.Swap(nil) }
 
-// ReturnSurvey puts back a survey that could not be sent, unless there is a newer one.
-func (k *Keeper) ReturnSurvey(s *control.Survey) { k.survey.CompareAndSwap(nil, s) }
+// ReturnSurvey puts back a survey that could not be sent, unless there is a newer one. A large one is dropped,
+// since its size may be why the heartbeat failed, and a node whose heartbeats all fail makes no other.
+func (k *Keeper) ReturnSurvey(s *control.Survey) {
+	if s != nil && s.Msgsize() <= meta.PageBytes {
+		k.survey.CompareAndSwap(nil, s)
+	}
+}

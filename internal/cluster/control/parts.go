@@ -1,0 +1,108 @@
+package control
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+// A catalog of more than a page goes to the nodes in parts, which are named by their hashes. Each heartbeat says which parts the node
+// has, and each briefing brings a page of those that it lacks. So no message is large, a change costs only the parts around it,
+// and what has arrived is kept across newer versions and other leaders. See journal/bug-catalog-slow-link.md.
+const (
+	leastPartBytes, mostPartBytes = 16 << 10, 128 << 10
+	// A part ends where a hash of the last 64 bytes begins with cutBits zeros. An edit therefore moves no cut that is far from it.
+	cutBits = 15
+)
+
+// gear is what each byte adds to that hash.
+var gear = func() (table [256]uint64) {
+	random := rand.NewPCG(1, 1)
+	for i := range table {
+		table[i] = random.Uint64()
+	}
+	return table
+}()
+
+type part struct {
+	id   PartID
+	text []byte
+}
+
+func idOf(text []byte) PartID {
+	sum := sha256.Sum256(text)
+	return PartID(sum[:len(PartID{})])
+}
+
+// cutIntoParts returns nil for an encoded catalog that fits in a page.
+func cutIntoParts(encoded []byte) (parts []part) {
+	if len(encoded) <= meta.PageBytes {
+		return nil
+	}
+	var hash uint64
+	start := 0
+	for i, b := range encoded {
+		hash = hash<<1 + gear[b]
+		if text := encoded[start : i+1]; len(text) >= leastPartBytes && hash>>(64-cutBits) == 0 || len(text) == mostPartBytes || i+1 == len(encoded) {
+			parts, start = append(parts, part{idOf(text), text}), i+1
+		}
+	}
+	return parts
+}
+
+// outline lists some parts, with the text of a page of those that a node lacks.
+func outline(parts []part, has []PartID) *Outline {
+	had := map[PartID]bool{}
+	for _, id := range has {
+		had[id] = true
+	}
+	o, room := new(Outline), meta.PageBytes
+	for _, p := range parts {
+		if o.Parts = append(o.Parts, p.id); !had[p.id] && room > 0 {
+			o.Texts, had[p.id], room = append(o.Texts, p.text), true, room-len(p.text)
+		}
+	}
+	return o
+}
+
+// Assembly is the parts of a large catalog that a node has been sent.
+type Assembly struct {
+	texts map[PartID][]byte
+	ids   []PartID
+}
+
+// Has returns what to put in [Heartbeat.Parts].
+func (a *Assembly) Has() []PartID { return a.ids }
+
+// Complete sets the Catalog of a briefing that has an [Outline], once all of its parts have arrived. It reports whether any are yet to come.
+func (a *Assembly) Complete(b *Briefing) (incomplete bool, _ error) {
+	if b.Catalog != nil {
+		*a = Assembly{}
+	}
+	if b.Outline == nil {
+		return false, nil
+	}
+	arrived := map[PartID][]byte{}
+	for _, text := range b.Outline.Texts {
+		arrived[idOf(text)] = text
+	}
+	next, texts := Assembly{texts: map[PartID][]byte{}}, make([][]byte, len(b.Outline.Parts))
+	for i, id := range b.Outline.Parts {
+		if texts[i] = a.texts[id]; texts[i] == nil {
+			texts[i] = arrived[id]
+		}
+		if texts[i] != nil && next.texts[id] == nil {
+			next.texts[id], next.ids = texts[i], append(next.ids, id)
+		}
+	}
+	if *a = next; slices.ContainsFunc(texts, func(text []byte) bool { return text == nil }) {
+		b.Progress = nil // it follows a catalog that the node does not have
+		return true, nil
+	}
+	b.Catalog = new(meta.Catalog)
+	_, err := b.Catalog.UnmarshalMsg(bytes.Join(texts, nil))
+	return false, err
+}
