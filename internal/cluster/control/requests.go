@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -27,7 +28,13 @@ func (l *Leader) serve(ctx context.Context, req *Request) Response {
 
 // answer serves a request once the term has been confirmed. It may have ended since.
 func (l *Leader) answer(ctx context.Context, req *Request) Response {
-	resp, err := l.dispatch(ctx, req)
+	resp, err := contain.Value(func() (Response, error) { return l.dispatch(ctx, req) })
+	if p, panicked := errors.AsType[*contain.PanicError](err); panicked {
+		if req.Timestamps > 0 {
+			panic(p) // the oracle cannot be trusted after it
+		}
+		l.Logger.Error("could not answer a request", "error", p)
+	}
 	if err != nil || l.stopped.Load() {
 		return Response{Elsewhere: true, Begun: req.changes() && l.now() != 0}
 	}

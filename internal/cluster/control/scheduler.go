@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 	"github.com/quarrytide/tidemark/internal/system/timetable"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -35,7 +36,10 @@ func (l *Leader) runSchedules() {
 			if _, taken := busy.LoadOrStore(s.Name, true); !taken {
 				firings.Go(func() {
 					defer busy.Delete(s.Name)
-					l.fire(s.Name)
+					if err := contain.Call(func() error { l.fire(s.Name); return nil }); err != nil {
+						l.Logger.Error("could not take a scheduled snapshot", "schedule", s.Name, "error", err)
+						_ = wait.For(l.ctx, longestRetry)
+					}
 				})
 			}
 		}

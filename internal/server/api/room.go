@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -11,7 +12,8 @@ import (
 
 // At a limit, a new download takes the place of one whose client has taken no bytes for a while.
 const (
-	ownStall = 5 * time.Second // if both are of one key's exports
+	ownStall     = 5 * time.Second // if both are of one key's exports
+	foreignStall = time.Minute
 	// displaceTime bounds the wait for a download that has been broken off to give up its place.
 	displaceTime = time.Second
 )
@@ -32,6 +34,19 @@ func (s *server) admitDownload(ctx context.Context, e *meta.Export) (leave func(
 	return func() { s.perOwner.Give(e.Owner); s.perExport.Give(e.ID) }, nil
 }
 
+// displaceOnNode tries to take a place under the node's limit on downloads, which has been reached.
+func (s *server) displaceOnNode(c *call) bool {
+	v, err := s.Cluster.View()
+	if err != nil {
+		return false
+	}
+	e := v.Export(meta.ExportID(c.r.PathValue("id")))
+	may := func(other *meta.Export, stalled time.Duration) bool {
+		return stalled >= foreignStall || other.Owner == e.Owner && stalled >= ownStall
+	}
+	return c.r.Method != http.MethodHead && e != nil && e.Ended == "" && s.displace(c.ctx(), may, func() bool { return s.downloads.Take(1) })
+}
+
 // displace breaks off a stalled download, and reports whether take then succeeds.
 func (s *server) displace(ctx context.Context, may func(*meta.Export, time.Duration) bool, take func() bool) bool {
 	if !s.Exports.BreakOffStalled(may) {
@@ -45,4 +60,21 @@ func (s *server) displace(ctx context.Context, may func(*meta.Export, time.Durat
 		}
 	}
 	return false
+}
+
+// noteRefusal counts a request for bytes or pieces as use of its export, if it has been told to come back. Its key or signature has been checked.
+func (s *server) noteRefusal(c *call, route *route, err error) {
+	if err == nil || c.r.Method == http.MethodHead || !route.download && route.pattern != piecesPattern {
+		return
+	}
+	if code := base.CodeOf(err); code != base.Busy && code != base.Unavailable {
+		return
+	}
+	id := meta.ExportID(c.r.PathValue("id"))
+	if !route.signed {
+		if e := c.view.Export(id); e == nil || !maySee(c.key, e) {
+			return
+		}
+	}
+	s.Exports.NoteUse(id)
 }

@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	piecesPattern   = "GET /v1/exports/{id}/pieces"
 	downloadPattern = signing.DownloadPrefix + "{id}/{signature}/{name}"
 	readPattern     = "GET /v1/tables/{table}/row"
 	profilesPath    = "/debug/pprof/"
@@ -69,7 +70,7 @@ func (s *server) routes() []route {
 		{pattern: "DELETE /v1/exports/{id}", roles: partners, handle: s.deleteExport},
 		{pattern: "POST /v1/exports/{id}/progress", roles: partners, handle: s.confirmProgress},
 		{pattern: "GET /v1/exports/{id}/token", roles: partners, handle: s.getToken},
-		{pattern: "GET /v1/exports/{id}/pieces", roles: partners, handle: s.listPieces},
+		{pattern: piecesPattern, roles: partners, handle: s.listPieces},
 		{pattern: "GET " + downloadPattern, handle: s.download, signed: true, download: true},
 		{pattern: "POST " + downloadPattern, handle: s.delta, signed: true, download: true},
 		{pattern: "DELETE " + downloadPattern, handle: s.deleteByURL, signed: true},

@@ -155,7 +155,7 @@ func (s *server) handler(route route) http.HandlerFunc {
 
 // serve admits a call and runs it. Only callers who have shown a key or a signature count
 // against the node's quotas, so that strangers cannot use those up.
-func (s *server) serve(c *call, route *route) error {
+func (s *server) serve(c *call, route *route) (err error) {
 	limit := &s.calls
 	switch {
 	case route.roles != nil:
@@ -163,7 +163,6 @@ func (s *server) serve(c *call, route *route) error {
 			return err
 		}
 		if c.r.Method != http.MethodGet {
-			var err error
 			if c.change, err = s.identify(c); err != nil {
 				return err
 			}
@@ -175,6 +174,7 @@ func (s *server) serve(c *call, route *route) error {
 	default:
 		return route.handle(c)
 	}
+	defer func() { s.noteRefusal(c, route, err) }()
 	conn := listener.ConnOf(c.r)
 	if conn != nil {
 		conn.MarkAuthenticated()
@@ -192,7 +192,7 @@ func (s *server) serve(c *call, route *route) error {
 		}
 		defer s.perPartner.Give(c.key.ID)
 	}
-	if !limit.Take(1) {
+	if !limit.Take(1) && (!route.download || !s.displaceOnNode(c)) {
 		return base.Errorf(base.Busy, "this node has too many requests in progress")
 	}
 	defer limit.Give(1)
