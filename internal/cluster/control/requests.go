@@ -56,7 +56,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 	case req.Export != "":
 		resp.Result = l.export(req.Export)
 	case req.Sections != nil:
-		l.inspect(func(m *meta.Machine) { resp.Sections = m.Sections(req.Sections.TS, req.Sections.Table) })
+		resp.Sections = l.sections(req.Sections)
 	case req.Usage:
 		resp.Usage = l.usage()
 	case req.Balance:
