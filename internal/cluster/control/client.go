@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -60,6 +59,12 @@ func (c *Client) Call(ctx context.Context, req *Request) (Response, error) {
 				req.Command.Origin.Doubted = true
 			}
 		}
+		if errors.Is(err, transport.ErrTooLarge) {
+			if doubt {
+				return resp, unknownOutcome(errTooLarge)
+			}
+			return resp, errTooLarge
+		}
 		// A node's hint about the leader may be as stale as the one before it, so the client never follows two hints in a row.
 		if hinted = !hinted && resp.Leader != "" && resp.Leader != addr; hinted {
 			addr = resp.Leader
@@ -76,7 +81,10 @@ func (c *Client) Call(ctx context.Context, req *Request) (Response, error) {
 	}
 }
 
-var errNoLeader = base.Errorf(base.Unavailable, "the meta group has no working leader")
+var (
+	errNoLeader = base.Errorf(base.Unavailable, "the meta group has no working leader")
+	errTooLarge = base.Errorf(base.TooLarge, "the request to the meta group, or its answer, is too large to send")
+)
 
 func unknownOutcome(cause *base.Error) error {
 	return base.Errorf(base.OutcomeUnknown, "the change may have been made: %s", cause.Message)
@@ -145,12 +153,6 @@ func (c *Client) Serve(body []byte, reply func([]byte, error), guess func() stri
 		return
 	}
 	l := c.local.Load()
-	if l != nil && req.Timestamps > 0 {
-		if first, ok := l.issueAtOnce(req.Timestamps); ok {
-			reply(statemachine.Encode(nil, &Response{Result: meta.Result{TS: first}}), nil)
-			return
-		}
-	}
 	go func() {
 		resp := Response{Elsewhere: true}
 		if l != nil {

@@ -110,13 +110,3 @@ func (l *Leader) issue(ctx context.Context, n int) (base.Timestamp, error) {
 		}
 	}
 }
-
-// issueAtOnce answers a request for timestamps if that needs no waiting, which is nearly always so.
-func (l *Leader) issueAtOnce(n int) (first base.Timestamp, ok bool) {
-	if !l.replica.HoldsLease() || !l.leads() || !l.oracleMu.TryLock() {
-		return 0, false
-	}
-	defer l.oracleMu.Unlock()
-	l.replica.Requests.Add(1)
-	return l.oracle.Issue(l.machine.Window(), n)
-}

@@ -68,7 +68,7 @@ func (r *Router) start(ctx context.Context, now base.Time, patience time.Duratio
 		commands[i].Now = now
 		calls[i] = newCommandCall(&commands[i])
 		// The first try nearly always works, and needs no goroutine.
-		r.try(&calls[i], func(resp response) {
+		r.ask(r.pick(&calls[i]), &calls[i], func(resp response) {
 			if body, final, err := calls[i].outcome(resp); final {
 				deliver(answer{i, body, err})
 				return

@@ -39,6 +39,7 @@ const (
 	elsewhere        // nothing was done: ask another replica
 	failed           // the body says why
 	inDoubt          // the leader cannot serve that row yet
+	tooLarge         // nothing was done, and no replica can do it; the body says why
 )
 
 type response struct {

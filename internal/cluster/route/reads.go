@@ -16,12 +16,12 @@ import (
 )
 
 const (
-	readTime     = 500 * time.Millisecond // for one try
+	readTime     = 500 * time.Millisecond // after which other replicas are asked too
 	readPatience = 5 * time.Second
 )
 
 func newReadCall(action action, key base.Key, body []byte) *call {
-	return &call{request: request{Action: action, Key: key, Body: body}, timeout: readTime, harmless: true}
+	return &call{request: request{Action: action, Key: key, Body: body}, timeout: readPatience, harmless: true}
 }
 
 // errInDoubt means that a range's new leader has yet to learn what became of a write to the row.
@@ -47,31 +47,13 @@ func (r *Router) Read(ctx context.Context, key base.Key) (ranges.Version, base.N
 }
 
 func (r *Router) readOnce(ctx context.Context, key base.Key) found {
-	if rep := r.host.Holding(key); rep != nil && rep.Leads() {
+	if rep := r.host.Holding(key); rep != nil && rep.Leads() && confirmed(rep) {
 		if version, err := read(rep, key); !errors.Is(err, replica.ErrNotLeader) {
 			return found{version, r.host.Node, err}
 		}
 	}
 	entry, _ := r.Map.Find(key)
 	return r.forwarder.read(ctx, entry.Descriptor.ID, key, r.fetch)
-}
-
-// ReadAtOnce is [Router.Read] if this node holds the range's lease, and has the row in memory.
-func (r *Router) ReadAtOnce(key base.Key) (version ranges.Version, ok bool) {
-	rep := r.host.Holding(key)
-	if rep == nil || !rep.Leads() || !rep.HoldsLease() {
-		return ranges.Version{}, false
-	}
-	cached := true
-	version, ok = latest(rep, func(record string) (value []byte) {
-		value, cached = rep.Cached(record)
-		return value
-	}, key)
-	if !ok || !cached || !rep.Descriptor().Span.Contains(key) { // checked last, in case it split meanwhile
-		return ranges.Version{}, false
-	}
-	rep.Requests.Add(1)
-	return version, true
 }
 
 // fetch asks a key's range for its row. Several readers may be waiting for the same fetch.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,6 +20,8 @@ import (
 const (
 	minPause = time.Millisecond
 	maxPause = 25 * time.Millisecond
+	// mostTries is how many nodes a harmless call may be waiting for at once.
+	mostTries = 4
 )
 
 // Router sends this node's requests, and serves those that come to it.
@@ -45,12 +48,12 @@ func New(ranges *Map, host *replica.Host, book *Book) *Router {
 // call is one request on its way to a range.
 type call struct {
 	request
-	// timeout bounds one try. Only a call that is harmless goes on after a try with no answer.
+	// timeout bounds one try. Only a call that is harmless goes on after a try with no answer, or beside one.
 	timeout  time.Duration
 	harmless bool
 	timed    bool // for [Router.OnRound]
 
-	asked   base.NodeID // on the last try
+	asked   base.NodeID // on the last try, or on the one that was answered
 	guesses int
 }
 
@@ -71,9 +74,8 @@ func (r *Router) pick(c *call) base.NodeID {
 	return c.asked
 }
 
-// try asks one node, and calls done once with its response.
-func (r *Router) try(c *call, done func(response)) {
-	node := r.pick(c)
+// ask sends a call to one node, and calls done once with its response.
+func (r *Router) ask(node base.NodeID, c *call, done func(response)) {
 	began := time.Now()
 	learn := func(resp response) {
 		if c.timed && resp.Status == answered && r.OnRound != nil {
@@ -96,7 +98,9 @@ func (r *Router) try(c *call, done func(response)) {
 			if err == nil {
 				_, err = resp.UnmarshalMsg(body)
 			}
-			if errors.Is(err, transport.ErrNotSent) {
+			if errors.Is(err, transport.ErrTooLarge) && (c.harmless || errors.Is(err, transport.ErrNotSent)) {
+				resp = response{Status: tooLarge, Body: []byte(err.Error())}
+			} else if errors.Is(err, transport.ErrNotSent) {
 				resp = response{Status: elsewhere}
 			} else if err != nil {
 				resp = response{Status: failed, Body: []byte(err.Error())}
@@ -107,26 +111,59 @@ func (r *Router) try(c *call, done func(response)) {
 }
 
 // do tries until some replica takes the call, its table is purged, or patience runs out.
+//
+// A harmless call waits readTime for a node, and then asks others too. It still takes
+// that node's answer, so a slow link costs time, and a node that has hung costs little.
 func (r *Router) do(ctx context.Context, c *call, patience time.Duration) ([]byte, error) {
-	began := time.Now()
-	responses := make(chan response, 1)
-	for pause := time.Duration(0); ctx.Err() == nil; pause = min(max(2*pause, minPause), maxPause) {
-		if r.Map.purged(c.Key) {
-			return nil, &txn.PurgedError{Table: c.Key.Table()}
-		}
-		r.try(c, func(resp response) { responses <- resp })
-		select {
-		case <-ctx.Done():
-			return nil, fmt.Errorf("no answer from node %d: %w", c.asked, ctx.Err())
-		case resp := <-responses:
-			if body, final, err := c.outcome(resp); final {
-				return body, err
+	type try struct {
+		node base.NodeID
+		resp response
+	}
+	began, ended := time.Now(), make(chan try, mostTries)
+	var open []base.NodeID // asked, and yet to respond
+	next := time.NewTimer(0)
+	defer next.Stop()
+	var pause time.Duration
+	rest := func() {
+		next.Reset(pause)
+		pause = min(max(2*pause, minPause), maxPause)
+	}
+	for first := true; ctx.Err() == nil || len(open) > 0; first = false {
+		if !first {
+			select {
+			case <-ctx.Done():
+				if len(open) > 0 {
+					return nil, fmt.Errorf("no answer from node %d: %w", open[0], ctx.Err())
+				}
+				continue
+			case t := <-ended:
+				open = slices.DeleteFunc(open, func(n base.NodeID) bool { return n == t.node })
+				if body, final, err := c.outcome(t.resp); final {
+					c.asked = t.node
+					return body, err
+				}
+				rest()
+				continue
+			case <-next.C:
 			}
 		}
-		if time.Since(began) > patience {
-			break
+		switch waited := time.Since(began); {
+		case r.Map.purged(c.Key):
+			return nil, &txn.PurgedError{Table: c.Key.Table()}
+		case !first && waited > patience && (len(open) == 0 || waited > c.timeout):
+			return nil, txn.ErrNotApplied
 		}
-		time.Sleep(pause)
+		node := r.pick(c)
+		if len(open) == mostTries || slices.Contains(open, node) {
+			rest()
+			continue
+		}
+		if open = append(open, node); c.harmless {
+			next.Reset(readTime)
+		} else {
+			next.Stop()
+		}
+		r.ask(node, c, func(resp response) { ended <- try{node, resp} })
 	}
 	return nil, txn.ErrNotApplied
 }
@@ -137,6 +174,8 @@ func (c *call) outcome(resp response) (body []byte, final bool, err error) {
 		return resp.Body, true, nil
 	case resp.Status == inDoubt:
 		return nil, true, errInDoubt
+	case resp.Status == tooLarge:
+		return nil, true, fmt.Errorf("%w: %w", txn.ErrNotApplied, base.Errorf(base.TooLarge, "%s", resp.Body))
 	case resp.Status == failed && !c.harmless:
 		return nil, true, fmt.Errorf("node %d: %s", c.asked, resp.Body)
 	}

@@ -59,6 +59,8 @@ func (r *Router) serve(req *request, respond func(response)) {
 		switch {
 		case errors.Is(err, replica.ErrNotLeader):
 			resp.Status = elsewhere
+		case errors.Is(err, replica.ErrTooLarge):
+			resp = response{Status: tooLarge, Body: []byte(err.Error())}
 		case errors.Is(err, errInDoubt):
 			resp = response{Status: inDoubt}
 		case err != nil:
@@ -97,21 +99,15 @@ func (r *Router) serve(req *request, respond func(response)) {
 
 // confirmed reports whether a replica leads, and has applied all that was answered before the call.
 func confirmed(rep *replica.Replica) bool {
-	if rep.HoldsLease() {
-		return true
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), confirmTime)
 	defer cancel()
 	return rep.Confirm(ctx) == nil
 }
 
-// read is a linearizable read from a leader.
+// read is linearizable if the replica has been confirmed since the read came.
 func read(rep *replica.Replica, key base.Key) (ranges.Version, error) {
-	if !confirmed(rep) {
-		return ranges.Version{}, replica.ErrNotLeader
-	}
 	rep.Requests.Add(1)
-	version, sure := latest(rep, rep.Get, key)
+	version, sure := rep.Machine().(*ranges.Range).Latest(rep.Get, key)
 	if !rep.Descriptor().Span.Contains(key) { // checked last, in case it split meanwhile
 		return ranges.Version{}, replica.ErrNotLeader
 	}
@@ -119,10 +115,6 @@ func read(rep *replica.Replica, key base.Key) (ranges.Version, error) {
 		return ranges.Version{}, errInDoubt
 	}
 	return version, nil
-}
-
-func latest(rep *replica.Replica, get func(string) []byte, key base.Key) (ranges.Version, bool) {
-	return rep.Machine().(*ranges.Range).Latest(get, key)
 }
 
 func (r *Router) serveRead(rep *replica.Replica, key base.Key, done replica.Done) {
@@ -136,7 +128,7 @@ func (r *Router) serveRead(rep *replica.Replica, key base.Key, done replica.Done
 	done(append(binary.BigEndian.AppendUint64(nil, uint64(v.TS)), v.Row...), err)
 }
 
-// takeReadSlot gives up well before the caller does, so that no row is fetched for a caller that has gone.
+// takeReadSlot gives up soon, so that a busy leader's callers wait at their own nodes.
 func (r *Router) takeReadSlot() bool {
 	if r.reading.TryAcquire(1) {
 		return true

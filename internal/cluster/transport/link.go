@@ -51,7 +51,8 @@ type link struct {
 	frames      uint64 // in queue
 	hasMessages bool   // some of those are one-way
 	lastWrite   time.Duration
-	pressing    bool // the last batch had messages, so the next probably will
+	pressing    bool   // the last batch had messages, so the next probably will
+	told        uint64 // the last news that it carried
 	calls       calls
 	pings       pings
 }
@@ -77,6 +78,7 @@ func (l *link) sendLocked(h header, body []byte, limit int) error {
 		l.used.Store(true)
 		l.callWriterLocked()
 	}
+	l.tellNewsLocked()
 	l.queue = appendFrame(l.queue, h, body)
 	l.frames++
 	l.hasMessages = l.hasMessages || h.kind == kindMessage
@@ -181,6 +183,10 @@ func (l *link) read(c *conn) error {
 func (l *link) dispatch(h header, body []byte) {
 	if h.kind == kindPing {
 		l.onPing(decodePing(body))
+		return
+	}
+	if h.kind == kindNews {
+		l.t.Spread(uint64(h.id))
 		return
 	}
 	l.t.counters.framesReceived.Add(1)

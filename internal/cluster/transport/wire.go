@@ -121,6 +121,7 @@ const (
 	kindError
 	kindPing
 	kindTooLarge // in place of a reply
+	kindNews     // in the place of the id
 )
 
 // callID pairs a reply with its request. It counts up from one on each connection.
@@ -150,7 +151,7 @@ func readHeader(r *bufio.Reader) (header, int, error) {
 	}
 	size := binary.LittleEndian.Uint32(b)
 	h := header{frameKind(b[4]), Method(b[5]), callID(binary.LittleEndian.Uint64(b[6:]))}
-	if h.kind < kindMessage || h.kind > kindTooLarge || size > MaxBody || (h.kind == kindPing && size != pingSize) {
+	if h.kind < kindMessage || h.kind > kindNews || size > MaxBody || (h.kind == kindPing && size != pingSize) {
 		return header{}, 0, fmt.Errorf("malformed frame of kind %d and %d bytes", h.kind, size)
 	}
 	_, err = r.Discard(headerSize)

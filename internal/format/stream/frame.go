@@ -101,20 +101,6 @@ func (w *Writer) Send(f Frame) error {
 	return w.out.Flush()
 }
 
-// Hold adds a frame to the next write. The caller must see to it that a Send or a Flush follows.
-func (w *Writer) Hold(f Frame) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.add(f)
-}
-
-// Flush writes the frames that are held, if there are any.
-func (w *Writer) Flush() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.out.Flush()
-}
-
 func (w *Writer) add(f Frame) error {
 	header := binary.BigEndian.AppendUint32(append(w.out.AvailableBuffer(), byte(f.Kind)), f.ID)
 	header = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(header, uint16(len(f.Head))), uint32(len(f.Body)))

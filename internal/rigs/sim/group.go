@@ -111,9 +111,9 @@ func (g *group) proposeDeferred() {
 	g.pending, g.deferred = append(g.pending, g.deferred...), nil
 }
 
-// preview has the leader answer from its memory, if it has a lease just now.
+// preview has the leader answer from its memory, if it is ready to.
 func (g *group) preview(command []byte, done answer) {
-	if r := g.leader; g.hasLease() && g.chance(0.95) {
+	if r := g.leader; g.leaderIsCurrent() && g.chance(0.95) {
 		if out, ok := r.asRange().Preview(command); ok {
 			if g.tracef("range %d: a preview", g.id); out.Reply == nil {
 				g.mark("a preview waits for its turn")
@@ -139,7 +139,7 @@ func (g *group) topple() {
 	g.elect()
 }
 
-func (g *group) hasLease() bool { return g.leader != nil && g.leader.applied >= g.readFloor }
+func (g *group) leaderIsCurrent() bool { return g.leader != nil && g.leader.applied >= g.readFloor }
 
 func (g *group) commit(e entry) {
 	out := g.witness.machine.Apply(e.term, e.command)
@@ -212,7 +212,7 @@ func (g *group) becomeLeader(r *replica) {
 // read returns a row as the leader has it, if it may serve that key now.
 func (g *group) read(key base.Key) (ranges.Version, bool) {
 	r := g.leader
-	if !g.hasLease() || !r.machine.Descriptor().Span.Contains(key) {
+	if !g.leaderIsCurrent() || !r.machine.Descriptor().Span.Contains(key) {
 		return ranges.Version{}, false
 	}
 	version, sure := r.asRange().Latest(r.buffer.Get, key)

@@ -69,6 +69,20 @@ func (s *server) standing(key *meta.Key) error {
 	return err
 }
 
+// stillHas returns an error if a table that a call looked up, or the call's key, has been deleted since.
+func (s *server) stillHas(c *call, table base.TableID) error {
+	view, err := s.Cluster.View()
+	switch {
+	case err != nil || view == c.view:
+		return err
+	case view.Key(c.key.Hash) == nil:
+		return errNoKey
+	case view.TableByID(table) == nil:
+		return base.Errorf(base.TableNotFound, "table %q has been deleted", c.view.TableByID(table).Schema.Definition().Name)
+	}
+	return nil
+}
+
 // revoked reports whether a key that was authorized earlier is known to have been deleted.
 func (s *server) revoked(key *meta.Key) bool { return errors.Is(s.standing(key), errNoKey) }
 
@@ -86,7 +100,6 @@ func (s *server) untilRevoked(c *call) (context.Context, context.CancelFunc) {
 
 // refresh gives the call a view that shows every change made before now.
 func (s *server) refresh(c *call) (err error) {
-	c.mayWait()
 	ctx, cancel := context.WithTimeout(c.ctx(), lookupTimeout)
 	defer cancel()
 	c.view, err = s.Cluster.Refresh(ctx)

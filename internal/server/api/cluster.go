@@ -40,9 +40,8 @@ type Directory interface {
 // Rows carries live traffic.
 type Rows interface {
 	// Read is a linearizable point read. An absent row is nil. servedBy is the range's leader.
+	// Once it returns, and when Commit calls req.Check, the view has the deletions that were answered before the call.
 	Read(ctx context.Context, key base.Key) (row schema.Row, version base.Timestamp, servedBy base.NodeID, err error)
-	// ReadAtOnce is Read if this node can answer from its memory. Otherwise it reports false, and never waits.
-	ReadAtOnce(key base.Key) (row schema.Row, version base.Timestamp, ok bool)
 	// Commit runs a transaction. req.Wanted says whether the caller's key still exists.
 	Commit(ctx context.Context, req txn.Request) (base.Timestamp, error)
 }

@@ -64,14 +64,12 @@ func (f *fakeCluster) Refresh(ctx context.Context) (*meta.View, error) {
 
 func (f *fakeCluster) Ranges(base.TableID) []meta.Range { return f.data.Ranges() }
 
-func (f *fakeCluster) ReadAtOnce(key base.Key) (schema.Row, base.Timestamp, bool) {
-	row, version, leader, _ := f.find(key)
-	return row, version, leader == f.Self()
-}
-
 func (f *fakeCluster) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
-	f.pause(ctx)
-	return f.find(key)
+	row, version, leader, err := f.find(key)
+	if leader != f.Self() {
+		f.pause(ctx)
+	}
+	return row, version, leader, err
 }
 
 func (f *fakeCluster) pause(ctx context.Context) {

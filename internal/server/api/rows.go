@@ -29,6 +29,9 @@ func (s *server) readRow(c *call) error {
 			return err
 		}
 		row, version, leader, err := s.fetchRow(c, base.RowKey(t.ID, primaryKey))
+		if err == nil {
+			err = s.stillHas(c, t.ID)
+		}
 		if err != nil {
 			return err
 		}
@@ -70,6 +73,7 @@ func (s *server) commit(c *call) error {
 			ts, err := s.Cluster.Commit(c.ctx(), txn.Request{
 				Ops: ops, Repeat: c.change.repeat(key, body), Expires: c.change.sent.Add(base.RequestLifetime), Undated: c.change.undated,
 				Wanted: func() bool { return !s.revoked(key) },
+				Check:  func(table base.TableID) error { return s.stillHas(c, table) },
 			})
 			if err != nil {
 				return err
@@ -89,12 +93,6 @@ func (c *call) replyWithTimestamp(object []byte, ts base.Timestamp) {
 // fetchRow reads a row. It limits how many wide rows are read at once, so that
 // they do not fill the links to other nodes, which also carry the heartbeats.
 func (s *server) fetchRow(c *call, key base.Key) (row schema.Row, version base.Timestamp, leader base.NodeID, _ error) {
-	if c.streamReader() != nil { // a stream's reader holds at most one row, and fetches none from another node
-		if row, version, ok := s.Cluster.ReadAtOnce(key); ok {
-			return row, version, s.Cluster.Self(), nil
-		}
-		c.mayWait()
-	}
 	leave, err := s.reading.Enter(c.ctx(), s.widths.Guess(key.Table()))
 	if err != nil {
 		return nil, 0, 0, err

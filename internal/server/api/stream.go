@@ -89,24 +89,21 @@ func (s *server) openStream(c *call) error {
 
 	early, _ := buffered.Peek(buffered.Reader.Buffered()) // these bytes are there already
 	sc := &streamConn{
-		server: s, conn: conn, source: io.MultiReader(bytes.NewReader(early), conn), ctx: ctx, end: end, key: c.key, authorization: c.r.Header["Authorization"],
+		server: s, conn: conn, ctx: ctx, end: end, key: c.key, authorization: c.r.Header["Authorization"],
 		out: stream.NewWriter(conn), slots: make(chan struct{}, stream.MaxCalls), commits: map[uint32]context.CancelFunc{},
 	}
-	sc.in = stream.NewReader(sc, stream.MaxCallBytes)
+	sc.in = stream.NewReader(io.MultiReader(bytes.NewReader(early), conn), stream.MaxCallBytes)
 	sc.setDeadline(streamSilence)
 	const accepted = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + stream.Protocol + "\r\n\r\n"
 	if _, err := io.WriteString(conn, accepted); err == nil {
-		sc.appointReader()
-		<-ctx.Done()
+		for frame := new(stream.Frame); sc.takeFrame(frame); {
+			continue
+		}
 	}
 	return nil
 }
 
-// streamConn is a node's end of one stream. Its workers take turns as its reader. The reader runs each point read itself, and
-// appoints a successor as soon as one may have to wait. So a slow call holds up no other, and most reads wake nobody.
-//
-// A transaction goes to another worker instead. If the reader changed at each one, then on a busy
-// node the stream's later frames would wait in the scheduler's queue once for every transaction ahead of them.
+// streamConn is a node's end of one stream. One goroutine reads it, and gives each call to a worker, so that a slow call holds up no other.
 type streamConn struct {
 	server        *server
 	conn          net.Conn
@@ -115,10 +112,9 @@ type streamConn struct {
 	key           *meta.Key // that opened it
 	authorization []string  // checked again for every call
 	out           *stream.Writer
-	slots         chan struct{} // has a token for each call whose worker is not the reader
+	slots         chan struct{} // has a token for each call that is running
 
 	// These belong to the reader.
-	source   io.Reader
 	in       *stream.Reader
 	extended time.Duration // the [boottime.Now] at which the deadline was last set
 	closing  bool          // its key has been deleted, so the deadline stays
@@ -128,12 +124,41 @@ type streamConn struct {
 	commits map[uint32]context.CancelFunc
 }
 
-// Read is called once the frames that have arrived are used up. Their answers have been held, and now leave together.
-func (sc *streamConn) Read(p []byte) (int, error) {
-	if err := sc.out.Flush(); err != nil {
-		return 0, err
+// takeFrame acts on the next frame. It reports false if the connection has ended, or the client has broken the protocol.
+func (sc *streamConn) takeFrame(f *stream.Frame) bool {
+	if sc.in.Next(f) != nil {
+		return false
 	}
-	return sc.source.Read(p)
+	arrived := sc.server.Cluster.Now()
+	if !sc.extendDeadline() {
+		return false
+	}
+	switch f.Kind {
+	case stream.Read, stream.Commit:
+		if !sc.takeSlot() {
+			return false
+		}
+		ctx, w := sc.ctx, sc.takeWorker()
+		if f.Kind == stream.Commit {
+			ctx = sc.beginCommit(f.ID)
+		}
+		*f, w.call = w.call, *f // which also gives the reader a buffer
+		w.arrived = arrived
+		w.tasks <- ctx
+	case stream.Cancel:
+		sc.cancel(f.ID)
+	case stream.Ping:
+		sc.send(stream.Frame{Kind: stream.Ping})
+	default:
+		return false
+	}
+	return true
+}
+
+func (sc *streamConn) send(f stream.Frame) {
+	if sc.out.Send(f) != nil {
+		sc.end()
+	}
 }
 
 // extendDeadline moves the deadline at most once a second, since changing a timer costs a good part of a read.
@@ -172,14 +197,8 @@ func (sc *streamConn) takeWorker() (w *streamWorker) {
 	return w
 }
 
-// appointReader has a worker go on reading. The stream must have no other reader.
-func (sc *streamConn) appointReader() { sc.takeWorker().tasks <- streamTask{read: true} }
-
-// takeSlot waits until another call may run beside the reader. It reports false if the stream ends first.
+// takeSlot waits until another call may run. It reports false if the stream ends first.
 func (sc *streamConn) takeSlot() bool {
-	if len(sc.slots) == cap(sc.slots) {
-		_ = sc.out.Flush() // the next [streamConn.Read] meets the same error
-	}
 	select {
 	case sc.slots <- struct{}{}:
 		return true

@@ -19,9 +19,8 @@ import (
 type streamWorker struct {
 	conn    *streamConn
 	call    stream.Frame
-	arrived base.Time // when the call was read, if it is a commit
-	tasks   chan streamTask
-	reading bool // it is the reader
+	arrived base.Time            // when the call was read
+	tasks   chan context.Context // in which to run its call
 
 	read, commit *http.Request
 	requestBody  bytes.Reader
@@ -32,14 +31,8 @@ type streamWorker struct {
 	answered   bool
 }
 
-// streamTask tells a worker to become the stream's reader, or else to run its call in a context.
-type streamTask struct {
-	read bool
-	ctx  context.Context
-}
-
 func newStreamWorker(sc *streamConn) *streamWorker {
-	w := &streamWorker{conn: sc, tasks: make(chan streamTask, 1), header: http.Header{}}
+	w := &streamWorker{conn: sc, tasks: make(chan context.Context, 1), header: http.Header{}}
 	request := func(method string) *http.Request {
 		r := http.Request{Method: method, URL: &url.URL{}, Header: http.Header{"Authorization": sc.authorization}, Body: io.NopCloser(&w.requestBody)}
 		return r.WithContext(sc.ctx)
@@ -56,68 +49,12 @@ func (w *streamWorker) run() {
 		}
 	}()
 	for kept := true; kept; kept = w.conn.rest(w) {
-		var task streamTask
 		select {
-		case task = <-w.tasks:
+		case ctx := <-w.tasks:
+			w.serve(ctx)
 		case <-w.conn.ctx.Done():
 			return
 		}
-		if w.reading = task.read; !w.reading {
-			w.serve(task.ctx)
-		}
-		for w.reading {
-			if !w.takeFrame() {
-				w.conn.end()
-				return
-			}
-		}
-	}
-}
-
-// takeFrame acts on the next frame. It reports false if the connection has ended, or the client has broken the protocol.
-func (w *streamWorker) takeFrame() bool {
-	sc := w.conn
-	if sc.in.Next(&w.call) != nil {
-		return false
-	}
-	arrived := sc.server.Cluster.Now()
-	if !sc.extendDeadline() {
-		return false
-	}
-	switch w.call.Kind {
-	case stream.Read:
-		w.serve(sc.ctx)
-	case stream.Commit:
-		if !sc.takeSlot() {
-			return false
-		}
-		other := sc.takeWorker()
-		w.call, other.call = other.call, w.call // which also gives this worker a buffer
-		other.arrived = arrived
-		other.tasks <- streamTask{ctx: sc.beginCommit(other.call.ID)}
-	case stream.Cancel:
-		sc.cancel(w.call.ID)
-	case stream.Ping:
-		w.send(stream.Frame{Kind: stream.Ping})
-	default:
-		return false
-	}
-	return true
-}
-
-// streamReader returns the worker that runs a call, if the calls behind it on its stream are waiting for it to end.
-func (c *call) streamReader() *streamWorker {
-	if w, ok := c.w.(*streamWorker); ok && w.reading {
-		return w
-	}
-	return nil
-}
-
-// mayWait must come before anything in a point read that can take long, such as asking another node or the disk.
-func (c *call) mayWait() {
-	if w := c.streamReader(); w != nil && w.conn.takeSlot() {
-		w.reading = false
-		w.conn.appointReader()
 	}
 }
 
@@ -175,15 +112,5 @@ func (w *streamWorker) Write(body []byte) (int, error) {
 
 func (w *streamWorker) answer(body []byte) {
 	w.head, w.answered = stream.AppendHead(w.head[:0], w.status, w.header), true
-	w.send(stream.Frame{Kind: stream.Answer, ID: w.call.ID, Head: w.head, Body: body})
-}
-
-func (w *streamWorker) send(f stream.Frame) {
-	write := w.conn.out.Send
-	if w.reading {
-		write = w.conn.out.Hold // until [streamConn.Read]
-	}
-	if write(f) != nil {
-		w.conn.end()
-	}
+	w.conn.send(stream.Frame{Kind: stream.Answer, ID: w.call.ID, Head: w.head, Body: body})
 }

@@ -26,6 +26,9 @@ func (m *member) AskTimestamp() txn.PendingTimestamp {
 	return func(ctx context.Context) (base.Timestamp, error) {
 		began := time.Now()
 		ts, err := pending(ctx)
+		if err == nil {
+			err = m.node.heedRevocations(ctx)
+		}
 		m.steps.timestamp.Observe(time.Since(began).Seconds())
 		return ts, err
 	}

@@ -53,13 +53,10 @@ func (n *Node) Locate(key base.Key) (meta.Range, bool) { return n.ranges.Find(ke
 // Read implements [api.Cluster].
 func (n *Node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
 	version, servedBy, err := n.member.Load().router.Read(ctx, key)
+	if err == nil {
+		err = n.heedRevocations(ctx)
+	}
 	return version.Row, version.TS, servedBy, err
-}
-
-// ReadAtOnce implements [api.Cluster].
-func (n *Node) ReadAtOnce(key base.Key) (schema.Row, base.Timestamp, bool) {
-	version, ok := n.member.Load().router.ReadAtOnce(key)
-	return version.Row, version.TS, ok
 }
 
 // Commit implements [api.Cluster]. If the client hangs up it finishes the attempt under way,

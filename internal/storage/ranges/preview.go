@@ -11,11 +11,12 @@ import (
 // A commit is durable once its anchor has decided it, so a participant's leader can show it to readers before its
 // own log has it. That is a preview. It lives in the leader's memory, and changes nothing that replicas must agree on.
 //
-// Three rules keep reads linearizable:
+// Four rules keep reads linearizable:
 //   - A key's preview takes its writes in the same order as the log will, and is never behind the log.
 //   - A prepare is told of the timestamps in its keys' previews, so it cannot commit beneath one.
 //   - A new leader cannot know what the last one showed. So while a key has a holder that it inherited,
 //     it serves no read of the key, and has each new sharer take a timestamp after its prepare.
+//   - A leader previews only a prepare that it has applied. If it has been deposed, its successors have inherited that one.
 
 // overlay has the keys that readers must not take from the store. It is safe for concurrent use.
 type overlay struct {
@@ -28,7 +29,7 @@ type overlaid struct {
 	inDoubt bool
 }
 
-// Latest returns the version of a row that a leader with a lease may answer with. get is the store's.
+// Latest returns the version of a row that a leader that has confirmed its term may answer with. get is the store's.
 // It reports false while the row is in doubt. It may be called while a command is being applied.
 func (r *Range) Latest(get func(key string) []byte, key base.Key) (Version, bool) {
 	r.overlay.mu.RLock()
@@ -85,9 +86,10 @@ func (r *Range) Preview(encoded []byte) (statemachine.Outcome, bool) {
 	if _, err := c.UnmarshalMsg(encoded); err != nil || !c.MayPreview() || !r.span().Contains(c.Key) {
 		return statemachine.Outcome{}, false
 	}
+	// Only the log can tell a prepare that has been applied and released from one that went to a later leader.
 	txn := r.prepared[c.Commit.Txn]
-	if txn == nil {
-		return r.answer(Result{}), true
+	if txn == nil || c.Key < txn.Writes[0].Key || c.Key > txn.Writes[len(txn.Writes)-1].Key {
+		return statemachine.Outcome{}, false
 	}
 	if slices.ContainsFunc(txn.Writes, func(w Write) bool { return r.locks[w.Key].inDoubt() }) {
 		return statemachine.Outcome{}, false

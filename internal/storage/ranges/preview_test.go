@@ -15,6 +15,9 @@ const inDoubt = "in doubt"
 func (r *rig) preview(n uint64, ts base.Timestamp) (statemachine.Outcome, bool) {
 	c := commit(n, ts)
 	c.Key, c.Commit.Await = r.span().Start, true
+	if txn := r.prepared[c.Commit.Txn]; txn != nil {
+		c.Key = txn.Writes[0].Key // as a coordinator addresses it
+	}
 	return r.Preview(statemachine.Encode(nil, &c))
 }
 
@@ -45,6 +48,19 @@ func TestAPreviewIsReadButNotSaved(t *testing.T) {
 	r.expect(OK, commit(1, 7))
 	r.wantLatest(1, "1,15@7")
 	must.Equal(t, "keys in the overlay", len(r.overlay.rows), 0)
+}
+
+// A leader that was deposed without knowing it lacks the prepares that went to its successor.
+func TestACommitIsLeftToTheLogUnlessItsPrepareIsHere(t *testing.T) {
+	r := newRig(t)
+	_, answered := r.preview(1, 7)
+	must.Equal(t, "a commit with no prepare is answered", answered, false)
+
+	r.expect(OK, prepare(1, put(1, 5)))
+	c := commit(1, 7)
+	c.Key, c.Commit.Await = key(2), true
+	_, answered = r.Preview(statemachine.Encode(nil, &c))
+	must.Equal(t, "a commit of keys that were prepared elsewhere is answered", answered, false)
 }
 
 func TestAPreviewWaitsForEarlierSharersAndRaisesTheFloorOfLaterOnes(t *testing.T) {

@@ -21,32 +21,31 @@ func (r *Replica) schedule(committed ...raftpb.Message) {
 	r.committed = append(r.committed, committed...)
 	if !r.scheduled {
 		r.scheduled = true
-		r.host.toApply <- r
+		r.host.toApply.push(r)
 	}
 }
 
 func (h *Host) applyLoop() {
 	for {
-		select {
-		case <-h.ctx.Done():
+		r, ok := h.toApply.next(h.ctx)
+		if !ok {
 			return
-		case r := <-h.toApply:
-			r.inboxMu.Lock()
-			committed := r.committed
-			r.committed = nil
-			r.inboxMu.Unlock()
-
-			rest := r.applyInTurn(committed)
-
-			r.inboxMu.Lock()
-			if len(rest) > 0 {
-				r.committed = append(rest, r.committed...)
-				time.AfterFunc(store.OverdraftPause, func() { h.toApply <- r })
-			} else if r.scheduled = len(r.committed) > 0; r.scheduled {
-				h.toApply <- r // to the back, so that a busy range does not keep a worker
-			}
-			r.inboxMu.Unlock()
 		}
+		r.inboxMu.Lock()
+		committed := r.committed
+		r.committed = nil
+		r.inboxMu.Unlock()
+
+		rest := r.applyInTurn(committed)
+
+		r.inboxMu.Lock()
+		if len(rest) > 0 {
+			r.committed = append(rest, r.committed...)
+			time.AfterFunc(store.OverdraftPause, func() { h.toApply.push(r) })
+		} else if r.scheduled = len(r.committed) > 0; r.scheduled {
+			h.toApply.push(r) // to the back, so that a busy range does not keep a worker
+		}
+		r.inboxMu.Unlock()
 	}
 }
 
@@ -86,11 +85,10 @@ func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 	var changes []raftpb.ConfChange
 	var changed []func()
 	bytes := 0
-	for i := 0; i < len(committed); i++ {
+	for i := 0; i < len(committed) && rest == nil; i++ {
 		for j := range committed[i].Entries {
 			if r.rangeID != base.MetaRange && !r.Leads() && r.host.Store.Overdrawn() {
-				committed, rest = committed[:i], slices.Clone(committed[i:])
-				rest[0].Entries = rest[0].Entries[j:]
+				committed, rest = cutBefore(committed, i, j)
 				break
 			}
 			bytes += entryOverhead + len(committed[i].Entries[j].Data)
@@ -110,6 +108,7 @@ func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 		if g := r.group; g != nil {
 			for _, change := range changes {
 				g.raft.ApplyConfChange(change)
+				g.confirmations.regrouped = true
 			}
 			for i := range committed {
 				g.step(committed[i].Responses[0])
@@ -126,6 +125,23 @@ func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 		r.host.steps.wake()
 	}
 	return rest
+}
+
+// cutBefore divides some batches before an entry of one of them. Raft must hear of the part of a batch that was
+// applied: the log may be cut up to there, and Raft panics if it cannot read an entry that it takes to be unapplied.
+func cutBefore(committed []raftpb.Message, batch, entry int) (applied, rest []raftpb.Message) {
+	part := func(entries []raftpb.Entry) raftpb.Message {
+		m := committed[batch]
+		m.Responses = slices.Clone(m.Responses)
+		m.Entries, m.Responses[0].Entries = entries, entries
+		return m
+	}
+	entries := committed[batch].Entries
+	applied, rest = slices.Clip(committed[:batch]), append([]raftpb.Message{part(entries[entry:])}, committed[batch+1:]...)
+	if entry > 0 {
+		applied = append(applied, part(entries[:entry]))
+	}
+	return applied, rest
 }
 
 // applyEntry applies the next entry. For a change of members, it returns what [Replica.applyChange] does.

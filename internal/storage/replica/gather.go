@@ -18,6 +18,9 @@ type gathered struct {
 // ProposeUnhurried is [Replica.Propose] for a command that nobody is waiting for. It goes with the
 // group's next proposal, or at the next tick, and so mostly costs no message or sync of its own.
 func (r *Replica) ProposeUnhurried(command []byte, done Done) {
+	if r.refusesSize(command, done) {
+		return
+	}
 	_, data := r.withID(command)
 	r.host.steps.push(func() {
 		if g := r.group; g != nil && g.leading && !g.sleep.asleep {

@@ -25,6 +25,7 @@ type group struct {
 
 	structural bool // this round has a proposal that was marked so
 	probing    bool // this round, an empty append may be what finds a follower's place
+	confirming bool // this round has an answer to a heartbeat that was sent only for reads
 
 	readsForProbe bool // Raft is making an append that may be a probe
 	readsToApply  bool // Raft is handing out committed entries
@@ -36,17 +37,18 @@ type group struct {
 	invitation *raftpb.Message
 	invitedAt  time.Duration
 
-	gathered  gathered
-	held      held
-	lease     lease
-	promise   promise
-	sleep     sleep
-	backlog   backlog
-	resend    resend
-	throttled []throttled // oldest first
+	gathered      gathered
+	held          held
+	confirmations confirmations
+	promise       promise
+	sleep         sleep
+	backlog       backlog
+	resend        resend
+	throttled     []throttled // oldest first
 	// ready says which followers could lead at once. One that has just restarted
 	// has the whole log well before it has applied it, and writes would wait for that.
 	ready     map[base.ReplicaID]bool
+	probedAt  map[base.ReplicaID]time.Duration // see [group.noteHeartbeatAnswer]
 	snapshots map[base.ReplicaID]*shipment
 }
 
@@ -105,7 +107,7 @@ func (g *group) receive(m *message) {
 		}
 		return
 	case raftpb.MsgHeartbeatResp:
-		g.probing = true
+		g.noteHeartbeatAnswer(m)
 		g.ready[base.ReplicaID(m.From)] = m.kind != lagging
 	case raftpb.MsgAppResp:
 		g.probing = g.probing || m.Reject
@@ -184,7 +186,7 @@ func (g *group) process() {
 		return
 	}
 	if g.leading {
-		g.askForLease()
+		g.beginRound()
 	}
 	if g.invitation != nil && g.appliedIndex >= g.raft.BasicStatus().Commit {
 		if g.stepper.now-g.invitedAt < electionTicks*tick {
@@ -200,7 +202,7 @@ func (g *group) process() {
 			g.noteLeader(&rd)
 		}
 		if g.structural && len(rd.Entries) > 0 {
-			g.lease.structural = rd.Entries[len(rd.Entries)-1].Index
+			g.confirmations.structural = rd.Entries[len(rd.Entries)-1].Index
 		}
 		if !raft.IsEmptyHardState(rd.HardState) {
 			g.hard = rd.HardState
@@ -208,12 +210,12 @@ func (g *group) process() {
 		for i := range rd.Messages {
 			g.dispatch(&rd.Messages[i], rd.MustSync)
 		}
-		g.lease.acknowledged(rd.ReadStates)
+		g.confirmations.acknowledged(rd.ReadStates)
 	}
 	g.scheduleHeld()
-	g.structural, g.probing = false, false
-	g.grantLease()
-	if awaits := g.invitation != nil || g.moreToApply || g.leading && g.appliedIndex < g.lease.structural; g.awaitsApply.Swap(awaits) != awaits && awaits {
+	g.structural, g.probing, g.confirming = false, false, false
+	g.confirmations.grant(g.appliedIndex)
+	if awaits := g.invitation != nil || g.moreToApply || g.leading && g.appliedIndex < g.confirmations.structural; g.awaitsApply.Swap(awaits) != awaits && awaits {
 		g.host.steps.wake() // the news may be in the queue already
 	}
 }
@@ -232,7 +234,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 	case raftpb.MsgSnap:
 		g.sendSnapshot(base.ReplicaID(m.To))
 	case raftpb.MsgApp:
-		if len(m.Entries) > 0 || g.probing || g.appliedIndex < g.lease.structural {
+		if (len(m.Entries) > 0 || g.probing || g.appliedIndex < g.confirmations.structural) && !g.probesTooSoon(m) {
 			g.trimProbe(m)
 			g.withholdCommit(m)
 			g.stepper.out.add(g.rangeID, plain, m)
@@ -252,13 +254,13 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 func (g *group) noteLeader(rd *raft.Ready) {
 	status := g.raft.BasicStatus()
 	if g.leading {
-		g.dropLease()
+		g.confirmations.refuseAll()
 		g.deposed = g.stepper.now
 	}
 	if g.leading = status.RaftState == raft.StateLeader; g.leading {
 		// A new leader's first act is to append an empty entry.
 		first := rd.Entries[len(rd.Entries)-1].Index
-		g.lease = lease{termStart: first, structural: first, serial: g.lease.serial}
+		g.confirmations = confirmations{termStart: first, structural: first, serial: g.confirmations.serial}
 		g.deposed = 0
 		clear(g.ready)
 		g.host.Changed()

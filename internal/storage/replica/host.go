@@ -37,6 +37,8 @@ var (
 	ErrNotLeader = errors.New("this replica does not lead its range")
 	// ErrUnknown means that a command may yet be applied.
 	ErrUnknown = errors.New("the range lost its leader before the command was applied")
+	// ErrTooLarge means that a command is over [MaxCommand]. Nothing was done, and no replica will take it.
+	ErrTooLarge = errors.New("the command is too large to replicate")
 	// ErrWentBack means that this node has lost something that it once acknowledged.
 	ErrWentBack = errors.New("this node's data is older than what it has told its peers")
 )
@@ -62,7 +64,7 @@ type Config struct {
 	Store   *store.Store
 	Network Network
 	Logger  *slog.Logger
-	// Clock is what leases are timed on. It must never go back, and must go on while the machine is suspended.
+	// Clock times promises, pauses and retries. It must never go back. No answer depends on it.
 	Clock func() time.Duration
 	// LogBytes is how much log to keep for replicas that fall behind.
 	LogBytes int64
@@ -89,9 +91,10 @@ type Host struct {
 	steps        *queue[func()] // run by the Raft goroutine
 	raft         stepper        // owned by the Raft goroutine
 	writer       logWriter
-	toApply      chan *Replica
+	toApply      *line[*Replica]
 	proposals    atomic.Uint64 // the last proposal id
-	sendSlots    chan struct{} // for snapshots
+	sendSlots    chan struct{} // for snapshots of tables' ranges
+	metaSlots    chan struct{} // for those of the meta group, which the whole cluster may be waiting for
 	resendTurn   chan struct{} // held while reading old entries for a follower
 	backlogTurns chan struct{} // one is held while applying a follower's backlog
 	receiving    atomic.Int32  // snapshots
@@ -105,11 +108,7 @@ type Host struct {
 	byKey     []*Replica // in key order, without the meta group
 }
 
-const (
-	snapshotSlots = 3
-	// maxReplicas bounds the apply queue, where each replica stands at most once.
-	maxReplicas = 1 << 16
-)
+const snapshotSlots = 3
 
 // Start brings up the replicas that the store holds.
 func Start(cfg Config) (*Host, error) {
@@ -117,8 +116,9 @@ func Start(cfg Config) (*Host, error) {
 		Config:       cfg,
 		started:      cfg.Clock(),
 		steps:        newQueue[func()](),
-		toApply:      make(chan *Replica, maxReplicas),
+		toApply:      newLine[*Replica](),
 		sendSlots:    make(chan struct{}, snapshotSlots),
+		metaSlots:    make(chan struct{}, snapshotSlots),
 		resendTurn:   make(chan struct{}, 1),
 		backlogTurns: make(chan struct{}, backlogWorkers()),
 		byID:         map[base.RangeID]*Replica{},

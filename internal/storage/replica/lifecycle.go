@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -103,7 +104,7 @@ func (r *Replica) publish() {
 }
 
 // start joins a registered replica to its group. If the range is new, heir is the node
-// that may be elected at once, since no other node can hold a lease on the range's keys.
+// that may be elected at once, since it led the range that this one came from.
 func (r *Replica) start(heir base.NodeID) {
 	h := r.host
 	r.mu.Lock()
@@ -134,7 +135,8 @@ func (r *Replica) start(heir base.NodeID) {
 	}
 	g := &group{
 		Replica: r, stepper: &h.raft, raft: node, appliedIndex: r.applied.Index,
-		hard: node.BasicStatus().HardState, ready: map[base.ReplicaID]bool{}, snapshots: map[base.ReplicaID]*shipment{},
+		hard: node.BasicStatus().HardState, ready: map[base.ReplicaID]bool{},
+		probedAt: map[base.ReplicaID]time.Duration{}, snapshots: map[base.ReplicaID]*shipment{},
 	}
 	h.steps.push(func() {
 		r.group, h.raft.groups[r.rangeID] = g, g
@@ -230,7 +232,7 @@ func (r *Replica) halt() error {
 	r.mu.Unlock()
 	return r.host.inRaft(func() {
 		if g := r.group; g != nil {
-			g.dropLease()
+			g.confirmations.refuseAll()
 			r.group = nil
 			g.unthrottle()
 			g.proposeGathered() // which fails them

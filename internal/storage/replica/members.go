@@ -190,8 +190,6 @@ func (g *group) handOver(to base.NodeID) bool {
 		return false
 	}
 	g.proposeGathered()
-	g.lease.forfeited = true
-	g.leaseUntil.Store(0)
 	g.raft.TransferLeader(uint64(best))
 	return true
 }

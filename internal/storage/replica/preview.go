@@ -5,12 +5,12 @@ import "github.com/quarrytide/tidemark/internal/storage/statemachine"
 // Machine returns the state machine, for those of its methods that are safe while it applies a command.
 func (r *Replica) Machine() statemachine.Machine { return r.machine }
 
-// Preview answers a command without logging it, if this replica holds the lease and its machine is a
-// [statemachine.Previewer] that can. Otherwise it proposes the command. It does not block.
+// Preview answers a command without logging it, if this replica has applied the start of a term that it leads, and its
+// machine is a [statemachine.Previewer] that can. That term may be over. Otherwise it proposes the command. It does not block.
 func (r *Replica) Preview(command []byte, done Done) {
 	preview := func() {
 		defer r.mu.Unlock()
-		if machine, ok := r.machine.(statemachine.Previewer); ok && !r.stopped && r.HoldsLease() {
+		if machine, ok := r.machine.(statemachine.Previewer); ok && !r.stopped && r.Leadership() == (Leadership{r.host.Node, r.applied.Term}) {
 			if out, ok := machine.Preview(command); ok {
 				r.answer(out, done)
 				r.pollWaiters()

@@ -14,12 +14,11 @@ func send(propose func([]byte, Done), command string) <-chan error {
 	return answer
 }
 
-func TestOnlyALeaderWithALeasePreviews(t *testing.T) {
+func TestOnlyALeaderPreviews(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		leader := r.leader("k", 1)
 		previews := &leader.Machine().(*notebook).previews
-		r.check(<-send(leader.Preview, "k a"))
-		r.reads(leader, "k", "a") // it had no lease, and so logged the command
+		r.check(propose(leader, "k a"))
 		r.check(<-send(leader.Preview, "k b"))
 		r.reads(leader, "k", "a")
 		must.Equal(t, "previews", previews.Load(), 1)
@@ -27,7 +26,7 @@ func TestOnlyALeaderWithALeasePreviews(t *testing.T) {
 		follower := r.host(2).Holding("k")
 		must.Equal(t, "a follower refuses", errors.Is(<-send(follower.Preview, "k c"), ErrNotLeader), true)
 		r.isolate(1)
-		r.leader("k", 2, 3)
+		r.await("the leader to step down", func() bool { return !leader.Leads() })
 		must.Equal(t, "a deposed leader fails", <-send(leader.Preview, "k d") != nil, true)
 		must.Equal(t, "previews", previews.Load(), 1)
 	})

@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"context"
 	"encoding/binary"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
@@ -29,8 +30,6 @@ type Replica struct {
 
 	descriptor atomic.Pointer[base.Descriptor]
 	leadership atomic.Pointer[Leadership]
-	leaseUntil atomic.Int64 // on the host's clock
-	lastRead   atomic.Int64 // likewise
 	progress   atomic.Uint64
 	// awaitsApply says that the group has work which cannot go on until it hears that some entry has been applied.
 	awaitsApply atomic.Bool
@@ -96,9 +95,6 @@ func (r *Replica) Progress() uint64 { return r.progress.Load() }
 // Get reads a record as of the last applied command, without waiting for the next.
 func (r *Replica) Get(key string) []byte { return r.buffer.Get(key) }
 
-// Cached returns what Get would, if that is known without the disk.
-func (r *Replica) Cached(key string) (value []byte, known bool) { return r.buffer.Cached(key) }
-
 // Inspect calls f between commands, unless the replica has been removed.
 func (r *Replica) Inspect(f func(statemachine.Machine)) {
 	r.mu.Lock()
@@ -114,6 +110,9 @@ func (r *Replica) Inspect(f func(statemachine.Machine)) {
 // keys the range holds. The followers of other commands learn of the commit with the next
 // append or heartbeat, which halves the messages.
 func (r *Replica) Propose(command []byte, structural bool, done Done) {
+	if r.refusesSize(command, done) {
+		return
+	}
 	id, data := r.withID(command)
 	r.host.steps.push(func() {
 		g := r.group
@@ -127,6 +126,20 @@ func (r *Replica) Propose(command []byte, structural bool, done Done) {
 			r.submit(id, structural, done, proposing(data))
 		}
 	})
+}
+
+// MaxCommand is the size of the largest command. An entry that no frame could carry would hold up its group for good,
+// so this leaves room for the others that a frame, or an answer to an observer, may have before it.
+const MaxCommand = transport.MaxBody - 6*fullFrameBytes
+
+// refusesSize fails a command that is over [MaxCommand].
+func (r *Replica) refusesSize(command []byte, done Done) bool {
+	if len(command) <= MaxCommand {
+		return false
+	}
+	r.host.Logger.Error("refused a command that is too large to replicate", "range", r.rangeID, "bytes", len(command), "limit", MaxCommand)
+	done(nil, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrTooLarge, len(command), MaxCommand))
+	return true
 }
 
 // withID returns a command as it goes into the log.
@@ -180,39 +193,6 @@ func (r *Replica) failPending(before uint64, err error) {
 	r.inboxMu.Unlock()
 	for _, done := range failed {
 		done(nil, err)
-	}
-}
-
-// HoldsLease reports, without waiting, what [Replica.Confirm] would make sure of.
-func (r *Replica) HoldsLease() bool {
-	now := int64(r.host.now())
-	if now-r.lastRead.Load() > int64(tick) {
-		r.lastRead.Store(now)
-	}
-	return now < r.leaseUntil.Load()
-}
-
-// Confirm returns nil once the replica has applied every command that was answered before the call.
-func (r *Replica) Confirm(ctx context.Context) error {
-	if r.HoldsLease() {
-		return nil
-	}
-	confirmed := make(chan error, 1)
-	r.host.steps.push(func() {
-		if g := r.group; g != nil {
-			g.wakeForRequest()
-			if g.leading {
-				g.lease.asking = append(g.lease.asking, confirmed)
-				return
-			}
-		}
-		confirmed <- ErrNotLeader
-	})
-	select {
-	case err := <-confirmed:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
 

@@ -117,7 +117,7 @@ func (g *group) sendSlice(to base.ReplicaID, slice []raftpb.Entry, last bool) {
 	if len(slice) == 0 || g.halted() {
 		return
 	}
-	// Raft makes an append at each answer to a heartbeat. This answer has no context, so it confirms no lease.
+	// Raft makes an append at each answer to a heartbeat. This answer has no context, so it confirms no read.
 	prompt := raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: uint64(to), To: uint64(g.id), Term: g.raft.BasicStatus().Term}
 	r.slice = slice
 	g.step(prompt)

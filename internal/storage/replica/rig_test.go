@@ -98,8 +98,6 @@ type rig struct {
 	began    time.Time
 	logBytes int64
 
-	suspended atomic.Int64 // time that the hosts' clock has counted, and their timers have not
-
 	mu    sync.Mutex
 	hosts map[base.NodeID]*Host // those that are running
 	loses func(from, to base.NodeID, m *message) bool
@@ -138,7 +136,7 @@ func withLogOf(t *testing.T, logBytes int64, nodes, members base.NodeID, test fu
 	})
 }
 
-func (r *rig) clock() time.Duration { return time.Since(r.began) + time.Duration(r.suspended.Load()) }
+func (r *rig) clock() time.Duration { return time.Since(r.began) }
 
 func (r *rig) check(err error) {
 	r.t.Helper()

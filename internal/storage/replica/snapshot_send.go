@@ -127,9 +127,13 @@ var errNotNeeded = errors.New("the member no longer needs it")
 // Meanwhile it may have created itself by a split, and a snapshot would replace a working replica.
 func (g *group) shipInTurn(to base.ReplicaID) (index uint64, err error) {
 	h := g.host
+	slots := h.sendSlots
+	if g.rangeID == base.MetaRange {
+		slots = h.metaSlots
+	}
 	select {
-	case h.sendSlots <- struct{}{}:
-		defer func() { <-h.sendSlots }()
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
 	case <-h.ctx.Done():
 		return 0, h.ctx.Err()
 	}

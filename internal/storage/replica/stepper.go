@@ -29,7 +29,7 @@ func (s *stepper) init(h *Host) {
 }
 
 func (s *stepper) run() {
-	// A timer, not a ticker: ticks must never come closer together than the lease assumes.
+	// A timer, not a ticker: ticks that bunched up after a stall would start elections.
 	timer := time.NewTimer(tick)
 	defer timer.Stop()
 	var steps []func()

@@ -79,7 +79,7 @@ type Layered interface {
 
 // Previewer is a [Machine] whose leader can act on some commands before they are in the log.
 type Previewer interface {
-	// Preview is called only under a lease. It reports false if the command must go through the log.
+	// Preview is called only on a leader, which may have been deposed without knowing it. It reports false if the command must go through the log.
 	// It changes nothing that is saved, or that bears on what a later command does.
 	Preview(command []byte) (Outcome, bool)
 	// NewTerm is called where the log passes to another term, whose leader may be another replica.

@@ -28,6 +28,7 @@ type transaction struct {
 	lockWait time.Duration
 	expires  base.Time
 	undated  bool
+	check    func(base.TableID) error
 	// receipts are the keys under which its other tables keep its outcome. There are none without a repeat.
 	receipts []base.Key
 
@@ -58,7 +59,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	}
 	t := &transaction{
 		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted, began: c.cluster.Now(), lockWait: req.LockWait,
-		expires: req.Expires, undated: req.Undated,
+		expires: req.Expires, undated: req.Undated, check: req.Check,
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
 	if t.repeat != "" {
@@ -105,6 +106,23 @@ func (t *transaction) giveUp() error {
 	return base.Errorf(base.Unavailable, "the transaction was not committed: %v", t.obstacle)
 }
 
+// refusal returns the answer for a transaction that fails its [Request.Check], or else nil.
+func (t *transaction) refusal() error {
+	for i := 0; t.check != nil && i < len(t.writes); i++ {
+		table := t.writes[i].Key.Table()
+		if i > 0 && table == t.writes[i-1].Key.Table() {
+			continue
+		}
+		if err := t.check(table); err != nil {
+			if t.obstacle = err; t.doubt {
+				return t.giveUp()
+			}
+			return err
+		}
+	}
+	return nil
+}
+
 // retry notes why an attempt failed.
 func (t *transaction) retry(obstacle error) (base.Timestamp, error) {
 	t.obstacle = obstacle
@@ -122,6 +140,9 @@ func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
 	ts, err := t.timestamp(ctx)
 	if err != nil {
 		return t.retry(err)
+	}
+	if err := t.refusal(); err != nil {
+		return 0, err
 	}
 	reply := t.cluster.Send(ctx, fullPatience, ranges.Command{
 		Key: t.anchor, OnePhase: &ranges.OnePhase{TS: ts, Age: t.age, Repeat: t.repeat, Writes: t.writes, Began: began, Undated: t.undated},
@@ -169,6 +190,10 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 	case err != nil:
 		a.withdraw(ctx)
 		return t.retry(err)
+	}
+	if err := t.refusal(); err != nil {
+		a.abort()
+		return 0, err
 	}
 	return a.decide(ctx, ts)
 }

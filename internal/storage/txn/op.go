@@ -44,4 +44,6 @@ type Request struct {
 	LockWait time.Duration
 	// Wanted, if not nil, is asked between attempts whether anyone still waits for the answer.
 	Wanted func() bool
+	// Check, if not nil, is asked about each of its tables once an attempt has its timestamp. An error refuses the transaction.
+	Check func(base.TableID) error
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 // inject hands a node a message from another member of firstRange.
@@ -32,37 +33,48 @@ func (r *rig) wouldVote(voter, candidate base.NodeID) bool {
 	return granted.Load()
 }
 
-func TestALeaseNeedsNoMessagesAndRunsOut(t *testing.T) {
+// For the old leader no time passes at all, as on a machine that is frozen with its clocks.
+func TestALeaderAnswersNoReadOnEarlierHeartbeats(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		leader := r.leader("k", 1)
 		r.check(propose(leader, "k 1"))
 		r.reads(leader, "k", "1")
 		r.isolate(1)
-		time.Sleep(leaseTime - time.Millisecond)
-		if !leader.HoldsLease() {
-			t.Fatal("the lease ended early")
-		}
-		time.Sleep(time.Millisecond)
 		if err := confirm(leader); !errors.Is(err, ErrNotLeader) {
-			t.Fatalf("a read after the lease got %v", err)
+			t.Fatalf("a read got %v", err)
 		}
 	})
 }
 
-func TestALeaseRunsOutWhileTheMachineIsSuspended(t *testing.T) {
+func TestReadsThatComeTogetherShareOneExchange(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		leader := r.leader("k", 1)
 		r.reads(leader, "k", "")
-		r.isolate(1)
-		r.suspended.Add(int64(leaseTime))
-		if err := confirm(leader); !errors.Is(err, ErrNotLeader) {
-			t.Fatalf("a read after the suspension got %v", err)
+		synctest.Wait()
+		var heartbeats atomic.Int32
+		r.lose(func(_, _ base.NodeID, m *message) bool {
+			if m.Type == raftpb.MsgHeartbeat {
+				heartbeats.Add(1)
+			}
+			return false
+		})
+		resume, reads := make(chan struct{}), make(chan error, 10)
+		r.host(1).steps.push(func() { <-resume })
+		synctest.Wait()
+		for range cap(reads) {
+			go func() { reads <- confirm(leader) }()
 		}
+		synctest.Wait()
+		close(resume)
+		for range cap(reads) {
+			r.check(<-reads)
+		}
+		must.Equal(t, "heartbeats", heartbeats.Load(), 2)
 	})
 }
 
 func TestACutOffLeaderServesNoStaleRead(t *testing.T) {
-	for name, idle := range map[string]time.Duration{"awake": 0, "asleep": 2 * keepLease} {
+	for name, idle := range map[string]time.Duration{"awake": 0, "asleep": 2 * idleTicks * tick} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, 3, 3, func(t *testing.T, r *rig) {
 				old := r.leader("k", 1)
@@ -97,12 +109,12 @@ func TestAFollowerKeepsItsPromise(t *testing.T) {
 					r.crash(2)
 					r.start(2)
 				}
-				for ; leader.HoldsLease(); time.Sleep(10 * time.Millisecond) {
+				for began := time.Now(); time.Since(began) < promiseTime-tick; time.Sleep(10 * time.Millisecond) {
 					if r.wouldVote(2, 3) {
-						t.Fatal("it would elect another while the leader holds its lease")
+						t.Fatal("it would elect another just after it heard from its leader")
 					}
 				}
-				if time.Sleep(promiseTime - leaseTime); !r.wouldVote(2, 3) {
+				if time.Sleep(tick); !r.wouldVote(2, 3) {
 					t.Fatal("it would not vote once its promise had run out")
 				}
 			})
@@ -110,7 +122,7 @@ func TestAFollowerKeepsItsPromise(t *testing.T) {
 	}
 }
 
-func TestAnInvitationEndsTheLeaseForTheTerm(t *testing.T) {
+func TestALateInvitationCausesNoStaleRead(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		old := r.leader("k", 1)
 		r.reads(old, "k", "")
@@ -136,7 +148,7 @@ func TestAnInvitationEndsTheLeaseForTheTerm(t *testing.T) {
 }
 
 // The followers learn that the split is committed, and the leader's own disk never confirms it.
-func TestASplitOutlastsItsParentsLease(t *testing.T) {
+func TestAParentAnswersForNoKeyThatASplitHasTakenElsewhere(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		old := r.leader("x", 1)
 		r.reads(old, "x", "")
