@@ -167,7 +167,9 @@ func (l *Leader) propose(ctx context.Context, c *meta.Command) (meta.Result, err
 	answered := make(chan answer, 1)
 	l.replica.Propose(statemachine.Encode(nil, c), false, func(reply []byte, err error) {
 		var a answer
-		if a.err = err; err == nil {
+		if errors.Is(err, replica.ErrTooLarge) {
+			a.result.Err = base.Errorf(base.TooLarge, "%v", err)
+		} else if a.err = err; err == nil {
 			_, a.err = a.result.UnmarshalMsg(reply)
 		}
 		answered <- a

@@ -65,6 +65,17 @@ func (b *Book) Learn(members []meta.Node) {
 	}
 }
 
+// Latest returns a copy of some members, with the moves that the book knows of and they do not show yet.
+func (b *Book) Latest(members []meta.Node) []meta.Node {
+	members = slices.Clone(members)
+	for i, n := range members {
+		if p := (*b.places.Load())[n.ID]; p.moves > n.Moves {
+			members[i].Addr, members[i].Moves = p.addr, p.moves
+		}
+	}
+	return members
+}
+
 // Addr returns a node's address, or "" if it has none or another member answers there.
 func (b *Book) Addr(id base.NodeID) string {
 	p := (*b.places.Load())[id]

@@ -145,6 +145,7 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 		view = view.With(b.Progress)
 	}
 	old := n.briefing.view.Swap(view)
+	n.noteRevocations(old, view)
 	n.exports.Prune(view)
 	if old != nil {
 		n.logEndings(old, view)
@@ -204,11 +205,12 @@ func (n *Node) remember(view *meta.View) error {
 			return err
 		}
 	}
-	if slices.Equal(id.Members, view.Nodes) && epoch.Sub(id.Epoch).Abs() < time.Second/2 {
+	members := n.book.Latest(view.Nodes)
+	if slices.Equal(id.Members, members) && epoch.Sub(id.Epoch).Abs() < time.Second/2 {
 		return nil
 	}
 	if err := n.folder.Sweep(view); err != nil {
 		return err
 	}
-	return n.folder.Update(func(id *folder.Identity) { id.Members, id.Epoch = view.Nodes, epoch })
+	return n.folder.Update(func(id *folder.Identity) { id.Members, id.Epoch = members, epoch })
 }
