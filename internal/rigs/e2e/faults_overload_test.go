@@ -26,14 +26,18 @@ func TestTooManyDownloadsAreRefused(t *testing.T) {
 	wantRetryAfter(t, second.status, second.header)
 
 	var stalled []io.Closer
+	began := time.Now()
 	for range 200 {
 		resp, err := r.open(t.Context(), r.Nodes()[0], http.MethodGet, path, "")
 		noError(t, err)
 		defer resp.Body.Close()
-		if resp.StatusCode == http.StatusOK {
-			stalled = append(stalled, resp.Body)
-		} else {
+		switch {
+		case resp.StatusCode != http.StatusOK:
 			wantRetryAfter(t, resp.StatusCode, resp.Header)
+		case len(stalled) >= 128 && time.Since(began) > 5*time.Second: // it may have taken the place of one that has stalled for so long
+			resp.Body.Close()
+		default:
+			stalled = append(stalled, resp.Body)
 		}
 	}
 	if len(stalled) != 128 {
