@@ -1,14 +1,17 @@
 package route
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // The methods that nodes call on one another. The numbers are part of the wire format.
@@ -114,4 +117,19 @@ func (b *Book) Down() []base.NodeID { return *b.down.Load() }
 func (b *Book) Alive(id base.NodeID) bool {
 	addr := b.Addr(id)
 	return addr != "" && !slices.Contains(b.Down(), id) && b.Transport.Reachable(addr)
+}
+
+// watchEvery is how often [Book.WhileAlive] looks.
+const watchEvery = 100 * time.Millisecond
+
+// WhileAlive returns a context that ends once a node seems to be gone. It is for bulk requests, which pings do not cover.
+func (b *Book) WhileAlive(ctx context.Context, id base.NodeID) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for wait.For(ctx, watchEvery) == nil && b.Alive(id) {
+			b.Transport.Probe(b.Addr(id))
+		}
+	}()
+	return ctx, cancel
 }

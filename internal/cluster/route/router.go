@@ -98,11 +98,12 @@ func (r *Router) ask(node base.NodeID, c *call, done func(response)) {
 			if err == nil {
 				_, err = resp.UnmarshalMsg(body)
 			}
-			if errors.Is(err, transport.ErrTooLarge) && (c.harmless || errors.Is(err, transport.ErrNotSent)) {
+			switch unsent := errors.Is(err, transport.ErrNotSent); {
+			case errors.Is(err, transport.ErrTooLarge) && (c.harmless || unsent):
 				resp = response{Status: tooLarge, Body: []byte(err.Error())}
-			} else if errors.Is(err, transport.ErrNotSent) {
+			case unsent:
 				resp = response{Status: elsewhere}
-			} else if err != nil {
+			case err != nil:
 				resp = response{Status: failed, Body: []byte(err.Error())}
 			}
 			learn(resp)

@@ -31,13 +31,20 @@ func (n *Node) acceptForwarded(handler http.Handler) {
 }
 
 // forward is an [api.Forwarder]. It tries the live storage nodes until one can be reached.
+// It gives up on one that is cut off meanwhile, since the client would not: this node still answers its pings.
 func (n *Node) forward(ctx context.Context, request func(context.Context, string) *http.Request) (*http.Response, error) {
 	nodes := slices.DeleteFunc(meta.StorageNode.Among(n.LiveNodes()), func(m meta.Node) bool { return !n.book.Alive(m.ID) })
 	for _, i := range rand.Perm(len(nodes)) {
-		resp, err := n.transport.BulkClient().Do(request(ctx, "http://"+nodes[i].Addr))
-		if !errors.Is(err, transport.ErrNotSent) {
-			return resp, err
+		addr := n.book.Addr(nodes[i].ID)
+		if addr == "" {
+			continue
 		}
+		watched, cancel := n.book.WhileAlive(ctx, nodes[i].ID)
+		resp, err := n.transport.BulkClient().Do(request(watched, "http://"+addr))
+		if !errors.Is(err, transport.ErrNotSent) {
+			return resp, err // the watch covers the answer's body too, and ends with ctx
+		}
+		cancel()
 	}
 	return nil, api.ErrNotForwarded
 }
