@@ -5,9 +5,15 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
+
+// exportsPerDay is how many exports a partner may create at once, and then in each day. Each leaves a record
+// in the meta group for good, so that its URL never answers anything but 410 again.
+const exportsPerDay = 10_000
 
 // applicant is an export that has been asked for.
 type applicant struct {
@@ -21,6 +27,7 @@ type applicant struct {
 type lobby struct {
 	mu      sync.Mutex
 	waiting []applicant
+	rations map[meta.KeyID]*rate.Limiter // only within judge
 }
 
 // enter calls judge for one request at a time. The applicant that judge returns, if any, is in the lobby until it leaves.
@@ -38,4 +45,21 @@ func (b *lobby) enter(judge func(others []applicant) *applicant) (leave func()) 
 		i := slices.Index(b.waiting, *admitted)
 		b.waiting = slices.Delete(b.waiting, i, i+1)
 	}
+}
+
+// ration counts an export against its partner's share, or refuses it. Only a judge may call it.
+func (b *lobby) ration(partner *meta.Key) *base.Error {
+	const every = 24 * time.Hour / exportsPerDay
+	if b.rations == nil {
+		b.rations = map[meta.KeyID]*rate.Limiter{}
+	}
+	if b.rations[partner.ID] == nil {
+		b.rations[partner.ID] = rate.NewLimiter(rate.Every(every), exportsPerDay)
+	}
+	if b.rations[partner.ID].Allow() {
+		return nil
+	}
+	refusal := base.Errorf(base.Busy, "key %q is at its limit of %d new exports a day", partner.Name, exportsPerDay)
+	refusal.RetryAfter = every
+	return refusal
 }

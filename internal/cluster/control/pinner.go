@@ -57,8 +57,10 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	var answer *meta.Result
 	var a application
 	leave := l.lobby.enter(func(others []applicant) *applicant {
+		var partner *meta.Key
 		l.inspect(func(m *meta.Machine) {
 			if w.tables, answer = m.Vet(c); answer == nil {
+				partner = partnerOf(m, c)
 				if a = applicationOf(m, c, w.tables, others); a.fresh {
 					answer = m.Catalog.RoomForPin()
 				}
@@ -66,7 +68,12 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 		})
 		if answer != nil {
 			return nil
-		} else if refusal := l.admit(a); refusal != nil {
+		}
+		refusal := l.admit(a)
+		if refusal == nil && partner != nil {
+			refusal = l.lobby.ration(partner)
+		}
+		if refusal != nil {
 			answer = &meta.Result{Err: refusal}
 			return nil
 		}
@@ -94,6 +101,16 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	case <-l.ctx.Done():
 	}
 	return meta.Result{}, errDeposed
+}
+
+// partnerOf returns a copy of the key that asks for an export, if that is a partner's.
+func partnerOf(m *meta.Machine, c meta.Claim) *meta.Key {
+	for _, k := range m.Catalog.Keys {
+		if c.Export != nil && k.ID == c.Export.Owner && k.Role == meta.Partner {
+			return &k
+		}
+	}
+	return nil
 }
 
 // outageIn returns an error if a range of some tables is known to lack a majority.

@@ -62,6 +62,9 @@ func (l *Leader) supervise() {
 		if _, err := l.propose(l.ctx, &commands[i]); err != nil {
 			return
 		}
+		if commands[i].EvictPin != 0 {
+			l.requestHeartbeats() // history grows until the ranges hear of it
+		}
 	}
 }
 
