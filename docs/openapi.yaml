@@ -16,6 +16,8 @@ paths:
       responses:
         "200":
           description: It can.
+          headers:
+            Tidemark-Time: {description: "The cluster's time in microseconds, for Tidemark-Sent.", schema: {type: string}}
           content:
             application/json:
               schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}
@@ -28,6 +30,7 @@ paths:
       description: From another machine, the bearer must be the hex HMAC-SHA256 of "init" under the cluster secret.
       security: [{}, {key: []}]
       responses:
+        "200": {$ref: "#/components/responses/NewKey"}
         "201": {$ref: "#/components/responses/NewKey"}
         default: {$ref: "#/components/responses/Error"}
 
@@ -35,6 +38,7 @@ paths:
     post:
       operationId: createTable
       summary: Create a table (admin)
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Table"}}}
@@ -67,6 +71,7 @@ paths:
     delete:
       operationId: deleteTable
       summary: Delete a table and its rows (admin)
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -141,7 +146,7 @@ paths:
     post:
       operationId: commit
       summary: Commit a transaction (admin, writer)
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       requestBody:
         required: true
         content:
@@ -342,6 +347,7 @@ paths:
     post:
       operationId: createSnapshot
       summary: Pin and name an instant (admin)
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       requestBody:
         required: true
         content:
@@ -377,6 +383,7 @@ paths:
     delete:
       operationId: deleteSnapshot
       summary: End a snapshot; its exports run on (admin)
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -385,6 +392,7 @@ paths:
     post:
       operationId: createSchedule
       summary: Take a snapshot at set times (admin)
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       requestBody:
         required: true
         content:
@@ -422,6 +430,7 @@ paths:
     delete:
       operationId: deleteSchedule
       summary: Stop a schedule; its snapshots live on (admin)
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -430,6 +439,7 @@ paths:
     post:
       operationId: createKey
       summary: Create an API key (admin)
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}
@@ -455,6 +465,7 @@ paths:
     delete:
       operationId: deleteKey
       summary: Revoke a key and end its exports (admin)
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -464,6 +475,7 @@ paths:
     delete:
       operationId: removeNode
       summary: Drain a node, and then remove it (admin)
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       responses:
         "204": {description: Draining has begun.}
         default: {$ref: "#/components/responses/Error"}
@@ -500,8 +512,13 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: A repeat with the same API key, header and body takes effect once.
+      description: A repeat with the same API key, header and body takes effect once. It must not be blank.
       schema: {type: string}
+    Sent:
+      name: Tidemark-Sent
+      in: header
+      description: When this copy was sent, in the microseconds that answers give as Tidemark-Time. A copy that comes too late gets 409 conflict.
+      schema: {type: string, pattern: "^[0-9]+$"}
 
   responses:
     Table:

@@ -89,6 +89,8 @@ type Key struct {
 	MaxExports int      // active at once; zero means no limit of its own
 
 	MaxLease time.Duration `msg:",omitempty"` // see [Key.LongestLease]
+	// Seed is set in the key that init made, whose secret follows from it and the cluster's secret.
+	Seed string `msg:",omitempty"`
 }
 
 // Pin holds some tables as they stood at one timestamp.

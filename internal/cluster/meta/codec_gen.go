@@ -3331,12 +3331,16 @@ func (z *History) Msgsize() (s int) {
 func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.MaxLease == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Seed == "" {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3368,6 +3372,11 @@ func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "MaxLease"
 			o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x4c, 0x65, 0x61, 0x73, 0x65)
 			o = msgp.AppendDuration(o, z.MaxLease)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Seed"
+			o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x64)
+			o = msgp.AppendString(o, z.Seed)
 		}
 	}
 	return
@@ -3454,6 +3463,12 @@ func (z *Key) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MaxLease")
 				return
 			}
+		case "Seed":
+			z.Seed, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seed")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3472,7 +3487,7 @@ func (z *Key) Msgsize() (s int) {
 	for za0002 := range z.Tables {
 		s += msgp.StringPrefixSize + len(z.Tables[za0002])
 	}
-	s += 11 + msgp.IntSize + 9 + msgp.DurationSize
+	s += 11 + msgp.IntSize + 9 + msgp.DurationSize + 5 + msgp.StringPrefixSize + len(z.Seed)
 	return
 }
 

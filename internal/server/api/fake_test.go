@@ -20,8 +20,8 @@ type fakeCluster struct {
 
 	mu      sync.Mutex
 	stale   *meta.View // if set, View gives it until the next Refresh
-	failure error      // if set, Commit and Usage give it
-	last    any        // the argument of the last Commit, CreateExport, SplitTable or RemoveNode
+	failure error      // if set, Commit, DeleteTable and Usage give it
+	last    any        // an argument of the last Commit, CreateTable, CreateExport, SplitTable or RemoveNode
 
 	hold func(context.Context) // if set, Commit, Read and Refresh call it
 }
@@ -144,7 +144,8 @@ func (f *fakeCluster) Init(ctx context.Context, admin meta.Key) error {
 	return f.CreateKey(ctx, nil, admin)
 }
 
-func (f *fakeCluster) CreateTable(_ context.Context, _ *meta.Origin, def schema.Definition) (created bool, _ error) {
+func (f *fakeCluster) CreateTable(_ context.Context, o *meta.Origin, def schema.Definition) (created bool, _ error) {
+	f.record(o)
 	f.data.Change(func(c *meta.Catalog) {
 		if created = !slices.ContainsFunc(c.Tables, func(t meta.Table) bool { return t.Definition.Name == def.Name }); created {
 			c.Tables = append(c.Tables, meta.Table{ID: base.TableID(100 + c.Version), Definition: def})
@@ -157,7 +158,7 @@ func (f *fakeCluster) DeleteTable(_ context.Context, _ *meta.Origin, name string
 	f.data.Change(func(c *meta.Catalog) {
 		c.Tables = slices.DeleteFunc(c.Tables, func(t meta.Table) bool { return t.Definition.Name == name })
 	})
-	return nil
+	return f.failed()
 }
 
 func (f *fakeCluster) SplitTable(_ context.Context, keys []base.Key) error {

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"net/http"
-	"net/netip"
 	"slices"
 
 	"github.com/quarrytide/tidemark/client"
@@ -15,32 +14,12 @@ import (
 
 var everyRole = []meta.Role{meta.Admin, meta.Monitor, meta.Writer, meta.Partner}
 
-// newSecret gives a key a random secret, of which it keeps only the hash.
-// The secret has 130 bits, so a fast hash is enough.
-func newSecret(key *meta.Key) string {
-	secret := "tm_" + rand.Text()
+// setSecret gives a key a secret, of which it keeps only the hash.
+// The text has 130 random bits, so a fast hash is enough.
+func setSecret(key *meta.Key, text string) string {
+	secret := "tm_" + text
 	key.Hash = sha256.Sum256([]byte(secret))
 	return secret
-}
-
-func (s *server) initCluster(c *call) error {
-	if !s.signer.ProvesInit(bearer(c.r)) && !fromThisMachine(c.r) {
-		return base.Errorf(base.Unauthorized, "from another machine, init needs proof of the cluster's secret: use tidemark init --secret-file")
-	}
-	admin := meta.Key{Name: "admin", Role: meta.Admin}
-	secret := newSecret(&admin)
-	if err := s.Cluster.Init(c.ctx(), admin); err != nil {
-		return err
-	}
-	s.audit(c, "cluster created")
-	return c.reply(http.StatusCreated, describeKey(admin, secret))
-}
-
-// fromThisMachine reports whether a request came over loopback. It does not count
-// a request from a web page in a local browser, which has an Origin header.
-func fromThisMachine(r *http.Request) bool {
-	peer, err := netip.ParseAddrPort(r.RemoteAddr)
-	return err == nil && peer.Addr().IsLoopback() && r.Header.Get("Origin") == ""
 }
 
 func (s *server) createKey(c *call) error {
@@ -74,7 +53,7 @@ func (s *server) createKey(c *call) error {
 		key.MaxExports = defaultPartnerExports
 	}
 	origin := c.origin(key.Name, key.Role, key.Tables, key.MaxExports, key.MaxLease)
-	secret := newSecret(&key)
+	secret := setSecret(&key, rand.Text())
 	err = s.Cluster.CreateKey(c.ctx(), origin, key)
 	if s.auditChange(c, true, err, "key created", "name", key.Name, "role", key.Role, "tables", key.Tables) != nil {
 		return err

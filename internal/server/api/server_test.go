@@ -119,12 +119,33 @@ func TestInitNeedsProofFromAfar(t *testing.T) {
 	n.as("").do("POST", "/v1/init", "", "Origin", "https://example.com").wantError(401, base.Unauthorized, "secret")
 	proof := hmac.New(sha256.New, testSecret)
 	proof.Write([]byte("init"))
-	for bearer, want := range map[string]int{"": 401, n.key: 401, hex.EncodeToString(proof.Sum(nil)): 409} {
+	for bearer, want := range map[string]int{"": 401, n.key: 401, hex.EncodeToString(proof.Sum(nil)): 200} {
 		r, w := httptest.NewRequest(http.MethodPost, "/v1/init", nil), httptest.NewRecorder() // not from loopback
 		r.Header.Set("Authorization", "Bearer "+bearer)
 		if n.server.ServeHTTP(w, r); w.Code != want {
 			t.Errorf("with the bearer %q: %d, want %d", bearer, w.Code, want)
 		}
+	}
+}
+
+func TestInitGivesItsKeyAgainUntilTheClusterIsUsed(t *testing.T) {
+	t.Parallel()
+	for what, use := range map[string]func(*node){
+		"a key":   func(n *node) { n.withNewKey(`{"name":"app","role":"writer"}`) },
+		"a table": func(n *node) { n.data.Change(func(c *meta.Catalog) { c.LastTable = 1 }) },
+		"a replacement": func(n *node) {
+			n.withNewKey(`{"name":"next","role":"admin"}`).do("DELETE", "/v1/keys/admin", "").want(204)
+		},
+	} {
+		t.Run(what, func(t *testing.T) {
+			n := startNode(t, smallTable)
+			owner := n.as(signing.InitProof(testSecret))
+			if again := decoded[client.Key](owner.do("POST", "/v1/init", "").want(200)); again.Key != n.key {
+				t.Errorf("the key was %s, and is now %s", n.key, again.Key)
+			}
+			use(n)
+			owner.do("POST", "/v1/init", "").wantError(409, base.AlreadyExists, "")
+		})
 	}
 }
 

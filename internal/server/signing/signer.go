@@ -4,6 +4,7 @@ package signing
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/base32"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
@@ -30,8 +31,8 @@ var (
 // Signer holds the signing keys. Every node derives the same keys
 // from the cluster's secret, one for each purpose.
 type Signer struct {
-	urlKey, tokenKey []byte
-	initProof        string // what POST /v1/init takes as its bearer
+	urlKey, tokenKey, adminKey []byte
+	initProof                  string // what POST /v1/init takes as its bearer
 }
 
 // New derives the keys from the cluster's secret.
@@ -39,8 +40,17 @@ func New(secret []byte) Signer {
 	return Signer{
 		urlKey:    hmacOf(secret, []byte("download url")),
 		tokenKey:  hmacOf(secret, []byte("resume token")),
-		initProof: hex.EncodeToString(hmacOf(secret, []byte("init"))),
+		adminKey:  hmacOf(secret, []byte("first admin key")),
+		initProof: InitProof(secret),
 	}
+}
+
+// InitProof returns the bearer token by which init shows that it knows the cluster's secret.
+func InitProof(secret []byte) string { return hex.EncodeToString(hmacOf(secret, []byte("init"))) }
+
+// FirstKey returns text like that of [crypto/rand.Text], for the secret of the first admin key. Any node can make it again from the seed.
+func (s Signer) FirstKey(seed string) string {
+	return base32.StdEncoding.EncodeToString(hmacOf(s.adminKey, []byte(seed)))[:26]
 }
 
 func hmacOf(key, message []byte) []byte {

@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 )
+
+const initGrace = 5 * time.Second
 
 func newInitCommand() *cobra.Command {
 	var secretFile string
@@ -13,7 +17,8 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Create the cluster and print its first admin key",
 		Long: `Init creates the cluster, once, from the nodes named in --join. They must all be running.
-The key is printed only now. --secret-file is needed unless the node is reached over loopback.`,
+--secret-file is needed unless the node is reached over loopback.
+With --secret-file, init prints the same key again for as long as the cluster has had no table and has no other key.`,
 		Example: `  tidemark init --url https://db1:7400 --secret-file /etc/tidemark/secret`,
 		Args:    exactArgs(),
 	}
@@ -36,7 +41,11 @@ The key is printed only now. --secret-file is needed unless the node is reached 
 			return err
 		}
 		defer c.Close()
-		key, err := c.Init(cmd.Context(), secret)
+		// The cluster may exist already, so an interrupt leaves a moment for its key to come.
+		ctx, cancel := context.WithCancel(context.WithoutCancel(cmd.Context()))
+		defer cancel()
+		defer context.AfterFunc(cmd.Context(), func() { time.AfterFunc(initGrace, cancel) })()
+		key, err := c.Init(ctx, secret)
 		if err != nil {
 			return err
 		}

@@ -64,7 +64,7 @@ func (c *Cluster) startMissing(ctx context.Context) error {
 func (n *Node) serves(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
-	status, _, err := n.call(ctx, http.MethodGet, "/healthz")
+	status, _, err := n.call(ctx, http.MethodGet, "/healthz", "")
 	return err == nil && status == http.StatusOK
 }
 

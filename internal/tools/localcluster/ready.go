@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -8,9 +9,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/server/signing"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -24,16 +27,20 @@ func directClient(trust *tls.Config) *http.Client {
 	return &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: trust}, Timeout: time.Minute}
 }
 
-// initialize creates the cluster and returns its admin key. A caller on loopback needs no proof of the secret.
+// initialize creates the cluster and returns its admin key. If an earlier start was interrupted, it returns the key that that one made.
 func (c *Cluster) initialize(ctx context.Context) (string, error) {
+	secret, err := os.ReadFile(c.SecretFile())
+	if err != nil {
+		return "", err
+	}
 	var key client.Key
-	err := poll(ctx, c.nodes, func(ctx context.Context) (retry bool, err error) {
-		status, body, err := c.nodes[0].call(ctx, http.MethodPost, "/v1/init")
+	err = poll(ctx, c.nodes, func(ctx context.Context) (retry bool, err error) {
+		status, body, err := c.nodes[0].call(ctx, http.MethodPost, "/v1/init", signing.InitProof(bytes.TrimSpace(secret)))
 		switch {
 		case err != nil:
 			return true, err
-		case status != http.StatusCreated:
-			return status == http.StatusServiceUnavailable, fmt.Errorf("status %d: %s", status, body)
+		case status != http.StatusCreated && status != http.StatusOK:
+			return status >= http.StatusInternalServerError, fmt.Errorf("status %d: %s", status, body)
 		}
 		return false, json.Unmarshal(body, &key)
 	})
@@ -46,7 +53,7 @@ func (c *Cluster) initialize(ctx context.Context) (string, error) {
 // WaitReady returns once the node serves. It fails if the node exits first.
 func (n *Node) WaitReady(ctx context.Context) error {
 	err := poll(ctx, []*Node{n}, func(ctx context.Context) (retry bool, err error) {
-		status, body, err := n.call(ctx, http.MethodGet, "/healthz")
+		status, body, err := n.call(ctx, http.MethodGet, "/healthz", "")
 		if err == nil && status != http.StatusOK {
 			err = fmt.Errorf("status %d: %s", status, body)
 		}
@@ -78,10 +85,13 @@ func poll(ctx context.Context, watched []*Node, try func(context.Context) (retry
 	}
 }
 
-func (n *Node) call(ctx context.Context, method, path string) (status int, body []byte, err error) {
+func (n *Node) call(ctx context.Context, method, path, bearer string) (status int, body []byte, err error) {
 	req, err := http.NewRequestWithContext(ctx, method, n.URL+path, nil)
 	if err != nil {
 		return 0, nil, err
+	}
+	if bearer != "" {
+		req.Header.Set("Authorization", "Bearer "+bearer)
 	}
 	resp, err := n.direct.Do(req)
 	if err != nil {

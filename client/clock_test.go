@@ -1,0 +1,57 @@
+package client_test
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/boottime"
+)
+
+func TestEveryCopyOfAChangeHasOneIDAndTheClustersTime(t *testing.T) {
+	for name, change := range map[string]func(*testing.T, *client.Client){
+		"delete table":    func(t *testing.T, c *client.Client) { _ = c.DeleteTable(t.Context(), "x") },
+		"delete key":      func(t *testing.T, c *client.Client) { _ = c.DeleteKey(t.Context(), "x") },
+		"create table":    func(t *testing.T, c *client.Client) { _ = c.CreateTable(t.Context(), client.Table{}) },
+		"create schedule": func(t *testing.T, c *client.Client) { _, _ = c.CreateSchedule(t.Context(), client.ScheduleRequest{}) },
+		"create snapshot": func(t *testing.T, c *client.Client) { _, _ = c.CreateSnapshot(t.Context(), client.SnapshotRequest{}) },
+		"commit":          func(t *testing.T, c *client.Client) { _, _ = c.Commit(t.Context(), client.Delete("ledger", key(1))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fake.Simulate(t, func(t *testing.T) {
+				cluster, born := fake.New(t, 1), boottime.Now()-time.Hour
+				var mu sync.Mutex
+				copies := map[string]int{}
+				cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+					now := base.Time(boottime.Now() - born)
+					if r.Method == http.MethodGet {
+						w.Header().Set(base.TimeHeader, now.Header())
+						serve(w, r)
+						return
+					}
+					if sent, _ := base.ParseTime(r.Header.Get(base.SentHeader)); sent < base.Time(time.Hour) || sent > now {
+						t.Errorf("at %d, a copy says that it was sent at %d", now, sent)
+					}
+					mu.Lock()
+					defer mu.Unlock()
+					copies[r.Header.Get("Idempotency-Key")]++
+					fake.Refuse(w, base.Errorf(base.OutcomeUnknown, "perhaps"))
+				})
+				c := cluster.Client(t, client.Config{})
+				change(t, c)
+				change(t, c)
+				mu.Lock()
+				defer mu.Unlock()
+				must.Equal(t, "the ids of two calls", len(copies), 2)
+				for id, count := range copies {
+					must.Equal(t, "an id that was repeated", id != "" && count > 1, true)
+				}
+			})
+		})
+	}
+}

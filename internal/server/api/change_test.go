@@ -1,0 +1,111 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/format/stream"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+)
+
+func TestATransactionExpiresByItsDate(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.do("GET", "/healthz", "").wantHeader(base.TimeHeader, "3600000000")
+	wantSent := func(sent base.Time, undated bool) {
+		t.Helper()
+		req := n.cluster.takeLast().(txn.Request)
+		must.Equal(t, "its expiry, and whether it is undated", []any{req.Expires, req.Undated}, []any{sent.Add(base.RequestLifetime), undated})
+	}
+	s := n.dialStream()
+	for date, sent := range map[string]base.Time{"5000000": base.Time(5 * time.Second), "9000000000": fakeNow} {
+		n.do("POST", "/v1/txn", deleteOne, base.SentHeader, date).want(200)
+		wantSent(sent, false)
+		s.call(stream.Commit, 1, "k"+stream.SentMark+date, deleteOne).answerTo(1).want(200)
+		wantSent(sent, false)
+	}
+	s.call(stream.Commit, 1, "k", deleteOne).answerTo(1).want(200)
+	wantSent(fakeNow, true)
+
+	for _, bad := range []string{"", "-1", "1.5", "Thu, 07 Jan 2027 19:00:00 GMT", "18446744073709551615"} {
+		n.do("POST", "/v1/txn", deleteOne, base.SentHeader, bad).wantError(400, base.BadRequest, base.TimeHeader).wantHeader(base.TimeHeader, "3600000000")
+	}
+}
+
+func TestABlankIdempotencyKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.do("POST", "/v1/txn", deleteOne, idempotencyHeader, " ").wantError(400, base.BadRequest, "blank")
+	n.do("POST", "/v1/exports", `{"table":"ledger"}`, idempotencyHeader, "").wantError(400, base.BadRequest, "blank")
+	n.dialStream().call(stream.Commit, 1, " \t", deleteOne).answerTo(1).wantError(400, base.BadRequest, "blank")
+	must.Equal(t, "what reached the cluster", n.cluster.takeLast(), nil)
+}
+
+func TestOnlyCopiesOfOneAdminRequestShareAnID(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	id := func(n *node, scale string, headers ...string) string {
+		n.do("POST", "/v1/tables", `{"name":"x","primary_key":["id"],"columns":[{"name":"id","type":"int64"},{"name":"d","type":"decimal","scale":`+scale+`}]}`, headers...)
+		return string(n.cluster.takeLast().(*meta.Origin).ID)
+	}
+	first := id(n, "3", idempotencyHeader, "k")
+	must.Equal(t, "a repeat's id", id(n, " 3", idempotencyHeader, "k", base.SentHeader, "7"), first)
+	other := n.withNewKey(`{"name":"other","role":"admin"}`)
+	ids := map[string]bool{first: true}
+	for _, another := range []string{id(n, "4", idempotencyHeader, "k"), id(n, "3", idempotencyHeader, "l"), id(other, "3", idempotencyHeader, "k"), id(n, "3"), id(n, "3")} {
+		ids[another] = true
+	}
+	must.Equal(t, "distinct ids", len(ids), 6)
+}
+
+func TestAChangeThatMayHaveBeenMadeIsAudited(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.cluster.set(func() { n.cluster.failure = base.Errorf(base.Unavailable, "no leader") })
+	n.do("DELETE", "/v1/tables/refused", "").want(503)
+	n.cluster.set(func() { n.cluster.failure = base.Errorf(base.OutcomeUnknown, "no answer") })
+	n.do("DELETE", "/v1/tables/doubted", "").want(504)
+	if log := n.log.String(); !strings.Contains(log, "table=doubted outcome=unknown") || strings.Contains(log, "table=refused") {
+		t.Errorf("the log is:\n%s", log)
+	}
+}
+
+func TestAKeyThatIsDeletedBeforeTheBodyComesDoesNothing(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	for path, body := range map[string]string{"/v1/keys": `{"name":"heir","role":"admin"}`, "/v1/txn": deleteOne} {
+		leaked := n.withNewKey(`{"name":"leaked","role":"admin"}`)
+		c := n.dialPlain().send("POST "+path, leaked.key, fmt.Sprintf("Expect: 100-continue\r\nContent-Length: %d\r\n", len(body)))
+		c.answer().want(100)
+		n.do("DELETE", "/v1/keys/leaked", "").want(204)
+		fmt.Fprint(c, body)
+		c.answer().wantError(401, base.Unauthorized, "deleted")
+	}
+}
+
+func TestAWaitingTransactionIsUnwantedOnceItsKeyIsDeleted(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.withNewKey(`{"name":"app","role":"writer"}`).do("POST", "/v1/txn", deleteOne).want(200)
+	req := n.cluster.takeLast().(txn.Request)
+	must.Equal(t, "wanted before", req.Wanted(), true)
+	n.do("DELETE", "/v1/keys/app", "").want(204)
+	must.Equal(t, "wanted after", req.Wanted(), false)
+}
+
+func TestPingsDoNotKeepADeletedKeysStreamOpen(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	kept, revoked := n.dialStream(), n.withNewKey(`{"name":"app","role":"writer"}`).dialStream()
+	n.do("DELETE", "/v1/keys/app", "").want(204)
+	eventually(t, "the node closes the stream", func() bool {
+		revoked.call(stream.Ping, 0, "", "")
+		return n.server.streams.open.Used() == 1
+	})
+	kept.call(stream.Read, 1, "ledger", "id=1").answerTo(1).want(200)
+}
