@@ -1,10 +1,15 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
 
 // A commit waits for the followers' logs, not for them to apply, so in a bulk load they can fall half a minute behind.
 // A range that then splits has no majority, and takes no writes, until they come to the split. So while no majority
 // applies promptly, a leader keeps each command of bulkBytes or more waiting, for throttleTime at most.
+// It does the same while its store has no room for history, since such commands can outrun the ending of an instant.
 const (
 	bulkBytes    = 64 << 10
 	throttleTime = 2 * time.Second
@@ -34,7 +39,7 @@ func (g *group) outrunsFollowers() bool {
 			prompt++
 		}
 	}
-	return g.leading && slow > 0 && prompt <= voters/2
+	return g.leading && (slow > 0 && prompt <= voters/2 || g.rangeID != base.MetaRange && g.host.Store.Pinched())
 }
 
 // unthrottle submits the commands that need wait no longer.

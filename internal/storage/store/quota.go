@@ -16,6 +16,10 @@ import (
 const (
 	// Buffers that wait for room may have this part of [Config.CacheBytes]. Beyond that the limit on history gives way, and not live writes.
 	waitingPart = 4
+	// They may always have leastWaitingBytes, which holds the rows and the history of the largest transaction.
+	leastWaitingBytes = 32 << 20
+	// The store is pinched once they have this part of what they may.
+	pinchedPart = 8
 	// filesAge is how long a measurement of history's files stands, unless a flush has added to them.
 	filesAge = 10 * time.Millisecond
 	// sampleBytes of a buffer's history are compressed, to tell how much room all of it needs.
@@ -24,7 +28,8 @@ const (
 
 // quota keeps history's files within a limit, by keeping buffers and imports waiting for which they have no room.
 type quota struct {
-	limit atomic.Int64 // zero for none
+	limit   atomic.Int64 // zero for none
+	pinched atomic.Bool
 
 	mu       sync.Mutex
 	waiting  claim // of all the buffers that have been refused
@@ -37,7 +42,18 @@ type quota struct {
 type claim struct{ memory, fileBytes int64 }
 
 // SetHistoryLimit replaces [Config.HistoryBytes] as the limit that [Buffer.Admit] keeps to.
-func (s *Store) SetHistoryLimit(bytes int64) { s.quota.limit.Store(max(bytes, 1)) }
+func (s *Store) SetHistoryLimit(bytes int64) {
+	q := &s.quota
+	if q.limit.Store(max(bytes, 1)); q.pinched.Load() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.pinched.Store(s.historyRoom() < q.waiting.fileBytes)
+	}
+}
+
+// Pinched reports whether so much history lacks room that a burst of writes would soon make the limit give way.
+// That stands until [Store.SetHistoryLimit] finds room.
+func (s *Store) Pinched() bool { return s.quota.pinched.Load() }
 
 // WaitingHistoryBytes estimates how much the history that waits for room would take in files.
 func (s *Store) WaitingHistoryBytes() int64 {
@@ -45,6 +61,8 @@ func (s *Store) WaitingHistoryBytes() int64 {
 	defer s.quota.mu.Unlock()
 	return s.quota.waiting.fileBytes
 }
+
+func (s *Store) mostWaitingBytes() int64 { return max(s.cfg.CacheBytes/waitingPart, leastWaitingBytes) }
 
 // historyRoom returns how much more history the files may be given. The caller holds the quota's lock.
 func (s *Store) historyRoom() int64 {
@@ -110,7 +128,11 @@ func (b *Buffer) Admit() bool {
 	b.restate(claim{})
 	if room := s.historyRoom(); b.history > room {
 		need := claim{int64(b.bytes), b.packedHistory()}
-		if need.fileBytes > room && q.waiting.memory+need.memory <= s.cfg.CacheBytes/waitingPart {
+		wanted, most := q.waiting.memory+need.memory, s.mostWaitingBytes()
+		if need.fileBytes > room && wanted > most/pinchedPart {
+			q.pinched.Store(true)
+		}
+		if need.fileBytes > room && wanted <= most {
 			b.restate(need)
 			return false
 		}

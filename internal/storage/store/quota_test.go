@@ -46,7 +46,8 @@ func TestTheLimitOnHistoryGivesWayBeforeMemoryRunsOut(t *testing.T) {
 	for i := 0; i == 0 || !b.Admit(); i++ {
 		b.Set(recordKey(i), make([]byte, recordBytes))
 	}
-	must.Equal(t, "records that waited", b.Bytes()/recordBytes, int(s.cfg.CacheBytes/waitingPart)/recordBytes)
+	each := len(recordKey(0)) + recordBytes
+	must.Equal(t, "records that waited", b.Bytes()/each-1, int(s.mostWaitingBytes())/each)
 	b.Commit()
 	s.Flush()
 	must.Equal(t, "waiting, unflushed and admitted", []int64{s.WaitingHistoryBytes(), s.UnflushedHistoryBytes(), s.unflushed.admitted.Load()}, []int64{0, 0, 0})
@@ -112,4 +113,20 @@ func TestAnImportWaitsUntilDeletedHistoryHasMadeRoomForIt(t *testing.T) {
 		t.Errorf("the files have %d bytes of %d", files, limit)
 	}
 	must.Equal(t, "waiting, unflushed and admitted", []int64{s.WaitingHistoryBytes(), s.UnflushedHistoryBytes(), s.unflushed.admitted.Load()}, []int64{0, 0, 0})
+}
+
+func TestTheStoreIsPinchedWellBeforeTheLimitGivesWay(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem())
+	s.SetHistoryLimit(1)
+	b := s.NewBuffer()
+	for i := 0; !s.Pinched(); i++ {
+		b.Set(recordKey(i), make([]byte, recordBytes))
+		must.Equal(t, "the limit gives way", b.Admit(), false)
+	}
+	must.Equal(t, "records that wait", b.Bytes()/recordBytes > 1, true)
+	s.SetHistoryLimit(1)
+	must.Equal(t, "pinched while there is no room", s.Pinched(), true)
+	s.SetHistoryLimit(1 << 30)
+	must.Equal(t, "pinched once there is", s.Pinched(), false)
 }
