@@ -134,7 +134,9 @@ func TestInitGivesItsKeyAgainUntilTheClusterIsUsed(t *testing.T) {
 		"a key":   func(n *node) { n.withNewKey(`{"name":"app","role":"writer"}`) },
 		"a table": func(n *node) { n.data.Change(func(c *meta.Catalog) { c.LastTable = 1 }) },
 		"a replacement": func(n *node) {
-			n.withNewKey(`{"name":"next","role":"admin"}`).do("DELETE", "/v1/keys/admin", "").want(204)
+			next := n.withNewKey(`{"name":"next","role":"admin"}`)
+			next.do("DELETE", "/v1/keys/admin", "").want(204)
+			next.withNewKey(`{"name":"admin","role":"admin"}`).do("DELETE", "/v1/keys/next", "").want(204)
 		},
 	} {
 		t.Run(what, func(t *testing.T) {
