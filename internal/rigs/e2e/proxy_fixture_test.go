@@ -18,6 +18,7 @@ const publicPath = "/tidemark"
 type proxied struct {
 	*pullFixture
 	addr, url string // of the proxy
+	process   *os.Process
 }
 
 // proxyProgram starts a proxy from the text of its configuration.
@@ -83,6 +84,7 @@ func startProxied(t *testing.T, program proxyProgram, config string, cfg localcl
 	proxy := exec.CommandContext(t.Context(), tool, program.command(t, dir, strings.NewReplacer(local...).Replace(config))...)
 	proxy.Stderr = t.Output()
 	noError(t, proxy.Start())
+	p.process = proxy.Process
 	t.Cleanup(func() { _ = proxy.Wait() }) // the end of the test's context has killed it
 	awaitListening(t, p.addr)
 	return p

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +15,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -45,6 +48,7 @@ func TestTheDocumentedProxyConfigurationsWork(t *testing.T) {
 			t.Parallel()
 			heading := map[string]string{"haproxy": "HAProxy", "nginx": "nginx"}[program.name]
 			p := startProxied(t, program, codeUnder(t, "proxies.md", heading), localcluster.Config{TLS: true})
+			p.checkAbandonedDelete(t)
 			p.checkLoad(t, 1<<20-20)
 			p.checkCommitsAcrossACrash(t)
 			p.checkPull(t)
@@ -137,6 +141,34 @@ func (p *proxied) partnerKey(t *testing.T, name string) string {
 	key, err := p.outsider(t, new(atomic.Int64)).CreateKey(t.Context(), client.Key{Name: name, Role: "partner", Tables: []string{"ledger"}})
 	noError(t, err)
 	return key.Key
+}
+
+// checkAbandonedDelete leaves bare DELETEs of the table in the paused proxy, on connections that their clients have closed.
+func (p *proxied) checkAbandonedDelete(t *testing.T) {
+	noError(t, p.client.CreateTable(t.Context(), client.Table{Name: "kept", PrimaryKey: []string{"id"}, Columns: []client.Column{{Name: "id", Type: "int64"}}}))
+	conns := make([]*tls.Conn, 10)
+	for i := range conns {
+		conns[i] = must.Get(tls.Dial("tcp", p.addr, p.cluster.ClientTLS()))
+	}
+	noError(t, p.process.Signal(syscall.SIGSTOP))
+	await(t, "the proxy stops", func() bool {
+		_, err := p.outsider(t, new(atomic.Int64)).Tables(shortly(t))
+		return err != nil
+	})
+	for _, conn := range conns {
+		must.Get(fmt.Fprintf(conn, "DELETE %s/v1/tables/kept HTTP/1.1\r\nHost: proxy\r\nAuthorization: Bearer %s\r\n\r\n", publicPath, p.cluster.AdminKey()))
+		noError(t, conn.Close())
+	}
+	noError(t, p.process.Signal(syscall.SIGCONT))
+	time.Sleep(time.Second) // nothing is to happen, so there is nothing to wait for
+	_, err := p.outsider(t, new(atomic.Int64)).Table(t.Context(), "kept")
+	noError(t, err)
+}
+
+func shortly(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	t.Cleanup(cancel)
+	return ctx
 }
 
 // checkLoad loads rows of which any two neighbours make a body of over 1 MiB.
