@@ -24,7 +24,7 @@ Passing over segments with no current rows looked free too, and is wrong. A scan
 only copy in the store is still the current one. For the same reason, raising `Oldest` makes the replica save before its next scan.
 
 **Tests.** `ranges.TestAScanDoesNotReadWhatWasInsertedAfterItsInstant` (ascending, descending and scattered), `ranges.TestInstantsReadTheSameWhateverIsWrittenAroundThem`
-(seeded, and reading a store that is saved only when the range asks), and `export.TestRowsThatAreAppendedAreNotReadAndThoseInsertedArePaced`.
+(seeded), `ranges.TestASegmentIsPassedOverOnlyOnceItsHistoryIsSaved`, and `export.TestRowsThatAreAppendedAreNotReadAndThoseInsertedArePaced`.
 
 **Cost.** A field in each segment, which only pins with the new flag on `Arm` raise, so an older log leads to the same state. While there are pins, a cut in a stretch of new rows
 reads the segment once more. Passing over a version costs 1 ns a byte of the governor's pace, which also slows the scan of an instant whose rows have since been updated.

@@ -12,7 +12,7 @@ that did not defer stopping its keep-alive goroutine, which then wrote to a fini
 
 - on nodes: fetching, prefetching and filling pieces, a request's watch, the listing of pieces (singleflight panics again where nothing can recover), the handlers
   for peers' pieces, reads and observers, requests to the meta leader, and the firing of a schedule;
-- in the Go client: a download's fetches, lister and keep-alive, the checker, and the lookups of routes.
+- in the Go client: a download's fetches, lister and keep-alive, the checker, and the lookups of routes; and the conversion of row groups for Parquet.
 
 A panic in a scan counts as that replica's failure, so the other replicas are asked. The next round uses neither an older rendering nor the other format, so it goes round a bug in those too.
 

@@ -213,3 +213,16 @@ func TestASplitSharesOutHistoryThatIsTooLongToMeasure(t *testing.T) {
 		t.Errorf("of %d bytes, a quarter of the rows have %d, and the rest %d", whole, kept, moved)
 	}
 }
+
+// The store still has the old versions as current rows, and their copies in history are only in the buffer.
+func TestASegmentIsPassedOverOnlyOnceItsHistoryIsSaved(t *testing.T) {
+	r := newSmallRig(t)
+	r.write(10, put(1, 1), put(2, 1))
+	r.pinAt(100)
+	r.read(100, r.span())
+	for id := range 100 {
+		r.write(110, put(id, 2))
+	}
+	rows, _, _, _ := r.read(100, r.span())
+	must.Equal(t, "the rows", rows, []string{"1,1", "2,1"})
+}
