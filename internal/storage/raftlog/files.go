@@ -80,16 +80,36 @@ func (f *files) write(record []byte) (place, error) {
 		return place{}, fmt.Errorf("raft log: a record of %d bytes is over the limit of %d", len(record), maxRecordSize)
 	}
 	s := f.active
+	if err := f.lengthen(s.end + int64(len(record)) + recordHeaderSize); err != nil {
+		return place{}, err
+	}
 	s.salt.frame(record, f.synced)
 	if _, err := s.file.WriteAt(record, s.end); err != nil {
 		return place{}, fmt.Errorf("write raft log segment %d: %w", s.id, err)
 	}
 	at := place{s.id, uint32(s.end + recordHeaderSize)}
 	if s.end += int64(len(record)); s.end > s.filled && len(record) < fillBytes/8 {
-		s.fillAhead(f.segmentSize)
+		s.fillAhead()
 	}
 	f.size.Add(int64(len(record)))
 	return at, nil
+}
+
+// lengthen makes the active file at least so long, durably. It doubles the length, so that few records wait for this.
+func (f *files) lengthen(least int64) error {
+	s := f.active
+	if least <= s.length || s.version < formatVersion {
+		return nil
+	}
+	length := max(least+2*recordHeaderSize, min(max(2*least, 4*fillBytes), f.segmentSize)) // with room for the seal
+	if _, err := s.file.WriteAt(make([]byte, 1), length-1); err != nil {
+		return fmt.Errorf("lengthen raft log segment %d: %w", s.id, err)
+	}
+	if err := s.file.SyncData(); err != nil {
+		return f.fail(err)
+	}
+	s.length = length
+	return nil
 }
 
 func (f *files) sync() error {
@@ -115,6 +135,11 @@ func (f *files) makeRoom(seq uint64) error {
 	if f.err != nil || f.active.end < f.segmentSize {
 		return f.err
 	}
+	return f.moveOn(seq)
+}
+
+// moveOn seals the active segment, and begins another.
+func (f *files) moveOn(seq uint64) error {
 	if err := f.sync(); err != nil {
 		return err
 	}
@@ -156,7 +181,7 @@ func (f *files) create(id segmentID, seq uint64) (*segment, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create raft log segment %d: %w", id, err)
 	}
-	s := &segment{segmentHeader: segmentHeader{id: id, floor: f.floor, seq: seq}, end: segmentHeaderSize, file: file}
+	s := &segment{segmentHeader: segmentHeader{id: id, floor: f.floor, seq: seq, version: formatVersion}, end: segmentHeaderSize, file: file}
 	rand.Read(s.salt[:])
 	if err := f.install(s, staging); err != nil {
 		file.Close()
@@ -171,9 +196,14 @@ func (f *files) install(s *segment, staging string) error {
 	if err := s.file.Preallocate(0, f.segmentSize+reserve); errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
-	if _, err := s.file.WriteAt(s.encode(), 0); err != nil {
+	if _, err := s.file.WriteAt(append(s.encode(), zeros[:recordHeaderSize]...), 0); err != nil {
 		return err
 	}
+	info, err := s.file.Stat()
+	if err != nil {
+		return err
+	}
+	s.length, s.filled = info.Size(), info.Size()
 	if err := s.file.Sync(); err != nil {
 		return f.fail(err)
 	}

@@ -18,7 +18,7 @@ import (
 
 var update = flag.Bool("update", false, "rewrite the golden segment")
 
-const goldenPath = "testdata/v1.segment"
+const goldenPath = "testdata/v2.segment"
 
 // writeGolden returns a segment that has every kind of change, and what it holds.
 func writeGolden() ([]byte, model) {
@@ -36,7 +36,7 @@ func writeGolden() ([]byte, model) {
 	must.Do(l.Append([]Write{{Range: 1, Entries: []raftpb.Entry{entry(12, 3, 200)}}, {Range: 2, Drop: true}}, false))
 	must.Do(l.raiseFloor(1, []trimmedGroup{{Group: l.Group(1)}}))
 	must.Do(l.Close())
-	return readFile(fs, segmentPath(1))[:l.files.active.end], model{
+	return readFile(fs, segmentPath(1))[:l.files.active.end+recordHeaderSize], model{
 		seq:    1,
 		marks:  [modelNodes]uint64{2: 300},
 		groups: map[base.RangeID]modelGroup{1: {7, state, Position{10, 2}, []raftpb.Entry{entry(11, 2, 4), entry(12, 3, 200)}}},
@@ -64,11 +64,31 @@ func TestGoldenSegment(t *testing.T) {
 	}
 }
 
+func TestASegmentOfTheFirstVersionIsReadAndThenSealed(t *testing.T) {
+	_, want := writeGolden()
+	l := must.Get(openSegment(must.Get(os.ReadFile("testdata/v1.segment"))))
+	must.Equal(t, "its content", content(t, l), want)
+	must.Do(l.Migrate(), l.Close())
+	l = must.Get(Open(l.files.fs, "log", fullSegment))
+	must.Equal(t, "its content after migrating", content(t, l), want)
+	must.Equal(t, "the version in use", l.files.active.version, formatVersion)
+}
+
+func TestAFileThatIsCutShortAnywhereIsCorrupt(t *testing.T) {
+	whole, _ := writeGolden()
+	for length := range len(whole) {
+		if _, err := openSegment(whole[:length]); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("with %d of %d bytes, Open gave %v", length, len(whole), err)
+		}
+	}
+	must.Get(openSegment(whole))
+}
+
 func TestNewerVersionIsNotCorruption(t *testing.T) {
 	data := must.Get(os.ReadFile(goldenPath))
 	data[8]++
 	le.PutUint32(data[36:], checksum(data[:36]))
-	if _, err := openSegment(data); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "version 2") {
+	if _, err := openSegment(data); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "version 3") {
 		t.Errorf("Open: %v", err)
 	}
 }

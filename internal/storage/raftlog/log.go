@@ -9,6 +9,7 @@
 //   - A segment is synced, and its successor exists, before it is sealed; the successor gets no
 //     record until the seal is synced. So only the last segment in use can have a torn tail, and a
 //     missing segment is always noticed.
+//   - A segment's file goes on beyond its last record, so a file that was cut short is always noticed.
 //   - A segment is removed only once a synced checkpoint holds all that is needed from it.
 //   - Readers never wait for a write or a sync.
 package raftlog
@@ -127,6 +128,14 @@ func (l *Log) Groups() []base.RangeID {
 // Seq counts the synced Appends that had writes. It shows only what is durable, so on an honest
 // disk it never goes back: a peer that remembers a higher one proves that data was lost.
 func (l *Log) Seq() uint64 { return l.seq.Load() }
+
+// Migrate moves on to a segment of the present version, after which earlier releases refuse the log. It takes turns with Append.
+func (l *Log) Migrate() error {
+	if l.files.active.version == formatVersion {
+		return nil
+	}
+	return l.files.moveOn(l.Seq())
+}
 
 // Size returns the bytes in the segments that have not been trimmed.
 func (l *Log) Size() int64 { return l.files.size.Load() }

@@ -105,13 +105,13 @@ func TestEveryDamagedByteIsNoticed(t *testing.T) {
 	fs := vfs.NewMem()
 	l := openSmall(fs)
 	fill(l, 10)
-	want, lastSegment, lastEnd := content(t, l), l.files.active.id, int(l.files.active.end)
+	want, ends := content(t, l), map[segmentID]int64{}
+	for id, s := range l.files.segments {
+		ends[id] = s.end // only padding follows, or the closing record, which holds nothing
+	}
 	must.Do(l.Close())
-	for id := segmentID(1); id <= lastSegment; id++ {
-		for offset, b := range readFile(fs, segmentPath(id)) {
-			if id == lastSegment && offset == lastEnd {
-				break // the closing record holds nothing
-			}
+	for id, end := range ends {
+		for offset, b := range readFile(fs, segmentPath(id))[:end] {
 			overwrite(fs, segmentPath(id), offset, b^0x10)
 			if _, err := Open(fs, "log", fullSegment); !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("damage at offset %d of segment %d: %v", offset, id, err)

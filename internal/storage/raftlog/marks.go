@@ -34,10 +34,15 @@ func (l *Log) OutrunForeignMarks(self base.NodeID) error {
 	if l.Witnessed(self) <= l.Seq() {
 		return nil
 	}
+	return l.Skip(l.Witnessed(self) + jump)
+}
+
+// Skip raises the Seq to a higher one, durably. It takes turns with Append.
+func (l *Log) Skip(to uint64) error {
 	if err := l.files.makeRoom(l.Seq()); err != nil {
 		return err
 	}
-	l.encoder.begin(l.Witnessed(self)+jump, l.files.floor, l.marks.unsaved())
+	l.encoder.begin(to, l.files.floor, l.marks.unsaved())
 	return l.commit(true, nil)
 }
 

@@ -3,8 +3,20 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// Exists reports whether dir has any segment. If it has none, [Open] would begin a new log there.
+func Exists(fs vfs.FS, dir string) (bool, error) {
+	names, err := fs.List(dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	return slices.ContainsFunc(names, func(name string) bool { _, ok := parseFileName(name); return ok }), err
+}
 
 // recover rebuilds the index from the segments. It changes no file until it has found the whole
 // log sound, so that a corrupt one stays as it is for inspection.
@@ -141,6 +153,9 @@ func errDamaged(s *segment) error {
 // An erased header keeps its salt, so that the next start erases it again in case this start's sync fails.
 func (f *files) dropTornTail(data []byte) error {
 	s := f.active
+	if s.version == formatVersion && s.salt.cutShort(data[s.end:]) {
+		return fmt.Errorf("%w: segment %d is cut short at offset %d", ErrCorrupt, s.id, len(data))
+	}
 	var strays []int64
 	for offset, synced := range s.salt.headersFrom(data, s.end) {
 		if synced > s.end {
@@ -176,7 +191,7 @@ func (img *image) load(f *files, id segmentID) (_ *segment, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &segment{segmentHeader: segmentHeader{id: id}, end: segmentHeaderSize, file: file}
+	s := &segment{segmentHeader: segmentHeader{id: id}, end: segmentHeaderSize, length: info.Size(), file: file}
 	img.data = slices.Grow(img.data[:0], int(info.Size()))[:info.Size()]
 	img.synced = segmentHeaderSize
 	if err := s.readAt(img.data, 0); err != nil {

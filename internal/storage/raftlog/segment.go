@@ -17,9 +17,12 @@ import (
 
 const (
 	segmentMagic      = "TMRAFTLG"
-	formatVersion     = 1
 	segmentHeaderSize = 40
 	recordHeaderSize  = 24
+
+	// From version 2 on, a file is durably longer than a record needs before the record is written.
+	// So a file that ends in a record, or right after one, was cut short, and not torn by a crash.
+	oldestVersion, formatVersion = 1, 2
 
 	maxRecordSize = 1 << 30 // keeps offsets within 32 bits
 )
@@ -52,10 +55,12 @@ type segmentHeader struct {
 	floor segmentID // the log's, when the segment was made
 	seq   uint64    // likewise
 	salt  salt
+
+	version uint32
 }
 
 func (h segmentHeader) encode() []byte {
-	b := le.AppendUint32([]byte(segmentMagic), formatVersion)
+	b := le.AppendUint32([]byte(segmentMagic), h.version)
 	b = le.AppendUint32(b, uint32(h.id))
 	b = le.AppendUint32(b, uint32(h.floor))
 	b = le.AppendUint64(b, h.seq)
@@ -67,10 +72,11 @@ func decodeSegmentHeader(data []byte, id segmentID) (segmentHeader, error) {
 	if len(data) < segmentHeaderSize || string(data[:8]) != segmentMagic || le.Uint32(data[36:]) != checksum(data[:36]) {
 		return segmentHeader{}, fmt.Errorf("%w: segment %d has a damaged header", ErrCorrupt, id)
 	}
-	if v := le.Uint32(data[8:]); v != formatVersion {
-		return segmentHeader{}, fmt.Errorf("segment %d has format version %d, and this build reads %d", id, v, formatVersion)
+	v := le.Uint32(data[8:])
+	if v < oldestVersion || v > formatVersion {
+		return segmentHeader{}, fmt.Errorf("segment %d has format version %d, and this build reads %d to %d", id, v, oldestVersion, formatVersion)
 	}
-	h := segmentHeader{segmentID(le.Uint32(data[12:])), segmentID(le.Uint32(data[16:])), le.Uint64(data[20:]), salt(data[28:36])}
+	h := segmentHeader{segmentID(le.Uint32(data[12:])), segmentID(le.Uint32(data[16:])), le.Uint64(data[20:]), salt(data[28:36]), v}
 	if h.id != id {
 		return segmentHeader{}, fmt.Errorf("%w: the file of segment %d holds segment %d", ErrCorrupt, id, h.id)
 	}
@@ -99,6 +105,11 @@ func (s salt) payload(b []byte) ([]byte, bool) {
 	}
 	payload := b[recordHeaderSize:][:le.Uint32(b[8:])]
 	return payload, checksum(payload) == le.Uint32(b[16:])
+}
+
+// cutShort reports whether a file that goes on with b, after its last intact record, has lost its end.
+func (s salt) cutShort(b []byte) bool {
+	return len(b) < recordHeaderSize || s.startsRecord(b) && int64(le.Uint32(b[8:])) > int64(len(b)-2*recordHeaderSize)
 }
 
 // syncedIn returns how much of the segment was durable when the record that starts b was written.
@@ -130,6 +141,7 @@ type segment struct {
 	segmentHeader
 	end    int64 // of the last record; only the appender uses it
 	filled int64 // the file has been written at least up to here; only the appender uses it
+	length int64 // of the file; only the appender uses it
 
 	mu   sync.RWMutex // keeps the file from being closed, and recycled, under a reader
 	file vfs.File     // nil once closed
@@ -137,14 +149,10 @@ type segment struct {
 
 var zeros [fillBytes]byte
 
-// fillAhead writes zeros after the last record, unless the file goes on there already. A failure only costs speed.
-func (s *segment) fillAhead(limit int64) {
-	if info, err := s.file.Stat(); err == nil && info.Size() > s.end {
-		s.filled = info.Size()
-	} else if s.end < limit {
-		s.filled = min(s.end+fillBytes, limit)
-		_, _ = s.file.WriteAt(zeros[:s.filled-s.end], s.end)
-	}
+// fillAhead writes zeros after the last record. A failure only costs speed.
+func (s *segment) fillAhead() {
+	s.filled = max(s.end, min(s.end+fillBytes, s.length))
+	_, _ = s.file.WriteAt(zeros[:s.filled-s.end], s.end)
 }
 
 func (s *segment) readAt(p []byte, offset int64) error {

@@ -68,7 +68,8 @@ var errIncomplete = errors.New("a file is missing or cut short")
 
 // markIncomplete marks the errors with which Pebble refuses to open a damaged store without calling it corrupt.
 func markIncomplete(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) || strings.Contains(err.Error(), "object size mismatch") {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
+		strings.Contains(err.Error(), "object size mismatch") {
 		return fmt.Errorf("%w: %w", errIncomplete, err)
 	}
 	return err
