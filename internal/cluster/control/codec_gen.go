@@ -11,10 +11,13 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 12
 	// string "Stranger"
-	o = append(o, 0x8b, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x72)
+	o = append(o, 0x8c, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x72)
 	o = msgp.AppendBool(o, z.Stranger)
+	// string "Removed"
+	o = append(o, 0xa7, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Removed)
 	// string "Clock"
 	o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
 	o, err = z.Clock.MarshalMsg(o)
@@ -133,6 +136,12 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Stranger, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Stranger")
+				return
+			}
+		case "Removed":
+			z.Removed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Removed")
 				return
 			}
 		case "Clock":
@@ -320,7 +329,7 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Briefing) Msgsize() (s int) {
-	s = 1 + 9 + msgp.BoolSize + 6 + z.Clock.Msgsize() + 8
+	s = 1 + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + z.Clock.Msgsize() + 8
 	if z.Catalog == nil {
 		s += msgp.NilSize
 	} else {
@@ -1119,8 +1128,8 @@ func (z *Reckoning) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -1146,9 +1155,13 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Balance == false {
+	if z.Retire == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Balance == false {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1238,6 +1251,35 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Usage)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Retire"
+			o = append(o, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
+			if z.Retire == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "Node"
+				o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+				o, err = z.Retire.Node.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Retire", "Node")
+					return
+				}
+				// string "Addr"
+				o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
+				o = msgp.AppendString(o, z.Retire.Addr)
+				// string "Running"
+				o = append(o, 0xa7, 0x52, 0x75, 0x6e, 0x6e, 0x69, 0x6e, 0x67)
+				o = msgp.AppendBool(o, z.Retire.Running)
+			}
+		}
+		// string "Spare"
+		o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x72, 0x65)
+		o, err = z.Spare.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spare")
+			return
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Balance"
 			o = append(o, 0xa7, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65)
 			o = msgp.AppendBool(o, z.Balance)
@@ -1385,6 +1427,64 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
+		case "Retire":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Retire = nil
+			} else {
+				if z.Retire == nil {
+					z.Retire = new(Retirement)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retire")
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Retire")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						bts, err = z.Retire.Node.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Retire", "Node")
+							return
+						}
+					case "Addr":
+						z.Retire.Addr, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Retire", "Addr")
+							return
+						}
+					case "Running":
+						z.Retire.Running, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Retire", "Running")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Retire")
+							return
+						}
+					}
+				}
+			}
+		case "Spare":
+			bts, err = z.Spare.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spare")
+				return
+			}
 		case "Balance":
 			z.Balance, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1429,7 +1529,13 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + 3 + z.Sections.TS.Msgsize() + 6 + z.Sections.Table.Msgsize() + 5 + msgp.IntSize
 	}
-	s += 6 + msgp.BoolSize + 8 + msgp.BoolSize
+	s += 6 + msgp.BoolSize + 7
+	if z.Retire == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 5 + z.Retire.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Retire.Addr) + 8 + msgp.BoolSize
+	}
+	s += 6 + z.Spare.Msgsize() + 8 + msgp.BoolSize
 	return
 }
 
@@ -1632,6 +1738,80 @@ func (z *Response) Msgsize() (s int) {
 	} else {
 		s += z.Usage.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Retirement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Node"
+	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	// string "Addr"
+	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
+	o = msgp.AppendString(o, z.Addr)
+	// string "Running"
+	o = append(o, 0xa7, 0x52, 0x75, 0x6e, 0x6e, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.Running)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Retirement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			bts, err = z.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Addr":
+			z.Addr, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Addr")
+				return
+			}
+		case "Running":
+			z.Running, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Running")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Retirement) Msgsize() (s int) {
+	s = 1 + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 8 + msgp.BoolSize
 	return
 }
 

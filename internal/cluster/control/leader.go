@@ -31,6 +31,9 @@ type Config struct {
 	Book    *route.Book
 	Logger  *slog.Logger
 
+	// Occupant returns the token of the store that answers at an address, or "".
+	Occupant func(ctx context.Context, addr string) string
+
 	MaxExports int
 	DeadAfter  time.Duration // how long a node may be silent before its replicas are rebuilt
 }
@@ -49,6 +52,8 @@ type Leader struct {
 	defining atomic.Int64 // the size of the tables, keys and schedules that are being proposed
 
 	beganOnHost time.Duration // the same moment as began, on the host's clock
+
+	losing sync.Mutex // held from finding that a member can be spared until it is marked as lost
 
 	oracleMu sync.Mutex
 	oracle   meta.Oracle

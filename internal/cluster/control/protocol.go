@@ -19,6 +19,9 @@ type Request struct {
 	Export     meta.ExportID `msg:",omitempty"`
 	Sections   *SectionsOf   `msg:",omitempty"`
 	Usage      bool          `msg:",omitempty"`
+	Retire     *Retirement   `msg:",omitempty"`
+	// Spare is refused unless every range has a working majority without this node.
+	Spare base.NodeID `msg:",omitempty"`
 	// Balance is answered once the planner has nothing left to move, or has had long enough.
 	Balance bool `msg:",omitempty"`
 }
@@ -28,6 +31,13 @@ type SectionsOf struct {
 	TS    base.Timestamp
 	Table base.TableID
 	Skip  int // how many earlier pages had
+}
+
+// Retirement asks the cluster to give up a store that is damaged or old. The result names the store's node.
+type Retirement struct {
+	Node    base.NodeID // zero if the store no longer says, for whichever is at Addr
+	Addr    string
+	Running bool // the asker goes on acting as that node meanwhile
 }
 
 // Response answers a [Request].
@@ -104,8 +114,9 @@ type Held struct {
 
 // Briefing answers a heartbeat.
 type Briefing struct {
-	// Stranger says that the node is not a member, or no longer. Nothing else is set.
+	// Stranger says that the node is not a member, or no longer, and Removed that an operator wanted it so. Nothing else is set.
 	Stranger bool
+	Removed  bool
 	// Clock is zero until a new leader has worked out the time.
 	Clock base.Time
 	// None of these is set if the node has the latest catalog. An Outline stands in for a large Catalog, and Progress applies after either.

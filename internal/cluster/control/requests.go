@@ -49,6 +49,12 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat)
 	case l.now() == 0:
 		err = errors.New("the clock is not set yet")
+	case req.Command != nil && req.Command.Join != nil:
+		resp.Result, err = l.join(ctx, req.Command.Join)
+	case req.Retire != nil:
+		resp.Result, err = l.retire(ctx, *req.Retire)
+	case req.Spare != 0:
+		resp.Result.Err = l.objectToLoss(req.Spare, l.callRoll(ctx, req.Spare))
 	case req.Command != nil:
 		resp.Result, err = l.command(ctx, req.Command)
 	case req.Claim != nil:

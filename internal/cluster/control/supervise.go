@@ -45,19 +45,8 @@ func (l *Leader) supervise() {
 		return
 	}
 	var active []meta.Export
-	var leavers []base.NodeID
-	l.inspect(func(m *meta.Machine) {
-		active = activeExports(m)
-		for _, n := range m.Catalog.Nodes {
-			if !n.Staying() && !m.Holds(n.ID) {
-				leavers = append(leavers, n.ID)
-			}
-		}
-	})
-	commands := append(l.overdue(active, l.members()), meta.Command{})
-	for _, id := range leavers {
-		commands = append(commands, meta.Command{Forget: id})
-	}
+	l.inspect(func(m *meta.Machine) { active = activeExports(m) })
+	commands := slices.Concat(l.overdue(active, l.members()), []meta.Command{{}}, l.forgettings())
 	for i := range commands {
 		if _, err := l.propose(l.ctx, &commands[i]); err != nil {
 			return

@@ -939,8 +939,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Doubt == nil {
 		zb0001Len--
@@ -1022,9 +1022,13 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Ranges == nil {
+	if z.KeepOut == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
+	}
+	if z.Ranges == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1302,6 +1306,18 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "KeepOut"
+			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
+			o = msgp.AppendBool(o, z.KeepOut)
+		}
+		// string "Lose"
+		o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x65)
+		o, err = z.Lose.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lose")
+			return
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -1751,6 +1767,18 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Forget")
 				return
 			}
+		case "KeepOut":
+			z.KeepOut, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeepOut")
+				return
+			}
+		case "Lose":
+			bts, err = z.Lose.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lose")
+				return
+			}
 		case "Ranges":
 			var zb0008 uint32
 			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1869,7 +1897,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Join.Msgsize()
 	}
-	s += 6 + z.Drain.Msgsize() + 7 + z.Forget.Msgsize() + 7 + msgp.ArrayHeaderSize
+	s += 6 + z.Drain.Msgsize() + 7 + z.Forget.Msgsize() + 8 + msgp.BoolSize + 5 + z.Lose.Msgsize() + 7 + msgp.ArrayHeaderSize
 	for za0003 := range z.Ranges {
 		s += z.Ranges[za0003].Msgsize()
 	}
@@ -3522,64 +3550,82 @@ func (z KeyID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 16
-	// string "HistoryBytes"
-	o = append(o, 0xde, 0x0, 0x10, 0xac, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.HistoryBytes)
-	// string "CacheBytes"
-	o = append(o, 0xaa, 0x43, 0x61, 0x63, 0x68, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.CacheBytes)
-	// string "DiskBytes"
-	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.DiskBytes)
-	// string "DiskFree"
-	o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x6b, 0x46, 0x72, 0x65, 0x65)
-	o = msgp.AppendInt64(o, z.DiskFree)
-	// string "DiskFilling"
-	o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x46, 0x69, 0x6c, 0x6c, 0x69, 0x6e, 0x67)
-	o = msgp.AppendInt64(o, z.DiskFilling)
-	// string "Started"
-	o = append(o, 0xa7, 0x53, 0x74, 0x61, 0x72, 0x74, 0x65, 0x64)
-	o = msgp.AppendInt64(o, z.Started)
-	// string "CPU"
-	o = append(o, 0xa3, 0x43, 0x50, 0x55)
-	o = msgp.AppendDuration(o, z.CPU)
-	// string "ReadP99"
-	o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x64, 0x50, 0x39, 0x39)
-	o = msgp.AppendDuration(o, z.ReadP99)
-	// string "BaselineP99"
-	o = append(o, 0xab, 0x42, 0x61, 0x73, 0x65, 0x6c, 0x69, 0x6e, 0x65, 0x50, 0x39, 0x39)
-	o = msgp.AppendDuration(o, z.BaselineP99)
-	// string "ExportRate"
-	o = append(o, 0xaa, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x52, 0x61, 0x74, 0x65)
-	o = msgp.AppendInt64(o, z.ExportRate)
-	// string "Crowded"
-	o = append(o, 0xa7, 0x43, 0x72, 0x6f, 0x77, 0x64, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Crowded)
-	// string "Saturated"
-	o = append(o, 0xa9, 0x53, 0x61, 0x74, 0x75, 0x72, 0x61, 0x74, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Saturated)
-	// string "DiskBound"
-	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x6f, 0x75, 0x6e, 0x64)
-	o = msgp.AppendBool(o, z.DiskBound)
-	// string "Replicas"
-	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
-	o = msgp.AppendInt(o, z.Replicas)
-	// string "Budget"
-	o = append(o, 0xa6, 0x42, 0x75, 0x64, 0x67, 0x65, 0x74)
-	// map header, size 3
-	// string "Limit"
-	o = append(o, 0x83, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
-	o = msgp.AppendInt64(o, z.Budget.Limit)
-	// string "Used"
-	o = append(o, 0xa4, 0x55, 0x73, 0x65, 0x64)
-	o = msgp.AppendInt64(o, z.Budget.Used)
-	// string "History"
-	o = append(o, 0xa7, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79)
-	o = msgp.AppendInt64(o, z.Budget.History)
-	// string "DiskReturning"
-	o = append(o, 0xad, 0x44, 0x69, 0x73, 0x6b, 0x52, 0x65, 0x74, 0x75, 0x72, 0x6e, 0x69, 0x6e, 0x67)
-	o = msgp.AppendInt64(o, z.DiskReturning)
+	// check for omitted fields
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
+	_ = zb0001Mask
+	if z.Damaged == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "HistoryBytes"
+		o = append(o, 0xac, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.HistoryBytes)
+		// string "CacheBytes"
+		o = append(o, 0xaa, 0x43, 0x61, 0x63, 0x68, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.CacheBytes)
+		// string "DiskBytes"
+		o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.DiskBytes)
+		// string "DiskFree"
+		o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x6b, 0x46, 0x72, 0x65, 0x65)
+		o = msgp.AppendInt64(o, z.DiskFree)
+		// string "DiskFilling"
+		o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x46, 0x69, 0x6c, 0x6c, 0x69, 0x6e, 0x67)
+		o = msgp.AppendInt64(o, z.DiskFilling)
+		// string "Started"
+		o = append(o, 0xa7, 0x53, 0x74, 0x61, 0x72, 0x74, 0x65, 0x64)
+		o = msgp.AppendInt64(o, z.Started)
+		// string "CPU"
+		o = append(o, 0xa3, 0x43, 0x50, 0x55)
+		o = msgp.AppendDuration(o, z.CPU)
+		// string "ReadP99"
+		o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x64, 0x50, 0x39, 0x39)
+		o = msgp.AppendDuration(o, z.ReadP99)
+		// string "BaselineP99"
+		o = append(o, 0xab, 0x42, 0x61, 0x73, 0x65, 0x6c, 0x69, 0x6e, 0x65, 0x50, 0x39, 0x39)
+		o = msgp.AppendDuration(o, z.BaselineP99)
+		// string "ExportRate"
+		o = append(o, 0xaa, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x52, 0x61, 0x74, 0x65)
+		o = msgp.AppendInt64(o, z.ExportRate)
+		// string "Crowded"
+		o = append(o, 0xa7, 0x43, 0x72, 0x6f, 0x77, 0x64, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Crowded)
+		// string "Saturated"
+		o = append(o, 0xa9, 0x53, 0x61, 0x74, 0x75, 0x72, 0x61, 0x74, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Saturated)
+		// string "DiskBound"
+		o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x6f, 0x75, 0x6e, 0x64)
+		o = msgp.AppendBool(o, z.DiskBound)
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Damaged"
+			o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Damaged)
+		}
+		// string "Replicas"
+		o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
+		o = msgp.AppendInt(o, z.Replicas)
+		// string "Budget"
+		o = append(o, 0xa6, 0x42, 0x75, 0x64, 0x67, 0x65, 0x74)
+		// map header, size 3
+		// string "Limit"
+		o = append(o, 0x83, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+		o = msgp.AppendInt64(o, z.Budget.Limit)
+		// string "Used"
+		o = append(o, 0xa4, 0x55, 0x73, 0x65, 0x64)
+		o = msgp.AppendInt64(o, z.Budget.Used)
+		// string "History"
+		o = append(o, 0xa7, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79)
+		o = msgp.AppendInt64(o, z.Budget.History)
+		// string "DiskReturning"
+		o = append(o, 0xad, 0x44, 0x69, 0x73, 0x6b, 0x52, 0x65, 0x74, 0x75, 0x72, 0x6e, 0x69, 0x6e, 0x67)
+		o = msgp.AppendInt64(o, z.DiskReturning)
+	}
 	return
 }
 
@@ -3679,6 +3725,12 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DiskBound")
 				return
 			}
+		case "Damaged":
+			z.Damaged, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Damaged")
+				return
+			}
 		case "Replicas":
 			z.Replicas, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -3746,7 +3798,7 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Load) Msgsize() (s int) {
-	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 14 + msgp.Int64Size
+	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 14 + msgp.Int64Size
 	return
 }
 
@@ -4675,40 +4727,44 @@ func (z RangeMap) Msgsize() (s int) {
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
-	if z.Err == nil {
+	if z.Removed == false {
 		zb0001Len--
 		zb0001Mask |= 0x1
 	}
-	if z.Created == false {
+	if z.Err == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.Export == nil {
+	if z.Created == false {
 		zb0001Len--
-		zb0001Mask |= 0x10
+		zb0001Mask |= 0x4
 	}
-	if z.Snapshot == nil {
+	if z.Export == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Schedule == nil {
+	if z.Snapshot == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Claims == nil {
+	if z.Schedule == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Early == false {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Answering == nil {
+	if z.Early == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Answering == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4716,6 +4772,11 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
 		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "Removed"
+			o = append(o, 0xa7, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Removed)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
 			// string "Err"
 			o = append(o, 0xa3, 0x45, 0x72, 0x72)
 			if z.Err == nil {
@@ -4728,7 +4789,7 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2) == 0 { // if not omitted
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
 			// string "Created"
 			o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Created)
@@ -4747,7 +4808,7 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Node")
 			return
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "Export"
 			o = append(o, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 			if z.Export == nil {
@@ -4760,7 +4821,7 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Snapshot"
 			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			if z.Snapshot == nil {
@@ -4773,7 +4834,7 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Schedule"
 			o = append(o, 0xa8, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			if z.Schedule == nil {
@@ -4786,7 +4847,7 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Claims"
 			o = append(o, 0xa6, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
@@ -4798,12 +4859,12 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Early"
 			o = append(o, 0xa5, 0x45, 0x61, 0x72, 0x6c, 0x79)
 			o = msgp.AppendBool(o, z.Early)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -4838,6 +4899,12 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
+		case "Removed":
+			z.Removed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Removed")
+				return
+			}
 		case "Err":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -4980,7 +5047,7 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Result) Msgsize() (s int) {
-	s = 1 + 4
+	s = 1 + 8 + msgp.BoolSize + 4
 	if z.Err == nil {
 		s += msgp.NilSize
 	} else {
@@ -5715,12 +5782,16 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
+	if z.Removed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
 	if z.DoubtTerm == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5768,10 +5839,22 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "LastNode")
 			return
 		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Removed"
+			o = append(o, 0xa7, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Removed)))
+			for za0002 := range z.Removed {
+				o, err = z.Removed[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Removed", za0002)
+					return
+				}
+			}
+		}
 		// string "LastKey"
 		o = append(o, 0xa7, 0x4c, 0x61, 0x73, 0x74, 0x4b, 0x65, 0x79)
 		o = msgp.AppendUint64(o, uint64(z.LastKey))
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "DoubtTerm"
 			o = append(o, 0xa9, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x54, 0x65, 0x72, 0x6d)
 			o = msgp.AppendUint64(o, z.DoubtTerm)
@@ -5851,15 +5934,34 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastNode")
 				return
 			}
+		case "Removed":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Removed")
+				return
+			}
+			if cap(z.Removed) >= int(zb0004) {
+				z.Removed = (z.Removed)[:zb0004]
+			} else {
+				z.Removed = make([]base.NodeID, zb0004)
+			}
+			for za0002 := range z.Removed {
+				bts, err = z.Removed[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Removed", za0002)
+					return
+				}
+			}
 		case "LastKey":
 			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LastKey")
 					return
 				}
-				z.LastKey = KeyID(zb0004)
+				z.LastKey = KeyID(zb0005)
 			}
 		case "DoubtTerm":
 			z.DoubtTerm, bts, err = msgp.ReadUint64Bytes(bts)
@@ -5885,7 +5987,11 @@ func (z *State) Msgsize() (s int) {
 	for za0001 := range z.Ranges {
 		s += z.Ranges[za0001].Msgsize()
 	}
-	s += 11 + msgp.Uint64Size + 9 + z.LastNode.Msgsize() + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size
+	s += 11 + msgp.Uint64Size + 9 + z.LastNode.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Removed {
+		s += z.Removed[za0002].Msgsize()
+	}
+	s += 8 + msgp.Uint64Size + 10 + msgp.Uint64Size
 	return
 }
 

@@ -43,10 +43,12 @@ type Command struct {
 	Answering   *Answering   `msg:",omitempty"`
 
 	// Join adds the node with this token, or changes its address.
-	Join   *Node       `msg:",omitempty"`
-	Drain  base.NodeID `msg:",omitempty"`
-	Forget base.NodeID `msg:",omitempty"`
-	Ranges []Range     `msg:",omitempty"`
+	Join    *Node       `msg:",omitempty"`
+	Drain   base.NodeID `msg:",omitempty"`
+	Forget  base.NodeID `msg:",omitempty"`
+	KeepOut bool        `msg:",omitempty"` // goes with Forget: a node that was removed is remembered as such, which older logs do not expect
+	Lose    base.NodeID `msg:",omitempty"` // its data is given up
+	Ranges  []Range     `msg:",omitempty"`
 }
 
 // FinishPin records what the ranges reported of an instant, and who will use it.
@@ -101,6 +103,7 @@ type CreateTable struct {
 
 // Result answers a command.
 type Result struct {
+	Removed  bool           `msg:",omitempty"` // an operator has removed Node
 	Err      *base.Error    `msg:",omitempty"`
 	Created  bool           `msg:",omitempty"`
 	TS       base.Timestamp `msg:",omitempty"`

@@ -36,6 +36,7 @@ type State struct {
 	Ranges     RangeMap
 	MapVersion MapVersion
 	LastNode   base.NodeID
+	Removed    []base.NodeID `msg:",omitempty"` // by an operator, and forgotten since
 	LastKey    KeyID
 	DoubtTerm  uint64 `msg:",omitempty"` // of the last [Doubt]
 }
@@ -158,7 +159,9 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 	case c.Drain != 0:
 		return m.drain(c.Drain)
 	case c.Forget != 0:
-		m.forget(c.Forget)
+		m.forget(c.Forget, c.KeepOut)
+	case c.Lose != 0:
+		m.lose(c.Lose)
 	case c.Ranges != nil:
 		m.updateRanges(c.Ranges...)
 	}

@@ -61,7 +61,7 @@ func (m *Machine) join(n Node) Result {
 		}
 		return Result{Node: known.ID}
 	}
-	// A new store at an old address means that the old store is gone, so there is no need to wait for it to return.
+	// A new store at an old address means that the old store is gone. The leader has checked that the cluster can spare it.
 	for i := range m.Catalog.Nodes {
 		if old := &m.Catalog.Nodes[i]; old.Addr == n.Addr {
 			old.Lost = true
@@ -93,9 +93,25 @@ func (m *Machine) Holds(id base.NodeID) bool {
 	return held || slices.ContainsFunc(m.Ranges, func(r Range) bool { _, on := r.Descriptor.On(id); return on })
 }
 
-func (m *Machine) forget(id base.NodeID) {
-	if !m.Holds(id) {
-		m.Catalog.Nodes = slices.DeleteFunc(m.Catalog.Nodes, func(n Node) bool { return n.ID == id && !n.Staying() })
+func (m *Machine) forget(id base.NodeID, keepOut bool) {
+	if m.Holds(id) {
+		return
+	}
+	if keepOut && m.WasRemoved(id) && !slices.Contains(m.Removed, id) {
+		m.Removed = append(m.Removed, id)
+	}
+	m.Catalog.Nodes = slices.DeleteFunc(m.Catalog.Nodes, func(n Node) bool { return n.ID == id && !n.Staying() })
+	m.changed()
+}
+
+// WasRemoved reports whether an operator has removed a node, which may still be draining.
+func (m *Machine) WasRemoved(id base.NodeID) bool {
+	return slices.Contains(m.Removed, id) || slices.ContainsFunc(m.Catalog.Nodes, func(n Node) bool { return n.ID == id && n.Draining })
+}
+
+func (m *Machine) lose(id base.NodeID) {
+	if n := find(m.Catalog.Nodes, func(n Node) bool { return n.ID == id }); n != nil {
+		n.Lost = true
 		m.changed()
 	}
 }

@@ -52,6 +52,14 @@ func (m *Map) ObservedBy(node base.NodeID) (observed []base.Descriptor) {
 	return observed
 }
 
+// Holds reports whether any range, or the meta group, is known to have a replica on a node.
+func (m *Map) Holds(node base.NodeID) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	on := func(r meta.Range) bool { _, on := r.Descriptor.On(node); return on }
+	return on(m.meta) || slices.ContainsFunc(m.ranges, on)
+}
+
 // Update enters the ranges that are newer than what the map has.
 func (m *Map) Update(news ...meta.Range) {
 	m.mu.Lock()

@@ -9,10 +9,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
-)
 
-// birthmark is the file by whose change time a node tells a copy of its folder from the original.
-const birthmark = "data/birthmark"
+	"github.com/quarrytide/tidemark/internal/server/folder"
+)
 
 // EmptyFolder deletes everything in a node's folder, which may be a mount point.
 func EmptyFolder(dir string) error {
@@ -24,14 +23,14 @@ func EmptyFolder(dir string) error {
 }
 
 // CopyFolder copies a node's files over those in another folder. Like a naive backup, it passes
-// over files that vanish meanwhile. It leaves a birthmark that is already there untouched.
+// over files that vanish meanwhile.
 func CopyFolder(to, from string) error {
 	return fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
 		target := filepath.Join(to, name)
 		if err == nil && entry.IsDir() {
 			return os.MkdirAll(target, 0o700)
 		}
-		if _, missing := os.Stat(target); err == nil && (name != birthmark || missing != nil) {
+		if err == nil {
 			var data []byte
 			if data, err = os.ReadFile(filepath.Join(from, name)); err == nil {
 				err = os.WriteFile(target, data, 0o600)
@@ -52,13 +51,17 @@ func Restore(dir, backup string) error {
 // RollBack returns a node's folder to an earlier copy in the way that a snapshot of the whole disk
 // would: nothing in the folder shows that it happened.
 func RollBack(dir, backup string) error {
-	err := fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || name == birthmark {
-			return err
-		}
-		return os.Remove(filepath.Join(dir, name))
-	})
-	return errors.Join(err, CopyFolder(dir, backup))
+	if err := Restore(dir, backup); err != nil {
+		return err
+	}
+	f, err := folder.Open(dir)
+	if err != nil {
+		return err
+	}
+	if err = f.Load(); err == nil {
+		err = f.AcceptCopy()
+	}
+	return errors.Join(err, f.Close())
 }
 
 // The files that [Corrupt] can damage.

@@ -2,11 +2,16 @@ package folder
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
@@ -16,7 +21,8 @@ func memberFolder(t *testing.T) *Folder {
 	f, err := Open(t.TempDir())
 	must.Do(err)
 	t.Cleanup(func() { f.lock.Close() })
-	must.Do(f.Load(), os.Mkdir(f.Data("log"), 0o700), os.Mkdir(f.Data("store"), 0o700), f.Update(func(id *Identity) {
+	must.Do(f.Load(), os.Mkdir(f.Data("log"), 0o700), os.WriteFile(f.Data("log", "0000000001.log"), nil, 0o600))
+	must.Do(os.Mkdir(f.Data("store"), 0o700), f.Update(func(id *Identity) {
 		id.Node, id.Members = 2, []meta.Node{{ID: 1, Addr: "one:1"}, {ID: 2, Addr: "two:2"}}
 	}))
 	return f
@@ -26,7 +32,8 @@ func TestADamagedFolderIsNeverTakenForANewOne(t *testing.T) {
 	for name, damage := range map[string]func(*Folder) error{
 		"no identity":      func(f *Folder) error { return os.Remove(f.Data("identity.json")) },
 		"half an identity": func(f *Folder) error { return os.Truncate(f.Data("identity.json"), 20) },
-		"no log":           func(f *Folder) error { return os.Remove(f.Data("log")) },
+		"no log":           func(f *Folder) error { return os.RemoveAll(f.Data("log")) },
+		"no log file":      func(f *Folder) error { return os.Remove(f.Data("log", "0000000001.log")) },
 		"no store":         func(f *Folder) error { return os.Remove(f.Data("store")) },
 		"condemned":        (*Folder).MarkDamaged,
 	} {
@@ -56,39 +63,87 @@ func TestAnEarlierFormatIsRaisedOnlyByMigrating(t *testing.T) {
 		must.Equal(t, "the format after loading and saving", want.Format, format)
 		must.Do(f.Migrate(), f.Load())
 		want.Format = 3
+		want.File, want.Checksum = f.Identity().File, f.Identity().Checksum
 		must.Equal(t, "the identity after migrating", f.Identity(), want)
 	}
 }
 
-func TestACopyIsNoticed(t *testing.T) {
+func TestNoFlippedBitChangesAnIdentity(t *testing.T) {
 	f := memberFolder(t)
-	if must.Do(f.Load()); f.IsCopy() {
-		t.Fatal("the original passes for a copy")
-	}
-	// File times are coarse, so the first copies may be as old as the original.
-	for range 10_000 {
-		copied := &Folder{dir: filepath.Join(t.TempDir(), "copy")}
-		if must.Do(os.CopyFS(copied.dir, os.DirFS(f.dir)), copied.Load()); copied.IsCopy() {
-			return
+	want, path := f.Identity(), f.Data("identity.json")
+	text := must.Get(os.ReadFile(path))
+	for bit := range 8 * len(text) {
+		flipped := slices.Clone(text)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		if got, err := f.decode(flipped); err == nil {
+			must.Equal(t, "the identity in "+string(flipped), got, want)
+		} else if !errors.Is(err, ErrDamaged) {
+			t.Fatalf("%s gave %v", flipped, err)
 		}
 	}
-	t.Fatal("a copy passes for the original")
 }
 
-func TestSetAsideDataStaysUntilTheClusterHasDoneWithIt(t *testing.T) {
+func TestACopyIsOneUntilItIsAccepted(t *testing.T) {
+	f := memberFolder(t)
+	copied := &Folder{dir: filepath.Join(t.TempDir(), "copy")}
+	must.Do(f.Load(), os.CopyFS(copied.dir, os.DirFS(f.dir)), copied.Load(), copied.Update(func(*Identity) {}), copied.Load())
+	must.Equal(t, "whether the original and the copy are copies", [2]bool{f.IsCopy(), copied.IsCopy()}, [2]bool{false, true})
+	must.Do(copied.AcceptCopy(), copied.Load())
+	must.Equal(t, "whether it is a copy once accepted", copied.IsCopy(), false)
+}
+
+func TestAnIdentityThatIsPutBackInPlaceIsACopy(t *testing.T) {
+	f := memberFolder(t)
+	backup := must.Get(os.ReadFile(f.Data("identity.json")))
+	must.Do(f.Update(func(*Identity) {}), os.WriteFile(f.Data("identity.json"), backup, 0o600), f.Load())
+	must.Equal(t, "whether it is a copy", f.IsCopy(), true)
+}
+
+func TestAChangeOfModeMakesNoCopy(t *testing.T) {
+	f := memberFolder(t)
+	time.Sleep(20 * time.Millisecond) // file times are coarse
+	for _, path := range must.Get(filepath.Glob(f.Data("*"))) {
+		must.Do(os.Chmod(path, 0o700))
+	}
+	must.Do(f.Load())
+	must.Equal(t, "whether it is a copy", f.IsCopy(), false)
+}
+
+func TestTheBirthmarkOfAnEarlierFormatStillCounts(t *testing.T) {
+	f := memberFolder(t)
+	var stat unix.Stat_t
+	must.Do(os.WriteFile(f.Data("birthmark"), nil, 0o600), unix.Stat(f.Data("birthmark"), &stat))
+	for mark, isCopy := range map[int64]bool{stat.Ctim.Nano(): false, 1: true} {
+		must.Do(os.WriteFile(f.Data("identity.json"), fmt.Appendf(nil, `{"format":2,"token":"T","node":2,"birthmark":%d}`, mark), 0o600))
+		must.Do(f.Load(), f.Migrate(), f.Load())
+		must.Equal(t, "whether it is a copy", f.IsCopy(), isCopy)
+	}
+}
+
+func TestGapsHoldOnlyWhatWasSkippedLately(t *testing.T) {
+	var g Gaps
+	for i := range uint64(keptGaps + 1) {
+		g = g.With(100*i+10, 100*i+100)
+	}
+	for seq, want := range map[uint64]bool{50: false, 110: false, 111: true, 199: true, 200: false, 205: false} {
+		must.Equal(t, fmt.Sprint("whether they hold ", seq), g.Hold(seq), want)
+	}
+}
+
+func TestSetAsideDataStaysUntilItIsSpent(t *testing.T) {
 	f := memberFolder(t)
 	old := f.Identity()
-	must.Do(f.MarkDamaged(), f.SetAside(), f.Load())
-	if id := f.Identity(); id.Node != 0 || id.Token == old.Token || !slices.Equal(id.Members, old.Members) || exists(f.Data("log")) {
+	must.Do(f.MarkDamaged(), f.MarkBadBlock(), f.SetAside(2), f.Load())
+	if id := f.Identity(); id.Node != 0 || id.Token == old.Token || !slices.Equal(id.Members, old.Members) || exists(f.Data("log")) || f.HasBadBlock() {
 		t.Fatalf("the new store is %+v", id)
 	}
 	for _, c := range []struct {
-		members []meta.Node
-		kept    int
-	}{{old.Members, 1}, {old.Members[:1], 0}} {
-		must.Do(f.Sweep(meta.NewView(meta.Catalog{Nodes: c.members})))
+		spent base.NodeID
+		kept  int
+	}{{1, 1}, {2, 0}} {
+		must.Do(f.Sweep(func(node base.NodeID) bool { return node == c.spent }))
 		if logs, _ := filepath.Glob(filepath.Join(f.dir, "set-aside-*", "log")); len(logs) != c.kept {
-			t.Fatalf("with the members %v, what is left is %v", c.members, logs)
+			t.Fatalf("with node %d spent, what is left is %v", c.spent, logs)
 		}
 	}
 }

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -71,9 +72,9 @@ func (z *guestRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 14
 	// string "Token"
-	o = append(o, 0x8a, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = append(o, 0x8e, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 	o = msgp.AppendString(o, z.Token)
 	// string "Cluster"
 	o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
@@ -119,6 +120,31 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Callers)))
 	for za0002 := range z.Callers {
 		o = msgp.AppendString(o, z.Callers[za0002])
+	}
+	// string "Seq"
+	o = append(o, 0xa3, 0x53, 0x65, 0x71)
+	o = msgp.AppendUint64(o, z.Seq)
+	// string "Gaps"
+	o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Gaps)))
+	for za0003 := range z.Gaps {
+		o = msgp.AppendArrayHeader(o, uint32(2))
+		for za0004 := range z.Gaps[za0003] {
+			o = msgp.AppendUint64(o, z.Gaps[za0003][za0004])
+		}
+	}
+	// string "Running"
+	o = append(o, 0xa7, 0x52, 0x75, 0x6e, 0x6e, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.Running)
+	// string "Empty"
+	o = append(o, 0xa5, 0x45, 0x6d, 0x70, 0x74, 0x79)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Empty)))
+	for za0005 := range z.Empty {
+		o, err = z.Empty[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Empty", za0005)
+			return
+		}
 	}
 	return
 }
@@ -227,6 +253,68 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Seq":
+			z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seq")
+				return
+			}
+		case "Gaps":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gaps")
+				return
+			}
+			if cap(z.Gaps) >= int(zb0004) {
+				z.Gaps = (z.Gaps)[:zb0004]
+			} else {
+				z.Gaps = make([][2]uint64, zb0004)
+			}
+			for za0003 := range z.Gaps {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gaps", za0003)
+					return
+				}
+				if zb0005 != uint32(2) {
+					err = msgp.ArrayError{Wanted: uint32(2), Got: zb0005}
+					return
+				}
+				for za0004 := range z.Gaps[za0003] {
+					z.Gaps[za0003][za0004], bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Gaps", za0003, za0004)
+						return
+					}
+				}
+			}
+		case "Running":
+			z.Running, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Running")
+				return
+			}
+		case "Empty":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Empty")
+				return
+			}
+			if cap(z.Empty) >= int(zb0006) {
+				z.Empty = (z.Empty)[:zb0006]
+			} else {
+				z.Empty = make([]base.NodeID, zb0006)
+			}
+			for za0005 := range z.Empty {
+				bts, err = z.Empty[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Empty", za0005)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -249,15 +337,19 @@ func (z *peerInfo) Msgsize() (s int) {
 	for za0002 := range z.Callers {
 		s += msgp.StringPrefixSize + len(z.Callers[za0002])
 	}
+	s += 4 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (len(z.Gaps) * (2 * (msgp.Uint64Size))) + 8 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
+	for za0005 := range z.Empty {
+		s += z.Empty[za0005].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *vouchQuestion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Cluster"
-	o = append(o, 0x84, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0x85, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Cluster)
 	// string "Node"
 	o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
@@ -272,6 +364,9 @@ func (z *vouchQuestion) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Moved"
 	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Moved)
+	// string "Objection"
+	o = append(o, 0xa9, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendString(o, z.Objection)
 	return
 }
 
@@ -317,6 +412,12 @@ func (z *vouchQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Moved")
 				return
 			}
+		case "Objection":
+			z.Objection, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Objection")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -331,6 +432,6 @@ func (z *vouchQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *vouchQuestion) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.BoolSize
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.Objection)
 	return
 }

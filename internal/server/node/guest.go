@@ -12,7 +12,9 @@ import (
 // A node that is not acting as a member cannot reach the meta leader. It has a member ask on its behalf.
 
 // guestMay reports whether a node that is no member may make a request.
-func guestMay(req *control.Request) bool { return req.Command != nil && req.Command.Join != nil }
+func guestMay(req *control.Request) bool {
+	return req.Command != nil && req.Command.Join != nil || req.Retire != nil
+}
 
 // askVia is [Node.askMeta] by way of the node at addr, which passes the request on only if it belongs to the cluster.
 func (n *Node) askVia(ctx context.Context, addr, cluster string, req *control.Request) (resp control.Response, err error) {

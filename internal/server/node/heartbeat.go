@@ -92,7 +92,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 		m.keeper.ReturnSurvey(hb.Survey)
 		return unheard
 	case resp.Briefing.Stranger:
-		n.leave(old)
+		n.leave(resp.Briefing.Removed)
 	}
 	if resp.Briefing.Clock != 0 {
 		n.clock.hear(resp.Briefing.Clock, boottime.Now()-sent)
@@ -173,8 +173,8 @@ func sameTables(a, b *meta.View) bool {
 }
 
 // leave handles the news that this store is no longer a member. It does not return.
-func (n *Node) leave(last *meta.View) {
-	if last == nil || last.Node(n.Self()) == nil || !last.Node(n.Self()).Draining {
+func (n *Node) leave(removed bool) {
+	if !removed {
 		n.fail(fmt.Errorf("%w: the cluster has given it up", folder.ErrDamaged))
 	}
 	n.Logger.Info("this node has been drained and removed")
@@ -190,6 +190,7 @@ func (n *Node) load(m *member) meta.Load {
 	load.ReadP99, load.BaselineP99, load.Crowded = room.ReadP99, room.BaselineP99, room.Crowded
 	load.ExportRate, load.CacheBytes = n.exports.WireRate(), n.exports.CacheBytes()
 	load.Started, load.Replicas = n.started.UnixMicro(), len(m.host.Replicas())
+	load.Damaged = n.damaged.Load()
 	load.Saturated, load.DiskBound = room.Saturated, room.DiskBound || load.DiskBound
 	if m.feed != nil { // only its cores limit an export node
 		load.Saturated = m.keeper.CoresSaturated()
@@ -208,9 +209,6 @@ func (n *Node) remember(view *meta.View) error {
 	members := n.book.Latest(view.Nodes)
 	if slices.Equal(id.Members, members) && epoch.Sub(id.Epoch).Abs() < time.Second/2 {
 		return nil
-	}
-	if err := n.folder.Sweep(view); err != nil {
-		return err
 	}
 	return n.folder.Update(func(id *folder.Identity) { id.Members, id.Epoch = members, epoch })
 }

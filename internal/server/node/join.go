@@ -44,12 +44,17 @@ func (n *Node) self() meta.Node {
 func (n *Node) join(ctx context.Context) error {
 	n.Logger.Info("waiting to join a cluster, or for the init command")
 	for {
-		known := n.folder.Identity().Members
+		known, pause := n.folder.Identity().Members, retryPause
 		answers := n.askPeers(ctx, sample(n.addresses(known), joinSample))
 		if addr, err := clusterToJoin(answers, known); err != nil {
 			n.Logger.Error("cannot tell which cluster to join", "error", err)
 		} else if t := answers[addr]; addr != "" {
-			if resp, err := n.askVia(ctx, addr, t.Cluster, &control.Request{Command: &meta.Command{Join: new(n.self())}}); err == nil {
+			resp, err := n.askVia(ctx, addr, t.Cluster, &control.Request{Command: &meta.Command{Join: new(n.self())}})
+			if base.CodeOf(err) == base.InUse {
+				n.Logger.Error("waiting to be let into the cluster", "error", err)
+				pause = refusalPause
+			}
+			if err == nil {
 				return n.folder.Update(func(id *folder.Identity) { id.Cluster, id.Node, id.Members = t.Cluster, resp.Result.Node, t.Members })
 			}
 		}
@@ -58,9 +63,14 @@ func (n *Node) join(ctx context.Context) error {
 			return ctx.Err()
 		case f := <-n.foundings:
 			return n.found(f)
-		case <-time.After(retryPause):
+		case <-time.After(pause):
 		}
 	}
+}
+
+// occupant returns the token of the store that answers at an address, or "".
+func (n *Node) occupant(ctx context.Context, addr string) string {
+	return n.askPeers(ctx, []string{addr})[addr].Token
 }
 
 // sample shuffles some addresses, and returns up to count of them.

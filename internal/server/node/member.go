@@ -46,7 +46,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	m := &member{node: n, steps: newStepTimes(n.metrics)}
 	nudged := make(chan struct{}, 1)
 	m.host, err = replica.Start(replica.Config{
-		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger, Clock: boottime.Now,
+		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger, Clock: boottime.Now, Damaged: n.damaged.Load(),
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
 		Open: openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail,
@@ -77,9 +77,10 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 
 	go n.meta.Lead(context.Background(), control.Config{
 		Host: m.host, Router: m.router, Cluster: m, Book: n.book, Logger: n.Logger,
-		MaxExports: n.MaxExports, DeadAfter: n.DeadAfter,
+		Occupant: n.occupant, MaxExports: n.MaxExports, DeadAfter: n.DeadAfter,
 	})
 	go n.heartbeatLoop(m)
+	go n.keepFolder(m)
 	m.keeper.Start()
 	return m, nil
 }

@@ -3,8 +3,8 @@
 //
 // Invariants:
 //   - A store takes part in no Raft group until its peers have vouched for it.
-//   - A store that is damaged, or has gone back in time, is set aside and never used again.
-//     The node carries on as a new member.
+//   - A store that has gone back in time, or whose log is damaged, is never used again.
+//   - A store is set aside only once the cluster has given it up. The node then carries on as a new member.
 //   - A node serves users only while it has heard from the meta leader lately.
 package node
 
@@ -13,13 +13,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,13 +86,16 @@ type Node struct {
 	bigFrames bigFrames
 	governor  *governor.Governor
 	callers   callers
+	objection objection
 
 	log       atomic.Pointer[raftlog.Log]
 	member    atomic.Pointer[member] // once it has joined
 	foundings chan founding
 	joined    chan struct{}
-	failing   sync.Mutex // the first fatal fault takes it, and never releases it
+	failing   sync.Mutex  // the first fatal fault takes it, and never releases it
+	damaged   atomic.Bool // it runs on a store with a bad block, until the cluster can spare that
 	quit      context.CancelFunc
+	quitting  <-chan struct{}
 }
 
 var errStarting = base.Errorf(base.Unavailable, "the node has not joined a cluster yet")
@@ -110,6 +111,7 @@ func Run(ctx context.Context, cfg Config) error {
 	n := &Node{Config: cfg, started: time.Now(), metrics: prometheus.NewRegistry(), foundings: make(chan founding), joined: make(chan struct{})}
 	ctx, n.quit = context.WithCancel(ctx)
 	defer n.quit()
+	n.quitting = ctx.Done()
 	reserveDescriptors()
 	var err error
 	if n.folder, err = folder.Open(cfg.Dir); err != nil {
@@ -159,7 +161,10 @@ func Run(ctx context.Context, cfg Config) error {
 		streams.Wait()
 	})
 	// The log has everything, so the checkpoint only shortens the next start. A full disk must not keep the node from stopping.
-	withoutWaitingPast(drainTime, func() { m.host.Checkpoint() })
+	withoutWaitingPast(drainTime, func() {
+		n.noteReached()
+		m.host.Checkpoint()
+	})
 	return nil
 }
 
@@ -213,10 +218,12 @@ func (n *Node) assemble() (err error) {
 func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 	db, err := n.openData(ctx)
 	if n.curedByRebuilding(err) {
-		n.Logger.Error("setting this node's data aside, and rejoining with none", "error", err)
-		if err = n.folder.SetAside(); err == nil {
+		if err = n.giveUpData(ctx, err); err == nil {
 			db, err = n.openData(ctx)
 		}
+	}
+	if errors.Is(err, replica.ErrForked) {
+		err = n.object(ctx, err)
 	}
 	if err == nil && n.folder.Identity().Node == 0 {
 		err = n.join(ctx)
@@ -229,31 +236,20 @@ func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 	return n.startMember(db)
 }
 
-// curedByRebuilding reports whether err is the fault of this node's data, and there is a peer to rebuild that from.
-func (n *Node) curedByRebuilding(err error) bool {
-	return untrustworthy(err) && n.hasPeer()
-}
-
-// hasPeer reports whether some other node may be a storage node.
-func (n *Node) hasPeer() bool {
-	members := n.folder.Identity().Members
-	exportNodes := meta.ExportNode.Among(members)
-	return slices.ContainsFunc(n.addresses(members), func(addr string) bool {
-		return addr != n.Addr && !slices.ContainsFunc(exportNodes, func(m meta.Node) bool { return m.Addr == addr })
-	})
-}
-
-func untrustworthy(err error) bool {
-	return errors.Is(err, folder.ErrDamaged) || errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, replica.ErrWentBack) || store.IsCorrupt(err)
-}
-
 func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	if err := n.folder.Load(); err != nil {
 		return nil, err
 	}
 	id := n.folder.Identity()
-	if id.Removed {
-		return nil, fmt.Errorf("this node was removed from its cluster: empty %s to add it again", n.Dir)
+	switch {
+	case id.Removed:
+		return nil, n.errRemoved()
+	case id.Objection != "":
+		return nil, replica.ErrForked
+	case n.folder.HasBadBlock():
+		if err := n.mindBadBlock(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if err := n.countMove(); err != nil {
 		return nil, err
@@ -281,6 +277,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	}
 	var db *store.Store
 	if err == nil {
+		n.beginRun()
 		db, err = store.Open(store.Config{
 			FS: vfs.Default, Dir: n.folder.Data("store"), MustExist: id.Node != 0, CacheBytes: n.Memory.Rows,
 			HistoryBytes: upkeep.UsableBytes(n.ExportDiskBytes), Logger: n.Logger, Fail: n.fail,
@@ -291,13 +288,6 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 		return nil, errors.Join(err, log.Close())
 	}
 	return db, nil
-}
-
-// fail stops the process. If its data is at fault it starts again, to be rebuilt from its peers.
-func (n *Node) fail(err error) {
-	n.failing.Lock()
-	n.Logger.Error("the node cannot go on", "error", err)
-	n.Die(n.curedByRebuilding(err) && n.folder.MarkDamaged() == nil)
 }
 
 // settleDiskLimits fills in the default limits. The default for the cache leaves room for rows on a disk that is already partly full.

@@ -13,6 +13,8 @@ type vouchQuestion struct {
 	Node    base.NodeID
 	Addr    string
 	Moved   bool // the cluster last knew it at another address
+	// Objection, if it is set, is the asker's proof that acknowledged writes are lost. It asks for nothing else.
+	Objection string
 }
 
 // guestRequest is a [control.Request] from a node that is no member, and the cluster that it is meant for.
@@ -33,4 +35,10 @@ type peerInfo struct {
 	Addr    string // that it advertises
 	Moves   uint32
 	Callers []string // where members that have moved have asked from, if the asker has moved too
+
+	// These let the asker check what it has seen of this node's log.
+	Seq     uint64
+	Gaps    [][2]uint64
+	Running bool          // it has been vouched for
+	Empty   []base.NodeID // members that it knows to be down, with no replica
 }

@@ -38,6 +38,9 @@ var errCutOff = base.Errorf(base.Unavailable, "the node has not heard from the m
 
 // View implements [api.Cluster].
 func (n *Node) View() (*meta.View, error) {
+	if err := n.objection.standing(); err != nil {
+		return nil, err
+	}
 	if int64(boottime.Now()) < n.briefing.goodTo.Load() {
 		return n.briefing.view.Load(), nil
 	}

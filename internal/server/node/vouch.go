@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -18,6 +19,8 @@ import (
 const (
 	vouchTime  = time.Second
 	retryPause = 100 * time.Millisecond
+	// refusalPause follows a refusal that only a change in the cluster can lift.
+	refusalPause = time.Second
 	// firstFormatWithOwnMarks is the first disk format whose nodes hear only their own cluster.
 	firstFormatWithOwnMarks = 3
 )
@@ -32,10 +35,12 @@ func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 	}
 	go func() {
 		id := n.folder.Identity()
+		n.heed(asker, id)
 		_, stale := n.View()
 		t := peerInfo{
 			Token: id.Token, Cluster: id.Cluster, Node: id.Node, Members: id.Members, Role: n.folder.Role(), Addr: n.Addr, Moves: id.Moves,
 			Serving: stale == nil, Seen: log.Witnessed(asker.Node), Callers: n.callers.note(asker, id.Cluster),
+			Seq: log.Seq(), Gaps: id.Gaps, Running: n.member.Load() != nil, Empty: id.Empty,
 		}
 		reply(statemachine.Encode(nil, &t), nil)
 	}()
@@ -48,7 +53,7 @@ func (n *Node) askPeers(ctx context.Context, addrs []string) map[string]peerInfo
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	id, answers := n.folder.Identity(), map[string]peerInfo{}
-	question := statemachine.Encode(nil, &vouchQuestion{id.Cluster, id.Node, n.Addr, hasMoved(id)})
+	question := statemachine.Encode(nil, &vouchQuestion{id.Cluster, id.Node, n.Addr, hasMoved(id), id.Objection})
 	for _, addr := range addrs {
 		asking.Go(func() {
 			var t peerInfo
@@ -72,9 +77,12 @@ func (n *Node) askPeers(ctx context.Context, addrs []string) map[string]peerInfo
 // acknowledged, so it must never act under its old name again.
 func (n *Node) proveCurrent(ctx context.Context) error {
 	id, seq, isCopy := n.folder.Identity(), n.log.Load().Seq(), n.folder.IsCopy()
+	if seq < id.Reached {
+		return fmt.Errorf("%w: its log had reached %d, and it ends at %d", replica.ErrWentBack, id.Reached, seq)
+	}
 	s := &search{cluster: id.Cluster, self: n.self(), members: slices.Clone(id.Members)}
 	for round := 1; ; round++ {
-		heard, serving := map[base.NodeID]bool{id.Node: true}, false
+		heard, serving, empty := map[base.NodeID]bool{id.Node: true}, false, slices.Clone(id.Empty)
 		answers := n.askPeers(ctx, n.addresses(meta.StorageNode.Among(s.members), s.leads()...))
 		fellows, settled, err := s.take(answers)
 		if err != nil {
@@ -85,14 +93,22 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 				continue
 			}
 			if t.Seen > seq {
-				return fmt.Errorf("%w: node %d saw its log reach %d, and it ends at %d", replica.ErrWentBack, t.Node, t.Seen, seq)
+				// Marked, because the witness may be down at the next start.
+				return errors.Join(fmt.Errorf("%w: node %d saw its log reach %d, and it ends at %d", replica.ErrWentBack, t.Node, t.Seen, seq), n.folder.MarkDamaged())
 			}
-			heard[t.Node], serving = true, serving || t.Serving
+			if seen := n.log.Load().Witnessed(t.Node); id.Role == meta.StorageNode {
+				if t.hasRunWithout(seen) {
+					return fmt.Errorf("%w: node %d has run on a disk that went back while node %d was down", replica.ErrForked, t.Node, id.Node)
+				}
+				settled = settled && seen <= t.Seq // or else that node is about to hear that it went back
+			}
+			heard[t.Node], serving, empty = true, serving || t.Serving, append(empty, t.Empty...)
 		}
+		witnesses := slices.DeleteFunc(slices.Clone(s.members), func(m meta.Node) bool { return !heard[m.ID] && slices.Contains(empty, m.ID) })
 		// Until all the nodes of a copied cluster are up, an original could pass for one that has not moved.
 		silent := slices.DeleteFunc(slices.Clone(n.Join), func(addr string) bool { _, answered := answers[addr]; return answered })
 		mayMix := isCopy && hasMoved(id) && len(silent) > 0
-		if settled && (serving || enoughWitnesses(s.members, heard, isCopy) && !mayMix) {
+		if settled && (serving || enoughWitnesses(witnesses, heard, isCopy) && !mayMix) {
 			if err := n.saveMembers(s.members); err != nil {
 				return err
 			}

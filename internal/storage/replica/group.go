@@ -132,10 +132,27 @@ func (g *group) receive(m *message) {
 // A heartbeat's commit index never exceeds what its addressee has acknowledged.
 func (g *group) checkLog(m *message) {
 	if m.Type != raftpb.MsgHeartbeat {
+		g.checkLeader(m)
 		return
 	}
 	if last, _ := g.log.LastIndex(); m.Commit > last {
 		g.host.Fail(fmt.Errorf("%w: range %d ends at entry %d, not %d", ErrWentBack, g.rangeID, last, m.Commit))
+	}
+}
+
+// checkLeader stops the node if the leader has another entry in the place of a committed one.
+// Only voters that forgot entries can have elected it. Raft would answer as if the two logs matched.
+func (g *group) checkLeader(m *message) {
+	if m.Index >= g.hard.Commit {
+		return
+	}
+	committed := max(g.appliedIndex, g.log.HardState().Commit) // the log may still have stale entries beyond that
+	index, theirs := m.Index, m.LogTerm
+	for i := 0; i < len(m.Entries) && m.Entries[i].Index <= committed; i++ {
+		index, theirs = m.Entries[i].Index, m.Entries[i].Term
+	}
+	if mine, err := g.log.Term(index); err == nil && index <= committed && mine != theirs && mine != 0 && theirs != 0 {
+		g.host.Fail(fmt.Errorf("%w: node %d leads range %d without its committed entry %d", ErrForked, base.ReplicaID(m.From).Node(), g.rangeID, index))
 	}
 }
 

@@ -41,6 +41,8 @@ var (
 	ErrTooLarge = errors.New("the command is too large to replicate")
 	// ErrWentBack means that this node has lost something that it once acknowledged.
 	ErrWentBack = errors.New("this node's data is older than what it has told its peers")
+	// ErrForked means that a range has gone on without entries which this node knows to be committed.
+	ErrForked = errors.New("the cluster has gone on without writes that it had acknowledged")
 )
 
 // Network is how a host reaches its peers.
@@ -70,6 +72,8 @@ type Config struct {
 	LogBytes int64
 	// Memory sizes the write buffers, and bounds the entries that are held in memory.
 	Memory memory.Scale
+	// Damaged says that a part of the store cannot be read. The replicas then vote and log, but give way to any other leader, and serve no scan.
+	Damaged bool
 	// Open restores a state machine.
 	Open func(id base.RangeID, state []byte, store statemachine.Store) (statemachine.Machine, error)
 	// Changed is told when a leader here may have something new to report. It must not block.
@@ -100,7 +104,7 @@ type Host struct {
 	receiving    atomic.Int32  // snapshots
 	stateBytes   atomic.Uint64 // saved since the start
 	seeding      sync.Mutex    // held while sending an observer its snapshot
-	leaving      atomic.Bool   // the node is shutting down, and wants no leadership
+	leaving      atomic.Bool   // the node is shutting down or damaged, and wants no leadership
 
 	lifecycle sync.Mutex // held to add or remove a replica, other than by a split
 	mu        sync.RWMutex
@@ -125,6 +129,7 @@ func Start(cfg Config) (*Host, error) {
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.proposals.Store(rand.Uint64()) // so that commands from before a restart match nothing
+	h.leaving.Store(cfg.Damaged)
 	h.raft.init(h)
 	h.writer.init(h)
 

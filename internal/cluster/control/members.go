@@ -1,0 +1,139 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/placement"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// A member that is marked as lost never votes again. So none is, unless the cluster can spare it or an operator has given it up.
+
+// join admits a store, or records a member's new address. A new store takes the place of any member at its address.
+func (l *Leader) join(ctx context.Context, n *meta.Node) (meta.Result, error) {
+	members := l.members()
+	known := slices.IndexFunc(members, func(m meta.Node) bool { return m.Token == n.Token })
+	if (known < 0 || members[known].Addr != n.Addr) && l.Occupant(ctx, n.Addr) != n.Token {
+		return meta.Result{Err: base.Errorf(base.InUse, "the cluster does not reach this node at %s, so check its --advertise: that may name another machine", n.Addr)}, nil
+	}
+	command := &meta.Command{Join: n}
+	displaced := slices.DeleteFunc(members, func(m meta.Node) bool { return known >= 0 || m.Lost || m.Addr != n.Addr })
+	if len(displaced) == 0 {
+		return l.command(ctx, command)
+	}
+	return l.giveUp(ctx, command, displaced...)
+}
+
+// retire marks a member as lost at its own request.
+func (l *Leader) retire(ctx context.Context, r Retirement) (result meta.Result, err error) {
+	members := l.members()
+	i := slices.IndexFunc(members, func(m meta.Node) bool { return m.ID == r.Node || r.Node == 0 && m.Addr == r.Addr && !m.Lost })
+	if i >= 0 && !members[i].Lost {
+		m := members[i]
+		if itself := r.Running && r.Addr == m.Addr; !itself && l.Occupant(ctx, m.Addr) == m.Token {
+			return meta.Result{Err: base.Errorf(base.InUse, "node %d is running at %s from another folder, so empty this one", m.ID, m.Addr)}, nil
+		}
+		r.Node = m.ID
+		result, err = l.giveUp(ctx, &meta.Command{Lose: m.ID}, m)
+	}
+	result.Node = r.Node
+	l.inspect(func(m *meta.Machine) { result.Removed = m.WasRemoved(r.Node) })
+	return result, err
+}
+
+// giveUp applies a command that marks some members as lost, unless one of them is needed.
+func (l *Leader) giveUp(ctx context.Context, c *meta.Command, members ...meta.Node) (meta.Result, error) {
+	since, hopeful := l.callRoll(ctx, members[0].ID), l.mayAnswer(members)
+	l.losing.Lock()
+	defer l.losing.Unlock()
+	for _, m := range members {
+		if refusal := l.objectToLoss(m.ID, since); refusal != nil && hopeful[m.ID] {
+			return meta.Result{Err: refusal}, nil
+		}
+	}
+	return l.command(ctx, c)
+}
+
+// callRoll asks for heartbeats, and waits a while for enough of them to spare a node. It returns when it began.
+// Earlier heartbeats prove too little, because nodes often fail together.
+func (l *Leader) callRoll(ctx context.Context, node base.NodeID) (since time.Time) {
+	l.mu.Lock()
+	since = l.presence.now()
+	l.mu.Unlock()
+	l.requestHeartbeats()
+	ctx, cancel := context.WithTimeout(ctx, downAfter)
+	defer cancel()
+	for l.objectToLoss(node, since) != nil && wait.For(ctx, placeEvery) == nil {
+		continue
+	}
+	return since
+}
+
+// objectToLoss says why a node cannot be spared, if it cannot. Without it, each of its ranges needs a majority
+// of voters that have been heard from since some time, and among those one whose store can be copied.
+func (l *Leader) objectToLoss(node base.NodeID, since time.Time) *base.Error {
+	s := l.situation()
+	working, sound := map[base.NodeID]bool{}, map[base.NodeID]bool{}
+	l.mu.Lock()
+	for _, n := range s.storage {
+		if r := l.nodes[n.ID]; r != nil && n.ID != node && !n.Lost && !r.heard.Before(since) {
+			working[n.ID], sound[n.ID] = true, !r.load.Damaged
+		}
+	}
+	l.mu.Unlock()
+
+	needy, wanted := 0, []base.NodeID(nil)
+	for _, r := range s.ranges {
+		if _, member := r.Descriptor.On(node); !member {
+			continue
+		}
+		voters, left := countVoters(r.Descriptor, working)
+		if _, sources := countVoters(r.Descriptor, sound); left > voters/2 && sources > 0 {
+			continue
+		}
+		needy++
+		for _, other := range r.Descriptor.Replicas {
+			if id := other.ID.Node(); id != node && !sound[id] && !slices.Contains(wanted, id) {
+				wanted = append(wanted, id)
+			}
+		}
+	}
+	if needy == 0 {
+		return nil
+	}
+	slices.Sort(wanted)
+	return base.Errorf(base.InUse, "the cluster cannot spare the data of node %d: %d ranges need it, since the nodes %v are down or damaged. "+
+		"Start those nodes, or this one, with their data. If that is gone for good, 'tidemark nodes remove %d' gives the ranges up", node, needy, wanted, node)
+}
+
+// forgettings returns the commands that take out of the catalog the members which are leaving, and hold nothing.
+// The range map may lag, so a move under way counts too, and a storage node that is up must itself say that it is empty.
+func (l *Leader) forgettings() (commands []meta.Command) {
+	var leavers []meta.Node
+	l.inspect(func(m *meta.Machine) {
+		leavers = slices.DeleteFunc(slices.Clone(m.Catalog.Nodes), func(n meta.Node) bool { return n.Staying() || m.Holds(n.ID) })
+	})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range leavers {
+		r := l.nodes[n.ID]
+		if holds := n.Role == meta.StorageNode && l.up(n) && (r == nil || r.load.Replicas > 0); !holds && !l.isMovingTo(n.ID) {
+			commands = append(commands, meta.Command{Forget: n.ID, KeepOut: true})
+		}
+	}
+	return commands
+}
+
+// isMovingTo reports whether a move under way gives a node a replica. The caller holds l.mu.
+func (l *Leader) isMovingTo(node base.NodeID) bool {
+	for _, r := range l.ranges {
+		if r.moving != nil && slices.ContainsFunc(r.moving.Steps(), func(s placement.Step) bool { return s.Add == node }) {
+			return true
+		}
+	}
+	return false
+}

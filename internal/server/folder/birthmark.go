@@ -1,0 +1,36 @@
+package folder
+
+import "golang.org/x/sys/unix"
+
+// birthmark tells a file from its copies. A rename, or a change of its owner or mode, leaves it as it is.
+type birthmark struct {
+	Inode uint64 `json:"inode"`
+	Born  int64  `json:"born,omitempty"` // in Unix nanoseconds; zero if the file system does not keep it
+}
+
+// detectCopy compares the identity that has just been read with the files. The caller holds f.mu.
+func (f *Folder) detectCopy() (bool, error) {
+	if f.identity.File == (birthmark{}) {
+		var stat unix.Stat_t
+		original := unix.Stat(f.Data("birthmark"), &stat) == nil && stat.Ctim.Nano() == f.identity.Birthmark
+		return !original, nil
+	}
+	mark, err := birthmarkOf(f.Data(identityName))
+	return mark != f.identity.File, err
+}
+
+// IsCopy reports whether the data was copied here. The converse does not follow:
+// a snapshot of the whole disk looks like the original.
+func (f *Folder) IsCopy() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.copied
+}
+
+// AcceptCopy makes copied data count as the original from now on.
+func (f *Folder) AcceptCopy() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.copied = false
+	return f.write(f.identity)
+}

@@ -1,0 +1,132 @@
+package folder
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+const (
+	identityName = "identity.json"
+	// firstFormatWithChecksum is the first in which an identity must have one.
+	firstFormatWithChecksum = 3
+	keptGaps                = 64
+)
+
+// Identity says which node a store belongs to, and holds what the node needs to find its cluster again.
+type Identity struct {
+	Format  int         `json:"format"`
+	Token   string      `json:"token"`
+	Cluster string      `json:"cluster,omitempty"`
+	Node    base.NodeID `json:"node,omitempty"` // zero until it has joined
+	Members []meta.Node `json:"members,omitempty"`
+
+	Role meta.NodeRole `json:"role,omitempty"`
+	// Addr is where the node last started, and Moves is how often that has changed since it joined.
+	Addr  string `json:"addr,omitempty"`
+	Moves uint32 `json:"moves,omitempty"`
+	// Epoch is when the cluster's clock began, by this machine's wall clock.
+	Epoch   time.Time `json:"epoch,omitzero"`
+	Removed bool      `json:"removed,omitempty"`
+	// Genesis is the first state of the meta group, until its founder has stored that.
+	Genesis []byte `json:"genesis,omitempty"`
+
+	// Empty lists the members that were down and held no replica. A start does not wait for them.
+	Empty []base.NodeID `json:"empty,omitempty"`
+
+	// Reached is a Seq that the log has reached, so that a log which goes back by itself is noticed.
+	Reached uint64 `json:"reached,omitempty"`
+	Gaps    Gaps   `json:"gaps,omitempty"`
+	// Objection, if it is set, is this store's proof that the cluster has gone on without acknowledged writes.
+	Objection string `json:"objection,omitempty"`
+
+	// File is the file that this identity was saved in. Each save makes a new one, so one that was copied, or put back, names another.
+	File birthmark `json:"file,omitzero"`
+	// Birthmark did that job in formats 1 and 2. It is the change time of a file that is never written again.
+	Birthmark int64  `json:"birthmark,omitempty"`
+	Checksum  uint32 `json:"checksum,omitempty"`
+}
+
+// Gaps lists the Seqs that the log skipped at its latest starts, each as the one before and the one after.
+// A peer that saw a Seq in a gap saw a run which the log has forgotten, however far the log has come since.
+type Gaps [][2]uint64
+
+// Hold reports whether a Seq was skipped.
+func (g Gaps) Hold(seq uint64) bool {
+	return slices.ContainsFunc(g, func(gap [2]uint64) bool { return gap[0] < seq && seq < gap[1] })
+}
+
+// With returns a new list that ends with one more gap.
+func (g Gaps) With(before, after uint64) Gaps {
+	return append(slices.Clone(g[max(len(g)+1-keptGaps, 0):]), [2]uint64{before, after})
+}
+
+// checksumOf covers every field of an identity's text, known or not, but for the epoch, which is only ever taken for a guess.
+func checksumOf(text []byte) (uint32, error) {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(text, &fields); err != nil {
+		return 0, err
+	}
+	delete(fields, "checksum")
+	delete(fields, "epoch")
+	plain, err := json.Marshal(fields) // which sorts them, and drops spaces
+	return crc32.ChecksumIEEE(plain), err
+}
+
+// read returns the saved identity, or none at all if a part of it is doubtful.
+func (f *Folder) read() (Identity, error) {
+	text, err := os.ReadFile(f.Data(identityName))
+	if err != nil {
+		return Identity{}, err
+	}
+	return f.decode(text)
+}
+
+func (f *Folder) decode(text []byte) (Identity, error) {
+	var id Identity
+	sum, err := checksumOf(text)
+	switch err = errors.Join(err, json.Unmarshal(text, &id)); {
+	case err != nil:
+		return Identity{}, fmt.Errorf("%w: %s: %w", ErrDamaged, identityName, err)
+	case id.Checksum != sum && (id.Checksum != 0 || id.Format == firstFormatWithChecksum || id.File != birthmark{}):
+		return Identity{}, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, identityName)
+	case id.Format < oldestDiskFormat || id.Format > diskFormat:
+		return Identity{}, fmt.Errorf("%s has disk format %d, and this release reads formats %d to %d", f.dir, id.Format, oldestDiskFormat, diskFormat)
+	}
+	return id, nil
+}
+
+// write saves an identity. The caller holds f.mu.
+func (f *Folder) write(id Identity) error {
+	draft := f.Data(identityName + ".new")
+	var text []byte
+	for _, step := range []func() error{
+		func() error { return os.WriteFile(draft, nil, 0o600) },
+		func() (err error) {
+			if !f.copied { // a copy stays one until it is accepted
+				id.File, err = birthmarkOf(draft)
+			}
+			return err
+		},
+		func() (err error) { text, err = json.Marshal(id); return err },
+		func() (err error) { id.Checksum, err = checksumOf(text); return err },
+		func() (err error) { text, err = json.MarshalIndent(id, "", "  "); return err },
+		func() error { return os.WriteFile(draft, text, 0o600) },
+		func() error { return syncPath(draft) },
+		func() error { return os.Rename(draft, f.Data(identityName)) },
+		func() error { return syncPath(f.Data()) },
+	} {
+		if err := step(); err != nil {
+			return fmt.Errorf("save the node's identity: %w", err)
+		}
+	}
+	f.identity = id
+	return nil
+}

@@ -1,0 +1,138 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// firstRetireTime bounds how long a node with a bad block withholds its votes while it asks to be given up.
+const firstRetireTime = 3 * time.Second
+
+var errBadBlock = fmt.Errorf("%w: a part of its store cannot be read", folder.ErrDamaged)
+
+func untrustworthy(err error) bool {
+	return errors.Is(err, folder.ErrDamaged) || errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, replica.ErrWentBack) || store.IsCorrupt(err)
+}
+
+// curedByRebuilding reports whether err is the fault of this node's data, and there may be a peer to rebuild that from.
+func (n *Node) curedByRebuilding(err error) bool {
+	return untrustworthy(err) && n.hasPeer()
+}
+
+// hasPeer reports whether some other node may be a storage node. Addresses count only if the members are unknown, since one machine has many.
+func (n *Node) hasPeer() bool {
+	id := n.folder.Identity()
+	if len(id.Members) == 0 {
+		return slices.ContainsFunc(n.Join, func(addr string) bool { return addr != n.Addr })
+	}
+	return slices.ContainsFunc(meta.StorageNode.Among(id.Members), func(m meta.Node) bool { return m.ID != id.Node && !m.Lost })
+}
+
+func (n *Node) errRemoved() error {
+	return fmt.Errorf("this node was removed from its cluster: empty %s to add it again", n.Dir)
+}
+
+// fail stops the process. If its data is at fault it starts again, to be rebuilt from its peers.
+func (n *Node) fail(err error) {
+	if n.damaged.Load() && store.IsCorrupt(err) {
+		n.abandonWork(err)
+	}
+	n.failing.Lock()
+	n.Logger.Error("the node cannot go on", "error", err)
+	switch {
+	case errors.Is(err, replica.ErrForked):
+		n.Die(n.recordObjection(err) == nil)
+	case !n.curedByRebuilding(err):
+		n.Die(false)
+	case store.IsCorrupt(err):
+		n.Die(n.folder.MarkBadBlock() == nil)
+	default:
+		n.Die(n.folder.MarkDamaged() == nil)
+	}
+}
+
+// abandonWork holds up the one goroutine that has met a bad block, for as long as the process lasts.
+// Nothing can unwind from there, and the node's votes and its log, which do not read the store, are still needed.
+func (n *Node) abandonWork(err error) {
+	n.Logger.Error("some work waits until this node is rebuilt", "error", err)
+	<-n.quitting
+	time.Sleep(handOverTime + 3*drainTime) // by when the process has ended, unless this is the goroutine that would end it
+	n.Die(false)
+}
+
+// mindBadBlock returns an error if the cluster has given the store up. Otherwise the node must run on it, and goes on asking.
+func (n *Node) mindBadBlock(ctx context.Context) error {
+	first, cancel := context.WithTimeout(ctx, firstRetireTime)
+	defer cancel()
+	if _, err := n.askToRetire(first); err == nil {
+		return errBadBlock
+	}
+	n.damaged.Store(true)
+	go func() {
+		if _, err := n.retire(ctx, errBadBlock); err == nil {
+			n.fail(errBadBlock)
+		}
+	}()
+	return nil
+}
+
+// giveUpData sets the data aside, once the cluster has done with it.
+func (n *Node) giveUpData(ctx context.Context, cause error) error {
+	if n.damaged.Load() { // it is asking already, and starts again when it may
+		n.Logger.Error("this node cannot run on its data", "error", cause)
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	var given meta.Result
+	var err error
+	if id := n.folder.Identity(); id.Node != 0 || id.Token == "" { // a store that has yet to join holds nothing
+		given, err = n.retire(ctx, cause)
+	}
+	switch {
+	case err != nil:
+		return err
+	case given.Removed:
+		return n.errRemoved()
+	}
+	n.Logger.Error("setting this node's data aside, and rejoining with none", "error", cause)
+	return n.folder.SetAside(given.Node)
+}
+
+// retire asks until the cluster has given this store up, or ctx ends.
+func (n *Node) retire(ctx context.Context, cause error) (meta.Result, error) {
+	for {
+		result, err := n.askToRetire(ctx)
+		if err == nil || ctx.Err() != nil {
+			return result, err
+		}
+		n.Logger.Error("keeping this node's data in place until the cluster can spare it", "fault", cause, "error", err)
+		if err := wait.For(ctx, refusalPause); err != nil {
+			return result, err
+		}
+	}
+}
+
+func (n *Node) askToRetire(ctx context.Context) (meta.Result, error) {
+	id := n.folder.Identity()
+	answers := n.askPeers(ctx, sample(n.addresses(id.Members), joinSample))
+	addr, err := clusterToJoin(answers, id.Members)
+	if addr == "" {
+		return meta.Result{}, cmp.Or[error](err, base.Errorf(base.Unavailable, "no other node of the cluster answers"))
+	}
+	retirement := &control.Retirement{Node: id.Node, Addr: n.Addr, Running: n.log.Load() != nil}
+	resp, err := n.askVia(ctx, addr, cmp.Or(id.Cluster, answers[addr].Cluster), &control.Request{Retire: retirement})
+	return resp.Result, err
+}

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/system/boottime"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// An image of a whole disk looks like an honest restart for as long as every witness of its later writes is down. The cluster
+// may then go on without those writes. A witness that returns keeps its data as it is, and has the other nodes stop serving.
+
+// objectionTime is how long a node heeds an objection that is not repeated.
+const objectionTime = 10 * time.Second
+
+// beginRun moves the log's Seq up to the time of day, and records the gap. Any run that the log has forgotten
+// lies in that gap. A wrong clock can only hide such a run. A full disk must not keep the node from starting.
+func (n *Node) beginRun() {
+	if n.folder.Identity().Node == 0 {
+		return
+	}
+	log := n.log.Load()
+	before := log.Seq()
+	after := max(before+1, uint64(max(time.Now().UnixMicro(), 0)))
+	err := errors.Join(log.Migrate(), log.Skip(after))
+	if log.Seq() == after {
+		err = errors.Join(err, n.folder.Update(func(id *folder.Identity) { id.Reached, id.Gaps = after, id.Gaps.With(before, after) }))
+	}
+	if err != nil {
+		n.Logger.Warn("could not record this start", "error", err)
+	}
+}
+
+// hasRunWithout reports whether a peer has acted as a member since it forgot a Seq that its log was seen to reach.
+func (t peerInfo) hasRunWithout(seen uint64) bool {
+	return folder.Gaps(t.Gaps).Hold(seen) || t.Running && seen > t.Seq
+}
+
+// recordObjection keeps the proof of a fork, since the node that went back may be down at the next start.
+func (n *Node) recordObjection(proof error) error {
+	if n.folder.Identity().Objection != "" {
+		return nil
+	}
+	return n.folder.Update(func(id *folder.Identity) { id.Objection = proof.Error() })
+}
+
+// object tells the other members of a fork again and again, until ctx ends.
+func (n *Node) object(ctx context.Context, proof error) error {
+	if err := n.recordObjection(proof); err != nil {
+		return errors.Join(proof, err)
+	}
+	id := n.folder.Identity()
+	for {
+		n.heed(vouchQuestion{Cluster: id.Cluster, Node: id.Node, Objection: id.Objection}, id)
+		n.askPeers(ctx, n.addresses(id.Members))
+		if err := wait.For(ctx, refusalPause); err != nil {
+			return err
+		}
+	}
+}
+
+// heed takes in the objection of a member that the cluster has not given up, if it has one.
+func (n *Node) heed(q vouchQuestion, id folder.Identity) {
+	if q.Objection == "" || q.Cluster != id.Cluster || !slices.ContainsFunc(id.Members, func(m meta.Node) bool { return m.ID == q.Node && !m.Lost }) {
+		return
+	}
+	err := base.Errorf(base.Unavailable, "%s. Node %d still has them, and keeps the cluster from serving until an operator stops that node", q.Objection, q.Node)
+	n.Logger.Error("acknowledged writes are missing", "error", err)
+	n.objection.last.Store(&heededObjection{err, boottime.Now() + objectionTime})
+}
+
+// objection is the last that this node has heard.
+type objection struct {
+	last atomic.Pointer[heededObjection]
+}
+
+type heededObjection struct {
+	err   error
+	until time.Duration // on [boottime.Now]
+}
+
+// standing returns why the node must not serve, or nil.
+func (o *objection) standing() error {
+	if last := o.last.Load(); last != nil && boottime.Now() < last.until {
+		return last.err
+	}
+	return nil
+}
