@@ -101,7 +101,7 @@ func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
 	for _, n := range members {
 		r := l.nodes[n.ID]
 		nodes = append(nodes, placement.Node{
-			ID: n.ID, Up: r != nil && l.up(n), Leaving: l.leaving(n), Full: r != nil && PressureOf(r.load) >= NoNewPins,
+			ID: n.ID, Up: r != nil && l.up(n), Leaving: l.leaving(n), Full: r != nil && (PressureOf(r.load) >= NoNewPins || r.load.Damaged),
 		})
 	}
 	return nodes
@@ -155,7 +155,7 @@ func (l *Leader) carryOut(move placement.Move, report *rangeReport) {
 	var err error
 	var leader base.NodeID
 	for _, step := range move.Steps() {
-		after, err = l.Router.ChangeMembers(l.ctx, move.Range, route.Members{Add: step.Add, Remove: step.Remove, Lead: step.Lead, Observer: step.Observer})
+		after, err = l.Router.ChangeMembers(l.ctx, move.Range, route.Members{Add: step.Add, Remove: cmp.Or(step.Remove, step.Replacing), Lead: step.Lead, Observer: step.Observer})
 		if err != nil {
 			break
 		}

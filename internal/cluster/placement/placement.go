@@ -16,7 +16,7 @@ type Node struct {
 	ID      base.NodeID
 	Up      bool
 	Leaving bool // draining, lost, or down for too long: its replicas must be rebuilt elsewhere
-	Full    bool // too short of disk to take more
+	Full    bool // too short of disk to take more, or damaged
 }
 
 // takes reports whether the node may be given more.
@@ -42,15 +42,19 @@ type Move struct {
 	Observer          *base.NodeID // the new one, or zero for none
 }
 
-// Step is a part of a move. Exactly one field is set.
+// Step is a part of a move. Exactly one field is set, but for Replacing, which goes with Add.
 type Step struct {
 	Add, Remove, Lead base.NodeID
+	Replacing         base.NodeID // goes before the newcomer may vote, if it does not work
 	Observer          *base.NodeID
 }
 
-// Steps returns the move's steps in order. During them the range never has too few replicas, and has at most one too many.
+// Steps returns the move's steps in order. During them the range never has too few working replicas, and has at most one too many.
 func (m Move) Steps() []Step {
-	steps := []Step{{Add: m.Add}, {Remove: m.Remove}, {Lead: m.Lead}, {Observer: m.Observer}}
+	steps := []Step{{}, {Remove: m.Remove}, {Lead: m.Lead}, {Observer: m.Observer}}
+	if m.Add != 0 {
+		steps[0] = Step{Add: m.Add, Replacing: m.Remove}
+	}
 	leavers := slices.DeleteFunc(slices.Clone(m.Range.Replicas), func(r base.Replica) bool { return slices.Contains(m.Set, r.ID.Node()) })
 	for i, node := range m.Set {
 		_, present := m.Range.On(node)

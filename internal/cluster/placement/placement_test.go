@@ -338,3 +338,13 @@ func TestANodeTakesItsLoadInSteps(t *testing.T) {
 		}
 	}
 }
+
+func TestOfTwoLeaversTheOneThatIsDownGoesFirst(t *testing.T) {
+	for _, down := range []base.NodeID{2, 3} {
+		c := newCluster(t, 5, 1)
+		c.nodes[1].Leaving, c.nodes[2].Leaving, c.nodes[down-1].Up = true, true, false
+		if got, want := Plan(c.nodes, c.ranges)[0].Steps(), []Step{{Add: 4, Replacing: down}, {Remove: down}}; !slices.Equal(got, want) {
+			t.Errorf("the steps are %+v, want %+v", got, want)
+		}
+	}
+}

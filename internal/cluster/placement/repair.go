@@ -17,7 +17,7 @@ func (p *planner) repair(r Range) (Move, bool) {
 			learner = node
 		case p.staying(node):
 			sound = append(sound, node)
-		default:
+		case leaving == 0 || !p.nodes[node].Up: // one that is up is still of use to the quorum
 			leaving = node
 		}
 	}

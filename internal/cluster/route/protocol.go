@@ -48,7 +48,8 @@ type response struct {
 	Hint   *meta.Range
 }
 
-// Members asks a range's leader for one change. Exactly one field besides Range is set.
+// Members asks a range's leader for one change. Exactly one field besides Range is set, except that
+// Remove may go with Add, to name the member that the newcomer replaces.
 type Members struct {
 	Range             base.RangeID
 	Add, Remove, Lead base.NodeID

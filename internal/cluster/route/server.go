@@ -184,7 +184,7 @@ func serveMembers(rep *replica.Replica, body []byte) error {
 	case rep.Descriptor().ID != m.Range:
 		return errors.New("the key belongs to another range")
 	case m.Add != 0:
-		return rep.AddVoter(ctx, m.Add)
+		return rep.AddVoter(ctx, m.Add, m.Remove)
 	case m.Remove != 0:
 		return rep.RemoveMember(ctx, m.Remove)
 	case m.Observer != nil:

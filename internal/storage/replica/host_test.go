@@ -146,7 +146,7 @@ func TestAReplicaThatMissedASplitAndTheLogCatchesUpBySnapshot(t *testing.T) {
 // move gives firstRange a replica on one node, and deletes the one on another.
 func (r *rig) move(leader *Replica, from, to base.NodeID) {
 	r.t.Helper()
-	r.check(leader.AddVoter(r.t.Context(), to))
+	r.check(leader.AddVoter(r.t.Context(), to, from))
 	time.Sleep(2 * tick)
 	r.check(leader.RemoveMember(r.t.Context(), from))
 	synctest.Wait()

@@ -27,10 +27,15 @@ const (
 var errChanged = errors.New("the range changed meanwhile")
 
 // AddVoter gives the range a replica on a node. It returns once that has caught up and may vote.
-func (r *Replica) AddVoter(ctx context.Context, node base.NodeID) error {
+//
+// No quorum may need the newcomer, or one more failure of that machine would end the range. So a leaver that does not work
+// is removed first, once the newcomer has its copy, and the newcomer stays a learner while too few of the others work.
+func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error {
 	for {
-		d := r.Descriptor()
+		d, caughtUp := r.Descriptor(), r.CaughtUp()
 		member, present := d.On(node)
+		leaving, toLeave := d.On(leaver)
+		voters, working := countWorking(d, caughtUp, member)
 		var err error
 		switch {
 		case !r.Leads():
@@ -41,15 +46,31 @@ func (r *Replica) AddVoter(ctx context.Context, node base.NodeID) error {
 			return nil
 		case !r.host.Network.Alive(node):
 			return fmt.Errorf("node %d is not answering", node)
-		case slices.Contains(r.CaughtUp(), member.ID):
-			err = r.change(ctx, d, raftpb.ConfChangeAddNode, member.ID)
-		default:
+		case !slices.Contains(caughtUp, member.ID):
 			err = wait.For(ctx, pollEvery)
+		case working > (voters+1)/2 || voters == 1: // a lone voter has no other way to grow
+			err = r.change(ctx, d, raftpb.ConfChangeAddNode, member.ID)
+		case toLeave && !slices.Contains(caughtUp, leaving.ID):
+			err = r.RemoveMember(ctx, leaver)
+		default:
+			return fmt.Errorf("only %d of %d voters are working, so a quorum would need node %d", working, voters, node)
 		}
 		if err != nil && !errors.Is(err, errChanged) {
 			return err
 		}
 	}
+}
+
+// countWorking returns how many voters a range has besides one member, and how many of those have caught up.
+func countWorking(d base.Descriptor, caughtUp []base.ReplicaID, besides base.Replica) (voters, working int) {
+	for _, other := range d.Replicas {
+		if other != besides && !other.Learner {
+			if voters++; slices.Contains(caughtUp, other.ID) {
+				working++
+			}
+		}
+	}
+	return voters, working
 }
 
 // RemoveMember takes a node's replica out of the range, if enough working voters would remain.
@@ -65,15 +86,7 @@ func (r *Replica) RemoveMember(ctx context.Context, node base.NodeID) error {
 	case node == r.host.Node:
 		return errors.Join(r.HandOver(ctx, 0), ErrNotLeader)
 	}
-	caughtUp, voters, working := r.CaughtUp(), 0, 0
-	for _, other := range d.Replicas {
-		if other != member && !other.Learner {
-			if voters++; slices.Contains(caughtUp, other.ID) {
-				working++
-			}
-		}
-	}
-	if working <= voters/2 {
+	if voters, working := countWorking(d, r.CaughtUp(), member); working <= voters/2 {
 		return fmt.Errorf("only %d of the other %d voters are working", working, voters)
 	}
 	return r.change(ctx, d, raftpb.ConfChangeRemoveNode, member.ID)

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -26,4 +28,41 @@ func TestAHandoverToAStoppingNodeHoldsUpNoWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The newcomer fails for good after each change of members in turn. The two nodes that never failed must go on.
+func TestNoStepOfARepairNeedsTheNewcomer(t *testing.T) {
+	for changes := range uint32(3) {
+		withRig(t, 4, 3, func(t *testing.T, r *rig) {
+			leader := r.leader("k", 1)
+			r.check(propose(leader, "k 1"))
+			r.crash(3)
+			r.lose(func(from, to base.NodeID, _ *message) bool {
+				return (from == 4 || to == 4) && leader.Descriptor().Generation > base.FirstGeneration+changes
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			if err := leader.AddVoter(ctx, 4, 3); changes == 2 {
+				r.check(err)
+				must.Equal(t, "the number of members", len(leader.Descriptor().Replicas), 3)
+			}
+			r.crash(4)
+			r.check(propose(r.leader("k", 1, 2), "k 2"))
+			r.awaitValue(2, "k", "12")
+		})
+	}
+}
+
+func TestANewcomerStaysALearnerWhileAVoterThatStaysIsDown(t *testing.T) {
+	withRig(t, 4, 3, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.crash(3)
+		err := leader.AddVoter(t.Context(), 4, 2)
+		if member, _ := leader.Descriptor().On(4); err == nil || !member.Learner || len(leader.Descriptor().Replicas) != 4 {
+			t.Fatalf("it gave %v, with the members %v", err, leader.Descriptor().Replicas)
+		}
+		r.start(3)
+		r.await("the promotion", func() bool { return leader.AddVoter(t.Context(), 4, 2) == nil })
+		must.Equal(t, "the number of members, with a leaver that works", len(leader.Descriptor().Replicas), 4)
+	})
 }
