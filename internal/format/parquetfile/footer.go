@@ -22,7 +22,10 @@ const (
 	trailerEndBytes = 8
 )
 
-var errTrailer = errors.New("the unfinished Parquet file is damaged")
+var (
+	errTrailer = errors.New("the Parquet file is damaged, or was not written by pull")
+	errFooter  = errors.New("the Parquet file's footer is damaged: it does not describe the file's row groups and columns")
+)
 
 // emptyFooter has the library write a file without rows, and so describe the columns.
 func emptyFooter(table schema.Definition, labels map[string]string) (format.FileMetaData, error) {
@@ -54,6 +57,48 @@ func appendFooter(dst []byte, footer *format.FileMetaData) ([]byte, error) {
 	start := len(dst)
 	dst, err := appendThrift(dst, footer)
 	return append(binary.LittleEndian.AppendUint32(dst, uint32(len(dst)-start)), magic...), err
+}
+
+// describe makes a footer describe a file's row groups.
+func describe(footer *format.FileMetaData, groups []format.RowGroup) {
+	footer.RowGroups, footer.NumRows = groups, 0
+	for i := range groups {
+		groups[i].Ordinal = int16(i)
+		footer.NumRows += groups[i].NumRows
+	}
+}
+
+// checkFooter makes a file's footer again from its trailers, which have checksums, and compares the two. It returns the labels.
+// Those, and the names of the table and the writer, are stored only in the footer, and so are taken as they are.
+func checkFooter(file *parquet.File, columns []schema.Column) (labels map[string]string, _ error) {
+	var end [4 + len(magic)]byte
+	if _, err := file.ReadAt(end[:], file.Size()-int64(len(end))); err != nil {
+		return nil, err
+	}
+	stored := make([]byte, int(binary.LittleEndian.Uint32(end[:]))+len(end)) // the library has read that much
+	start := file.Size() - int64(len(stored))
+	if _, err := file.ReadAt(stored, start); err != nil {
+		return nil, err
+	}
+	groups, err := readTrailers(file, start)
+	if err != nil {
+		return nil, err
+	}
+	labels = map[string]string{}
+	for _, label := range file.Metadata().KeyValueMetadata {
+		labels[label.Key] = label.Value
+	}
+	footer, err := emptyFooter(schema.Definition{Name: file.Schema().Name(), Columns: columns}, labels)
+	if err != nil {
+		return nil, err
+	}
+	footer.CreatedBy = file.Metadata().CreatedBy
+	describe(&footer, groups)
+	want, err := appendFooter(nil, &footer)
+	if err == nil && !bytes.Equal(stored, want) {
+		err = errFooter
+	}
+	return labels, err
 }
 
 func appendTrailer(dst []byte, entry *format.RowGroup) ([]byte, error) {

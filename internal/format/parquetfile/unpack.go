@@ -21,9 +21,10 @@ const textBufferBytes = 128 << 10
 
 var twosComplement = new(big.Int).Lsh(big.NewInt(1), 8*decimalBytes)
 
-// Unpack writes the NDJSON export that a Parquet file was made from.
-// It goes by the names, types and values that any reader of the file would see.
-func Unpack(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (err error) {
+// Unpack writes the NDJSON export that a Parquet file was made from, and returns the file's labels.
+// It goes by the names, types and values that any reader of the file would see. Other readers also
+// trust the footer's counts and statistics, so it fails unless the footer is the one that a [Writer] gives those rows.
+func Unpack(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (labels map[string]string, err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // the library panics on some damaged footers
 			err = fmt.Errorf("the Parquet file is damaged: %v", cause)
@@ -31,20 +32,20 @@ func Unpack(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (err
 	}()
 	opened, err := parquet.OpenFile(file, size)
 	if err != nil {
-		return err
-	}
-	for _, group := range opened.Metadata().RowGroups {
-		for _, chunk := range group.Columns {
-			// One wrong bit can name LZ4, whose decoder answers bad input by taking ever more memory.
-			if codec := chunk.MetaData.Codec; codec != format.Zstd {
-				return fmt.Errorf("the file is compressed with %v, which pull does not write", codec)
-			}
-		}
+		return nil, err
 	}
 	lines, err := newRenderer(opened.Schema().Fields())
 	if err != nil {
-		return err
+		return nil, err
 	}
+	// This comes before any page is read. One wrong bit can name LZ4, whose decoder answers bad input by taking ever more memory.
+	if labels, err = checkFooter(opened, lines.columns); err != nil {
+		return nil, err
+	}
+	return labels, writeLines(ctx, w, opened, lines)
+}
+
+func writeLines(ctx context.Context, w io.Writer, opened *parquet.File, lines *renderer) error {
 	reader := parquet.NewReader(opened)
 	defer reader.Close()
 	text := bufio.NewWriterSize(w, textBufferBytes)

@@ -2,6 +2,7 @@ package parquetfile
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io"
 	"slices"
 	"strings"
@@ -37,7 +38,7 @@ func parquetOf(table schema.Definition, lines string) []byte {
 
 func unpacked(t *testing.T, file []byte) (string, error) {
 	var text strings.Builder
-	err := Unpack(t.Context(), &text, bytes.NewReader(file), int64(len(file)))
+	_, err := Unpack(t.Context(), &text, bytes.NewReader(file), int64(len(file)))
 	return text.String(), err
 }
 
@@ -77,6 +78,24 @@ func TestDamagedParquetPassesOnlyWithTheSameValues(t *testing.T) {
 		got, err := unpacked(t, file)
 		if err == nil && got == everyValue && !slices.EqualFunc(values(file), values(whole), parquet.Row.Equal) {
 			t.Errorf("a change of bit %d went unnoticed", bit)
+		}
+	}
+}
+
+// Other readers go by the footer's counts, least and greatest values and older names of types, which unpacking the values does not use.
+func TestEveryWrongBitOfAFooterIsNoticed(t *testing.T) {
+	whole := parquetOf(everyType, everyValue)
+	start := len(whole) - 8 - int(binary.LittleEndian.Uint32(whole[len(whole)-8:]))
+	isName := func(at int, name string) bool {
+		from := start + bytes.Index(whole[start:], []byte(name))
+		return from <= at && at < from+len(name)
+	}
+	writer := must.Get(parquet.OpenFile(bytes.NewReader(whole), int64(len(whole)))).Metadata().CreatedBy
+	for bit := 8 * start; bit < 8*len(whole); bit++ {
+		file := slices.Clone(whole)
+		file[bit/8] ^= 1 << (bit % 8)
+		if got, err := unpacked(t, file); err == nil && got == everyValue && !isName(bit/8, everyType.Name) && !isName(bit/8, writer) {
+			t.Errorf("a change of bit %d of the footer went unnoticed", bit-8*start)
 		}
 	}
 }

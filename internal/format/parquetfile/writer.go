@@ -161,11 +161,7 @@ func (w *Writer) Close(file io.ReaderAt) error {
 	if err != nil {
 		return err
 	}
-	w.footer.RowGroups = append(earlier, w.footer.RowGroups...)
-	for i := range w.footer.RowGroups {
-		w.footer.RowGroups[i].Ordinal = int16(i)
-		w.footer.NumRows += w.footer.RowGroups[i].NumRows
-	}
+	describe(&w.footer, append(earlier, w.footer.RowGroups...))
 	if w.footer.NumRows != w.rows {
 		return fmt.Errorf("the export should have %d rows, but has %d", w.rows, w.footer.NumRows)
 	}

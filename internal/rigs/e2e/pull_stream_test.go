@@ -46,7 +46,7 @@ func (f *pullFixture) breakStream(t *testing.T, snapshot string, stop func(pull 
 func TestAFailedStreamFailsItsReader(t *testing.T) {
 	t.Parallel()
 	env := append(os.Environ(), startPostgres(t)...)
-	for _, tool := range []string{"perl", "jq", "zstd"} {
+	for _, tool := range []string{"perl", "jq", "zstd", "python3"} {
 		needTool(t, tool)
 	}
 	f := newPullFixture(t)
@@ -58,6 +58,8 @@ func TestAFailedStreamFailsItsReader(t *testing.T) {
 	_, err := read(t, "psql -c 'CREATE TABLE ledger (id bigint, memo text)'", nil)
 	noError(t, err)
 	psql := regexp.MustCompile(`tidemark pull [^|\n]*\|((?:.*\|\n)*.*psql .*)`).FindStringSubmatch(tidemark(t, f.cluster, "pull", "--help"))[1]
+
+	const python = `env -i "$(command -v python3)" -c 'import csv, sys; list(csv.DictReader(sys.stdin))'` // as cron runs it
 
 	signal := func(sig syscall.Signal) func(*testing.T, string, *exec.Cmd) {
 		return func(t *testing.T, _ string, pull *exec.Cmd) { noError(t, pull.Process.Signal(sig)) }
@@ -86,7 +88,7 @@ func TestAFailedStreamFailsItsReader(t *testing.T) {
 		flags   []string
 		readers []string
 	}{
-		"csv":    {[]string{"--format", "csv"}, []string{psql, "psql -c 'COPY ledger FROM STDIN CSV HEADER'"}},
+		"csv":    {[]string{"--format", "csv"}, []string{psql, "psql -c 'COPY ledger FROM STDIN CSV HEADER'", python}},
 		"ndjson": {nil, []string{"jq empty"}},
 		"zstd":   {[]string{"--format", "csv", "--zstd"}, []string{"zstd -t"}},
 	} {
@@ -94,7 +96,9 @@ func TestAFailedStreamFailsItsReader(t *testing.T) {
 			t.Parallel()
 			whole, _ := f.run(t, 0, append([]string{"pull", "ledger", "-o", "-"}, tc.flags...)...)
 			unauthorized, _ := f.run(t, 1, append([]string{"pull", "ledger", "-o", "-", "--key", "wrong"}, tc.flags...)...)
-			streams := map[string][]byte{"unauthorized": []byte(unauthorized)}
+			unusable, _ := f.run(t, 1, append([]string{"pull", "ledger", "-o", "-", "--ca-file", "moved.pem"}, tc.flags...)...)
+			misspelt, _ := f.run(t, 2, append([]string{"pull", "ledger", "--snapshto", "nightly", "-o", "-"}, tc.flags...)...)
+			streams := map[string][]byte{"unauthorized": []byte(unauthorized), "unusable": []byte(unusable), "misspelt": []byte(misspelt)}
 			for how, stop := range breaks {
 				streams[how] = f.breakStream(t, name+how, func(pull *exec.Cmd) { stop(t, name+how, pull) }, tc.flags...)
 			}
@@ -111,7 +115,7 @@ func TestAFailedStreamFailsItsReader(t *testing.T) {
 			if name != "zstd" {
 				return
 			}
-			for _, how := range []string{"unauthorized", "ended", "SIGINT"} { // a kill may cut a block
+			for _, how := range []string{"unauthorized", "unusable", "misspelt", "ended", "SIGINT"} { // a kill may cut a block
 				if out, err := read(t, "zstd -dc | "+strings.TrimSpace(psql), streams[how]); err == nil {
 					t.Errorf("psql took the text of a zstd stream after %s:\n%s", how, out)
 				}

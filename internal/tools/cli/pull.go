@@ -96,7 +96,7 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 	result, err := to.receive(cmd.Context(), job, cmd.OutOrStdout())
 	bar.close()
 	if err != nil {
-		return err
+		return pullError{err}
 	}
 	took := time.Since(start)
 	if p.json {
@@ -104,11 +104,15 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 		if to.fd == stdoutFD {
 			report = cmd.ErrOrStderr()
 		}
-		return printJSON(report, struct {
+		err := printJSON(report, struct {
 			pull.Result
 			File    string  `json:"file"`
 			Seconds float64 `json:"seconds"`
 		}{result, p.output, took.Seconds()})
+		if err != nil {
+			return pullError{err}
+		}
+		return nil
 	}
 	if bar.terminal {
 		bar.println(fmt.Sprintf("%s: %s rows, %s at snapshot %s, verified, in %s",
@@ -117,20 +121,26 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 	return nil
 }
 
+// formOf returns the format, if anything names one, and whether it is compressed.
+func formOf(output, format string, zstd bool) (string, pull.Container) {
+	name, compressed := strings.CutSuffix(strings.ToLower(output), ".zst")
+	format = cmp.Or(format, map[string]string{".csv": "csv", ".parquet": "parquet"}[filepath.Ext(name)])
+	if compressed || zstd {
+		return format, pull.Zstd
+	}
+	return format, pull.Plain
+}
+
 // job checks the flags and turns them into a job that still lacks its client and callbacks.
 func (p *pullCommand) job(cmd *cobra.Command, table string) (pull.Job, error) {
-	job := pull.Job{Container: pull.Plain, Base: p.base, Parallel: p.parallel, BytesPerSecond: int64(p.limitRate)}
+	job := pull.Job{Base: p.base, Parallel: p.parallel, BytesPerSecond: int64(p.limitRate)}
 	if p.output == "" {
 		return job, usageErrorf("say where to write: -o FILE, or -o - for stdout")
 	}
 	if p.parallel < 0 || p.parallel > maxPullParallel {
 		return job, usageErrorf("--parallel must be from 1 to %d", maxPullParallel)
 	}
-	name, compressed := strings.CutSuffix(strings.ToLower(p.output), ".zst")
-	if compressed || p.zstd {
-		job.Container = pull.Zstd
-	}
-	p.format = cmp.Or(p.format, map[string]string{".csv": "csv", ".parquet": "parquet"}[filepath.Ext(name)])
+	p.format, job.Container = formOf(p.output, p.format, p.zstd)
 
 	var err error
 	if job.Request, err = p.request(cmd, table); err != nil {

@@ -84,6 +84,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if err == nil {
 		return exitOK
 	}
+	if _, began := errors.AsType[pullError](err); cmd.Name() == "pull" && !began {
+		spoilStream(ctx, args, stdout)
+	}
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		fmt.Fprintln(stderr, "tidemark: interrupted")
 		return exitFailure

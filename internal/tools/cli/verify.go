@@ -47,6 +47,7 @@ type expectation struct {
 	bytes    *int64
 	checksum string
 	sha256   pull.Sums
+	instant  string
 	pieces   *client.Checker
 }
 
@@ -96,6 +97,7 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 			return err
 		}
 		want.bytes, want.checksum, want.sha256.Export = &export.Bytes, export.Checksum, export.SHA256
+		want.instant = export.SnapshotTS.String()
 		if export.State == "active" {
 			want.pieces = c.NewChecker(cmd.Context(), export)
 			defer want.pieces.Close()
@@ -175,6 +177,8 @@ func (e expectation) mismatch(got pull.Measurement) error {
 		return fmt.Errorf("its SHA-256 is %s, not %s", got.SHA256.File, e.sha256.File)
 	case e.sha256.Export != "" && got.SHA256.Export != e.sha256.Export:
 		return fmt.Errorf("the SHA-256 of its text is %s, not %s", got.SHA256.Export, e.sha256.Export)
+	case e.instant != "" && got.SnapshotTS != "" && got.SnapshotTS != e.instant:
+		return fmt.Errorf("its footer gives the snapshot_ts %.40q, not %s", got.SnapshotTS, e.instant)
 	case e.pieces != nil:
 		return e.pieces.Mismatch()
 	}

@@ -1,15 +1,19 @@
 package pull
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 
 	"golang.org/x/term"
 
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
@@ -21,21 +25,32 @@ import (
 //   - A guard process writes the marker if the pull dies, even by kill -9.
 //   - If the guard dies too, as when a container is killed, the stream most likely ends just after the start of a row.
 
-// A marker must be refused wherever the stream was cut, inside quotes or not.
+// A marker must be refused wherever the stream was cut, inside quotes or not. It must also spoil the row that was cut,
+// since a reader that acts row by row would otherwise keep a shortened value.
 const (
-	// The quote either opens a field that never ends, or closes one too early. The last two lines cannot both have
-	// the right number of fields. The byte 0xff is not UTF-8. The first line end stands in for a header that never came.
-	csvMarker = "\n\"\xfftidemark pull failed: this stream is incomplete\n,\n,,\n"
+	// The byte 0xff is not UTF-8. The quote stands inside a field, or closes one too early. The last two lines cannot both have
+	// the right number of fields, and have the byte again for a reader that takes the first line for a header.
+	csvMarkerStart, csvMarkerEnd = "\xfftidemark pull failed: this stream is incomplete", "\"\xff\n,\xff\n,,\xff\n"
+	// csvPadding is how many spaces stand between the two. Python's reader refuses nothing by default but a longer field than this.
+	// It is also the most that a zstd block may hold.
+	csvPadding = 128 << 10
 	// The quote either opens a string that never ends, or closes one too early.
 	ndjsonMarker = "{\"tidemark pull failed: this stream is incomplete\n"
 )
 
-// rawBlock returns text as an uncompressed zstd block that is not its frame's last (RFC 8878, 3.1.1.2). Between two blocks it passes the text
+var padding = strings.Repeat(" ", csvPadding)
+
+// The types of zstd block (RFC 8878, 3.1.1.2).
+const rawBlock, repeatedByteBlock = 0, 1
+
+// block returns a zstd block that is not its frame's last, and stands for size bytes. Between two blocks it passes those
 // on to whatever reads the decompressor's output, and leaves the frame unfinished. Anywhere else it is not valid zstd either.
-func rawBlock(text string) string {
-	const headerBytes, sizeShift = 3, 3
-	return string(binary.LittleEndian.AppendUint32(nil, uint32(len(text))<<sizeShift)[:headerBytes]) + text
+func block(kind, size int, content string) string {
+	const headerBytes, kindShift, sizeShift = 3, 1, 3
+	return string(binary.LittleEndian.AppendUint32(nil, uint32(size<<sizeShift|kind<<kindShift))[:headerBytes]) + content
 }
+
+func textBlock(text string) string { return block(rawBlock, len(text), text) }
 
 // marker is what ends a failed stream. The zero value adds nothing.
 type marker struct {
@@ -44,14 +59,24 @@ type marker struct {
 }
 
 func (j Job) markerFor(w io.Writer) marker {
-	text := [...]string{base.NDJSON: ndjsonMarker, base.CSV: csvMarker}[j.format()]
-	switch file, ok := w.(*os.File); {
-	case ok && term.IsTerminal(int(file.Fd())): // a person sees the error message
-		return marker{}
-	case j.Container == Zstd:
-		return marker{text, rawBlock(text)}
+	if file, ok := w.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
+		return marker{} // a person sees the error message
+	}
+	text, blocks := ndjsonMarker, textBlock(ndjsonMarker)
+	if j.format() == base.CSV {
+		text = csvMarkerStart + padding + csvMarkerEnd
+		blocks = textBlock(csvMarkerStart) + block(repeatedByteBlock, csvPadding, " ") + textBlock(csvMarkerEnd)
+	}
+	if j.Container == Zstd {
+		return marker{text, blocks}
 	}
 	return marker{text, text}
+}
+
+// Spoil writes the stream of a pull that failed before [Job.ToWriter] could be called. It needs only the job's format and container.
+func (j Job) Spoil(w io.Writer) {
+	s := &stream{Job: j, hashes: newHashes(j.Container), marker: j.markerFor(w)}
+	_ = s.write(context.Background(), w, client.Export{}, errors.New("the pull has not begun"))
 }
 
 func (j Job) format() base.Format {
@@ -74,18 +99,27 @@ func startGuard(w io.Writer, marker string) *guard {
 	if !ok || marker == "" {
 		return nil
 	}
-	variable := []byte("MARKER=")
-	for _, b := range []byte(marker) {
-		variable = fmt.Appendf(variable, `\%03o`, b) // a variable cannot hold a zero byte
-	}
 	process := exec.Command("/bin/sh", "-c", guardScript)
-	process.Stdout, process.Env = stream, []string{string(variable)}
+	process.Stdout, process.Env = stream, []string{"MARKER=" + printfFormat(marker)}
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // timeout, for one, kills a whole group
 	input, err := process.StdinPipe()
 	if err != nil || process.Start() != nil {
 		return nil
 	}
 	return &guard{process, input}
+}
+
+// printfFormat returns a format that prints a marker. A variable can hold neither a zero byte nor as much as the padding.
+func printfFormat(marker string) string {
+	var parts []string
+	for part := range strings.SplitSeq(marker, padding) {
+		var escaped []byte
+		for _, b := range []byte(part) {
+			escaped = fmt.Appendf(escaped, `\%03o`, b)
+		}
+		parts = append(parts, string(escaped))
+	}
+	return strings.Join(parts, fmt.Sprintf("%%%ds", len(padding)))
 }
 
 func (g *guard) dismiss() {

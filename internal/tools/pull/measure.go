@@ -2,6 +2,7 @@ package pull
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -12,12 +13,15 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/parquetfile"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/format/zstdfile"
 )
 
 // Measurement describes a copy. Its size is that of the export that the copy holds.
 type Measurement struct {
 	base.Size
 	SHA256 Sums
+	// SnapshotTS is the instant that a Parquet copy is labelled with. It is empty for any other copy.
+	SnapshotTS string
 }
 
 // Measure reads a copy, and writes the export that it holds to text. The copy may be plain or in zstd,
@@ -39,14 +43,17 @@ func Measure(ctx context.Context, stored io.Reader, text io.Writer) (m Measureme
 			if _, err := io.Copy(io.Discard, stored); err != nil { // for the file's own hash
 				return err
 			}
-			return parquetfile.Unpack(ctx, w, file, size)
+			labels, err := parquetfile.Unpack(ctx, w, file, size)
+			m.SnapshotTS = cmp.Or(labels[snapshotLabel], "none")
+			return err
 		}
 	}
 	var checksum schema.Summer
 	var length counter
 	hashes := newHashes(container)
 	err = unpack(hashes.ofExport(io.MultiWriter(&checksum, &length, text)), io.TeeReader(buffered, hashes.ofFile(io.Discard)))
-	return Measurement{base.Size{Bytes: int64(length), Checksum: checksum.Sum64()}, hashes.sums()}, err
+	m.Size, m.SHA256 = base.Size{Bytes: int64(length), Checksum: checksum.Sum64()}, hashes.sums()
+	return m, err
 }
 
 // sumsOf reads a file back, for a run that does not know its sums.
@@ -61,12 +68,10 @@ func sumsOf(ctx context.Context, path string) (Sums, error) {
 }
 
 func unpackZstd(w io.Writer, stored io.Reader) error {
-	decoder, err := zstd.NewReader(stored)
-	if err != nil {
-		return err
+	text, err := zstdfile.NewReader(stored)
+	if err == nil {
+		_, err = io.CopyBuffer(w, text, make([]byte, copyBufferBytes))
 	}
-	defer decoder.Close()
-	_, err = decoder.WriteTo(w)
 	return err
 }
 

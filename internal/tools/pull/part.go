@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/parquetfile"
+	"github.com/quarrytide/tidemark/internal/format/zstdfile"
 )
 
 // checkpointEvery bounds the work that a kill loses. Checkpoints run beside the download.
@@ -137,7 +138,9 @@ func (p *part) fill(ctx context.Context) error {
 func (p *part) receive(ctx context.Context) (err error) {
 	switch w := p.hashes.ofFile(p); p.run.Container {
 	case Zstd:
-		p.packer, err = newFrameWriter(w)
+		if p.packer, err = newFrameWriter(w); err == nil && p.content.Size == 0 {
+			_, err = w.Write(zstdfile.Head{Table: p.transfer.export.Table, TextBytes: p.transfer.export.Bytes}.Bytes())
+		}
 	case Parquet:
 		p.packer, err = newParquetWriter(w, p.transfer.export, p.content.Size)
 	default:
@@ -146,9 +149,8 @@ func (p *part) receive(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if p.run.Container == Zstd && p.transfer.export.Bytes == 0 && p.content.Size == 0 {
-		_, err = p.packer.Write(nil) // an empty file is not a zstd file
-		err = cmp.Or(err, p.advance(client.Position{}))
+	if p.run.Container == Zstd && p.transfer.export.Bytes == 0 {
+		err = p.advance(client.Position{}) // the head is all of the file
 	}
 	if err == nil {
 		err = p.transfer.run(ctx, p.hashes.ofExport(p.packer))

@@ -37,14 +37,15 @@ func (f finished) isAt(ctx context.Context, path string) (bool, error) {
 
 // publish gives the target the finished file's bytes, and leaves its owner and permissions as they were.
 // A rename does that in one step. If the target cannot be replaced like that, as when it is a mount point
-// or belongs to another user, it is overwritten as cp would do it.
-func (f finished) publish(ctx context.Context, target string) error {
+// or belongs to another user, it is overwritten as cp would do it. scratch is a free name beside the finished file.
+func (f finished) publish(ctx context.Context, target, scratch string) error {
 	if err := f.mustBeAt(ctx, f.path); err != nil {
 		return err
 	}
 	old, err := os.Stat(target)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		f.imitateNew(scratch)
 		err = renameDurably(f.path, target)
 	case err != nil:
 	case f.imitate(target, old) != nil:
@@ -91,6 +92,19 @@ func (f finished) imitate(target string, old fs.FileInfo) error {
 		return err
 	}
 	return os.Chmod(f.path, old.Mode().Perm())
+}
+
+// imitateNew gives f the permissions of a new file, since f is private if it was begun beside a target that has gone since.
+// Only making a file shows what the umask and the folder's default access control list come to. If that fails, f stays as it is.
+func (f finished) imitateNew(scratch string) {
+	blank, err := os.OpenFile(scratch, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return
+	}
+	defer func() { _ = errors.Join(blank.Close(), os.Remove(scratch)) }()
+	if info, err := blank.Stat(); err == nil {
+		_ = f.imitate(scratch, info)
+	}
 }
 
 // copyXattrs fails only if the access control list cannot be copied. Only the system may set some of the other attributes.

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -140,6 +141,8 @@ func (r *run) resume(ctx context.Context) (Result, error) {
 		return Result{}, unusable("the unfinished Parquet download is from an earlier release")
 	case !r.state.serves(r.Request, r.Container):
 		return Result{}, unusable("the unfinished download is of another table, format or snapshot")
+	case r.state.Export == nil && !reflect.DeepEqual(r.state.Request, r.Request):
+		return Result{}, unusable("the last run asked for an export with other limits, and got no answer")
 	}
 	result, err := r.continueExport(ctx)
 	// A node may learn a few seconds late that an export has ended, so only new bytes show that this run has used it.
@@ -167,16 +170,15 @@ func (r *run) continueExport(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 
-	// A run that had every byte needs no live export. But once the lease is over, its instant
-	// is too old to pass for the answer to this run.
-	recent := current.State == "active" || time.Now().Before(saved.ExpiresAt)
-	if current.State != "active" && (!recent || r.state.Mark.Offset < saved.Bytes) {
+	// Even if every byte of an ended export is here, its instant must not pass for the answer to this run.
+	if current.State != "active" {
 		return Result{}, base.Expired(base.EndReason(current.Reason))
 	}
 	if r.state.Finished != nil {
 		if delivered, err := r.state.Finished.matches(ctx, r.paths.target); err != nil {
 			return Result{}, err
 		} else if delivered {
+			r.Notify(fmt.Sprintf("the last run was stopped after it had put %s in place, so this run only ends that export; run again for a newer copy", r.paths.target))
 			return r.finish(ctx, saved.Bytes)
 		}
 	}
@@ -234,7 +236,7 @@ func (r *run) complete(ctx context.Context) (Result, error) {
 	if err := r.save(); err != nil {
 		return Result{}, err
 	}
-	if err := file.publish(ctx, r.paths.target); err != nil {
+	if err := file.publish(ctx, r.paths.target, r.paths.newState(r.claim.token)); err != nil {
 		return Result{}, err
 	}
 	return r.finish(ctx, resumedFrom)

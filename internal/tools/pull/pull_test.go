@@ -100,7 +100,7 @@ func (p *pullTest) finish(wantExports int, wantNote string) Result {
 	}
 	if p.job.Container == Parquet {
 		var text bytes.Buffer
-		p.must(parquetfile.Unpack(p.Context(), &text, bytes.NewReader(got), int64(len(got))))
+		must.Get(parquetfile.Unpack(p.Context(), &text, bytes.NewReader(got), int64(len(got))))
 		got = text.Bytes()
 	}
 	if !bytes.Equal(got, p.want) {
@@ -203,18 +203,18 @@ func TestAKillAroundARequest(t *testing.T) {
 	for name, tc := range map[string]struct {
 		method  string
 		reaches bool
+		note    string
 	}{
-		"before the export is made": {http.MethodPost, false},
-		"after the export is made":  {http.MethodPost, true},
-		"between rename and delete": {http.MethodDelete, false},
-		"after the delete":          {http.MethodDelete, true},
+		"before the export is made": {http.MethodPost, false, ""},
+		"after the export is made":  {http.MethodPost, true, ""},
+		"between rename and delete": {http.MethodDelete, false, "run again for a newer copy"},
 	} {
 		for _, container := range []Container{Plain, Parquet} {
 			t.Run(name+"/"+string(container), func(t *testing.T) {
 				p := newPullTest(t)
 				p.job.Container = container
 				p.crashAt(tc.method, tc.reaches)
-				p.finish(1, "")
+				p.finish(1, tc.note)
 			})
 		}
 	}
@@ -228,12 +228,52 @@ func TestAKillBeforeTheRenameDoesNotPassOffTheOldFile(t *testing.T) {
 	p.finish(1, "")
 }
 
-func TestYesterdaysFinishedCopyIsNotTodays(t *testing.T) {
+func TestTheFinishedCopyOfAnEndedExportIsNotThisRuns(t *testing.T) {
+	for name, end := range map[string]func(p *pullTest){
+		"deleted": func(p *pullTest) { p.crashAt(http.MethodDelete, true) },
+		"idle":    func(p *pullTest) { p.crashAt(http.MethodDelete, false); p.cluster.Expire(base.EndIdle) },
+	} {
+		for _, container := range []Container{Plain, Parquet} {
+			t.Run(name+"/"+string(container), func(t *testing.T) {
+				p := newPullTest(t)
+				p.job.Container, p.job.Request.LeaseSeconds = container, new(3600.0)
+				end(p)
+				p.changeTable(2)
+				p.finish(2, "new export from byte 0")
+			})
+		}
+	}
+}
+
+func TestARunAsksWithItsOwnLimits(t *testing.T) {
 	p := newPullTest(t)
-	p.job.Request.LeaseSeconds = new(0.0)
-	p.crashAt(http.MethodDelete, true)
-	p.changeTable(2)
-	p.finish(2, "new export from byte 0")
+	p.job.Request.LeaseSeconds = new(12 * 3600.0)
+	p.crashAt(http.MethodPost, false)
+	p.job.Request.LeaseSeconds = new(60.0)
+	p.finish(1, "other limits")
+	if lease := time.Until(p.cluster.Exports()[0].ExpiresAt); lease > time.Minute {
+		t.Errorf("the export has a lease of %v", lease)
+	}
+}
+
+func TestAFileIsNotPrivateBecauseTheOldOneWasMovedAway(t *testing.T) {
+	p := newPullTest(t)
+	p.must(os.WriteFile(p.paths.target, []byte("yesterday\n"), 0o666))
+	archived := filepath.Join(t.TempDir(), "archived")
+	p.atHalf(func() { _ = os.Rename(p.paths.target, archived) })
+	p.finish(1, "")
+	must.Equal(t, "the mode", must.Get(os.Stat(p.paths.target)).Mode(), must.Get(os.Stat(archived)).Mode())
+}
+
+func TestAZstdCopyThatIsCutBetweenFramesIsNotWhole(t *testing.T) {
+	p := newPullTest(t)
+	p.job.Container = Zstd
+	p.interrupt()
+	part := p.read(p.paths.part)[:must.Get(loadState(p.paths.state)).Mark.File.Size]
+	must.Get(zstd.DecodeTo(nil, part))
+	if _, err := Measure(t.Context(), bytes.NewReader(part), io.Discard); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("half of a copy gives %v", err)
+	}
 }
 
 func TestAPartIsNeverMixedWithOtherBytes(t *testing.T) {
@@ -337,7 +377,7 @@ func TestAPartFromTheFirstReleaseIsContinued(t *testing.T) {
 			saved := must.Get(loadState(p.paths.state))
 			saved.Mark.Hashes, saved.SHA256 = nil, nil
 			p.must(os.WriteFile(p.paths.state, must.Get(json.Marshal(saved)), 0o600))
-			p.finish(1, "")
+			p.finish(1, map[string]string{"renamed": "run again for a newer copy"}[name])
 		})
 	}
 }
@@ -512,9 +552,9 @@ func wantMeasured(t *testing.T, stored, content []byte) {
 	must.Do(os.WriteFile(path, stored, 0o600))
 	file := must.Get(os.Open(path))
 	defer file.Close()
-	want := Measurement{base.Size{Bytes: int64(len(content)), Checksum: schema.Checksum(content)}, Sums{File: sha256Of(stored), Export: sha256Of(content)}}
+	want := Measurement{Size: base.Size{Bytes: int64(len(content)), Checksum: schema.Checksum(content)}, SHA256: Sums{File: sha256Of(stored), Export: sha256Of(content)}}
 	var text bytes.Buffer
-	if got, err := Measure(t.Context(), file, &text); err != nil || got != want || !bytes.Equal(text.Bytes(), content) {
+	if got, err := Measure(t.Context(), file, &text); err != nil || got.Size != want.Size || got.SHA256 != want.SHA256 || !bytes.Equal(text.Bytes(), content) {
 		t.Errorf("got %+v and %d bytes of text (%v), want %+v", got, text.Len(), err, want)
 	}
 }

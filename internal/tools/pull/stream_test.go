@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -61,13 +62,44 @@ func TestAMarkerIsRefusedWhereverTheStreamWasCut(t *testing.T) {
 }
 
 func TestAZstdMarkerBetweenBlocksReachesTheTextsReader(t *testing.T) {
-	var stream, text bytes.Buffer
-	must.Get(flushingWriter{must.Get(zstd.NewWriter(&stream))}.Write([]byte(samples["ndjson"])))
-	stream.WriteString(Job{Container: Zstd}.markerFor(nil).stored)
-	if unpackZstd(&text, &stream) == nil {
-		t.Error("it passes as zstd")
+	for format, sample := range samples {
+		var stream, text bytes.Buffer
+		must.Get(flushingWriter{must.Get(zstd.NewWriter(&stream))}.Write([]byte(sample)))
+		marker := Job{Request: client.ExportRequest{Format: format}, Container: Zstd}.markerFor(nil)
+		stream.WriteString(marker.stored)
+		if unpackZstd(&text, &stream) == nil {
+			t.Error("it passes as zstd")
+		}
+		must.Equal(t, "whether the text ends with its marker", text.String() == sample+marker.text, true)
 	}
-	must.Equal(t, "the text", text.String(), samples["ndjson"]+ndjsonMarker)
+}
+
+func TestAMarkerNeverCompletesACutRow(t *testing.T) {
+	text := samples["csv"] + "4,amount,123456\n"
+	whole := must.Get(csv.NewReader(strings.NewReader(text)).ReadAll())
+	marker := Job{Request: client.ExportRequest{Format: "csv"}}.markerFor(nil).stored
+	for cut := range len(text) + 1 {
+		rows := csv.NewReader(strings.NewReader(text[:cut] + marker))
+		for i := 0; ; i++ {
+			row, err := rows.Read()
+			if err != nil {
+				break
+			}
+			if i >= len(whole) || !slices.Equal(row, whole[i]) {
+				t.Fatalf("a stream that is cut after %q has the row %.30q", text[:cut], row)
+			}
+		}
+	}
+}
+
+func TestTheGuardWritesTheWholeMarker(t *testing.T) {
+	for _, container := range []Container{Plain, Zstd} {
+		marker := Job{Request: client.ExportRequest{Format: "csv"}, Container: container}.markerFor(nil).stored
+		stream := must.Get(os.Create(filepath.Join(t.TempDir(), "stream")))
+		g := startGuard(stream, marker)
+		must.Do(g.input.Close(), g.process.Wait(), stream.Close())
+		must.Equal(t, "whether the stream is the marker", string(must.Get(os.ReadFile(stream.Name()))) == marker, true)
+	}
 }
 
 func TestAStreamEndsInsideARowUntilItIsWhole(t *testing.T) {
