@@ -16,7 +16,7 @@ type ScheduleRequest struct {
 	LeaseSeconds *float64 `json:"lease_s,omitempty"`   // of each snapshot
 }
 
-// Schedule describes a schedule. In [ExportRequest.Snapshot], its name means its newest live snapshot.
+// Schedule describes a schedule. In [ExportRequest.Snapshot], its name means the snapshot for its latest time.
 type Schedule struct {
 	Name         string   `json:"name"`
 	Tables       []string `json:"tables"`

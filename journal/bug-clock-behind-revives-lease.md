@@ -14,7 +14,7 @@ and the marked leases lose as much as two clocks say they have lost. The marks a
 
 **What was weighed.** The witness could have moved the cluster's time forward. But that would have cut short the leases granted meanwhile, and forgotten recent transactions' outcomes early. Waiting for the third node before serving anything would have let one wrong clock stop a cluster that has a majority.
 
-**Test.** `control.TestANewLeaderSetsTheClock`, `meta.TestALeaseInDoubtIsNeitherServedNorEndedUntilAWitnessReturns` and `meta.TestAnExportInheritsTheDoubtOfItsSnapshot`.
+**Test.** `control.TestANewLeaderSetsTheClock`, `meta.TestALeaseInDoubtIsNeitherServedNorEndedUntilAWitnessReturns` and `meta.TestAnExportInheritsTheDoubtOfItsSnapshot`. On real nodes, with one away and one clock two hours out, the export answered 503 and new exports worked. When the third returned, it answered 410 if the clock had been behind, and was served if it had been ahead.
 
 **Cost.** New fields in disk format 3. After a restart of all nodes, a cluster whose clocks disagree starts up to 2 s later. If the witness never returns, a doubted export answers 503 until its lease ends by the lower clock.
 

@@ -12,7 +12,7 @@ The waiting history may always have 32 MiB. The nodes are also told at once when
 **What was weighed.** The wait alone left the files at 105 to 112%. We had guessed that its 2 s were too short. A trace showed otherwise: four transactions of 1 MB that were already on their way took 8 MB with their history, and the allowance was 4 MB.
 Pinching as the files near the limit would have covered that, but would slow bulk writes throughout any night that needs most of it.
 
-**Test.** `store.TestTheStoreIsPinchedWellBeforeTheLimitGivesWay`. In the case that showed it, the files peaked at 93 to 96% in six runs.
+**Test.** `store.TestTheStoreIsPinchedWellBeforeTheLimitGivesWay` and `replica.TestLargeCommandsWaitWhileHistoryHasNoRoom`. In the case that showed it, the files peaked at 93 to 96% in six runs.
 
 **Cost.** Large writes can wait 2 s on a node whose history is at its limit. A node with `--memory-bytes` under 128 MiB may briefly use more for this than it did.
 

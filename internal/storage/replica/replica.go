@@ -119,7 +119,7 @@ func (r *Replica) Propose(command []byte, structural bool, done Done) {
 		switch {
 		case g != nil && len(data) < bulkBytes && !structural:
 			g.gather(data, done)
-		case g != nil && len(data) >= bulkBytes && g.outrunsFollowers():
+		case g != nil && len(data) >= bulkBytes && g.throttles():
 			g.wake()
 			g.throttled = append(g.throttled, throttled{g.stepper.now, func() { r.submit(id, structural, done, proposing(data)) }})
 		default:

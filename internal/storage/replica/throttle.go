@@ -15,10 +15,15 @@ const (
 	throttleTime = 2 * time.Second
 )
 
-// throttled is a command that waits for the followers.
+// throttled is a command that waits.
 type throttled struct {
 	since  time.Duration
 	submit func() // proposes it, or fails it if the replica no longer leads
+}
+
+// throttles reports whether large commands must wait.
+func (g *group) throttles() bool {
+	return g.leading && (g.outrunsFollowers() || g.rangeID != base.MetaRange && g.host.Store.Pinched())
 }
 
 // outrunsFollowers reports whether the group's majority includes a voter that is slow to apply.
@@ -39,12 +44,12 @@ func (g *group) outrunsFollowers() bool {
 			prompt++
 		}
 	}
-	return g.leading && (slow > 0 && prompt <= voters/2 || g.rangeID != base.MetaRange && g.host.Store.Pinched())
+	return slow > 0 && prompt <= voters/2
 }
 
 // unthrottle submits the commands that need wait no longer.
 func (g *group) unthrottle() {
-	for len(g.throttled) > 0 && (g.halted() || g.stepper.now-g.throttled[0].since >= throttleTime || !g.outrunsFollowers()) {
+	for len(g.throttled) > 0 && (g.halted() || g.stepper.now-g.throttled[0].since >= throttleTime || !g.throttles()) {
 		next := g.throttled[0]
 		g.throttled[0], g.throttled = throttled{}, g.throttled[1:]
 		next.submit()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 func TestLargeCommandsWaitWhileNoMajorityAppliesPromptly(t *testing.T) {
@@ -44,5 +45,24 @@ func TestLargeCommandsWaitWhileNoMajorityAppliesPromptly(t *testing.T) {
 		answer = submit(leader, large)
 		r.host(1).Remove(leader)
 		must.Equal(t, "its answer if the replica is removed", <-answer, ErrNotLeader)
+	})
+}
+
+func TestLargeCommandsWaitWhileHistoryHasNoRoom(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		leader, db := r.leader("b", 1), r.host(1).Store
+		wait := func(command string) time.Duration {
+			began := time.Now()
+			r.check(propose(leader, command))
+			return time.Since(began).Truncate(time.Second)
+		}
+		db.SetHistoryLimit(1)
+		history := db.NewBuffer()
+		history.Set(statemachine.HistorySpace+"k", make([]byte, 8<<20))
+		must.Equal(t, "the history has room", history.Admit(), false)
+		large := "b " + strings.Repeat(".", bulkBytes)
+		must.Equal(t, "a small and a large command's waits", []time.Duration{wait("c 1"), wait(large)}, []time.Duration{0, throttleTime})
+		db.SetHistoryLimit(1 << 30)
+		must.Equal(t, "a large one's once there is room", wait(large), 0)
 	})
 }

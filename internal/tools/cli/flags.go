@@ -71,7 +71,7 @@ func (f *exportFlags) addExportFlags(cmd *cobra.Command, formats ...string) {
 	f.formats = formats
 	flags := cmd.Flags()
 	flags.StringVar(&f.format, "format", "", "one of "+strings.Join(formats, ", "))
-	flags.StringVar(&f.snapshot, "snapshot", "", "export the snapshot with this `name`, or that schedule's newest, instead of the present")
+	flags.StringVar(&f.snapshot, "snapshot", "", "export the snapshot with this `name`, or that schedule's latest, instead of the present")
 	flags.DurationVar(&f.lease, "lease", 0, "hold the snapshot for at most this long (default 8h, or the key's limit if that is less)")
 	flags.DurationVar(&f.idle, "idle", 0, "end the export after this long without a download (default 30m)")
 	flags.Var(&f.budget, "storage-budget", "end the export if it holds more old versions than this, such as 50GB")

@@ -14,7 +14,7 @@ func newSchedulesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "schedules",
 		Short: "List, create or delete schedules of snapshots",
-		Long: `A schedule takes a snapshot of some tables at set times. Its name stands for its newest live snapshot,
+		Long: `A schedule takes a snapshot of some tables at set times. Its name stands for the snapshot for its latest time,
 so partners who start at different times of night all get the same instant.`,
 		Example: `  tidemark schedules create nightly --tables ledger,accounts --cron '0 2 * * *'
   tidemark pull ledger --snapshot nightly -o ledger.ndjson`,
