@@ -12,7 +12,7 @@ import (
 )
 
 // Init creates the cluster and returns its first admin key. secret is the content of the nodes'
-// secret file; it is not sent, and may be nil if the node is reached over loopback.
+// secret file; it is not sent, and may be nil for a node of the caller's own user that listens only on loopback.
 func (c *Client) Init(ctx context.Context, secret []byte) (adminKey string, err error) {
 	create := call{method: http.MethodPost, path: "/v1/init", effect: once}
 	if secret != nil {

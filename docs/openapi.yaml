@@ -27,7 +27,7 @@ paths:
     post:
       operationId: init
       summary: Create the cluster and its first admin key
-      description: From another machine, the bearer must be the hex HMAC-SHA256 of "init" under the cluster secret.
+      description: The bearer must be the hex HMAC-SHA256 of "init" under the cluster secret, unless security.md excepts the caller. A repeat with that bearer gets 200 and the same key while the cluster is unused.
       security: [{}, {key: []}]
       responses:
         "200": {$ref: "#/components/responses/NewKey"}

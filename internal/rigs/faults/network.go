@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/host"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -152,8 +154,9 @@ type link struct {
 // dialer returns the number of the node at the far end, or 0 if it has gone. Only the first call looks through the nodes' sockets.
 func (l *link) dialer(take func() census) int {
 	l.once.Do(func() {
-		if inode := farInode(l.Conn); inode != 0 {
-			l.from = take()[fmt.Sprintf("socket:[%d]", inode)]
+		far := must.Get(host.FarSocket(l.LocalAddr().(*net.TCPAddr).AddrPort(), l.RemoteAddr().(*net.TCPAddr).AddrPort()))
+		if far.Inode != 0 {
+			l.from = take()[fmt.Sprintf("socket:[%d]", far.Inode)]
 		}
 	})
 	return l.from

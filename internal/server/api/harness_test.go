@@ -65,7 +65,7 @@ func startNode(t testing.TB, o exporttest.Options) *node {
 	n.server = New(Config{
 		Cluster: n.cluster, Exports: n.cluster.Service, Secret: testSecret, Logger: logger,
 		Metrics: prometheus.NewRegistry(), ObserveRead: func(time.Duration) { n.reads.Add(1) },
-		Governor: &n.cluster.Governor,
+		Governor: &n.cluster.Governor, Private: true,
 	}).(*server)
 	n.web = httptest.NewUnstartedServer(nil)
 	n.web.Config = listener.NewServer(n.server, logger, listener.ConnectionLimit(), memory.Scale{})

@@ -2,17 +2,23 @@ package api
 
 import (
 	"crypto/rand"
+	"net"
 	"net/http"
 	"net/netip"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/system/host"
 )
 
 func (s *server) initCluster(c *call) error {
 	proven := s.signer.ProvesInit(bearer(c.r))
-	if !proven && !fromThisMachine(c.r) {
-		return base.Errorf(base.Unauthorized, "from another machine, init needs proof of the cluster's secret: use tidemark init --secret-file")
+	if !proven && !s.fromOwner(c.r) {
+		return base.Errorf(base.Unauthorized, "init needs proof of the cluster's secret: use tidemark init --secret-file")
 	}
 	admin := meta.Key{Name: "admin", Role: meta.Admin, Seed: rand.Text()}
 	secret := setSecret(&admin, s.signer.FirstKey(admin.Seed))
@@ -43,9 +49,26 @@ func (s *server) showFirstKey(c *call, exists error) error {
 	return c.reply(http.StatusOK, describeKey(first, secret))
 }
 
-// fromThisMachine reports whether a request came over loopback. It does not count
-// a request from a web page in a local browser, which has an Origin header.
-func fromThisMachine(r *http.Request) bool {
+// relayHeaders show that a request was passed on by a proxy, or was made by a web page in a local browser.
+var relayHeaders = []string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip", "Via", "Origin"}
+
+// fromOwner reports whether a request comes straight from someone who could read the secret file anyway.
+// Loopback alone does not show that, since everyone who comes through a proxy on this machine uses it.
+func (s *server) fromOwner(r *http.Request) bool {
+	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
 	peer, err := netip.ParseAddrPort(r.RemoteAddr)
-	return err == nil && peer.Addr().IsLoopback() && r.Header.Get("Origin") == ""
+	if !s.Private || local == nil || err != nil || !peer.Addr().IsLoopback() {
+		return false
+	}
+	if r.Host != local.String() && r.Host != "localhost:"+strconv.Itoa(local.Port) {
+		return false
+	}
+	if slices.ContainsFunc(relayHeaders, func(name string) bool { return r.Header[name] != nil }) {
+		return false
+	}
+	if runtime.GOOS != "linux" { // no other system says whose the caller's socket is
+		return true
+	}
+	caller, err := host.FarSocket(local.AddrPort(), peer)
+	return err == nil && caller.Inode != 0 && (caller.User == 0 || caller.User == os.Geteuid())
 }

@@ -40,6 +40,8 @@ type Config struct {
 	Forward Forwarder
 	// PublicPath is the path of the node's public URL, if that has one. Requests may begin with it.
 	PublicPath string
+	// Private says that the node listens only on loopback, and has no public URL. Its owner may then run init without the secret.
+	Private bool
 	// ObserveRead, if set, is told how long each point read took.
 	ObserveRead func(time.Duration)
 	// Governor paces long lists. With many exports or nodes, one would hold up live requests on the link.

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -112,11 +114,19 @@ func TestStaleViewIsRefreshedBeforeRefusing(t *testing.T) {
 	}
 }
 
-func TestInitNeedsProofFromAfar(t *testing.T) {
+func TestInitNeedsProofFromAllButTheOwner(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
 	n.as("").do("POST", "/v1/init", "").wantError(409, base.AlreadyExists, "")
-	n.as("").do("POST", "/v1/init", "", "Origin", "https://example.com").wantError(401, base.Unauthorized, "secret")
+	for _, header := range []string{"Origin", "Forwarded", "X-Forwarded-For", "X-Real-IP", "Via"} {
+		n.as("").do("POST", "/v1/init", "", header, "example.com").wantError(401, base.Unauthorized, "secret")
+	}
+	n.dialPlain().send("POST /v1/init", "", "").answer().wantError(401, base.Unauthorized, "secret") // it names another host
+	public := httptest.NewServer(New(Config{Cluster: n.cluster, Secret: testSecret, Metrics: prometheus.NewRegistry()}))
+	defer public.Close()
+	outsider := n.as("")
+	outsider.web = public
+	outsider.do("POST", "/v1/init", "").wantError(401, base.Unauthorized, "secret")
 	proof := hmac.New(sha256.New, testSecret)
 	proof.Write([]byte("init"))
 	for bearer, want := range map[string]int{"": 401, n.key: 401, hex.EncodeToString(proof.Sum(nil)): 200} {

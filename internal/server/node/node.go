@@ -135,6 +135,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Cluster: n, Exports: n.exports, Secret: cfg.Secret, Logger: cfg.Logger, Metrics: n.metrics,
 		ObserveRead: func(d time.Duration) { n.governor.Observe(governor.Read, d) }, Governor: n.governor,
 		Forward: n.forwarder(), PublicPath: cfg.PublicURL.Path, Memory: cfg.Memory.Scale,
+		Private: n.onLoopback() && cfg.PublicURL.Host == "",
 	})
 	n.acceptForwarded(handler)
 	server := listener.NewServer(handler, cfg.Logger, listener.ConnectionLimit(), cfg.Memory.Scale)
@@ -192,9 +193,8 @@ func (n *Node) assemble() (err error) {
 	n.book = route.NewBook(n.transport)
 	n.meta = control.NewClient(n.transport, n.metaCandidates)
 	n.briefing.init()
-	local, _ := n.Listener.Addr().(*net.TCPAddr)
 	n.governor = governor.Start(context.Background(), governor.Config{
-		Dedicated: n.folder.Role() == meta.ExportNode, Loopback: local != nil && local.IP.IsLoopback(),
+		Dedicated: n.folder.Role() == meta.ExportNode, Loopback: n.onLoopback(),
 	})
 	n.transport.OnRoundTrip(func(_ string, rtt time.Duration) { n.governor.Observe(governor.Peer, rtt) })
 	n.handlePeers()
@@ -300,4 +300,9 @@ func (n *Node) settleDiskLimits() error {
 	}
 	n.ExportDiskBytes, n.CacheBytes = cmp.Or(n.ExportDiskBytes, exports), cmp.Or(n.CacheBytes, cache)
 	return err
+}
+
+func (n *Node) onLoopback() bool {
+	local, _ := n.Listener.Addr().(*net.TCPAddr)
+	return local != nil && local.IP.IsLoopback()
 }

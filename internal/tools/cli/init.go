@@ -17,7 +17,7 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Create the cluster and print its first admin key",
 		Long: `Init creates the cluster, once, from the nodes named in --join. They must all be running.
---secret-file is needed unless the node is reached over loopback.
+--secret-file is needed unless the node listens only on loopback, has no --public-url, and is run by you.
 With --secret-file, init prints the same key again for as long as the cluster has had no table and has no other key.`,
 		Example: `  tidemark init --url https://db1:7400 --secret-file /etc/tidemark/secret`,
 		Args:    exactArgs(),

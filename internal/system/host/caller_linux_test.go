@@ -1,7 +1,8 @@
-package faults
+package host
 
 import (
 	"net"
+	"os"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -9,9 +10,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// Without this, a partition would hold up no link, and its tests would pass for nothing.
 func TestTheDialersSocketIsFound(t *testing.T) {
-	listener := must.Get(net.Listen("tcp", relayHost+":0"))
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	far := must.Get(net.Dial("tcp", listener.Addr().String()))
 	near := must.Get(listener.Accept())
@@ -19,7 +19,10 @@ func TestTheDialersSocketIsFound(t *testing.T) {
 
 	var want unix.Stat_t
 	must.Do(must.Get(far.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) { must.Do(unix.Fstat(int(fd), &want)) }))
-	must.Equal(t, "the inode", uint64(farInode(near)), want.Ino)
+	find := func() Socket {
+		return must.Get(FarSocket(near.LocalAddr().(*net.TCPAddr).AddrPort(), near.RemoteAddr().(*net.TCPAddr).AddrPort()))
+	}
+	must.Equal(t, "the socket", find(), Socket{Inode: uint32(want.Ino), User: os.Geteuid()})
 	must.Do(far.Close())
-	must.Equal(t, "the inode once it is closed", farInode(near), 0)
+	must.Equal(t, "the inode once it is closed", find().Inode, 0)
 }
