@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -14,21 +15,21 @@ import (
 )
 
 // newSuspendableRig starts a cluster whose nodes can be given to [faults.Suspend].
-func newSuspendableRig(t *testing.T, nodes int) *rig {
+func newSuspendableRig(t *testing.T, nodes int, build func(context.Context, string) (string, error)) *rig {
 	needLongTests(t) // it builds the standard library anew
-	executable, err := faults.Build(t.Context(), t.TempDir())
+	executable, err := build(t.Context(), t.TempDir())
 	noError(t, err)
 	return rigOn(t, startWatched(t, localcluster.Config{Binary: executable, Nodes: nodes, OnNew: faults.GiveClock}))
 }
 
 // firstAnswers has requests wait at a suspended node, resumes it, and returns the first definite answer to each.
-func (r *rig) firstAnswers(n *localcluster.Node, resume func() error, method, path string) []answer {
+func (r *rig) firstAnswers(n *localcluster.Node, resume func() error, method, path, body string, headers ...string) []answer {
 	answers := make([]answer, 32)
 	done := make(chan struct{})
 	for i := range answers {
 		go func() {
 			for end := time.Now().Add(time.Minute); notYet(answers[i]) && time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
-				answers[i], _ = r.try(15*time.Second, n, method, path, "")
+				answers[i], _ = r.try(15*time.Second, n, method, path, body, headers...)
 			}
 			done <- struct{}{}
 		}()
@@ -42,21 +43,67 @@ func (r *rig) firstAnswers(n *localcluster.Node, resume func() error, method, pa
 	return answers
 }
 
+// All of its clocks stand still meanwhile.
 func TestALeaderThatWasSuspendedServesNoStaleRead(t *testing.T) {
 	t.Parallel()
 	const row = "/v1/tables/t/row?id=0"
-	r := newSuspendableRig(t, 3)
+	r := newSuspendableRig(t, 3, faults.BuildFreezable)
 	for balance := 2; balance <= 4; balance++ {
 		leader := r.NodeAt(gjson.Get(r.insist(r.Nodes()[0], http.MethodGet, "/v1/tables/t/ranges", "").is(200).body, "ranges.0.leader").Str)
 		other := r.Nodes()[(slices.Index(r.Nodes(), leader)+1)%3]
-		r.insist(leader, http.MethodGet, row, "").is(200) // so that it holds a lease
+		r.insist(leader, http.MethodGet, row, "").is(200) // so that it has just heard from a majority
 		resume, err := faults.Suspend(leader)
 		noError(t, err)
 		r.insist(other, http.MethodPost, "/v1/txn", txnBody(addOp("t", 0, 1))).is(200)
-		for _, a := range r.firstAnswers(leader, resume, http.MethodGet, row) {
+		for _, a := range r.firstAnswers(leader, resume, http.MethodGet, row, "") {
 			a.is(200).has("row.balance", fmt.Sprint(balance))
 		}
 		r.awaitWhole()
+	}
+}
+
+// roles returns the meta leader and another node.
+func (r *rig) roles() (oracle, other *localcluster.Node) {
+	await(r.t, "an oracle", func() bool {
+		for _, n := range r.status().Nodes {
+			if n.Oracle {
+				oracle = r.NodeAt(n.URL)
+			} else {
+				other = r.NodeAt(n.URL)
+			}
+		}
+		return oracle != nil
+	})
+	return oracle, other
+}
+
+func TestANodeThatWasFrozenWithItsClocksActsOnNothingOld(t *testing.T) {
+	t.Parallel()
+	r := newSuspendableRig(t, 3, faults.BuildFreezable)
+	write := txnBody(addOp("t", accountRows-1, 1))
+
+	oracle, other := r.roles()
+	r.insist(oracle, http.MethodPost, "/v1/txn", write).is(200)
+	resume, err := faults.Suspend(oracle)
+	noError(t, err)
+	// This is in another range, so the row that is written next has no newer version to object.
+	floor := r.insist(other, http.MethodPost, "/v1/txn", txnBody(addOp("t", 0, 1))).is(200).number("ts")
+	for _, a := range r.firstAnswers(oracle, resume, http.MethodPost, "/v1/txn", write) {
+		if ts := a.is(200).number("ts"); ts <= floor {
+			t.Fatalf("it committed at %d after %d was acknowledged", ts, floor)
+		}
+	}
+
+	for method, call := range map[string][2]string{http.MethodGet: {"/v1/tables/t/row?id=0", ""}, http.MethodPost: {"/v1/txn", write}} {
+		r.awaitWhole()
+		oracle, other = r.roles()
+		key := r.insist(other, http.MethodPost, "/v1/keys", `{"name":"doomed","role":"admin"}`).is(201).text("key")
+		resume, err = faults.Suspend(other)
+		noError(t, err)
+		r.insist(oracle, http.MethodDelete, "/v1/keys/doomed", "").is(204)
+		for _, a := range r.firstAnswers(other, resume, method, call[0], call[1], "Authorization", "Bearer "+key) {
+			a.fails(401, "unauthorized")
+		}
 	}
 }
 
@@ -64,12 +111,12 @@ func TestALeaderThatWasSuspendedServesNoStaleRead(t *testing.T) {
 func TestALeaseThatRanOutDuringASuspensionIsNeverServed(t *testing.T) {
 	t.Parallel()
 	const lease, within = 3 * time.Second, 5 * time.Second
-	r := newSuspendableRig(t, 1)
+	r := newSuspendableRig(t, 1, faults.Build)
 	path := r.export(fmt.Sprint(`,"lease_s":`, lease.Seconds()))
 	resume, err := faults.Suspend(r.Nodes()[0])
 	noError(t, err)
 	time.Sleep(lease + within)
-	for _, a := range r.firstAnswers(r.Nodes()[0], resume, http.MethodHead, path) {
+	for _, a := range r.firstAnswers(r.Nodes()[0], resume, http.MethodHead, path, "") {
 		a.is(410)
 	}
 	r.via().get(path).expired("lease")

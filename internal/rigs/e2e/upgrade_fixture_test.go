@@ -20,19 +20,33 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
-// firstRelease is the commit that was released first. Its programs are built from the repository's history.
-const firstRelease = "1dd3f3fc412c5b0228961b3f7c4655c6da73238b"
+// release is a commit that was released. Its programs are built from the repository's history.
+type release struct {
+	commit string
+	// refusal is what it says of a folder that today's release has opened.
+	refusal string
+	// build returns a folder with its "tidemark", and "transfers" built with its Go client.
+	build func() (string, error)
+}
 
-var errNoHistory = errors.New("this checkout has no git history, from which the first release is built")
+func newRelease(commit, refusal string) release {
+	return release{commit, refusal, sync.OnceValues(func() (string, error) { return buildRelease(commit) })}
+}
 
-// buildFirstRelease returns a folder with that release's "tidemark", and "transfers" built with its Go client.
-var buildFirstRelease = sync.OnceValues(func() (string, error) {
+var releases = []release{
+	newRelease("1dd3f3fc412c5b0228961b3f7c4655c6da73238b", "has disk format 3, and this release reads format 1"),
+	newRelease("4dc95b494c708410f3a3b45cdc50a3718af253b2", "has disk format 3, and this release reads formats 1 to 2"),
+}
+
+var errNoHistory = errors.New("this checkout has no git history, from which earlier releases are built")
+
+func buildRelease(commit string) (string, error) {
 	git := func(args ...string) (string, error) {
 		out, err := exec.Command("git", append([]string{"-C", "../../.."}, args...)...).CombinedOutput()
 		return strings.TrimSpace(string(out)), err
 	}
-	source, programs := filepath.Join(buildDir, "first-source"), filepath.Join(buildDir, "first")
-	if out, err := git("archive", "--output", source+".tar", firstRelease); err != nil {
+	source, programs := filepath.Join(buildDir, commit+"-source"), filepath.Join(buildDir, commit)
+	if out, err := git("archive", "--output", source+".tar", commit); err != nil {
 		shallow, _ := git("rev-parse", "--is-shallow-repository")
 		commits, _ := git("rev-list", "--count", "HEAD")
 		if _, missing := os.Stat("../../../.git"); missing != nil || shallow == "true" || commits == "1" {
@@ -51,17 +65,42 @@ var buildFirstRelease = sync.OnceValues(func() (string, error) {
 		}
 	}
 	return programs, nil
-})
+}
+
+// fromEachRelease runs a test on a cluster of each earlier release.
+func fromEachRelease(t *testing.T, test func(*testing.T, *upgrade)) {
+	needLongTests(t)
+	t.Parallel()
+	for _, from := range releases {
+		t.Run(from.commit[:7], func(t *testing.T) {
+			t.Parallel()
+			test(t, startRelease(t, from))
+		})
+	}
+}
+
+// programs returns the result of r.build. CI must have the history.
+func (r release) programs(t *testing.T) string {
+	t.Helper()
+	programs, err := r.build()
+	if errors.Is(err, errNoHistory) && os.Getenv("CI") == "" {
+		t.Skip(err)
+	} else if err != nil {
+		t.Fatalf("the release %s cannot be built, so the upgrade from it is untested: %v", r.commit, err)
+	}
+	return programs
+}
 
 const upgradeAccounts, upgradeRanges = 12_000, 12
 
-// upgrade is a cluster that began under the first release, with a table "ledger" and a record of all that was written to it.
+// upgrade is a cluster that began under an earlier release, with a table "ledger" and a record of all that was written to it.
 type upgrade struct {
 	*rig
-	first, today string // the two executables
-	program      string // "transfers"
-	admin        *client.Client
-	memos        []string
+	from       release
+	old, today string // the two executables
+	program    string // "transfers"
+	admin      *client.Client
+	memos      []string
 
 	mu        sync.Mutex
 	transfers []transfer
@@ -72,18 +111,11 @@ type transfer struct {
 	from, to int
 }
 
-func startFirstRelease(t *testing.T) *upgrade {
+func startRelease(t *testing.T, from release) *upgrade {
 	t.Helper()
-	needLongTests(t)
-	t.Parallel()
-	programs, err := buildFirstRelease()
-	if errors.Is(err, errNoHistory) {
-		t.Skip(err)
-	} else if err != nil {
-		t.Fatalf("the first release, commit %s, cannot be built, so the upgrade from it is untested: %v", firstRelease, err)
-	}
-	u := &upgrade{first: filepath.Join(programs, "tidemark"), today: binary(t), program: filepath.Join(programs, "transfers")}
-	u.rig = &rig{Cluster: startWatched(t, localcluster.Config{Binary: u.first, Nodes: 3, OnNew: func(n *localcluster.Node) error {
+	programs := from.programs(t)
+	u := &upgrade{from: from, old: filepath.Join(programs, "tidemark"), today: binary(t), program: filepath.Join(programs, "transfers")}
+	u.rig = &rig{Cluster: startWatched(t, localcluster.Config{Binary: u.old, Nodes: 3, OnNew: func(n *localcluster.Node) error {
 		if n.Export {
 			n.Command[0] = u.today
 		}
@@ -131,7 +163,7 @@ func (u *upgrade) install(executable string, nodes ...*localcluster.Node) {
 	}
 }
 
-// startTransfers runs a program with the first release's Go client. Once finish has returned, the record has all that it wrote.
+// startTransfers runs a program with the old release's Go client. Once finish has returned, the record has all that it wrote.
 func (u *upgrade) startTransfers() (finish func()) {
 	u.t.Helper()
 	cmd := u.command(u.program, strconv.Itoa(upgradeAccounts))

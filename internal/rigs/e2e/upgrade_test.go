@@ -89,7 +89,10 @@ func (u *upgrade) finishCurl(url, file string) {
 }
 
 func TestUpgradeOfAClusterKilledUnderLoad(t *testing.T) {
-	u := startFirstRelease(t)
+	fromEachRelease(t, testUpgradeOfAClusterKilledUnderLoad)
+}
+
+func testUpgradeOfAClusterKilledUnderLoad(t *testing.T, u *upgrade) {
 	finishTransfers := u.startTransfers()
 	u.awaitTransfers()
 	snapshot, err := u.admin.CreateSnapshot(t.Context(), client.SnapshotRequest{Name: "before", Tables: []string{"ledger"}})
@@ -97,16 +100,16 @@ func TestUpgradeOfAClusterKilledUnderLoad(t *testing.T) {
 	curled, curlFile := u.curlHalf()
 	lateCurled, lateCurlFile := u.curlHalf()
 	pulls := []*halfPull{
-		u.pullHalf(u.first, "first-then-first.ndjson", u.first),
-		u.pullHalf(u.first, "first-then-today.ndjson", u.today),
-		u.pullHalf(u.first, "first-then-today.ndjson.zst", u.today),
+		u.pullHalf(u.old, "old-then-old.ndjson", u.old),
+		u.pullHalf(u.old, "old-then-today.ndjson", u.today),
+		u.pullHalf(u.old, "old-then-today.ndjson.zst", u.today),
 		u.pullHalf(u.today, "today-then-today.ndjson", u.today),
-		u.pullHalf(u.first, "first-throughout.ndjson", ""),
+		u.pullHalf(u.old, "old-throughout.ndjson", ""),
 		u.pullHalf(u.today, "today-throughout.ndjson", ""),
 	}
 	latePulls := []*halfPull{
-		u.pullHalf(u.first, "first-then-first-from-export-nodes.ndjson", u.first),
-		u.pullHalf(u.first, "first-then-today-from-export-nodes.ndjson", u.today),
+		u.pullHalf(u.old, "old-then-old-from-export-nodes.ndjson", u.old),
+		u.pullHalf(u.old, "old-then-today-from-export-nodes.ndjson", u.today),
 	}
 	u.awaitTransfers()
 
@@ -147,7 +150,7 @@ func TestUpgradeOfAClusterKilledUnderLoad(t *testing.T) {
 	if bytes.Equal(u.replay(snapshot.SnapshotTS), u.replay(latest)) {
 		t.Error("the table did not change")
 	}
-	for _, executable := range []string{u.first, u.today} {
+	for _, executable := range []string{u.old, u.today} {
 		u.pulls(executable, snapshot.SnapshotTS, "--snapshot", "before")
 		u.pulls(executable, latest)
 	}
@@ -168,17 +171,20 @@ func (u *upgrade) awaitRefusal(n, witness *localcluster.Node, logged int) {
 }
 
 func TestUpgradeOneNodeAtATimeIsRefusedAndLosesNothing(t *testing.T) {
-	u := startFirstRelease(t)
+	fromEachRelease(t, testUpgradeOneNodeAtATimeIsRefusedAndLosesNothing)
+}
+
+func testUpgradeOneNodeAtATimeIsRefusedAndLosesNothing(t *testing.T, u *upgrade) {
 	one, two, three := u.Nodes()[0], u.Nodes()[1], u.Nodes()[2]
 	finishTransfers := u.startTransfers()
 	u.awaitTransfers()
 
-	// The first release's recipe for a rolling upgrade waits until every node is up, so it stops at its first node.
+	// A rolling upgrade waits until every node is up, so it stops at its first node.
 	u.install(u.today, three)
 	u.awaitRefusal(three, three, 0)
 	u.awaitTransfers()
 	await(t, "the status to show a node that is not up", func() bool { return u.status().UnderReplicated > 0 })
-	u.install(u.first, three)
+	u.install(u.old, three)
 	u.awaitOwnData()
 
 	// Whoever goes on regardless has no majority until the second node is back, and then one of the new release.
@@ -191,10 +197,10 @@ func TestUpgradeOneNodeAtATimeIsRefusedAndLosesNothing(t *testing.T) {
 	u.awaitTransfers()
 
 	one.Kill()
-	downgrade := u.command(u.first, one.Command[1:]...)
+	downgrade := u.command(u.old, one.Command[1:]...)
 	downgrade.Stderr = nil
-	if out, err := downgrade.CombinedOutput(); err == nil || !strings.Contains(string(out), "has disk format 3, and this release reads format 1") {
-		t.Fatalf("on an upgraded folder, the first release gave %v and %s", err, out)
+	if out, err := downgrade.CombinedOutput(); err == nil || !strings.Contains(string(out), u.from.refusal) {
+		t.Fatalf("on an upgraded folder, the old release gave %v and %s", err, out)
 	}
 	u.install(u.today, one, three)
 	u.awaitOwnData()
@@ -204,7 +210,10 @@ func TestUpgradeOneNodeAtATimeIsRefusedAndLosesNothing(t *testing.T) {
 }
 
 func TestUpgradeIsUndoneFromCopiesOfAllFolders(t *testing.T) {
-	u := startFirstRelease(t)
+	fromEachRelease(t, testUpgradeIsUndoneFromCopiesOfAllFolders)
+}
+
+func testUpgradeIsUndoneFromCopiesOfAllFolders(t *testing.T, u *upgrade) {
 	write := func() {
 		finish := u.startTransfers()
 		u.awaitTransfers()
@@ -223,9 +232,9 @@ func TestUpgradeIsUndoneFromCopiesOfAllFolders(t *testing.T) {
 	for _, n := range u.Nodes() {
 		noError(t, errors.Join(n.Stop(), os.RemoveAll(n.Dir), os.Rename(filepath.Join(copies, filepath.Base(n.Dir)), n.Dir)))
 	}
-	u.install(u.first, u.Nodes()...)
+	u.install(u.old, u.Nodes()...)
 	u.awaitOwnData()
 	u.transfers = before
 	write()
-	u.pulls(u.first, latest)
+	u.pulls(u.old, latest)
 }

@@ -53,12 +53,27 @@ var offsets = func() *clockOffsets {
 // Build compiles a tidemark executable into dir, whose wall clock the suite can step, and whose monotonic
 // clock it can hold back. The product has no hook for that: the change is an overlay on the standard library,
 // so it also holds for every dependency. Timers are left alone.
-func Build(ctx context.Context, dir string) (string, error) {
+func Build(ctx context.Context, dir string) (string, error) { return build(ctx, dir, false) }
+
+// BuildFreezable is [Build], except that [Suspend] holds back the clock that counts suspensions too, as a hypervisor can.
+func BuildFreezable(ctx context.Context, dir string) (string, error) { return build(ctx, dir, true) }
+
+// frozenBoottime replaces the source of that clock.
+const frozenBoottime = `package boottime
+
+import "time"
+
+var processStart = time.Now()
+
+func Now() time.Duration { return time.Since(processStart) + 1 }
+`
+
+func build(ctx context.Context, dir string, freezable bool) (string, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return "", err
 	}
-	overlay, err := writeOverlay(ctx, filepath.Join(dir, "overlay"))
+	overlay, err := writeOverlay(ctx, filepath.Join(dir, "overlay"), freezable)
 	if err != nil {
 		return "", err
 	}
@@ -68,7 +83,7 @@ func Build(ctx context.Context, dir string) (string, error) {
 }
 
 // writeOverlay returns the file to give to go build -overlay.
-func writeOverlay(ctx context.Context, dir string) (string, error) {
+func writeOverlay(ctx context.Context, dir string, freezable bool) (string, error) {
 	library, err := goTool(ctx, "list", "-f", "{{.Dir}}", "time")
 	if err != nil {
 		return "", err
@@ -86,13 +101,18 @@ func writeOverlay(ctx context.Context, dir string) (string, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", err
 	}
+	files := map[string][]byte{filepath.Join(library, "time.go"): source, filepath.Join(library, "offset.go"): []byte(offsetSource)}
+	if freezable {
+		boottime, err := goTool(ctx, "list", "-f", "{{.Dir}}", "github.com/quarrytide/tidemark/internal/system/boottime")
+		if err != nil {
+			return "", err
+		}
+		files[filepath.Join(boottime, "boottime.go")] = []byte(frozenBoottime)
+	}
 	replace := map[string]string{}
-	for name, content := range map[string][]byte{
-		"time.go":   source,
-		"offset.go": []byte(offsetSource),
-	} {
-		path := filepath.Join(dir, name+".txt")
-		replace[filepath.Join(library, name)] = path
+	for name, content := range files {
+		path := filepath.Join(dir, filepath.Base(name)+".txt")
+		replace[name] = path
 		if err := os.WriteFile(path, content, 0o600); err != nil {
 			return "", err
 		}

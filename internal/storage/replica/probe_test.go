@@ -47,3 +47,24 @@ func TestAFollowerThatSyncsNothingIsNotFlooded(t *testing.T) {
 		})
 	}
 }
+
+func TestReadsDoNotMultiplyProbes(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		var probes int
+		r.lose(func(from, to base.NodeID, m *message) bool {
+			if from == 2 && to == 3 && m.Type == raftpb.MsgApp {
+				probes++
+			}
+			return from == 3 && (m.Type == raftpb.MsgAppResp || m.Type == raftpb.MsgPreVote)
+		})
+		r.check(r.leader("b", 1).HandOver(t.Context(), 2))
+		leader := r.leader("b", 2)
+		for range 200 {
+			r.reads(leader, "b", "")
+			time.Sleep(time.Millisecond)
+		}
+		if r.heal(); probes > 20 {
+			t.Errorf("200 reads set off %d probes", probes)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // outrun writes so much to a key that the log no longer holds what came before.
@@ -42,6 +44,20 @@ func takeSlots(h *Host) (release func()) {
 			<-h.sendSlots
 		}
 	}
+}
+
+func TestTheMetaGroupsSnapshotWaitsForNoTables(t *testing.T) {
+	withRig(t, 2, 1, func(_ *testing.T, r *rig) {
+		d := base.Descriptor{ID: base.MetaRange, Generation: base.FirstGeneration, Replicas: []base.Replica{{ID: base.NewReplicaID(base.FirstGeneration, 1)}}}
+		r.host(1).Bootstrap(d, statemachine.Encode(nil, &d))
+		leader := r.host(1).Replica(base.MetaRange)
+		r.await("a leader", leader.Leads)
+		defer takeSlots(r.host(1))()
+		ctx, cancel := context.WithCancel(r.t.Context())
+		defer cancel()
+		go func() { _ = leader.AddVoter(ctx, 2) }()
+		r.await("the snapshot", func() bool { return r.host(2).Replica(base.MetaRange) != nil })
+	})
 }
 
 func TestOneSnapshotIsEnough(t *testing.T) {

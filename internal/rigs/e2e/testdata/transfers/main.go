@@ -1,4 +1,4 @@
-// Transfers is a user's program, which the upgrade tests build with the first release's Go client.
+// Transfers is a user's program, which the upgrade tests build with earlier releases' Go clients.
 //
 // It moves money between the accounts of the table "ledger" until its standard input ends, and prints each transfer
 // that committed as "TIMESTAMP FROM TO". It settles every unknown outcome, so those lines are all that it wrote.

@@ -1,0 +1,96 @@
+package e2e
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+func setFlag(n *localcluster.Node, flag, value string) {
+	n.Command[slices.Index(n.Command, flag)+1] = value
+}
+
+// startSibling starts a second cluster with the same secret.
+func (r *rig) startSibling() *rig {
+	return rigOn(r.t, startWatched(r.t, localcluster.Config{Nodes: 3, OnNew: func(n *localcluster.Node) error {
+		setFlag(n, "--secret-file", r.SecretFile())
+		return nil
+	}}))
+}
+
+// takeMachine moves one of this cluster's nodes to the address of a node of another.
+func (r *rig) takeMachine(from *rig) {
+	gone, n := from.Nodes()[2], r.Nodes()[0]
+	noError(r.t, errors.Join(gone.Stop(), n.Stop()))
+	n.Addr, n.URL = gone.Addr, gone.URL
+	setFlag(n, "--listen", gone.Addr)
+	noError(r.t, errors.Join(n.Start(), n.WaitReady(r.t.Context())))
+	await(r.t, "the new address to be known", func() bool { return r.storeID(n) != 0 })
+}
+
+// restartAll checks that every node comes back with its own data.
+func (r *rig) restartAll() {
+	for _, n := range r.Nodes() {
+		noError(r.t, n.Stop())
+	}
+	r.revive()
+	for _, n := range r.Nodes() {
+		if id := r.storeID(n); id > len(r.Nodes()) {
+			r.t.Fatalf("node %d gave up its data, and joined again as %d", n.Number, id)
+		}
+	}
+}
+
+func TestClustersWithOneSecretIgnoreEachOther(t *testing.T) {
+	t.Parallel()
+	x := newRig(t, 3)
+	y := x.startSibling()
+	y.takeMachine(x)
+	for range 20 { // so that its logs are the longer
+		x.raiseBalances()
+	}
+	x.holdsBalances(21)
+	y.restartAll()
+	y.holdsBalances(1)
+}
+
+func TestACopiedClusterStartsAtNewAddressesAndKeepsApartFromItsOriginal(t *testing.T) {
+	t.Parallel()
+	original := newRig(t, 3)
+	copied := original.startSibling()
+	for i, n := range copied.Nodes() {
+		noError(t, errors.Join(n.Stop(), original.Nodes()[i].Stop()))
+	}
+	for i, n := range copied.Nodes() {
+		noError(t, errors.Join(os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(original.Nodes()[i].Dir))))
+	}
+
+	original.revive()
+	early := copied.Nodes()[0]
+	cmd := command(t, copied.Cluster, early.Command[1:]...)
+	if out, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(out), "is running at "+original.Nodes()[0].Addr+" too") {
+		t.Fatalf("beside its original, a copy gave %v and %s", err, out)
+	}
+	for _, n := range original.Nodes() {
+		noError(t, n.Stop())
+	}
+
+	for _, n := range copied.Nodes() {
+		noError(t, n.Start())
+	}
+	atCopy := &rig{Cluster: original.Cluster, t: t} // for its key
+	for _, n := range copied.Nodes() {
+		atCopy.insist(n, http.MethodPost, "/v1/txn", addToAll()).is(200)
+	}
+	original.revive()
+	original.raiseBalances()
+	original.holdsBalances(2)
+	for _, n := range copied.Nodes() {
+		atCopy.insist(n, http.MethodGet, "/v1/tables/t/row?id=0", "").is(200).has("row.balance", "4")
+	}
+}
