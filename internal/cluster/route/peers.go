@@ -91,7 +91,7 @@ func (b *Book) Addr(id base.NodeID) string {
 	return p.addr
 }
 
-// Admit says whether a member may be at addr. If it has moved there, the book follows it, but only once it has
+// Admit implements [transport.Directory]. A member that has moved is admitted only once it has
 // stopped answering where it was. So a node never talks to both a folder and a copy of it.
 func (b *Book) Admit(id transport.Identity, addr string) error {
 	p, known := (*b.places.Load())[id.Node]
@@ -103,8 +103,14 @@ func (b *Book) Admit(id transport.Identity, addr string) error {
 	case b.Addr(id.Node) != "" && b.Transport.Probe(p.addr):
 		return fmt.Errorf("node %d may still be running at %s, so it is not yet taken to be at %s", id.Node, p.addr, addr)
 	}
-	b.Learn([]meta.Node{{ID: id.Node, Addr: addr, Moves: id.Moves, Lost: p.lost}})
 	return nil
+}
+
+// Met implements [transport.Directory].
+func (b *Book) Met(id transport.Identity, addr string) {
+	if p, known := (*b.places.Load())[id.Node]; known && id.Moves > p.moves {
+		b.Learn([]meta.Node{{ID: id.Node, Addr: addr, Moves: id.Moves, Lost: p.lost}})
+	}
 }
 
 // SetDown records which nodes the meta leader has not heard from.

@@ -30,7 +30,7 @@ func startMember(t *testing.T, id base.NodeID, moves uint32) member {
 	m.Book = NewBook(must.Get(transport.New(transport.Config{Addr: m.Node.Addr, Secret: []byte("a secret for the tests")})))
 	t.Cleanup(func() { m.Transport.Close() })
 	m.Transport.Handle(MethodPoke, func(_ []byte, reply func([]byte, error)) { reply(nil, nil) })
-	m.Transport.Identify(transport.Identity{Cluster: "test", Node: id, Moves: moves}, m.Admit)
+	m.Transport.Identify(transport.Identity{Cluster: "test", Node: id, Moves: moves}, m.Book)
 	m.Transport.Listen(l)
 	return m
 }
@@ -57,6 +57,7 @@ func TestABookFollowsAMemberOnlyOnceItHasLeftAndNeverBack(t *testing.T) {
 	}
 	original.Transport.Close()
 	eventually(t, "the copy is admitted", func() bool { return copied.call(one) == nil })
+	eventually(t, "the book has followed it", func() bool { return one.Book.Addr(2) == copied.Node.Addr })
 	one.Learn([]meta.Node{original.Node}) // from a catalog that has yet to catch up
 	must.Equal(t, "the address", one.Book.Addr(2), copied.Node.Addr)
 	must.Equal(t, "the members to save", one.Latest([]meta.Node{original.Node}), []meta.Node{copied.Node})
@@ -64,6 +65,19 @@ func TestABookFollowsAMemberOnlyOnceItHasLeftAndNeverBack(t *testing.T) {
 	if err := startMember(t, 2, 0).call(one); err == nil || !strings.Contains(err.Error(), "node 2 has moved to "+copied.Node.Addr) {
 		t.Fatalf("the original's call gave %v", err)
 	}
+}
+
+func TestABookDoesNotFollowAMemberOfACopiedCluster(t *testing.T) {
+	one, copyOfTwo := startMember(t, 1, 0), startMember(t, 2, 1)
+	two := startMember(t, 2, 0)
+	two.Transport.Close()
+	one.Learn([]meta.Node{two.Node})
+	copyOfTwo.Learn([]meta.Node{{ID: 1, Addr: "the copy of node 1", Moves: 1}})
+	eventually(t, "only the copy objects", func() bool {
+		err := copyOfTwo.call(one)
+		return err != nil && strings.Contains(err.Error(), "node 1 has moved")
+	})
+	must.Equal(t, "the address of node 2", one.Book.Addr(2), two.Node.Addr)
 }
 
 func TestAMemberHasNoAddressAtWhichAnotherAnswers(t *testing.T) {

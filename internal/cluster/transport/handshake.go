@@ -100,8 +100,11 @@ func (t *Transport) greet(stream io.ReadWriter, kind connKind, addr string) (our
 		return ours, theirs, err
 	}
 	refusal := t.judge(kind, ours, theirs)
-	_, err = stream.Write(appendVerdict(nil, refusal))
-	return ours, theirs, cmp.Or(refusal, err)
+	if _, err := stream.Write(appendVerdict(nil, refusal)); refusal != nil || err != nil {
+		return ours, theirs, cmp.Or(refusal, err)
+	}
+	t.met(kind, theirs)
+	return ours, theirs, nil
 }
 
 // welcome is the other end of greet.
@@ -114,7 +117,11 @@ func (t *Transport) welcome(stream io.ReadWriter, kind connKind) (ours, theirs h
 	if _, err := stream.Write(appendVerdict(ours.encode(), refusal)); refusal != nil || err != nil {
 		return ours, theirs, cmp.Or(refusal, err)
 	}
-	return ours, theirs, readVerdict(stream)
+	if err := readVerdict(stream); err != nil {
+		return ours, theirs, err
+	}
+	t.met(kind, theirs)
+	return ours, theirs, nil
 }
 
 // explainHangUp adds the likely cause to an error of the TLS handshake. A node hangs up without a word on

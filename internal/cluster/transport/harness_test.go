@@ -34,7 +34,13 @@ type node struct {
 
 var lastNode atomic.Uint32
 
-func admitAll(Identity, string) error { return nil }
+// judging is a [Directory] that remembers nothing.
+type judging func(Identity) error
+
+func (j judging) Admit(id Identity, _ string) error { return j(id) }
+func (judging) Met(Identity, string)                {}
+
+var admitAll = judging(func(Identity) error { return nil })
 
 // startAt starts a member of the tests' cluster that listens on l and advertises addr.
 func startAt(t testing.TB, l net.Listener, addr string, secret []byte) *node {

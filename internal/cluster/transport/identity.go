@@ -14,18 +14,24 @@ type Identity struct {
 	Moves   uint32 // how often the node's address has changed
 }
 
-// membership is this node's identity, and its judge of the other members' claims.
+// Directory knows where the members are.
+type Directory interface {
+	// Admit says whether a member may be at the address that it advertises.
+	Admit(id Identity, addr string) error
+	// Met is told once that member has admitted this node too. Until then it may belong to a copy of the cluster.
+	Met(id Identity, addr string)
+}
+
 type membership struct {
 	Identity
-	admit func(id Identity, addr string) error
+	Directory
 }
 
 var errNoMember = errors.New("this node is not acting as a member of a cluster yet")
 
 // Identify makes this node a member of a cluster. Until then it can use, and be asked, only the [Open] methods.
-// For each connection with another member, admit says whether that member may be at the address that it advertises.
-func (t *Transport) Identify(self Identity, admit func(id Identity, addr string) error) {
-	t.member.Store(&membership{self, admit})
+func (t *Transport) Identify(self Identity, members Directory) {
+	t.member.Store(&membership{self, members})
 }
 
 // Occupant returns the member to which this node is connected at addr, or zero if there is no connection.
@@ -65,5 +71,12 @@ func (t *Transport) judge(kind connKind, ours, theirs hello) error {
 	case ours.Node == theirs.Node:
 		return fmt.Errorf("the nodes at %s and %s both claim to be node %d", ours.from, theirs.from, ours.Node)
 	}
-	return t.member.Load().admit(theirs.Identity, theirs.from)
+	return t.member.Load().Admit(theirs.Identity, theirs.from)
+}
+
+// met follows a handshake that both ends have accepted.
+func (t *Transport) met(kind connKind, theirs hello) {
+	if kind != connOpen && theirs.incarnation != t.incarnation {
+		t.member.Load().Met(theirs.Identity, theirs.from)
+	}
 }

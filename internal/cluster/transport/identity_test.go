@@ -13,7 +13,7 @@ import (
 const methodGreet = Open | 1
 
 // startAs starts a node with an identity, unless that names no cluster. It answers an open method and bulk requests too.
-func startAs(t *testing.T, id Identity, admit func(Identity, string) error) *node {
+func startAs(t *testing.T, id Identity, admit judging) *node {
 	l := listen()
 	n := startOutsider(t, l, l.Addr().String(), testSecret)
 	n.Handle(methodGreet, func(body []byte, reply func([]byte, error)) { reply(body, nil) })
@@ -27,12 +27,12 @@ func startAs(t *testing.T, id Identity, admit func(Identity, string) error) *nod
 func TestOnlyOpenMethodsPassBetweenNodesThatAreNotFellowMembers(t *testing.T) {
 	for want, c := range map[string]struct {
 		id    Identity
-		admit func(Identity, string) error
+		admit judging
 	}{
 		"belong to different clusters": {Identity{"theirs", 2, 0}, admitAll},
 		"not acting as a member":       {},
 		"both claim to be node 1":      {Identity{"ours", 1, 1}, admitAll},
-		"node 1 is elsewhere":          {Identity{"ours", 2, 0}, func(id Identity, _ string) error { return fmt.Errorf("node %d is elsewhere", id.Node) }},
+		"node 1 is elsewhere":          {Identity{"ours", 2, 0}, func(id Identity) error { return fmt.Errorf("node %d is elsewhere", id.Node) }},
 	} {
 		t.Run(want, func(t *testing.T) {
 			a, b := startAs(t, Identity{"ours", 1, 0}, admitAll), startAs(t, c.id, c.admit)

@@ -48,7 +48,7 @@ func (n *Node) saveMembers(members []meta.Node) error {
 func (n *Node) identify() {
 	id := n.folder.Identity()
 	n.book.Learn(append(slices.Clone(id.Members), n.self()))
-	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Node: id.Node, Moves: id.Moves}, n.book.Admit)
+	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Node: id.Node, Moves: id.Moves}, n.book)
 }
 
 // clusterToJoin returns the address of a node whose cluster a new store should join, or "" if no answer names one.

@@ -55,7 +55,7 @@ func TestTheMetaGroupsSnapshotWaitsForNoTables(t *testing.T) {
 		defer takeSlots(r.host(1))()
 		ctx, cancel := context.WithCancel(r.t.Context())
 		defer cancel()
-		go func() { _ = leader.AddVoter(ctx, 2) }()
+		go func() { _ = leader.AddVoter(ctx, 2, 0) }()
 		r.await("the snapshot", func() bool { return r.host(2).Replica(base.MetaRange) != nil })
 	})
 }
