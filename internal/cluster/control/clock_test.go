@@ -40,6 +40,7 @@ func TestANewLeaderSetsTheClock(t *testing.T) {
 	}{
 		"a failover counts":                       {3, all{count(1, logged+900*ms, ms), count(2, logged+901*ms, 200*ms)}, logged + 901*ms, 0},
 		"a report that waited counts for nothing": {3, all{{{1, logged, ms, true}, {2, logged, ms, true}}, count(1, right, 5*ms), count(2, right, 5*ms)}, right, 0},
+		"nor does a second copy of it":            {3, all{{{1, logged, ms, true}, {1, logged - ms, 2 * ms, true}, {2, logged, ms, true}, {2, logged - ms, 2 * ms, true}}}, unset, 0},
 		"a full outage counts":                    {3, all{guess(1, right, ms), guess(2, right-ms, ms)}, right, 0},
 		"however late the first report is":        {3, all{guess(1, right, time.Minute), guess(2, right, time.Minute+9*ms)}, right, 0},
 		"a fast clock is outvoted":                {3, all{guess(1, year, ms), guess(2, right, ms), guess(3, right, ms)}, right, 0},

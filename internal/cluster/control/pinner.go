@@ -21,8 +21,8 @@ const (
 	// pinTime bounds one attempt. Instants are pinned one at a time, so a table with a range that is known to be down is not tried.
 	pinTime    = 8 * time.Second
 	maxWaiting = 4096
-	// A request waits for outageTime for such a range, outside the queue, and looks at it every outageEvery.
-	outageTime, outageEvery = 2 * downAfter, 200 * time.Millisecond
+	// outageEvery is how often a request, or a pin that is under way, looks for such a range.
+	outageEvery = 200 * time.Millisecond
 	// maxClaimBytes bounds the claims in one entry of the log. Any others wait for the next instant.
 	maxClaimBytes = 4 << 20
 )
@@ -86,21 +86,32 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	if !a.fresh {
 		return l.propose(ctx, &meta.Command{Claim: &c})
 	}
-	for refusal := l.outageIn(w.tables); refusal != nil; refusal = l.outageIn(w.tables) {
-		if time.Since(w.came) > outageTime || wait.For(ctx, outageEvery) != nil {
-			return meta.Result{Err: refusal}, nil
+	return l.awaitPin(ctx, w)
+}
+
+// awaitPin queues a request, and returns its answer. While a range of its tables is down, it waits outside the queue for up to pinTime.
+func (l *Leader) awaitPin(ctx context.Context, w *pinRequest) (meta.Result, error) {
+	for {
+		if refusal := l.outageIn(w.tables); refusal != nil {
+			if time.Since(w.came) > pinTime || wait.For(ctx, outageEvery) != nil {
+				return meta.Result{Err: refusal}, nil
+			}
+			continue
+		}
+		if !l.pinner.add(w) {
+			return meta.Result{Err: base.Errorf(base.Busy, "too many requests are waiting for an instant")}, nil
+		}
+		select {
+		case result := <-w.answer:
+			if result.Err == nil || result.Err.Code != base.Unavailable || l.outageIn(w.tables) == nil {
+				return result, nil
+			}
+		case <-ctx.Done():
+			return meta.Result{}, errDeposed
+		case <-l.ctx.Done():
+			return meta.Result{}, errDeposed
 		}
 	}
-	if !l.pinner.add(w) {
-		return meta.Result{Err: base.Errorf(base.Busy, "too many requests are waiting for an instant")}, nil
-	}
-	select {
-	case result := <-w.answer:
-		return result, nil
-	case <-ctx.Done():
-	case <-l.ctx.Done():
-	}
-	return meta.Result{}, errDeposed
 }
 
 // partnerOf returns a copy of the key that asks for an export, if that is a partner's.
