@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -9,10 +10,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-const drainPollEvery = 500 * time.Millisecond
+const (
+	drainPollEvery = 500 * time.Millisecond
+	// A removal is waited for until no replica has moved for drainStall, which allows for copying
+	// one over a slow link, or for drainBlocked if the replicas have nowhere to go.
+	drainStall, drainBlocked = 10 * time.Minute, 30 * time.Second
+)
 
 func newNodesCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -57,7 +64,8 @@ func newNodesRemoveCommand(flags *clientFlags) *cobra.Command {
 		Use:   "remove ID",
 		Short: "Move a node's replicas away and take it out of the cluster",
 		Long: `Remove drains a node and waits until it has left the cluster. Then it can be switched off.
-The draining goes on if this command is interrupted.`,
+The command fails if the replicas have nowhere to go for 30 s, or none has moved for 10 minutes.
+The draining goes on if it fails or is interrupted.`,
 		Example: `  tidemark nodes remove 4`,
 		Args:    exactArgs("ID"),
 	}
@@ -82,7 +90,7 @@ The draining goes on if this command is interrupted.`,
 }
 
 func awaitRemoval(cmd *cobra.Command, c *client.Client, id uint32) error {
-	for reported := ""; ; {
+	for reported, fewest, moved := "", math.MaxInt, time.Now(); ; {
 		status, err := c.Status(cmd.Context())
 		if err != nil {
 			return fmt.Errorf("node %d is draining, but its progress is unknown: %w", id, err)
@@ -90,6 +98,12 @@ func awaitRemoval(cmd *cobra.Command, c *client.Client, id uint32) error {
 		i := slices.IndexFunc(status.Nodes, func(n client.Node) bool { return n.ID == id })
 		if i < 0 {
 			return nil
+		}
+		if left := status.Nodes[i].Replicas; left < fewest {
+			fewest, moved = left, time.Now()
+		}
+		if err := stalledDrain(status.Nodes, status.Nodes[i], time.Since(moved)); err != nil {
+			return err
 		}
 		report := fmt.Sprintf("node %d: %d replicas left", id, status.Nodes[i].Replicas)
 		if down := slices.IndexFunc(status.Nodes, func(n client.Node) bool { return n.ID != id && n.State == "down" }); down >= 0 {
@@ -103,4 +117,23 @@ func awaitRemoval(cmd *cobra.Command, c *client.Client, id uint32) error {
 			return err
 		}
 	}
+}
+
+// stalledDrain says why a node's removal is not worth waiting for, if no replica has left it for some time.
+func stalledDrain(nodes []client.Node, leaver client.Node, still time.Duration) error {
+	storage, takers := meta.StorageNode.String(), 0
+	for _, n := range nodes {
+		if n.ID != leaver.ID && n.Role == storage && n.State == string(meta.Up) && n.DiskPressure == 0 {
+			takers++
+		}
+	}
+	switch {
+	case leaver.Role == storage && takers < meta.MaxReplicas && still > drainBlocked:
+		return fmt.Errorf("node %d still has %d replicas, and they have nowhere to go: %d other storage nodes are up with room, and it takes %d. "+
+			"The draining goes on once a node is started, added or given room", leaver.ID, leaver.Replicas, takers, meta.MaxReplicas)
+	case still > drainStall:
+		return fmt.Errorf("node %d still has %d replicas, and none has moved for %.0f minutes: their ranges may lack a majority. The draining goes on",
+			leaver.ID, leaver.Replicas, drainStall.Minutes())
+	}
+	return nil
 }

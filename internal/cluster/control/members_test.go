@@ -1,0 +1,135 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/placement"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// membersRig has a range on the nodes 2, 3 and 4. Node N is at the address "aN", with the token "tN".
+type membersRig struct {
+	*leaderRig
+	occupants map[string]string
+}
+
+func newMembersRig(t *testing.T) membersRig {
+	r := membersRig{newLeaderRig(t), map[string]string{}}
+	r.DeadAfter, r.Occupant = time.Hour, func(_ context.Context, addr string) string { return r.occupants[addr] }
+	for id := 2; id <= 5; id++ {
+		r.apply(meta.Command{Join: &meta.Node{Addr: fmt.Sprint("a", id), Token: fmt.Sprint("t", id)}})
+	}
+	r.addTable("t", 2, 3, 4)
+	return r
+}
+
+// answers has a node answer every roll call from now on.
+func (r membersRig) answers(id base.NodeID, load meta.Load) {
+	r.nodes[id] = &nodeReport{heard: time.Now().Add(time.Hour), load: load}
+}
+
+func (r membersRig) lost() (ids []base.NodeID) {
+	for _, n := range r.members() {
+		if n.Lost {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+func (r membersRig) refuses(req Request, why string) {
+	r.t.Helper()
+	before := r.members()
+	if err := must.Get(r.dispatch(r.ctx, &req)).Result.Err; err == nil || !strings.Contains(err.Message, why) {
+		r.t.Fatalf("the answer is %v, and should say %q", err, why)
+	}
+	must.Equal(r.t, "the members after a refusal", r.members(), before)
+}
+
+func (r membersRig) grants(req Request) meta.Result {
+	r.t.Helper()
+	result := must.Get(r.dispatch(r.ctx, &req)).Result
+	if result.Err != nil {
+		r.t.Fatal(result.Err)
+	}
+	return result
+}
+
+func joinAt(addr, token string) Request {
+	return Request{Command: &meta.Command{Join: &meta.Node{Addr: addr, Token: token}}}
+}
+
+func TestAnEmptyNodeDisplacesOnlyAMemberThatCanBeSpared(t *testing.T) {
+	t.Parallel()
+	r := newMembersRig(t)
+	r.occupants["a4"] = "new"
+	r.answers(2, meta.Load{})
+	r.nodes[3] = &nodeReport{heard: time.Now().Add(-time.Millisecond)} // it has only just died
+	r.refuses(joinAt("a4", "new"), "node 4: 1 ranges need it, since the nodes [3] are down")
+	r.answers(3, meta.Load{})
+	must.Equal(t, "the new id", r.grants(joinAt("a4", "new")).Node, 6)
+	must.Equal(t, "the lost nodes", r.lost(), []base.NodeID{4})
+}
+
+func TestAMemberThatWasRemovedAndIsDeadNeedNotBeSpare(t *testing.T) {
+	t.Parallel()
+	r := newMembersRig(t)
+	r.occupants["a4"], r.nodes[4] = "new", &nodeReport{heard: time.Now().Add(-2 * r.DeadAfter)}
+	r.apply(meta.Command{Drain: 4})
+	r.grants(joinAt("a4", "new"))
+	must.Equal(t, "the lost nodes", r.lost(), []base.NodeID{4})
+}
+
+func TestNobodyTakesAnAddressAtWhichItDoesNotAnswer(t *testing.T) {
+	r := newMembersRig(t)
+	r.answers(2, meta.Load{})
+	r.answers(3, meta.Load{})
+	r.refuses(joinAt("a4", "new"), "--advertise")
+	r.occupants["a4"] = "t4"
+	r.refuses(joinAt("a4", "new"), "--advertise")
+	r.refuses(joinAt("a4", "t5"), "--advertise")
+	r.refuses(Request{Retire: &Retirement{Node: 4, Addr: "elsewhere"}}, "node 4 is running at a4")
+	r.occupants["a9"] = "t5"
+	must.Equal(t, "the id after a move", r.grants(joinAt("a9", "t5")).Node, 5)
+}
+
+func TestDamagedNodesRetireOneAtATime(t *testing.T) {
+	t.Parallel()
+	r := newMembersRig(t)
+	retire := func(id base.NodeID) Request { return Request{Retire: &Retirement{id, fmt.Sprint("a", id), true}} }
+	r.answers(2, meta.Load{})
+	r.answers(3, meta.Load{Damaged: true})
+	r.answers(4, meta.Load{Damaged: true})
+	r.refuses(retire(2), "[3 4] are down or damaged") // it has the only copy that can be read whole
+	must.Equal(t, "the node that has forgotten its id", r.grants(Request{Retire: &Retirement{Addr: "a4"}}).Node, 4)
+	r.refuses(retire(3), "[4] are down or damaged")
+	r.grants(retire(4))
+	r.grants(Request{Spare: 4})
+	must.Equal(t, "the lost nodes", r.lost(), []base.NodeID{4})
+}
+
+func TestALeaverIsForgottenOnlyWhenItIsEmptyAndIsThenKeptOut(t *testing.T) {
+	r := newMembersRig(t)
+	r.apply(meta.Command{Drain: 5})
+	r.answers(5, meta.Load{Replicas: 1}) // which the range map does not show yet
+	must.Equal(t, "the commands while it has a replica", len(r.forgettings()), 0)
+	r.answers(5, meta.Load{})
+	r.ranges[9] = &rangeReport{moving: &placement.Move{Add: 5}}
+	must.Equal(t, "the commands while a replica is on its way", len(r.forgettings()), 0)
+	delete(r.ranges, 9)
+	r.apply(r.forgettings()[0])
+	must.Equal(t, "whether it is a member", slices.ContainsFunc(r.members(), func(n meta.Node) bool { return n.ID == 5 }), false)
+
+	for id, removed := range map[base.NodeID]bool{5: true, 77: false} {
+		b, _ := r.heartbeat(&Heartbeat{Cluster: "c", Node: id})
+		must.Equal(t, "the briefing", *b, Briefing{Stranger: true, Removed: removed})
+		must.Equal(t, "whether a damaged one was removed", r.grants(Request{Retire: &Retirement{Node: id}}).Removed, removed)
+	}
+}

@@ -1,0 +1,281 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+const firstRow = "/v1/tables/t/row?id=0"
+
+// newRigWithExits is [newRig] for a test in which nodes exit by themselves.
+func newRigWithExits(t *testing.T, nodes int, nodeFlags ...string) *rig {
+	t.Helper()
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary(t), Dir: t.TempDir(), Nodes: nodes, NodeFlags: nodeFlags})
+	noError(t, err)
+	t.Cleanup(cluster.Kill)
+	return rigOn(t, cluster)
+}
+
+func (r *rig) awaitLogged(n *localcluster.Node, text string) {
+	r.t.Helper()
+	await(r.t, fmt.Sprintf("node %d to log %q", n.Number, text), func() bool { return strings.Contains(readText(r.t, n.Log), text) })
+}
+
+func setAside(n *localcluster.Node) []string {
+	folders, _ := filepath.Glob(filepath.Join(n.Dir, "set-aside-*"))
+	return folders
+}
+
+func TestANodeThatFailsDuringItsRepairTakesNoRangeWithIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	victim, witness := r.Nodes()[2], r.Nodes()[0]
+	var keys []string
+	for id := 50; id < accountRows; id += 100 {
+		keys = append(keys, fmt.Sprintf(`{"id":%d}`, id))
+	}
+	r.insist(witness, http.MethodPost, "/v1/tables/t/split", `{"keys":[`+strings.Join(keys, ",")+`]}`).is(204)
+	r.awaitWhole()
+	installed := func() int { return strings.Count(readText(t, victim.Log), "installed a replica") }
+	const failures = 5
+	for failure := range failures {
+		victim.Kill()
+		before := installed()
+		noError(t, faults.EmptyFolder(victim.Dir))
+		noError(t, victim.Start())
+		for deadline := time.Now().Add(time.Minute); installed() <= before+3*failure; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("the node is not being rebuilt:\n%s", victim.LogTail(10))
+			}
+		}
+		victim.Kill()
+		r.raiseBalances() // in every range
+	}
+	noError(t, faults.EmptyFolder(victim.Dir))
+	r.revive()
+	r.holdsBalances(1 + failures)
+}
+
+func TestNodesThatBootWithoutTheirDisksLoseNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 5)
+	var pair []*localcluster.Node
+	var list struct{ Ranges []struct{ Replicas []string } }
+	noError(t, json.Unmarshal([]byte(r.insist(r.Nodes()[0], http.MethodGet, "/v1/tables/t/ranges", "").is(200).body), &list))
+	for _, n := range r.Nodes() {
+		if slices.Contains(list.Ranges[0].Replicas[:2], n.URL) {
+			pair = append(pair, n)
+		}
+	}
+	killNodes(pair...)
+	for _, n := range pair {
+		noError(t, os.Rename(n.Dir, n.Dir+".disk"))
+		noError(t, n.Start())
+	}
+	for _, n := range pair {
+		r.awaitLogged(n, "the cluster cannot spare the data of node")
+	}
+	killNodes(pair...)
+	for _, n := range pair {
+		noError(t, os.RemoveAll(n.Dir))
+		noError(t, os.Rename(n.Dir+".disk", n.Dir))
+	}
+	r.revive()
+	r.holdsBalances(1)
+}
+
+func TestABadBlockOnEachOfTwoNodesLosesNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	random, memos := rand.New(rand.NewPCG(1, 1)), make([]string, 200)
+	var ops []string
+	for id := range memos {
+		for range 200 { // so that it is stored as it is, in a block with no other kind of record
+			memos[id] += fmt.Sprintf("%016x", random.Uint64())
+		}
+		ops = append(ops, fmt.Sprintf(`{"op":"put","table":"t","row":{"id":%d,"balance":1,"memo":%q}}`, id, memos[id]))
+	}
+	r.insist(r.Nodes()[0], http.MethodPost, "/v1/txn", txnBody(ops...)).is(200)
+	r.raiseBalances() // so that the transaction is no longer part of any range's state
+	r.awaitWhole()
+	victims := r.Nodes()[1:]
+	for _, n := range r.Nodes() {
+		noError(t, n.Stop())
+	}
+	for i, n := range victims {
+		flipIn(t, n, memos[50+100*i][:16])
+	}
+	// With the sound node down, each of the two leads in turn and meets its block, and neither can be spared.
+	for _, n := range victims {
+		noError(t, n.Start())
+	}
+	for i, n := range victims {
+		await(t, "the node to meet its bad block", func() bool {
+			for _, id := range []int{50, 150} {
+				_, _ = r.try(time.Second, victims[1-i], http.MethodGet, fmt.Sprint("/v1/tables/t/row?id=", id), "")
+			}
+			return strings.Contains(readText(t, n.Log), "keeping this node's data in place")
+		})
+	}
+	r.insist(victims[0], http.MethodGet, "/v1/tables/t/row?id=3999", "").is(200).has("row.balance", "2")
+	noError(t, r.Nodes()[0].Start())
+	for _, n := range victims {
+		r.awaitLogged(n, "setting this node's data aside")
+	}
+	r.awaitWhole()
+	for id, memo := range memos {
+		r.insist(victims[0], http.MethodGet, fmt.Sprint("/v1/tables/t/row?id=", id), "").is(200).has("row.memo", memo)
+	}
+}
+
+// flipIn changes one bit of a text, wherever a node's store has it.
+func flipIn(t *testing.T, n *localcluster.Node, text string) {
+	t.Helper()
+	paths, _ := filepath.Glob(filepath.Join(n.Dir, faults.StoreFiles))
+	flipped := false
+	for _, path := range paths {
+		data := []byte(readText(t, path))
+		if at := bytes.Index(data, []byte(text)); at >= 0 {
+			data[at] ^= 1
+			flipped = true
+			noError(t, os.WriteFile(path, data, 0o600))
+		}
+	}
+	if !flipped {
+		t.Fatalf("the store of node %d lacks %s", n.Number, text)
+	}
+}
+
+func TestALoneNodeWithADamagedLogStopsWithItsDataInPlace(t *testing.T) {
+	t.Parallel()
+	r := newRigWithExits(t, 1)
+	n := r.Nodes()[0]
+	n.Command = append(n.Command, "--join", strings.Replace(n.Addr, "127.0.0.1", "localhost", 1))
+	file := filepath.Join(n.Dir, "data", "log", "0000000001.log")
+	noError(t, n.Stop())
+	early := []byte(readText(t, file))
+	r.revive()
+	r.raiseBalances()
+	n.Kill()
+	whole := []byte(readText(t, file))
+	for complaint, damage := range map[string]func() error{
+		"its log is missing":  func() error { return os.Remove(file) },
+		"is cut short":        func() error { return os.WriteFile(file, whole[:len(bytes.TrimRight(whole, "\x00"))-1], 0o600) },
+		"its log had reached": func() error { return os.WriteFile(file, early, 0o600) },
+	} {
+		noError(t, damage())
+		noError(t, n.Start())
+		await(t, "the node to stop", func() bool { return n.PID() == 0 })
+		if log := n.LogTail(2); n.ExitError() == nil || !strings.Contains(log, complaint) || setAside(n) != nil {
+			t.Fatalf("it should say %q. It ended with %v, set %v aside, and logged:\n%s", complaint, n.ExitError(), setAside(n), log)
+		}
+	}
+	noError(t, os.WriteFile(file, whole, 0o600))
+	r.revive()
+	r.holdsBalances(2)
+}
+
+func TestAReturningWitnessStopsAClusterThatWentOnWithoutItsWrites(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	witness, forgetful, absent, image := r.Nodes()[0], r.Nodes()[1], r.Nodes()[2], t.TempDir()
+	killNodes(forgetful, absent)
+	noError(t, faults.CopyFolder(image, forgetful.Dir))
+	noError(t, forgetful.Restart(t.Context()))
+	r.raiseBalances()
+	killNodes(witness, forgetful)
+	noError(t, faults.RollBack(forgetful.Dir, image))
+	noError(t, forgetful.Start())
+	noError(t, absent.Start())
+	r.insist(absent, http.MethodGet, firstRow, "").is(200) // nothing that these two have differs from an honest restart
+
+	noError(t, witness.Start())
+	for _, n := range r.Nodes() {
+		await(t, "the node to refuse reads, and say why", func() bool {
+			a, _ := r.try(5*time.Second, n, http.MethodGet, firstRow, "")
+			return a.status == 503 && strings.Contains(a.body, "gone on without writes that it had acknowledged")
+		})
+	}
+	if folders := setAside(witness); folders != nil {
+		t.Fatalf("the witness gave up the only copy of the writes: %v", folders)
+	}
+
+	witness.Kill() // the operator accepts the loss
+	noError(t, faults.EmptyFolder(witness.Dir))
+	r.revive()
+	r.holdsBalances(1)
+}
+
+func TestARestartWaitsForNoDeadNodeThatHoldsNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 5, "--dead-after", "3s")
+	restarted, other := r.Nodes()[0], r.Nodes()[1]
+	killNodes(r.Nodes()[4])
+	r.awaitEmptied(restarted, 1)
+	killNodes(r.Nodes()[3])
+	r.awaitEmptied(restarted, 2)
+	killNodes(r.Nodes()[2], restarted, other)
+	noError(t, restarted.Start())
+	noError(t, other.Start())
+	r.holdsBalances(1)
+}
+
+// awaitEmptied waits until the ranges are whole, and a node has saved that so many dead nodes hold nothing.
+func (r *rig) awaitEmptied(n *localcluster.Node, dead int) {
+	r.t.Helper()
+	await(r.t, "the dead nodes' replicas to be rebuilt", func() bool {
+		var identity struct{ Empty []int }
+		noError(r.t, json.Unmarshal([]byte(readText(r.t, filepath.Join(n.Dir, "data", "identity.json"))), &identity))
+		s := r.status()
+		for _, node := range s.Nodes {
+			if running := r.NodeAt(node.URL).PID() != 0; running != (node.State == "up") || !running && node.Replicas > 0 {
+				return false
+			}
+		}
+		return len(identity.Empty) == dead && s.UnderReplicated == 0
+	})
+}
+
+func TestANodeThatWasRemovedWhileDownStaysOut(t *testing.T) {
+	t.Parallel()
+	r := newRigWithExits(t, 4)
+	n := r.Nodes()[3]
+	id := fmt.Sprint(r.storeID(n))
+	noError(t, n.Stop())
+	tidemark(t, r.Cluster, "nodes", "remove", id)
+	for _, says := range []string{"drained and removed", "was removed from its cluster"} {
+		noError(t, n.Start())
+		await(t, "the node to stop", func() bool { return n.PID() == 0 })
+		r.awaitLogged(n, says)
+	}
+	r.awaitWhole()
+}
+
+func TestANodeThatLacksASmallFileIsRebuiltAndTidiesUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	victim := r.Nodes()[2]
+	for _, pattern := range []string{"store/marker.format-version.*", "identity.json"} {
+		old := r.storeID(victim)
+		noError(t, victim.Stop())
+		paths, _ := filepath.Glob(filepath.Join(victim.Dir, "data", pattern))
+		noError(t, os.Remove(paths[0]))
+		noError(t, victim.Start())
+		await(t, "the node to give up its data", func() bool { id := r.storeID(victim); return id != 0 && id != old })
+		r.awaitWhole()
+		await(t, "the old data to be deleted", func() bool { return setAside(victim) == nil })
+	}
+	r.holdsBalances(1)
+}
