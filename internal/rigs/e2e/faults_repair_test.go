@@ -279,3 +279,37 @@ func TestANodeThatLacksASmallFileIsRebuiltAndTidiesUp(t *testing.T) {
 	}
 	r.holdsBalances(1)
 }
+
+func TestDataThatWasSetAsideMakesRoomForItsRebuilding(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	victim := r.Nodes()[2]
+	replaced := func(damage func()) {
+		old := r.storeID(victim)
+		noError(t, victim.Stop())
+		damage()
+		noError(t, victim.Start())
+		await(t, "the node to give up its data", func() bool { id := r.storeID(victim); return id != 0 && id != old })
+		r.awaitWhole()
+	}
+	replaced(func() { mountSmallDisk(t, victim.Dir) })
+	replaced(func() {
+		noError(t, os.WriteFile(filepath.Join(victim.Dir, "data", "rows"), make([]byte, smallDisk-smallReserve), 0o600))
+		noError(t, os.Remove(filepath.Join(victim.Dir, "data", "log", "0000000001.log")))
+	})
+	r.holdsBalances(1)
+}
+
+func TestAnOperatorCanAnswerForACopyWhileANodeIsDead(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	moved, other, backup := r.Nodes()[0], r.Nodes()[1], t.TempDir()
+	killNodes(r.Nodes()...)
+	noError(t, faults.CopyFolder(backup, moved.Dir))
+	noError(t, faults.Restore(moved.Dir, backup))
+	noError(t, moved.Start())
+	noError(t, other.Start())
+	r.awaitLogged(moved, `"copied":true`)
+	noError(t, os.WriteFile(filepath.Join(moved.Dir, "data", "copy-is-current"), nil, 0o600))
+	r.holdsBalances(1)
+}

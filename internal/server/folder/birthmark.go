@@ -1,6 +1,13 @@
 package folder
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// trustName is a file that an operator makes, to say that a copy is the latest.
+const trustName = "copy-is-current"
 
 // birthmark tells a file from its copies. A rename, or a change of its owner or mode, leaves it as it is.
 type birthmark struct {
@@ -27,10 +34,16 @@ func (f *Folder) IsCopy() bool {
 	return f.copied
 }
 
+// CopyIsTrusted reports whether an operator has answered for this copy, in place of the members that are down.
+func (f *Folder) CopyIsTrusted() bool { return exists(f.Data(trustName)) }
+
 // AcceptCopy makes copied data count as the original from now on.
 func (f *Folder) AcceptCopy() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if err := os.RemoveAll(f.Data(trustName)); err != nil { // first, so that it answers for no later copy
+		return err
+	}
 	f.copied = false
 	return f.write(f.identity)
 }

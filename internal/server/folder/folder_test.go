@@ -88,7 +88,10 @@ func TestACopyIsOneUntilItIsAccepted(t *testing.T) {
 	copied := &Folder{dir: filepath.Join(t.TempDir(), "copy")}
 	must.Do(f.Load(), os.CopyFS(copied.dir, os.DirFS(f.dir)), copied.Load(), copied.Update(func(*Identity) {}), copied.Load())
 	must.Equal(t, "whether the original and the copy are copies", [2]bool{f.IsCopy(), copied.IsCopy()}, [2]bool{false, true})
+	must.Do(os.WriteFile(copied.Data("copy-is-current"), nil, 0o600))
+	must.Equal(t, "whether they are trusted", [2]bool{f.CopyIsTrusted(), copied.CopyIsTrusted()}, [2]bool{false, true})
 	must.Do(copied.AcceptCopy(), copied.Load())
+	must.Equal(t, "whether the trust outlasts its use", copied.CopyIsTrusted(), false)
 	must.Equal(t, "whether it is a copy once accepted", copied.IsCopy(), false)
 }
 

@@ -107,8 +107,9 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		witnesses := slices.DeleteFunc(slices.Clone(s.members), func(m meta.Node) bool { return !heard[m.ID] && slices.Contains(empty, m.ID) })
 		// Until all the nodes of a copied cluster are up, an original could pass for one that has not moved.
 		silent := slices.DeleteFunc(slices.Clone(n.Join), func(addr string) bool { _, answered := answers[addr]; return answered })
-		mayMix := isCopy && hasMoved(id) && len(silent) > 0
-		if settled && (serving || enoughWitnesses(witnesses, heard, isCopy) && !mayMix) {
+		needsAll := isCopy && !n.folder.CopyIsTrusted()
+		mayMix := needsAll && hasMoved(id) && len(silent) > 0
+		if settled && (serving || enoughWitnesses(witnesses, heard, needsAll) && !mayMix) {
 			if err := n.saveMembers(s.members); err != nil {
 				return err
 			}

@@ -31,7 +31,7 @@ var errChanged = errors.New("the range changed meanwhile")
 // No quorum may need the newcomer, or one more failure of that machine would end the range. So a leaver that does not work
 // is removed first, once the newcomer has its copy, and the newcomer stays a learner while too few of the others work.
 func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error {
-	for {
+	for waited := time.Duration(0); ; {
 		d, caughtUp := r.Descriptor(), r.CaughtUp()
 		member, present := d.On(node)
 		leaving, toLeave := d.On(leaver)
@@ -52,6 +52,9 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 			err = r.change(ctx, d, raftpb.ConfChangeAddNode, member.ID)
 		case toLeave && !slices.Contains(caughtUp, leaving.ID):
 			err = r.RemoveMember(ctx, leaver)
+		case waited < changeTime: // a voter that lags for a moment must not waste the copy
+			waited += pollEvery
+			err = wait.For(ctx, pollEvery)
 		default:
 			return fmt.Errorf("only %d of %d voters are working, so a quorum would need node %d", working, voters, node)
 		}
