@@ -15,6 +15,9 @@ import (
 // notices a dead one much sooner; this is for one whose disk has stopped.
 const commandTime = 5 * time.Second
 
+// timePerByte adds to that what a command and its two copies need on a link of about 25 Mbit/s.
+const timePerByte = time.Microsecond
+
 func newCommandCall(c *ranges.Command) call {
 	action := actCommand
 	switch {
@@ -25,7 +28,11 @@ func newCommandCall(c *ranges.Command) call {
 	case c.Unhurried:
 		action = actUnhurried
 	}
-	return call{request: request{Action: action, Key: c.Key, Body: statemachine.Encode(nil, c)}, timeout: commandTime, timed: c.Prepare != nil || c.OnePhase != nil}
+	body := statemachine.Encode(nil, c)
+	return call{
+		request: request{Action: action, Key: c.Key, Body: body},
+		timeout: commandTime + time.Duration(len(body))*timePerByte, timed: c.Prepare != nil || c.OnePhase != nil,
+	}
 }
 
 // answer is what became of one of several commands.

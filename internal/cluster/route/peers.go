@@ -18,10 +18,11 @@ import (
 const (
 	MethodRaft    transport.Method = 1 // a frame of Raft messages
 	MethodRange   transport.Method = 2 // a request to a range
-	MethodMeta    transport.Method = 3 // a request to the meta group's leader
 	MethodPoke    transport.Method = 4 // the catalog has changed: send a heartbeat now
-	MethodRunning transport.Method = 5 // which of these attempts is the coordinator still running?
 	MethodObserve transport.Method = 8 // an export node asks for new entries, or for a snapshot
+
+	MethodMeta    = transport.Prompt | 1 // a request to the meta group's leader
+	MethodRunning = transport.Prompt | 2 // which of these attempts is the coordinator still running?
 
 	MethodVouch = transport.Open | 1 // who are you, and what do you remember of me?
 	MethodInit  = transport.Open | 2 // create the cluster

@@ -17,17 +17,17 @@ var errTooManyCalls = fmt.Errorf("%d calls are waiting for replies", maxPendingC
 type call struct {
 	done     func([]byte, error)
 	deadline time.Duration // zero if none
+	place    place         // of its request
 }
 
 // calls holds a link's requests that await replies. They share one timer, set for the earliest
 // deadline and left alone when replies come: in the usual case it fires once per timeout, however
 // many calls were made.
 type calls struct {
-	pending     map[callID]call
-	lastID      callID
-	lastWritten callID // later requests are still in the queue
-	timer       *time.Timer
-	timerAt     time.Duration // zero if the timer is not running
+	pending map[callID]call
+	lastID  callID
+	timer   *time.Timer
+	timerAt time.Duration // zero if the timer is not running
 }
 
 func (l *link) request(m Method, body []byte, timeout time.Duration, done func([]byte, error)) (callID, error) {
@@ -41,7 +41,8 @@ func (l *link) request(m Method, body []byte, timeout time.Duration, done func([
 		return 0, errTooManyCalls
 	}
 	id := l.calls.lastID + 1
-	if err := l.sendLocked(header{kindRequest, m, id}, body, maxQueue); err != nil {
+	var err error
+	if c.place, err = l.sendLocked(m.laneFor(len(body)), header{kindRequest, m, id}, body); err != nil {
 		return 0, err
 	}
 	l.calls.lastID = id
@@ -50,6 +51,11 @@ func (l *link) request(m Method, body []byte, timeout time.Duration, done func([
 		l.expireByLocked(c.deadline)
 	}
 	return id, nil
+}
+
+func (cs *calls) awaits(id callID) bool {
+	_, pending := cs.pending[id]
+	return pending
 }
 
 // finish ends a call, unless it has ended already.
@@ -97,13 +103,13 @@ func (l *link) expire() {
 }
 
 // fail ends all the calls of a link that has closed.
-func (cs *calls) fail(addr string, cause error) {
+func (cs *calls) fail(addr string, cause error, queue *sendQueue) {
 	if cs.timer != nil {
 		cs.timer.Stop()
 	}
 	unsent, lost := notSent(addr, cause), fmt.Errorf("lost the connection to %s: %w", addr, cause)
-	for id, c := range cs.pending {
-		if id > cs.lastWritten {
+	for _, c := range cs.pending {
+		if !queue.hasLeft(c.place) {
 			c.done(nil, unsent)
 		} else {
 			c.done(nil, lost)

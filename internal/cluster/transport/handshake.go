@@ -149,6 +149,11 @@ func (t *Transport) acceptLive(raw net.Conn, kind connKind) (*link, error) {
 }
 
 func (t *Transport) secure(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) *conn {
+	if tcp, ok := raw.(*net.TCPConn); ok {
+		if socket, err := tcp.SyscallConn(); err == nil {
+			rawconn.LimitUnsent(socket) // nothing can overtake what the kernel has queued
+		}
+	}
 	s := &socket{Conn: rawconn.Wrap(raw), counters: &t.counters}
 	return &conn{stream: side(s, t.tls), socket: s}
 }

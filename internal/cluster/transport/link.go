@@ -13,11 +13,6 @@ import (
 )
 
 const (
-	// maxQueue bounds the bytes that wait for one link's writer. Error replies have a little more
-	// room, so that a caller learns of a reply that did not fit.
-	maxQueue          = MaxBody + 16<<20
-	maxQueueForErrors = maxQueue + 1<<20
-
 	maxKeptBuffer  = 512 << 10
 	readBufferSize = 16 << 10 // one TLS record
 )
@@ -47,7 +42,7 @@ type link struct {
 
 	mu          sync.Mutex
 	cause       error // why it closed
-	queue       []byte
+	queue       sendQueue
 	frames      uint64 // in queue
 	hasMessages bool   // some of those are one-way
 	lastWrite   time.Duration
@@ -57,32 +52,32 @@ type link struct {
 	pings       pings
 }
 
-// send queues a frame, unless that would take the queue over limit.
-func (l *link) send(h header, body []byte, limit int) error {
+// send queues a frame, unless its lane is full.
+func (l *link) send(lane Lane, h header, body []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.sendLocked(h, body, limit)
+	_, err := l.sendLocked(lane, h, body)
+	return err
 }
 
-func (l *link) sendLocked(h header, body []byte, limit int) error {
+func (l *link) sendLocked(lane Lane, h header, body []byte) (place, error) {
 	switch {
 	case l.cause != nil:
-		return l.cause
+		return place{}, l.cause
 	case len(body) > MaxBody:
 		l.t.log.Error("a message for a peer is too large to send", "addr", l.addr, "method", h.method, "bytes", len(body), "limit", MaxBody)
-		return fmt.Errorf("a body of %d bytes is %w, whose limit is %d", len(body), ErrTooLarge, MaxBody)
-	case len(l.queue)+headerSize+len(body) > limit:
-		return errQueueFull
+		return place{}, fmt.Errorf("a body of %d bytes is %w, whose limit is %d", len(body), ErrTooLarge, MaxBody)
+	case !l.queue.hasRoom(lane, len(body)):
+		return place{}, errQueueFull
 	}
-	if len(l.queue) == 0 {
+	if l.queue.size() == 0 {
 		l.used.Store(true)
 		l.callWriterLocked()
 	}
 	l.tellNewsLocked()
-	l.queue = appendFrame(l.queue, h, body)
 	l.frames++
 	l.hasMessages = l.hasMessages || h.kind == kindMessage
-	return nil
+	return l.queue.push(lane, h, body), nil
 }
 
 // callWriterLocked has the writer woken once, when the gap since its last write is over.
@@ -136,19 +131,22 @@ func (l *link) write(c *conn) error {
 	}
 }
 
-// takeBatch returns all that is queued, with a ping if one is due, and gives the queue a new buffer.
+// takeBatch returns what goes in the next write, with a ping if one is due.
 func (l *link) takeBatch(empty []byte) (batch []byte, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.cause != nil {
 		return nil, l.cause
 	}
-	if batch = l.queue; len(batch) > 0 {
+	if batch = l.queue.take(empty, l.calls.awaits); len(batch) > 0 {
 		l.lastWrite, l.pressing = l.t.now(), l.hasMessages
 	}
 	l.t.counters.framesSent.Add(l.frames)
-	l.queue, l.frames, l.hasMessages = empty, 0, false
-	l.calls.lastWritten = l.calls.lastID
+	l.frames, l.hasMessages = 0, false
+	if l.queue.size() > 0 {
+		l.used.Store(true)
+		wait.Signal(l.wake)
+	}
 	if l.pings.due {
 		batch = l.pings.take(l.t.now()).appendFrame(batch)
 	}
@@ -157,12 +155,18 @@ func (l *link) takeBatch(empty []byte) (batch []byte, err error) {
 
 func (l *link) read(c *conn) error {
 	r := bufio.NewReaderSize(c.stream, readBufferSize)
+	var parts assembly
 	for {
 		h, size, err := readHeader(r)
 		if err != nil {
 			return err
 		}
-		body := make([]byte, size)
+		var body []byte
+		if h.kind != kindPart {
+			body = make([]byte, size)
+		} else if body, err = parts.room(size); err != nil {
+			return err
+		}
 		partial := size > r.Buffered()
 		if partial {
 			l.receiving.Store(true)
@@ -176,7 +180,19 @@ func (l *link) read(c *conn) error {
 		if l.closed.Load() {
 			return errClosed // a successor may be delivering later frames already
 		}
-		l.dispatch(h, body)
+		switch {
+		case h.kind == kindStart:
+			if err := parts.start(h, body); err != nil {
+				return err
+			}
+		case h.kind != kindPart:
+			l.dispatch(h, body)
+		case len(parts.body) < cap(parts.body):
+			l.used.Store(true)
+		default:
+			l.dispatch(parts.header, parts.body)
+			parts = assembly{}
+		}
 	}
 }
 
@@ -215,7 +231,7 @@ func (l *link) dispatch(h header, body []byte) {
 
 func (l *link) reply(request header, body []byte, err error) {
 	if err == nil {
-		if err = l.send(header{kindReply, request.method, request.id}, body, maxQueue); err == nil {
+		if err = l.send(request.method.laneFor(len(body)), header{kindReply, request.method, request.id}, body); err == nil {
 			return
 		}
 		err = fmt.Errorf("the request ran, but its reply was dropped: %w", err)
@@ -225,7 +241,7 @@ func (l *link) reply(request header, body []byte, err error) {
 		kind = kindTooLarge
 	}
 	// If this fails too, the caller sees its connection close or its timeout pass.
-	_ = l.send(header{kind, request.method, request.id}, []byte(err.Error()), maxQueueForErrors)
+	_ = l.send(Urgent, header{kind, request.method, request.id}, []byte(err.Error()))
 }
 
 // close ends the link and fails its calls. Only the first cause counts.
@@ -242,13 +258,13 @@ func (l *link) close(cause error) {
 	}
 	l.cause = cause
 	l.closed.Store(true)
-	orphans := l.calls
-	l.calls, l.queue = calls{}, nil
+	orphans, unsent := l.calls, l.queue
+	l.calls, l.queue = calls{}, sendQueue{}
 	l.mu.Unlock()
 
 	wait.Signal(l.wake)
 	if c := l.conn.Load(); c != nil {
 		c.socket.Close()
 	}
-	orphans.fail(l.addr, cause)
+	orphans.fail(l.addr, cause, &unsent)
 }

@@ -16,6 +16,7 @@ func (t *Transport) News() uint64 { return t.news.Load() }
 // tellNewsLocked queues the news, unless the link has carried it.
 func (l *link) tellNewsLocked() {
 	if news := l.t.news.Load(); news > l.told && !l.open {
-		l.queue, l.told = appendFrame(l.queue, header{kind: kindNews, id: callID(news)}, nil), news
+		l.queue.pushFirst(header{kind: kindNews, id: callID(news)}, nil)
+		l.told = news
 	}
 }

@@ -1,14 +1,14 @@
 // Package transport carries messages and calls between nodes, on the port that also serves users.
 //
-// Packets cost a node far more than bytes do, so a pair of nodes shares one connection, and all
-// that is queued for a peer leaves in one write. Bulk data goes over HTTP on connections of its
+// Packets cost a node far more than bytes do, so a pair of nodes shares one connection, and the small
+// frames that are queued for a peer leave in one write. Bulk data goes over HTTP on connections of its
 // own, where it cannot delay live traffic.
 //
 // Invariants:
 //   - Only holders of the cluster's secret are heard, and no check depends on the time of day.
 //   - Only the [Open] methods pass between nodes that have not admitted each other as members of one cluster.
-//   - A frame is written at most once. Frames to one address arrive in order, or not at all,
-//     except for calls that go round a cut link through a third node.
+//   - A frame is written at most once. Frames to one address arrive in the order that their [Lane] promises,
+//     or not at all, except for calls that go round a cut link through a third node.
 //   - Every call ends exactly once. [ErrNotSent] means that the request never reached its addressee;
 //     after any other error it may have run, or may still.
 //   - Sending never blocks, and every queue is bounded.
@@ -34,6 +34,9 @@ type Method uint8
 // Open marks the methods that any holder of the secret may call, whether it is a member of this cluster, of another or of none.
 // They have connections of their own, and their bodies must say whom they are for.
 const Open Method = 0x80
+
+// Prompt marks the methods whose calls and replies are [Urgent], since nodes count as gone without them.
+const Prompt Method = 0x40
 
 // target is where a connection leads, and whether it is for the [Open] methods or for all the others.
 type target struct {
@@ -161,8 +164,13 @@ func (t *Transport) OnRoundTrip(f func(addr string, rtt time.Duration)) {
 // Send queues a copy of a one-way message, which may yet be lost. It returns false if the message
 // is known to be undeliverable.
 func (t *Transport) Send(addr string, m Method, body []byte) bool {
+	return t.SendOn(Ordinary, addr, m, body)
+}
+
+// SendOn is [Transport.Send] on a given lane.
+func (t *Transport) SendOn(lane Lane, addr string, m Method, body []byte) bool {
 	l, err := t.linkTo(m.at(addr))
-	return err == nil && l.send(header{kind: kindMessage, method: m}, body, maxQueue) == nil
+	return err == nil && l.send(lane, header{kind: kindMessage, method: m}, body) == nil
 }
 
 // Go queues a copy of a request and calls done with the outcome: once, and never from within Go.

@@ -122,6 +122,8 @@ const (
 	kindPing
 	kindTooLarge // in place of a reply
 	kindNews     // in the place of the id
+	kindStart    // of a frame that comes in parts: its kind and its body's size. It ends any earlier one.
+	kindPart
 )
 
 // callID pairs a reply with its request. It counts up from one on each connection.
@@ -149,13 +151,43 @@ func readHeader(r *bufio.Reader) (header, int, error) {
 	if err != nil {
 		return header{}, 0, err
 	}
-	size := binary.LittleEndian.Uint32(b)
-	h := header{frameKind(b[4]), Method(b[5]), callID(binary.LittleEndian.Uint64(b[6:]))}
-	if h.kind < kindMessage || h.kind > kindNews || size > MaxBody || (h.kind == kindPing && size != pingSize) {
+	h, size := decodeHeader(b)
+	if h.kind < kindMessage || h.kind > kindPart || size > MaxBody || h.kind == kindPing && size != pingSize || h.kind == kindStart && size != startSize {
 		return header{}, 0, fmt.Errorf("malformed frame of kind %d and %d bytes", h.kind, size)
 	}
 	_, err = r.Discard(headerSize)
-	return h, int(size), err
+	return h, size, err
+}
+
+func decodeHeader(b []byte) (_ header, size int) {
+	return header{frameKind(b[4]), Method(b[5]), callID(binary.LittleEndian.Uint64(b[6:]))}, int(binary.LittleEndian.Uint32(b))
+}
+
+const startSize = 5
+
+// assembly is a frame that is arriving in parts. Its body is nil between two such frames.
+type assembly struct {
+	header
+	body []byte // so far; its capacity is its whole size
+}
+
+func (a *assembly) start(h header, body []byte) error {
+	kind, size := frameKind(body[0]), binary.LittleEndian.Uint32(body[1:])
+	if kind < kindMessage || kind > kindError || size > MaxBody {
+		return fmt.Errorf("malformed start of a frame of kind %d and %d bytes", kind, size)
+	}
+	*a = assembly{header{kind, h.method, h.id}, make([]byte, 0, size)}
+	return nil
+}
+
+// room returns where the next part goes.
+func (a *assembly) room(size int) ([]byte, error) {
+	have := len(a.body)
+	if a.body == nil || have+size > cap(a.body) {
+		return nil, fmt.Errorf("a part of %d bytes belongs to no frame", size)
+	}
+	a.body = a.body[:have+size]
+	return a.body[have:], nil
 }
 
 const pingSize = 24

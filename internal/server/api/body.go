@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/server/listener"
+	"github.com/quarrytide/tidemark/internal/system/rawconn"
 )
 
 // firstByteTimeout bounds all the steps between finding an export and its first byte.
@@ -39,7 +40,7 @@ func newDownloadBody(c *call, writeHead func()) *downloadBody {
 	b := &downloadBody{w: c.w, control: http.NewResponseController(c.w), writeHead: writeHead}
 	if conn := listener.ConnOf(c.r); conn != nil {
 		if b.socket = conn.Socket(); b.socket != nil {
-			listener.LimitUnsent(b.socket)
+			rawconn.LimitUnsent(b.socket) // queued bytes would outlive an export's end, and hide a slow reader after the last write
 		}
 	}
 	// A stalled download ends at the export's idle limit, or when its room is needed, so the write deadline is lifted. That fails only if the server has no deadlines.

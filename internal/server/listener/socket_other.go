@@ -9,9 +9,6 @@ import (
 
 // On other systems, only a finished write shows that a client is taking bytes.
 
-// LimitUnsent does nothing.
-func LimitUnsent(syscall.RawConn) {}
-
 // Acknowledged returns zero, which means unknown.
 func Acknowledged(syscall.RawConn) uint64 { return 0 }
 

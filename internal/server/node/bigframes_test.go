@@ -29,7 +29,7 @@ func TestAnOldEntryThatIsTooLargeForALiveConnectionStillArrives(t *testing.T) {
 	nodes[1].transport.BulkMux().Handle("POST "+bigFramePath, serveBigFrames(func(frame []byte) { arrived <- frame }))
 
 	frame := bytes.Repeat([]byte("x"), transport.MaxBody+1)
-	must.Equal(t, "it is sent", network{nodes[0]}.Send(2, frame), true)
+	must.Equal(t, "it is sent", network{nodes[0]}.Send(2, transport.Heavy, frame), true)
 	select {
 	case got := <-arrived:
 		must.Equal(t, "it arrives whole", bytes.Equal(got, frame), true)

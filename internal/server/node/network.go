@@ -26,13 +26,13 @@ var errNoAddress = errors.New("the node has no address")
 // network adapts a node to [replica.Network].
 type network struct{ *Node }
 
-func (n network) Send(to base.NodeID, frame []byte) bool {
+func (n network) Send(to base.NodeID, lane transport.Lane, frame []byte) bool {
 	addr := n.book.Addr(to)
 	if addr != "" && len(frame) > transport.MaxBody {
 		n.bigFrames.send(addr, frame, n.postBulk)
 		return true
 	}
-	return addr != "" && n.transport.Send(addr, route.MethodRaft, frame)
+	return addr != "" && n.transport.SendOn(lane, addr, route.MethodRaft, frame)
 }
 
 func (n network) Alive(id base.NodeID) bool { return n.book.Alive(id) }

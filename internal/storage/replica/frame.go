@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
 )
 
 // A frame carries all that one node's groups have for another:
@@ -41,33 +42,40 @@ type message struct {
 	raftpb.Message
 }
 
-// outbox gathers messages into one frame for each peer. It belongs to one goroutine.
+// outbox gathers messages into one frame for each peer and lane. It belongs to one goroutine.
 type outbox struct {
 	host   *Host
-	frames map[base.NodeID][]byte
+	frames map[outlet][]byte
 	due    []base.NodeID // whose frames the next flush sends
 }
 
-func newOutbox(h *Host) outbox { return outbox{host: h, frames: map[base.NodeID][]byte{}} }
+type outlet struct {
+	to   base.NodeID
+	lane transport.Lane
+}
 
-func (o *outbox) add(id base.RangeID, k kind, m *raftpb.Message) {
+func newOutbox(h *Host) outbox { return outbox{host: h, frames: map[outlet][]byte{}} }
+
+// add adds a message that has no rows.
+func (o *outbox) add(id base.RangeID, k kind, m *raftpb.Message) { o.addOn(transport.Urgent, id, k, m) }
+
+func (o *outbox) addOn(lane transport.Lane, id base.RangeID, k kind, m *raftpb.Message) {
 	if to := base.ReplicaID(m.To).Node(); !slices.Contains(o.due, to) {
 		o.due = append(o.due, to)
 	}
-	o.addQuietly(id, k, m)
+	o.addQuietly(lane, id, k, m)
 }
 
 // addQuietly adds a message that is not worth a packet of its own.
-func (o *outbox) addQuietly(id base.RangeID, k kind, m *raftpb.Message) {
-	to := base.ReplicaID(m.To).Node()
-	frame := o.frames[to]
+func (o *outbox) addQuietly(lane transport.Lane, id base.RangeID, k kind, m *raftpb.Message) {
+	out := outlet{base.ReplicaID(m.To).Node(), lane}
+	frame := o.frames[out]
 	if len(frame) == 0 {
 		frame = o.host.newFrame(frame)
 	}
-	frame = appendMessage(frame, id, k, m)
-	if o.frames[to] = frame; len(frame) >= fullFrameBytes {
-		o.host.Network.Send(to, frame)
-		o.frames[to] = nil
+	if o.frames[out] = appendMessage(frame, id, k, m); len(o.frames[out]) >= fullFrameBytes {
+		o.send(out.to)
+		o.frames[out] = nil
 	}
 }
 
@@ -88,12 +96,19 @@ func appendMessage(frame []byte, id base.RangeID, k kind, m *raftpb.Message) []b
 // flush sends the frames. Raft copes with any that are lost.
 func (o *outbox) flush() {
 	for _, to := range o.due {
-		if frame := o.frames[to]; len(frame) > 0 {
-			o.host.Network.Send(to, frame)
-			o.frames[to] = frame[:0]
-		}
+		o.send(to)
 	}
 	o.due = o.due[:0]
+}
+
+// send sends a peer's frames. The ordinary one goes first, since a group's heavy appends may follow on from its small ones.
+func (o *outbox) send(to base.NodeID) {
+	for _, lane := range [...]transport.Lane{transport.Ordinary, transport.Urgent, transport.Heavy} {
+		if frame := o.frames[outlet{to, lane}]; len(frame) > 0 {
+			o.host.Network.Send(to, lane, frame)
+			o.frames[outlet{to, lane}] = frame[:0]
+		}
+	}
 }
 
 var errShortFrame = errors.New("the frame is cut short")

@@ -47,9 +47,10 @@ type group struct {
 	throttled     []throttled // oldest first
 	// ready says which followers could lead at once. One that has just restarted
 	// has the whole log well before it has applied it, and writes would wait for that.
-	ready     map[base.ReplicaID]bool
-	probedAt  map[base.ReplicaID]time.Duration // see [group.noteHeartbeatAnswer]
-	snapshots map[base.ReplicaID]*shipment
+	ready      map[base.ReplicaID]bool
+	probedAt   map[base.ReplicaID]time.Duration // see [group.noteHeartbeatAnswer]
+	heavyUntil map[base.ReplicaID]uint64        // see [group.laneOf]
+	snapshots  map[base.ReplicaID]*shipment
 }
 
 // touch has the group processed at the end of this round.
@@ -254,7 +255,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 		if (len(m.Entries) > 0 || g.probing || g.appliedIndex < g.confirmations.structural) && !g.probesTooSoon(m) {
 			g.trimProbe(m)
 			g.withholdCommit(m)
-			g.stepper.out.add(g.rangeID, plain, m)
+			g.stepper.out.addOn(g.laneOf(m), g.rangeID, plain, m)
 		}
 	case raftpb.MsgHeartbeatResp:
 		behind := g.backlog.long(g.hard.Commit, g.appliedIndex, g.stepper.now)
@@ -280,6 +281,7 @@ func (g *group) noteLeader(rd *raft.Ready) {
 		g.confirmations = confirmations{termStart: first, structural: first, serial: g.confirmations.serial}
 		g.deposed = 0
 		clear(g.ready)
+		clear(g.heavyUntil)
 		g.host.Changed()
 	}
 	g.leadership.Store(&Leadership{Node: base.ReplicaID(status.Lead).Node(), Term: status.Term})

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
@@ -128,9 +129,13 @@ func (g *group) share(made []raftpb.Entry) {
 	if len(made) == 0 {
 		return
 	}
+	lane := transport.Ordinary
+	if dataBytes(made) >= transport.HeavyBytes {
+		lane = transport.Heavy
+	}
 	for _, member := range g.Descriptor().Replicas {
 		if member.ID != g.id {
-			g.stepper.out.addQuietly(g.rangeID, hints, &raftpb.Message{From: uint64(g.id), To: uint64(member.ID), Entries: made})
+			g.stepper.out.addQuietly(lane, g.rangeID, hints, &raftpb.Message{From: uint64(g.id), To: uint64(member.ID), Entries: made})
 		}
 	}
 }

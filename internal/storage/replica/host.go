@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
@@ -48,7 +49,7 @@ var (
 // Network is how a host reaches its peers.
 type Network interface {
 	// Send delivers a frame to a peer's [Host.Receive], or loses it. It copies the frame.
-	Send(to base.NodeID, frame []byte) bool
+	Send(to base.NodeID, lane transport.Lane, frame []byte) bool
 	// Alive is a guess, used only to act sooner or to save work.
 	Alive(base.NodeID) bool
 	// Post streams a body to a peer's [Host.ServeSnapshot].

@@ -136,7 +136,7 @@ func (r *Replica) start(heir base.NodeID) {
 	g := &group{
 		Replica: r, stepper: &h.raft, raft: node, appliedIndex: r.applied.Index,
 		hard: node.BasicStatus().HardState, ready: map[base.ReplicaID]bool{},
-		probedAt: map[base.ReplicaID]time.Duration{}, snapshots: map[base.ReplicaID]*shipment{},
+		probedAt: map[base.ReplicaID]time.Duration{}, heavyUntil: map[base.ReplicaID]uint64{}, snapshots: map[base.ReplicaID]*shipment{},
 	}
 	h.steps.push(func() {
 		r.group, h.raft.groups[r.rangeID] = g, g

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
@@ -101,6 +102,7 @@ type rig struct {
 	mu    sync.Mutex
 	hosts map[base.NodeID]*Host // those that are running
 	loses func(from, to base.NodeID, m *message) bool
+	lane  transport.Lane // of the message that loses is looking at
 	// shipping, if set, is called while a snapshot is on its way.
 	shipping  func()
 	installed int // snapshots
@@ -274,7 +276,7 @@ type port struct {
 func (p port) Alive(id base.NodeID) bool       { return p.host(id) != nil }
 func (p port) Pace(context.Context, int) error { return nil }
 
-func (p port) Send(to base.NodeID, frame []byte) bool {
+func (p port) Send(to base.NodeID, lane transport.Lane, frame []byte) bool {
 	_, _, messages, err := decodeFrame(nil, frame)
 	if err != nil {
 		panic(err)
@@ -284,6 +286,7 @@ func (p port) Send(to base.NodeID, frame []byte) bool {
 	if p.hosts[p.from] == nil || p.hosts[to] == nil {
 		return false
 	}
+	p.lane = lane
 	var kept []message
 	for _, m := range messages {
 		if !p.loses(p.from, to, &m) {
