@@ -65,11 +65,11 @@ func (f *fakeCluster) Refresh(ctx context.Context) (*meta.View, error) {
 func (f *fakeCluster) Ranges(base.TableID) []meta.Range { return f.data.Ranges() }
 
 func (f *fakeCluster) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
-	row, version, leader, err := f.find(key)
+	row, version, leader := f.find(key)
 	if leader != f.Self() {
 		f.pause(ctx)
 	}
-	return row, version, leader, err
+	return row, version, leader, nil
 }
 
 func (f *fakeCluster) pause(ctx context.Context) {
@@ -79,17 +79,17 @@ func (f *fakeCluster) pause(ctx context.Context) {
 	}
 }
 
-func (f *fakeCluster) find(key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
+func (f *fakeCluster) find(key base.Key) (schema.Row, base.Timestamp, base.NodeID) {
 	if key.Table() != exporttest.TableID {
-		return nil, 0, f.Self(), nil
+		return nil, 0, f.Self()
 	}
 	holder, _ := f.Locate(key)
 	for _, row := range f.data.Rows {
 		if base.RowKey(exporttest.TableID, f.data.Table.AppendKey(nil, row)) == key {
-			return row, 1<<64 - 1, holder.Leader, nil
+			return row, 1<<64 - 1, holder.Leader
 		}
 	}
-	return nil, 0, holder.Leader, nil
+	return nil, 0, holder.Leader
 }
 
 func (f *fakeCluster) Commit(ctx context.Context, req txn.Request) (base.Timestamp, error) {

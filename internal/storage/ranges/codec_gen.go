@@ -870,8 +870,8 @@ func (z *Command) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -891,6 +891,21 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Await)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Participants)))
+	for za0001 := range z.Participants {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Participants[za0001].First.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Participants", za0001, "First")
+			return
+		}
+		o, err = z.Participants[za0001].Last.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Participants", za0001, "Last")
+			return
+		}
+	}
 	return
 }
 
@@ -961,6 +976,53 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Participants")
+			return
+		}
+		if cap(z.Participants) >= int(zb0003) {
+			z.Participants = (z.Participants)[:zb0003]
+		} else {
+			z.Participants = make([]Bounds, zb0003)
+		}
+		for za0001 := range z.Participants {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Participants", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Participants[za0001].First.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Participants", za0001, "First")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Participants[za0001].Last.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Participants", za0001, "Last")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -975,7 +1037,10 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Commit) Msgsize() (s int) {
-	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + z.TS.Msgsize() + msgp.BoolSize
+	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + z.TS.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Participants {
+		s += 1 + z.Participants[za0001].First.Msgsize() + z.Participants[za0001].Last.Msgsize()
+	}
 	return
 }
 

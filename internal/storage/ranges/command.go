@@ -106,6 +106,8 @@ type Commit struct {
 	// is in the log, so the participant must be told without Await as well. Two attempts can each be
 	// waiting for the other's commit, so wait long for that only once all participants have been told.
 	Await bool
+	// Participants, if set, make this range a witness: it keeps the decision too, under the command's Key, as the anchor does.
+	Participants []Bounds
 }
 
 // Split cuts a range in two. The left half keeps the range's id.

@@ -116,6 +116,7 @@ func (r *Range) dispatch(c *Command) statemachine.Outcome {
 	case c.Decide != nil:
 		return r.answer(r.decide(c.Key, c.Decide))
 	case c.Commit != nil:
+		r.witness(c.Key, c.Commit)
 		r.commit(c.Commit.Txn, c.Commit.TS)
 		return r.await(c.Key, func() (Result, bool) {
 			waiting := r.prepared[c.Commit.Txn] != nil

@@ -170,6 +170,13 @@ func (r *Range) decide(anchor base.Key, c *Decide) Result {
 	return Result{TS: c.TS, Waiting: r.prepared[c.Txn] != nil}
 }
 
+// witness keeps a decision that was taken elsewhere, if the commit asks for that.
+func (r *Range) witness(key base.Key, c *Commit) {
+	if len(c.Participants) > 0 {
+		r.decisions[c.Txn] = Decision{Txn: c.Txn, Anchor: key, TS: c.TS, Since: r.state.Now, Participants: c.Participants}
+	}
+}
+
 func (r *Range) commit(id TxnID, ts base.Timestamp) {
 	txn := r.prepared[id]
 	if txn == nil || txn.TS != 0 {

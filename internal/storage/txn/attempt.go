@@ -189,12 +189,14 @@ func (a *attempt) apply(ctx context.Context, decision ranges.Result) (base.Times
 	}))
 	limit := min(turnPatience+turnRounds*a.round, longestTurn)
 	a.endWithin(a.id, limit) // a participant that we cannot reach may then ask the anchor itself
-	a.tell(finished{txn: a.id, anchor: a.anchor}, untold, ranges.Command{Commit: &commit, Unhurried: true}, tellRounds)
-
 	unseen, await := untold, commit
 	if await.Await = true; decision.Waiting {
 		unseen = spansOf(a.locked)
 	}
+	if a.writes[0].Key.Table() != a.writes[len(a.writes)-1].Key.Table() {
+		return a.applyAcrossTables(ctx, unseen, commit)
+	}
+	a.tell(finished{txn: a.id, anchor: a.anchor}, untold, ranges.Command{Commit: &commit, Unhurried: true}, tellRounds)
 	parts, commands := address(a.cluster, unseen, ranges.Command{Commit: &await})
 	unseen = unreached(parts, a.cluster.SendWithin(ctx, limit, commands...))
 	return a.applyAt(ctx, unseen, commit)

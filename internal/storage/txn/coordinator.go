@@ -3,7 +3,7 @@
 // A transaction on one range takes a timestamp and commits in one Raft round. Any other
 // prepares everywhere while it takes its timestamp, is decided at the range of its first key, and
 // is shown by every range's leader before the client hears of it. So a read need not wait for a lock.
-// The other ranges log the outcome afterwards.
+// The other ranges log the outcome afterwards, unless the transaction spans tables.
 //
 // The coordinator holds nothing that matters: if it dies, ranges settle what it left.
 // It has no clock, socket or goroutine of its own, so a simulation can drive it.
