@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -54,5 +55,17 @@ func BenchmarkRoutingKey(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		must.Get(ledger.RoutingKey(ledgerJSON))
+	}
+}
+
+func BenchmarkCheckWritable(b *testing.B) {
+	def := Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []Column{{Name: "id", Type: Int64}}}
+	for len(def.Columns) < MaxColumns {
+		def.Columns = append(def.Columns, Column{Name: fmt.Sprint("at", len(def.Columns)), Type: Timestamp, Nullable: true})
+	}
+	table := must.Get(Compile(def))
+	row := must.Get(table.ParseRow(nil, []byte(`{"id":1}`)))
+	for b.Loop() {
+		must.Do(table.CheckWritable(row))
 	}
 }

@@ -87,11 +87,26 @@ func (b *Builder) AppendRow(dst []byte) (Row, error) {
 	}
 	// An escape makes at most six bytes of one, so nearly all rows are known to fit unrendered.
 	if row := dst[start:]; t.fixedBytes+6*len(row) > MaxRowBytes {
-		if n := len(bytes.TrimSuffix(t.appendNDJSON(nil, row), []byte("\n"))); n > MaxRowBytes {
+		if n := len(bytes.TrimSuffix(t.appendNDJSON(nil, row), []byte("\n"))); n-t.addedBytes(row) > MaxRowBytes {
 			return nil, base.Errorf(base.TooLarge, "the row takes %d bytes as JSON; the limit is %d", n, MaxRowBytes)
 		}
 	}
 	return dst, nil
+}
+
+// addedBytes returns how much longer row's JSON is than if every number that can be added to were zero.
+// The limit leaves those bytes out, so that a row stays within it whatever is added, and can always be read and put again.
+func (t *Table) addedBytes(row Row) (n int) {
+	var scratch [maxScalarBytes]byte
+	for i := range t.columns {
+		c := &t.columns[i]
+		if value, ok := c.present(row); ok && !c.inKey && (c.kind == kindInt64 || c.kind == kindDecimal) {
+			text, _ := c.appendText(scratch[:0], value)
+			n += len(text) - len(appendDecimal(scratch[:0], Number{}, c.scale))
+		}
+		row = c.skip(row)
+	}
+	return n
 }
 
 // checkKey checks that the key is whole and within its limit.

@@ -43,6 +43,20 @@ func (t *Table) appendNDJSON(dst, row []byte) []byte {
 	return append(dst, '}', '\n')
 }
 
+// AppendObject appends row as the JSON object of a put. It leaves out the nulls.
+func (t *Table) AppendObject(dst []byte, row Row) []byte {
+	start := len(dst)
+	for i := range t.columns {
+		c := &t.columns[i]
+		var ok bool
+		if row, ok = c.present(row); ok {
+			dst, row = c.appendJSON(append(append(append(dst, ','), c.member...), ':'), row)
+		}
+	}
+	dst[start] = '{' // a key is never null
+	return append(dst, '}')
+}
+
 func (t *Table) appendCSV(dst, row []byte) []byte {
 	for i := range t.columns {
 		c := &t.columns[i]

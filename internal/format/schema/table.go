@@ -22,7 +22,7 @@ import (
 
 // Limits on tables and rows.
 const (
-	MaxRowBytes = 1 << 20 // as NDJSON, without the LF
+	MaxRowBytes = 1 << 20 // as NDJSON, without the LF, and with each int64 and decimal outside the key as zero
 	MaxKeyBytes = 2 << 10 // a string counts its bytes, an integer or a time counts 8
 	MaxColumns  = 1600
 

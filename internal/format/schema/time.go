@@ -32,9 +32,13 @@ func WritableTime(t time.Time) bool { return yearOne <= t.UnixMicro() && t.UnixM
 // from an export. Parsing admits that year, because rows that are already stored may have it,
 // and they must still be read, exported, verified and deleted.
 func (t *Table) CheckWritable(row Row) error {
+	at := 0
 	for _, i := range t.times {
+		for ; at < i; at++ {
+			row = t.columns[at].skip(row)
+		}
 		c := &t.columns[i]
-		if value, ok := c.present(t.seek(row, i)); ok {
+		if value, ok := c.present(row); ok {
 			if micros, _ := readInt(value); micros < yearOne {
 				return badRequest("column %q: the time %s %v", c.name, appendTimestamp(nil, micros), ErrTimeRange)
 			}

@@ -2,9 +2,13 @@ package cli
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +23,7 @@ type loadFlags struct {
 	create                       bool
 	key                          repeatedFlag
 	decimalMark, dateOrder, zone string
+	delimiter                    string
 }
 
 func newLoadCommand() *cobra.Command {
@@ -43,12 +48,14 @@ A file is checked first: if a line is bad, nothing is loaded. From a pipe, the r
 	flags.BoolVar(&own.create, "create", false, "create the table from the file, unless it exists")
 	flags.BoolVar(&opts.KeepLast, "keep-last", false, "with --create, let a key repeat, and keep its last row")
 	flags.BoolVar(&opts.Verbatim, "verbatim", false, "load lines that look like no data as rows, and keep doubtful values as text")
+	flags.BoolVar(&opts.Merge, "merge", false, "load a backup of the table even if the table has rows that the backup lacks")
 	flags.BoolVar(&opts.DryRun, "dry-run", false, "check the file and change nothing; with --create, print the table")
 	flags.StringVar(&opts.Format, "format", "", "`ndjson` or csv (default: by the content)")
+	flags.StringVar(&own.delimiter, "delimiter", "", "the `character` between CSV fields, or tab (default: by the content)")
 	flags.IntVar(&opts.SkipLines, "skip-lines", 0, "ignore the first `N` lines")
 	flags.BoolVar(&opts.NoHeader, "no-header", false, "the CSV has no header, and the table's columns in order")
 	flags.BoolVar(&opts.SkipUnknown, "skip-unknown", false, "leave out columns that the table lacks")
-	flags.StringVar(&opts.Null, "null", "", "unquoted CSV `text` that means null, such as NULL")
+	flags.StringVar(&opts.Null, "null", "", "CSV `text` that means null, such as NULL or \"\"")
 	flags.BoolVar(&opts.KeepEmpty, "keep-empty", false, `"" is the empty string even in a CSV that quotes every field`)
 	flags.StringVar(&own.decimalMark, "decimal-mark", "", "the `mark` in numbers, . or , (default: by the content)")
 	flags.StringVar(&own.dateOrder, "date-order", "", "`dmy` or mdy, for dates such as 01/02/2027 (default: by the content)")
@@ -68,6 +75,9 @@ A file is checked first: if a line is bad, nothing is loaded. From a pipe, the r
 			return err
 		}
 		defer done()
+		if err := refuseEmptyArchive(args[1]); err != nil {
+			return err
+		}
 
 		start, progress := time.Now(), newLoadProgress(cmd.ErrOrStderr())
 		opts.OnProgress = progress.show
@@ -79,6 +89,15 @@ A file is checked first: if a line is bad, nothing is loaded. From a pipe, the r
 		return printLoadReport(cmd, report, err, opts.DryRun, time.Since(start))
 	}
 	return cmd
+}
+
+// refuseEmptyArchive refuses a compressed file that was cut at its first byte. Only its name tells it from a text without rows.
+func refuseEmptyArchive(path string) error {
+	info, err := os.Stat(path)
+	if ending := strings.ToLower(filepath.Ext(path)); err == nil && info.Mode().IsRegular() && info.Size() == 0 && (ending == ".zst" || ending == ".gz") {
+		return fmt.Errorf("%s is empty, which a whole compressed file never is. Nothing was loaded", path)
+	}
+	return nil
 }
 
 func (f *loadFlags) apply(opts *load.Options, common *clientFlags) (err error) {
@@ -103,6 +122,14 @@ func (f *loadFlags) apply(opts *load.Options, common *clientFlags) (err error) {
 		opts.DecimalMark = f.decimalMark[0]
 	case f.decimalMark != "":
 		return usageErrorf("--decimal-mark is a point or a comma, not %q", f.decimalMark)
+	}
+	switch d := f.delimiter; {
+	case d == "tab" || d == `\t`:
+		opts.Delimiter = '\t'
+	case len(d) == 1 && d[0] < utf8.RuneSelf && !strings.Contains("\"\r\n", d):
+		opts.Delimiter = d[0]
+	case d != "":
+		return usageErrorf("--delimiter is tab, or one ASCII character other than a quote or a line end, not %q", d)
 	}
 	if opts.Zone, err = time.LoadLocation(f.zone); err != nil {
 		return usageErrorf("--time-zone: %v", err)

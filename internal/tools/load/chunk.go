@@ -101,6 +101,24 @@ func (in *input) chunksAt(extents []extent) chunks {
 	}
 }
 
+// chunksAsBefore reads the records in order again, and fails at the first chunk that is not the one that was checked.
+func (in *input) chunksAsBefore(l *layout, checked []indexedChunk) chunks {
+	return func(yield func(chunk, error) bool) {
+		for c, err := range in.chunks(l) {
+			if err == nil && (len(checked) == 0 || c.extent() != checked[0].extent) {
+				err = errChanged
+			}
+			if !yield(c, err) || err != nil {
+				return
+			}
+			checked = checked[1:]
+		}
+		if len(checked) > 0 {
+			yield(chunk{}, errChanged)
+		}
+	}
+}
+
 // headChunk returns the whole records in head.
 func (in *input) headChunk(l *layout) chunk {
 	text := in.head[l.start.offset:]

@@ -106,6 +106,12 @@ func (c *fakeCluster) Commit(_ context.Context, ops ...client.Op) (client.Timest
 	return 1, nil
 }
 
+func (c *fakeCluster) CreateExport(context.Context, client.ExportRequest) (client.Export, error) {
+	return client.Export{Rows: int64(len(c.rows))}, nil
+}
+
+func (c *fakeCluster) DeleteExport(context.Context, string) error { return nil }
+
 func (c *fakeCluster) export(f base.Format) string {
 	out := c.table.Header(f)
 	for _, key := range slices.Sorted(maps.Keys(c.rows)) {

@@ -9,7 +9,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -17,6 +16,8 @@ import (
 type row struct {
 	key  []byte // encoded
 	json []byte
+	// likeHeader says that the row is one only if the input is an export.
+	likeHeader bool
 }
 
 // block is the rows of a chunk.
@@ -56,10 +57,10 @@ func (r *reading) convert(text chunk) (block, error) {
 			arena = make([]byte, 0, max(chunkBytes/4, 4*len(record)))
 		}
 		arena = r.table.AppendKey(arena[len(arena):], c.row)
-		next := row{key: arena, json: record}
+		next := row{key: arena, json: record, likeHeader: c.likeHeader}
 		if !asItIs {
-			arena = r.table.AppendLine(arena[len(arena):], base.NDJSON, c.row)
-			next.json = arena[:len(arena)-1]
+			arena = r.table.AppendObject(arena[len(arena):], c.row)
+			next.json = arena
 		}
 		b.rows = append(b.rows, next)
 		return nil
@@ -85,10 +86,11 @@ func (r *reading) blame(text chunk, i int, err error) error {
 // the two agree wherever both succeed.
 type converter struct {
 	*reading
-	splitter *splitter
-	builder  *schema.Builder
-	row      schema.Row
-	scratch  []byte
+	splitter   *splitter
+	builder    *schema.Builder
+	row        schema.Row
+	likeHeader bool // of that row
+	scratch    []byte
 
 	exactJSON bool
 	exact     []bool   // by column
@@ -114,7 +116,7 @@ func (r *reading) newConverter() *converter {
 
 // parse sets c.row, and reports whether the server would take the record as it is.
 func (c *converter) parse(record []byte) (asItIs bool, err error) {
-	if c.exactJSON {
+	if c.likeHeader = false; c.exactJSON {
 		if c.row, err = c.table.ParseRow(c.row[:0], record); err == nil {
 			return true, c.table.CheckWritable(c.row)
 		}
@@ -152,6 +154,8 @@ func (c *converter) find(i int, name []byte) int {
 func (c *converter) set(i int, f field) error {
 	column := &c.def.Columns[i]
 	switch {
+	case f.form == null && c.opts.Null == quotedNothing && c.layout.csv != nil && column.Type == schema.String && !column.Nullable && !c.textKey[i]:
+		return c.builder.Set(i, nil)
 	case f.form == null:
 		return c.builder.SetNull(i)
 	case f.form == jsonNested, f.form == jsonLiteral && (column.Type == schema.String || column.Type == schema.Timestamp):
@@ -183,9 +187,9 @@ func (c *converter) setString(i int, f field) error {
 	// null, or if null has a spelling of its own. That is not done in a key, where an empty field more likely marks a line of totals.
 	switch {
 	case len(f.text) > 0:
-	case f.form == csvNothing && c.quotesAll:
-		return fmt.Errorf(`column %q is empty without quotes, in a file that seemed to write null as "": pass --keep-empty`, column.Name)
-	case column.Nullable && (f.form == csvNothing && c.opts.Null == "" || c.quotesAll):
+	case f.form == csvText && column.Nullable && c.quotesAll:
+		return fmt.Errorf(`column %q: in a file that quotes every field, "" could be null or the empty string: pass --null '""' for null, or --keep-empty`, column.Name)
+	case column.Nullable && f.form == csvNothing && (c.opts.Null == "" || c.opts.Null == quotedNothing):
 		return c.builder.SetNull(i)
 	case f.form == csvNothing && c.textKey[i]:
 		return fmt.Errorf(`key column %q is empty (write "" for the empty string)`, column.Name)

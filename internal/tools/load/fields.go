@@ -24,6 +24,9 @@ const (
 	jsonNested
 )
 
+// quotedNothing is the one spelling of null that has quotes.
+const quotedNothing = `""`
+
 // field is a named value in a record of either format.
 type field struct {
 	name []byte
@@ -99,6 +102,8 @@ func (s *splitter) splitCSV(record []byte) (err error) {
 	for i, f := range s.csvFields {
 		kind := csvText
 		switch {
+		case f.Quoted && len(f.Text) == 0 && s.null == quotedNothing:
+			kind = null
 		case f.Quoted:
 		case len(f.Text) == 0:
 			kind = csvNothing

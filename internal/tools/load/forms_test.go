@@ -85,13 +85,17 @@ func TestEveryFormGivesTheCleanTable(t *testing.T) {
 		"exponents":        {text: edit("1234.50", "1.2345E+03", "-20.00", "-2e1", "\n2,", "\n2.0,")},
 		"PostgreSQL":       {text: edit(day1, "2027-01-31 15:00:00+05:30", day2, "2027-02-02 16:00:00-08", "true", "t", "false", "f") + "\\.\n"},
 		"no header":        {rows, Options{NoHeader: true}},
+		"no header, tabs":  {strings.NewReplacer(", ", ", ", ",", "\t").Replace(rows), Options{NoHeader: true}},
+		"other delimiter":  {edit(", ", ", ", ",", "~"), Options{Delimiter: '~'}},
+		"wrapped heading":  {text: edit("booked_at", "\"booked\r\nat\"")},
+		"preamble":         {text: "Account,4711\nPeriod,January\n\n" + clean},
 		"null spelling":    {edit("false,", `false,\N`), Options{Null: `\N`}},
 		"extra column":     {edit("\n", ",x\n"), Options{SkipUnknown: true}},
 		"local time":       {edit(day1, "2027-01-31 10:30", day2, "2027-02-03 01:00"), Options{Zone: must.Get(time.LoadLocation("Europe/Berlin"))}},
 		"German, reordered": {text: "sep=;\nmemo;open;booked_at;amount;id\n" +
 			`Müller, "café";yes;31.01.2027 09:30;1.234,50;1` + "\n;NO;03.02.2027;20-;2\n"},
 		"all quoted": {text: `"id","amount","booked_at","open","memo"` + "\n" +
-			`"1","1234.50","` + day1 + `","true","Müller, ""café"""` + "\n" + `"2","-20.00","` + day2 + `","false",""`},
+			`"1","1234.50","` + day1 + `","true","Müller, ""café"""` + "\n" + `"2","-20.00","` + day2 + `","false",""`, opts: Options{Null: `""`}},
 		"loose JSON": {text: `{"ID":"1","amount":1234.5,"bookedAt":"2027-01-31 09:30:00","open":true,"memo":"M\u00fcller, \"café\""}` + "\r\n \r\n" +
 			`{"open":false,"id":2.0,"amount":"-20","booked_at":"2027-02-03"}`},
 	}
@@ -120,6 +124,7 @@ func TestDoubtfulInputNamesLineColumnAndCause(t *testing.T) {
 		{edit(day2, "02/13/2027"), Options{DateOrder: DayFirst}, "in the order of the other dates"},
 		{text: edit(day2, "46421"), want: "is not a date"},
 		{text: edit(day2, "3/2/27"), want: "is not a date"},
+		{text: edit(day2, "2027-02-03 09:00-17:00"), want: "has a zone that is not"},
 		{text: edit(day2, "2027-02-03 10:00 CST"), want: "has a zone that is not"},
 		{text: edit(day2, "2027-02-03 10:00:00.0000000001"), want: "finer than a microsecond"},
 		{edit(day1, "2027-10-31 02:30"), berlin, "as the clocks changed"},
@@ -168,27 +173,28 @@ func TestDoubtfulInputNamesLineColumnAndCause(t *testing.T) {
 	}
 }
 
-func TestEmptyQuotesAreNullOnlyWhereAllIsQuoted(t *testing.T) {
-	const quoted = `"id","memo"` + "\n" + `"1",""` + "\n"
+func TestEmptyQuotesAreNullOnlyIfTheUserSaysSo(t *testing.T) {
+	const quoted = `"id","memo","name"` + "\n" + `"1","",""` + "\n"
+	newTable := func() *fakeCluster { return newCluster("*id int64", "memo string?", "name string") }
 	for _, c := range []struct {
 		text string
 		opts Options
 		want string
 	}{
-		{text: quoted, want: "1,\n"},
-		{text: quoted + `"2",`, want: "1,\"\"\n2,\n"},
-		{text: "id,memo\n" + `"1",""`, want: "1,\"\"\n"},
-		{quoted, Options{KeepEmpty: true}, "1,\"\"\n"},
+		{text: quoted + `"2",,"b"`, want: "1,\"\",\"\"\n2,,b\n"},
+		{text: "id,memo,name\n" + `"1","",""`, want: "1,\"\",\"\"\n"},
+		{text: strings.Replace(quoted, `"",`, `"a",`, 1), want: "1,a,\"\"\n"},
+		{quoted, Options{KeepEmpty: true}, "1,\"\",\"\"\n"},
+		{quoted + "2,,b", Options{Null: `""`}, "1,,\"\"\n2,,b\n"},
 	} {
-		cluster := newCluster("*id int64", "memo string?")
+		cluster := newTable()
 		must.Get(Load(t.Context(), cluster, "t", file(t, c.text), c.opts))
-		if got := cluster.export(base.CSV); got != "id,memo\n"+c.want {
+		if got := cluster.export(base.CSV); got != "id,memo,name\n"+c.want {
 			t.Errorf("%q gives %q", c.text, got)
 		}
 	}
-	late := quoted + strings.Repeat(`"1","x"`+"\n", headBytes/8) + `"2",`
-	_, err := Load(t.Context(), newCluster("*id int64", "memo string?"), "t", file(t, late), Options{})
-	wantError(t, err, "--keep-empty", "Nothing was loaded.")
+	_, err := Load(t.Context(), newTable(), "t", file(t, quoted), Options{})
+	wantError(t, err, `line 2: column "memo"`, `--null '""'`, "--keep-empty", "Nothing was loaded.")
 }
 
 func TestAnExportLoadsBackUnchanged(t *testing.T) {

@@ -2,6 +2,8 @@ package load
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -19,7 +21,9 @@ type input struct {
 
 	file  *io.SectionReader // nil if the source cannot be read again
 	plain bool              // file holds the text byte for byte
-	rest  io.Reader         // the text after head, until it is taken
+	// unchanged fails if file has been written since it was opened.
+	unchanged func() error
+	rest      io.Reader // the text after head, until it is taken
 }
 
 // position is a place in the text at the start of a line.
@@ -31,7 +35,8 @@ type position struct {
 func open(r io.Reader, skipLines int) (*input, error) {
 	in := &input{file: regularFile(r), newline: '\n', top: position{line: 1}}
 	var err error
-	if in.file != nil {
+	if in.unchanged = func() error { return nil }; in.file != nil {
+		in.unchanged = watchFile(r.(*os.File))
 		in.rest, err = in.reread()
 	} else {
 		in.rest, err = Text(r)
@@ -110,20 +115,54 @@ func regularFile(r io.Reader) *io.SectionReader {
 	return io.NewSectionReader(f, at, info.Size()-at)
 }
 
-// spool copies r to a temporary file that has no name, and so vanishes when it is closed or the process ends.
-func spool(r io.Reader) (*os.File, error) {
-	file, err := os.CreateTemp("", "tidemark-load-")
-	if err == nil {
-		if err = os.Remove(file.Name()); err == nil {
-			_, err = io.Copy(file, r)
+// watchFile returns a function that fails if f's size or time of modification is not what it is now.
+func watchFile(f *os.File) func() error {
+	before, beforeErr := f.Stat()
+	return func() error {
+		now, err := f.Stat()
+		if err = cmp.Or(beforeErr, err); err == nil && (now.Size() != before.Size() || !now.ModTime().Equal(before.ModTime())) {
+			return errChanged
 		}
-		if err == nil {
-			_, err = file.Seek(0, io.SeekStart)
-		}
-		if err == nil {
-			return file, nil
-		}
-		file.Close()
+		return err
 	}
-	return nil, fmt.Errorf("copying the input to a temporary file, to find its types (set TMPDIR, or create the table first): %w", err)
+}
+
+// checkable returns r, or a copy in a file if r is a pipe that has to be read whole before any row is written. That is so if a table is
+// to be made from it, or if it is compressed: damage shows only at a checksum, after the wrong rows that it has made.
+func checkable(r io.Reader, proposing bool) (_ io.Reader, done func(), _ error) {
+	if regularFile(r) != nil {
+		return r, func() {}, nil
+	}
+	r, magic, err := peek(r)
+	var why string
+	switch {
+	case err != nil:
+		return nil, nil, readError(err)
+	case proposing:
+		why = "to find its types (set TMPDIR, or create the table first)"
+	case isGzip(magic), isZstd(magic):
+		why = "to check that it is not damaged (set TMPDIR, or name a file)"
+	default:
+		return r, func() {}, nil
+	}
+	file, err := spool(r)
+	if err != nil {
+		return nil, nil, fmt.Errorf("copying the input to a temporary file, %s: %w", why, err)
+	}
+	return file, func() { file.Close() }, nil
+}
+
+// spool copies r to a temporary file.
+func spool(r io.Reader) (*os.File, error) {
+	file, err := temporaryFile()
+	if err != nil {
+		return nil, err
+	}
+	if _, err = io.Copy(file, r); err == nil {
+		_, err = file.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }

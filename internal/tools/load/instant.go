@@ -24,6 +24,9 @@ var (
 	errTooFine     = errors.New("is finer than a microsecond")
 )
 
+// maxOffset is beyond that of any zone there has been. A larger one is more likely the end of a time slot, as in 09:00-17:00.
+const maxOffset = 16 * time.Hour
+
 // Years have four digits: with two, neither the century nor the order is known.
 var (
 	plainDates = []string{
@@ -101,7 +104,7 @@ func (h conventions) instant(text string) (time.Time, error) {
 		return wall, nil
 	}
 	t, ok := parseAny(zones, zone)
-	if !ok {
+	if !ok || offsetOf(t).Abs() >= maxOffset {
 		return wall, errUnknownZone
 	}
 	return wall.Add(-offsetOf(t)), nil

@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -15,8 +16,6 @@ import (
 const headerSearchLines = 50
 
 var (
-	delimiters = []byte{',', ';', '\t', '|'}
-
 	// No CSV header looks like these: a field with a quote in it starts with one.
 	jsonObjectStart = regexp.MustCompile(`^\s*\{\s*"`)
 	jsonArrayStart  = regexp.MustCompile(`^\s*\[\s*\{\s*"`)
@@ -60,28 +59,32 @@ func findLayout(in *input, known *names, opts Options) (*layout, error) {
 	switch {
 	case opts.Format != "csv" && jsonArrayStart.Match(text):
 		return nil, errJSONArray
-	case opts.Format == "ndjson", opts.Format == "" && jsonObjectStart.Match(text):
+	case opts.Format == "ndjson", opts.Format == "" && opts.Delimiter == 0 && jsonObjectStart.Match(text):
 		return l, nil
 	case in.whole && blank(text):
 		return l, nil // as an empty table exports
 	case opts.NoHeader:
-		l.assumeHeader(text, known)
-		return l, nil
+		return l, l.assumeHeader(text, known, opts)
 	}
 
 	best := 0
 	for at := in.top; at.line < in.top.line+headerSearchLines && at.offset < int64(len(in.head)); {
-		line := trimLineEnd(in.line(at))
 		next, err := in.nextLine(at)
 		if err != nil {
 			break
 		}
-		for _, delimiter := range delimiters {
-			dialect, header := splitHeader(line, schema.Dialect{Delimiter: delimiter, Newline: in.newline}, known)
+		for _, delimiter := range opts.delimiters() {
+			dialect := schema.Dialect{Delimiter: delimiter, Newline: in.newline}
+			record := firstRecord(in.head[at.offset:], dialect) // a name may have a line break in it
+			if len(record) == len(in.head[at.offset:]) && !in.whole {
+				continue
+			}
+			line := trimLineEnd(record)
+			dialect, header := splitHeader(line, dialect, known)
 			// A title such as "Account" names as many known columns as the header below it, if only the key is known.
 			belowTitle := opts.creating() && len(l.header) == 1 && len(header) > 1
 			if score := known.count(header); score > best || score == best && belowTitle {
-				best, l.csv, l.start = score, &dialect, next
+				best, l.csv, l.start = score, &dialect, position{at.offset + int64(len(record)), at.line + l.countLines(record)}
 				l.header, l.headerAt, l.headerLine = header, at, line
 			}
 		}
@@ -99,6 +102,19 @@ func findLayout(in *input, known *names, opts Options) (*layout, error) {
 		advice = "the key must be among the columns of a header"
 	}
 	return nil, &LineError{in.top.line, fmt.Errorf("%s is neither a JSON object nor a CSV header with the table's columns: %s", schema.Excerpt(first), advice)}
+}
+
+// delimiters returns those that the file may have.
+func (o *Options) delimiters() []byte {
+	if o.Delimiter != 0 {
+		return []byte{o.Delimiter}
+	}
+	return []byte{',', ';', '\t', '|'}
+}
+
+// firstRecord returns text up to the end of its first record, or all of it.
+func firstRecord(text []byte, d schema.Dialect) []byte {
+	return text[:cmp.Or(d.RecordLen(text), len(text))]
 }
 
 // splitHeader divides a line into names, and notices a space after every delimiter.
@@ -136,22 +152,26 @@ func (l *layout) quotesAll(in *input) bool {
 	return all
 }
 
-// assumeHeader takes the table's columns as the header, with the delimiter that gives as many fields.
-func (l *layout) assumeHeader(text []byte, known *names) {
+// assumeHeader takes the table's columns as the header, with the one delimiter that gives as many fields.
+func (l *layout) assumeHeader(text []byte, known *names, opts Options) error {
 	for _, name := range known.list {
 		l.header = append(l.header, []byte(name))
 	}
-	l.csv = &schema.Dialect{Delimiter: delimiters[0], Newline: l.newline}
-	text = bytes.TrimLeft(text, "\r\n")
-	for _, delimiter := range delimiters {
+	rows := bytes.TrimLeft(text, "\r\n")
+	for _, delimiter := range opts.delimiters() {
 		d := schema.Dialect{Delimiter: delimiter, Newline: l.newline}
-		first := text
-		if n := d.RecordLen(text); n > 0 {
-			first = text[:n]
-		}
-		if fields, err := d.Split(nil, trimLineEnd(first)); err == nil && len(fields) == len(l.header) {
+		fields, err := d.Split(nil, trimLineEnd(firstRecord(rows, d)))
+		switch {
+		case err != nil || len(fields) != len(l.header):
+		case l.csv == nil:
 			l.csv = &d
-			return
+		case len(fields) > 1:
+			line := l.start.line + l.countLines(text[:len(text)-len(rows)])
+			return &LineError{line, fmt.Errorf("both %q and %q divide the row into %d fields: pass --delimiter", l.csv.Delimiter, delimiter, len(fields))}
 		}
 	}
+	if l.csv == nil { // the first row will say what is wrong
+		l.csv = &schema.Dialect{Delimiter: opts.delimiters()[0], Newline: l.newline}
+	}
+	return nil
 }

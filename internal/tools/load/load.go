@@ -9,7 +9,7 @@
 //     option decides. Strings are never altered.
 //   - A file that can be read twice is checked whole before anything is written. From a pipe,
 //     exactly the rows before the first bad line are written.
-//   - A table is made only from the whole input, so a pipe is first copied to a file for that.
+//   - A table is made only from the whole input, so a pipe is first copied to a file for that. So is a compressed one.
 //   - Memory use does not follow the size of the input, but for an index entry per chunk.
 package load
 
@@ -37,6 +37,8 @@ type Cluster interface {
 	Ranges(ctx context.Context, table string) ([]client.Range, error)
 	SplitTable(ctx context.Context, table string, keys []json.RawMessage) error
 	Commit(ctx context.Context, ops ...client.Op) (client.Timestamp, error)
+	CreateExport(ctx context.Context, req client.ExportRequest) (client.Export, error)
+	DeleteExport(ctx context.Context, id string) error
 }
 
 // Options say what the input itself cannot. The zero value suits most files.
@@ -48,14 +50,17 @@ type Options struct {
 	// Verbatim loads a line that looks like no data as a row, and keeps backslashes as text.
 	// With CreateKey, a column of numbers or dates that have two readings becomes text.
 	Verbatim bool
+	// Merge lets a copy of the table be loaded beside rows that the copy lacks.
+	Merge bool
 	// DryRun checks the input and changes nothing.
 	DryRun bool
 
 	Format      string // "ndjson", "csv", or "" to tell by the content
+	Delimiter   byte   // of CSV fields, or 0 to tell by the content
 	SkipLines   int    // lines to ignore at the top
 	NoHeader    bool   // the CSV has the table's columns in order
 	SkipUnknown bool   // ignore columns that the table lacks
-	Null        string // another spelling of null in CSV, such as \N
+	Null        string // another spelling of null in CSV, such as \N or ""
 	KeepEmpty   bool   // "" is the empty string even in a CSV that quotes every field
 	DecimalMark byte   // '.', ',' or 0 to tell by the content
 	DateOrder   DateOrder
@@ -124,6 +129,9 @@ func (r *Report) outcome(err error) string {
 	if r.Rows == 0 && r.Uncertain == 0 {
 		return "Nothing was loaded."
 	}
+	if r.Rows == r.Checked && r.Uncertain == 0 {
+		return fmt.Sprintf("All %d rows were loaded.", r.Rows)
+	}
 	if bad, ok := errors.AsType[*LineError](err); ok && r.Checked == 0 {
 		return fmt.Sprintf("Every row before line %d was loaded (%d in all), and none from there on. %s", bad.Line, r.Rows, again)
 	}
@@ -145,14 +153,11 @@ func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 	if err != nil && !j.report.Proposed {
 		return err
 	}
-	if j.report.Proposed && regularFile(r) == nil {
-		file, err := spool(r)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		r = file
+	r, done, err := checkable(r, j.report.Proposed)
+	if err != nil {
+		return err
 	}
+	defer done()
 	if j.input, err = open(r, j.opts.SkipLines); err != nil {
 		return err
 	}
@@ -176,6 +181,10 @@ func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 			return err
 		}
 	}
+	countAfter, err := j.checkRestore(ctx)
+	if err != nil {
+		return err
+	}
 	if j.report.Proposed {
 		if err := j.cluster.CreateTable(ctx, def); err != nil {
 			return fmt.Errorf("creating the table: %w", err)
@@ -187,39 +196,44 @@ func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 	}
 	switch {
 	case j.input.file == nil:
-		return j.write(ctx, j.firstPass(ctx))
+		err = j.write(ctx, j.firstPass(ctx))
 	case j.input.plain:
-		return j.write(ctx, inParallel(ctx, j.input.chunksAt(found.order()), j.reading.convert))
+		err = j.write(ctx, inParallel(ctx, j.input.chunksAt(found.order()), j.reading.convert))
+	default:
+		err = j.write(ctx, inParallel(ctx, j.input.chunksAsBefore(j.reading.layout, found.chunks), j.reading.convert))
 	}
-	return j.write(ctx, inParallel(ctx, j.input.chunks(j.reading.layout), j.reading.convert))
+	if err == nil && countAfter {
+		_, err = j.refuseMixture(ctx)
+	}
+	return err
 }
 
-// firstPass yields the rows in the input's order, up to the first fault.
+// blocks yields the rows in the input's order, up to the first fault.
+func (j *job) blocks(ctx context.Context) iter.Seq2[block, error] {
+	return inParallel(ctx, j.input.chunks(j.reading.layout), j.reading.convert)
+}
+
+// firstPass is [job.blocks] with the checks that compare rows with each other.
 func (j *job) firstPass(ctx context.Context) iter.Seq2[block, error] {
-	blocks := inParallel(ctx, j.input.chunks(j.reading.layout), j.reading.convert)
-	if !j.opts.creating() || j.opts.KeepLast {
-		return blocks
+	if j.opts.creating() && !j.opts.KeepLast {
+		return j.unique(ctx)
 	}
-	return func(yield func(block, error) bool) {
-		keys := newRepeats()
-		for b, err := range blocks {
-			if err = cmp.Or(keys.refuse(&b, j.reading), err); !yield(b, err) || err != nil {
-				return
-			}
-		}
-		j.report.Notes = append(j.report.Notes, keys.doubts()...)
-	}
+	return j.reading.refuseHeadersOutOfOrder(j.blocks(ctx))
 }
 
 func (j *job) check(ctx context.Context, found *keyIndex) error {
 	var checked int64
 	for b, err := range j.firstPass(ctx) {
 		if err != nil {
-			return err
+			return cmp.Or(j.input.unchanged(), err)
 		}
 		found.add(b)
 		checked += int64(len(b.rows))
 		j.opts.OnProgress(Progress{Checking: true, Rows: checked})
+	}
+	// A file that is cut or replaced while it is first read would look whole.
+	if err := j.input.unchanged(); err != nil {
+		return err
 	}
 	j.report.Checked = checked
 	return nil

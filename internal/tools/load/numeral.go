@@ -16,6 +16,7 @@ var (
 	errNotNumber = errors.New("is not a number")
 	errOtherMark = errors.New("does not have the decimal mark of the other numbers")
 	errWhichMark = errors.New("could have a decimal mark or a thousands separator: pass --decimal-mark '.' or --decimal-mark ','")
+	errLateMark  = errors.New("has another decimal mark than the start of the file was read with: pass --decimal-mark '.' or --decimal-mark ','")
 	errRounded   = errors.New("may have lost digits in a spreadsheet: write it in full")
 
 	// groupSpaces replaces all the thousands separators that cannot be decimal marks with a single one.
@@ -115,6 +116,9 @@ func (h conventions) numeral(text string, integer bool) (numeral, error) {
 	switch {
 	case !pointOK && !commaOK:
 		return point, errNotNumber
+	// A value with one reading must not contradict the mark that the column's values with two are given.
+	case !pointOK && (h.markElsewhere == '.' && integer || !integer && !h.doubtPoint), !commaOK && h.markElsewhere == ',':
+		return point, errLateMark
 	case !pointOK:
 		return comma, nil
 	case !commaOK || point == comma:

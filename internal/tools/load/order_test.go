@@ -75,7 +75,7 @@ func TestTheLastRowWinsWhileRangesSplit(t *testing.T) {
 			want = "id,n,pad\n"
 			for id := range 500 {
 				object := fmt.Appendf(nil, `{"id":%d,"n":%d,"pad":"x"}`, id, round)
-				rows = append(rows, row{must.Get(c.table.RoutingKey(object)), object})
+				rows = append(rows, row{key: must.Get(c.table.RoutingKey(object)), json: object})
 				want += fmt.Sprintf("%d,%d,x\n", id, round)
 			}
 			must.Do(w.put(rows))
@@ -141,16 +141,15 @@ func TestABadLineStopsAPipeThereAndAFileAtOnce(t *testing.T) {
 	}
 }
 
-func TestATruncatedArchiveLoadsNoPartOfARow(t *testing.T) {
+func TestATruncatedArchiveInAPipeLoadsNothing(t *testing.T) {
 	var text strings.Builder
 	for id := range 100_000 {
 		fmt.Fprintf(&text, "%d,%d\n", id, 123456789)
 	}
 	packed, c := gzipped("id,n\n"+text.String()), newCluster("*id int64", "n int64")
 	report, err := Load(t.Context(), c, "t", pipe(t, packed[:len(packed)*9/10]), Options{})
-	wantError(t, err, "cut short", fmt.Sprintf("before line %d was loaded", len(c.rows)+2))
-	if report.Rows != int64(len(c.rows)) || !strings.HasPrefix("id,n\n"+text.String(), c.export(base.CSV)) {
-		t.Errorf("the %d rows are not the start of the input", len(c.rows))
+	if wantError(t, err, "cut short", "Nothing was loaded."); report.Rows != 0 || len(c.rows) != 0 {
+		t.Errorf("%d rows were loaded", len(c.rows))
 	}
 }
 

@@ -46,6 +46,7 @@ func (s *notations) merge(o notations) {
 // numbers sums up a column's values as read with one decimal mark.
 type numbers struct {
 	notations
+	series
 	whole, scale int  // the most digits before and after the mark
 	leastScale   int  // the fewest after it
 	grouped      bool // some value has a thousands separator
@@ -55,10 +56,12 @@ type numbers struct {
 	notFloat64   bool
 }
 
-func (ns *numbers) add(text string, mark byte, fromJSON bool) {
+// add takes in a value as it was written, with any spaces around it.
+func (ns *numbers) add(written string, mark byte, fromJSON bool) {
 	if ns.ruledOut {
 		return
 	}
+	text := strings.TrimSpace(written)
 	n, ok := readNumeral(text, mark)
 	if !ok || !fromJSON && isCode(text, n) {
 		ns.ruledOut = true
@@ -75,7 +78,8 @@ func (ns *numbers) add(text string, mark byte, fromJSON bool) {
 		return // in JSON, 1.0 and 1 are one value
 	}
 	var buf [64]byte
-	shape := append(buf[:0], text...)
+	ns.series.add(n)
+	shape := append(buf[:0], written...)
 	for i := 0; i < len(shape) && shape[i]|0x20 != 'e'; i++ {
 		if isDigit(shape[i]) {
 			shape[i] = '0'
@@ -95,6 +99,7 @@ func isDigit(b byte) bool { return b-'0' <= 9 }
 
 func (ns *numbers) merge(o numbers) {
 	ns.notations.merge(o.notations)
+	ns.series.merge(o.series)
 	ns.whole, ns.scale, ns.leastScale = max(ns.whole, o.whole), max(ns.scale, o.scale), min(ns.leastScale, o.leastScale)
 	ns.grouped, ns.groupedWhole = ns.grouped || o.grouped, ns.groupedWhole || o.groupedWhole
 	ns.scientific = ns.scientific || o.scientific
@@ -157,8 +162,9 @@ type profile struct {
 	name   string
 	values int64 // that are not null
 	forms  forms
-	// emptyQuotes says that a CSV field was "", which may differ from a field with nothing in it.
-	emptyQuotes bool
+	// blanks counts the CSV fields that are "" or have only spaces, and spaces the latter. They differ from a field with nothing in it.
+	blanks, spaces  int64
+	firstAt, lastAt spot
 
 	point, comma numbers
 	bools, times notations
@@ -173,7 +179,9 @@ func newProfile(name string) *profile {
 // add takes in a value. The conventions passed to it hold only what the options say, and nothing learned from the file.
 func (p *profile) add(f field, h conventions, verbatim bool) {
 	p.forms |= formsOf(f.form)
-	p.emptyQuotes = p.emptyQuotes || f.form == csvText && len(f.text) == 0
+	if f.form == csvText && blank(f.text) {
+		p.blanks, p.spaces = p.blanks+1, p.spaces+int64(min(len(f.text), 1))
+	}
 	if f.form == null || f.form != jsonString && blank(f.text) {
 		return
 	}
@@ -182,9 +190,7 @@ func (p *profile) add(f field, h conventions, verbatim bool) {
 		return
 	}
 	text := string(f.text)
-	if f.form == csvText {
-		text = strings.TrimSpace(text)
-	} else if text != strings.TrimSpace(text) {
+	if f.form != csvText && text != strings.TrimSpace(text) {
 		text = "" // spaces in a JSON string are meant, and only a string keeps them
 	}
 	p.point.add(text, '.', f.form == jsonLiteral)
@@ -193,19 +199,23 @@ func (p *profile) add(f field, h conventions, verbatim bool) {
 	p.addTime(text, h, verbatim)
 }
 
-func (p *profile) addBool(text string, f form) {
+// terms returns how many numbers other than zero the column has had so far, by the reading that has lasted longer.
+func (p *profile) terms() int64 { return max(p.point.terms, p.comma.terms) }
+
+func (p *profile) addBool(written string, f form) {
+	text := strings.TrimSpace(written)
 	isTrue := strings.EqualFold(text, "true") || text == "t"
 	if f == jsonString || !isTrue && !strings.EqualFold(text, "false") && text != "f" {
 		p.bools.ruledOut = true
 	} else if !p.bools.ruledOut {
-		p.bools.add(class{negative: !isTrue}, []byte(text))
+		p.bools.add(class{negative: !isTrue}, []byte(written))
 	}
 }
 
 // isBool reports whether the column holds booleans. A column of only t, or only f, does not count, since those may be letters.
 func (p *profile) isBool() bool {
 	isTrue, isFalse := p.bools.shapes[class{}], p.bools.shapes[class{negative: true}]
-	return !p.bools.ruledOut && len(isTrue)+len(isFalse) > 1
+	return !p.bools.ruledOut && len(strings.TrimSpace(isTrue))+len(strings.TrimSpace(isFalse)) > 1
 }
 
 // versionOrCode matches what loads as a date but is as likely something else: 2027.1.10, 1234-5-6 or 20270131.
@@ -218,20 +228,32 @@ func (p *profile) addTime(text string, h conventions, verbatim bool) {
 	}
 	t, err := h.instant(text)
 	inDoubt := !verbatim && (errors.Is(err, errWhichOrder) || errors.Is(err, errOtherOrder) || errors.Is(err, errClockChange))
-	date, _, zone := cutInstant(text)
+	date, clock, zone := cutInstant(text)
 	padded := len(date) == len(time.DateOnly) && date[4] == '-'
-	if err != nil && !inDoubt || err == nil && !schema.WritableTime(t) || !padded && versionOrCode.MatchString(date) {
+	if err != nil && !inDoubt || err == nil && !schema.WritableTime(t) || !padded && versionOrCode.MatchString(date) || mayBeTimeSlot(clock, zone) {
 		p.times.ruledOut = true
 		return
 	}
 	// Times with a zone and times without one may not be mixed, since nothing says which zone the latter are in.
-	p.times.add(class{}, strconv.AppendBool(nil, zone != ""))
+	before, after, _ := strings.Cut(text, strings.TrimSpace(text))
+	p.times.add(class{}, append(strconv.AppendBool([]byte(before), zone != ""), after...))
+}
+
+// mayBeTimeSlot reports whether what reads as a time and its offset is as likely a start and an end, as in 09:30-10:30.
+func mayBeTimeSlot(clock, zone string) bool {
+	return strings.HasPrefix(zone, "-") && (strings.Count(clock, ":") == 1 || strings.Count(zone, ":") == 2)
 }
 
 func (p *profile) merge(o *profile) {
 	p.values += o.values
 	p.forms |= o.forms
-	p.emptyQuotes = p.emptyQuotes || o.emptyQuotes
+	p.blanks, p.spaces = p.blanks+o.blanks, p.spaces+o.spaces
+	if p.firstAt.line == 0 {
+		p.firstAt = o.firstAt
+	}
+	if o.lastAt.line != 0 {
+		p.lastAt = o.lastAt
+	}
 	p.point.merge(o.point)
 	p.comma.merge(o.comma)
 	p.bools.merge(o.bools)
@@ -251,7 +273,9 @@ type profiles struct {
 func newProfiles() *profiles { return &profiles{byName: map[string]*profile{}} }
 
 func (ps *profiles) column(name []byte) *profile {
-	name = bytes.TrimSpace(name)
+	if name = bytes.TrimSpace(name); bytes.ContainsAny(name, "\r\n") { // a heading may be wrapped, and a name cannot
+		name = bytes.Join(bytes.Fields(name), []byte(" "))
+	}
 	p, ok := ps.byName[string(name)]
 	if !ok {
 		p = newProfile(string(name))

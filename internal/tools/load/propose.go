@@ -32,13 +32,18 @@ func propose(ctx context.Context, in *input, table string, opts Options) (def sc
 			return def, nil, err
 		}
 	}
+	quotesAll := l.csv != nil && l.quotesAll(in)
 	for _, p := range all.columns {
 		inKey := slices.Contains(def.PrimaryKey, p.name)
-		c, err := p.column(inKey, l, opts)
+		c, err := p.column(inKey, quotesAll, l, opts)
 		if err != nil {
 			return def, nil, fmt.Errorf("column %q %w", p.name, err)
 		}
-		c.Nullable = !inKey && p.values < all.records
+		filled := p.values
+		if c.Type == schema.String {
+			filled += p.blanks
+		}
+		c.Nullable = !inKey && filled < all.records
 		def.Columns = append(def.Columns, c)
 		if c.Type == schema.String && p.mostlyFigures() {
 			notes = append(notes, p.whyText())
@@ -70,7 +75,7 @@ func studyAll(ctx context.Context, in *input, l *layout, opts Options) (*profile
 
 func study(c chunk, l *layout, opts Options) (*profiles, error) {
 	part, s, h := newProfiles(), l.newSplitter(opts), conventions{order: opts.DateOrder, zone: opts.Zone}
-	return part, l.eachRecord(c, func(record []byte) error {
+	err := l.eachRecord(c, func(record []byte) error {
 		fields, err := s.split(record)
 		suspect := err != nil || l.repeatsHeader(record) || string(record) == `\.` ||
 			!slices.ContainsFunc(fields, func(f field) bool { return !blank(f.text) })
@@ -86,12 +91,24 @@ func study(c chunk, l *layout, opts Options) (*profiles, error) {
 		}
 		for _, f := range fields {
 			p := part.column(f.name)
+			terms := p.terms()
 			if p.add(f, h, opts.Verbatim); f.form == csvText && !blank(f.text) {
 				p.valueKinds.add(f.text, line)
+			}
+			if p.terms() > terms {
+				if p.lastAt.record = record; terms == 0 {
+					p.firstAt.record = record
+				}
 			}
 		}
 		return err
 	})
+	for _, p := range part.columns {
+		if p.terms() > 0 {
+			p.firstAt.line, p.lastAt.line = l.lineOf(c, p.firstAt.record), l.lineOf(c, p.lastAt.record)
+		}
+	}
+	return part, err
 }
 
 // findKey returns the columns that the user's names mean.
@@ -120,7 +137,7 @@ var (
 )
 
 // column picks the column's type. It is a string if no other will do, or an error for JSON that is not strings.
-func (p *profile) column(inKey bool, l *layout, opts Options) (schema.Column, error) {
+func (p *profile) column(inKey, quotesAll bool, l *layout, opts Options) (schema.Column, error) {
 	c := schema.Column{Name: p.name, Type: schema.String}
 	literals := p.forms.hasAll(jsonLiteral)
 	switch {
@@ -128,7 +145,8 @@ func (p *profile) column(inKey bool, l *layout, opts Options) (schema.Column, er
 		return c, errNested
 	case literals && p.forms.hasAll(jsonString):
 		return c, errMixedJSON
-	case p.values == 0, p.emptyQuotes && p.forms.hasAll(csvNothing):
+	// Any other type would turn blank text into null. Only a file that quotes everything has no other way to write a missing number.
+	case p.values == 0, p.spaces > 0, p.blanks > 0 && (!quotesAll || p.forms.hasAll(csvNothing)):
 		return c, nil
 	case !p.times.ruledOut:
 		c.Type = schema.Timestamp
@@ -209,6 +227,9 @@ func (p *profile) whyText() string {
 		return fmt.Sprintf("column %q is text, since line %d has %s (--null names a word that means null)", p.name, p.words.line, p.words.text)
 	}
 	advice := "to choose another type, create the table first"
+	if p.blanks > p.spaces {
+		advice = `if "" means null, pass --null '""'`
+	}
 	if !p.comma.ruledOut && p.comma.scale > 0 {
 		advice = "if its commas are decimal marks, pass --decimal-mark ','"
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -18,8 +19,11 @@ type reading struct {
 	layout      *layout
 	conventions []conventions // by column
 	opts        Options
-	// quotesAll says that the file quotes every field, so that it has only "" for null.
+	// quotesAll says that the file quotes every field, so that "" may be its only way to write null, and no option says whether it is.
 	quotesAll bool
+	// mayBeExport says that the input is a file that starts just as the table's CSV export does.
+	mayBeExport bool
+	initials    initials
 }
 
 // newReading fits the input to a table. The notes tell of what is left out or assumed.
@@ -47,10 +51,9 @@ func newReading(in *input, def schema.Definition, opts Options) (_ *reading, not
 	if r.layout.headerAt != in.top {
 		notes = append(notes, fmt.Sprintf("skipped the text above the header on line %d", r.layout.headerAt.line))
 	}
-	optional := func(c schema.Column) bool { return c.Nullable && c.Type == schema.String }
-	if r.quotesAll = !opts.KeepEmpty && opts.Null == "" && slices.ContainsFunc(r.def.Columns, optional) && r.layout.quotesAll(in); r.quotesAll {
-		notes = append(notes, `every field is quoted, so "" is read as null where that is allowed (--keep-empty prevents it)`)
-	}
+	r.quotesAll = !opts.KeepEmpty && opts.Null == "" && r.layout.quotesAll(in)
+	r.mayBeExport = in.file != nil && !opts.creating() && bytes.HasPrefix(in.head, r.table.Header(base.CSV))
+	r.initials = initialsOf(r.def.PrimaryKey)
 	return r, notes, r.checkTitle(in)
 }
 
@@ -78,13 +81,34 @@ func (r *reading) checkHeader() (notes []string, err error) {
 	return notes, nil
 }
 
-// checkTitle makes sure that the lines above the header are not rows. They are rows if the file was sorted along with its header.
+// checkTitle makes sure that the lines above the header are not rows. They are rows if the file was sorted along with its header,
+// or if it was joined to the end of a file that has fewer columns.
 func (r *reading) checkTitle(in *input) error {
-	c := r.newConverter()
-	return r.layout.eachRecord(chunk{in.top, in.head[in.top.offset:r.layout.headerAt.offset]}, func(record []byte) error {
-		if _, err := c.parse(record); err == nil && !r.layout.filler(record) {
-			line := r.layout.headerAt.line
-			return fmt.Errorf("this looks like a row, but the header is on line %d: move that up, or pass --skip-lines %d", line, line-1)
+	l, c := r.layout, r.newConverter()
+	var earlierHeader struct {
+		dialect schema.Dialect
+		fields  int
+	}
+	return l.eachRecord(chunk{in.top, in.head[in.top.offset:l.headerAt.offset]}, func(record []byte) error {
+		if l.filler(record) {
+			return nil
+		}
+		advice := fmt.Sprintf("pass --skip-lines %d to leave out all that is above it", l.headerAt.line-1)
+		if fields, _ := earlierHeader.dialect.Split(nil, record); earlierHeader.fields > 0 && len(fields) == earlierHeader.fields {
+			return fmt.Errorf("this looks like a row under a header, but line %d is a header with other columns: load the two parts one by one, or %s", l.headerAt.line, advice)
+		}
+		padded := record
+		if fields, _ := l.csv.Split(nil, record); 1 < len(fields) && len(fields) < len(l.header) && !blank(fields[1].Text) {
+			padded = slices.Concat(record, bytes.Repeat([]byte{l.csv.Delimiter}, len(l.header)-len(fields)))
+		}
+		if _, err := c.parse(padded); err == nil {
+			return fmt.Errorf("this looks like a row, but the header is on line %d: move that up, or %s", l.headerAt.line, advice)
+		}
+		for _, delimiter := range r.opts.delimiters() {
+			dialect, header := splitHeader(record, schema.Dialect{Delimiter: delimiter, Newline: l.newline}, r.names)
+			if r.namesMost(header) && len(header) >= earlierHeader.fields {
+				earlierHeader.dialect, earlierHeader.fields = dialect, len(header)
+			}
 		}
 		return nil
 	})

@@ -30,8 +30,8 @@ func (c *converter) refuseStray(record []byte, fields []field) error {
 	case l.csv == nil || c.opts.Verbatim:
 		return nil
 	// An export of one column may well hold that column's name.
-	case (len(fields) > 1 || c.opts.creating()) && l.namesColumns(fields):
-		return strayError("it repeats the header")
+	case (len(fields) > 1 || c.opts.creating()) && c.resemblesHeader(fields):
+		return c.refuseHeader(fields)
 	case !c.opts.creating():
 		return nil // an export can hold anything else, and must load back
 	case string(record) == `\.` || !slices.ContainsFunc(fields, func(f field) bool { return !blank(f.text) }) && string(record) != `""`:
@@ -43,13 +43,6 @@ func (c *converter) refuseStray(record []byte, fields []field) error {
 		}
 	}
 	return nil
-}
-
-// namesColumns reports whether fields are the header's names, however they are quoted or capitalised.
-func (l *layout) namesColumns(fields []field) bool {
-	return l.headerLine != nil && !slices.ContainsFunc(fields, func(f field) bool {
-		return !bytes.EqualFold(bytes.TrimSpace(bytes.TrimPrefix(f.text, []byte(byteOrderMark))), bytes.TrimSpace(f.name))
-	})
 }
 
 // sightings counts some values, and keeps the first.
@@ -119,6 +112,9 @@ func (ps *profiles) refuseStrays(key []string) error {
 		if p.mostlyFigures() && p.words.count > 0 && (secondHeader || slices.Contains(key, p.name)) {
 			return &LineError{p.words.line, strayError(fmt.Sprintf("column %q has %s among numbers or dates", p.name, p.words.text))}
 		}
+	}
+	if err := ps.refuseTotal(key); err != nil {
+		return err
 	}
 	rows := ps.records - ps.remarks.count
 	if ps.remarks.count > 0 && rows >= ps.remarks.count && !firstHasFigure && some(func(p *profile) bool { return p.values == rows }) {

@@ -13,6 +13,8 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/text/transform"
+
+	"github.com/quarrytide/tidemark/internal/format/zstdfile"
 )
 
 const byteOrderMark = "\ufeff"
@@ -43,17 +45,21 @@ func Text(r io.Reader) (io.Reader, error) {
 
 func decompress(r io.Reader) (io.Reader, error) {
 	buffered, magic, err := peek(r)
-	var frame zstd.Header
 	switch {
 	case err != nil:
 		return nil, err
-	case bytes.HasPrefix(magic, []byte{0x1f, 0x8b}):
+	case isGzip(magic):
 		return gzip.NewReader(buffered)
-	case len(magic) == 4 && !errors.Is(frame.Decode(magic), zstd.ErrMagicMismatch):
-		// Without concurrency the decoder has no goroutines, and so needs no Close.
-		return zstd.NewReader(buffered, zstd.WithDecoderConcurrency(1))
+	case isZstd(magic):
+		return zstdfile.NewReader(buffered)
 	}
 	return buffered, nil
+}
+
+func isGzip(magic []byte) bool { return bytes.HasPrefix(magic, []byte{0x1f, 0x8b}) }
+
+func isZstd(magic []byte) bool {
+	return len(magic) == 4 && !errors.Is(new(zstd.Header).Decode(magic), zstd.ErrMagicMismatch)
 }
 
 // peek returns all of r, and its first four bytes if it has that many.

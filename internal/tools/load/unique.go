@@ -1,84 +1,95 @@
 package load
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
-	"maps"
-	"math/bits"
+	"iter"
 )
 
 // maxRememberedKeys bounds the hashes of keys in memory, to about 150 MB. It is a variable for the sake of tests.
 var maxRememberedKeys = 7 << 20
 
-// repeats finds keys that occur twice, by their 64-bit hashes. When the hashes no longer fit in memory, it
-// keeps only those that end in a zero bit, then in two, and so on. That still finds repeats if there are many.
-type repeats struct {
-	seed     maphash.Seed
-	seen     map[uint64]struct{}
-	halvings int
+var errTooManyKeys = errors.New("the rows are not sorted by key, and are too many to check for repeated keys in a pipe: " +
+	"name a file, or pass --keep-last to keep only each key's last row")
 
-	last     string // the latest key, while they all ascend
-	unsorted bool
-}
-
-func newRepeats() *repeats { return &repeats{seed: maphash.MakeSeed(), seen: map[uint64]struct{}{}} }
-
-// first returns the index of the first row whose key has come before, or -1.
-func (r *repeats) first(rows []row) int {
-	last := []byte(r.last)
-	for i, row := range rows {
-		if string(row.key) == string(last) {
-			return i
+// unique yields the rows up to the first whose key has come before. In a file with more unsorted keys than
+// memory holds, it reports that row only after yielding all the others.
+func (j *job) unique(ctx context.Context) iter.Seq2[block, error] {
+	return func(yield func(block, error) bool) {
+		keys := repeats{seed: maphash.MakeSeed(), seen: map[uint64]struct{}{}}
+		for b, err := range j.blocks(ctx) {
+			for i, row := range b.rows {
+				var fault error
+				if keys.add(row.key) {
+					fault = j.reading.repeatedKey(row.key)
+				} else if keys.inDoubt() && j.input.file == nil {
+					fault = errTooManyKeys
+				}
+				if fault != nil {
+					b.rows, err = b.rows[:i], j.reading.blame(b.text, i, fault)
+					break
+				}
+			}
+			if !yield(b, err) || err != nil {
+				return
+			}
 		}
-		r.unsorted = r.unsorted || string(row.key) < string(last)
-		last = row.key
-		if r.remember(maphash.Bytes(r.seed, row.key)) && r.unsorted {
-			return i
+		if keys.inDoubt() {
+			if err := j.refuseRepeatOnDisk(ctx, keys.count); err != nil {
+				yield(block{}, err)
+			}
 		}
 	}
-	r.last = string(last)
-	return -1
 }
 
-// remember reports whether it knew the hash already.
-func (r *repeats) remember(hash uint64) (known bool) {
-	ignored := func(hash uint64, _ struct{}) bool { return bits.TrailingZeros64(hash) < r.halvings }
-	if ignored(hash, struct{}{}) {
+// repeats finds keys that occur twice: by their order while they ascend, and otherwise by their 64-bit hashes, while those fit in memory.
+type repeats struct {
+	seed  maphash.Seed
+	seen  map[uint64]struct{} // nil once there are too many
+	count int64
+	order keyOrder
+}
+
+// add reports whether key is known to have come before.
+func (r *repeats) add(key []byte) (repeated bool) {
+	if r.count++; r.order.add(key) {
+		return true
+	}
+	if len(r.seen) == maxRememberedKeys {
+		r.seen = nil
+	}
+	if r.seen == nil {
 		return false
 	}
 	before := len(r.seen)
-	r.seen[hash] = struct{}{}
-	known = len(r.seen) == before
-	if len(r.seen) > maxRememberedKeys {
-		r.halvings++
-		kept := make(map[uint64]struct{}, len(r.seen)) // deleting in place would leave tombstones, and the map would grow
-		maps.DeleteFunc(r.seen, ignored)
-		maps.Copy(kept, r.seen)
-		r.seen = kept
-	}
-	return known
+	r.seen[maphash.Bytes(r.seed, key)] = struct{}{}
+	return len(r.seen) == before && r.order.broken
 }
 
-// doubts returns a note if a repeat could have gone unseen.
-func (r *repeats) doubts() []string {
-	if !r.unsorted || r.halvings == 0 {
-		return nil
-	}
-	return []string{fmt.Sprintf("the input is large and not sorted by key, so only one key in %d was checked for repeats: "+
-		"compare the rows of an export with the rows loaded", 1<<r.halvings)}
+// inDoubt reports whether a repeat could have gone unseen.
+func (r *repeats) inDoubt() bool { return r.seen == nil && r.order.broken }
+
+// keyOrder notices when keys stop ascending.
+type keyOrder struct {
+	last   []byte
+	broken bool
 }
 
-// refuse cuts a block short at the first key that has come before, with an error for its line.
-func (r *repeats) refuse(b *block, how *reading) error {
-	i := r.first(b.rows)
-	if i < 0 {
-		return nil
-	}
-	key, err := how.table.AppendKeyJSON(nil, b.rows[i].key)
+// add reports whether key is the same as the last.
+func (o *keyOrder) add(key []byte) (same bool) {
+	sign := bytes.Compare(key, o.last) // no encoded key is empty
+	o.last, o.broken = key, o.broken || sign <= 0
+	return sign == 0
+}
+
+func (r *reading) repeatedKey(encoded []byte) error {
+	key, err := r.table.AppendKeyJSON(nil, encoded)
 	if err != nil {
 		return err
 	}
-	b.rows = b.rows[:i]
-	return how.blame(b.text, i, fmt.Errorf("the key %.200s is also that of an earlier row: "+
-		"add columns to --key until it is unique, or pass --keep-last to keep only each key's last row", key))
+	return fmt.Errorf("the key %.200s is also that of an earlier row: "+
+		"add columns to --key until it is unique, or pass --keep-last to keep only each key's last row", key)
 }

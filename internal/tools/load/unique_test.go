@@ -38,21 +38,31 @@ func TestRepeatsInMoreKeysThanFit(t *testing.T) {
 	const n = 20_000
 	shuffled := rand.New(rand.NewPCG(1, 2)).Perm(n)
 	for name, c := range map[string]struct {
-		id            func(row int) int
-		refused, note bool
+		id   func(row int) int
+		line int // of the first repeat
 	}{
-		"sorted":              {id: func(row int) int { return row }},
-		"sorted, one twice":   {id: func(row int) int { return min(row, n-2) }, refused: true},
-		"shuffled":            {id: func(row int) int { return shuffled[row] }, note: true},
-		"shuffled, all twice": {id: func(row int) int { return shuffled[row%(n/2)] }, refused: true},
+		"sorted":               {id: func(row int) int { return row }},
+		"sorted, one twice":    {id: func(row int) int { return min(row, n-2) }, line: n},
+		"sorted, then a first": {id: func(row int) int { return row % (n - 1) }, line: n},
+		"shuffled":             {id: func(row int) int { return shuffled[row] }},
+		"shuffled, one twice":  {id: func(row int) int { return shuffled[row-map[int]int{15_000: 7_000}[row]] }, line: 15_001},
+		"shuffled, all twice":  {id: func(row int) int { return shuffled[row%(n/2)] }, line: n/2 + 1},
+		"shuffled, two often":  {id: func(row int) int { return shuffled[min(row, 2000+row%2)] }, line: 2003},
 	} {
 		var text strings.Builder
 		for row := range n {
 			fmt.Fprintf(&text, "{\"id\":%d,\"pad\":\"%0100d\"}\n", c.id(row), 0)
 		}
-		report, err := Load(t.Context(), new(fakeCluster), "t", file(t, text.String()), Options{CreateKey: []string{"id"}, DryRun: true})
-		if (err != nil) != c.refused || (len(report.Notes) > 0) != c.note {
-			t.Errorf("%s: %v, with the notes %q", name, err, report.Notes)
+		opts := Options{CreateKey: []string{"id"}, DryRun: true}
+		report, err := Load(t.Context(), new(fakeCluster), "t", file(t, text.String()), opts)
+		if c.line != 0 {
+			wantError(t, err, fmt.Sprintf(`line %d: the key {"id":%d} is also`, c.line, c.id(c.line-1)))
+		} else if err != nil || report.Checked != n {
+			t.Errorf("%s: %d rows, %v", name, report.Checked, err)
+		}
+		_, err = Load(t.Context(), newCluster("*id int64", "pad string"), "t", pipe(t, text.String()), opts)
+		if (err == nil) != (name == "sorted") {
+			t.Errorf("%s, from a pipe: %v", name, err)
 		}
 	}
 }

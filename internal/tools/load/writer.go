@@ -190,13 +190,24 @@ func (w *writer) commit(b batch, leader *semaphore.Weighted) error {
 	for i, end := range b.ends {
 		ops[i], start = client.Put(w.table, b.json.Bytes()[start:end]), end
 	}
-	_, err := w.cluster.Commit(w.ctx, ops...)
+	err := w.send(ops)
 	if err == nil {
 		w.rows.Add(int64(len(ops)))
 	} else if client.CodeOf(err) == client.OutcomeUnknown {
 		w.uncertain.Add(int64(len(ops)))
 	}
 	return err
+}
+
+// send commits a batch. The client gives up on a batch that a busy cluster keeps refusing, but a load gives up only if no batch gets through.
+func (w *writer) send(ops []client.Op) error {
+	for {
+		before := w.rows.Load()
+		_, err := w.cluster.Commit(w.ctx, ops...)
+		if client.CodeOf(err) != client.Busy || w.rows.Load() == before || w.err() != nil {
+			return err
+		}
+	}
 }
 
 func (w *writer) fail(err error) { w.failure.CompareAndSwap(nil, &err) }

@@ -1,0 +1,105 @@
+package load
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// wantTable loads text, and compares the table's CSV export.
+func wantTable(t *testing.T, c *fakeCluster, text string, opts Options, want string) {
+	t.Helper()
+	if _, err := Load(t.Context(), c, "t", file(t, text), opts); err != nil || c.export(base.CSV) != want {
+		t.Errorf("%.200q gives %.200q, %v", text, c.export(base.CSV), err)
+	}
+}
+
+// wantRefusal loads text, and expects an error with some parts and no rows.
+func wantRefusal(t *testing.T, c *fakeCluster, text string, opts Options, parts ...string) {
+	t.Helper()
+	_, err := Load(t.Context(), c, "t", file(t, text), opts)
+	if wantError(t, err, append(parts, "Nothing was loaded.")...); len(c.rows) > 0 {
+		t.Errorf("%.200q: %d rows were loaded", text, len(c.rows))
+	}
+}
+
+func TestWithoutAHeaderTwoDelimitersThatFitStopTheLoad(t *testing.T) {
+	prices := func() *fakeCluster { return newCluster("*sku string", "price decimal") }
+	wantRefusal(t, prices(), "\nA1;12,50\n", Options{NoHeader: true}, `line 2: both ',' and ';'`, "--delimiter")
+	wantRefusal(t, prices(), "A|1\t12.50\n", Options{NoHeader: true}, `both '\t' and '|'`)
+	wantTable(t, prices(), "A1;12,50\n", Options{NoHeader: true, Delimiter: ';'}, "sku,price\nA1,12.50\n")
+	wantTable(t, prices(), "A1;12.50\n", Options{NoHeader: true}, "sku,price\nA1,12.50\n")
+	wantTable(t, newCluster("*sku string"), "A1\nB2\n", Options{NoHeader: true}, "sku\nA1\nB2\n")
+}
+
+func TestRowsAboveAHeaderAreNoTitle(t *testing.T) {
+	const february = "id,amount,memo\n3,3.50,rent\n"
+	payments := func() *fakeCluster { return newCluster("*id int64", "amount decimal", "memo string?") }
+	for january, line := range map[string]string{
+		"id,amount\n1,1.50\n2,2.50\n":   "line 2",
+		"Amount;ID\n1,50;1\n2,50;2\n":   "line 2",
+		"Title\nid,amount\n1,unknown\n": "line 3",
+		"Title\n1,1.50\n2,2.50\n":       "line 2",
+	} {
+		wantRefusal(t, payments(), january+february, Options{}, line+": this looks like a row", "--skip-lines 3")
+		wantTable(t, payments(), january+february, Options{SkipLines: 3}, february)
+	}
+}
+
+func TestASecondHeaderIsNoRowInAnyOrderOrSpelling(t *testing.T) {
+	const first = "email,first,last\nann@example.test,Ann,Smith\n"
+	people := func() *fakeCluster { return newCluster("*email string", "first string", "last string") }
+	for _, header := range []string{"email,first,last", "email,last,first", "last,first,email", "Email,Last,First", `"E-Mail",surname,first`, "\ufeffLAST,email,First"} {
+		text := first + header + "\nbob@example.test,Jones,Bob\n"
+		wantRefusal(t, people(), text, Options{}, "line 3", "header", "--verbatim")
+		wantRefusal(t, new(fakeCluster), text, Options{CreateKey: []string{"email"}}, "header")
+	}
+	// Here the keys ascend as an export's do, but the names are the very ones of the header.
+	wantRefusal(t, people(), first+"email,last,first\nzoe@example.test,Jones,Zoe\n", Options{}, "line 3", "header")
+	wantRefusal(t, newCluster("*name string", "2026 int64", "2027 int64"), "name,2026,2027\nz,1,2\nname,2027,2026\ny,3,4\n", Options{}, "line 3", "header")
+	const ordinary = first + "email,Em,Ail\nfirst@example.test,first,last\n"
+	wantTable(t, people(), ordinary, Options{}, ordinary)
+}
+
+func TestAnExportWithARowLikeItsHeaderLoadsBack(t *testing.T) {
+	labels := func() *fakeCluster { return newCluster("*key string", "value string") }
+	const export = "key,value\nKey,Value\nVALUE,KEY\na,b\n"
+	wantTable(t, labels(), export, Options{}, export)
+	// The very names fit joined files as well, so the user has to say which it is.
+	const both = "key,value\na,b\nkey,value\nz,y\n"
+	wantRefusal(t, labels(), both, Options{}, "line 3", "--verbatim")
+	wantTable(t, labels(), both, Options{Verbatim: true}, both)
+}
+
+func TestAColumnIsReadWithOneDecimalMark(t *testing.T) {
+	long := func(row, last string) string {
+		return "id\tamount\tn\n" + strings.Repeat(row+"\n", headBytes/len(row)) + last + "\n"
+	}
+	amounts := func() *fakeCluster { return newCluster("*id int64", "amount decimal", "n int64") }
+	text := long("1\t2.500\t7", "2\t1.234,56\t7")
+	wantRefusal(t, amounts(), text, Options{}, `column "amount": "1.234,56" has another decimal mark`, "--decimal-mark")
+	wantTable(t, amounts(), text, Options{DecimalMark: ','}, "id,amount,n\n1,2500.00,7\n2,1234.56,7\n")
+	wantRefusal(t, amounts(), long("1\t2,500\t7,0", "2\t1,234.56\t7,0"), Options{}, `"1,234.56" has another decimal mark`)
+	wantRefusal(t, amounts(), long("1\t2.5\t1,000", "2\t2.5\t1.000.000"), Options{}, `"1.000.000" has another decimal mark`)
+	wantTable(t, amounts(), long("1\t2.500\t7", "2\t1,234.56\t7"), Options{}, "id,amount,n\n1,2.50,7\n2,1234.56,7\n")
+	wantTable(t, amounts(), strings.ReplaceAll(long("1\t2\t7", "2\t1,5\t7"), "\t", ";"), Options{}, "id,amount,n\n1,2.00,7\n2,1.50,7\n")
+}
+
+func TestMissingColumnsAreNotSpeltOut(t *testing.T) {
+	columns := []string{"first string?", "*id int64"}
+	for i := range 200 {
+		columns = append(columns, fmt.Sprintf("attribute_%d string?", i))
+	}
+	c := newCluster(columns...)
+	c.beforeCommit = func(ops []client.Op) error {
+		if got := string(ops[0].Row); got != `{"id":1,"attribute_7":"x"}` {
+			t.Errorf("the row is sent as %.100s", got)
+		}
+		return nil
+	}
+	must.Equal(t, "rows", must.Get(Load(t.Context(), c, "t", file(t, "id,attribute_7\n1,x\n"), Options{})).Rows, 1)
+}
