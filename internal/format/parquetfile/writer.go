@@ -18,6 +18,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 const (
@@ -97,7 +98,7 @@ func (w *Writer) Mark(stored func()) error {
 func (w *Writer) convertOpen() {
 	g := w.open
 	w.open, w.converting = nil, append(w.converting, g)
-	go func() { g.done <- g.convert() }()
+	contain.Go(g.convert, func(err error) { g.done <- err })
 }
 
 // Flush stores the row groups that have ended. It leaves the open one out, since the same lines must always give the same bytes.
