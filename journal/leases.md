@@ -1,5 +1,7 @@
 # Leader leases
 
+Leases have since been removed, because of the limit at the end of this entry. See [frozen clocks](bug-frozen-clocks.md).
+
 ## Problem
 
 A point read must be linearizable, and so must a timestamp from the oracle. A replica that believes it leads may have

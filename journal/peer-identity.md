@@ -1,0 +1,39 @@
+# Who is at an address
+
+## Problem
+
+Nodes knew each other by address and by the cluster's secret. Operators reuse machines and secrets, and copy folders, so five bugs came from one gap:
+[other-cluster-answers](bug-other-cluster-answers.md), [stale-join-timestamps](bug-stale-join-timestamps.md), [reused-machine](bug-reused-machine.md),
+[moved-cluster-hangs](bug-moved-cluster-hangs.md) and [copy-and-original](bug-copy-and-original.md).
+
+## Options
+
+| Option | Against |
+|---|---|
+| A cluster id in each request that matters | There are about ten kinds, and the next one would be forgotten. |
+| A cluster id in the live connection's hello | Bulk connections had no hello. A copy has the same id. |
+| A secret derived from the cluster id | A node that has yet to join has no id, and a wrong cluster would look like a wrong secret. |
+| **Identity in the handshake of every connection, and a count of moves** | One more round trip for each bulk connection, and a third kind of connection. |
+
+## The design
+
+- Each end names its cluster, its node id and its *moves*, and gives a verdict on the other. Nothing else passes until both have accepted.
+- A node has no identity until it has joined or been vouched for. What it needs before then goes on *open* connections, which carry three methods and nothing else.
+  They are separate connections because the first idea, closing a node's connections when it became a member, would have cut off the answer to `init`.
+- A new node joins through one member, and names the cluster that it expects. It used to take the cluster's id from one address and its own id from whichever leader it found.
+- The catalog holds the addresses, but cannot change until the members have found each other. So each folder counts its own changes of address, and the report with more moves wins, wherever it comes from.
+- A copy has more moves than its original, so that rule alone would let any copy take over. A member's move is therefore followed only when it does not answer at its old address, and a starting node stops if its twin answers.
+
+Callers still pass addresses to the transport. The book gives no address for a member while another is connected there, which has the same effect as dialling an id and changed no caller.
+
+## What failed
+
+The first version followed a move as soon as it had judged the caller's hello. It passed all five reproductions. An end-to-end test then started the originals one second after their copies.
+The copies still dialled the old addresses, which their catalog had. An original that had not yet reached its peers took each call for a move, although the copy went on to refuse the connection,
+and the original cluster never formed. A move is now followed only after both verdicts.
+
+## What cannot be told apart
+
+- A node that was left out of a copy, such as an export node, follows the copies if they call it while the originals are stopped. That is exactly what a move looks like.
+- A copy and its original that never meet are two clusters with one id. Each is sound, and neither may be given the other's nodes.
+- A clone that keeps its original's address is caught only by the marks of its log.
