@@ -32,6 +32,9 @@ The filesystem often can. Each store records the change time of a file that it n
 copying tool can preserve. A store that finds it changed waits for all of its peers, or for one that is serving.
 A snapshot of the whole disk still passes, and the [operator's page](../docs/operations.md) says so.
 
+Later, [the change time gave way to the identity's own inode](bug-chmod-blocks-restart.md), [a returning witness came to stop the cluster](bug-old-disk.md),
+and setting data aside came to need [the cluster's consent](giving-up-a-copy.md).
+
 ## Slow disks
 
 A leader applies nothing before its own log has it. We handed leadership over only when one sync took 1.5 s, and a disk capped at

@@ -1,0 +1,32 @@
+# A disk that went back made a majority with a stale node
+
+**Found by** a model-run test of the operator's tools. It was a known limit, which [the first design](old-disks.md) accepted.
+
+**How it showed.** C stopped. A and B took 100 writes, and lost power. B came back with its log cut short, or with its files as they had been before, and started with C. All 100 rows answered 404, also after A had returned.
+
+**Cause.** Only a peer's mark could show that a log had gone back, and the one peer with that mark was down. When A returned, nothing compared its marks with what B had done. Raft answers an append
+below its commit index as if the logs matched, so A became a follower of a history that lacked its committed entries.
+
+**Fix, for what can be told.** A log that is [cut short, or older than the identity](bug-missing-log-served.md), is noticed by B alone. So is [a restored folder](bug-chmod-blocks-restart.md), even one that is copied back in place.
+A node that has once been told that it went back marks its folder, so that it cannot pass at a later start while the witness is down.
+
+**Why the rest cannot be told.** Take two histories. In one, B is imaged, A and B take writes, and B's whole disk returns to the image. In the other, all power fails at the moment of the image, and A never returns.
+Every bit that B and C hold is the same in both, and so is every message that they can exchange. In the second they must serve, or one dead node of three would stop the cluster after any power cut. So they serve in the first.
+
+**Fix, for the rest.** The witness stops the cluster when it returns. It has two ways to know.
+
+- At each start a log's seq jumps to the time of day in microseconds, and the identity keeps the gap. A starting node checks its mark of each peer against that peer's gaps. A mark in a gap is from a run that the peer has forgotten.
+  Comparing the two numbers was not enough, because B soon passes its old seq.
+- A follower checks an append that begins below its commit index. Another term at a committed index proves the loss. This needs no restart, no clock, and no answer from B.
+
+The witness saves its proof, never starts its replicas again, and repeats the proof to all members every second. They answer 503 with it, until 10 s after the witness is stopped. The operator can then keep that folder, which has the only copy of the writes.
+
+**What was weighed.** Condemning B would leave a cluster that no operator could restart, since C has followed B and A has not. Neither history can be chosen for the operator, because both may hold acknowledged writes.
+
+**Test.** `TestAReturningWitnessStopsAClusterThatWentOnWithoutItsWrites`, `replica.TestAWitnessStopsWhenALeaderLacksItsCommittedEntries` and `folder.TestGapsHoldOnlyWhatWasSkippedLately`.
+The case that showed the bug leaves `identity.json` alone, so B itself notices it. The first test rolls that file back too.
+
+**Cost.** A start has three more syncs. Each seq in the log takes 8 bytes where it took 2 or 3.
+
+**What is left.** Between B's start and A's return the cluster answers without the writes, and no command merges them back. If B is down when A returns, or A was only cut off, A notices only entries
+that it knew to be committed, which may leave out a range's very last write.
