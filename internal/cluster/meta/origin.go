@@ -12,7 +12,7 @@ import (
 // repeated or late could delete a successor, or bring back what was deleted. Three rules stop it:
 //   - A change that was made is recorded under its request's id for good, and a repeat gets the first result.
 //   - A copy does not undo a change to its name that was made after the copy was sent.
-//   - A bare deletion, which has no id, is not made while it could be the repeat of one that was never answered.
+//   - A bare deletion, which has no id, is not made if it is the first to follow one that was never answered.
 
 // unansweredTime is how long a proxy or a client is expected to go on repeating a bare deletion.
 const unansweredTime = 10 * time.Minute
@@ -133,8 +133,12 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 		if !h.Exists {
 			return Result{Answering: &Answering{s, h.Freed}}
 		}
-		return failure(base.OutcomeUnknown, "this may be a repeat of a deletion of %s that was made but never answered. "+
-			"The name is in use again, and was left alone: to delete it, send an Idempotency-Key", s)
+		// Only one is refused. It may be a new request after all, and its client has no other way to say so.
+		refusal := failure(base.OutcomeUnknown, "this may be a repeat of a deletion of %s that was made but never answered. "+
+			"The name is in use again, and was left alone: to delete it, ask again", s)
+		m.answering(&Answering{s, h.Freed})
+		m.noteDone(c.Origin, refusal, nil)
+		return refusal
 	case deletes && h.Exists && h.Created > c.Origin.Sent:
 		return Result{Err: tooLate(fmt.Sprintf("%s was created after this request was sent", s))}
 	case !deletes && !h.Exists && h.Deleted > c.Origin.Sent:

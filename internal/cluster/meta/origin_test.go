@@ -92,18 +92,22 @@ func TestABareDeletionThatWasNeverAnsweredIsNotMadeAgain(t *testing.T) {
 		r.expect("", r.bare("1", k.create))
 		first := r.expect("", r.bare("2", k.remove)).Answering
 		r.expect("", r.bare("3", k.remove))
-		r.expect("", r.bare("4", k.create))
-		r.expect(base.OutcomeUnknown, r.bare("5", k.remove))
-		want(true)
+		r.expect("", Command{Answering: first})
 
+		r.expect("", r.bare("4", k.create))
+		r.expect("", r.bare("5", k.remove))
+		r.expect("", r.bare("6", k.create))
 		r.expect("", Command{Answering: first})
-		r.expect("", r.bare("6", k.remove))
+		for range 2 { // the second is the node's own repeat
+			r.expect(base.OutcomeUnknown, r.bare("7", k.remove))
+		}
+		want(true)
+		r.expect("", r.bare("8", k.remove)) // the client insists
 		want(false)
-		r.expect("", r.bare("7", k.create))
-		r.expect("", Command{Answering: first})
-		r.expect(base.OutcomeUnknown, r.bare("8", k.remove))
+
+		r.expect("", r.bare("9", k.create))
 		r.pass(unansweredTime)
-		r.expect("", r.bare("9", k.remove))
+		r.expect("", r.bare("10", k.remove))
 		want(false)
 	})
 }
