@@ -23,3 +23,5 @@ although we cannot prove that it caused that run's failure. A late `DELETE` of a
 
 A node that is paused in the few milliseconds between that check and the meta leader's answer still sends the command when it resumes. So does one whose client's close was lost,
 or was hidden by a proxy. The check exists only on Linux. Transactions and exports do not need it, because they have idempotency keys.
+
+That last sentence was wrong, and the option that was not built was needed after all. [At most once](at-most-once.md) has the rest of the story.

@@ -11,3 +11,5 @@
 **Test.** `client.TestABlankIdempotencyKeyIsRefused`.
 
 **Cost.** None.
+
+**On the nodes.** The released client can still send such a key, so a node refuses one with 400, in a plain request and on a stream (`api.TestABlankIdempotencyKeyIsRefused`).

@@ -65,3 +65,7 @@ answered from that record alone, and a third, with another home, committed. Now 
 Reading this path showed two more faults. A closed range's `table_not_found` was recorded as the outcome, so a repeat would have got it
 after the table was back. And a repeat had the first copy's decision forgotten once its own participants knew, which after a replacement
 need not be the first copy's. Now only the attempt that made a decision, or its range, has it forgotten.
+
+## When the home is lost
+
+Passing over a lost range made "purged" no proof of an abort. [That bug](bug-lost-range-tears-other-tables.md) has the fix.
