@@ -12,8 +12,6 @@ An operator can also answer for a real copy, with a file `data/copy-is-current`,
 **What was weighed.** The inode and birth time of the old `birthmark` file would have been simpler. But `cp -a` over an existing folder keeps both, so a restore in place would have gone unnoticed, where the change time caught it.
 An identity that is put back names an earlier file, however it is copied. It is saved at each start and stop, and once a minute.
 
-**The identity also has a checksum.** One flipped bit in it could make a node take another's id. The checksum leaves out the epoch, which is only a guess that the nodes vote on.
-
-**Test.** In `folder`: `TestAChangeOfModeMakesNoCopy`, `TestAnIdentityThatIsPutBackInPlaceIsACopy`, `TestTheBirthmarkOfAnEarlierFormatStillCounts` and `TestNoFlippedBitChangesAnIdentity`. End to end: `TestAnOperatorCanAnswerForACopyWhileANodeIsDead`.
+**Test.** In `folder`: `TestAChangeOfModeMakesNoCopy`, `TestAnIdentityThatIsPutBackInPlaceIsACopy` and `TestTheBirthmarkOfAnEarlierFormatStillCounts`. End to end: `TestAnOperatorCanAnswerForACopyWhileANodeIsDead`.
 
 **Cost.** Two syncs a minute. On a file system that keeps no time of birth only the inode's number counts, and a copy may happen to get the same one.

@@ -370,20 +370,20 @@ func (z *Briefing) Msgsize() (s int) {
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Parts == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x200
 	}
 	if z.Survey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x800
 	}
 	if z.News == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -400,6 +400,9 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Node")
 			return
 		}
+		// string "Token"
+		o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+		o = msgp.AppendString(o, z.Token)
 		// string "Seq"
 		o = append(o, 0xa3, 0x53, 0x65, 0x71)
 		o = msgp.AppendUint64(o, z.Seq)
@@ -436,7 +439,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Map")
 			return
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Parts"
 			o = append(o, 0xa5, 0x50, 0x61, 0x72, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
@@ -451,7 +454,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Load")
 			return
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Survey"
 			o = append(o, 0xa6, 0x53, 0x75, 0x72, 0x76, 0x65, 0x79)
 			if z.Survey == nil {
@@ -474,7 +477,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "News"
 			o = append(o, 0xa4, 0x4e, 0x65, 0x77, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.News)))
@@ -518,6 +521,12 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Node.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Token":
+			z.Token, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
 				return
 			}
 		case "Seq":
@@ -679,7 +688,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 4 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 5 + z.Load.Msgsize() + 7
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 4 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 5 + z.Load.Msgsize() + 7
 	if z.Survey == nil {
 		s += msgp.NilSize
 	} else {
@@ -1128,8 +1137,8 @@ func (z *Reckoning) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -1159,9 +1168,13 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
+	if z.Member == "" {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
 	if z.Balance == false {
 		zb0001Len--
-		zb0001Mask |= 0x200
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1256,21 +1269,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Retire == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 3
-				// string "Node"
-				o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-				o, err = z.Retire.Node.MarshalMsg(o)
+				o, err = z.Retire.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Retire", "Node")
+					err = msgp.WrapError(err, "Retire")
 					return
 				}
-				// string "Addr"
-				o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
-				o = msgp.AppendString(o, z.Retire.Addr)
-				// string "Running"
-				o = append(o, 0xa7, 0x52, 0x75, 0x6e, 0x6e, 0x69, 0x6e, 0x67)
-				o = msgp.AppendBool(o, z.Retire.Running)
 			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Member"
+			o = append(o, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
+			o = msgp.AppendString(o, z.Member)
 		}
 		// string "Spare"
 		o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x72, 0x65)
@@ -1279,7 +1288,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Spare")
 			return
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Balance"
 			o = append(o, 0xa7, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65)
 			o = msgp.AppendBool(o, z.Balance)
@@ -1438,46 +1447,17 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Retire == nil {
 					z.Retire = new(Retirement)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Retire.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Retire")
 					return
 				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Retire")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Node":
-						bts, err = z.Retire.Node.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Retire", "Node")
-							return
-						}
-					case "Addr":
-						z.Retire.Addr, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Retire", "Addr")
-							return
-						}
-					case "Running":
-						z.Retire.Running, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Retire", "Running")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Retire")
-							return
-						}
-					}
-				}
+			}
+		case "Member":
+			z.Member, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Member")
+				return
 			}
 		case "Spare":
 			bts, err = z.Spare.UnmarshalMsg(bts)
@@ -1533,9 +1513,9 @@ func (z *Request) Msgsize() (s int) {
 	if z.Retire == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 5 + z.Retire.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Retire.Addr) + 8 + msgp.BoolSize
+		s += z.Retire.Msgsize()
 	}
-	s += 6 + z.Spare.Msgsize() + 8 + msgp.BoolSize
+	s += 7 + msgp.StringPrefixSize + len(z.Member) + 6 + z.Spare.Msgsize() + 8 + msgp.BoolSize
 	return
 }
 
@@ -1744,14 +1724,17 @@ func (z *Response) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Retirement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Node"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x84, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
 		return
 	}
+	// string "Token"
+	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = msgp.AppendString(o, z.Token)
 	// string "Addr"
 	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
 	o = msgp.AppendString(o, z.Addr)
@@ -1785,6 +1768,12 @@ func (z *Retirement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Node")
 				return
 			}
+		case "Token":
+			z.Token, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
 		case "Addr":
 			z.Addr, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -1811,7 +1800,7 @@ func (z *Retirement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Retirement) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 8 + msgp.BoolSize
+	s = 1 + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 5 + msgp.StringPrefixSize + len(z.Addr) + 8 + msgp.BoolSize
 	return
 }
 

@@ -13,10 +13,22 @@ import (
 
 // A member that is marked as lost never votes again. So none is, unless the cluster can spare it or an operator has given it up.
 
+var errStranger = base.Errorf(base.NotFound, "the store is no member of the cluster")
+
+func (l *Leader) disown(token string) *base.Error {
+	if slices.ContainsFunc(l.members(), func(m meta.Node) bool { return m.Token == token && !m.Lost }) {
+		return nil
+	}
+	return errStranger
+}
+
 // join admits a store, or records a member's new address. A new store takes the place of any member at its address.
 func (l *Leader) join(ctx context.Context, n *meta.Node) (meta.Result, error) {
 	members := l.members()
 	known := slices.IndexFunc(members, func(m meta.Node) bool { return m.Token == n.Token })
+	if known < 0 && n.ID != 0 {
+		return meta.Result{Err: errStranger}, nil
+	}
 	if (known < 0 || members[known].Addr != n.Addr) && l.Occupant(ctx, n.Addr) != n.Token {
 		return meta.Result{Err: base.Errorf(base.InUse, "the cluster does not reach this node at %s, so check its --advertise: that may name another machine", n.Addr)}, nil
 	}
@@ -32,6 +44,9 @@ func (l *Leader) join(ctx context.Context, n *meta.Node) (meta.Result, error) {
 func (l *Leader) retire(ctx context.Context, r Retirement) (result meta.Result, err error) {
 	members := l.members()
 	i := slices.IndexFunc(members, func(m meta.Node) bool { return m.ID == r.Node || r.Node == 0 && m.Addr == r.Addr && !m.Lost })
+	if i >= 0 && r.Node != 0 && members[i].Token != r.Token {
+		return result, nil // the id is another store's
+	}
 	if i >= 0 && !members[i].Lost {
 		m := members[i]
 		if itself := r.Running && r.Addr == m.Addr; !itself && l.Occupant(ctx, m.Addr) == m.Token {

@@ -95,7 +95,7 @@ func TestNobodyTakesAnAddressAtWhichItDoesNotAnswer(t *testing.T) {
 	r.occupants["a4"] = "t4"
 	r.refuses(joinAt("a4", "new"), "--advertise")
 	r.refuses(joinAt("a4", "t5"), "--advertise")
-	r.refuses(Request{Retire: &Retirement{Node: 4, Addr: "elsewhere"}}, "node 4 is running at a4")
+	r.refuses(Request{Retire: &Retirement{Node: 4, Token: "t4", Addr: "elsewhere"}}, "node 4 is running at a4")
 	r.occupants["a9"] = "t5"
 	must.Equal(t, "the id after a move", r.grants(joinAt("a9", "t5")).Node, 5)
 }
@@ -103,7 +103,9 @@ func TestNobodyTakesAnAddressAtWhichItDoesNotAnswer(t *testing.T) {
 func TestDamagedNodesRetireOneAtATime(t *testing.T) {
 	t.Parallel()
 	r := newMembersRig(t)
-	retire := func(id base.NodeID) Request { return Request{Retire: &Retirement{id, fmt.Sprint("a", id), true}} }
+	retire := func(id base.NodeID) Request {
+		return Request{Retire: &Retirement{id, fmt.Sprint("t", id), fmt.Sprint("a", id), true}}
+	}
 	r.answers(2, meta.Load{})
 	r.answers(3, meta.Load{Damaged: true})
 	r.answers(4, meta.Load{Damaged: true})
@@ -132,4 +134,15 @@ func TestALeaverIsForgottenOnlyWhenItIsEmptyAndIsThenKeptOut(t *testing.T) {
 		must.Equal(t, "the briefing", *b, Briefing{Stranger: true, Removed: removed})
 		must.Equal(t, "whether a damaged one was removed", r.grants(Request{Retire: &Retirement{Node: id}}).Removed, removed)
 	}
+}
+
+func TestAStoreWithAMembersIDAndAnotherTokenIsAStranger(t *testing.T) {
+	r := newMembersRig(t)
+	r.occupants["a9"] = "leftover"
+	b, _ := r.heartbeat(&Heartbeat{Cluster: "c", Node: 5, Token: "leftover"})
+	must.Equal(t, "the briefing", *b, Briefing{Stranger: true})
+	r.refuses(Request{Member: "leftover"}, "no member")
+	r.refuses(Request{Command: &meta.Command{Join: &meta.Node{ID: 5, Addr: "a9", Token: "leftover"}}}, "no member")
+	must.Equal(t, "the node that it retires", r.grants(Request{Retire: &Retirement{Node: 5, Token: "leftover", Addr: "a9"}}).Node, 0)
+	r.grants(Request{Member: "t5"})
 }

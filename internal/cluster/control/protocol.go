@@ -20,6 +20,8 @@ type Request struct {
 	Sections   *SectionsOf   `msg:",omitempty"`
 	Usage      bool          `msg:",omitempty"`
 	Retire     *Retirement   `msg:",omitempty"`
+	// Member is refused with [base.NotFound] unless it is the token of a member that is not lost.
+	Member string `msg:",omitempty"`
 	// Spare is refused unless every range has a working majority without this node.
 	Spare base.NodeID `msg:",omitempty"`
 	// Balance is answered once the planner has nothing left to move, or has had long enough.
@@ -35,7 +37,9 @@ type SectionsOf struct {
 
 // Retirement asks the cluster to give up a store that is damaged or old. The result names the store's node.
 type Retirement struct {
-	Node    base.NodeID // zero if the store no longer says, for whichever is at Addr
+	// Node and Token are empty if the store no longer says, for whichever member is at Addr.
+	Node    base.NodeID
+	Token   string
 	Addr    string
 	Running bool // the asker goes on acting as that node meanwhile
 }
@@ -58,6 +62,7 @@ type Response struct {
 type Heartbeat struct {
 	Cluster string
 	Node    base.NodeID
+	Token   string    // since a cluster that is rolled back gives its ids out again
 	Seq     uint64    // of its log
 	Clock   Reckoning // carries the cluster's time over a failover
 	Wall    time.Time // its time of day, for schedules

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -39,6 +40,7 @@ func setAside(n *localcluster.Node) []string {
 }
 
 func TestANodeThatFailsDuringItsRepairTakesNoRangeWithIt(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	r := newRig(t, 3)
 	victim, witness := r.Nodes()[2], r.Nodes()[0]
@@ -97,6 +99,7 @@ func TestNodesThatBootWithoutTheirDisksLoseNothing(t *testing.T) {
 }
 
 func TestABadBlockOnEachOfTwoNodesLosesNothing(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	r := newRig(t, 3)
 	random, memos := rand.New(rand.NewPCG(1, 1)), make([]string, 200)
@@ -188,6 +191,7 @@ func TestALoneNodeWithADamagedLogStopsWithItsDataInPlace(t *testing.T) {
 }
 
 func TestAReturningWitnessStopsAClusterThatWentOnWithoutItsWrites(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	r := newRig(t, 3)
 	witness, forgetful, absent, image := r.Nodes()[0], r.Nodes()[1], r.Nodes()[2], t.TempDir()
@@ -312,4 +316,58 @@ func TestAnOperatorCanAnswerForACopyWhileANodeIsDead(t *testing.T) {
 	r.awaitLogged(moved, `"copied":true`)
 	noError(t, os.WriteFile(filepath.Join(moved.Dir, "data", "copy-is-current"), nil, 0o600))
 	r.holdsBalances(1)
+}
+
+func TestNodesLeftOverFromARollbackJoinAsNewOnes(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 3)
+	founders, copies := r.Nodes(), t.TempDir()
+	copyOf := func(n *localcluster.Node) string { return filepath.Join(copies, fmt.Sprint(n.Number)) }
+	killNodes(founders...)
+	for _, n := range founders {
+		noError(t, faults.CopyFolder(copyOf(n), n.Dir))
+	}
+	r.revive()
+	for range 2 {
+		_, err := r.AddNode(t.Context())
+		noError(t, err)
+	}
+	r.raiseBalances()
+	r.awaitWhole()
+	killNodes(r.Nodes()...)
+	for _, n := range founders {
+		noError(t, faults.Restore(n.Dir, copyOf(n)))
+	}
+	for _, n := range r.Nodes() {
+		if n.Number != 4 { // so that the later one is given its id
+			noError(t, n.Start())
+		}
+	}
+	await(t, "the later node to join", func() bool { return r.storeID(r.Nodes()[4]) == 4 })
+	r.revive()
+	killNodes(r.Nodes()...)
+	r.revive()
+	r.holdsBalances(1)
+	for _, n := range founders {
+		if id := r.storeID(n); id > len(founders) {
+			t.Errorf("node %d gave up its data, and joined again as %d", n.Number, id)
+		}
+	}
+}
+
+func TestTheWaitInARollingRestartEndsOnlyOnAWholeCluster(t *testing.T) {
+	t.Parallel()
+	needTool(t, "jq")
+	recipe := codeUnder(t, "operations.md", "Upgrades and restarts")
+	for status, want := range map[string]string{
+		"": "waits", `{"under_replicated":0,"nodes":[{"state":"down"}]}`: "waits", `{"under_replicated":0,"nodes":[{"state":"up"}]}`: "ends",
+	} {
+		const stubs = `systemctl() { false; }; tidemark() { printf %s "$STATUS"; }; sleep() { echo waits; exit; }` + "\n"
+		cmd := exec.CommandContext(t.Context(), "sh", "-c", stubs+recipe+"echo ends")
+		cmd.Env = append(os.Environ(), "STATUS="+status)
+		if out, err := cmd.Output(); err != nil || !strings.HasSuffix(string(out), want+"\n") {
+			t.Errorf("with the status %q, it printed %q and gave %v", status, out, err)
+		}
+	}
 }

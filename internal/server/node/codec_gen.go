@@ -347,9 +347,9 @@ func (z *peerInfo) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *vouchQuestion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Cluster"
-	o = append(o, 0x85, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0x86, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Cluster)
 	// string "Node"
 	o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
@@ -364,6 +364,9 @@ func (z *vouchQuestion) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Moved"
 	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Moved)
+	// string "Token"
+	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = msgp.AppendString(o, z.Token)
 	// string "Objection"
 	o = append(o, 0xa9, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendString(o, z.Objection)
@@ -412,6 +415,12 @@ func (z *vouchQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Moved")
 				return
 			}
+		case "Token":
+			z.Token, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
 		case "Objection":
 			z.Objection, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -432,6 +441,6 @@ func (z *vouchQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *vouchQuestion) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.Objection)
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Token) + 10 + msgp.StringPrefixSize + len(z.Objection)
 	return
 }

@@ -21,7 +21,10 @@ import (
 // firstRetireTime bounds how long a node with a bad block withholds its votes while it asks to be given up.
 const firstRetireTime = 3 * time.Second
 
-var errBadBlock = fmt.Errorf("%w: a part of its store cannot be read", folder.ErrDamaged)
+var (
+	errBadBlock = fmt.Errorf("%w: a part of its store cannot be read", folder.ErrDamaged)
+	errGivenUp  = fmt.Errorf("%w: the cluster has given it up", folder.ErrDamaged)
+)
 
 func untrustworthy(err error) bool {
 	return errors.Is(err, folder.ErrDamaged) || errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, replica.ErrWentBack) || store.IsCorrupt(err)
@@ -43,6 +46,17 @@ func (n *Node) hasPeer() bool {
 
 func (n *Node) errRemoved() error {
 	return fmt.Errorf("this node was removed from its cluster: empty %s to add it again", n.Dir)
+}
+
+// quitRemoved ends the process without a failure, and keeps the folder from starting again.
+func (n *Node) quitRemoved() {
+	n.Logger.Info("this node has been drained and removed")
+	if n.folder.Identity().Node != 0 { // an identity that cannot be read stays as it is
+		if err := n.folder.Update(func(id *folder.Identity) { id.Removed = true }); err != nil {
+			n.fail(err)
+		}
+	}
+	n.quit()
 }
 
 // fail stops the process. If its data is at fault it starts again, to be rebuilt from its peers.
@@ -105,7 +119,8 @@ func (n *Node) giveUpData(ctx context.Context, cause error) error {
 	case err != nil:
 		return err
 	case given.Removed:
-		return n.errRemoved()
+		n.quitRemoved()
+		return ctx.Err()
 	}
 	n.Logger.Error("setting this node's data aside, and rejoining with none", "error", cause)
 	return n.folder.SetAside(given.Node)
@@ -132,7 +147,7 @@ func (n *Node) askToRetire(ctx context.Context) (meta.Result, error) {
 	if addr == "" {
 		return meta.Result{}, cmp.Or[error](err, base.Errorf(base.Unavailable, "no other node of the cluster answers"))
 	}
-	retirement := &control.Retirement{Node: id.Node, Addr: n.Addr, Running: n.log.Load() != nil}
+	retirement := &control.Retirement{Node: id.Node, Token: id.Token, Addr: n.Addr, Running: n.log.Load() != nil}
 	resp, err := n.askVia(ctx, addr, cmp.Or(id.Cluster, answers[addr].Cluster), &control.Request{Retire: retirement})
 	return resp.Result, err
 }

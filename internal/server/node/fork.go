@@ -3,12 +3,10 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -58,7 +56,7 @@ func (n *Node) object(ctx context.Context, proof error) error {
 	}
 	id := n.folder.Identity()
 	for {
-		n.heed(vouchQuestion{Cluster: id.Cluster, Node: id.Node, Objection: id.Objection}, id)
+		n.heed(vouchQuestion{Cluster: id.Cluster, Node: id.Node, Token: id.Token, Objection: id.Objection}, id)
 		n.askPeers(ctx, n.addresses(id.Members))
 		if err := wait.For(ctx, refusalPause); err != nil {
 			return err
@@ -68,7 +66,7 @@ func (n *Node) object(ctx context.Context, proof error) error {
 
 // heed takes in the objection of a member that the cluster has not given up, if it has one.
 func (n *Node) heed(q vouchQuestion, id folder.Identity) {
-	if q.Objection == "" || q.Cluster != id.Cluster || !slices.ContainsFunc(id.Members, func(m meta.Node) bool { return m.ID == q.Node && !m.Lost }) {
+	if q.Objection == "" || q.Cluster != id.Cluster || !isMember(id.Members, q.Token) {
 		return
 	}
 	err := base.Errorf(base.Unavailable, "%s. Node %d still has them, and keeps the cluster from serving until an operator stops that node", q.Objection, q.Node)

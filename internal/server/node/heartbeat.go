@@ -73,7 +73,7 @@ func (n *Node) heartbeatLoop(m *member) {
 func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outcome {
 	id, sent := n.folder.Identity(), boottime.Now()
 	hb := &control.Heartbeat{
-		Cluster: id.Cluster, Node: id.Node, Seq: m.host.Log.Seq(), Wall: time.Now(), Clock: n.clock.reckoning(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
+		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), Wall: time.Now(), Clock: n.clock.reckoning(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
 		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: int64(sent) >= n.briefing.goodTo.Load(),
 	}
 	hb.Parts, hb.News = x.catalog.Has(), x.news.page(hb.Survey)
@@ -175,13 +175,9 @@ func sameTables(a, b *meta.View) bool {
 // leave handles the news that this store is no longer a member. It does not return.
 func (n *Node) leave(removed bool) {
 	if !removed {
-		n.fail(fmt.Errorf("%w: the cluster has given it up", folder.ErrDamaged))
+		n.fail(errGivenUp)
 	}
-	n.Logger.Info("this node has been drained and removed")
-	if err := n.folder.Update(func(id *folder.Identity) { id.Removed = true }); err != nil {
-		n.fail(err)
-	}
-	n.quit()
+	n.quitRemoved()
 	select {}
 }
 

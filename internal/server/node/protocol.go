@@ -13,6 +13,7 @@ type vouchQuestion struct {
 	Node    base.NodeID
 	Addr    string
 	Moved   bool // the cluster last knew it at another address
+	Token   string
 	// Objection, if it is set, is the asker's proof that acknowledged writes are lost. It asks for nothing else.
 	Objection string
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
@@ -53,7 +54,7 @@ func (n *Node) askPeers(ctx context.Context, addrs []string) map[string]peerInfo
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	id, answers := n.folder.Identity(), map[string]peerInfo{}
-	question := statemachine.Encode(nil, &vouchQuestion{id.Cluster, id.Node, n.Addr, hasMoved(id), id.Objection})
+	question := statemachine.Encode(nil, &vouchQuestion{id.Cluster, id.Node, n.Addr, hasMoved(id), id.Token, id.Objection})
 	for _, addr := range addrs {
 		asking.Go(func() {
 			var t peerInfo
@@ -84,7 +85,13 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 	for round := 1; ; round++ {
 		heard, serving, empty := map[base.NodeID]bool{id.Node: true}, false, slices.Clone(id.Empty)
 		answers := n.askPeers(ctx, n.addresses(meta.StorageNode.Among(s.members), s.leads()...))
-		fellows, settled, err := s.take(answers)
+		relevant, doubter := sift(answers, id, seq, s.members, n.log.Load().Witnessed)
+		if doubter != "" {
+			if _, err := n.askVia(ctx, doubter, id.Cluster, &control.Request{Member: id.Token}); base.CodeOf(err) == base.NotFound {
+				return errGivenUp
+			}
+		}
+		fellows, settled, err := s.take(relevant)
 		if err != nil {
 			return err
 		}
