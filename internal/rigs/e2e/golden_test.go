@@ -30,7 +30,7 @@ const (
 	goldenSuffix = ".tar.zst"
 	debtsFile    = "debts.json"
 	goldenNodes  = 3
-	// A cluster keeps its nodes' addresses in its own replicated state, so all cannot move at once.
+	// The archives keep the ports that they were written on, so that what is tested is an upgrade and not a move.
 	// These ports are clear of other tests' and of those that the kernel hands out.
 	goldenPort = 28900
 )
