@@ -84,6 +84,7 @@ func (n *node) patience(nearby time.Duration) time.Duration {
 type nodeSet struct {
 	ctx       context.Context
 	transport http.RoundTripper
+	given     int  // how many URLs the caller named
 	plaintext bool // some given URL is http, so learned ones may be too
 
 	mu  sync.RWMutex
@@ -91,7 +92,7 @@ type nodeSet struct {
 }
 
 func newNodeSet(ctx context.Context, transport http.RoundTripper, given []*url.URL) *nodeSet {
-	s := &nodeSet{ctx: ctx, transport: transport}
+	s := &nodeSet{ctx: ctx, transport: transport, given: len(given)}
 	for _, u := range given {
 		n := &node{url: u, given: true, room: newCommitRoom()}
 		n.up.Store(true)

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -193,4 +195,24 @@ func TestAReadDoesNotTakeTheFailureOfALookupThatBeganBeforeIt(t *testing.T) {
 		must.Equal(t, "the code of the read that began before the table was made", client.CodeOf(<-early), client.TableNotFound)
 		must.Equal(t, "the error of the read that began after", err, nil)
 	})
+}
+
+func TestOneUntrustedCertificateIsOneNodeDown(t *testing.T) {
+	t.Parallel()
+	cluster := fake.New(t, 1)
+	untrusted := func() string {
+		server := httptest.NewUnstartedServer(http.NotFoundHandler())
+		server.Config.ErrorLog = log.New(io.Discard, "", 0)
+		server.StartTLS()
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	bad := []string{untrusted(), untrusted(), untrusted()}
+	for range 10 { // the first node is picked at random
+		_, err := cluster.Client(t, client.Config{URLs: append(bad, cluster.Nodes[0].URL)}).Table(t.Context(), "ledger")
+		must.Equal(t, "the error with one good node", err, nil)
+	}
+	_, err := cluster.Client(t, client.Config{URLs: bad, RetryFor: time.Hour}).Table(t.Context(), "ledger")
+	_, named := errors.AsType[*tls.CertificateVerificationError](err)
+	must.Equal(t, "whether the certificate is blamed, with no good node", named, true)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -23,6 +24,7 @@ type retrier struct {
 	since    time.Time
 	silences int     // attempts that were given up for want of an answer
 	failed   []*node // in this round
+	unusable []*node // the given nodes whose scheme or certificate cannot work
 	backoff  time.Duration
 }
 
@@ -46,7 +48,7 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	stranger := !n.given && (f.disowned || f.code == "" && !f.transient)
 	if stranger {
 		n.quarantine()
-	} else if !f.transient {
+	} else if !f.transient && (f.code != "" || !r.mayBeThisNodeAlone(n)) {
 		return f.err
 	}
 
@@ -69,6 +71,14 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	case <-ctx.Done():
 		return fmt.Errorf("%w, after: %w", ended(ctx), err)
 	}
+}
+
+// mayBeThisNodeAlone notes that n has a scheme or a certificate that cannot work. That is the caller's mistake only if it is so at every given URL.
+func (r *retrier) mayBeThisNodeAlone(n *node) bool {
+	if !slices.Contains(r.unusable, n) {
+		r.unusable = append(r.unusable, n)
+	}
+	return len(r.unusable) < r.client.nodes.given
 }
 
 // wait returns the pause after a failure. The Retry-After of a 503 applies to one

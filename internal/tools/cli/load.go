@@ -126,7 +126,7 @@ func (f *loadFlags) apply(opts *load.Options, common *clientFlags) (err error) {
 	switch d := f.delimiter; {
 	case d == "tab" || d == `\t`:
 		opts.Delimiter = '\t'
-	case len(d) == 1 && d[0] < utf8.RuneSelf && !strings.Contains("\"\r\n", d):
+	case len(d) == 1 && d[0] < utf8.RuneSelf && !strings.ContainsAny(d, "\"\r\n"):
 		opts.Delimiter = d[0]
 	case d != "":
 		return usageErrorf("--delimiter is tab, or one ASCII character other than a quote or a line end, not %q", d)
