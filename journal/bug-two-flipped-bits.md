@@ -13,6 +13,8 @@ hands every leadership to a sound replica, serves no scan, and is given no repli
 The store's callers cannot unwind from a failed read, and half a command must never be saved. So a goroutine of a damaged node that meets a bad block is held there until the process ends.
 Raft and the log run on other goroutines, and never read the store.
 
+With a third bit, both sources of the rebuild are damaged, and neither would take over from the other. So a damaged leader whose snapshot stalls for 15 s hands that range to any voter.
+
 **What was weighed.**
 
 | Design | Why not |
@@ -24,7 +26,7 @@ Raft and the log run on other goroutines, and never read the store.
 
 **A wrong guess.** The first test counted on each node reading its rows into its cache at start. Neither met its block. The test keeps the sound node down instead, so that each of the two has to lead.
 
-**Test.** `TestABadBlockOnEachOfTwoNodesLosesNothing` and `control.TestDamagedNodesRetireOneAtATime`.
+**Test.** `TestABadBlockOnEachOfTwoNodesLosesNothing`, `control.TestDamagedNodesRetireOneAtATime` and `replica.TestADamagedLeaderThatCannotSendItsCopyLetsAnotherDamagedVoterTry`.
 
 **Cost.** Ranges that need the damaged node pause for its restart and up to 3 s more. While it waits, a held goroutine may keep it from applying a range, compacting or cutting its log.
 

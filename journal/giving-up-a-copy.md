@@ -29,4 +29,5 @@ Replacing a disk takes one more round of heartbeats. While a second node of one 
 
 - A store that was given up cannot come back. If one node boots without its disk, and another loses its own before the repair ends, the first disk does not help.
 - The check reads the range map, which lags a change of members by up to half a second.
-- If all three copies of one range have a bad block, no node is given up. All go on voting, and reads of the leader's bad block get no answer.
+- If all three nodes of a range are damaged, none is given up, since any may have the only readable copy of some range. They go on voting, but the range cannot be exported, and reads of
+  its leader's bad block get no answer. An operator must add a node, and remove a damaged one.

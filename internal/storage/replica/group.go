@@ -102,7 +102,7 @@ func (g *group) receive(m *message) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:
-		if !g.host.leaving.Load() {
+		if !g.host.leaving.Load() || g.host.Damaged { // a damaged one is invited only by a leader that is worse off
 			g.invitation, g.invitedAt = new(m.Message), g.stepper.now
 			g.wake()
 		}

@@ -210,6 +210,15 @@ func (g *group) handOver(to base.NodeID) bool {
 	return true
 }
 
+// passToAnyVoter hands over even to a voter that would rather not lead. It is for a leader whose copy cannot be read whole:
+// another damaged node most likely has its bad block in another range. It runs on the Raft goroutine.
+func (r *Replica) passToAnyVoter() {
+	if g := r.group; g != nil && g.leading {
+		g.eachCaughtUp(func(id base.ReplicaID, _ tracker.Progress) { g.ready[id] = true })
+		g.handOver(0)
+	}
+}
+
 // Leave gives away every leadership, now and from now on.
 // It returns when the successors have been elected, or when ctx ends.
 func (h *Host) Leave(ctx context.Context) {

@@ -66,3 +66,31 @@ func TestANewcomerStaysALearnerWhileAVoterThatStaysIsDown(t *testing.T) {
 		must.Equal(t, "the number of members, with a leaver that works", len(leader.Descriptor().Replicas), 4)
 	})
 }
+
+func TestADamagedLeaderThatCannotSendItsCopyLetsAnotherDamagedVoterTry(t *testing.T) {
+	withRig(t, 4, 3, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.check(propose(leader, "k 1"))
+		r.crash(3)
+		for _, h := range []*Host{r.host(2), r.host(1)} {
+			r.check(h.inRaft(func() { h.Damaged = true; h.leaving.Store(true) }))
+			r.check(propose(leader, "k ."))
+			time.Sleep(2 * tick)
+		}
+		badBlock := make(chan struct{})
+		defer close(badBlock)
+		r.mu.Lock()
+		r.shipping = func() {
+			if leader.Leads() {
+				<-badBlock
+			}
+		}
+		r.mu.Unlock()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*snapshotStall)
+		defer cancel()
+		must.Equal(t, "the first leader's answer", leader.AddVoter(ctx, 4, 3), ErrNotLeader)
+		second := r.leader("k", 2)
+		r.await("the copy", func() bool { _ = second.AddVoter(ctx, 4, 3); return r.host(4).Holding("k") != nil })
+		r.awaitValue(4, "k", "1..")
+	})
+}

@@ -167,7 +167,11 @@ func (r *Replica) ship(to base.ReplicaID, pace func(ctx context.Context, bytes i
 
 	ctx, cancel := context.WithCancel(h.ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(snapshotStall, cancel)
+	watchdog := time.AfterFunc(snapshotStall, func() {
+		if cancel(); h.Damaged {
+			h.steps.push(r.passToAnyVoter)
+		}
+	})
 	defer watchdog.Stop()
 
 	body, sink := io.Pipe()
