@@ -8,6 +8,14 @@ import "github.com/quarrytide/tidemark/internal/base"
 // hour at 150,000 a second. There are 2^36 windows, and each pin and each failover uses one.
 const windowSize = 1 << 28
 
+// FirstCeiling returns where a new cluster's timestamps begin, given a random number. A version that a client has read from
+// another cluster then matches no row that was restored from there. It is below 2^48, which leaves 33 million windows
+// before a timestamp is too long for a float64 to hold.
+func FirstCeiling(random uint64) base.Timestamp {
+	const least, most = 1 << 44, 1 << 48
+	return base.Timestamp(least + random%(most-least))
+}
+
 // Window is the timestamps strictly between two ceilings. Only the leader
 // of the term that opened it may issue them, so no leader needs another's memory.
 type Window struct {

@@ -84,6 +84,7 @@ func sample(addrs []string, count int) []string {
 func (n *Node) found(f founding) error {
 	segmentBytes := min(maxSegmentBytes, n.SplitBytes/4)
 	state := meta.Genesis(rand.Text(), n.self(), f.admin, min(f.nodes, meta.MaxReplicas), segmentBytes)
+	state.Catalog.Ceiling = meta.FirstCeiling(mathrand.Uint64())
 	return n.folder.Update(func(id *folder.Identity) {
 		id.Cluster, id.Members = state.Catalog.Cluster, state.Catalog.Nodes
 		id.Node, id.Genesis = state.Catalog.Nodes[0].ID, statemachine.Encode(nil, &state)
