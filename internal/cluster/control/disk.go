@@ -39,6 +39,9 @@ func PressureOf(load meta.Load) Pressure {
 	switch reserve, free := headroom(load); {
 	case load.DiskFree < reserve/16:
 		return NoWrites
+	// Deleting a table takes a flush, so that must still fit when the last write has been stored. Pins end first, and give that room.
+	case load.HistoryBytes == 0 && free < reserve && load.DiskFree+load.DiskReturning-load.DiskOwed < reserve/16:
+		return NoWrites
 	case free >= reserve:
 		return Roomy
 	case free >= reserve*3/4:

@@ -29,6 +29,23 @@ func TestPressure(t *testing.T) {
 	}
 }
 
+func TestWritesStopWhileWhatIsOwedStillFits(t *testing.T) {
+	for _, c := range []struct {
+		free, owed, returning, history int64
+		want                           Pressure
+	}{
+		{399, 299, 0, 0, NoPins}, {399, 300, 0, 0, NoWrites}, {1500, 1401, 0, 0, NoWrites},
+		{399, 300, 1, 0, EvictingPins}, // a compaction's second copy does not count
+		{399, 300, 0, 1, NoPins},       // pins end first
+		{1600, 1e9, 0, 0, Roomy},
+	} {
+		load := meta.Load{DiskBytes: 8000, DiskFree: c.free, DiskOwed: c.owed, DiskReturning: c.returning, HistoryBytes: c.history}
+		if got := PressureOf(load); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
+
 func TestEvictions(t *testing.T) {
 	pins := []base.Timestamp{30, 10, 20}
 	for _, c := range []struct {

@@ -60,6 +60,8 @@ type Load struct {
 	Budget       Budget
 	// DiskReturning is the room that the store is about to give back. It is measured only on a disk so full that pins may end.
 	DiskReturning int64
+	// DiskOwed is the room that writes which have been accepted have yet to take. It is measured only on a disk that is short.
+	DiskOwed int64 `msg:",omitempty"`
 }
 
 // Budget is a node's disk for exports, and the bytes of files that count against it.

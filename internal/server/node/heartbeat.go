@@ -47,6 +47,7 @@ func (n *Node) heartbeatLoop(m *member) {
 		b.mu.Unlock()
 
 		for activity := n.exports.TakeActivity(); ; {
+			n.awaitDisk(m)
 			got := n.heartbeat(m, x, activity)
 			if got == current {
 				break
@@ -129,6 +130,7 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 	}
 	n.book.SetDown(b.Down)
 	n.briefing.full.Store(&b.Full)
+	m.keeper.NoteFull(b.Full)
 	for _, mark := range b.Marks {
 		m.host.Log.Witness(mark.Node, mark.Seq)
 	}

@@ -118,6 +118,9 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer n.folder.Close()
+	if err := store.MakeRoom(vfs.Default, n.folder.Data("store"), n.Logger); err != nil {
+		n.Logger.Warn("could not delete the store's unfinished files", "error", err)
+	}
 	if err := n.folder.SettleRole(cfg.Role); err != nil {
 		return err
 	}
@@ -142,7 +145,7 @@ func Run(ctx context.Context, cfg Config) error {
 	go func() { _ = server.Serve(public) }() // it ends only when it is closed
 	defer server.Close()
 
-	m, err := n.becomeMember(ctx)
+	m, err := n.becomeMemberUnlessStopped(ctx)
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // being stopped is no failure
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/system/host"
@@ -35,11 +36,29 @@ func (k *Keeper) diskLoad() meta.Load {
 			load.DiskBytes, load.DiskFree = int64(disk.TotalBytes), max(load.DiskFree, int64(disk.AvailBytes))
 		}
 	}
-	if look(); control.PressureOf(load) >= control.EvictingPins {
+	if look(); control.PressureOf(load) >= control.NoNewPins {
+		// Writes go on for about a second after the disk is found full, and each goes to the log and to the store.
+		load.DiskOwed = k.Host.OwedBytes() + 2*load.DiskFilling
+	} else {
+		k.Host.NoteRoom()
+	}
+	if control.PressureOf(load) >= control.EvictingPins {
 		load.DiskReturning = k.Host.Store.ReturningBytes()
 		look() // what has come back since the first look is in neither figure
 	}
+	if k.Host.Store.Full() { // a quota does not show in the free space
+		load.DiskFree = 0
+	}
 	return load
+}
+
+// NoteFull takes the nodes whose disks have no room for writes. A node that has history goes on following its ranges
+// even so, because the entries that release it come behind the others.
+func (k *Keeper) NoteFull(nodes []base.NodeID) {
+	if len(nodes) > 0 && k.historyBytes.Load() > 0 {
+		nodes = nil
+	}
+	k.Host.SetFull(nodes)
 }
 
 // processStart anchors the monotonic clock.

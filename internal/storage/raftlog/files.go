@@ -7,9 +7,10 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/system/host"
 )
 
 const (
@@ -193,7 +194,7 @@ func (f *files) create(id segmentID, seq uint64) (*segment, error) {
 
 func (f *files) install(s *segment, staging string) error {
 	// Other errors mean that the file system cannot preallocate, which only costs speed.
-	if err := s.file.Preallocate(0, f.segmentSize+reserve); errors.Is(err, syscall.ENOSPC) {
+	if err := s.file.Preallocate(0, f.segmentSize+reserve); host.DiskIsFull(err) {
 		return err
 	}
 	if _, err := s.file.WriteAt(append(s.encode(), zeros[:recordHeaderSize]...), 0); err != nil {

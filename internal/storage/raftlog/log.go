@@ -143,7 +143,7 @@ func (l *Log) Size() int64 { return l.files.size.Load() }
 // Append stores the writes, and the marks that have changed, atomically. With sync, they and all
 // earlier ones are durable when it returns.
 //
-// After an error nothing has changed for readers. If the error matches syscall.ENOSPC the call can
+// After an error nothing has changed for readers. If the error says that the disk is full, the call can
 // be repeated later; if it matches [ErrFailed], no call will succeed again.
 func (l *Log) Append(writes []Write, sync bool) error {
 	marks := l.marks.unsaved()

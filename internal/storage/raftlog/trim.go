@@ -1,10 +1,8 @@
 package raftlog
 
 import (
-	"errors"
-	"syscall"
-
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/host"
 )
 
 // Trim deletes the oldest segments for as long as the log is larger than keepBytes; the segment
@@ -99,7 +97,7 @@ func planTrim(segments []usage, stepBytes int64) (steps []int) {
 func (l *Log) raiseFloor(floor segmentID, groups []trimmedGroup) error {
 	f := l.files
 	// If the disk has no room for a new segment, the checkpoint goes into the old one's reserve.
-	if err := f.makeRoom(l.Seq()); err != nil && (!errors.Is(err, syscall.ENOSPC) || f.next != nil) {
+	if err := f.makeRoom(l.Seq()); err != nil && (!host.DiskIsFull(err) || f.next != nil) {
 		return err
 	}
 	l.encoder.begin(l.Seq(), floor, l.marks.all())

@@ -97,15 +97,16 @@ type Host struct {
 	raft         stepper        // owned by the Raft goroutine
 	writer       logWriter
 	toApply      *line[*Replica]
-	proposals    atomic.Uint64 // the last proposal id
-	sendSlots    chan struct{} // for snapshots of tables' ranges
-	metaSlots    chan struct{} // for those of the meta group, which the whole cluster may be waiting for
-	resendTurn   chan struct{} // held while reading old entries for a follower
-	backlogTurns chan struct{} // one is held while applying a follower's backlog
-	receiving    atomic.Int32  // snapshots
-	stateBytes   atomic.Uint64 // saved since the start
-	seeding      sync.Mutex    // held while sending an observer its snapshot
-	leaving      atomic.Bool   // the node is shutting down or damaged, and wants no leadership
+	proposals    atomic.Uint64                 // the last proposal id
+	sendSlots    chan struct{}                 // for snapshots of tables' ranges
+	metaSlots    chan struct{}                 // for those of the meta group, which the whole cluster may be waiting for
+	resendTurn   chan struct{}                 // held while reading old entries for a follower
+	backlogTurns chan struct{}                 // one is held while applying a follower's backlog
+	receiving    atomic.Int32                  // snapshots
+	stateBytes   atomic.Uint64                 // saved since the start
+	seeding      sync.Mutex                    // held while sending an observer its snapshot
+	leaving      atomic.Bool                   // the node is shutting down or damaged, and wants no leadership
+	full         atomic.Pointer[[]base.NodeID] // see [Host.SetFull]
 
 	lifecycle sync.Mutex // held to add or remove a replica, other than by a split
 	mu        sync.RWMutex

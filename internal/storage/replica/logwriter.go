@@ -1,24 +1,25 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/system/host"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const (
 	// A leader applies nothing before its own log has it. So the node gives its leaderships away
 	// once one write takes stallTime, or slowWrites in a row each take slowTime.
-	slowWrites    = 3
-	slowTime      = 200 * time.Millisecond
-	stallTime     = 1500 * time.Millisecond
+	slowWrites = 3
+	slowTime   = 200 * time.Millisecond
+	stallTime  = 1500 * time.Millisecond
+	// After hangTime in one call, the disk is taken to have stopped.
+	hangTime      = 5 * time.Second
 	diskFullPause = 200 * time.Millisecond
 	maxWriteBytes = 16 << 20
 	// A sync costs much the same CPU however little it carries, and on a fast disk they would
@@ -43,6 +44,10 @@ type logWriter struct {
 	unlogged  atomic.Int64 // bytes of the jobs' entries
 	slowInRow atomic.Int32
 	busySince atomic.Int64 // on the host's clock; zero when idle
+	callSince atomic.Int64 // the same, for one call of the log
+
+	yieldedAt   time.Duration // when the log last tried to give room to a full disk
+	yieldedFrom atomic.Int64  // its size before it did; zero once the disk has room again
 }
 
 // logJob is a group's append or, if alone is set, work that needs the log to itself.
@@ -65,6 +70,28 @@ func (w *logWriter) stalled(now time.Duration) bool {
 	return since != 0 && now-since > stallTime || w.slowInRow.Load() >= slowWrites
 }
 
+// DiskHangs reports whether a write to the log has had no answer for a long time. A full disk does answer.
+func (h *Host) DiskHangs() bool {
+	since := time.Duration(h.writer.callSince.Load())
+	return since != 0 && h.now()-since > hangTime
+}
+
+// call runs f, which writes to the log.
+func (w *logWriter) call(f func() error) error {
+	w.callSince.Store(int64(max(w.host.now(), 1)))
+	defer w.callSince.Store(0)
+	return f()
+}
+
+// cut runs f, which cuts the log, and reports whether that made it shorter.
+func (w *logWriter) cut(f func() error) bool {
+	before := w.host.Log.Size()
+	if err := w.call(f); err != nil && !host.DiskIsFull(err) {
+		w.host.Fail(fmt.Errorf("trim the log: %w", err))
+	}
+	return w.host.Log.Size() < before
+}
+
 // exclusively runs f after the appends that are queued, and waits for it.
 func (w *logWriter) exclusively(f func()) error {
 	done := make(chan struct{})
@@ -81,7 +108,9 @@ func (w *logWriter) run() {
 		case <-w.host.ctx.Done():
 			return
 		case <-marks.C:
-			w.append(nil)
+			if w.append(nil); w.host.Store.Full() {
+				w.yieldRoom()
+			}
 		case <-w.jobs.ready:
 		}
 		began := time.Now()
@@ -137,16 +166,17 @@ func (w *logWriter) append(writes []raftlog.Write) bool {
 	w.busySince.Store(int64(w.host.now()))
 	defer w.busySince.Store(0)
 	for warned := false; w.host.ctx.Err() == nil; warned = true {
-		err := w.host.Log.Append(writes, true)
+		err := w.call(func() error { return w.host.Log.Append(writes, true) })
 		if err == nil {
 			return true
 		}
-		if !errors.Is(err, syscall.ENOSPC) {
+		if !host.DiskIsFull(err) {
 			w.host.Fail(fmt.Errorf("append to the log: %w", err))
 		}
 		if !warned {
 			w.host.Logger.Error("the disk is full: this node takes no writes until there is room")
 		}
+		w.yieldRoom()
 		time.Sleep(diskFullPause)
 	}
 	return false

@@ -149,7 +149,12 @@ func (r *rig) check(err error) {
 
 func (r *rig) start(id base.NodeID) {
 	r.t.Helper()
-	disk, logger, fail := r.disks[id], slog.New(slog.DiscardHandler), func(err error) { panic(err) }
+	r.startOn(id, r.disks[id])
+}
+
+func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
+	r.t.Helper()
+	logger, fail := slog.New(slog.DiscardHandler), func(err error) { panic(err) }
 	log, err := raftlog.Open(disk, "/log", 16<<10)
 	r.check(err)
 	db, err := store.Open(store.Config{FS: disk, Dir: "/store", CacheBytes: 1 << 20, Logger: logger, Fail: fail})

@@ -62,6 +62,9 @@ func (h *Host) importSnapshot(body io.Reader) error {
 	if err := h.admit(d, rec); err != nil {
 		return err
 	}
+	if byLive, _ := h.dispensable(d); byLive {
+		return errors.New("the disk is full")
+	}
 
 	files := h.Store.NewImport()
 	defer files.Discard()

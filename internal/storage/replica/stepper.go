@@ -70,7 +70,7 @@ func (s *stepper) tick() {
 	}
 	stalled := s.host.writer.stalled(s.now)
 	for _, g := range s.groups {
-		g.tick(stalled)
+		g.tick(stalled || g.sitsOut())
 	}
 }
 

@@ -2,13 +2,10 @@ package replica
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -124,12 +121,6 @@ func (g *group) neededAfter() uint64 {
 // cutLog runs cut while no append can, and reports whether that made the log shorter.
 func (h *Host) cutLog(cut func() error) bool {
 	var shorter atomic.Bool
-	_ = h.writer.exclusively(func() { // fails only when the host stops
-		before := h.Log.Size()
-		if err := cut(); err != nil && !errors.Is(err, syscall.ENOSPC) {
-			h.Fail(fmt.Errorf("trim the log: %w", err))
-		}
-		shorter.Store(h.Log.Size() < before)
-	})
+	_ = h.writer.exclusively(func() { shorter.Store(h.writer.cut(cut)) }) // fails only when the host stops
 	return shorter.Load()
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,19 @@ func (v *View) firstKey(in statemachine.Interval) string {
 // deleteIfEmpty deletes an interval that has no records, so no reader can see a difference. That also
 // holds after a crash, since the deletion is flushed no sooner than the batches that emptied the interval.
 func (s *Store) deleteIfEmpty(in statemachine.Interval) (deleted bool) {
+	return s.ifEmpty(in, func() {}, func() { s.check(s.db.DeleteRange([]byte(in.Start), []byte(in.End), pebble.NoSync)) })
+}
+
+// exciseIfEmpty takes an interval that has no records out of the store's files, at every level. It writes no table, so it needs
+// no room, and it ends the compactions that are in its way. It is durable at once, so the batches that emptied the interval are flushed first.
+func (s *Store) exciseIfEmpty(in statemachine.Interval) (excised bool) {
+	return s.ifEmpty(in, s.Flush, func() {
+		s.check(s.db.Excise(context.Background(), pebble.KeyRange{Start: []byte(in.Start), End: []byte(in.End)}))
+	})
+}
+
+// ifEmpty calls prepare if an interval has no records, and then act if it still has had none. No commit runs during act.
+func (s *Store) ifEmpty(in statemachine.Interval, prepare, act func()) (acted bool) {
 	w := &s.watch
 	w.importing.Lock()
 	defer w.importing.Unlock()
@@ -53,13 +67,16 @@ func (s *Store) deleteIfEmpty(in statemachine.Interval) (deleted bool) {
 	view := s.View()
 	empty := view.firstKey(in) == in.End
 	view.Close()
+	if empty {
+		prepare()
+	}
 
 	w.gate.Lock()
 	defer w.gate.Unlock()
 	if w.interval = (statemachine.Interval{}); !empty || w.written.Load() {
 		return false
 	}
-	s.check(s.db.DeleteRange([]byte(in.Start), []byte(in.End), pebble.NoSync))
+	act()
 	return true
 }
 

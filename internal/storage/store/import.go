@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/host"
 )
 
 // importFileBytes keeps imported files small enough for compactions to work on.
@@ -50,7 +51,7 @@ func (im *Import) Set(key, value []byte) error { return im.checkDisk(im.set(key,
 
 // checkDisk fails the store if err shows that its disk is broken. A full disk, or a bad record, fails only the import.
 func (im *Import) checkDisk(err error) error {
-	if _, fromSystem := errors.AsType[syscall.Errno](err); fromSystem && !isFull(err) {
+	if _, fromSystem := errors.AsType[syscall.Errno](err); fromSystem && !host.DiskIsFull(err) {
 		im.store.cfg.Fail(fmt.Errorf("write a replica's files: %w", err))
 	}
 	return err

@@ -38,7 +38,7 @@ func (s *Store) readDeletions(ctx context.Context) (deleted []statemachine.Inter
 			if table.Properties.NumRangeDeletions == 0 {
 				continue
 			}
-			if deleted, err = s.appendDeletions(ctx, deleted, table.BackingSSTNum.String()+".sst"); err != nil {
+			if deleted, err = s.appendDeletions(ctx, deleted, tableName(table)); err != nil {
 				return nil, err
 			}
 		}

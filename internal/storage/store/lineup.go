@@ -35,6 +35,8 @@ type job struct {
 	id          int
 	first, last string // of its input's keys
 	file        string // that it is writing
+	inputBytes  uint64
+	outputs     int // how many files it has begun
 	wanted      bool
 }
 
@@ -90,6 +92,7 @@ func (l *lineup) begin(info pebble.CompactionInfo) {
 			if first := string(table.Smallest.UserKey); j.last == "" || first < j.first {
 				j.first = first
 			}
+			j.inputBytes += table.Size
 			j.last = max(j.last, string(table.Largest.UserKey))
 		}
 	}
@@ -104,6 +107,7 @@ func (l *lineup) noteFile(info pebble.TableCreateInfo) {
 	defer l.mu.Unlock()
 	if i := slices.IndexFunc(l.jobs, func(j job) bool { return j.id == info.JobID }); i >= 0 {
 		l.jobs[i].file = info.Path
+		l.jobs[i].outputs++
 	}
 }
 
@@ -111,6 +115,16 @@ func (l *lineup) end(info pebble.CompactionInfo) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.jobs = slices.DeleteFunc(l.jobs, func(j job) bool { return j.id == info.JobID })
+}
+
+// needs returns how much room the compaction that begins with a file may take. It is zero for a later file, and for a wanted compaction.
+func (l *lineup) needs(file string) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := slices.IndexFunc(l.jobs, func(j job) bool { return j.file == file && j.outputs == 1 && !j.wanted }); i >= 0 {
+		return l.jobs[i].inputBytes
+	}
+	return 0
 }
 
 // place returns how many compactions stand before the one that writes a file, and whether anyone may be waiting for it.

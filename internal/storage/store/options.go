@@ -1,13 +1,17 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/quarrytide/tidemark/internal/system/host"
 )
 
 const (
@@ -34,7 +38,7 @@ func unitBytes(cfg Config) int64 {
 func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 	memTable := min(max(cfg.CacheBytes/8, 2*minMemTableBytes), unit)
 	o := &pebble.Options{
-		FS:                          yieldingFS{steppingFS{patientFS{rereadingFS{cfg.FS, cfg.importDir()}}}, pacer},
+		FS:                          yieldingFS{steppingFS{patientFS{rereadingFS{cfg.FS, cfg.importDir()}, cfg.Dir, pacer, cfg.Logger}}, pacer},
 		Logger:                      logger{cfg},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		ErrorIfNotExists:            cfg.MustExist,
@@ -43,7 +47,7 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: mostMemTables,
 		L0CompactionThreshold:       2 * dueSublevels, // Pebble halves it
-		L0StopWritesThreshold:       48,
+		L0StopWritesThreshold:       math.MaxInt32,    // see [pacer.awaitCompactions]
 		LBaseMaxBytes:               4 * unit,
 		MaxOpenFiles:                8192,
 		FlushDelayDeleteRange:       10 * time.Minute, // the reclaimer flushes sooner, if anything is to be gained
@@ -55,6 +59,7 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 			TableCreated:    pacer.lineup.noteFile,
 			CompactionEnd: func(info pebble.CompactionInfo) {
 				pacer.lineup.end(info)
+				cfg.checkJob(info.Err)
 				cfg.Logger.Debug("compacted", "what", info)
 			},
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
@@ -87,13 +92,25 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 	return o
 }
 
-// backgroundError takes the error of a flush or a compaction, which Pebble would repeat at once, and for ever.
+// checkJob takes the error of a flush or a compaction, which Pebble would repeat at once, and for ever.
 // Meanwhile the node would go on leading ranges whose writes it cannot store.
-func (cfg Config) backgroundError(err error) {
-	if !isFull(err) {
+func (cfg Config) checkJob(err error) {
+	// Pebble gives a flush that had nothing to write an error too, and does not export it.
+	if err != nil && !host.DiskIsFull(err) && !errors.Is(err, pebble.ErrCancelledCompaction) && err.Error() != "pebble: empty table" {
 		cfg.Fail(fmt.Errorf("flush or compact the store in %s: %w", cfg.Dir, err))
 	}
-	cfg.Logger.Error("the disk is full: the store will try again", "error", err)
+}
+
+// backgroundError takes what [Config.checkJob] lets pass, and the errors that Pebble survives: it could not measure the disk, or read a table's statistics.
+func (cfg Config) backgroundError(err error) {
+	switch {
+	case IsCorrupt(err):
+		cfg.Fail(fmt.Errorf("read the store in %s: %w", cfg.Dir, err))
+	case host.DiskIsFull(err):
+		cfg.Logger.Error("the disk is full: the store will try again", "error", err)
+	default:
+		cfg.Logger.Warn("some background work of the store failed", "error", err)
+	}
 }
 
 type logger struct{ cfg Config }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	longRest = 4 * turnLength
 	// Rests are long up to calmSublevels in L0, and shrink evenly to nothing at busySublevels. Up to the last, writes go to the disk in steps.
 	calmSublevels, busySublevels, urgentSublevels = dueSublevels + 2, dueSublevels + 6, dueSublevels + 10
+	// At stopSublevels, commits wait for compactions.
+	stopSublevels = 48
 	// One memtable fills while another is flushed. Once the store has the most that it may, the next one to fill stops all writes.
 	calmMemTables, mostMemTables = 2, 4
 	// leastFillTime is how long a memtable must last for a flush with rests to keep up.
@@ -33,7 +36,10 @@ type pacer struct {
 	careful atomic.Bool  // with the disk
 	short   atomic.Bool  // the disk is
 	tight   atomic.Bool  // see [Store.SetTight]
+	deep    atomic.Bool  // level 0 is, so commits wait
 	lineup  lineup
+
+	shortage shortage
 }
 
 // pressure is what decides the pace.
@@ -111,7 +117,7 @@ func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 			p.lineup.fit(disk.AvailBytes / uint64(unit))
 		}
 		now.diskShort = err != nil || disk.AvailBytes < max(uint64(roomyUnits*unit), disk.TotalBytes/roomyShare)
-		if now.asked {
+		if now.asked || total != written[i] || p.deep.Load() {
 			m := s.db.Metrics()
 			size := s.options.MemTableSize
 			now.filling, now.memTables = total-written[i] > int64(size), int((m.MemTable.Size+size-1)/size)
@@ -127,4 +133,16 @@ func (p *pacer) set(now pressure) {
 	p.rest.Store(int64(now.rest()))
 	p.careful.Store(now.careful())
 	p.short.Store(now.diskShort)
+	p.deep.Store(now.sublevels >= stopSublevels)
+}
+
+// awaitCompactions holds a commit back while level 0 is too deep. Pebble could do that, but it would go on
+// waiting when compactions have no room, and so would hold back the deletion that makes room.
+func (p *pacer) awaitCompactions(logger *slog.Logger) {
+	for warned := false; p.deep.Load() && !p.shortage.cramped(); warned = true {
+		if !warned {
+			logger.Warn("writes wait for the store", "reason", "level 0 is too deep")
+		}
+		time.Sleep(lookEvery)
+	}
 }

@@ -22,6 +22,8 @@ const (
 	quietAfter, gatherLimit = 3 * time.Second, 30 * time.Second
 	// burstTime is how long a node's replicas may take to apply one release. Deletions that are taken together can be bridged.
 	burstTime = 2 * time.Second
+	// crampedPatience is how long a round waits for a compaction on a full disk, before it looks for deletions that need none.
+	crampedPatience = 2 * time.Second
 	// hurryAfter is how long a round's compactions may take rests.
 	hurryAfter = 10 * time.Second
 	// A stretch is compacted if that frees minGainBytes, and a byte for every rewriteRatio that it reads.
@@ -29,6 +31,8 @@ const (
 	rewriteRatio = 4
 	// tightRewriteRatio replaces it while history is short of room, so that at most a sixteenth of its files is deleted records.
 	tightRewriteRatio = 16
+	// With room for fewer than shortStretches, a compaction may not fit.
+	shortStretches = 4
 	// maxDeletions is how many a stretch may have, however little they cover: each slows reads.
 	maxDeletions = 1024
 )
@@ -120,6 +124,7 @@ func (r *reclaimer) round(ctx context.Context) {
 	}
 	slices.SortFunc(r.waiting, func(a, b statemachine.Interval) int { return strings.Compare(a.Start, b.Start) })
 	r.waiting = r.store.bridge(r.waiting, r.edgeBytes)
+	r.exciseIfShort()
 	r.boundGains()
 	stretches := r.stretches()
 	if first := slices.IndexFunc(stretches, func(s stretch) bool { return isHeld(s.Start) }); first > 0 && r.tight() {
@@ -149,14 +154,27 @@ func (r *reclaimer) round(ctx context.Context) {
 		return
 	}
 	r.waiting = nil
+	failed := false
 	for _, s := range stretches {
-		if !r.worthwhile(s) || !isHeld(s.Start) && r.historyIsUrgent() {
+		if failed || !r.worthwhile(s) || !isHeld(s.Start) && r.historyIsUrgent() {
 			r.waiting = append(r.waiting, s.deleted...)
-		} else if r.compact(ctx, s.Interval) != nil {
+		} else if failed = r.compact(ctx, s.Interval) != nil; failed {
 			r.note(s.deleted) // the disk is full, or the store is closing; any other error fails the store
 		}
 	}
 	r.publish(nil, r.waiting)
+}
+
+// exciseIfShort frees the large deletions without a compaction, if the disk may have no room for one. That is not the
+// usual way, because it leaves the deleted parts of the files at the two ends on the disk until those are next compacted.
+func (r *reclaimer) exciseIfShort() {
+	disk, err := r.store.cfg.FS.GetDiskUsage(r.store.cfg.Dir)
+	if !r.store.pacer.shortage.cramped() && (err != nil || int64(disk.AvailBytes) >= shortStretches*r.stretchBytes) {
+		return
+	}
+	r.waiting = slices.DeleteFunc(r.waiting, func(in statemachine.Interval) bool {
+		return r.store.estimate(in) >= r.stretchBytes && r.store.exciseIfEmpty(in)
+	})
 }
 
 // historyIsUrgent reports whether new history waits for room, and another round would give some back.
@@ -187,6 +205,15 @@ func (r *reclaimer) boundGains() {
 
 // compact rewrites an interval part by part. A compaction keeps its inputs until it ends, so one of a wide interval could fill the disk.
 func (r *reclaimer) compact(ctx context.Context, in statemachine.Interval) error {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	go func() { // Pebble's own compactions go first, and one that has no room is begun again for ever
+		for wait.For(ctx, crampedPatience) == nil {
+			if r.store.pacer.shortage.cramped() {
+				giveUp()
+			}
+		}
+	}()
 	for _, part := range r.parts(in) {
 		if err := r.store.db.Compact(ctx, []byte(part.Start), []byte(part.End), false); err != nil {
 			return err

@@ -84,6 +84,7 @@ func Open(cfg Config) (*Store, error) {
 	s.quota.limit.Store(cfg.HistoryBytes)
 	s.fresh = newFreshness(s.options.MemTableSize)
 	s.options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
+		cfg.checkJob(info.Err)
 		cfg.Logger.Debug("flushed", "what", info)
 		s.fresh.noteFlush(info)
 		s.unflushed.after(s.fresh.flushed.Load())
@@ -133,6 +134,9 @@ func (s *Store) ReturningBytes() int64 {
 	m := s.db.Metrics()
 	return deleted + m.Compact.InProgressBytes + int64(m.Table.ZombieSize+m.Table.ObsoleteSize)
 }
+
+// MemTableBytes returns about the most that the next flushes can write of what has been committed.
+func (s *Store) MemTableBytes() int64 { return int64(s.db.Metrics().MemTable.Size) }
 
 // Flush makes everything that has been committed durable.
 func (s *Store) Flush() { s.pacer.hurrying(func() { s.check(s.db.Flush()) }) }

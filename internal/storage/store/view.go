@@ -13,8 +13,15 @@ type View struct {
 }
 
 // View opens a view. It keeps files from being deleted, so close it soon.
-func (s *Store) View() *View {
-	iter, err := s.db.NewIter(nil)
+func (s *Store) View() *View { return s.view(nil) }
+
+// DurableView opens a view of what a crash would leave. Only its Scan keeps to that.
+func (s *Store) DurableView() *View {
+	return s.view(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+}
+
+func (s *Store) view(options *pebble.IterOptions) *View {
+	iter, err := s.db.NewIter(options)
 	s.check(err)
 	return &View{s, iter}
 }

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// Deleting a table takes room before it gives any: its entries are logged, and the store is flushed. So a host keeps
+// its last room from entries that its ranges can do without, and gives up its old log if the disk fills all the same.
+
+// yieldRoomEvery is how often a log on a full disk looks for something to give up.
+const yieldRoomEvery = time.Second
+
+// SetFull tells the host which nodes have no room for writes. That matters only if it is one of them.
+func (h *Host) SetFull(nodes []base.NodeID) {
+	if slices.Contains(nodes, h.Node) {
+		h.full.Store(&nodes)
+	} else {
+		h.full.Store(nil)
+	}
+}
+
+// dispensable reports whether this node is full, and a range has a majority without it: of nodes that are up, and of those that also have room.
+func (h *Host) dispensable(d base.Descriptor) (byLive, byRoomy bool) {
+	full := h.full.Load()
+	if full == nil || d.ID == base.MetaRange {
+		return false, false
+	}
+	var voters, live, roomy int
+	for _, m := range d.Replicas {
+		if m.Learner {
+			continue
+		}
+		voters++
+		if node := m.ID.Node(); node != h.Node && h.Network.Alive(node) {
+			if live++; !slices.Contains(*full, node) {
+				roomy++
+			}
+		}
+	}
+	return live > voters/2, roomy > voters/2
+}
+
+// sitsOut reports whether the range goes on taking writes that this node has no room for.
+func (g *group) sitsOut() bool {
+	_, byRoomy := g.host.dispensable(g.Descriptor())
+	return byRoomy
+}
+
+// declines reports whether an append is to be left until there is room. Once a range refuses writes, its full
+// replicas take what is not yet committed, since they are needed to close it, but none catches up.
+func (g *group) declines(m *raftpb.Message) bool {
+	byLive, byRoomy := g.host.dispensable(g.Descriptor())
+	return byRoomy || byLive && m.Commit >= m.Entries[len(m.Entries)-1].Index
+}
+
+// yieldRoom cuts from the log all that the store has durably. Followers that needed it get snapshots.
+func (w *logWriter) yieldRoom() {
+	h := w.host
+	if h.Damaged || w.yieldedAt != 0 && h.now()-w.yieldedAt < yieldRoomEvery {
+		return
+	}
+	w.yieldedAt = h.now()
+	before, durable := h.Log.Size(), h.durable()
+	if w.cut(func() error { return h.Log.Trim(0, durable.of) }) {
+		w.yieldedFrom.Store(max(before, w.yieldedFrom.Load()))
+		h.Logger.Warn("the disk is full: the log has given up its old entries", "bytes", before-h.Log.Size())
+	}
+}
+
+// durable returns the indexes from which the replicas would resume after a crash.
+func (h *Host) durable() indexes {
+	durable := indexes{}
+	view := h.Store.DurableView()
+	defer view.Close()
+	view.Scan(rangeKey(statemachine.StateSpace, 0), rangeKey(statemachine.StateSpace, math.MaxUint64), func(key, value []byte) bool {
+		id := base.RangeID(binary.BigEndian.Uint64(key[len(statemachine.StateSpace):]))
+		if string(key) == partKey(id, 0) {
+			if rec := decodeRecord(value); rec.id == h.Log.Group(id).Replica() {
+				durable[id] = rec.applied.Index
+			}
+		}
+		return true
+	})
+	return durable
+}
+
+// OwedBytes returns how much more of the disk the host needs even if it takes no more writes: for what
+// the store has yet to flush, and for what the log has given up, which is the room kept for the next time.
+func (h *Host) OwedBytes() int64 {
+	return h.Store.MemTableBytes() + max(h.writer.yieldedFrom.Load()-h.Log.Size(), 0)
+}
+
+// NoteRoom tells the host that its disk is not short.
+func (h *Host) NoteRoom() { h.writer.yieldedFrom.Store(0) }
