@@ -19,8 +19,11 @@ const commandTime = 5 * time.Second
 const timePerByte = time.Microsecond
 
 func newCommandCall(c *ranges.Command) call {
+	body, begins := statemachine.Encode(nil, c), c.Prepare != nil || c.OnePhase != nil
 	action := actCommand
 	switch {
+	case begins && len(body) >= bulkBytes:
+		action = actBulk
 	case c.Split != nil || c.Seal != 0:
 		action = actStructural
 	case c.MayPreview():
@@ -28,10 +31,9 @@ func newCommandCall(c *ranges.Command) call {
 	case c.Unhurried:
 		action = actUnhurried
 	}
-	body := statemachine.Encode(nil, c)
 	return call{
 		request: request{Action: action, Key: c.Key, Body: body},
-		timeout: commandTime + time.Duration(len(body))*timePerByte, timed: c.Prepare != nil || c.OnePhase != nil,
+		timeout: commandTime + time.Duration(len(body))*timePerByte, timed: begins,
 	}
 }
 

@@ -40,6 +40,13 @@ func (m *Map) Count(id base.TableID) int {
 	return len(m.ranges.Overlapping(base.TableSpan(id)))
 }
 
+// Len returns how many ranges all tables have.
+func (m *Map) Len() int {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return len(m.ranges)
+}
+
 // ObservedBy returns the ranges that name a node as their observer.
 func (m *Map) ObservedBy(node base.NodeID) (observed []base.Descriptor) {
 	m.mu.RLock()

@@ -22,6 +22,7 @@ const (
 	actMembers                  // the body is Members
 	actPreview                  // a command for [replica.Replica.Preview]
 	actUnhurried                // a command for [replica.Replica.ProposeUnhurried]
+	actBulk                     // a large command that begins a transaction, and may be refused for lack of room
 )
 
 type request struct {
@@ -40,6 +41,7 @@ const (
 	failed           // the body says why
 	inDoubt          // the leader cannot serve that row yet
 	tooLarge         // nothing was done, and no replica can do it; the body says why
+	swamped          // nothing was done, since the leader has no room for another actBulk
 )
 
 type response struct {

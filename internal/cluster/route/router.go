@@ -35,6 +35,7 @@ type Router struct {
 
 	reading   *semaphore.Weighted
 	forwarder forwarder
+	bulk      bulkRoom
 }
 
 // New returns a router.
@@ -175,6 +176,8 @@ func (c *call) outcome(resp response) (body []byte, final bool, err error) {
 		return resp.Body, true, nil
 	case resp.Status == inDoubt:
 		return nil, true, errInDoubt
+	case resp.Status == swamped:
+		return nil, true, txn.ErrSwamped
 	case resp.Status == tooLarge:
 		return nil, true, fmt.Errorf("%w: %w", txn.ErrNotApplied, base.Errorf(base.TooLarge, "%s", resp.Body))
 	case resp.Status == failed && !c.harmless:

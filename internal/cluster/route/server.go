@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
 	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
@@ -61,6 +62,8 @@ func (r *Router) serve(req *request, respond func(response)) {
 			resp.Status = elsewhere
 		case errors.Is(err, replica.ErrTooLarge):
 			resp = response{Status: tooLarge, Body: []byte(err.Error())}
+		case errors.Is(err, txn.ErrSwamped):
+			resp = response{Status: swamped}
 		case errors.Is(err, errInDoubt):
 			resp = response{Status: inDoubt}
 		case err != nil:
@@ -77,6 +80,8 @@ func (r *Router) serve(req *request, respond func(response)) {
 	case actCommand, actStructural:
 		rep.Requests.Add(writeCost)
 		rep.Propose(req.Body, req.Action == actStructural, done)
+	case actBulk:
+		r.serveBulk(rep, req.Body, done)
 	case actUnhurried:
 		rep.Requests.Add(writeCost)
 		rep.ProposeUnhurried(req.Body, done)

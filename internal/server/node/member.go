@@ -89,5 +89,5 @@ func openMachine(id base.RangeID, state []byte, s statemachine.Store) (statemach
 	if id == base.MetaRange {
 		return meta.Open(state, s)
 	}
-	return ranges.Open(state, s)
+	return ranges.OpenSharing(state, s, shareTable)
 }

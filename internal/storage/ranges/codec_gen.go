@@ -1527,8 +1527,8 @@ func (z Mode) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OnePhase) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -1550,6 +1550,7 @@ func (z *OnePhase) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Undated)
+	o = msgp.AppendInt64(o, z.Allowance)
 	return
 }
 
@@ -1627,6 +1628,14 @@ func (z *OnePhase) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Allowance, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Allowance")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1645,7 +1654,7 @@ func (z *OnePhase) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += z.Began.Msgsize() + msgp.BoolSize
+	s += z.Began.Msgsize() + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -1964,8 +1973,8 @@ func (z *Pin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -2001,6 +2010,8 @@ func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Receipt)
 	o = msgp.AppendDuration(o, z.Linger)
 	o = msgp.AppendBool(o, z.Undated)
+	o = msgp.AppendInt64(o, z.Allowance)
+	o = msgp.AppendBool(o, z.Wary)
 	return
 }
 
@@ -2128,6 +2139,22 @@ func (z *Prepare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Allowance, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Allowance")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Wary, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wary")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2146,7 +2173,7 @@ func (z *Prepare) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.DurationSize + msgp.BoolSize
+	s += z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -2377,8 +2404,8 @@ func (z *Prepared) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
@@ -2431,6 +2458,8 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.Clash.Mode))
+	o = msgp.AppendInt64(o, z.RowBytes)
+	o = msgp.AppendDuration(o, z.Stalled)
 	o, err = z.Previewed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Previewed")
@@ -2600,6 +2629,22 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RowBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Stalled, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stalled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		bts, err = z.Previewed.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Previewed")
@@ -2636,7 +2681,7 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Failure.Msgsize()
 	}
-	s += z.Section.Msgsize() + z.Veto.Msgsize() + 1 + z.Clash.Key.Msgsize() + msgp.Uint8Size + z.Previewed.Msgsize() + msgp.BoolSize
+	s += z.Section.Msgsize() + z.Veto.Msgsize() + 1 + z.Clash.Key.Msgsize() + msgp.Uint8Size + msgp.Int64Size + msgp.DurationSize + z.Previewed.Msgsize() + msgp.BoolSize
 	return
 }
 

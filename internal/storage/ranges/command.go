@@ -57,6 +57,8 @@ type OnePhase struct {
 	Writes  []Write   // in key order
 	Began   base.Time // zero in older logs, whose commands are never overdue
 	Undated bool      // see Decide
+	// Allowance is as in [Prepare].
+	Allowance int64
 }
 
 // Prepare locks some keys and checks their conditions. It must be sent at most once,
@@ -75,6 +77,10 @@ type Prepare struct {
 	// Linger is how much longer than usual its claims should last, since its coordinator will be slow to come back.
 	Linger  time.Duration
 	Undated bool // see Decide
+	// Allowance bounds the bytes of the stored rows that the writes replace. It is zero in older logs, which have no bound.
+	Allowance int64
+	// Wary says that it does not share a key with a holder that has stalled. Older logs do not say so.
+	Wary bool
 }
 
 // Decide settles an attempt at its anchor, which is the command's Key.
@@ -151,6 +157,7 @@ const (
 	Aborted         // the attempt is not prepared here, and will never commit from now on
 	Repeated        // the transaction was committed earlier, by the attempt in Txn
 	Refused         // the pin or split cannot be made now
+	Heavy           // the rows that it replaces come to more than its allowance
 )
 
 // Result answers a command.
@@ -167,6 +174,10 @@ type Result struct {
 	Section base.Extent // after Seal
 	Veto    base.Time   // after a stale Prepare: the next attempt must not begin before this
 	Clash   Clash       // after a Prepare that must wait or die
+	// RowBytes counts the stored rows that a Prepare has locked. With Heavy, it counts those that were read until the allowance was passed.
+	RowBytes int64
+	// Stalled is, after a Prepare that met a stalled holder, how long that has been undecided.
+	Stalled time.Duration
 
 	// After Prepare, these add to the floor what the log does not hold, so replicas may differ in them.
 	Previewed base.Timestamp // the commit must exceed this too

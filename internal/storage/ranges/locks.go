@@ -42,6 +42,18 @@ type Claim struct {
 // claimTime is longer than a coordinator's longest pause between tries.
 const claimTime = 200 * time.Millisecond
 
+// stallTime is how long a holder may stay undecided before it counts as stalled. A write that shared
+// its key could be committed, but would have no turn until that holder's anchor answered.
+const stallTime = time.Second
+
+// undecidedFor returns how long the oldest undecided holder of a key has had it, or zero if there is none.
+func (r *Range) undecidedFor(key base.Key) time.Duration {
+	if l := r.locks[key]; l != nil && len(l.undecided) > 0 {
+		return r.state.Now.Sub(l.undecided[0].txn.Since)
+	}
+	return 0
+}
+
 // current returns the newest version of a row.
 func (r *Range) current(key base.Key) Version {
 	if l := r.locks[key]; l != nil {

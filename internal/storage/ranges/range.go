@@ -22,7 +22,7 @@ import (
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
-//msgp:ignore Range Version Instant Report PinReport holdings Orphan receipt
+//msgp:ignore Range Version Instant Report PinReport holdings Orphan receipt Table
 
 // Range is the state machine. Only [Range.Latest] is safe for concurrent use.
 type Range struct {
@@ -30,6 +30,8 @@ type Range struct {
 	state State
 	table *schema.Table
 	store statemachine.Store
+	// shared keeps alive the table that this range may have in common with others.
+	shared *Table
 
 	prepared  map[TxnID]*Prepared
 	decisions map[TxnID]Decision
@@ -50,16 +52,34 @@ type Range struct {
 	save, saveBeforeScan bool
 }
 
+// Table is what all ranges of a table can have in common. It never changes.
+type Table struct {
+	definition schema.Definition // as the ranges' states have it
+	compiled   *schema.Table
+}
+
+// NewTable compiles a definition, which the caller must not change afterwards.
+func NewTable(definition schema.Definition) (*Table, error) {
+	compiled, err := schema.Compile(definition)
+	return &Table{definition, compiled}, err
+}
+
 // Open restores a range from what [Range.AppendState] or [Range.Layers] wrote.
 func Open(encoded []byte, store statemachine.Store) (*Range, error) {
+	return OpenSharing(encoded, store, NewTable)
+}
+
+// OpenSharing is [Open] for a caller that may have the range's table already.
+func OpenSharing(encoded []byte, store statemachine.Store, tableOf func(schema.Definition) (*Table, error)) (*Range, error) {
 	r := &Range{store: store}
 	var err error
 	if r.state, err = decodeState(encoded); err != nil {
 		return nil, fmt.Errorf("decode range state: %w", err)
 	}
-	if r.table, err = schema.Compile(r.state.Table); err != nil {
+	if r.shared, err = tableOf(r.state.Table); err != nil {
 		return nil, fmt.Errorf("range %d: %w", r.state.Descriptor.ID, err)
 	}
+	r.state.Table, r.table = r.shared.definition, r.shared.compiled
 	r.index(r.state)
 	r.inheritAll()
 	return r, nil

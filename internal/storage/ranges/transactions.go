@@ -39,6 +39,8 @@ func (r *Range) holdsAll(writes []Write) bool {
 	return r.span().Contains(writes[0].Key) && r.span().Contains(writes[len(writes)-1].Key)
 }
 
+func exceeds(rowBytes, allowance int64) bool { return allowance != 0 && rowBytes > allowance }
+
 func (r *Range) onePhase(anchor base.Key, c *OnePhase) Result {
 	if !r.holdsAll(c.Writes) {
 		return Result{Status: Moved}
@@ -58,8 +60,12 @@ func (r *Range) onePhase(anchor base.Key, c *OnePhase) Result {
 		}
 	}
 	olds, rows := make([]Version, len(c.Writes)), make([]schema.Row, len(c.Writes))
+	var rowBytes int64
 	for i := range c.Writes {
 		olds[i] = r.current(c.Writes[i].Key)
+		if rowBytes += int64(len(olds[i].Row)); exceeds(rowBytes, c.Allowance) {
+			return Result{Status: Heavy, RowBytes: rowBytes}
+		}
 		if c.TS <= r.floor(olds[i]) {
 			return Result{Status: Stale}
 		}
@@ -92,17 +98,21 @@ func (r *Range) prepare(c *Prepare) Result {
 	if refusal := r.contend(c); refusal.Status != OK {
 		return refusal
 	}
-	r.unclaim(c.Writes, c.Age)
 
 	var answer Result
 	olds := make([]Version, len(c.Writes))
 	for i := range c.Writes {
 		olds[i] = r.current(c.Writes[i].Key)
+		if answer.RowBytes += int64(len(olds[i].Row)); exceeds(answer.RowBytes, c.Allowance) {
+			return Result{Status: Heavy, RowBytes: answer.RowBytes} // it keeps its claims for its next try
+		}
 		if _, failure := r.evaluate(&c.Writes[i], olds[i]); failure != nil {
+			r.unclaim(c.Writes, c.Age)
 			return Result{Status: Failed, Failure: failure}
 		}
 		answer.TS = max(answer.TS, r.floor(olds[i]))
 	}
+	r.unclaim(c.Writes, c.Age)
 	r.state.Prepares++
 	txn := &Prepared{
 		Txn: c.Txn, Age: c.Age, Anchor: c.Anchor, Since: r.state.Now, Serial: r.state.Prepares, Writes: c.Writes,
@@ -128,8 +138,13 @@ func (r *Range) contend(c *Prepare) (worst Result) {
 		}
 	}
 	for i := range c.Writes {
-		if status, mode := r.clash(&c.Writes[i], c.Age); status > worst.Status {
-			worst = Result{Status: status, Clash: Clash{c.Writes[i].Key, mode}}
+		key := c.Writes[i].Key
+		status, mode := r.clash(&c.Writes[i], c.Age)
+		if age := r.undecidedFor(key); c.Wary && status == OK && age > stallTime+c.Linger {
+			return Result{Status: Die, Clash: Clash{key, mode}, Stalled: age}
+		}
+		if status > worst.Status {
+			worst = Result{Status: status, Clash: Clash{key, mode}}
 		}
 	}
 	if worst.Status == Wait {

@@ -95,6 +95,7 @@ func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 			if change, announce := r.applyEntry(&committed[i].Entries[j]); announce != nil {
 				changes, changed = append(changes, change), append(changed, announce)
 			}
+			r.saveIfHuge()
 		}
 	}
 	r.saveIfLarge()
@@ -125,6 +126,16 @@ func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 		r.host.steps.wake()
 	}
 	return rest
+}
+
+// hugeBufferBytes is as much as a buffer may gather between the saves that follow each batch of entries.
+const hugeBufferBytes = 4 << 20
+
+// saveIfHuge saves in the middle of a batch, since short entries can rewrite long rows. The caller holds r.mu.
+func (r *Replica) saveIfHuge() {
+	if r.buffer.Bytes() >= hugeBufferBytes {
+		r.saveIfLarge()
+	}
 }
 
 // cutBefore divides some batches before an entry of one of them. Raft must hear of the part of a batch that was

@@ -21,33 +21,18 @@ var origin = raftlog.Position{Index: 1, Term: 1}
 
 // load starts the replicas that the store holds.
 func (h *Host) load() error {
-	records := map[base.RangeID]record{}
-	view := h.Store.View()
-	view.Scan(rangeKey(statemachine.StateSpace, 0), rangeKey(statemachine.StateSpace, math.MaxUint64), func(key, value []byte) bool {
-		id := base.RangeID(binary.BigEndian.Uint64(key[len(statemachine.StateSpace):]))
-		if string(key) == releasedKey(id) {
-			return true // open reads it
-		}
-		if rec := records[id]; string(key) != partKey(id, 0) { // a later part, or the settled layer
-			rec.state = append(rec.state, value...)
-			records[id] = rec
-		} else {
-			records[id] = decodeRecord(bytes.Clone(value))
-		}
-		return true
-	})
-	view.Close()
-
+	stored := map[base.RangeID]bool{}
 	// All are registered before any runs, or a split could land among replicas that are not there yet.
-	for id, rec := range records {
+	for id, rec := range h.records {
 		if !h.logReaches(id, rec) {
 			return fmt.Errorf("%w: the store of range %d is older than the start of its log", raftlog.ErrCorrupt, id)
 		}
 		h.add(id, rec)
+		stored[id] = true
 	}
 	for _, id := range h.Log.Groups() {
 		// A crash in the middle of Remove leaves a log that nothing would ever cut.
-		if _, stored := records[id]; !stored && h.wasRemoved(id, h.Log.Group(id).Replica()) {
+		if !stored[id] && h.wasRemoved(id, h.Log.Group(id).Replica()) {
 			h.dropLog(id, h.Log.Group(id).Replica())
 		}
 	}
@@ -55,6 +40,32 @@ func (h *Host) load() error {
 		r.start(0)
 	}
 	return nil
+}
+
+// records yields the stored replicas one at a time. Each has its table's definition, so together they may not fit in memory.
+func (h *Host) records(yield func(base.RangeID, record) bool) {
+	view := h.Store.View()
+	defer view.Close()
+	var id base.RangeID
+	var rec *record
+	view.Scan(rangeKey(statemachine.StateSpace, 0), rangeKey(statemachine.StateSpace, math.MaxUint64), func(key, value []byte) bool {
+		next := base.RangeID(binary.BigEndian.Uint64(key[len(statemachine.StateSpace):]))
+		switch string(key) {
+		case releasedKey(next): // open reads it
+		case partKey(next, 0):
+			if rec != nil && !yield(id, *rec) {
+				rec = nil
+				return false
+			}
+			id, rec = next, new(decodeRecord(bytes.Clone(value)))
+		default: // a later part, or the settled layer
+			rec.state = append(rec.state, value...)
+		}
+		return true
+	})
+	if rec != nil {
+		yield(id, *rec)
+	}
 }
 
 // wasRemoved reports whether this node has removed a replica, or a later one of its range.

@@ -41,6 +41,8 @@ type attempt struct {
 	fresh   bool            // they require a timestamp that is issued after their answers
 	failure *base.Error     // a condition that does not hold
 	earlier *ranges.Result  // a receipt for another attempt's commit
+
+	rowBytes int64 // of the stored rows that it has locked
 }
 
 // since returns the time that has passed, and allows for the cluster's clock having been set back.
@@ -64,19 +66,31 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 	var waited time.Duration
 	for pause := time.Millisecond; len(batches) > 0; pause = min(2*pause, maxBackoff) {
 		commands := make([]ranges.Command, len(batches))
+		pendingWrites := 0
+		for _, batch := range batches {
+			pendingWrites += len(batch)
+		}
 		for i, batch := range batches {
 			commands[i] = ranges.Command{Key: batch[0].Key, Prepare: &ranges.Prepare{
 				Txn: a.id, Age: a.age, Anchor: a.anchor, Writes: batch, Above: a.above, Receipt: a.receiptIn(batch),
 				Linger: min(lingerRounds*a.round, longestLinger), Undated: a.undated,
+				Allowance: a.shareOf(batch, pendingWrites), Wary: true,
 			}}
 		}
 		var again [][]ranges.Write
 		var obstacle error
+		var swamped int
+		var wanting int64 // at least, for the batches that passed their shares
 		began := a.cluster.Now()
 		replies := a.cluster.Send(ctx, patience, commands...)
 		a.round = a.since(began)
 		for i, reply := range replies {
 			switch {
+			case errors.Is(reply.Err, ErrSwamped):
+				// The attempt's other batches may be what filled the leader's room.
+				if again, swamped = append(again, batches[i]), swamped+1; swamped == len(batches) {
+					obstacle = reply.Err
+				}
 			case reply.Err != nil:
 				if !errors.Is(reply.Err, ErrNotApplied) {
 					a.unsure = append(a.unsure, boundsOf(batches[i]))
@@ -84,7 +98,9 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 				a.troubled, obstacle = batches[i][0].Key, reply.Err
 			case reply.Status == ranges.OK:
 				a.locked, a.floor = append(a.locked, boundsOf(batches[i])), max(a.floor, reply.TS, reply.Previewed)
-				a.fresh = a.fresh || reply.Inherited
+				a.fresh, a.rowBytes = a.fresh || reply.Inherited, a.rowBytes+reply.RowBytes
+			case reply.Status == ranges.Heavy:
+				again, wanting = append(again, batches[i]), wanting+reply.RowBytes
 			case reply.Status == ranges.Failed:
 				a.failure, obstacle = reply.Failure, reply.Failure
 			case reply.Status == ranges.Repeated:
@@ -94,9 +110,13 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 				obstacle = errGivenUp
 			case reply.Status == ranges.Die || waited > maxWait || a.hasWaitedEnough(true):
 				a.troubled, a.clash, obstacle = reply.Clash.Key, reply.Clash, errContended
+				a.stalled = max(a.stalled, reply.Stalled)
 			default:
 				again = append(again, byRange(a.cluster, batches[i])...)
 			}
+		}
+		if obstacle == nil && wanting > 0 && a.rowBytes+wanting > a.allowance {
+			return a.outgrown(a.rowBytes + wanting)
 		}
 		if batches = again; obstacle != nil || len(batches) == 0 {
 			return obstacle

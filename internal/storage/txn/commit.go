@@ -29,6 +29,7 @@ type transaction struct {
 	expires  base.Time
 	undated  bool
 	check    func(base.TableID) error
+	makeRoom func(int64) error
 	// receipts are the keys under which its other tables keep its outcome. There are none without a repeat.
 	receipts []base.Key
 
@@ -41,12 +42,17 @@ type transaction struct {
 	place    *place        // in the line for a key
 	round    time.Duration // how long ranges have lately taken to answer it
 	obstacle error         // why the last attempt failed
+	stalled  time.Duration // see [ranges.Result], for the last attempt
+
+	allowance int64 // see [ranges.Prepare], for all ranges together
+	needed    int64 // at least, as the last attempt that passed its allowance found
 }
 
 var (
 	errRetry     = errors.New("the attempt did not commit")
 	errContended = errors.New("other transactions kept its rows locked")
 	errCrowded   = errors.New("more transactions are waiting for its rows than can have them soon")
+	errStalled   = errors.New("one of its rows is held by a transaction whose outcome is not known yet")
 	errExpired   = errors.New("it took too long to arrive, and may be a late copy")
 	errGivenUp   = errors.New("a range gave up waiting for it")
 )
@@ -59,16 +65,25 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	}
 	t := &transaction{
 		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted, began: c.cluster.Now(), lockWait: req.LockWait,
-		expires: req.Expires, undated: req.Undated, check: req.Check,
+		expires: req.Expires, undated: req.Undated, check: req.Check, makeRoom: req.MakeRoom, allowance: firstAllowance(writes),
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
 	if t.repeat != "" {
 		t.receipts = receiptKeys(writes, t.anchor)
 	}
 	defer t.leaveLine()
-	if len(byRange(c.cluster, writes)) == 1 {
+	for len(byRange(c.cluster, writes)) == 1 {
 		if ts, err := t.onePhase(ctx); !errors.Is(err, errRetry) {
 			return ts, err
+		}
+		if errors.Is(t.obstacle, ErrSwamped) {
+			return 0, t.giveUp()
+		}
+		if !errors.Is(t.obstacle, errHeavy) || t.allowance == MaxRowBytes { // two-phase commit records the refusal
+			break
+		}
+		if err := t.widen(); err != nil {
+			return 0, err
 		}
 	}
 	for backoff := time.Millisecond; !t.doubt || t.repeat != ""; backoff = min(2*backoff, maxBackoff) {
@@ -78,7 +93,12 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		if purged, is := errors.AsType[*PurgedError](t.obstacle); is {
 			return 0, t.lostTable(req.Ops, purged.Table)
 		}
-		if errors.Is(t.obstacle, errExpired) || !t.awaitTurn(ctx, backoff/2+time.Duration(c.cluster.Random()%uint64(backoff/2))) {
+		if errors.Is(t.obstacle, errHeavy) {
+			if err := t.widen(); err != nil {
+				return 0, err
+			}
+		}
+		if errors.Is(t.obstacle, errExpired) || errors.Is(t.obstacle, ErrSwamped) || !t.awaitTurn(ctx, backoff/2+time.Duration(c.cluster.Random()%uint64(backoff/2))) {
 			break
 		}
 	}
@@ -98,7 +118,7 @@ func (t *transaction) giveUp() error {
 	switch {
 	case t.doubt:
 		return base.Errorf(base.OutcomeUnknown, "the transaction may have committed: %v", t.obstacle)
-	case errors.Is(t.obstacle, errCrowded):
+	case errors.Is(t.obstacle, errCrowded), errors.Is(t.obstacle, errStalled), errors.Is(t.obstacle, ErrSwamped):
 		return base.Errorf(base.Busy, "the transaction was not committed: %v", t.obstacle)
 	case errors.Is(t.obstacle, errContended), errors.Is(t.obstacle, errExpired):
 		return base.Errorf(base.Conflict, "the transaction was not committed: %v", t.obstacle)
@@ -114,13 +134,19 @@ func (t *transaction) refusal() error {
 			continue
 		}
 		if err := t.check(table); err != nil {
-			if t.obstacle = err; t.doubt {
-				return t.giveUp()
-			}
-			return err
+			return t.refuse(err)
 		}
 	}
 	return nil
+}
+
+// refuse returns the answer for a transaction that its node will not go on with, or nil if there is no reason.
+func (t *transaction) refuse(reason error) error {
+	if reason == nil || !t.doubt {
+		return reason
+	}
+	t.obstacle = reason
+	return t.giveUp()
 }
 
 // retry notes why an attempt failed.
@@ -145,7 +171,9 @@ func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
 		return 0, err
 	}
 	reply := t.cluster.Send(ctx, fullPatience, ranges.Command{
-		Key: t.anchor, OnePhase: &ranges.OnePhase{TS: ts, Age: t.age, Repeat: t.repeat, Writes: t.writes, Began: began, Undated: t.undated},
+		Key: t.anchor, OnePhase: &ranges.OnePhase{
+			TS: ts, Age: t.age, Repeat: t.repeat, Writes: t.writes, Began: began, Undated: t.undated, Allowance: t.allowance,
+		},
 	})[0]
 	switch {
 	case reply.Err != nil:
@@ -157,6 +185,9 @@ func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
 		return 0, reply.Failure
 	case reply.Status == ranges.Repeated:
 		return t.earlierOutcome(ctx, reply.Result)
+	case reply.Status == ranges.Heavy:
+		t.needed = reply.RowBytes
+		return t.retry(errHeavy)
 	}
 	return t.retry(errContended)
 }

@@ -12,6 +12,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,9 @@ import (
 // ErrNotApplied means that a command certainly has not been applied, and never will be.
 // After any other error it may have been, or may yet be.
 var ErrNotApplied = errors.New("no leader took the command")
+
+// ErrSwamped is the [ErrNotApplied] of a large command for whose bytes its leader has no room.
+var ErrSwamped = fmt.Errorf("%w: its node has too many large transactions in progress", ErrNotApplied)
 
 // PurgedError is the [ErrNotApplied] of a command for a deleted table whose ranges are gone. No later try can succeed.
 type PurgedError struct{ Table base.TableID }
