@@ -16,6 +16,10 @@ import (
 const (
 	sniffTimeout  = 10 * time.Second
 	acceptBackoff = 50 * time.Millisecond
+	// The HTTP server cannot count a connection until it is handed over. So only sniffSlots connections get sniffTimeout
+	// for their first byte. As many again get hurriedSniff, and any others wait to be accepted.
+	sniffSlots   = 64
+	hurriedSniff = 50 * time.Millisecond
 )
 
 // Listen takes the peers' connections from l, and returns a listener that yields all the others.
@@ -34,11 +38,21 @@ func (t *Transport) Listen(l net.Listener) (public net.Listener) {
 	})
 	t.workers.Go(func() {
 		defer users.Close()
+		patient, hurried := make(chan struct{}, sniffSlots), make(chan struct{}, sniffSlots)
 		for {
 			raw, err := l.Accept()
 			switch {
 			case err == nil:
-				t.workers.Go(func() { t.route(raw, users) })
+				slots, timeout := takeSniffSlot(patient, hurried)
+				t.workers.Go(func() {
+					first, err := t.sniff(raw, timeout)
+					<-slots
+					if err != nil {
+						raw.Close()
+						return
+					}
+					t.route(raw, first, users)
+				})
 			case errors.Is(err, net.ErrClosed) || !t.sleep(acceptBackoff, nil):
 				return
 			default: // out of file descriptors, most likely
@@ -49,25 +63,32 @@ func (t *Transport) Listen(l net.Listener) (public net.Listener) {
 	return users
 }
 
-// route tells by a connection's first byte whether it is a peer's or a user's.
-func (t *Transport) route(raw net.Conn, users *handoff) {
-	first, err := t.sniff(raw)
-	switch {
-	case err != nil:
-		raw.Close()
-	case len(first) == 0 || first[0] != magic[0]:
-		users.give(&sniffedConn{Conn: rawconn.Wrap(raw), unread: first})
+// takeSniffSlot returns where it has taken a slot, and the time that goes with it.
+func takeSniffSlot(patient, hurried chan struct{}) (chan struct{}, time.Duration) {
+	select {
+	case patient <- struct{}{}:
+		return patient, sniffTimeout
 	default:
+		hurried <- struct{}{}
+		return hurried, hurriedSniff
+	}
+}
+
+// route tells by a connection's first byte whether it is a peer's or a user's.
+func (t *Transport) route(raw net.Conn, first []byte, users *handoff) {
+	if len(first) == 0 || first[0] != magic[0] {
+		users.give(&sniffedConn{Conn: rawconn.Wrap(raw), unread: first})
+	} else {
 		t.acceptPeer(raw, first)
 	}
 }
 
 // sniff reads one byte. Peers speak at once, so a connection that stays quiet is a user's, perhaps
 // parked in a pool: sniff returns no byte for it, and leaves it to the HTTP server's timeouts.
-func (t *Transport) sniff(raw net.Conn) ([]byte, error) {
+func (t *Transport) sniff(raw net.Conn, timeout time.Duration) ([]byte, error) {
 	stop := context.AfterFunc(t.ctx, func() { raw.Close() })
 	defer stop()
-	if err := raw.SetReadDeadline(time.Now().Add(sniffTimeout)); err != nil {
+	if err := raw.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 		return nil, err
 	}
 	first := make([]byte, 1)

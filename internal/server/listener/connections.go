@@ -31,7 +31,7 @@ type connections struct {
 type Conn struct {
 	net.Conn
 	idleSince atomic.Int64 // zero while it is working
-	known     atomic.Bool  // it has shown a key or a signature
+	known     atomic.Bool  // its present request has shown a key or a signature
 	charge    int          // for what it sent before that; guarded by all.mu
 	all       *connections
 }
@@ -71,12 +71,17 @@ func (cs *connections) admit(ctx context.Context, conn net.Conn) context.Context
 	return context.WithValue(ctx, connectionKey{}, c)
 }
 
-// forgetClosed is an [http.Server.ConnState].
-func (cs *connections) forgetClosed(conn net.Conn, state http.ConnState) {
+// track is an [http.Server.ConnState].
+func (cs *connections) track(conn net.Conn, state http.ConnState) {
+	if state != http.StateClosed && state != http.StateIdle {
+		return
+	}
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
 	if state == http.StateClosed {
-		cs.mu.Lock()
-		defer cs.mu.Unlock()
 		cs.forget(conn)
+	} else if c := cs.open[conn]; c != nil {
+		c.known.Store(false) // its next header may be as costly as a stranger's
 	}
 }
 

@@ -18,9 +18,9 @@ func TestClosedConnectionsAreForgotten(t *testing.T) {
 	defer other.Close()
 	conns.admit(t.Context(), conn)
 	conns.open[conn].received(100)
-	conns.forgetClosed(conn, http.StateIdle)
+	conns.track(conn, http.StateIdle)
 	must.Equal(t, "connections and their bytes while one is open", []int{len(conns.open), conns.unauthenticatedBytes}, []int{1, 100})
-	conns.forgetClosed(conn, http.StateClosed)
+	conns.track(conn, http.StateClosed)
 	must.Equal(t, "connections and their bytes once it has closed", []int{len(conns.open), conns.unauthenticatedBytes}, []int{0, 0})
 }
 

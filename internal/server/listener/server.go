@@ -1,9 +1,10 @@
 // Package listener runs a node's HTTP server. It bounds the number of connections, the time that a slow client
-// may hold one, and the memory that clients without a key may take. It knows nothing of routes.
+// may hold one, and the memory that unfinished headers may take. It knows nothing of routes.
 package listener
 
 import (
 	"context"
+	"fmt"
 	stdlog "log"
 	"log/slog"
 	"net/http"
@@ -19,6 +20,24 @@ const maxConnections = 16384
 // maxHeaderBytes has room for the longest key. A URL with a 2 KiB key takes 6 KiB if that is a string, and over 12 KiB if it is 256 timestamps.
 const maxHeaderBytes = 16 << 10
 
+// maxHeaderLines is more than proxies let through. A request keeps its header until it ends, at over 100 bytes a line.
+const maxHeaderLines = 200
+
+func refuseManyLines(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		lines := 0
+		for _, values := range r.Header {
+			lines += len(values)
+		}
+		if lines <= maxHeaderLines {
+			next.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Connection", "close")
+		http.Error(w, fmt.Sprintf("431 the request has more than %d header lines", maxHeaderLines), http.StatusRequestHeaderFieldsTooLarge)
+	})
+}
+
 // NewServer returns a server that keeps at most maxOpen connections open, and gives up on slow clients.
 // The handler tells it which connections are in use, through [ConnOf].
 func NewServer(h http.Handler, log *slog.Logger, maxOpen int, scale memory.Scale) *http.Server {
@@ -27,7 +46,7 @@ func NewServer(h http.Handler, log *slog.Logger, maxOpen int, scale memory.Scale
 	protocols.SetHTTP1(true)
 	conns := newConnections(maxOpen, scale)
 	return &http.Server{
-		Handler:           h,
+		Handler:           refuseManyLines(h),
 		Protocols:         &protocols,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: 10 * time.Second,
@@ -36,7 +55,7 @@ func NewServer(h http.Handler, log *slog.Logger, maxOpen int, scale memory.Scale
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          stdlog.New(serverLog{log}, "", 0),
 		ConnContext:       conns.admit,
-		ConnState:         conns.forgetClosed,
+		ConnState:         conns.track,
 	}
 }
 

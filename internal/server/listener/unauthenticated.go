@@ -1,6 +1,6 @@
 package listener
 
-// An unauthenticated connection is one that has yet to show a key or a signature. net/http limits a header's bytes
+// An unauthenticated connection is one whose present request has yet to show a key or a signature. net/http limits a header's bytes
 // but not its lines, and short lines take up to thirty times their size in memory until the header ends.
 // So such connections share a budget for what they have sent. Past it, the oldest are closed.
 const (
@@ -28,7 +28,7 @@ func (c *Conn) received(bytes int) {
 	}
 }
 
-// MarkAuthenticated notes that a connection has shown a key or a signature.
+// MarkAuthenticated notes that a connection's present request has shown a key or a signature.
 func (c *Conn) MarkAuthenticated() {
 	if !c.known.Swap(true) {
 		c.all.mu.Lock()
