@@ -166,6 +166,9 @@ func (t *Table) addKeyColumn(name string) error {
 // Definition returns a copy of the table's definition, in which every decimal has its scale set.
 func (t *Table) Definition() Definition { return t.def.clone() }
 
+// Width returns the number of columns.
+func (t *Table) Width() int { return len(t.columns) }
+
 // Column returns the position of the named column.
 func (t *Table) Column(name string) (index int, ok bool) {
 	index, ok = t.byName[name]

@@ -45,7 +45,7 @@ type flood struct {
 }
 
 func TestANodeKeepsToTheLeastMemoryLimitInAFlood(t *testing.T) {
-	flood{clients: 48, act: (*deluge).writeLarge, limit: memory.LeastLimit}.run(t, func(d *deluge) {
+	flood{clients: 128, act: (*deluge).writeLarge, limit: memory.LeastLimit}.run(t, func(d *deluge) {
 		await(t, "commits and a refusal", func() bool { return d.answered(200) >= 8 && d.answered(429) > 0 })
 	})
 }

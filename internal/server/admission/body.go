@@ -2,6 +2,8 @@ package admission
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -18,44 +20,144 @@ const (
 	MaxLongBodyBytes = 96 << 20
 	// leastLongBodyBytes is two of the longest, so that one slow upload does not stop all others.
 	leastLongBodyBytes = 32 << 20
+	// Long bodies of up to modestBody also have maxModestBytes to themselves, so that they need not wait for the longest.
+	modestBody, maxModestBytes = 2 << 20, 32 << 20
+
+	// A body that has its room lags if lagTime passes in which it brings less than leastStep, or less than one
+	// of steps equal parts. At that pace it could not arrive in the minute that a request has.
+	lagTime          = 1500 * time.Millisecond
+	leastStep, steps = 32 << 10, 40
+	// lookEvery is how often the room of lagging bodies is taken back, while other bodies wait.
+	lookEvery = 100 * time.Millisecond
 )
 
-// ErrTooManyBytes refuses a request for which there is no memory.
-var ErrTooManyBytes = base.Errorf(base.Busy, "this node has too many bytes of requests in progress")
+var (
+	// ErrTooManyBytes refuses a request for which there is no memory.
+	ErrTooManyBytes = base.Errorf(base.Busy, "this node has too many bytes of requests in progress")
+	errLagged       = base.Errorf(base.Busy, "the request's body was arriving too slowly, and other requests needed its room")
+)
 
 // Bodies is the memory that all requests' bodies share.
 type Bodies struct {
-	short *Quota
-	long  *semaphore.Weighted
+	short        *Quota
+	modest, long *semaphore.Weighted
+
+	mu       sync.Mutex
+	arriving map[*upload]struct{}
+	waiting  int  // bodies, for room
+	looking  bool // a look for lagging bodies is due
+}
+
+// upload is a long body that has its room. It is guarded by the mu of its Bodies.
+type upload struct {
+	interrupt func()
+	stepped   time.Time // when it last brought a step
+	step      int64
+	next      int64 // the size that completes the next step
+	lagged    bool
 }
 
 // NewBodies charges short bodies to a quota that the caller may use for other things too.
-func NewBodies(short *Quota, scale memory.Scale) Bodies {
-	return Bodies{short, semaphore.NewWeighted(max(scale.Bytes(MaxLongBodyBytes), leastLongBodyBytes))}
+func NewBodies(short *Quota, scale memory.Scale) *Bodies {
+	return &Bodies{
+		short: short, modest: semaphore.NewWeighted(scale.Bytes(maxModestBytes)),
+		long: semaphore.NewWeighted(max(scale.Bytes(MaxLongBodyBytes), leastLongBodyBytes)), arriving: map[*upload]struct{}{},
+	}
 }
 
 // Room returns an empty room for one body. The caller must free it.
-func (b Bodies) Room() BodyRoom { return BodyRoom{all: b} }
+func (b *Bodies) Room() BodyRoom { return BodyRoom{all: b} }
+
+// takeLong returns where it has taken room for a long body, or nil if there was none in time.
+func (b *Bodies) takeLong(ctx context.Context, bytes int64) *semaphore.Weighted {
+	if bytes <= modestBody && b.modest.TryAcquire(bytes) {
+		return b.modest
+	}
+	b.countWaiting(1)
+	defer b.countWaiting(-1)
+	if acquire(ctx, b.long, bytes) {
+		return b.long
+	}
+	return nil
+}
+
+func (b *Bodies) countWaiting(more int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.waiting += more; b.waiting > 0 && !b.looking {
+		b.looking = true
+		time.AfterFunc(lookEvery, b.breakOffLagging)
+	}
+}
+
+// breakOffLagging runs for as long as any body waits for room.
+func (b *Bodies) breakOffLagging() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.looking = b.waiting > 0; !b.looking {
+		return
+	}
+	for u := range b.arriving {
+		if time.Since(u.stepped) > lagTime {
+			delete(b.arriving, u)
+			u.lagged = true
+			u.interrupt()
+		}
+	}
+	time.AfterFunc(lookEvery, b.breakOffLagging)
+}
 
 // BodyRoom is the memory that one request's body is charged with.
 type BodyRoom struct {
-	all         Bodies
+	all         *Bodies
 	short, long int64
+	from        *semaphore.Weighted // where long was taken
+	upload      *upload
 }
 
 // Grow makes room for size bytes of a body that may come to whole, and reports whether there was any.
-func (r *BodyRoom) Grow(ctx context.Context, size, whole int64) bool {
+// interrupt must make the reading of the body fail, and must not block. It is called if the body lags while others wait.
+func (r *BodyRoom) Grow(ctx context.Context, size, whole int64, interrupt func()) bool {
 	switch {
 	case r.long > 0:
-	case size <= ShortBody && r.all.short.Take(size-r.short):
+		return true
+	case size <= ShortBody:
+		if !r.all.short.Take(size - r.short) {
+			return false
+		}
 		r.short = size
-	case size > ShortBody && acquire(ctx, r.all.long, whole):
-		r.Free()
-		r.long = whole
-	default:
+		return true
+	}
+	from := r.all.takeLong(ctx, whole)
+	if from == nil {
 		return false
 	}
+	r.Free()
+	r.long, r.from = whole, from
+	r.upload = &upload{interrupt: interrupt, stepped: time.Now(), step: max(leastStep, whole/steps)}
+	r.all.mu.Lock()
+	defer r.all.mu.Unlock()
+	r.all.arriving[r.upload] = struct{}{}
 	return true
+}
+
+// Received notes how much of the body has come, and whether any more will. It fails if the body has been broken off.
+func (r *BodyRoom) Received(size int64, ended bool) error {
+	u := r.upload
+	if u == nil {
+		return nil
+	}
+	r.all.mu.Lock()
+	defer r.all.mu.Unlock()
+	switch {
+	case u.lagged:
+		return errLagged
+	case ended:
+		delete(r.all.arriving, u)
+	case size >= u.next:
+		u.stepped, u.next = time.Now(), size+u.step
+	}
+	return nil
 }
 
 // Free gives the memory back.
@@ -64,7 +166,8 @@ func (r *BodyRoom) Free() {
 		r.all.short.Give(r.short)
 	}
 	if r.long > 0 {
-		r.all.long.Release(r.long)
+		_ = r.Received(0, true) // whether it lagged no longer matters
+		r.from.Release(r.long)
 	}
-	r.short, r.long = 0, 0
+	*r = BodyRoom{all: r.all}
 }

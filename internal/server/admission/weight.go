@@ -39,7 +39,10 @@ func Weigh(body []byte) int64 {
 	return int64(len(body) + opWeight*min(bytes.Count(body, []byte("{"))/2, input.MaxOps))
 }
 
-// Gate admits work up to a total weight. A node has one for transactions and one for reads.
+// Light reports whether work of some weight passes every gate without counting.
+func Light(weight int64) bool { return weight < lightWeight }
+
+// Gate admits work up to a total weight.
 type Gate struct {
 	room *semaphore.Weighted
 	size int64
@@ -55,10 +58,16 @@ func NewGate(scale memory.Scale) Gate {
 // Work that is heavier than the whole room runs alone.
 func (g Gate) Enter(ctx context.Context, weight int64) (leave func(), _ error) {
 	switch weight = min(weight, g.size); {
-	case weight < lightWeight:
+	case Light(weight):
 		return func() {}, nil
 	case acquire(ctx, g.room, weight):
 		return func() { g.room.Release(weight) }, nil
 	}
 	return nil, errTooMuchWeight
+}
+
+// TryEnter is [Gate.Enter] that does not wait.
+func (g Gate) TryEnter(weight int64) (leave func(), ok bool) {
+	weight = min(weight, g.size)
+	return func() { g.room.Release(weight) }, g.room.TryAcquire(weight)
 }

@@ -24,6 +24,7 @@ type fakeCluster struct {
 	last    any        // an argument of the last Commit, CreateTable, CreateExport, SplitTable or RemoveNode
 
 	hold func(context.Context) // if set, Commit, Read and Refresh call it
+	down base.TableID          // its ranges are stranded
 }
 
 func (f *fakeCluster) set(change func()) {
@@ -64,12 +65,19 @@ func (f *fakeCluster) Refresh(ctx context.Context) (*meta.View, error) {
 
 func (f *fakeCluster) Ranges(base.TableID) []meta.Range { return f.data.Ranges() }
 
+func (f *fakeCluster) RangeCount(base.TableID) int { return len(f.data.Ranges()) }
+
 func (f *fakeCluster) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
 	row, version, leader := f.find(key)
 	if leader != f.Self() {
 		f.pause(ctx)
 	}
 	return row, version, leader, nil
+}
+
+func (f *fakeCluster) Stranded(key base.Key) (stranded bool) {
+	f.set(func() { stranded = key.Table() == f.down })
+	return stranded
 }
 
 func (f *fakeCluster) pause(ctx context.Context) {

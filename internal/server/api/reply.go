@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/server/signing"
 )
 
@@ -127,31 +126,6 @@ func (c *call) replyDone(err error) error {
 		c.w.WriteHeader(http.StatusNoContent)
 	}
 	return err
-}
-
-// A list of up to shortListBytes takes a third of a millisecond at 200 Mbit/s, so it need not wait for the governor.
-const shortListBytes = 8 << 10
-
-// replyList answers {"name": [...]}.
-func replyList[T any](s *server, c *call, name string, items []T) error {
-	if items == nil {
-		items = []T{}
-	}
-	body, err := encode(map[string][]T{name: items})
-	if err != nil {
-		return err
-	}
-	c.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	if len(body) <= shortListBytes {
-		c.replyEncoded(http.StatusOK, body)
-		return nil
-	}
-	c.w.Header()["Content-Type"] = jsonType
-	_ = s.Governor.Send(c.ctx(), export.PartyOf(c.key), int64(len(body)), func(from, to int64) error {
-		_, err := c.w.Write(body[from:to])
-		return err
-	}) // it fails only if the client has gone
-	return nil
 }
 
 func createdOrOK(created bool) int {

@@ -3,10 +3,12 @@ package api
 import (
 	"bytes"
 	"io"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/go-json-experiment/json"
@@ -44,7 +46,12 @@ func (s *server) withBody(c *call, limit int, use func(body []byte) error) error
 	body := small[:0]
 	for {
 		n, err := c.r.Body.Read(body[len(body):cap(body)])
-		switch body = body[:len(body)+n]; {
+		body = body[:len(body)+n]
+		if err := room.Received(int64(len(body)), err != nil); err != nil {
+			c.w.Header().Set("Connection", "close") // its reads have been made to fail
+			return err
+		}
+		switch {
 		case len(body) > limit:
 			drain(c)
 			return bodyTooLarge(limit)
@@ -57,7 +64,7 @@ func (s *server) withBody(c *call, limit int, use func(body []byte) error) error
 			return base.Errorf(base.BadRequest, "the request's body did not arrive whole: %v", err)
 		case len(body) == cap(body):
 			size := min(4*int64(len(body)), whole)
-			if !room.Grow(c.ctx(), size, whole) {
+			if !room.Grow(c.ctx(), size, whole, c.interruptBody) {
 				drain(c)
 				return admission.ErrTooManyBytes
 			}
@@ -65,6 +72,9 @@ func (s *server) withBody(c *call, limit int, use func(body []byte) error) error
 		}
 	}
 }
+
+// interruptBody makes the reading of a request's body fail. A stream's calls have theirs already.
+func (c *call) interruptBody() { _ = http.NewResponseController(c.w).SetReadDeadline(time.Unix(1, 0)) }
 
 // drain reads and discards a refused body, up to a limit, because many clients read no answer until they have sent the whole request.
 func drain(c *call) {
@@ -85,6 +95,9 @@ func (s *server) decode(c *call, into any) error {
 		limit = maxPartnerBodyBytes
 	}
 	return s.withBody(c, limit, func(body []byte) error {
+		if err := input.CheckDepth(body); err != nil {
+			return err
+		}
 		if err := json.Unmarshal(body, into, json.RejectUnknownMembers(true)); err != nil {
 			return input.BadJSON(err)
 		}

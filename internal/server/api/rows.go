@@ -41,15 +41,16 @@ func (s *server) readRow(c *call) error {
 		if row == nil {
 			return errNoRow
 		}
-		if size := int64(len(row)); size > smallBytes { // the row stays in memory while a slow client reads it
+		small := smallBuffers.Get().(*[smallBytes]byte)
+		defer smallBuffers.Put(small)
+		b := t.Schema.AppendLine(append(small[:0], `{"row":`...), base.NDJSON, row)
+		// The answer stays in memory while a slow client reads it. With nulls, it is far longer than the stored row.
+		if size := int64(cap(b)); size > smallBytes {
 			if !s.bodyBytes.Take(size) {
 				return admission.ErrTooManyBytes
 			}
 			defer s.bodyBytes.Give(size)
 		}
-		small := smallBuffers.Get().(*[smallBytes]byte)
-		defer smallBuffers.Put(small)
-		b := t.Schema.AppendLine(append(small[:0], `{"row":`...), base.NDJSON, row)
 		c.replyWithTimestamp(append(b[:len(b)-1], `,"version":`...), version)
 		return nil
 	})
@@ -59,21 +60,25 @@ var errNoRow = base.Errorf(base.RowNotFound, "there is no row with that key")
 
 func (s *server) commit(c *call) error {
 	return s.withBody(c, maxTxnBytes, func(body []byte) error {
-		leave, err := s.writing.Enter(c.ctx(), admission.Weigh(body))
-		if err != nil {
+		room := txnRoom{server: s, weight: admission.Weigh(body)}
+		if err := room.enter(c.ctx()); err != nil {
 			return err
 		}
-		defer leave()
+		defer room.leave()
 		return s.onCurrentTables(c, func() error {
 			ops, err := input.ParseOps(body, func(name string) (*meta.OpenTable, error) { return s.table(c, name) })
+			if err == nil {
+				err = room.stepAsideIfStranded(ops)
+			}
 			if err != nil {
 				return err
 			}
 			key := c.key
 			ts, err := s.Cluster.Commit(c.ctx(), txn.Request{
 				Ops: ops, Repeat: c.change.repeat(key, body), Expires: c.change.sent.Add(base.RequestLifetime), Undated: c.change.undated,
-				Wanted: func() bool { return !s.revoked(key) },
-				Check:  func(table base.TableID) error { return s.stillHas(c, table) },
+				Wanted:   func() bool { return !s.revoked(key) },
+				Check:    func(table base.TableID) error { return s.stillHas(c, table) },
+				MakeRoom: func(rowBytes int64) error { return room.holdRows(c.ctx(), ops, rowBytes) },
 			})
 			if err != nil {
 				return err
@@ -93,7 +98,7 @@ func (c *call) replyWithTimestamp(object []byte, ts base.Timestamp) {
 // fetchRow reads a row. It limits how many wide rows are read at once, so that
 // they do not fill the links to other nodes, which also carry the heartbeats.
 func (s *server) fetchRow(c *call, key base.Key) (row schema.Row, version base.Timestamp, leader base.NodeID, _ error) {
-	leave, err := s.reading.Enter(c.ctx(), s.widths.Guess(key.Table()))
+	leave, err := s.admitRead(c.ctx(), key)
 	if err != nil {
 		return nil, 0, 0, err
 	}

@@ -182,11 +182,11 @@ func TestLoadIsBounded(t *testing.T) {
 
 func TestHeavyTransactionsWaitAndLightOnesDoNot(t *testing.T) {
 	t.Parallel()
-	heavy := transfer + strings.Repeat(" ", 2*admission.ShortBody)
+	heavy := transfer + strings.Repeat(" ", 20*admission.ShortBody)
 	for name, exhaust := range map[string]func(*server) (free func(), ok bool){
 		"bytes of requests": func(s *server) (func(), bool) {
 			room := s.bodies.Room()
-			return room.Free, room.Grow(t.Context(), admission.MaxLongBodyBytes, admission.MaxLongBodyBytes)
+			return room.Free, room.Grow(t.Context(), admission.MaxLongBodyBytes, admission.MaxLongBodyBytes, func() {})
 		},
 		"large transactions": func(s *server) (func(), bool) {
 			leave, err := s.writing.Enter(t.Context(), admission.MaxWeightInFlight)

@@ -63,10 +63,16 @@ type server struct {
 	perOwner                    admission.Quotas[meta.KeyID]    // of downloads
 	perPartner                  admission.Quotas[meta.KeyID]    // of calls
 
-	bodies           admission.Bodies
-	writing, reading admission.Gate
-	widths           admission.Widths
-	streams          streams
+	bodies    *admission.Bodies
+	answers   *admission.Answers
+	writing   admission.Gate // by the transactions' own size
+	rewriting admission.Gate // by the stored rows that they replace
+	reading   *admission.ReadGate
+	// Work on a range that is down holds its weight for seconds, so it has gates of its own.
+	strandedWriting, strandedReading admission.Gate
+
+	widths  admission.Widths
+	streams streams
 }
 
 // call is one request on its way through the server.
@@ -106,7 +112,12 @@ func New(cfg Config) Handler {
 		perPartner:    admission.Quotas[meta.KeyID]{Limit: cfg.Memory.Count(maxCallsPerPartner)},
 		bodyBytes:     admission.Quota{Limit: cfg.Memory.Bytes(maxBodyBytesInFlight)},
 		writing:       admission.NewGate(cfg.Memory),
-		reading:       admission.NewGate(cfg.Memory),
+		rewriting:     admission.NewGate(cfg.Memory),
+		reading:       admission.NewReadGate(cfg.Memory),
+		answers:       admission.NewAnswers(cfg.Memory),
+
+		strandedWriting: admission.NewGate(cfg.Memory),
+		strandedReading: admission.NewGate(cfg.Memory),
 	}
 	s.bodies = admission.NewBodies(&s.bodyBytes, cfg.Memory)
 	handlers := map[string]http.HandlerFunc{}

@@ -2,7 +2,6 @@ package api
 
 import (
 	"encoding/json"
-	"net/http"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -34,12 +33,13 @@ func (s *server) listTables(c *call) error {
 		return err
 	}
 	var tables []client.Table
+	columns := 0
 	for _, t := range c.view.Tables {
 		if mayUse(c.key, t.Definition.Name) {
-			tables = append(tables, t.Definition)
+			tables, columns = append(tables, t.Definition), columns+len(t.Definition.Columns)
 		}
 	}
-	return replyList(s, c, "tables", tables)
+	return s.replyLong(c, columns, func() any { return listOf("tables", tables) })
 }
 
 func (s *server) getTable(c *call) error {
@@ -50,7 +50,7 @@ func (s *server) getTable(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(http.StatusOK, t.Schema.Definition())
+	return s.replyLong(c, t.Schema.Width(), func() any { return t.Schema.Definition() })
 }
 
 func (s *server) deleteTable(c *call) error {
@@ -64,8 +64,11 @@ func (s *server) listRanges(c *call) error {
 	if err != nil {
 		return err
 	}
-	var ranges []client.Range
-	for _, r := range s.Cluster.Ranges(t.ID) {
+	return s.replyLong(c, s.Cluster.RangeCount(t.ID), func() any { return listOf("ranges", s.describeRanges(c, t.ID)) })
+}
+
+func (s *server) describeRanges(c *call, table base.TableID) (ranges []client.Range) {
+	for _, r := range s.Cluster.Ranges(table) {
 		described := client.Range{Start: r.Descriptor.Span.Start.PrimaryKey(), Leader: nodeURL(c.view, r.Leader), Replicas: []string{}}
 		for _, replica := range r.Descriptor.Replicas {
 			if url := nodeURL(c.view, replica.ID.Node()); url != "" && !replica.Learner {
@@ -74,7 +77,7 @@ func (s *server) listRanges(c *call) error {
 		}
 		ranges = append(ranges, described)
 	}
-	return replyList(s, c, "ranges", ranges)
+	return ranges
 }
 
 func (s *server) splitTable(c *call) error {

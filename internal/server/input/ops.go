@@ -57,6 +57,9 @@ var opScanners = sync.Pool{New: func() any { return new(opScanner) }}
 // ParseOps reads {"ops": [...]}, and calls open to find each table.
 // The operations share no memory with body.
 func ParseOps(body []byte, open func(table string) (*meta.OpenTable, error)) ([]txn.Op, error) {
+	if err := CheckDepth(body); err != nil {
+		return nil, err
+	}
 	scanner := opScanners.Get().(*opScanner)
 	defer func() {
 		scanner.reset(nil)

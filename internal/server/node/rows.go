@@ -47,6 +47,29 @@ func (n *Node) LiveNodes() []meta.Node {
 // Ranges implements [api.Cluster].
 func (n *Node) Ranges(table base.TableID) []meta.Range { return n.ranges.Table(table) }
 
+// RangeCount implements [api.Cluster].
+func (n *Node) RangeCount(table base.TableID) int { return n.ranges.Count(table) }
+
+// Stranded implements [api.Cluster].
+func (n *Node) Stranded(key base.Key) bool {
+	r, _ := n.ranges.Find(key)
+	return n.lacksMajority(r.Descriptor)
+}
+
+func (n *Node) lacksMajority(d base.Descriptor) bool {
+	down := n.book.Down()
+	var voters, gone int
+	for _, m := range d.Replicas {
+		if m.Learner {
+			continue
+		}
+		if voters++; slices.Contains(down, m.ID.Node()) || n.book.Addr(m.ID.Node()) == "" {
+			gone++
+		}
+	}
+	return gone > 0 && voters-gone <= voters/2
+}
+
 // Locate implements [export.Source].
 func (n *Node) Locate(key base.Key) (meta.Range, bool) { return n.ranges.Find(key) }
 
@@ -86,7 +109,7 @@ func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, 
 	req.LockWait = max(answerTime-time.Since(arrived), leastLockWait)
 	ts, err := m.coordinator.Commit(ctx, req)
 	code := base.CodeOf(err)
-	turn.Leave(err == nil || code == base.ConditionFailed || code == base.Overflow)
+	turn.Leave(err == nil || code == base.ConditionFailed || code == base.Overflow || code == base.TooLarge)
 	return ts, err
 }
 
@@ -101,10 +124,19 @@ func identify(req txn.Request) (id uint64) {
 	return id
 }
 
+// leadersOf returns the nodes against which a transaction counts. One that needs a range that is down
+// counts only against node 0, or it would keep a place at each of its other leaders until it timed out.
 func (n *Node) leadersOf(req txn.Request) []base.NodeID {
 	leaders := make([]base.NodeID, 0, 8)
+	var r meta.Range
 	for _, op := range req.Ops {
-		if r, _ := n.ranges.Find(op.Key); !slices.Contains(leaders, r.Leader) {
+		if r.Descriptor.Span.Contains(op.Key) {
+			continue
+		}
+		if r, _ = n.ranges.Find(op.Key); n.lacksMajority(r.Descriptor) {
+			return append(leaders[:0], 0)
+		}
+		if !slices.Contains(leaders, r.Leader) {
 			leaders = append(leaders, r.Leader)
 		}
 	}

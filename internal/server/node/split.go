@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	seedsPerNode = 8
 	// parallelSplits bounds the ranges that one request is splitting at a time.
 	parallelSplits = 64
+	// maxReplicas is how many replicas a request may give each storage node, at about 15 KB of memory each. It shrinks with the node's memory.
+	maxReplicas = 100_000
 )
 
 // SplitTable implements [api.Cluster]. A range is born on its parent's nodes, and a move costs
@@ -28,6 +31,12 @@ func (n *Node) SplitTable(ctx context.Context, keys []base.Key) error {
 	ctx, cancel := context.WithTimeout(ctx, splitTime)
 	defer cancel()
 	keys = slices.Sorted(slices.Values(keys))
+	keys = slices.Compact(keys)
+	if more := n.newStarts(keys); more > 0 {
+		if err := n.checkRangeCount(more); err != nil {
+			return err
+		}
+	}
 	stages := [][]base.Key{keys}
 	if seeds := seedsPerNode * len(meta.StorageNode.Among(n.LiveNodes())); len(keys) > 2*seeds && n.ranges.Count(keys[0].Table()) < seeds {
 		var some []base.Key
@@ -37,7 +46,9 @@ func (n *Node) SplitTable(ctx context.Context, keys []base.Key) error {
 		stages = [][]base.Key{some, keys}
 	}
 	for _, stage := range stages {
-		if err := n.splitAt(ctx, stage); err != nil {
+		if err := n.splitAt(ctx, stage); base.CodeOf(err) == base.TooLarge {
+			return err
+		} else if err != nil {
 			return base.Errorf(base.Unavailable, "not all of the splits could be made in time; asking again is safe")
 		}
 		// The ranges exist now. If they are not yet spread out, they soon will be.
@@ -45,6 +56,31 @@ func (n *Node) SplitTable(ctx context.Context, keys []base.Key) error {
 		_, _ = n.Refresh(ctx)
 	}
 	return nil
+}
+
+// newStarts counts the keys at which no range begins yet.
+func (n *Node) newStarts(keys []base.Key) (count int) {
+	for _, key := range keys {
+		if r, _ := n.ranges.Find(key); r.Descriptor.Span.Start != key {
+			count++
+		}
+	}
+	return count
+}
+
+// checkRangeCount refuses more ranges if the storage nodes have no memory for them. It takes them to have as much as this node.
+func (n *Node) checkRangeCount(more int) error {
+	nodes := len(meta.StorageNode.Among(n.briefing.view.Load().Nodes))
+	if most := mostRanges(nodes, n.Memory.Scale); n.ranges.Len()+more > most {
+		return base.Errorf(base.TooLarge,
+			"the cluster would have more than %d ranges, which is all that its nodes' memory allows: split at fewer keys, add nodes or raise --memory-limit", most)
+	}
+	return nil
+}
+
+func mostRanges(storageNodes int, scale memory.Scale) int {
+	const copies = 3
+	return scale.Count(maxReplicas) * max(storageNodes, copies) / copies
 }
 
 // splitAt makes a range begin at each of some sorted keys, working on different ranges side by side.
@@ -62,6 +98,9 @@ func (n *Node) splitAt(ctx context.Context, keys []base.Key) error {
 			for _, key := range slices.Backward(inside) {
 				if key == parent.Start {
 					break // so a request that is repeated goes on where it stopped
+				}
+				if err := n.checkRangeCount(0); err != nil { // other requests may be splitting too
+					return err
 				}
 				if err := m.split(ctx, key); err != nil {
 					return err

@@ -1,0 +1,47 @@
+package admission
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/memory"
+)
+
+func TestABodyLosesItsRoomOnlyIfItLagsWhileAnotherWaits(t *testing.T) {
+	const whole, tick = MaxLongBodyBytes, 100 * time.Millisecond
+	for name, c := range map[string]struct {
+		perTick       int64
+		arrived, lags bool
+	}{
+		"stalled":   {0, false, true},
+		"trickling": {leastStep / 8, false, true},
+		"steady":    {whole / 400, false, false},
+		"arrived":   {0, true, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			bodies, interrupted := NewBodies(&Quota{}, memory.Scale{}), make(chan struct{})
+			first, modest, second := bodies.Room(), bodies.Room(), bodies.Room()
+			must.Equal(t, "the first has room", first.Grow(t.Context(), whole, whole, func() { close(interrupted) }), true)
+			must.Equal(t, "so has a modest one", modest.Grow(t.Context(), modestBody, modestBody, nil), true)
+			modest.Free()
+			ended := make(chan error, 1)
+			go func() {
+				defer first.Free()
+				var err error
+				for i := int64(0); i < 200 && err == nil; i++ {
+					time.Sleep(tick)
+					err = first.Received(i*c.perTick, c.arrived)
+				}
+				ended <- err
+			}()
+			time.Sleep(5 * lagTime)
+			must.Equal(t, name+": it ended while nobody waited", len(ended), 0)
+			must.Equal(t, name+": the second has room", second.Grow(t.Context(), whole, whole, nil), c.lags)
+			if must.Equal(t, name+": the first was broken off", <-ended != nil, c.lags); c.lags {
+				<-interrupted
+			}
+		})
+	}
+}
