@@ -11,4 +11,7 @@ The empty node logs `the cluster cannot spare the data of node 4`, with the node
 
 **Test.** `control.TestAnEmptyNodeDisplacesOnlyAMemberThatCanBeSpared`, in which the second node was heard a millisecond ago; `control.TestAMemberThatWasRemovedAndIsDeadNeedNotBeSpare`; and `TestNodesThatBootWithoutTheirDisksLoseNothing`.
 
+`TestADeletedTableOutlastsAnOutageButNotTheLossOfItsDisks` had counted on the bug: it took two empty nodes as leave to drop a deleted table's decisions. It requires that they are refused and the range stays,
+and then that the range goes, and both nodes join, once the operator has removed the old ids.
+
 **Cost.** When two disks of a range are really gone, the operator must say so with `nodes remove` before the new disks can join.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -81,7 +82,7 @@ func TestDeletingATableLeavesItsTransactionsWholeInOthers(t *testing.T) {
 
 func TestADeletedTableOutlastsAnOutageButNotTheLossOfItsDisks(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 5)
+	cluster := startCluster(t, 5, "--dead-after", "5s")
 	c := newClient(t, cluster, client.Config{})
 	noError(t, c.CreateTable(t.Context(), counters("t")))
 	var holders []string
@@ -107,7 +108,21 @@ func TestADeletedTableOutlastsAnOutageButNotTheLossOfItsDisks(t *testing.T) {
 		noError(t, os.RemoveAll(n.Dir))
 		noError(t, n.Start())
 	}
+	for _, n := range victims {
+		await(t, "an empty node to be refused", func() bool { return strings.Contains(readText(t, n.Log), "cannot spare the data") })
+	}
+	status, err = c.Status(t.Context())
+	if noError(t, err); status.Ranges != 1 {
+		t.Errorf("%d ranges, while the disks may only be unmounted", status.Ranges)
+	}
+
+	for _, n := range status.Nodes {
+		if slices.Contains(holders[:2], n.URL) {
+			noError(t, c.RemoveNode(t.Context(), n.ID))
+		}
+	}
 	awaitRanges(t, c, 0)
+	noError(t, cluster.WaitReady(t.Context()))
 }
 
 // Each transaction is decided in the table "first", and also adds to a row of "kept".
