@@ -4,15 +4,27 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
 // Each node bounds the transactions that it sends, but any number of nodes may send to one leader.
-// So a node also bounds the commands of bulkBytes or more that it has taken and not answered. The bound shrinks with its memory.
+// So a node also bounds the commands that weigh bulkBytes or more, that it has taken and not answered. The bound shrinks with its memory.
 const bulkBytes, mostBulkBytes = 64 << 10, 192 << 20
 
-// bulkRoom counts the bytes of those commands.
+// weigh returns a command's length, or the likely length of the rows that it replaces if that is more. An allowance is about twice that.
+func weigh(c *ranges.Command, encoded []byte) int64 {
+	var allowance int64
+	if c.Prepare != nil {
+		allowance = c.Prepare.Allowance
+	} else if c.OnePhase != nil {
+		allowance = c.OnePhase.Allowance
+	}
+	return max(int64(len(encoded)), allowance/2)
+}
+
+// bulkRoom counts the weight of those commands.
 type bulkRoom struct {
 	mu   sync.Mutex
 	used int64
@@ -33,19 +45,19 @@ func (b *bulkRoom) take(bytes, limit int64) (give func()) {
 	})
 }
 
-func (r *Router) serveBulk(rep *replica.Replica, command []byte, done replica.Done) {
+func (r *Router) serveBulk(rep *replica.Replica, req *request, done replica.Done) {
+	rep.Requests.Add(writeCost)
 	if !rep.Leads() {
-		done(nil, replica.ErrNotLeader)
+		rep.Propose(req.Body, false, done) // it refuses, and wakes a range whose leader may have gone
 		return
 	}
-	give := r.bulk.take(int64(len(command)), r.host.Memory.Bytes(mostBulkBytes))
+	give := r.bulk.take(req.Weight, r.host.Memory.Bytes(mostBulkBytes))
 	if give == nil {
 		done(nil, txn.ErrSwamped)
 		return
 	}
 	overdue := time.AfterFunc(commandTime, give) // a range that has lost its majority may never answer
-	rep.Requests.Add(writeCost)
-	rep.Propose(command, false, func(reply []byte, err error) {
+	rep.Propose(req.Body, false, func(reply []byte, err error) {
 		overdue.Stop()
 		give()
 		done(reply, err)

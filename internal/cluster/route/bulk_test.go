@@ -15,10 +15,11 @@ func TestOnlyLargeCommandsThatBeginATransactionCanBeRefused(t *testing.T) {
 		command ranges.Command
 		want    action
 	}{
-		"a large prepare":   {ranges.Command{Prepare: &ranges.Prepare{Writes: large}}, actBulk},
-		"a large one-phase": {ranges.Command{OnePhase: &ranges.OnePhase{Writes: large}}, actBulk},
-		"a small prepare":   {ranges.Command{Prepare: &ranges.Prepare{}}, actCommand},
-		"a large decision":  {ranges.Command{Decide: &ranges.Decide{Participants: make([]ranges.Bounds, bulkBytes)}}, actCommand},
+		"a large prepare":    {ranges.Command{Prepare: &ranges.Prepare{Writes: large}}, actBulk},
+		"a large one-phase":  {ranges.Command{OnePhase: &ranges.OnePhase{Writes: large}}, actBulk},
+		"adds to large rows": {ranges.Command{Prepare: &ranges.Prepare{Allowance: 2 << 20}}, actBulk},
+		"a small prepare":    {ranges.Command{Prepare: &ranges.Prepare{}}, actCommand},
+		"a large decision":   {ranges.Command{Decide: &ranges.Decide{Participants: make([]ranges.Bounds, bulkBytes)}}, actCommand},
 	} {
 		must.Equal(t, name, newCommandCall(&c.command).Action, c.want)
 	}

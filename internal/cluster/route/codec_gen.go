@@ -252,8 +252,8 @@ func (z *pieces) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
@@ -262,6 +262,7 @@ func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.Generation)
 	o = msgp.AppendBytes(o, z.Body)
+	o = msgp.AppendInt64(o, z.Weight)
 	return
 }
 
@@ -310,6 +311,14 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Weight, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Weight")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -324,7 +333,7 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *request) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Key.Msgsize() + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Body)
+	s = 1 + msgp.Uint8Size + z.Key.Msgsize() + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Body) + msgp.Int64Size
 	return
 }
 

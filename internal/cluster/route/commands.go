@@ -20,9 +20,9 @@ const timePerByte = time.Microsecond
 
 func newCommandCall(c *ranges.Command) call {
 	body, begins := statemachine.Encode(nil, c), c.Prepare != nil || c.OnePhase != nil
-	action := actCommand
+	action, weight := actCommand, weigh(c, body)
 	switch {
-	case begins && len(body) >= bulkBytes:
+	case begins && weight >= bulkBytes:
 		action = actBulk
 	case c.Split != nil || c.Seal != 0:
 		action = actStructural
@@ -32,7 +32,7 @@ func newCommandCall(c *ranges.Command) call {
 		action = actUnhurried
 	}
 	return call{
-		request: request{Action: action, Key: c.Key, Body: body},
+		request: request{Action: action, Key: c.Key, Body: body, Weight: weight},
 		timeout: commandTime + time.Duration(len(body))*timePerByte, timed: begins,
 	}
 }

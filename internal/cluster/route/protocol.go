@@ -31,6 +31,7 @@ type request struct {
 	// Generation is that of the sender's entry for the range, or zero if it is unsure of the leader.
 	Generation uint32
 	Body       []byte
+	Weight     int64 // of an actBulk
 }
 
 type status uint8

@@ -81,7 +81,7 @@ func (r *Router) serve(req *request, respond func(response)) {
 		rep.Requests.Add(writeCost)
 		rep.Propose(req.Body, req.Action == actStructural, done)
 	case actBulk:
-		r.serveBulk(rep, req.Body, done)
+		r.serveBulk(rep, req, done)
 	case actUnhurried:
 		rep.Requests.Add(writeCost)
 		rep.ProposeUnhurried(req.Body, done)

@@ -3,6 +3,7 @@ package ranges
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -52,14 +53,10 @@ func (r *Range) evaluate(w *Write, old Version) (schema.Row, *base.Error) {
 		return nil, base.Errorf(base.ConditionFailed, "%s has version %s, not %s",
 			describe(r.table, w.Key), old.TS, *w.IfVersion)
 	}
-	row := old.Row
-	for _, add := range w.Adds {
-		var failure *base.Error
-		if row, failure = add.To(r.table, w.Key, row); failure != nil {
-			return nil, failure
-		}
-	}
+	row, failure := addAll(r.table, w.Key, old.Row, w.Adds)
 	switch {
+	case failure != nil:
+		return nil, failure
 	case !w.Replace:
 		return row, nil
 	case len(w.Row) == 0:
@@ -70,21 +67,41 @@ func (r *Range) evaluate(w *Write, old Version) (schema.Row, *base.Error) {
 
 // To returns row with the addition made. key is only for the message of a failure.
 func (a Add) To(table *schema.Table, key base.Key, row schema.Row) (schema.Row, *base.Error) {
-	if len(row) == 0 {
-		return nil, base.Errorf(base.ConditionFailed, "cannot add to %s: it does not exist", describe(table, key))
+	return addAll(table, key, row, []Add{a})
+}
+
+// addAll makes additions in order. It copies the row once for each column, since one write may add thousands of times to a long row.
+func addAll(table *schema.Table, key base.Key, row schema.Row, adds []Add) (schema.Row, *base.Error) {
+	type sum struct {
+		column int
+		value  schema.Number
 	}
-	fail := func(code base.Code, why string) (schema.Row, *base.Error) {
-		return nil, base.Errorf(code, "cannot add to column %q of %s: %s",
-			table.Definition().Columns[a.Column].Name, describe(table, key), why)
+	sums := make([]sum, 0, 4)
+	for _, a := range adds {
+		if len(row) == 0 {
+			return nil, base.Errorf(base.ConditionFailed, "cannot add to %s: it does not exist", describe(table, key))
+		}
+		fail := func(code base.Code, why string) (schema.Row, *base.Error) {
+			return nil, base.Errorf(code, "cannot add to column %q of %s: %s",
+				table.Definition().Columns[a.Column].Name, describe(table, key), why)
+		}
+		i := slices.IndexFunc(sums, func(s sum) bool { return s.column == a.Column })
+		if i < 0 {
+			value, ok := table.Number(row, a.Column)
+			if !ok {
+				return fail(base.ConditionFailed, "it is null")
+			}
+			i, sums = len(sums), append(sums, sum{a.Column, value})
+		}
+		var fits bool
+		if sums[i].value, fits = table.Sum(a.Column, sums[i].value, a.Delta); !fits {
+			return fail(base.Overflow, "the sum does not fit")
+		}
 	}
-	value, ok := table.Number(row, a.Column)
-	if !ok {
-		return fail(base.ConditionFailed, "it is null")
+	for _, s := range sums {
+		row = table.WithNumber(row, s.column, s.value)
 	}
-	if value, ok = table.Sum(a.Column, value, a.Delta); !ok {
-		return fail(base.Overflow, "the sum does not fit")
-	}
-	return table.WithNumber(row, a.Column, value), nil
+	return row, nil
 }
 
 func describe(table *schema.Table, key base.Key) string {

@@ -77,6 +77,7 @@ func (r *Range) onePhase(anchor base.Key, c *OnePhase) Result {
 	}
 	for i := range c.Writes {
 		r.replace(c.Writes[i].Key, olds[i], c.TS, rows[i])
+		olds[i], rows[i] = Version{}, nil // the store has its own copies, and large rows should not be held twice
 	}
 	r.record(anchor, c.Repeat, c.Undated, Outcome{TS: c.TS})
 	return Result{TS: c.TS}

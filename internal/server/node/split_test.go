@@ -1,0 +1,24 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/memory"
+)
+
+func TestASplitIsRefusedIfTheNodesCouldNotHoldItsRanges(t *testing.T) {
+	n := &Node{Config: Config{Memory: must.Get(memory.NewPlan(1<<40, memory.LeastLimit, 0))}}
+	n.briefing.view.Store(meta.NewView(meta.Catalog{Nodes: []meta.Node{{ID: 1}, {ID: 2}, {ID: 3}}}))
+	n.ranges.Update(meta.Range{Descriptor: base.Descriptor{ID: 2, Span: base.TableSpan(1), Generation: 1}})
+	keys := make([]base.Key, 12_500)
+	for i := range keys {
+		keys[i] = base.RowKey(1, fmt.Append(nil, i))
+	}
+	must.Equal(t, "code", base.CodeOf(n.SplitTable(t.Context(), keys)), base.TooLarge)
+	must.Do(n.checkRangeCount(len(keys) - 1))
+	must.Equal(t, "the ranges of 64 large nodes", mostRanges(64, memory.Scale{}) > 2_000_000, true)
+}
