@@ -137,12 +137,13 @@ type Key struct {
 
 // Status describes the cluster.
 type Status struct {
-	Nodes           []Node `json:"nodes"`
-	Ranges          int    `json:"ranges"`
-	UnderReplicated int    `json:"under_replicated"`
-	Snapshots       int    `json:"snapshots"`
-	HistoryBytes    int64  `json:"history_bytes"`
-	CacheBytes      int64  `json:"cache_bytes"`
+	Nodes               []Node `json:"nodes"`
+	Ranges              int    `json:"ranges"`
+	UnderReplicated     int    `json:"under_replicated"` // ranges, and the meta group
+	MetaUnderReplicated bool   `json:"meta_under_replicated"`
+	Snapshots           int    `json:"snapshots"`
+	HistoryBytes        int64  `json:"history_bytes"`
+	CacheBytes          int64  `json:"cache_bytes"`
 }
 
 // Node describes one node.

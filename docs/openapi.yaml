@@ -687,7 +687,8 @@ components:
       required: [nodes, ranges, under_replicated, snapshots, history_bytes, cache_bytes]
       properties:
         ranges: {type: integer}
-        under_replicated: {type: integer}
+        under_replicated: {type: integer, description: "The ranges that lack a sound replica, plus one if the meta group does."}
+        meta_under_replicated: {type: boolean}
         snapshots: {type: integer, description: Pinned instants.}
         history_bytes: {$ref: "#/components/schemas/Count"}
         cache_bytes: {$ref: "#/components/schemas/Count"}

@@ -11,7 +11,7 @@
 | The node | Excuses the export |
 |---|---|
 | It has served the export under this leader | Until it is back, or is being removed |
-| It is an export node, and no use of the export is known | Likewise, unless it was down when the export was made |
+| It is an export node, and the export was made under this leader and has not been used | Likewise, unless it was down when the export was made |
 | Any other | Until `--dead-after`, with the same exception |
 
 **What was weighed.** Bounding every case by `--dead-after` would have mended nothing at the default of 30 minutes for `idle_s`. Letting every silent node excuse every export for good would let one dead node switch the idle limit off.

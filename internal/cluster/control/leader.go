@@ -108,7 +108,10 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 	if _, err := l.propose(ctx, &meta.Command{RaiseCeiling: true}); err != nil {
 		return
 	}
-	l.inspect(func(m *meta.Machine) { l.machine, l.clock = m, clock{offset: m.Now} })
+	l.inspect(func(m *meta.Machine) {
+		l.machine, l.clock = m, clock{offset: m.Now}
+		l.carryOn(m.Sent)
+	})
 	if l.machine == nil {
 		return
 	}

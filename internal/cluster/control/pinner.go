@@ -94,7 +94,7 @@ func (l *Leader) awaitPin(ctx context.Context, w *pinRequest) (meta.Result, erro
 	for {
 		if refusal := l.outageIn(w.tables); refusal != nil {
 			if time.Since(w.came) > pinTime || wait.For(ctx, outageEvery) != nil {
-				return meta.Result{Err: refusal}, nil
+				return meta.Result{Err: refusal}, nil //nolint:nilerr // the refusal says more than the end of the wait
 			}
 			continue
 		}

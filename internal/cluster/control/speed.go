@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -17,7 +18,7 @@ const (
 
 // speed follows how fast one export is being downloaded, and what holds it back.
 type speed struct {
-	sent int64 // since this leader was elected
+	sent int64 // with what earlier leaders counted
 	rate int64 // in the last sample
 
 	samples     int // taken since the download last began to move
@@ -64,6 +65,29 @@ func (s *speed) sample(now, active time.Time) {
 		s.samples, s.meanRate, s.meanStalled = 0, 0, 0
 	}
 	s.began, s.beganWith, s.stalled = now, s.sent, nil
+}
+
+// carryOn takes over the counts of the last leader. Without them, a download that confirms nothing would seem to have all of its file yet to fetch.
+func (l *Leader) carryOn(counts []meta.Sent) {
+	for _, count := range counts {
+		s := &lookup(l.exports, count.ID).speed
+		s.sent, s.beganWith = count.Bytes, count.Bytes
+	}
+}
+
+// countsToLog returns the exports' counts for the next leader, or nil if the log has them already.
+func (l *Leader) countsToLog(active []meta.Export, logged []meta.Sent) (counts []meta.Sent) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range active {
+		if r := l.exports[e.ID]; r != nil && r.speed.beganWith > 0 {
+			counts = append(counts, meta.Sent{ID: e.ID, Bytes: r.speed.beganWith}) // which changes only once a sample
+		}
+	}
+	if slices.Equal(counts, logged) {
+		return nil
+	}
+	return counts
 }
 
 func (s *speed) waitsForCluster() bool { return s.meanStalled >= stalledPart }

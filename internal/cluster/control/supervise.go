@@ -45,8 +45,9 @@ func (l *Leader) supervise() {
 		return
 	}
 	var active []meta.Export
-	l.inspect(func(m *meta.Machine) { active = activeExports(m) })
-	commands := slices.Concat(l.overdue(active, l.members()), []meta.Command{{}}, l.forgettings())
+	var sent []meta.Sent // the machine replaces it whole
+	l.inspect(func(m *meta.Machine) { active, sent = activeExports(m), m.Sent })
+	commands := slices.Concat(l.overdue(active, l.members()), []meta.Command{{Sent: l.countsToLog(active, sent)}}, l.forgettings())
 	for i := range commands {
 		if _, err := l.propose(l.ctx, &commands[i]); err != nil {
 			return
@@ -73,7 +74,8 @@ func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []
 	for _, e := range active {
 		ids[e.ID] = true
 		r := lookup(l.exports, e.ID)
-		if e.Doubt > 0 || slices.ContainsFunc(unable, func(n meta.Node) bool { return l.mayBeAsking(r, e, n) }) {
+		refused := e.Doubt > 0 && e.Deadline.Add(-e.Doubt) <= l.lastTime
+		if refused || slices.ContainsFunc(unable, func(n meta.Node) bool { return l.mayBeAsking(r, e, n) }) {
 			r.excused = now
 		}
 		if reason := r.judge(e, held[e.ID], now); reason != "" {
@@ -103,7 +105,9 @@ func (l *Leader) mayBeAsking(r *exportReport, e meta.Export, n meta.Node) bool {
 	case silence > l.lastTime.Sub(e.Created)+downAfter:
 		return false // it was down already when the export's URL was given out
 	default:
-		return r.via == nil && n.Role == meta.ExportNode || silence <= l.DeadAfter
+		// Of an older export, this leader knows neither where it was used nor whether the node was down already.
+		unused := r.via == nil && e.Created >= l.firstTime
+		return unused && n.Role == meta.ExportNode || silence <= l.DeadAfter
 	}
 }
 

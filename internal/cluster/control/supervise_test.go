@@ -45,18 +45,19 @@ func TestARangeThatTwoNodesReportDoesNotEndAnExport(t *testing.T) {
 type idleRig struct {
 	*Leader
 	members []meta.Node
+	export *meta.Export
 }
 
 func newIdleRig() idleRig {
 	l := &Leader{Config: Config{DeadAfter: time.Minute}, began: time.Now(), nodes: map[base.NodeID]*nodeReport{}, exports: map[meta.ExportID]*exportReport{}}
-	return idleRig{l, []meta.Node{{ID: 1}, {ID: 2}, {ID: 3, Role: meta.ExportNode}}}
+	return idleRig{l, []meta.Node{{ID: 1}, {ID: 2}, {ID: 3, Role: meta.ExportNode}}, &meta.Export{ID: "e", Idle: 5 * time.Second}}
 }
 
 // endsWithin has some nodes send heartbeats, and reports whether the export is ended meanwhile.
 func (r idleRig) endsWithin(d time.Duration, heartbeats ...Heartbeat) bool {
 	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(superviseEvery) {
 		r.lastTime = base.Time(time.Since(r.began))
-		if len(r.overdue([]meta.Export{{ID: "e", Idle: 5 * time.Second}}, r.members)) > 0 {
+		if len(r.overdue([]meta.Export{*r.export}, r.members)) > 0 {
 			return true
 		}
 		for i := range heartbeats {
@@ -104,6 +105,25 @@ func TestAnExportIsNotIdleWhileItsNodeCannotServe(t *testing.T) {
 			must.Equal(t, name+": it ends before the node is dead", r.endsWithin(r.DeadAfter, c.during...), false)
 			must.Equal(t, name+": it ends within an hour", r.endsWithin(time.Hour, c.during...), c.ends)
 			must.Equal(t, name+": it ends once all nodes serve", r.endsWithin(8*time.Second, one, two, three), true)
+		})
+	}
+}
+
+func TestADeadExportNodeDoesNotKeepAnEarlierLeadersExportForGood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newIdleRig()
+		r.firstTime = 1
+		must.Equal(t, "it ends before the node is dead", r.endsWithin(r.DeadAfter, one, two), false)
+		must.Equal(t, "it ends soon after", r.endsWithin(10*time.Second, one, two), true)
+	})
+}
+
+func TestADoubtStopsTheIdleTimeOnlyWhileTheExportIsRefused(t *testing.T) {
+	for doubt, ends := range map[time.Duration]bool{10 * time.Second: true, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newIdleRig()
+			r.export.Deadline, r.export.Doubt = base.Time(time.Hour), doubt
+			must.Equal(t, "it ends with a doubt of "+doubt.String(), r.endsWithin(time.Minute, one, two, three), ends)
 		})
 	}
 }

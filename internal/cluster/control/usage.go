@@ -23,6 +23,7 @@ func (l *Leader) usage() *meta.Usage {
 		}
 		if leaders[r.Leader]++; l.soundReplicas(r, up) < s.want(r) {
 			u.UnderReplicated++
+			u.MetaUnderReplicated = u.MetaUnderReplicated || r.Descriptor.ID == base.MetaRange
 		}
 	}
 	for _, n := range s.members {

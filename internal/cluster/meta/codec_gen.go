@@ -939,8 +939,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(30)
+	var zb0001Mask uint32 /* 30 bits */
 	_ = zb0001Mask
 	if z.Doubt == nil {
 		zb0001Len--
@@ -982,53 +982,57 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.DeleteSnapshot == "" {
+	if z.Sent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.CreateSchedule == nil {
+	if z.DeleteSnapshot == "" {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.DeleteSchedule == "" {
+	if z.CreateSchedule == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.CreateTable == nil {
+	if z.DeleteSchedule == "" {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.DeleteTable == "" {
+	if z.CreateTable == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.CloseFirst == false {
+	if z.DeleteTable == "" {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.CreateKey == nil {
+	if z.CloseFirst == false {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x80000
 	}
-	if z.DeleteKey == "" {
+	if z.CreateKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Answering == nil {
+	if z.DeleteKey == "" {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Join == nil {
+	if z.Answering == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
+	if z.Join == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
+	}
 	if z.KeepOut == false {
 		zb0001Len--
-		zb0001Mask |= 0x4000000
+		zb0001Mask |= 0x8000000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000000
+		zb0001Mask |= 0x20000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1195,11 +1199,25 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Sent"
+			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
+			for za0003 := range z.Sent {
+				// map header, size 2
+				// string "ID"
+				o = append(o, 0x82, 0xa2, 0x49, 0x44)
+				o = msgp.AppendString(o, string(z.Sent[za0003].ID))
+				// string "Bytes"
+				o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+				o = msgp.AppendInt64(o, z.Sent[za0003].Bytes)
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "DeleteSnapshot"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.DeleteSnapshot)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "CreateSchedule"
 			o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			if z.CreateSchedule == nil {
@@ -1212,12 +1230,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "DeleteSchedule"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteSchedule)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "CreateTable"
 			o = append(o, 0xab, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			if z.CreateTable == nil {
@@ -1230,12 +1248,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "DeleteTable"
 			o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteTable)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "CloseFirst"
 			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.CloseFirst)
@@ -1247,7 +1265,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PurgeTable")
 			return
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "CreateKey"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.CreateKey == nil {
@@ -1260,12 +1278,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "DeleteKey"
 			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -1278,7 +1296,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -1305,7 +1323,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -1317,14 +1335,14 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Lose")
 			return
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
-			for za0003 := range z.Ranges {
-				o, err = z.Ranges[za0003].MarshalMsg(o)
+			for za0004 := range z.Ranges {
+				o, err = z.Ranges[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0003)
+					err = msgp.WrapError(err, "Ranges", za0004)
 					return
 				}
 			}
@@ -1634,6 +1652,58 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Sent":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sent")
+				return
+			}
+			if cap(z.Sent) >= int(zb0008) {
+				z.Sent = (z.Sent)[:zb0008]
+			} else {
+				z.Sent = make([]Sent, zb0008)
+			}
+			for za0003 := range z.Sent {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sent", za0003)
+					return
+				}
+				for zb0009 > 0 {
+					zb0009--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Sent", za0003)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "ID":
+						{
+							var zb0010 string
+							zb0010, bts, err = msgp.ReadStringBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Sent", za0003, "ID")
+								return
+							}
+							z.Sent[za0003].ID = ExportID(zb0010)
+						}
+					case "Bytes":
+						z.Sent[za0003].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Sent", za0003, "Bytes")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Sent", za0003)
+							return
+						}
+					}
+				}
+			}
 		case "DeleteSnapshot":
 			z.DeleteSnapshot, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -1780,21 +1850,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0008) {
-				z.Ranges = (z.Ranges)[:zb0008]
+			if cap(z.Ranges) >= int(zb0011) {
+				z.Ranges = (z.Ranges)[:zb0011]
 			} else {
-				z.Ranges = make([]Range, zb0008)
+				z.Ranges = make([]Range, zb0011)
 			}
-			for za0003 := range z.Ranges {
-				bts, err = z.Ranges[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Ranges {
+				bts, err = z.Ranges[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0003)
+					err = msgp.WrapError(err, "Ranges", za0004)
 					return
 				}
 			}
@@ -1867,6 +1937,10 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 3 + msgp.StringPrefixSize + len(string(z.Confirm.ID)) + 7 + msgp.Int64Size
 	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0003 := range z.Sent {
+		s += 1 + 3 + msgp.StringPrefixSize + len(string(z.Sent[za0003].ID)) + 6 + msgp.Int64Size
+	}
 	s += 15 + msgp.StringPrefixSize + len(z.DeleteSnapshot) + 15
 	if z.CreateSchedule == nil {
 		s += msgp.NilSize
@@ -1898,8 +1972,8 @@ func (z *Command) Msgsize() (s int) {
 		s += z.Join.Msgsize()
 	}
 	s += 6 + z.Drain.Msgsize() + 7 + z.Forget.Msgsize() + 8 + msgp.BoolSize + 5 + z.Lose.Msgsize() + 7 + msgp.ArrayHeaderSize
-	for za0003 := range z.Ranges {
-		s += z.Ranges[za0003].Msgsize()
+	for za0004 := range z.Ranges {
+		s += z.Ranges[za0004].Msgsize()
 	}
 	return
 }
@@ -5402,6 +5476,71 @@ func (z *SectionsPage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Sent) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "ID"
+	o = append(o, 0x82, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, string(z.ID))
+	// string "Bytes"
+	o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.Bytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Sent) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			{
+				var zb0002 string
+				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ID")
+					return
+				}
+				z.ID = ExportID(zb0002)
+			}
+		case "Bytes":
+			z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bytes")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Sent) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -5797,8 +5936,8 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Removed == nil {
 		zb0001Len--
@@ -5807,6 +5946,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.DoubtTerm == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Sent == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5873,6 +6016,20 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "DoubtTerm"
 			o = append(o, 0xa9, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x54, 0x65, 0x72, 0x6d)
 			o = msgp.AppendUint64(o, z.DoubtTerm)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Sent"
+			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
+			for za0003 := range z.Sent {
+				// map header, size 2
+				// string "ID"
+				o = append(o, 0x82, 0xa2, 0x49, 0x44)
+				o = msgp.AppendString(o, string(z.Sent[za0003].ID))
+				// string "Bytes"
+				o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+				o = msgp.AppendInt64(o, z.Sent[za0003].Bytes)
+			}
 		}
 	}
 	return
@@ -5984,6 +6141,58 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DoubtTerm")
 				return
 			}
+		case "Sent":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sent")
+				return
+			}
+			if cap(z.Sent) >= int(zb0006) {
+				z.Sent = (z.Sent)[:zb0006]
+			} else {
+				z.Sent = make([]Sent, zb0006)
+			}
+			for za0003 := range z.Sent {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sent", za0003)
+					return
+				}
+				for zb0007 > 0 {
+					zb0007--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Sent", za0003)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "ID":
+						{
+							var zb0008 string
+							zb0008, bts, err = msgp.ReadStringBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Sent", za0003, "ID")
+								return
+							}
+							z.Sent[za0003].ID = ExportID(zb0008)
+						}
+					case "Bytes":
+						z.Sent[za0003].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Sent", za0003, "Bytes")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Sent", za0003)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6006,7 +6215,10 @@ func (z *State) Msgsize() (s int) {
 	for za0002 := range z.Removed {
 		s += z.Removed[za0002].Msgsize()
 	}
-	s += 8 + msgp.Uint64Size + 10 + msgp.Uint64Size
+	s += 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
+	for za0003 := range z.Sent {
+		s += 1 + 3 + msgp.StringPrefixSize + len(string(z.Sent[za0003].ID)) + 6 + msgp.Int64Size
+	}
 	return
 }
 
@@ -6110,9 +6322,9 @@ func (z *Table) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "Now"
-	o = append(o, 0x88, 0xa3, 0x4e, 0x6f, 0x77)
+	o = append(o, 0x89, 0xa3, 0x4e, 0x6f, 0x77)
 	o, err = z.Now.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Now")
@@ -6144,6 +6356,9 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "UnderReplicated"
 	o = append(o, 0xaf, 0x55, 0x6e, 0x64, 0x65, 0x72, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x74, 0x65, 0x64)
 	o = msgp.AppendInt(o, z.UnderReplicated)
+	// string "MetaUnderReplicated"
+	o = append(o, 0xb3, 0x4d, 0x65, 0x74, 0x61, 0x55, 0x6e, 0x64, 0x65, 0x72, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x74, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.MetaUnderReplicated)
 	// string "Pins"
 	o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
 	o = msgp.AppendInt(o, z.Pins)
@@ -6230,6 +6445,12 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "UnderReplicated")
 				return
 			}
+		case "MetaUnderReplicated":
+			z.MetaUnderReplicated, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MetaUnderReplicated")
+				return
+			}
 		case "Pins":
 			z.Pins, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -6270,7 +6491,7 @@ func (z *Usage) Msgsize() (s int) {
 	for za0002 := range z.Exports {
 		s += z.Exports[za0002].Msgsize()
 	}
-	s += 7 + msgp.IntSize + 16 + msgp.IntSize + 5 + msgp.IntSize + 13 + msgp.Int64Size + 11 + msgp.Int64Size
+	s += 7 + msgp.IntSize + 16 + msgp.IntSize + 20 + msgp.BoolSize + 5 + msgp.IntSize + 13 + msgp.Int64Size + 11 + msgp.Int64Size
 	return
 }
 

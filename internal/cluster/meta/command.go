@@ -29,6 +29,7 @@ type Command struct {
 	Claim          *Claim     `msg:",omitempty"` // without a new pin
 	EndExport      *EndExport `msg:",omitempty"`
 	Confirm        *Confirm   `msg:",omitempty"`
+	Sent           []Sent     `msg:",omitempty"`
 	DeleteSnapshot string     `msg:",omitempty"`
 
 	CreateSchedule *Schedule `msg:",omitempty"`
@@ -90,6 +91,12 @@ type EndExport struct {
 type Confirm struct {
 	ID     ExportID
 	Offset int64
+}
+
+// Sent is how many bytes of an export the nodes have sent, uncompressed and with repeats.
+type Sent struct {
+	ID    ExportID
+	Bytes int64
 }
 
 // CreateTable adds a table, with one range.

@@ -39,6 +39,7 @@ type State struct {
 	Removed    []base.NodeID `msg:",omitempty"` // by an operator, and forgotten since
 	LastKey    KeyID
 	DoubtTerm  uint64 `msg:",omitempty"` // of the last [Doubt]
+	Sent       []Sent `msg:",omitempty"` // the last leader's counts, for the next
 }
 
 // Machine is the state machine. Only [Machine.Window] is safe for concurrent use.
@@ -134,6 +135,8 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.claim(*c.Claim, 0)
 	case c.EndExport != nil:
 		m.endExport(c.EndExport)
+	case c.Sent != nil:
+		m.Sent = c.Sent
 	case c.Confirm != nil:
 		return m.confirm(c.Confirm)
 	case c.DeleteSnapshot != "":

@@ -8,14 +8,15 @@ import (
 
 // Usage is what the meta leader has gathered from the nodes' last reports.
 type Usage struct {
-	Now             base.Time
-	Nodes           []NodeUsage
-	Exports         []ExportUsage // the active ones
-	Ranges          int
-	UnderReplicated int
-	Pins            int
-	HistoryBytes    int64
-	CacheBytes      int64
+	Now                 base.Time
+	Nodes               []NodeUsage
+	Exports             []ExportUsage // the active ones
+	Ranges              int
+	UnderReplicated     int // the meta group included
+	MetaUnderReplicated bool
+	Pins                int
+	HistoryBytes        int64
+	CacheBytes          int64
 }
 
 // NodeState says whether a node is working.
@@ -85,7 +86,7 @@ func (b Budget) Excess() int64 { return b.History - b.Limit/100*mostPercent }
 type ExportUsage struct {
 	ID        ExportID
 	HeldBytes int64
-	SentBytes int64 // uncompressed, repeats included, since this meta leader was elected
+	SentBytes int64 // uncompressed, repeats included
 	Rate      int64 // of SentBytes, a second
 	LimitedBy Bottleneck
 }
@@ -110,5 +111,5 @@ type Activity struct {
 	Stalled   time.Duration // likewise: how long it had requests on the node, and none was writing to its client
 }
 
-// SentBytes returns how much of the export has been sent. It does not fall below what the client has confirmed when a new meta leader counts from zero.
+// SentBytes returns how much of the export has been sent. A change of meta leader loses the last moments' count, so it may have been less than the client has confirmed.
 func (e *Export) SentBytes(u ExportUsage) int64 { return max(u.SentBytes, e.Confirmed) }

@@ -63,7 +63,7 @@ func (b browser) awaitText(selector string, words ...string) {
 	})
 }
 
-// exportRow is a script's expression for an export's row. Rows are replaced at each poll.
+// exportRow is a script's expression for an export's row.
 func exportRow(id string) string {
 	return fmt.Sprintf(`[...document.querySelectorAll("#exports tr")].find(r => r.innerText.includes(%q))`, id)
 }
@@ -132,6 +132,8 @@ func TestStatusPage(t *testing.T) {
 	b := openBrowser(t, other.URL)
 	b.signIn("wrong")
 	b.awaitText("#problem", "unknown")
+	b.signIn("“" + monitorKey + "”")
+	b.awaitText("#problem", "curly quote")
 	b.signIn(monitorKey)
 	b.awaitText("#totals", "3 of 3")
 	b.awaitText("#exports-note", "Only an admin")
@@ -139,6 +141,8 @@ func TestStatusPage(t *testing.T) {
 	b.signIn(cluster.AdminKey())
 	b.awaitText("#nodes tr", oracle.URL, "oracle")
 
+	b.awaitText("#exports tr", steady.text("id"))
+	evaluate[bool](b, `%s.querySelector("button").pressed = true`, exportRow(steady.text("id")))
 	stop := trickle(t, slow.text("url"))
 	admin.get(fmt.Sprintf("%s?offset=0&length=%d", steady.text("url"), size/2)).is(200)
 	overwriteAccounts(admin, "ledger", 2)
@@ -155,18 +159,33 @@ func TestStatusPage(t *testing.T) {
 
 	b.cancel(steady.text("id"), false)
 	b.cancel(slow.text("id"), true)
-	b.awaitText("#exports tr.ended", slow.text("id"), "released")
+	b.awaitText("#exports tr.ended", slow.text("id"), "released", "ended; its file had")
+	if !evaluate[bool](b, `%s.querySelector("button").pressed === true`, exportRow(steady.text("id"))) {
+		t.Error("a poll replaced a button, and would have lost a click on it")
+	}
 	admin.get(slow.text("url")).expired("released")
 	admin.get("/v1/exports/"+steady.text("id")).is(200).has("state", "active")
 
+	noError(t, other.Pause())
+	b.awaitText("#problem", "has not answered yet")
+	b.awaitText("#health", "no answer")
+	noError(t, other.Resume())
+	await(t, "a gap in the chart", func() bool { return evaluate[int](b, `document.querySelectorAll("#traffic-chart polyline").length`) > 1 })
+	b.awaitText("#health", "healthy")
+
 	oracle.Kill()
 	b.awaitText("#nodes tr", oracle.URL, "down")
+	ranges := admin.get("/v1/status").is(200).text("ranges")
+	b.awaitText("#totals", ranges+" + meta")
+	await(t, "the new leader to know what was sent", func() bool {
+		return admin.get("/v1/exports/"+steady.text("id")).is(200).text("sent_bytes") == fmt.Sprint(size/2)
+	})
 	if done := evaluate[float64](b, `%s.querySelector("progress").value`, exportRow(steady.text("id"))); done < 0.49 || done > 0.51 {
 		t.Errorf("under a new meta leader, half an export shows as %v", done)
 	}
 	admin.get(fmt.Sprintf("%s?offset=%d&length=%d", steady.text("url"), size/2, size/4)).is(200)
 	b.awaitText("#exports tr", steady.text("id"), fmt.Sprintf("%.1f kB of", float64(size/2+size/4)/1000))
-	if points := evaluate[int](b, `document.querySelector("#reads-chart polyline.live").points.length`); points < 2 {
+	if points := evaluate[int](b, `Math.max(...[...document.querySelectorAll("#reads-chart polyline.live")].map(line => line.points.length))`); points < 2 {
 		t.Errorf("the chart has %d points", points)
 	}
 }

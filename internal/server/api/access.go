@@ -98,11 +98,16 @@ func (s *server) untilRevoked(c *call) (context.Context, context.CancelFunc) {
 	return ctx, cancel
 }
 
-// refresh gives the call a view that shows every change made before now.
-func (s *server) refresh(c *call) (err error) {
-	ctx, cancel := context.WithTimeout(c.ctx(), lookupTimeout)
+// refresh gives the call a view that shows every change made before now. If it fails, the call keeps the view that it had.
+func (s *server) refresh(c *call) error { return s.refreshWithin(c, lookupTimeout) }
+
+func (s *server) refreshWithin(c *call, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(c.ctx(), limit)
 	defer cancel()
-	c.view, err = s.Cluster.Refresh(ctx)
+	view, err := s.Cluster.Refresh(ctx)
+	if err == nil {
+		c.view = view
+	}
 	return err
 }
 

@@ -107,6 +107,12 @@ func (s *server) getExport(c *call) error {
 	if err != nil {
 		return err
 	}
+	// An export may have been ended through another node a moment ago. If the meta group is away, this node's view is the best there is.
+	if e.Ended == "" && s.refreshWithin(c, usageTimeout) == nil {
+		if e, err = s.ownExport(c); err != nil {
+			return err
+		}
+	}
 	return s.replyExport(c, http.StatusOK, &e)
 }
 

@@ -27,7 +27,7 @@ func (s *server) status(c *call) error {
 	}
 	status := client.Status{
 		Nodes:  []client.Node{},
-		Ranges: usage.Ranges, UnderReplicated: usage.UnderReplicated, Snapshots: usage.Pins,
+		Ranges: usage.Ranges, UnderReplicated: usage.UnderReplicated, MetaUnderReplicated: usage.MetaUnderReplicated, Snapshots: usage.Pins,
 		HistoryBytes: usage.HistoryBytes, CacheBytes: usage.CacheBytes,
 	}
 	for _, n := range usage.Nodes {

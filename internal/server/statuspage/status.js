@@ -5,16 +5,18 @@
  * @typedef {{id: number, url: string, role: string, state: string, replicas: number, leaders: number, oracle: boolean,
  *   disk_free_bytes: number, disk_pressure: number, read_p99_ms: number, baseline_p99_ms: number,
  *   export_bytes_per_s: number}} ClusterNode
- * @typedef {{nodes: ClusterNode[], ranges: number, under_replicated: number, snapshots: number,
- *   history_bytes: number, cache_bytes: number}} Status
+ * @typedef {{nodes: ClusterNode[], ranges: number, under_replicated: number, meta_under_replicated: boolean,
+ *   snapshots: number, history_bytes: number, cache_bytes: number}} Status
  * @typedef {{id: string, owner: string, table: string, format: string, state: string, reason?: string,
  *   bytes: number, sent_bytes: number, confirmed_bytes: number, bytes_per_s: number, held_bytes: number,
  *   storage_budget_bytes?: number, lease_left_s: number, limited_by?: string}} Export
- * @typedef {{at: number, live: number, baseline: number, limit: number, traffic: number}} Sample
- * @typedef {{carried: number, sent: number, rates: number[]}} Progress
+ * @typedef {{at: number, live: number, baseline: number, limit: number, traffic: number, afterGap: boolean}} Sample
+ * @typedef {"live" | "baseline" | "limit" | "traffic"} Series
+ * @typedef {{sent: number, rates: number[]}} Progress
  */
 
 const pollMs = 2000;
+const silenceMs = 3000; // after which what the page shows is out of date
 const chartMs = 5 * 60 * 1000;
 const ratesAveraged = 10; // pieces are large, so a single poll's rate jumps about
 const endedShown = 5;
@@ -22,8 +24,11 @@ const keyItem = "tidemark-key";
 
 /** @type {Sample[]} */
 let samples = [];
+let unanswered = false; // a poll has failed or been late since the last sample
 /** @type {Map<string, Progress>} by export */
 let progress = new Map();
+/** @type {Map<string, HTMLElement>} by export. A row and its button outlive a poll, or a click that spans one would be lost. */
+let rows = new Map();
 
 /** @param {string} id */
 const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -113,7 +118,7 @@ function showStatus(status) {
   const totals = [
     ["Nodes up", `${up.length} of ${status.nodes.length}`, down > 0],
     ["Ranges", `${status.ranges}`],
-    ["Under-replicated", `${status.under_replicated}`, status.under_replicated > 0],
+    ["Under-replicated", status.meta_under_replicated ? `${status.under_replicated - 1} + meta` : `${status.under_replicated}`, status.under_replicated > 0],
     ["Pinned instants", `${status.snapshots}`],
     ["Old versions", bytes(status.history_bytes)],
     ["Export cache", bytes(status.cache_bytes)],
@@ -127,7 +132,8 @@ function showStatus(status) {
   const slowest = up.toSorted((a, b) => b.read_p99_ms - a.read_p99_ms)[0];
   const [at, live, baseline] = [performance.now(), slowest?.read_p99_ms ?? 0, slowest?.baseline_p99_ms ?? 0];
   const traffic = up.reduce((sum, n) => sum + n.export_bytes_per_s, 0);
-  samples = [...samples.filter((s) => at - s.at < chartMs), { at, live, baseline, limit: 1.5 * baseline, traffic }];
+  samples = [...samples.filter((s) => at - s.at < chartMs), { at, live, baseline, limit: 1.5 * baseline, traffic, afterGap: unanswered }];
+  unanswered = false;
   showChart("reads-chart", ["live", "baseline", "limit"], millis, 1);
   showChart("traffic-chart", ["traffic"], perSecond, 1e6);
 }
@@ -147,7 +153,7 @@ function nodeRow(n) {
 
 /**
  * @param {string} id
- * @param {(keyof Sample)[]} series the first is shaded
+ * @param {Series[]} series the first is shaded
  * @param {(value: number) => string} label
  * @param {number} least the axis reaches at least this far
  */
@@ -160,7 +166,7 @@ function showChart(id, series, label, least) {
   const span = Math.max(30_000, last - first);
   const x = (/** @type {number} */ at) => right - ((last - at) / span) * (right - left);
   const y = (/** @type {number} */ value) => bottom - (value / highest) * (bottom - top);
-  const points = (/** @type {keyof Sample} */ name) => samples.map((s) => `${x(s.at)},${y(s[name])}`).join(" ");
+  const points = (/** @type {Sample[]} */ run, /** @type {Series} */ name) => run.map((s) => `${x(s.at)},${y(s[name])}`).join(" ");
   byId(id).replaceChildren(
     ...[0, highest / 2, highest].flatMap((value) => [
       shape("line", { x1: left, x2: right, y1: y(value), y2: y(value) }),
@@ -168,36 +174,62 @@ function showChart(id, series, label, least) {
     ]),
     shape("text", { x: left, y: bottom + 17 }, `${duration(span / 1000)} ago`),
     shape("text", { x: right, y: bottom + 17, "text-anchor": "end" }, "now"),
-    shape("polygon", { class: series[0], points: `${x(first)},${bottom} ${points(series[0])} ${right},${bottom}` }),
-    ...series.toReversed().map((name) => shape("polyline", { class: name, points: points(name) })),
+    ...unbrokenRuns().flatMap((run) => [
+      shape("polygon", { class: series[0], points: `${x(run[0].at)},${bottom} ${points(run, series[0])} ${x(run[run.length - 1].at)},${bottom}` }),
+      ...series.toReversed().map((name) => shape("polyline", { class: name, points: points(run, name) })),
+    ]),
   );
 }
 
+/** Divides the samples wherever a poll went unanswered, since nothing is known of that time. @returns {Sample[][]} */
+function unbrokenRuns() {
+  /** @type {Sample[][]} */
+  const runs = [];
+  for (const [i, s] of samples.entries()) {
+    if (i === 0 || s.afterGap) runs.push([]);
+    runs[runs.length - 1].push(s);
+  }
+  return runs;
+}
+
 /**
- * Estimates how far a download has come. The count of bytes sent starts again under a new meta leader,
- * so what earlier leaders counted is carried. A count that is only the confirmed bytes tells nothing:
- * the leader may just have been slow to answer.
+ * Estimates how far a download has come. An answer has too low a count if the meta leader was slow to give its own.
  * @param {Export} e @param {Progress} [before] @returns {Progress}
  */
-function advance(e, before = { carried: 0, sent: 0, rates: [] }) {
-  const sent = e.sent_bytes > e.confirmed_bytes ? e.sent_bytes : before.sent;
-  return {
-    carried: before.carried + (sent < before.sent ? before.sent : 0),
-    sent,
-    rates: [...before.rates, e.bytes_per_s].slice(-ratesAveraged),
-  };
+function advance(e, before = { sent: 0, rates: [] }) {
+  return { sent: Math.max(before.sent, e.sent_bytes), rates: [...before.rates, e.bytes_per_s].slice(-ratesAveraged) };
 }
 
 /** @param {Export} e */
-function exportRow(e) {
-  const names = [nameCell(e.owner, e.id), nameCell(e.table, e.format)];
+function newExportRow(e) {
+  const cancel = element("button", "", "Cancel");
+  cancel.onclick = () => {
+    if (confirm(`End the export of ${e.table} by ${e.owner}? Its download cannot be resumed.`)) {
+      call("DELETE", `v1/exports/${encodeURIComponent(e.id)}`).then(refresh, showProblem);
+    }
+  };
+  return element("tr", "", cell(cancel));
+}
+
+/** @param {HTMLElement} row @param {Export} e */
+function fillExportRow(row, e) {
   const known = progress.get(e.id);
-  if (!known) {
-    const state = e.state === "expired" ? badge("warn", `expired (${e.reason})`) : badge("faint", e.state);
-    return element("tr", "ended", ...names, Object.assign(cell(bytes(e.bytes)), { colSpan: 5 }), cell(state), cell());
-  }
-  const { carried, sent, rates } = known;
-  const done = Math.min(e.bytes, Math.max(carried + sent, e.confirmed_bytes));
+  const [className, cells] = known ? activeCells(e, known) : endedCells(e);
+  row.className = className;
+  while (row.children.length > 1) row.children[0].remove();
+  row.prepend(nameCell(e.owner, e.id), nameCell(e.table, e.format), ...cells);
+  if (!known) row.querySelector("button")?.remove();
+}
+
+/** The cluster does not keep how much of an ended export was sent. @param {Export} e @returns {[string, HTMLElement[]]} */
+function endedCells(e) {
+  const state = e.state === "expired" ? badge("warn", `expired (${e.reason})`) : badge("faint", e.state);
+  return ["ended", [Object.assign(cell(`ended; its file had ${bytes(e.bytes)}`), { colSpan: 5 }), cell(state)]];
+}
+
+/** @param {Export} e @param {Progress} known @returns {[string, HTMLElement[]]} */
+function activeCells(e, { sent, rates }) {
+  const done = Math.min(e.bytes, sent);
   const recent = rates.slice(Math.max(0, rates.findIndex((r) => r > 0))); // since it began to move
   const rate = recent.reduce((sum, r) => sum + r) / recent.length;
   const secondsLeft = rate > 0 && done < e.bytes ? (e.bytes - done) / rate : null;
@@ -207,19 +239,14 @@ function exportRow(e) {
   else if (rate === 0) state = badge("faint", done < e.bytes ? "waiting" : "sent");
 
   const bar = Object.assign(document.createElement("progress"), { value: e.bytes ? done / e.bytes : 1 });
-  const cancel = element("button", "", "Cancel");
-  cancel.onclick = () => {
-    if (confirm(`End the export of ${e.table} by ${e.owner}? Its download cannot be resumed.`)) {
-      call("DELETE", `v1/exports/${encodeURIComponent(e.id)}`).then(refresh, showProblem);
-    }
-  };
-  return element("tr", late ? "late" : "", ...names,
+  return [late ? "late" : "", [
     cell(bar, `${bytes(done)} of ${bytes(e.bytes)}`),
     numberCell(perSecond(rate) + (e.limited_by ? `, limited by the ${e.limited_by}` : "")),
     numberCell(secondsLeft === null ? "–" : duration(secondsLeft)),
     numberCell(duration(e.lease_left_s)),
     numberCell(bytes(e.held_bytes) + (e.storage_budget_bytes ? ` of ${bytes(e.storage_budget_bytes)}` : "")),
-    cell(state), cell(cancel));
+    cell(state),
+  ]];
 }
 
 /** @returns {Promise<Export[] | null>} null for a monitor's key, which may not list exports */
@@ -237,7 +264,15 @@ function showExports(exports) {
   const active = exports?.filter((e) => e.state === "active") ?? [];
   const ended = exports?.filter((e) => e.state !== "active").slice(-endedShown).reverse() ?? [];
   progress = new Map(active.map((e) => [e.id, advance(e, progress.get(e.id))]));
-  byId("exports").replaceChildren(...[...active, ...ended].map(exportRow));
+  const [shown, body] = [[...active, ...ended], byId("exports")];
+  const kept = new Map(shown.map((e) => [e.id, rows.get(e.id) ?? newExportRow(e)]));
+  for (const [id, row] of rows) if (!kept.has(id) || !progress.has(id)) row.remove(); // so that no active row has to move
+  for (const [i, e] of shown.entries()) {
+    const row = /** @type {HTMLElement} */ (kept.get(e.id));
+    fillExportRow(row, e);
+    if (body.children[i] !== row) body.insertBefore(row, body.children[i] ?? null);
+  }
+  rows = kept;
   byId("exports-table").hidden = !exports?.length;
   byId("exports-note").hidden = Boolean(exports?.length);
   byId("exports-note").textContent = exports ? "There have been none yet." : "Only an admin key can see exports.";
@@ -252,9 +287,19 @@ function useKey(key) {
   byId("status").hidden = byId("health").hidden = true; // until the key has worked
 }
 
+/** @param {unknown} error */
+function showNoAnswer(error) {
+  unanswered = true;
+  byId("health").replaceChildren(badge("bad", "no answer"));
+  showProblem(error);
+}
+
 async function refresh() {
-  if (!sessionStorage.getItem(keyItem)) return;
+  const key = sessionStorage.getItem(keyItem);
+  if (!key) return;
+  const silence = setTimeout(() => showNoAnswer(new Error("The node has not answered yet.")), silenceMs);
   try {
+    if (!/^[ -~]+$/.test(key)) throw new Refusal(401, "That is not a key: it has a character such as a curly quote.");
     const [status, exports] = [await call("GET", "v1/status"), await listExports()];
     if (!sessionStorage.getItem(keyItem)) return; // forgotten meanwhile
     showStatus(status);
@@ -263,8 +308,9 @@ async function refresh() {
     showProblem(null);
   } catch (error) {
     if (error instanceof Refusal && [401, 403].includes(error.status)) useKey(null);
-    byId("health").replaceChildren(badge("bad", "no answer"));
-    showProblem(error);
+    showNoAnswer(error);
+  } finally {
+    clearTimeout(silence);
   }
 }
 

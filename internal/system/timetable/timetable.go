@@ -40,7 +40,8 @@ type Timetable struct {
 // Parse reads a cron expression and the name of its time zone. Its errors are for the user.
 func Parse(expression, zone string) (t Timetable, err error) {
 	// These two names mean the zone of whichever machine reads them. The second is a file, so it has many spellings.
-	if t.zone, err = time.LoadLocation(zone); err != nil || zone == "Local" || strings.EqualFold(path.Base(path.Clean(zone)), "localtime") {
+	// The zones under right/ count leap seconds, and have no rules for the future.
+	if t.zone, err = time.LoadLocation(zone); err != nil || zone == "Local" || strings.HasPrefix(path.Clean(zone), "right/") || strings.EqualFold(path.Base(path.Clean(zone)), "localtime") {
 		return t, base.Errorf(base.BadRequest, "the time zone %.100q is not a name such as UTC or Europe/Berlin", zone)
 	}
 	refuse := func(why any) (Timetable, error) {

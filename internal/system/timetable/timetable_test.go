@@ -82,6 +82,7 @@ func TestParseNamesTheCause(t *testing.T) {
 		{"", "UTC", "empty"}, {"0 2 * *", "UTC", "5 fields"}, {"0 2 * * ? *", "UTC", "5 fields"}, {"0 24 * * *", "UTC", "24"},
 		{"0 0 30 2 *", "UTC", "no time that exists"}, {"@manual", "UTC", "no time that exists"}, {"@every 10ms", "UTC", "at least"},
 		{"TZ=Asia/Tokyo 0 2 * * *", "UTC", "time zone"}, {"0 2 * * *", "Berlin", "Europe/Berlin"}, {"0 2 * * *", "Local", "Europe/Berlin"},
+		{"0 2 * * *", "right/Europe/Berlin", "Europe/Berlin"},
 		{"0 2 * * *", "localtime", "Europe/Berlin"}, {"0 2 * * *", "./localtime", "Europe/Berlin"}, {"0 2 * * *", ".//./localtime", "Europe/Berlin"},
 	} {
 		if _, err := Parse(c[0], c[1]); base.CodeOf(err) != base.BadRequest || !strings.Contains(err.Error(), c[2]) {

@@ -26,8 +26,12 @@ func newStatusCommand() *cobra.Command {
 		if flags.json {
 			return printJSON(cmd.OutOrStdout(), status)
 		}
+		ranges := fmt.Sprintf("%d, of which %d under-replicated", status.Ranges, status.UnderReplicated)
+		if status.MetaUnderReplicated {
+			ranges = fmt.Sprintf("%d, of which %d under-replicated; the meta group is under-replicated", status.Ranges, status.UnderReplicated-1)
+		}
 		err = printColumns(cmd.OutOrStdout(), [][]string{
-			{"Ranges", fmt.Sprintf("%d, of which %d under-replicated", status.Ranges, status.UnderReplicated)},
+			{"Ranges", ranges},
 			{"Pinned instants", strconv.Itoa(status.Snapshots)},
 			{"Old versions", size(status.HistoryBytes)},
 			{"Export cache", size(status.CacheBytes)},
