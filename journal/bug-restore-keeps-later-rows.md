@@ -11,6 +11,8 @@ and fails if there are then more. `--merge` turns that off. The recipe deletes t
 
 **What was weighed.** Making `tables create` fail on an existing table would break every script that makes sure of its tables at each start. Refusing any table that is not empty would stop the second try of an interrupted restore, which the manual calls safe.
 
+A test of the fix found that `pull -o - --zstd` wrote no such frame. It does now.
+
 **What is left.** If later deletes hide later inserts from the first count, the mixture is reported only once it has been made. A `writer` key cannot count rows, and gets a note. A plain file does not say that it is a backup.
 
 **Test.** `load.TestABackupDoesNotMixWithLaterRowsUnasked`.

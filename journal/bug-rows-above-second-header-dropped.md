@@ -10,6 +10,8 @@
 
 **What was weighed.** Skipping nothing would be simplest, but banks put lines such as `Account,4711` above their headers, and the manual promises that those files load.
 
+The first version stopped at one such short line. A test of the fix showed that `Customers as of January 5, 2027` is a short row of any table of text, so with a key of text it takes two.
+
 **Test.** `load.TestRowsAboveAHeaderAreNoTitle`, and the form `preamble` of `TestEveryFormGivesTheCleanTable`.
 
-**Cost.** A title that could be a row of a table of text now needs `--skip-lines`.
+**Cost.** Two lines of a title that could be rows of a table of text now need `--skip-lines`.

@@ -10,6 +10,8 @@
 
 **What was weighed.** The sum alone would stop at the rows 1, 2 and 3. So it takes three other values that are not zero, or else a word such as "total" on the line.
 
+A test of that fix showed that sums miss totals whose amounts have a currency sign or brackets, are rounded, come to zero, or are followed by an average. So a key that starts with the word "total" stops the load too, although it may be a shop's name.
+
 **What is left.** Subtotals in the middle of a file are still known only by their labels. A load into an existing table does not look for totals, since an export may hold anything.
 
 **Test.** New cases of `load.TestCreateStopsAndNamesTheCause` and `TestCreateProposesTypesThatLoseNothing`.

@@ -88,7 +88,7 @@ func TestAFailedStreamFailsItsReader(t *testing.T) {
 		flags   []string
 		readers []string
 	}{
-		"csv":    {[]string{"--format", "csv"}, []string{psql, "psql -c 'COPY ledger FROM STDIN CSV HEADER'", python}},
+		"csv":    {[]string{"--format", "csv"}, []string{psql, "psql -c 'COPY ledger FROM STDIN CSV HEADER'", "PGCLIENTENCODING=LATIN1 psql -c 'COPY ledger FROM STDIN CSV HEADER'", python}},
 		"ndjson": {nil, []string{"jq empty"}},
 		"zstd":   {[]string{"--format", "csv", "--zstd"}, []string{"zstd -t"}},
 	} {

@@ -110,9 +110,10 @@ func TestPartnersRecipesOutlastADeadNodeBrokenHandshakesAndRefusals(t *testing.T
 		t.Run(tool, func(t *testing.T) {
 			t.Parallel()
 			rig := newRecipeRig(t, func(rig *recipeRig, n int32, w http.ResponseWriter, _ *http.Request) bool {
-				if n == 1 {
+				switch n {
+				case 1:
 					rig.cut(w)
-				} else if n == 2 {
+				case 2:
 					w.WriteHeader(http.StatusTooManyRequests)
 				}
 				return n == 2

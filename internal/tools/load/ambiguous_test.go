@@ -50,6 +50,15 @@ func TestRowsAboveAHeaderAreNoTitle(t *testing.T) {
 	}
 }
 
+func TestATitleWithACommaIsNoRowOfATableOfText(t *testing.T) {
+	const people = "email,name,city\nann@example.test,Ann,Oslo\n"
+	table := func() *fakeCluster { return newCluster("*email string", "name string", "city string?") }
+	for _, title := range []string{"Customers as of January 5, 2027\n", "Report,Customers\n", "Email\nOur customers\n"} {
+		wantTable(t, table(), title+people, Options{}, people)
+	}
+	wantRefusal(t, table(), "bob@example.test,Bob\ncy@example.test,Cy\n"+people, Options{}, "line 2: this looks like a row")
+}
+
 func TestASecondHeaderIsNoRowInAnyOrderOrSpelling(t *testing.T) {
 	const first = "email,first,last\nann@example.test,Ann,Smith\n"
 	people := func() *fakeCluster { return newCluster("*email string", "first string", "last string") }

@@ -65,7 +65,7 @@ func TestCreateProposesTypesThatLoseNothing(t *testing.T) {
 		{"\"net\namount\",id\r\n2.50,1\r\n", byID, "net amount decimal(2), id int64", "2.50,1\n"},
 		{"id,n\na,1\nb,2\nc,3\n", byID, "id string, n int64", "a,1\nb,2\nc,3\n"},
 		{"id,n\n1,1\n2,2\n3,3\n4,6\n", byID, "id int64, n int64", "1,1\n2,2\n3,3\n4,6\n"},
-		{"id,n\nTotal Wine,7\nb,2\nc,3\n", byID, "id string, n int64", "Total Wine,7\nb,2\nc,3\n"},
+		{"id,n\nTotalEnergies,7\nb,2\nc,3\n", byID, "id string, n int64", "TotalEnergies,7\nb,2\nc,3\n"},
 		{"id\nverb\nid\n", verbatim, "id string", "id\nverb\n"},
 		{
 			`{"id":"1","fee":"1.50","v":"1.10","f":0.5,"at":"2027-01-05T09:30:00.000000Z"}` + "\n" +
@@ -108,6 +108,7 @@ func TestCreateStopsAndNamesTheCause(t *testing.T) {
 		names + "cy,Bern,-0.50\nInsgesamt,,3.26\n":              "line 5: this line may not be data",
 		"id;n\nKaikki;1.300,50\na;1.000,25\nb;300,00\nc;0,25\n": `line 2: this line may not be data, since "Kaikki;1.300,50" has the sum`,
 		"id,a,b\nann,x,y\nb,id,a\nx,y,bob\n":                    "line 3: this line may not be data, since it repeats the header",
+		names + "Total Assets,,$3.75\ncy,Bern,1\n":              `line 4: this line may not be data, since its key is "Total Assets"`,
 		names + "Source: the ledger,,\n":                        `line 4: this line may not be data, since it has only "Source: the ledger"`,
 		"id,city\n----,----\nann,Oslo\n":                        `line 2: this line may not be data, since its key is "----"`,
 		"id,city\nann,Oslo\n\"ID\",\"City\"\nbob,Rome\n":        "line 3: this line may not be data, since it repeats the header",

@@ -84,7 +84,7 @@ func (r *reading) checkHeader() (notes []string, err error) {
 // checkTitle makes sure that the lines above the header are not rows. They are rows if the file was sorted along with its header,
 // or if it was joined to the end of a file that has fewer columns.
 func (r *reading) checkTitle(in *input) error {
-	l, c := r.layout, r.newConverter()
+	l, c, rows := r.layout, r.newConverter(), 0
 	var earlierHeader struct {
 		dialect schema.Dialect
 		fields  int
@@ -97,16 +97,23 @@ func (r *reading) checkTitle(in *input) error {
 		if fields, _ := earlierHeader.dialect.Split(nil, record); earlierHeader.fields > 0 && len(fields) == earlierHeader.fields {
 			return fmt.Errorf("this looks like a row under a header, but line %d is a header with other columns: load the two parts one by one, or %s", l.headerAt.line, advice)
 		}
+		// Any sentence with a comma is a short row of a table of text, so there it takes two.
+		fields, _ := l.csv.Split(nil, record)
+		short := 1 < len(fields) && len(fields) < len(l.header) && !blank(fields[1].Text)
 		padded := record
-		if fields, _ := l.csv.Split(nil, record); 1 < len(fields) && len(fields) < len(l.header) && !blank(fields[1].Text) {
+		if short {
 			padded = slices.Concat(record, bytes.Repeat([]byte{l.csv.Delimiter}, len(l.header)-len(fields)))
 		}
-		if _, err := c.parse(padded); err == nil {
+		_, err := c.parse(padded)
+		if err == nil {
+			rows++
+		}
+		if err == nil && (!short || rows > 1 || !slices.Contains(c.textKey, true)) {
 			return fmt.Errorf("this looks like a row, but the header is on line %d: move that up, or %s", l.headerAt.line, advice)
 		}
 		for _, delimiter := range r.opts.delimiters() {
 			dialect, header := splitHeader(record, schema.Dialect{Delimiter: delimiter, Newline: l.newline}, r.names)
-			if r.namesMost(header) && len(header) >= earlierHeader.fields {
+			if r.namesMost(header) && len(header) >= max(2, earlierHeader.fields) {
 				earlierHeader.dialect, earlierHeader.fields = dialect, len(header)
 			}
 		}

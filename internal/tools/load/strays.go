@@ -15,7 +15,7 @@ import (
 )
 
 // strayKey matches labels of totals, rules, comments, the row counts of SQL shells, and DOS's end mark.
-var strayKey = regexp.MustCompile(`(?i)^\s*((\S+ )?(sub-?)?totals?:?|sum:?|summe:?|gesamt\w*:?|[-=+:| ]{3,}|# .*|\(\d+ rows?( affected)?\)|\x1a)\s*$`)
+var strayKey = regexp.MustCompile(`(?i)^\s*((\S+ )?(sub-?)?totals?:?|(grand |sub-? ?)?totals?[ :(].*|sum of .*|sum:?|summe:?|gesamt\w*:?|[-=+:| ]{3,}|# .*|\(\d+ rows?( affected)?\)|\x1a)\s*$`)
 
 var errStray = errors.New("this line may not be data")
 

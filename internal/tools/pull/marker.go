@@ -30,7 +30,9 @@ import (
 const (
 	// The byte 0xff is not UTF-8. The quote stands inside a field, or closes one too early. The last two lines cannot both have
 	// the right number of fields, and have the byte again for a reader that takes the first line for a header.
-	csvMarkerStart, csvMarkerEnd = "\xfftidemark pull failed: this stream is incomplete", "\"\xff\n,\xff\n,,\xff\n"
+	// They come twice, so that they stand outside quotes once, even for a reader to which any quote opens or closes a field.
+	csvBadLines                  = "\"\xff\n,\xff\n,,\xff\n"
+	csvMarkerStart, csvMarkerEnd = "\xfftidemark pull failed: this stream is incomplete", csvBadLines + csvBadLines
 	// csvPadding is how many spaces stand between the two. Python's reader refuses nothing by default but a longer field than this.
 	// It is also the most that a zstd block may hold.
 	csvPadding = 128 << 10

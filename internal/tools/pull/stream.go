@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/format/zstdfile"
 )
 
 // readerGrace is how long an interrupted stream waits for a reader that is not reading.
@@ -73,6 +74,9 @@ func (s *stream) write(ctx context.Context, w io.Writer, export client.Export, f
 	case s.Container == Plain:
 		err = writeText(stored)
 	case s.Container == Zstd:
+		if failure == nil {
+			_, failure = stored.Write(zstdfile.Head{Table: export.Table, TextBytes: export.Bytes}.Bytes())
+		}
 		err = s.compress(stored, writeText)
 	case failure == nil:
 		err = s.writeParquet(ctx, stored, export)

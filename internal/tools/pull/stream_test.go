@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/zstdfile"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -128,6 +129,9 @@ func TestAWholeStream(t *testing.T) {
 			result := must.Get(p.job.ToWriter(t.Context(), &got))
 			wantMeasured(t, got.Bytes(), p.want)
 			must.Equal(t, "the stream's SHA-256", result.SHA256, sha256Of(got.Bytes()))
+			if head, _ := zstdfile.ParseHead(got.Bytes()); container == Zstd {
+				must.Equal(t, "the head", head, zstdfile.Head{Table: "ledger", TextBytes: int64(len(p.want))})
+			}
 			export := p.cluster.Exports()[0]
 			must.Equal(t, "the export", export.State+" "+export.SHA256, "released "+sha256Of(p.want))
 		})
