@@ -14,7 +14,7 @@ func exportPath(id string) string { return "/v1/exports/" + url.PathEscape(id) }
 
 func offsetQuery(offset int64) string { return "offset=" + strconv.FormatInt(offset, 10) }
 
-// CreateExport pins an instant of a table. While the cluster is busy, it waits and asks again, as the cluster's Retry-After says.
+// CreateExport pins an instant of a table. While the cluster is busy, it waits and asks again, as the cluster's Retry-After says, and at least every 20 s.
 func (c *Client) CreateExport(ctx context.Context, req ExportRequest) (Export, error) {
 	return c.CreateExportWithKey(ctx, NewIdempotencyKey(), req)
 }

@@ -27,7 +27,7 @@ func (c *Client) Table(ctx context.Context, name string) (Table, error) {
 	return get[Table](ctx, c, tablePath(name), "")
 }
 
-// DeleteTable deletes a table and its rows. It fails with [InUse] while exports or snapshots need it.
+// DeleteTable deletes a table and its rows. It fails with [InUse] while exports, snapshots or schedules need it.
 func (c *Client) DeleteTable(ctx context.Context, name string) error {
 	defer c.routes.Delete(name)
 	return c.remove(ctx, tablePath(name))

@@ -14,4 +14,4 @@ The first reader also hung on a file of one byte, because the library takes a cu
 
 **Test.** `zstdfile.TestAFileThatIsCutAnywhereIsRefused`, `load.TestACutOrDamagedBackupLoadsNothing` and `pull.TestAZstdCopyThatIsCutBetweenFramesIsNotWhole`.
 
-**Cost.** A file is about 30 bytes longer. `verify` decompresses on one core. Backups from earlier releases have no such frame, and only their SHA-256 can show a cut.
+**Cost.** A reader that decodes only the first frame now gets nothing, where it got the first MiB, which for a small NDJSON table was all of it. A file is about 30 bytes longer. `verify` decompresses on one core. Backups from earlier releases have no such frame, and only their SHA-256 can show a cut.

@@ -38,7 +38,7 @@ func newPullCommand() *cobra.Command {
 		Short: "Download a table as it stands now",
 		Long: `Pull creates an export, downloads it, verifies it and deletes it.
 
-FILE appears only when it is whole and verified. After any interruption, the same
+FILE is replaced only by a copy that is whole and verified. After any interruption, the same
 command goes on with the same export. The name of FILE sets the format, unless
 --format does: .csv, .parquet or else NDJSON, and .zst after it compresses.
 
@@ -64,7 +64,7 @@ run (the next run starts a new export).`,
 	// A base cuts the bytes on the wire to about the share of the rows that changed. It is off by default because it
 	// costs both ends CPU, so that a whole copy is quicker on a fast link. Use it when the link is what you wait for,
 	// and under about 60% of the rows have changed. journal/second-night.md has the numbers.
-	flags.StringVar(&p.base, "base", "", "an earlier copy in the same format, which may be the -o `file`; only rows that differ from it are fetched")
+	flags.StringVar(&p.base, "base", "", "an earlier copy in the same format and compression, which may be the -o `file`; only rows that differ from it are fetched")
 	flags.BoolVar(&p.zstd, "zstd", false, "compress the output, whatever its name")
 	flags.IntVar(&p.parallel, "parallel", 0, "pieces to fetch at once (by default it adapts)")
 	flags.Var(&p.limitRate, "limit-rate", "most bytes a second to take from the network, such as 20MB")

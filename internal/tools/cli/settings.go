@@ -41,7 +41,7 @@ func newNodeSettings(defaultMemory string) *nodeSettings {
 	s.flags.DurationVar(&s.deadAfter, "dead-after", time.Minute, "rebuild a node's replicas once it has been silent this long")
 	s.flags.Var(&s.exportDiskBytes, "export-disk-bytes", "the most disk that a node spends on exports, history and cache together (default: a third of the disk, or all of an export node's)")
 	s.flags.Var(&s.cacheBytes, "cache-bytes", "the most of --export-disk-bytes that goes to the cache (default: up to a fifth of the disk, or two thirds of an export node's)")
-	s.flags.Var(&s.memoryLimit, "memory-limit", "the most memory that a node holds, at least 512MiB (default: "+defaultMemory+")")
+	s.flags.Var(&s.memoryLimit, "memory-limit", "the memory that a node keeps within, but for indexes that grow with its data; at least 512MiB (default: "+defaultMemory+")")
 	s.flags.Var(&s.memoryBytes, "memory-bytes", "the part of --memory-limit for recently used rows; by itself it limits nothing else (default: a quarter)")
 	s.flags.Var(&s.publicURL, "public-url", "what partners are given in place of a node's own address, such as a load balancer's URL; it may have a path")
 	s.flags.TextVar(&s.level, "log-level", slog.LevelInfo, "`level` of a node's log: debug, info, warn or error")
