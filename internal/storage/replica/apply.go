@@ -95,7 +95,6 @@ func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 			if change, announce := r.applyEntry(&committed[i].Entries[j]); announce != nil {
 				changes, changed = append(changes, change), append(changed, announce)
 			}
-			r.saveIfHuge()
 		}
 	}
 	r.saveIfLarge()
@@ -126,16 +125,6 @@ func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 		r.host.steps.wake()
 	}
 	return rest
-}
-
-// hugeBufferBytes is as much as a buffer may gather between the saves that follow each batch of entries.
-const hugeBufferBytes = 4 << 20
-
-// saveIfHuge saves in the middle of a batch, since short entries can rewrite long rows. The caller holds r.mu.
-func (r *Replica) saveIfHuge() {
-	if r.buffer.Bytes() >= hugeBufferBytes {
-		r.saveIfLarge()
-	}
 }
 
 // cutBefore divides some batches before an entry of one of them. Raft must hear of the part of a batch that was
@@ -187,10 +176,14 @@ func (r *Replica) applyCommand(e *raftpb.Entry) {
 	r.saveBeforeScan = r.saveBeforeScan || out.SaveBeforeScan
 	switch {
 	case out.Child != nil:
+		r.store.turn.end() // a split may wait for other replicas
 		r.split(out.Child)
 	case out.Save:
 		r.saveIfRoom()
+	case r.buffer.Bytes() >= hugeBytes:
+		r.saveIfLarge()
 	}
+	r.store.turn.end()
 	if done := r.claim(binary.BigEndian.Uint64(e.Data)); done != nil {
 		r.answer(out, done)
 	}

@@ -47,6 +47,7 @@ type hintedStore struct {
 	sharing   bool
 	made      []raftpb.Entry
 	madeBytes int
+	turn      hugeTurn
 
 	mu            sync.Mutex
 	received      []raftpb.Entry // in the order in which the machine will ask
@@ -58,6 +59,20 @@ func (s *hintedStore) Get(key string) []byte {
 	if s.index == 0 {
 		return s.Buffer.Get(key)
 	}
+	value := s.getForCommand(key)
+	s.turn.count(len(value))
+	return value
+}
+
+// Set implements [statemachine.Store].
+func (s *hintedStore) Set(key string, value []byte) {
+	if s.index != 0 {
+		s.turn.count(len(value))
+	}
+	s.Buffer.Set(key, value)
+}
+
+func (s *hintedStore) getForCommand(key string) []byte {
 	hint, hinted := s.next(key)
 	if value, known := s.Cached(key); known { // this comes first, since the command itself may have changed it
 		return value

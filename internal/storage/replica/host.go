@@ -102,6 +102,7 @@ type Host struct {
 	metaSlots    chan struct{}                 // for those of the meta group, which the whole cluster may be waiting for
 	resendTurn   chan struct{}                 // held while reading old entries for a follower
 	backlogTurns chan struct{}                 // one is held while applying a follower's backlog
+	hugeTurns    chan struct{}                 // likewise, while applying a huge command
 	receiving    atomic.Int32                  // snapshots
 	stateBytes   atomic.Uint64                 // saved since the start
 	seeding      sync.Mutex                    // held while sending an observer its snapshot
@@ -126,8 +127,8 @@ func Start(cfg Config) (*Host, error) {
 		sendSlots:    make(chan struct{}, snapshotSlots),
 		metaSlots:    make(chan struct{}, snapshotSlots),
 		resendTurn:   make(chan struct{}, 1),
-		backlogTurns: make(chan struct{}, backlogWorkers()),
-		byID:         map[base.RangeID]*Replica{},
+		backlogTurns: make(chan struct{}, backlogWorkers()), hugeTurns: make(chan struct{}, cfg.Memory.Count(hugeTurns)),
+		byID: map[base.RangeID]*Replica{},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.proposals.Store(rand.Uint64()) // so that commands from before a restart match nothing

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
@@ -28,7 +29,24 @@ func TestShortEntriesThatRewriteLongRowsDoNotFillTheBuffer(t *testing.T) {
 			}
 		}))
 		applied.Wait()
-		must.Equal(t, "the buffer stayed small", most < hugeBufferBytes+2*rowBytes, true)
+		must.Equal(t, "the buffer stayed small", most < hugeBytes+2*rowBytes, true)
 		must.Equal(t, "the last row's length", len(value(leader, "k11")), rowBytes+1)
+	})
+}
+
+func TestOnlyHugeCommandsWaitForATurn(t *testing.T) {
+	withLogOf(t, 64<<20, 1, 1, func(t *testing.T, r *rig) {
+		leader, turns := r.leader("k", 1), r.host(1).hugeTurns
+		r.check(propose(leader, "long "+strings.Repeat("x", hugeBytes)))
+		for range cap(turns) {
+			turns <- struct{}{}
+		}
+		r.check(propose(leader, "k a"))
+		done := submit(leader, "long y")
+		synctest.Wait()
+		must.Equal(t, "answers without a turn", len(done), 0)
+		<-turns
+		r.check(<-done)
+		must.Equal(t, "turns that are taken afterwards", len(turns), cap(turns)-1)
 	})
 }

@@ -88,6 +88,9 @@ func (h *Host) open(id base.RangeID, rec record) *Replica {
 		pending: map[uint64]proposal{}, applied: rec.applied, saved: rec.applied.Index, stateBytes: len(rec.state),
 	}
 	r.store.Buffer = r.buffer
+	if id != base.MetaRange {
+		r.store.turn.turns = h.hugeTurns
+	}
 	if at := r.buffer.Get(releasedKey(id)); at != nil {
 		r.releasedAt = binary.BigEndian.Uint64(at)
 	}

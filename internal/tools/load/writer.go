@@ -190,11 +190,21 @@ func (w *writer) commit(b batch, leader *semaphore.Weighted) error {
 	for i, end := range b.ends {
 		ops[i], start = client.Put(w.table, b.json.Bytes()[start:end]), end
 	}
+	return w.commitInParts(ops)
+}
+
+// commitInParts halves a batch that is too large, as it is when the rows that it replaces are far longer than its own.
+func (w *writer) commitInParts(ops []client.Op) error {
 	err := w.send(ops)
-	if err == nil {
+	switch code := client.CodeOf(err); {
+	case err == nil:
 		w.rows.Add(int64(len(ops)))
-	} else if client.CodeOf(err) == client.OutcomeUnknown {
+	case code == client.OutcomeUnknown:
 		w.uncertain.Add(int64(len(ops)))
+	case code == client.TooLarge && len(ops) > 1:
+		if err = w.commitInParts(ops[:len(ops)/2]); err == nil {
+			err = w.commitInParts(ops[len(ops)/2:])
+		}
 	}
 	return err
 }
