@@ -11,105 +11,123 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
-	// string "Stranger"
-	o = append(o, 0x8c, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x72)
-	o = msgp.AppendBool(o, z.Stranger)
-	// string "Removed"
-	o = append(o, 0xa7, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Removed)
-	// string "Clock"
-	o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
-	o, err = z.Clock.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Clock")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
+	_ = zb0001Mask
+	if z.Shared == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
-	// string "Catalog"
-	o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x61, 0x6c, 0x6f, 0x67)
-	if z.Catalog == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Catalog.MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Stranger"
+		o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x72)
+		o = msgp.AppendBool(o, z.Stranger)
+		// string "Removed"
+		o = append(o, 0xa7, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Removed)
+		// string "Clock"
+		o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
+		o, err = z.Clock.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Catalog")
+			err = msgp.WrapError(err, "Clock")
 			return
 		}
-	}
-	// string "Outline"
-	o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x6c, 0x69, 0x6e, 0x65)
-	if z.Outline == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Outline.MarshalMsg(o)
+		// string "Catalog"
+		o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x61, 0x6c, 0x6f, 0x67)
+		if z.Catalog == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Catalog.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Catalog")
+				return
+			}
+		}
+		// string "Outline"
+		o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x6c, 0x69, 0x6e, 0x65)
+		if z.Outline == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Outline.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Outline")
+				return
+			}
+		}
+		// string "Progress"
+		o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
+		if z.Progress == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Progress.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress")
+				return
+			}
+		}
+		// string "Map"
+		o = append(o, 0xa3, 0x4d, 0x61, 0x70)
+		o, err = z.Map.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Outline")
+			err = msgp.WrapError(err, "Map")
 			return
 		}
-	}
-	// string "Progress"
-	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
-	if z.Progress == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Progress.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Progress")
-			return
+		// string "More"
+		o = append(o, 0xa4, 0x4d, 0x6f, 0x72, 0x65)
+		o = msgp.AppendBool(o, z.More)
+		// string "Ranges"
+		o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
+		for za0001 := range z.Ranges {
+			o, err = z.Ranges[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranges", za0001)
+				return
+			}
 		}
-	}
-	// string "Map"
-	o = append(o, 0xa3, 0x4d, 0x61, 0x70)
-	o, err = z.Map.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Map")
-		return
-	}
-	// string "More"
-	o = append(o, 0xa4, 0x4d, 0x6f, 0x72, 0x65)
-	o = msgp.AppendBool(o, z.More)
-	// string "Ranges"
-	o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
-	for za0001 := range z.Ranges {
-		o, err = z.Ranges[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Ranges", za0001)
-			return
+		// string "Down"
+		o = append(o, 0xa4, 0x44, 0x6f, 0x77, 0x6e)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Down)))
+		for za0002 := range z.Down {
+			o, err = z.Down[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Down", za0002)
+				return
+			}
 		}
-	}
-	// string "Down"
-	o = append(o, 0xa4, 0x44, 0x6f, 0x77, 0x6e)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Down)))
-	for za0002 := range z.Down {
-		o, err = z.Down[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Down", za0002)
-			return
+		// string "Full"
+		o = append(o, 0xa4, 0x46, 0x75, 0x6c, 0x6c)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Full)))
+		for za0003 := range z.Full {
+			o, err = z.Full[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Full", za0003)
+				return
+			}
 		}
-	}
-	// string "Full"
-	o = append(o, 0xa4, 0x46, 0x75, 0x6c, 0x6c)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Full)))
-	for za0003 := range z.Full {
-		o, err = z.Full[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Full", za0003)
-			return
+		// string "Marks"
+		o = append(o, 0xa5, 0x4d, 0x61, 0x72, 0x6b, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
+		for za0004 := range z.Marks {
+			// array header, size 2
+			o = append(o, 0x92)
+			o, err = z.Marks[za0004].Node.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Marks", za0004, "Node")
+				return
+			}
+			o = msgp.AppendUint64(o, z.Marks[za0004].Seq)
 		}
-	}
-	// string "Marks"
-	o = append(o, 0xa5, 0x4d, 0x61, 0x72, 0x6b, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
-	for za0004 := range z.Marks {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Marks[za0004].Node.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Marks", za0004, "Node")
-			return
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Shared"
+			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64)
+			o = msgp.AppendUint32(o, z.Shared)
 		}
-		o = msgp.AppendUint64(o, z.Marks[za0004].Seq)
 	}
 	return
 }
@@ -315,6 +333,12 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Shared":
+			z.Shared, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shared")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -363,6 +387,7 @@ func (z *Briefing) Msgsize() (s int) {
 	for za0004 := range z.Marks {
 		s += 1 + z.Marks[za0004].Node.Msgsize() + msgp.Uint64Size
 	}
+	s += 7 + msgp.Uint32Size
 	return
 }
 
@@ -370,8 +395,8 @@ func (z *Briefing) Msgsize() (s int) {
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Parts == nil {
 		zb0001Len--
@@ -381,9 +406,13 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
+	if z.Seat == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
 	if z.News == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -467,6 +496,24 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Seat"
+			o = append(o, 0xa4, 0x53, 0x65, 0x61, 0x74)
+			if z.Seat == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "Machine"
+				o = append(o, 0x83, 0xa7, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
+				o = msgp.AppendString(o, z.Seat.Machine)
+				// string "Disk"
+				o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
+				o = msgp.AppendUint64(o, z.Seat.Disk)
+				// string "Cores"
+				o = append(o, 0xa5, 0x43, 0x6f, 0x72, 0x65, 0x73)
+				o = msgp.AppendBytes(o, z.Seat.Cores)
+			}
+		}
 		// string "Activity"
 		o = append(o, 0xa8, 0x41, 0x63, 0x74, 0x69, 0x76, 0x69, 0x74, 0x79)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Activity)))
@@ -477,7 +524,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "News"
 			o = append(o, 0xa4, 0x4e, 0x65, 0x77, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.News)))
@@ -636,17 +683,69 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Seat":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Seat = nil
+			} else {
+				if z.Seat == nil {
+					z.Seat = new(Seat)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Seat")
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Seat")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Machine":
+						z.Seat.Machine, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seat", "Machine")
+							return
+						}
+					case "Disk":
+						z.Seat.Disk, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seat", "Disk")
+							return
+						}
+					case "Cores":
+						z.Seat.Cores, bts, err = msgp.ReadBytesBytes(bts, z.Seat.Cores)
+						if err != nil {
+							err = msgp.WrapError(err, "Seat", "Cores")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seat")
+							return
+						}
+					}
+				}
+			}
 		case "Activity":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Activity")
 				return
 			}
-			if cap(z.Activity) >= int(zb0004) {
-				z.Activity = (z.Activity)[:zb0004]
+			if cap(z.Activity) >= int(zb0005) {
+				z.Activity = (z.Activity)[:zb0005]
 			} else {
-				z.Activity = make([]meta.Activity, zb0004)
+				z.Activity = make([]meta.Activity, zb0005)
 			}
 			for za0003 := range z.Activity {
 				bts, err = z.Activity[za0003].UnmarshalMsg(bts)
@@ -656,16 +755,16 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "News":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "News")
 				return
 			}
-			if cap(z.News) >= int(zb0005) {
-				z.News = (z.News)[:zb0005]
+			if cap(z.News) >= int(zb0006) {
+				z.News = (z.News)[:zb0006]
 			} else {
-				z.News = make([]meta.Range, zb0005)
+				z.News = make([]meta.Range, zb0006)
 			}
 			for za0004 := range z.News {
 				bts, err = z.News[za0004].UnmarshalMsg(bts)
@@ -693,6 +792,12 @@ func (z *Heartbeat) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Survey.Msgsize()
+	}
+	s += 5
+	if z.Seat == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 8 + msgp.StringPrefixSize + len(z.Seat.Machine) + 5 + msgp.Uint64Size + 6 + msgp.BytesPrefixSize + len(z.Seat.Cores)
 	}
 	s += 9 + msgp.ArrayHeaderSize
 	for za0003 := range z.Activity {
@@ -1801,6 +1906,76 @@ func (z *Retirement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Retirement) Msgsize() (s int) {
 	s = 1 + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 5 + msgp.StringPrefixSize + len(z.Addr) + 8 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Machine"
+	o = append(o, 0x83, 0xa7, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
+	o = msgp.AppendString(o, z.Machine)
+	// string "Disk"
+	o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
+	o = msgp.AppendUint64(o, z.Disk)
+	// string "Cores"
+	o = append(o, 0xa5, 0x43, 0x6f, 0x72, 0x65, 0x73)
+	o = msgp.AppendBytes(o, z.Cores)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Machine":
+			z.Machine, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Machine")
+				return
+			}
+		case "Disk":
+			z.Disk, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disk")
+				return
+			}
+		case "Cores":
+			z.Cores, bts, err = msgp.ReadBytesBytes(bts, z.Cores)
+			if err != nil {
+				err = msgp.WrapError(err, "Cores")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Seat) Msgsize() (s int) {
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.Uint64Size + 6 + msgp.BytesPrefixSize + len(z.Cores)
 	return
 }
 

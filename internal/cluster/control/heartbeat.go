@@ -32,6 +32,7 @@ type nodeReport struct {
 	catalog meta.CatalogVersion
 	load    meta.Load
 	survey  Survey
+	seat    *Seat
 }
 
 type rangeReport struct {
@@ -118,6 +119,9 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	l.news = append(l.news, news...)
 	b.Clock = l.timeFor(hb, catalog, logged)
 	for _, n := range catalog.Nodes {
+		if n.ID == hb.Node && n.Role == meta.ExportNode {
+			b.Shared = uint32(l.sharedWith(hb.Seat, catalog.Nodes))
+		}
 		if !l.up(n) {
 			b.Down = append(b.Down, n.ID)
 		} else if r := l.nodes[n.ID]; r != nil && n.Role == meta.StorageNode && PressureOf(r.load) == NoWrites {
@@ -157,6 +161,7 @@ func (l *Leader) record(hb *Heartbeat) {
 	now := time.Now()
 	n := lookup(l.nodes, hb.Node)
 	n.heard, n.wall, n.catalog, n.load = now, hb.Wall, hb.Catalog, hb.Load
+	n.seat = hb.Seat
 	l.presence.attend()
 	n.absent, n.refuses = l.presence.absent, hb.Refuses
 	for _, a := range hb.Activity {

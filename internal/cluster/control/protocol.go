@@ -75,9 +75,17 @@ type Heartbeat struct {
 
 	Load     meta.Load
 	Survey   *Survey `msg:",omitempty"` // only in some heartbeats
+	Seat     *Seat   `msg:",omitempty"` // a storage node sends it only while it has live traffic
 	Activity []meta.Activity
 	// News has a page of the ranges that the node leads, and that differ from the map as it was last briefed.
 	News []meta.Range `msg:",omitempty"`
+}
+
+// Seat is a governor.Seat.
+type Seat struct {
+	Machine string
+	Disk    uint64
+	Cores   []byte
 }
 
 // Reckoning is a node's own idea of the cluster's time.
@@ -135,6 +143,8 @@ type Briefing struct {
 	Down   []base.NodeID
 	Full   []base.NodeID // too short of disk to take writes
 	Marks  []Mark
+	// Shared is the governor.Sharing of an export node.
+	Shared uint32 `msg:",omitempty"`
 }
 
 // PartID is the hash of a part of an encoded catalog.

@@ -41,7 +41,7 @@ const (
 
 // Config says what a governor has to protect.
 type Config struct {
-	// Dedicated says that the node exists for background work, so there is no pace. Parties still share its link fairly.
+	// Dedicated says that the node exists for background work, so there is a pace only as [Governor.Share] says. Parties always share its link fairly.
 	Dedicated bool
 	// Loopback says that the node is reached without a link, so the I/O limit need not start low.
 	Loopback bool
@@ -56,6 +56,7 @@ type Governor struct {
 	sawTraffic atomic.Bool // in this period
 	refused    atomic.Bool // a write was refused in this period
 	limited    atomic.Bool
+	shared     atomic.Uint32 // a [Sharing]
 	writeBytes atomic.Int64
 	report     atomic.Pointer[Report]
 }
@@ -75,12 +76,11 @@ func Start(ctx context.Context, cfg Config) *Governor {
 	g.report.Store(&Report{Share: unlimited})
 	if cfg.Dedicated {
 		g.streams = &streams{parties: map[Party]*partyStreams{}}
-	} else {
-		go g.queue.run(ctx)
-		go g.link.run(ctx)
-		go g.steer(ctx, newSteering(cfg.Loopback))
-		go g.probe(ctx)
 	}
+	go g.queue.run(ctx)
+	go g.link.run(ctx)
+	go g.steer(ctx, newSteering(cfg.Loopback))
+	go g.probe(ctx)
 	return g
 }
 
@@ -173,6 +173,9 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 			taken[i] = g.samples[i].take(taken[i])
 		}
 		o.latency = periodLatencies(taken)
+		if g.streams != nil {
+			o.narrow(g.Shared())
+		}
 		if !o.live {
 			meter = idleMeter{}
 		} else if serial%cpuPeriods == 0 {
@@ -184,7 +187,7 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 		sendPace := steering.sendPace(pace)
 		g.link.setShare(sendPace, burstAt(sendPace))
 		g.limited.Store(o.live)
-		if g.writeBytes.Store(MaxWrite); o.live {
+		if g.writeBytes.Store(MaxWrite); pace != unlimited {
 			g.writeBytes.Store(int64(math.Min(max(min(steering.io.limit, steering.link.limit)*float64(writeTime/SendCost), minWrite), MaxWrite)))
 		}
 		if report, ready := reporter.add(taken, o.used); ready {
@@ -206,7 +209,7 @@ func (g *Governor) probe(ctx context.Context) {
 	defer alarm.Close()
 	for ctx.Err() == nil {
 		if !g.Limited() {
-			time.Sleep(period)
+			_ = wait.For(ctx, period) // the loop looks at ctx
 			continue
 		}
 		pause := probeEvery/2 + rand.N(probeEvery)

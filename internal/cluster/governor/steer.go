@@ -54,6 +54,7 @@ type observation struct {
 	idle      float64 // cores, since the last observation that knew them
 	idleKnown bool
 	cores     float64 // that the node may use, idle or not
+	ownCores  bool    // the live traffic runs on others
 }
 
 // steering decides the pace. It has no clock: it is given an observation for each period.
@@ -85,7 +86,13 @@ func (s *steering) step(o observation) float64 {
 	if !s.io.knowsUsual() {
 		return minPace // traffic has begun in mid-export, and its usual latency has yet to be seen
 	}
-	return min(s.cpu.limit, s.io.limit)
+	switch {
+	case !o.ownCores:
+		return min(s.cpu.limit, s.io.limit)
+	case math.IsInf(s.io.limit, 1):
+		return unlimited
+	}
+	return s.io.limit
 }
 
 // sendPace returns the limit on sending. That limit stays in force even when the overall pace is lower,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
@@ -77,6 +78,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), Wall: time.Now(), Clock: n.clock.reckoning(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
 		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: int64(sent) >= n.briefing.goodTo.Load(),
 	}
+	hb.Seat = n.reportedSeat()
 	hb.Parts, hb.News = x.catalog.Has(), x.news.page(hb.Survey)
 	old := n.briefing.view.Load()
 	if old != nil {
@@ -131,6 +133,7 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 	n.book.SetDown(b.Down)
 	n.briefing.full.Store(&b.Full)
 	m.keeper.NoteFull(b.Full)
+	n.governor.Share(governor.Sharing(b.Shared))
 	for _, mark := range b.Marks {
 		m.host.Log.Witness(mark.Node, mark.Seq)
 	}
@@ -190,8 +193,8 @@ func (n *Node) load(m *member) meta.Load {
 	load.Started, load.Replicas = n.started.UnixMicro(), len(m.host.Replicas())
 	load.Damaged = n.damaged.Load()
 	load.Saturated, load.DiskBound = room.Saturated, room.DiskBound || load.DiskBound
-	if m.feed != nil { // only its cores limit an export node
-		load.Saturated = m.keeper.CoresSaturated()
+	if m.feed != nil { // an export node has no pace, unless it shares its machine
+		load.Saturated = load.Saturated || m.keeper.CoresSaturated()
 	}
 	return load
 }

@@ -81,6 +81,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	})
 	go n.heartbeatLoop(m)
 	go n.keepFolder(m)
+	go n.watchSeat()
 	m.keeper.Start()
 	return m, nil
 }

@@ -85,6 +85,7 @@ type Node struct {
 	briefing  briefing
 	bigFrames bigFrames
 	governor  *governor.Governor
+	seat      atomic.Pointer[governor.Seat]
 	callers   callers
 	objection objection
 
