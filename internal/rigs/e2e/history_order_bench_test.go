@@ -1,24 +1,26 @@
 package e2e
 
 import (
-	"flag"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
 )
 
-var cleanupTableBytes = flag.Int("cleanup-table-bytes", 800_000_000, "the size of BenchmarkCleanupOutOfOrder's table, whose history is about twice that")
-
 // BenchmarkCleanupOutOfOrder ends 40 instants in random order, beside live writes: one, then ten, ten more, and the rest.
 // Each step lasts a minute, and reports when the files last shrank, and how far they then are above what is needed. Run it with -benchtime 1x.
 func BenchmarkCleanupOutOfOrder(b *testing.B) {
+	b.Run("close", func(b *testing.B) { endOutOfOrder(b, 800_000_000, 0.05) }) // most versions are seen by many instants
+	b.Run("apart", func(b *testing.B) { endOutOfOrder(b, 80_000_000, 1) })     // most by one
+}
+
+func endOutOfOrder(b *testing.B, tableBytes int, writesPerRow float64) {
 	const width, ranges, mb, watch = 1667, 24, 1e6, time.Minute
-	c := newChurn(b, startCluster(b, 1), *cleanupTableBytes/width, width, ranges, 0)
+	c := newChurn(b, startCluster(b, 1), tableBytes/width, width, ranges, 0)
 	var instants []instant
 	for range 40 {
 		instants = append(instants, c.export(client.ExportRequest{}))
-		c.write(0.05)
+		c.write(writesPerRow)
 	}
 	c.untilKept(instants...)
 	c.rng.Shuffle(len(instants), func(i, j int) { instants[i], instants[j] = instants[j], instants[i] })

@@ -45,11 +45,8 @@ func TestDeletingATableFreesADiskThatHasNoRoomToCompact(t *testing.T) {
 	const rounds = 15
 	disk := noRoomToCompact{disktest.NewSmall(vfs.NewMem(), 64<<20, syscall.ENOSPC), new(atomic.Bool)}
 	s := open(t, disk)
+	disk.refuses.Store(true)
 	for round := range rounds {
-		if round == rounds-dueSublevels-1 {
-			compactAll(t, s)
-			disk.refuses.Store(true)
-		}
 		scatter(s, round)
 	}
 	eventually(t, "a compaction to give up", s.pacer.shortage.cramped)
