@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
 )
 
 func TestPromisesHoldUnderAFewFaults(t *testing.T) {
@@ -29,11 +32,14 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 	needLongTests(t)
 	steppable, err := faults.Build(t.Context(), t.TempDir())
 	noError(t, err)
-	runFaults(t, steppable, 2, 0)
+	verdict := runFaults(t, steppable, 2, 0)
+	if os.Getenv("CI") == "true" && !slices.ContainsFunc(verdict.Faults, func(f history.Fault) bool { return f.EvictsPins }) {
+		t.Error("no disk was filled: CI must be able to mount a small one")
+	}
 }
 
 // runFaults injects each kind of fault once.
-func runFaults(t *testing.T, executable string, seed uint64, exportNodes int, kinds ...string) {
+func runFaults(t *testing.T, executable string, seed uint64, exportNodes int, kinds ...string) history.Verdict {
 	if runtime.GOOS != "linux" {
 		t.Skip("partitions need Linux")
 	}
@@ -46,7 +52,8 @@ func runFaults(t *testing.T, executable string, seed uint64, exportNodes int, ki
 			seed, cfg.Rate, exportNodes, strings.Join(kinds, ","))
 	}
 	if min(verdict.Committed, verdict.Failed, verdict.Repeats, verdict.Reads, verdict.Fetches, verdict.Refusals, len(verdict.Faults)) == 0 ||
-		min(verdict.StreamWrites, verdict.BaseRequests) == 0 {
+		min(verdict.StreamWrites, verdict.BaseRequests) == 0 || verdict.Changes == 0 {
 		t.Error("some kind of operation never happened, so its promises were not checked")
 	}
+	return verdict
 }

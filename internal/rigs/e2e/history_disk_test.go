@@ -20,10 +20,13 @@ const (
 	smallReserve = smallDisk / 5
 )
 
-// mountSmallDisk puts a file system of smallDisk bytes at dir. It skips the test if this process may not mount one.
+// mountSmallDisk puts a file system of smallDisk bytes at dir. It skips the test if this process may not mount one, except in CI.
 func mountSmallDisk(t *testing.T, dir string) {
 	t.Helper()
-	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", fmt.Sprint("mode=700,size=", smallDisk), "tmpfs", dir).CombinedOutput(); err != nil {
+	out, err := exec.Command("mount", "-t", "tmpfs", "-o", fmt.Sprint("mode=700,size=", smallDisk), "tmpfs", dir).CombinedOutput()
+	if err != nil && os.Getenv("CI") == "true" {
+		t.Fatalf("CI must be able to mount a small disk: %v: %s", err, out)
+	} else if err != nil {
 		t.Skipf("cannot mount a small disk: %v: %s", err, out)
 	}
 	t.Cleanup(func() { noError(t, exec.Command("umount", "--lazy", dir).Run()) })

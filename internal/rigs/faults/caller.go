@@ -136,18 +136,24 @@ func (c *caller) rounds(ctx context.Context) func(yield func(string, time.Durati
 // insist repeats a request until its answer is final or ctx ends. The span covers all tries.
 func (c *caller) insist(ctx context.Context, r request) (call history.Call) {
 	start := c.record.Now()
-	var tries []history.Call
+	if tries := c.persist(ctx, r); len(tries) > 0 {
+		if call = tries[len(tries)-1]; r.pins {
+			c.record.Add(history.Event{Pin: tries})
+		}
+	}
+	call.Start = start
+	return call
+}
+
+// persist is insist that returns every try.
+func (c *caller) persist(ctx context.Context, r request) (tries []history.Call) {
 	for node, timeout := range c.rounds(ctx) {
-		call = c.once(ctx, node, timeout, r)
+		call := c.once(ctx, node, timeout, r)
 		if tries = append(tries, call); call.Final() {
 			break
 		}
 	}
-	if r.pins && len(tries) > 0 {
-		c.record.Add(history.Event{Pin: tries})
-	}
-	call.Start = start
-	return call
+	return tries
 }
 
 // must is insist for a request that has to succeed.

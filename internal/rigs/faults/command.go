@@ -40,9 +40,13 @@ type pulled struct {
 // commandPartner takes one copy after another with the pull command, which it keeps killing and starting again.
 func (w *workload) commandPartner(ctx context.Context, rng *rand.Rand) {
 	for sleep(ctx, between(rng, 0, 2*time.Second)) {
-		if err := w.pullWithCommand(rng, anyExport(rng)); err != nil {
-			w.record.Complain(history.Progress, "the pull command: %v", err)
-		}
+		w.copyWithCommand(rng, anyExport(rng))
+	}
+}
+
+func (w *workload) copyWithCommand(rng *rand.Rand, x history.Export) {
+	if err := w.pullWithCommand(rng, x); err != nil {
+		w.record.Complain(history.Progress, "the pull command: %v", err)
 	}
 }
 
@@ -57,7 +61,7 @@ func (w *workload) pullWithCommand(rng *rand.Rand, x history.Export) error {
 			life = between(rng, time.Millisecond, 3*time.Second)
 		}
 		var err error
-		if result, err = w.runPull(w.tables[x.Table], path, life); err != nil {
+		if result, err = w.runPull(w.tableName(x.Table), path, life); err != nil {
 			if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == exitExpired {
 				w.record.Add(history.Event{CommandExpiry: &history.Call{Span: history.Span{Start: x.Start, End: w.record.Now()}, Message: err.Error()}})
 				return nil

@@ -26,7 +26,7 @@ func (w *workload) clientWriter(ctx context.Context, rng *rand.Rand) {
 func (w *workload) sendWithClient(t history.Txn, fickle bool) (call history.Call) {
 	ops := make([]client.Op, len(t.Ops))
 	for i, op := range t.Ops {
-		ops[i] = clientOp(op, w.tableOf(op.Key))
+		ops[i] = clientOp(op, w.tableName(op.Table))
 	}
 	limit := patience
 	if t.ID%10 == 0 { // this caller hangs up on its first call, which cancels it on the stream

@@ -48,6 +48,7 @@ var storageKinds = []kind{
 	{name: "flickering-links", strike: (*nemesis).flicker},
 	{name: "stutter", strike: (*nemesis).stutter},
 	{name: "empty-disk", strike: (*nemesis).emptyDisk},
+	{name: "fail-in-repair", strike: (*nemesis).failInRepair},
 	{name: "old-copy-stopped", strike: (*nemesis).oldCopyStopped},
 	{name: "old-copy-running", strike: (*nemesis).oldCopyRunning},
 	{name: "old-disk-image", strike: (*nemesis).oldDiskImage},

@@ -199,7 +199,7 @@ func (w *workload) create(x history.Export, snapshot string) *download {
 func (w *workload) describe(x history.Export, snapshot string) *download {
 	mayEnd := x.Lease > 0 || snapshot != "" // a full disk may end a named snapshot
 	x.Lease, x.Idle = cmp.Or(x.Lease, longLease), cmp.Or(x.Idle, longLease)
-	body := fmt.Appendf(nil, `{"table":%q,"format":%q,"lease_s":%g,"idle_s":%g`, w.tables[x.Table], x.Format, x.Lease.Seconds(), x.Idle.Seconds())
+	body := fmt.Appendf(nil, `{"table":%q,"format":%q,"lease_s":%g,"idle_s":%g`, w.tableName(x.Table), x.Format, x.Lease.Seconds(), x.Idle.Seconds())
 	if x.Budget > 0 {
 		body = fmt.Appendf(body, `,"storage_budget_bytes":%d`, x.Budget)
 	}

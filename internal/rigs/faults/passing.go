@@ -34,14 +34,6 @@ func (w *workload) withPassingRow(t history.Txn) []history.Op {
 	return slices.Insert(t.Ops, int(t.ID/passingEvery%2)*len(t.Ops), op)
 }
 
-// tableOf returns the name of a key's table.
-func (w *workload) tableOf(key history.Key) string {
-	if key.Table == history.PassingTable {
-		return w.passing
-	}
-	return w.tables[key.Table]
-}
-
 // excuse marks a 404 that a transaction may get because the passing table is missing. It also creates the table, since
 // a DELETE that a paused node held up can arrive at any time, and the transaction cannot be settled without it.
 func (w *workload) excuse(call history.Call, t history.Txn) history.Call {

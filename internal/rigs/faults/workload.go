@@ -51,13 +51,14 @@ type workload struct {
 	command string // the tidemark executable, or empty
 	tables  [tableCount]string
 	passing string // the name of [history.PassingTable]
+	ledger  string // the name of [history.LedgerTable]
 	finish  context.Context
 	shared  *client.Client // for the reads and transactions that go through the Go client
 	wire    wiretap        // sees the connections of every Go client
 
 	serial  atomic.Int64           // names transactions, exports and snapshots
 	serving atomic.Pointer[string] // the node that last began to send a download
-	// calm is set between faults. It holds back the crowd, the widest rows and the deletion of tables,
+	// calm is set between faults. It holds back the crowd, the widest rows, the admins, the ledger and the deletion of tables,
 	// since ranges that keep appearing, moving or lagging would never let the cluster look whole.
 	calm      atomic.Bool
 	replacing atomic.Bool // a DELETE of the passing table has been sent
@@ -74,6 +75,7 @@ func newWorkload(c *caller, cfg Config) *workload {
 		w.tables[i] = fmt.Sprintf("faults_%08x_%d", run, i)
 	}
 	w.passing = fmt.Sprintf("faults_%08x_passing", run)
+	w.ledger = fmt.Sprintf("faults_%08x_ledger", run)
 	return w
 }
 
@@ -114,6 +116,8 @@ func (w *workload) run(ctx context.Context, during func()) error {
 	if w.command != "" {
 		clients = append(clients, w.commandPartner)
 	}
+	clients = append(clients, w.appender, w.ledgerPartner)
+	clients = append(clients, w.admins()...)
 	var running sync.WaitGroup
 	for i, work := range clients {
 		running.Go(func() { work(busy, rand.New(rand.NewPCG(w.seed, uint64(i+1)))) })
@@ -126,6 +130,7 @@ func (w *workload) run(ctx context.Context, during func()) error {
 	for table := range w.tables {
 		w.lastExport(table)
 	}
+	w.lastExport(history.LedgerTable)
 	w.awaitCleanup(context.WithoutCancel(ctx))
 	return nil
 }
@@ -158,7 +163,18 @@ func (w *workload) load() error {
 			}
 		}
 	}
-	return nil
+	return w.loadLedger()
+}
+
+// tableName returns the name of the table that has a number.
+func (w *workload) tableName(table int) string {
+	switch table {
+	case history.PassingTable:
+		return w.passing
+	case history.LedgerTable:
+		return w.ledger
+	}
+	return w.tables[table]
 }
 
 // splitter splits ranges beyond what their growth causes, half of the time beside a register.

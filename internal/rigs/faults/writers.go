@@ -128,7 +128,7 @@ func (w *workload) send(t history.Txn, fickle bool) history.Call { return w.send
 func (w *workload) sendWaiting(t history.Txn, fickle bool, leastTimeout time.Duration) (call history.Call) {
 	body := []byte(`{"ops":[`)
 	for _, op := range t.Ops {
-		body = append(op.AppendJSON(body, w.tableOf(op.Key)), ',')
+		body = append(op.AppendJSON(body, w.tableName(op.Table)), ',')
 	}
 	body = append(body[:len(body)-1], "]}"...)
 	for node, timeout := range w.rounds(w.finish) {

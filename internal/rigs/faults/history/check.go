@@ -15,6 +15,7 @@ const (
 	KnownAnswers   Promise = "only documented answers"
 	Progress       Promise = "a retrying client gets through"
 	AtMostOnce     Promise = "a repeat gets the first outcome"
+	ChangesOnce    Promise = "an admin's change applies once"
 	RealTimeOrder  Promise = "timestamps follow real time"
 	Conditions     Promise = "conditions are judged rightly"
 	Linearizable   Promise = "point reads are linearizable"
@@ -35,6 +36,7 @@ type Verdict struct {
 	Committed, Failed, Abandoned  int // transactions
 	InDoubt, Repeats              int // attempts: without an outcome; after one
 	Reads                         int
+	Changes                       int // by admins
 	Exports, Fetches, Refusals    int // Refusals are 410s
 	FetchedBytes                  int64
 	CommandCopies, CommandResumes int // files from the pull command; those of them that it resumed
@@ -115,6 +117,8 @@ func (c *checker) file(e Event) {
 	case e.Release != nil:
 		x := c.exports[e.Release.Export]
 		x.releases = append(x.releases, e.Release)
+	case e.Change != nil:
+		c.checkChange(e.Change)
 	case e.Stall != nil:
 		c.StalledPull = append(c.StalledPull, *e.Stall)
 	case e.Fault != nil:

@@ -88,12 +88,55 @@ func TestARightRecordPasses(t *testing.T) {
 }
 
 func TestOnlyAFullDiskMayEndThePullCommandsExport(t *testing.T) {
-	for _, full := range []bool{false, true} {
+	const budget, idle = "tidemark: snapshot expired: it held more storage than it was allowed\n", "tidemark: snapshot expired: it was idle for too long\n"
+	for _, tc := range []struct {
+		full     bool
+		messages string
+		excused  bool
+	}{{true, budget, true}, {false, budget, false}, {true, idle, false}, {true, budget + idle, false}, {true, "", false}} {
 		s := newStory()
-		s.fault.EvictsPins = full
-		v := Check(append(s.events(), Event{CommandExpiry: &Call{Span: s.fault.Span}}))
-		if excused := v.Broken[FullTerm] == nil; excused != full {
-			t.Errorf("with a full disk %v, the end was excused: %v", full, excused)
+		s.fault.EvictsPins = tc.full
+		v := Check(append(s.events(), Event{CommandExpiry: &Call{Span: s.fault.Span, Message: tc.messages}}))
+		if excused := v.Broken[FullTerm] == nil; excused != tc.excused {
+			t.Errorf("%+v: the end was excused: %v", tc, excused)
+		}
+	}
+}
+
+func TestABudgetEndsAnExportOnlyOnceItIsPassed(t *testing.T) {
+	const held = int64(len(exported)) // from 15 s on
+	for _, tc := range []struct {
+		budget  int64
+		at      time.Duration
+		excused bool
+	}{{held - 1, 21, true}, {held, 21, false}, {held - 1, 14, false}, {0, 21, false}} {
+		s := newStory()
+		s.export.Budget, s.gone.Reason, s.gone.Span = tc.budget, "budget", call(tc.at, tc.at, 0, "").Span
+		if excused := Check(s.events()).Broken[FullTerm] == nil; excused != tc.excused {
+			t.Errorf("%+v: the end was excused: %v", tc, excused)
+		}
+	}
+}
+
+func TestAChangeMustFindWhatTheOneBeforeLeft(t *testing.T) {
+	lost, busy, exists := call(0, 1, 504, "outcome_unknown"), call(0, 1, 503, "unavailable"), call(1, 2, 409, "already_exists")
+	answer := func(status int) []Call { return []Call{lost, call(1, 2, status, "")} }
+	for name, tc := range map[string]struct {
+		Change
+		want []Promise
+	}{
+		"a creation":                     {Change{Creates: true, Tries: answer(201)}, nil},
+		"a deletion":                     {Change{Tries: answer(204)}, nil},
+		"a key whose secret was lost":    {Change{Creates: true, Secret: true, Tries: []Call{lost, exists}}, nil},
+		"a repeat for a key":             {Change{Creates: true, Secret: true, Repeat: true, Tries: []Call{exists}}, nil},
+		"a table came back":              {Change{Creates: true, Tries: answer(200)}, []Promise{ChangesOnce}},
+		"a key came back":                {Change{Creates: true, Secret: true, Tries: []Call{busy, exists}}, []Promise{ChangesOnce}},
+		"a repeat makes another key":     {Change{Creates: true, Secret: true, Repeat: true, Tries: answer(201)}, []Promise{ChangesOnce}},
+		"an earlier deletion came again": {Change{Tries: answer(404)}, []Promise{ChangesOnce}},
+		"no outcome":                     {Change{Tries: []Call{lost}}, []Promise{Progress}},
+	} {
+		if got := slices.Collect(maps.Keys(Check([]Event{{Change: &tc.Change}}).Broken)); !slices.Equal(got, tc.want) {
+			t.Errorf("%s: broke %q, want %q", name, got, tc.want)
 		}
 	}
 }

@@ -20,6 +20,8 @@ type export struct {
 	*Export
 	fetches  []*Fetch
 	releases []*Release
+	// overBudget is the first moment at which it can have held more than its budget.
+	overBudget time.Duration
 }
 
 func (x *export) String() string {
@@ -56,26 +58,59 @@ func (c *checker) checkExports() {
 				c.checkBytes(x, fetch, &f)
 			}
 		}
+		x.overBudget = x.passesBudget(keys, lines)
 		c.checkEnd(x)
 	}
 	for _, run := range c.expired {
-		if !c.diskWasFull(run.Span) {
+		if !endedForBudget(run.Message) || !c.diskWasFull(run.Span) {
 			c.broke(FullTerm, "no cause for the end of the pull command's export: %v", run)
 		}
 	}
 }
 
+// endedForBudget reports whether the pull command's messages end with that reason. Earlier lines may tell of an earlier run's export.
+func endedForBudget(messages string) bool {
+	return strings.HasSuffix(strings.TrimSpace(messages), "snapshot expired: it held more storage than it was allowed")
+}
+
+// passesBudget returns when the writes that had been sent first replaced more of the export's rows, as NDJSON, than its budget allows.
+func (x *export) passesBudget(keys []Key, lines []*timeline) time.Duration {
+	if x.Budget == 0 {
+		return forever
+	}
+	type version struct {
+		replaced time.Duration
+		bytes    int
+	}
+	var held []version
+	for i, key := range keys {
+		states, at := lines[i].states, lines[i].at(x.TS)
+		if key.Table == x.Table && states[at].row != nil && at+1 < len(states) {
+			held = append(held, version{states[at+1].earliest, len(states[at].row.appendLine(nil, key, "ndjson"))})
+		}
+	}
+	slices.SortFunc(held, func(a, b version) int { return cmp.Compare(a.replaced, b.replaced) })
+	var total int64
+	for _, v := range held {
+		if total += int64(v.bytes); total > x.Budget {
+			return v.replaced
+		}
+	}
+	return forever
+}
+
 func (f *file) render(x *export, keys []Key, lines []*timeline) {
 	*f = file{bytes: f.bytes[:0], rowEnds: f.rowEnds[:0]}
 	if x.Format == "csv" {
-		f.bytes, f.rowEnds = append(f.bytes, csvHeader...), append(f.rowEnds, int64(len(csvHeader)))
+		f.bytes = appendCSVHeader(f.bytes, x.Table)
+		f.rowEnds = append(f.rowEnds, int64(len(f.bytes)))
 	}
 	for i, key := range keys {
 		if key.Table != x.Table {
 			continue
 		}
 		if row := lines[i].states[lines[i].at(x.TS)].row; row != nil {
-			f.bytes = row.appendLine(f.bytes, key.ID, x.Format)
+			f.bytes = row.appendLine(f.bytes, key, x.Format)
 			f.rowEnds = append(f.rowEnds, int64(len(f.bytes)))
 			f.rows++
 		}
@@ -208,7 +243,7 @@ func (c *checker) explained(x *export, gone *Fetch) bool {
 	case "idle":
 		return x.longestSilence(gone.End) >= x.Idle
 	case "budget":
-		return x.Budget > 0 || c.diskWasFull(Span{x.pinned().Start, gone.End})
+		return gone.End >= x.overBudget || c.diskWasFull(Span{x.pinned().Start, gone.End})
 	case "released":
 		return slices.ContainsFunc(x.releases, func(r *Release) bool {
 			return r.Start < gone.End && (r.Below == 0 || gone.Offset < r.Below)

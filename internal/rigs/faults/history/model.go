@@ -14,7 +14,12 @@ import (
 const Columns = `"primary_key":["id"],"columns":[{"name":"id","type":"int64"},{"name":"balance","type":"int64"},` +
 	`{"name":"writer","type":"int64"},{"name":"memo","type":"string","nullable":true}]`
 
-const csvHeader = "id,balance,writer,memo\n"
+func appendCSVHeader(dst []byte, table int) []byte {
+	if table == LedgerTable {
+		return appendLedgerCSV(dst, ledgerNames)
+	}
+	return append(dst, "id,balance,writer,memo\n"...)
+}
 
 // PassingTable is the number of a table that keeps being deleted and created again. It only takes puts of new rows,
 // and is never read. The other rows of its transactions show whether those were atomic, and applied once.
@@ -88,11 +93,22 @@ func (r Row) AppendJSON(dst []byte, id int64) []byte {
 	return append(append(append(dst, `,"memo":`...), r.Memo.fields().json...), '}')
 }
 
-func (r Row) appendLine(dst []byte, id int64, format string) []byte {
-	if format != "csv" {
-		return append(r.AppendJSON(dst, id), '\n')
+// appendJSONAt is AppendJSON for a row of any table.
+func (r Row) appendJSONAt(dst []byte, key Key) []byte {
+	if key.Table == LedgerTable {
+		return appendLedgerJSON(dst, key.ID)
 	}
-	for _, n := range [...]int64{id, r.Balance, r.Writer} {
+	return r.AppendJSON(dst, key.ID)
+}
+
+func (r Row) appendLine(dst []byte, key Key, format string) []byte {
+	switch {
+	case format != "csv":
+		return append(r.appendJSONAt(dst, key), '\n')
+	case key.Table == LedgerTable:
+		return appendLedgerCSV(dst, ledgerValues(key.ID))
+	}
+	for _, n := range [...]int64{key.ID, r.Balance, r.Writer} {
 		dst = append(strconv.AppendInt(dst, n, 10), ',')
 	}
 	return append(append(dst, r.Memo.fields().csv...), '\n')
@@ -111,7 +127,7 @@ func (op Op) AppendJSON(dst []byte, table string) []byte {
 	dst = fmt.Appendf(dst, `{"table":%q,`, table)
 	switch {
 	case op.Row != nil:
-		dst = op.Row.AppendJSON(append(dst, `"op":"put","row":`...), op.ID)
+		dst = op.Row.appendJSONAt(append(dst, `"op":"put","row":`...), op.Key)
 	case op.Delta != 0:
 		dst = fmt.Appendf(dst, `"op":"add","key":{"id":%d},"column":"balance","delta":%d`, op.ID, op.Delta)
 	default:

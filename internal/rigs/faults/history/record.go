@@ -171,13 +171,14 @@ type Event struct {
 	Export    *Export    `json:",omitempty"`
 	Fetch     *Fetch     `json:",omitempty"`
 	Release   *Release   `json:",omitempty"`
+	Change    *Change    `json:",omitempty"`
 	Stall     *Span      `json:",omitempty"` // a download wanted bytes and got none
 	Fault     *Fault     `json:",omitempty"`
 	Cleanup   *Span      `json:",omitempty"` // from the last export's end until the cluster held nothing for exports
 	Traffic   *Traffic   `json:",omitempty"`
 	Complaint *Complaint `json:",omitempty"`
 
-	CommandExpiry *Call `json:",omitempty"` // the pull command said that its export had ended
+	CommandExpiry *Call `json:",omitempty"` // the pull command said that its export had ended; Message has all that it wrote
 }
 
 // Recorder writes events to a file, as JSON lines. Its methods may be called concurrently.
