@@ -60,7 +60,7 @@ func TestOneScanServesBothFormatsOnAnExportNode(t *testing.T) {
 	if cost := l.cost(func() { p.check(l.pin(nil), base.CSV) }); cost["rendered_bytes"] > 400 || cost["patched_pieces"] != 2 {
 		t.Errorf("the next instant cost %v", cost)
 	}
-	must.Equal(t, "second tries", p.retries+l.counted("retries")+l.counted("mismatches"), 0)
+	must.Equal(t, "second tries", p.retries+l.retries()+l.counted("mismatches"), 0)
 }
 
 func TestADamagedBlockOfOneFormatDoesNotReachTheOther(t *testing.T) {

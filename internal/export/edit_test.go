@@ -153,7 +153,7 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 			for _, p := range partners {
 				retries, resumed = retries+p.retries, resumed+p.resumed
 			}
-			if n := l.counted("retries") + l.counted("mismatches"); !damaging && !dropping && n+retries > 0 || l.counted("mismatches") > 0 {
+			if n := l.retries() + l.counted("mismatches"); !damaging && !dropping && n+retries > 0 || l.counted("mismatches") > 0 {
 				t.Errorf("the nodes tried again %d times, and the partners %d", n, retries)
 			}
 			must.Equal(t, "whether stored rows were sent", l.counted("scanned_bytes") > 0, exportNode)

@@ -53,13 +53,14 @@ func narrowRows(rows int64) liveOptions {
 // liveTable is a real range on a real store, beside a naive model of it, behind two nodes with the real
 // HTTP interface. Both are homes of pieces, but only the first has the range.
 type liveTable struct {
-	t      testing.TB
-	ledger *ledger.Ledger
-	schema *schema.Table
-	db     *store.Store
-	buffer *store.Buffer
-	nodes  [2]*liveNode
-	view   atomic.Pointer[meta.View]
+	holdUps *holdUps
+	t       testing.TB
+	ledger  *ledger.Ledger
+	schema  *schema.Table
+	db      *store.Store
+	buffer  *store.Buffer
+	nodes   [2]*liveNode
+	view    atomic.Pointer[meta.View]
 
 	mu       sync.RWMutex // a request that its client has given up may still be reading
 	rng      *ranges.Range
@@ -77,7 +78,7 @@ type pinned struct {
 
 func newLiveTable(t testing.TB, o liveOptions) *liveTable {
 	quiet := slog.New(slog.DiscardHandler)
-	l := &liveTable{t: t, ledger: must.Get(ledger.New(o.Spec)), rows: map[int64]ledger.Row{}}
+	l := &liveTable{t: t, holdUps: watchHoldUps(t.Context()), ledger: must.Get(ledger.New(o.Spec)), rows: map[int64]ledger.Row{}}
 	definition := l.ledger.Table("ledger")
 	definition.Columns = append(slices.Clone(definition.Columns), schema.Column{Name: "note", Type: schema.String, Nullable: true})
 	l.schema = must.Get(schema.Compile(definition))

@@ -54,7 +54,10 @@ type partner struct {
 
 func (l *liveTable) newPartner() *partner {
 	p := &partner{table: l, key: l.newKey(meta.Partner, "ledger"), shown: map[uint64]bool{}}
-	onRetry := func(error, time.Duration) {
+	onRetry := func(err error, _ time.Duration) {
+		if l.holdUps.any() && strings.HasSuffix(err.Error(), "no answer in time") {
+			return
+		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.retries++

@@ -38,18 +38,29 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 	}
 }
 
+// The other runs have pieces so small that each is decoded in one batch. This one also has a partner that runs pull.
+func TestPromisesHoldWithLargePieces(t *testing.T) {
+	needLongTests(t)
+	runSuite(t, faults.Config{Seed: 5, Command: binary(t)},
+		faults.Local{Binary: binary(t), ExportNodes: 2, Kinds: []string{"kill", "export-kill"}, NodeFlags: []string{"--split-bytes", "4MiB"}})
+}
+
 // runFaults injects each kind of fault once.
 func runFaults(t *testing.T, executable string, seed uint64, exportNodes int, kinds ...string) history.Verdict {
+	return runSuite(t, faults.Config{Seed: seed}, faults.Local{Binary: executable, ExportNodes: exportNodes, Kinds: kinds})
+}
+
+func runSuite(t *testing.T, cfg faults.Config, local faults.Local) history.Verdict {
 	if runtime.GOOS != "linux" {
 		t.Skip("partitions need Linux")
 	}
-	cfg := faults.Config{Dir: t.ArtifactDir(), Seed: seed, Rate: 200, Log: t.Output()}
-	verdict, err := faults.Inject(t.Context(), cfg, faults.Local{Binary: executable, Nodes: 5, ExportNodes: exportNodes, Kinds: kinds})
+	cfg.Dir, cfg.Rate, cfg.Log, local.Nodes = t.ArtifactDir(), 200, t.Output(), 5
+	verdict, err := faults.Inject(t.Context(), cfg, local)
 	noError(t, err)
 	faults.Report(t.Output(), verdict)
 	if len(verdict.Broken) > 0 {
-		t.Errorf("to try again: go run ./cmd/faults --seed %d --rate %d --export-nodes %d --duration 0 --faults=%s",
-			seed, cfg.Rate, exportNodes, strings.Join(kinds, ","))
+		t.Errorf("to try again: go run ./cmd/faults --seed %d --rate %d --export-nodes %d --duration 0 --faults=%s --node-flags=%q",
+			cfg.Seed, cfg.Rate, local.ExportNodes, strings.Join(local.Kinds, ","), strings.Join(local.NodeFlags, " "))
 	}
 	if min(verdict.Committed, verdict.Failed, verdict.Repeats, verdict.Reads, verdict.Fetches, verdict.Refusals, len(verdict.Faults)) == 0 ||
 		min(verdict.StreamWrites, verdict.BaseRequests) == 0 || verdict.Changes == 0 {

@@ -8,8 +8,8 @@ import (
 )
 
 // TestInterface holds a real cluster to docs/http.md. Each case has tables of its own.
+// It runs alone: its caller accepts no 503 or 504, and those are the right answers of a node that other tests have starved.
 func TestInterface(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t, 3, "--split-bytes", "262144")
 	cases := map[string]func(*testing.T, caller){
 		"tables": testTables, "values": testValues, "transactions": testTransactions, "repeats": testRepeats,

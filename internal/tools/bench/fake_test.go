@@ -96,7 +96,10 @@ func startFake(t *testing.T, b bugs) client.Config {
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	f.url = server.URL
-	return client.Config{URLs: []string{server.URL}, Key: "admin"}
+	// The load is offered at a fixed rate. On a busy machine it falls behind, and must then not take a descriptor for each request.
+	transport := &http.Transport{MaxConnsPerHost: 64, MaxIdleConnsPerHost: 64}
+	t.Cleanup(transport.CloseIdleConnections)
+	return client.Config{URLs: []string{server.URL}, Key: "admin", Transport: transport}
 }
 
 var errNoAnswer = errors.New("no answer")

@@ -114,7 +114,7 @@ func (w *worker) newPartner(ctx context.Context, i int) (*partner, error) {
 		return nil, fmt.Errorf("creating a key for partner %d: %w", i, err)
 	}
 	cfg := w.env.Cluster
-	cfg.Key, cfg.DialContext, cfg.RetryFor = key.Key, p.link.dial, partnerPatience
+	cfg.Key, cfg.Transport, cfg.DialContext, cfg.RetryFor = key.Key, nil, p.link.dial, partnerPatience
 	p.client, err = client.New(cfg)
 	p.plain = plainClient{
 		transport: &http.Transport{DialContext: p.link.dial, TLSClientConfig: cfg.TLS, DisableCompression: true, DisableKeepAlives: true},
