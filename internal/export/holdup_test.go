@@ -2,6 +2,7 @@ package export_test
 
 import (
 	"context"
+	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 
 // holdUp is less than the shortest silence after which a client or a node rightly tries again.
 const holdUp = 250 * time.Millisecond
+
+// outOfTime matches the failures that the client finds by its clock.
+var outOfTime = regexp.MustCompile("(no answer in time|much slower than other nodes)$")
 
 // holdUps notices when the machine does not let this process run. The nodes are in it too, and so seem silent for that long.
 type holdUps struct {

@@ -5,13 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -43,7 +43,7 @@ type fake struct {
 	bugs
 	url string
 
-	mu       sync.Mutex
+	turn     chan struct{} // the lock
 	table    *schema.Table
 	rows     map[string]*fakeRow
 	now      base.Timestamp
@@ -55,7 +55,7 @@ type fake struct {
 }
 
 func startFake(t *testing.T, b bugs) client.Config {
-	f := &fake{bugs: b, rows: map[string]*fakeRow{}, seen: map[string]base.Timestamp{}, exports: map[string]client.Export{}}
+	f := &fake{bugs: b, turn: make(chan struct{}, 1), rows: map[string]*fakeRow{}, seen: map[string]base.Timestamp{}, exports: map[string]client.Export{}}
 	mux := http.NewServeMux()
 	answer := func(v any) func(*http.Request) (any, error) {
 		return func(*http.Request) (any, error) { return v, nil }
@@ -74,9 +74,9 @@ func startFake(t *testing.T, b bugs) client.Config {
 		"GET /v1/exports/{id}/pieces":   f.pieces,
 	} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			f.mu.Lock()
+			f.lock(r)
 			v, err := h(r)
-			f.mu.Unlock()
+			<-f.turn
 			switch {
 			case errors.Is(err, errNoAnswer):
 				<-r.Context().Done()
@@ -100,6 +100,20 @@ func startFake(t *testing.T, b bugs) client.Config {
 	transport := &http.Transport{MaxConnsPerHost: 64, MaxIdleConnsPerHost: 64}
 	t.Cleanup(transport.CloseIdleConnections)
 	return client.Config{URLs: []string{server.URL}, Key: "admin", Transport: transport}
+}
+
+// lock drops a request whose client hangs up while it waits, or such requests would pile up with their connections.
+func (f *fake) lock(r *http.Request) {
+	sent, err := io.ReadAll(r.Body) // only then does the server notice a hang-up
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	r.Body = io.NopCloser(bytes.NewReader(sent))
+	select {
+	case f.turn <- struct{}{}:
+	case <-r.Context().Done():
+		panic(http.ErrAbortHandler)
+	}
 }
 
 var errNoAnswer = errors.New("no answer")
@@ -214,9 +228,9 @@ func (f *fake) pieces(r *http.Request) (any, error) {
 }
 
 func (f *fake) download(w http.ResponseWriter, r *http.Request) {
-	f.mu.Lock()
+	f.lock(r)
 	file := f.files[must.Get(strconv.Atoi(r.PathValue("id")))]
-	f.mu.Unlock()
+	<-f.turn
 	if strings.Contains(r.URL.RawQuery, "length=") {
 		file = file[must.Get(strconv.Atoi(r.FormValue("offset"))):][:must.Get(strconv.Atoi(r.FormValue("length")))]
 	}
