@@ -29,7 +29,5 @@ An idempotency key on the test's transaction would also have made it pass. That 
 
 ## Left open
 
-- One of those two failures came from a node that had heard nothing for 4 s. A 504 is then the right answer, and the test would still fail.
-- The tests of `internal/export` that allow no retry fail when they are frozen, since their clients use the real clock. They never failed when crowded.
-- The bench's tests offer a fixed load. With six copies of them on crowded cores, they fell behind and ran out of file descriptors.
+- `TestInterface` on a starved node, the tests of `internal/export` that allow no retry, and the bench's descriptors were [dealt with later](bug-flaky-tests.md).
 - The fault suite takes about 600 of the end-to-end tests' 800 s. It keeps two to three cores busy and checks times, so it still runs alone.
