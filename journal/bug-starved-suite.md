@@ -15,10 +15,9 @@ The earlier runs did not all record their faults, so we chose them. We left out 
 |---|---|---|
 | 70108 | Both export nodes cut off, and then paused | **Over 90 s in both.** |
 | 5501, with `GOMAXPROCS=16` | A storage node killed, and then one export node | **Over 90 s in the second.** The export nodes had their observers within a minute. |
+| 80204 | One export node paused | **Over 90 s.** |
 | 90316 | Four faults of storage nodes | Every promise held. |
 | 714, with narrow rows, and five nodes and the clients on one core | A storage node killed | Every promise held, and the cluster was whole within 30 s. |
-
-Seed 80204, which pauses both export nodes, was not run again, since 70108 has that fault.
 
 **The first cause** is the governor. A node with no idle time is meant to give exports 50 millicores, and the five storage nodes gave 3 to 10 each. Only the limit for the link and the disk goes so low.
 That limit falls when reads, round trips or syncs are slow in two periods in a row, unless this node's own waits for a core explain it. It does not allow for the waits of the node at the other end.
@@ -38,4 +37,4 @@ and each try of a paused node takes a second or more. With 20 to 40 s for the co
 **Why it is not fixed.** Holding the limit up is no fix. 50 millicores send 25 MB/s, which would swamp a link of 100 Mbit/s, and the pace must all but stop while writes are refused.
 A real fix would have peers report their own waits for a core, or undo a fall that did not help. Either changes how live reads are protected, which only long nights on quiet machines can check, and neither would remove the second cause.
 
-**Test.** `governor.TestWorkGoesOnWhenNothingIsIdleAndPeersAreOftenHeldUp` shows the first cause on the governor's model, with a pace of 16 millicores. It is expected to fail, and skips while it does.
+**Test.** `governor.TestWorkGoesOnWhenNothingIsIdleAndPeersAreOftenHeldUp` shows the first cause on the governor's model, with a pace of 16 millicores. It is marked as expected to fail.
