@@ -1,0 +1,43 @@
+# Point reads slowed by more than half during exports
+The known causes are fixed, but no night on a quiet machine has been run since, so the limit is not shown to hold.
+
+**Found by** the project's own nights, and a model-run test of a night.
+
+**How it showed.** With 5 storage and 2 export nodes on their own cores, one night of three had read p99 at 1.62 times its baseline over its worst 30 s. When the export nodes shared the storage nodes' cores
+and took a share of the reads, the worst 15 s reached 8.9 times.
+
+**Causes.** Three were known. [One scan had no pace](bug-appended-rows-block-last-piece.md), and [ending instants after splits stalled reads](bug-splits-copy-every-bucket.md). This file is about the third:
+an export node had no pace at all, on the assumption that its machine was its own. Under the README's `dev` command it shares both cores and a disk with three storage nodes.
+
+**Fix.** A heartbeat says what the node uses of its machine: the kernel's boot id, the device of its folder, and the cores that it may run on. A storage node says so only while it has live traffic.
+The meta leader tells each export node what it has in common with those.
+
+| It shares | Its pace |
+|---|---|
+| Nothing, or there is no live traffic | None |
+| Cores | That of a storage node |
+| Only a file system | The I/O limit alone, steered by syncs |
+
+An export node hardly writes to its log, so while it shares a disk it times a sync of one byte every 50 ms. No constant of the governor, and no gate, was changed.
+
+**What was weighed.** A flag that `dev` passes would have missed every shared machine that is set up by hand. Giving the export node cores of its own in `dev` needs `taskset`, and leaves the disk.
+The CPU limit on a node with its own cores would have left most of them idle for nobody's good.
+
+**Test.** `TestAnExportNodeBesideLiveTrafficHasAPace`, `governor.TestADedicatedNodeMakesWayOnlyForWhatItShares` and `governor.TestWhatSeatsShare`. They show that there is a pace, and say nothing of latency.
+
+**What was measured.** Four small nights, one run each: one node of each role, 200,000 rows, 8 partners, 500 reads and 300 writes a second, and a baseline of 10 s. The machine had a load average of about 200 on 32 cores.
+
+| The nodes share | Pace | Longest wait | Read p99 over the night, against its baseline |
+|---|---|--:|--:|
+| Cores and a disk | No | 2.6 s | 1.69 |
+| Cores and a disk | Yes | 9.4 s | 2.04, void |
+| A disk | No | 2.6 s | 1.79 |
+| A disk | Yes | 3.7 s | 1.40 |
+
+Other work set those ratios as much as the exports did, so they show no gain. The waits show roughly what the pace costs.
+
+**What was not.** A night on a quiet machine, with the change or with the other two. The miss with separate cores has no known cause, and neither have the misses with slow links or a killed export node.
+The fix cannot see two file systems on one disk, or two virtual machines on one host. Applying entries to observers has no pace, and nor have partners who run on the nodes' cores.
+
+**Cost.** Beside live traffic on shared cores, an export node is about as slow as a storage node. Containers that may run on all of a machine's cores count as sharing them, whatever their quotas.
+Heartbeats have about 70 bytes more.
