@@ -11,7 +11,7 @@ import (
 
 // Each node bounds the transactions that it sends, but any number of nodes may send to one leader.
 // So a node also bounds the commands that weigh bulkBytes or more, that it has taken and not answered. The bound shrinks with its memory.
-const bulkBytes, mostBulkBytes = 64 << 10, 192 << 20
+const bulkBytes, mostBulkBytes = 64 << 10, 64 << 20
 
 // weigh returns a command's length, or the likely length of the rows that it replaces if that is more. An allowance is about twice that.
 func weigh(c *ranges.Command, encoded []byte) int64 {
