@@ -25,6 +25,11 @@ type connections struct {
 	mu                   sync.Mutex
 	open                 map[net.Conn]*Conn
 	unauthenticatedBytes int // the sum of the connections' charges
+
+	// An evicted connection keeps its header until its goroutine has run, which on a busy node may be after thousands of others.
+	closing      map[net.Conn]int // their charges
+	closingBytes int
+	changed      sync.Cond // a connection has been evicted, or has ended
 }
 
 // Conn is one client's connection.
@@ -41,10 +46,12 @@ type connectionKey struct{}
 
 func newConnections(limit int, scale memory.Scale) *connections {
 	began := time.Now()
-	return &connections{
+	cs := &connections{
 		limit: min(limit, scale.Count(maxConnections)), unauthenticatedLimit: scale.Count(maxUnauthenticatedBytes),
-		clock: func() time.Duration { return time.Since(began) + 1 }, open: map[net.Conn]*Conn{},
+		clock: func() time.Duration { return time.Since(began) + 1 }, open: map[net.Conn]*Conn{}, closing: map[net.Conn]int{},
 	}
+	cs.changed.L = &cs.mu
+	return cs
 }
 
 // ConnectionLimit returns how many connections a node may keep open. It leaves half of the process's file descriptors to its store and its peers.
@@ -80,6 +87,11 @@ func (cs *connections) track(conn net.Conn, state http.ConnState) {
 	defer cs.mu.Unlock()
 	if state == http.StateClosed {
 		cs.forget(conn)
+		if charge, ok := cs.closing[conn]; ok {
+			delete(cs.closing, conn)
+			cs.closingBytes -= charge
+			cs.changed.Broadcast()
+		}
 	} else if c := cs.open[conn]; c != nil {
 		c.known.Store(false) // its next header may be as costly as a stranger's
 	}
@@ -108,9 +120,12 @@ func (cs *connections) evict(chosen func(*Conn) bool) {
 	}
 	slices.SortFunc(idle, func(a, b candidate) int { return cmp.Compare(a.since, b.since) })
 	for _, c := range idle[:1+len(idle)/64] {
+		charge := cs.open[c.conn].charge
+		cs.closing[c.conn], cs.closingBytes = charge, cs.closingBytes+charge
 		cs.forget(c.conn)
 		_ = UnderTLS(c.conn).Close() // closing the TLS connection itself sends close_notify, which could block
 	}
+	cs.changed.Broadcast()
 }
 
 // UnderTLS returns the connection beneath TLS, whose Close never blocks.

@@ -19,6 +19,9 @@ func (c *Conn) received(bytes int) {
 	cs := c.all
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
+	for cs.closingBytes > cs.unauthenticatedLimit && cs.open[c.Conn] != nil { // these bytes are parsed only once there is memory for them
+		cs.changed.Wait()
+	}
 	if c.known.Load() || cs.open[c.Conn] == nil {
 		return
 	}

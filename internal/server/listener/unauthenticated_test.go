@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/system/memory"
@@ -35,4 +36,25 @@ func TestAHeaderOfTooManyLinesIsRefused(t *testing.T) {
 		server.Handler.ServeHTTP(w, r)
 		must.Equal(t, "status", w.Code, want)
 	}
+}
+
+func TestHeadersWaitUntilEvictedOnesHaveGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conns := newConnections(8, memory.Scale{})
+		conns.unauthenticatedLimit = 100
+		admit := func() *Conn {
+			conn, _ := net.Pipe()
+			conns.admit(t.Context(), conn)
+			return conns.open[conn]
+		}
+		evicted, read := admit(), make(chan struct{}, 1)
+		evicted.received(101)
+		next := admit()
+		go func() { next.received(10); read <- struct{}{} }()
+		synctest.Wait()
+		must.Equal(t, "reads while the evicted connection has its memory", len(read), 0)
+		conns.track(evicted.Conn, http.StateClosed)
+		<-read
+		must.Equal(t, "the charges", []int{conns.unauthenticatedBytes, conns.closingBytes}, []int{10, 0})
+	})
 }
