@@ -324,7 +324,7 @@ func TestOperatorCommands(t *testing.T) {
 	says(0, "fee decimal 2 places, nullable", "tables", "show", "fees")
 	says(0, "snapshot nightly holds", "snapshots", "create", "nightly", "--tables", "fees")
 	newCaller(t, f.cluster).post("/v1/tables", accountsTable("other")).is(201)
-	says(1, "without the table other", "snapshots", "create", "nightly", "--tables", "fees,other")
+	says(1, `snapshot "nightly" exists with other tables`, "snapshots", "create", "nightly", "--tables", "fees,other")
 	says(0, "nightly fees", "snapshots", "list")
 
 	partner := says(0, "", "keys", "create", "acme", "--role", "partner", "--tables", "fees")
