@@ -1973,8 +1973,8 @@ func (z *Pin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -2012,6 +2012,11 @@ func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Undated)
 	o = msgp.AppendInt64(o, z.Allowance)
 	o = msgp.AppendBool(o, z.Wary)
+	o, err = z.Witness.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Witness")
+		return
+	}
 	return
 }
 
@@ -2155,6 +2160,14 @@ func (z *Prepare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Witness.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Witness")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2173,15 +2186,15 @@ func (z *Prepare) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
+	s += z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + z.Witness.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -2228,6 +2241,11 @@ func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Receipt)
 	o = msgp.AppendBool(o, z.Undated)
+	o, err = z.Witness.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Witness")
+		return
+	}
 	return
 }
 
@@ -2379,6 +2397,14 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Witness.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Witness")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2397,7 +2423,7 @@ func (z *Prepared) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += z.TS.Msgsize() + msgp.Uint64Size + z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.BoolSize
+	s += z.TS.Msgsize() + msgp.Uint64Size + z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.BoolSize + z.Witness.Msgsize()
 	return
 }
 

@@ -81,6 +81,8 @@ type Prepare struct {
 	Allowance int64
 	// Wary says that it does not share a key with a holder that has stalled. Older logs do not say so.
 	Wary bool
+	// Witness, if the attempt spans tables, is the key whose range is asked for the outcome once the anchor's table has gone.
+	Witness base.Key
 }
 
 // Decide settles an attempt at its anchor, which is the command's Key.

@@ -21,6 +21,7 @@ type Prepared struct {
 	Above   base.Timestamp // see [Prepare]
 	Receipt string         // likewise
 	Undated bool           // likewise
+	Witness base.Key       // likewise
 
 	held      int // writes that are not applied yet
 	previewed bool
@@ -117,7 +118,7 @@ func (r *Range) prepare(c *Prepare) Result {
 	r.state.Prepares++
 	txn := &Prepared{
 		Txn: c.Txn, Age: c.Age, Anchor: c.Anchor, Since: r.state.Now, Serial: r.state.Prepares, Writes: c.Writes,
-		Above: c.Above, Receipt: c.Receipt, Undated: c.Undated,
+		Above: c.Above, Receipt: c.Receipt, Undated: c.Undated, Witness: c.Witness,
 	}
 	r.prepared[c.Txn] = txn
 	r.holdReceipt(txn)

@@ -74,7 +74,7 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 			commands[i] = ranges.Command{Key: batch[0].Key, Prepare: &ranges.Prepare{
 				Txn: a.id, Age: a.age, Anchor: a.anchor, Writes: batch, Above: a.above, Receipt: a.receiptIn(batch),
 				Linger: min(lingerRounds*a.round, longestLinger), Undated: a.undated,
-				Allowance: a.shareOf(batch, pendingWrites), Wary: true,
+				Allowance: a.shareOf(batch, pendingWrites), Wary: true, Witness: a.witness,
 			}}
 		}
 		var again [][]ranges.Write

@@ -18,12 +18,13 @@ const (
 // transaction is what all attempts at one request share.
 type transaction struct {
 	*Coordinator
-	writes []ranges.Write
-	anchor base.Key
-	repeat string
-	age    ranges.Age
-	wanted func() bool
-	began  base.Time // on this node
+	writes  []ranges.Write
+	anchor  base.Key
+	witness base.Key // its lowest key outside the anchor's table, if it has one
+	repeat  string
+	age     ranges.Age
+	wanted  func() bool
+	began   base.Time // on this node
 	// These are as in [Request].
 	lockWait time.Duration
 	expires  base.Time
@@ -68,8 +69,10 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		expires: req.Expires, undated: req.Undated, check: req.Check, makeRoom: req.MakeRoom, allowance: firstAllowance(writes),
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
-	if t.repeat != "" {
-		t.receipts = receiptKeys(writes, t.anchor)
+	if others := receiptKeys(writes, t.anchor); len(others) > 0 {
+		if t.witness = others[0]; t.repeat != "" {
+			t.receipts = others
+		}
 	}
 	defer t.leaveLine()
 	for len(byRange(c.cluster, writes)) == 1 {

@@ -12,21 +12,24 @@ import (
 type Tables interface {
 	// Deleted reports whether nobody can read a table any more, so that its ranges need not be told outcomes.
 	Deleted(base.TableID) bool
-	// Purged reports whether its ranges have gone too. They went through [Close] first,
-	// so an attempt that had its anchor there, and is still in doubt elsewhere, did not commit.
+	// Purged reports whether its ranges have gone too. Unless they were lost, they went through [Close]
+	// first, so no decision of theirs is still needed. Of a lost range's decisions, only the witnesses' copies are left.
 	Purged(base.TableID) bool
 }
 
 // Settle finishes an attempt whose coordinator has gone. It is safe even if it has not.
 func (c *Coordinator) Settle(ctx context.Context, o ranges.Orphan, tables Tables) error {
-	ts := o.Decided
-	if ts == 0 && !tables.Purged(o.Anchor.Table()) {
+	ts, judge := o.Decided, o.Anchor
+	if o.Witness != "" && tables.Purged(judge.Table()) {
+		judge = o.Witness
+	}
+	if ts == 0 && !tables.Purged(judge.Table()) {
 		// Aborting at the anchor first is what stops a slow coordinator from committing after all.
-		anchor, _ := c.insist(ctx, ranges.Command{Key: o.Anchor, Decide: &ranges.Decide{Txn: o.Txn}})
-		if anchor.Err != nil {
-			return anchor.Err
+		verdict, _ := c.insist(ctx, ranges.Command{Key: judge, Decide: &ranges.Decide{Txn: o.Txn}})
+		if verdict.Err != nil {
+			return verdict.Err
 		}
-		ts = anchor.TS
+		ts = verdict.TS
 	}
 	outcome := ranges.Command{Abort: &o.Txn}
 	if ts != 0 {

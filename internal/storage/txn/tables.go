@@ -17,11 +17,11 @@ func (a *attempt) applyAcrossTables(ctx context.Context, untold []base.Span, com
 	holders := []base.Key{a.anchor}
 	others := slices.DeleteFunc(slices.Clone(a.locked), func(b ranges.Bounds) bool { return b.First.Table() == a.anchor.Table() })
 	if len(others) > 1 {
-		witness, witnessed := others[0].First, commit
+		witnessed := commit
 		witnessed.Participants = a.locked
 		// If the witness is down, the others must not stay locked for it. applyAt goes on waiting.
-		a.cluster.Send(ctx, lockedPatience, ranges.Command{Key: witness, Commit: &witnessed})
-		holders = append(holders, witness)
+		a.cluster.Send(ctx, lockedPatience, ranges.Command{Key: a.witness, Commit: &witnessed})
+		holders = append(holders, a.witness)
 	}
 	ts, err := a.applyAt(ctx, untold, commit)
 	if err == nil {

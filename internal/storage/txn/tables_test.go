@@ -85,3 +85,31 @@ func TestAWitnessFinishesACommitWhoseAnchorIsLost(t *testing.T) {
 	}
 	c.wantNothingKept(c.tables[1:])
 }
+
+func TestAWitnessThatIsDownIsWaitedForOnceTheAnchorHasGone(t *testing.T) {
+	for _, witnessed := range []bool{true, false} {
+		c := newThreeTables(t)
+		c.drop = func(command ranges.Command) bool {
+			return command.Commit != nil && (command.Key.Table() == 3 || !witnessed)
+		}
+		_, err := c.commit("", c.ops...)
+		must.Equal(t, "the code", base.CodeOf(err), base.OutcomeUnknown)
+
+		c.purged = 1
+		for _, down := range []base.TableID{2, 1} { // the tables up to this one
+			c.drop = func(command ranges.Command) bool { return command.Key.Table() <= down }
+			c.deadline = c.now.Add(fullPatience)
+			orphans := c.tables[2].Orphans(math.MaxInt64, math.MaxInt64)
+			must.Equal(t, "attempts in doubt", len(orphans), 1)
+			must.Equal(t, "it was settled", c.Settle(t.Context(), orphans[0], c) == nil, down == 1)
+		}
+		if witnessed {
+			c.wantLoggedInOthers()
+			continue
+		}
+		c.wantNothingKept(c.tables[1:])
+		for _, op := range c.ops[1:] {
+			must.Equal(t, "the length of the row", len(ranges.Current(c.buffer.Get, op.Key).Row), 0)
+		}
+	}
+}
