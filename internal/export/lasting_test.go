@@ -65,6 +65,29 @@ func TestARenderingEndsWithTheLastExportThatNeedsIt(t *testing.T) {
 	eventually(t, "the scan ended", func() bool { return n.Governor.Waiting.Load() == 0 })
 }
 
+func TestAPeerBehindASlowLinkHoldsUpNoDownload(t *testing.T) {
+	t.Parallel()
+	const forGood = 1 << 40
+	for name, k := range map[string]struct {
+		replicas, reader int
+		trickles         []int64 // by node; the last is the export node
+	}{
+		"the home":         {1, 0, []int64{0, forGood}},
+		"a replica":        {2, 2, []int64{forGood, 0, 0}},
+		"the other one":    {2, 2, []int64{0, forGood, 0}},
+		"the only replica": {1, 1, []int64{1, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := exporttest.Start(t, exporttest.Options{Nodes: k.replicas, Replicas: k.replicas, ExportNodes: 1, Rows: 2000, RowsPerPiece: 3000, CacheBytes: 1 << 30})
+			for i, answers := range k.trickles {
+				c.Nodes[i].Trickles.Store(answers)
+			}
+			wantWholeFile(t, c, c.Nodes[k.reader], c.Export(base.NDJSON, 1))
+		})
+	}
+}
+
 func TestAPanicInAScanCostsOnlyThatAttempt(t *testing.T) {
 	t.Parallel()
 	o := standard

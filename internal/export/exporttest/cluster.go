@@ -76,6 +76,8 @@ type Node struct {
 	Panics  atomic.Bool  // its scans panic
 	Paused  atomic.Bool  // it takes connections from peers, and says nothing
 	CutOff  atomic.Bool  // its view is stale
+	// Trickles is how many of its next answers to peers cross a link of 100 bytes a second.
+	Trickles atomic.Int64
 	// ScanDelay is how long a scan takes to start, as a [time.Duration].
 	ScanDelay atomic.Int64
 

@@ -22,6 +22,9 @@ func (n *Node) Kill() {
 func (n *Node) pausable(h http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		n.Asked.Add(1)
+		if n.Trickles.Add(-1) >= 0 {
+			w = trickle{w}
+		}
 		if !n.Paused.Load() {
 			h.ServeHTTP(w, r)
 			return
@@ -29,6 +32,23 @@ func (n *Node) pausable(h http.Handler) http.HandlerFunc {
 		_, _ = io.Copy(io.Discard, r.Body) // or the server would not notice the caller hang up
 		<-r.Context().Done()
 	}
+}
+
+type trickle struct{ http.ResponseWriter }
+
+func (t trickle) FlushError() error { return http.NewResponseController(t.ResponseWriter).Flush() }
+
+func (t trickle) Write(p []byte) (int, error) {
+	for packet := range slices.Chunk(p, 10) {
+		time.Sleep(100 * time.Millisecond)
+		if _, err := t.ResponseWriter.Write(packet); err != nil {
+			return 0, err
+		}
+		if err := t.FlushError(); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
 }
 
 // Self implements [export.Source].

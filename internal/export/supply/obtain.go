@@ -136,7 +136,9 @@ func (s *Supplier) renderAnywhere(ctx context.Context, req piece.Request, b *pie
 		return whole, s.source.Self(), nil
 	}
 	rewind()
-	for _, node := range s.replicasFor(req) {
+	nodes := s.replicasFor(req)
+	for i, listed := 0, len(nodes); i < len(nodes); i++ {
+		node := nodes[i]
 		part, err := s.renderAt(ctx, node, req, b)
 		if err == nil && (part.End <= req.From || part.End > req.Span.End) {
 			err = fmt.Errorf("the scan of keys %x to %x ended at %x", req.From, req.Span.End, part.End)
@@ -146,6 +148,9 @@ func (s *Supplier) renderAnywhere(ctx context.Context, req piece.Request, b *pie
 		}
 		if ctx.Err() != nil {
 			return piece.Result{}, 0, context.Cause(ctx)
+		}
+		if errors.Is(err, errSlowLink) && i < listed {
+			nodes = append(nodes, node) // the others may do no better
 		}
 		rewind()
 		failures = errors.Join(failures, fmt.Errorf("node %d: %w", node.ID, err))

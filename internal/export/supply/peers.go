@@ -20,11 +20,10 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// Nodes ask each other for frames with a POST whose body is a [piece.Request], after its length. The answer is a run
-// of big-endian 32-bit words. Zero means "still working"; any other is the length of a [piece.Result],
-// which follows, and then come the frames. So a busy peer can be told from a dead one within
-// a second, and is not given up on, which would only add to the load. A call has no other limit on its time,
-// so a node whose disk is stuck falls silent too.
+// Nodes ask each other for frames with a POST whose body is a [piece.Request], after its length. The answer is a [piece.Result],
+// after its length, and then the frames. It comes in parts, and an empty part means "still working". So a busy peer can be told
+// from a dead one within a second, and from one behind a slow link, and is not given up on, which would only add to the load.
+// A call has no other limit on its time, so a node whose disk is stuck falls silent too.
 const (
 	piecePath  = "/export/v4/piece"  // a whole, checked piece from its home
 	renderPath = "/export/v4/render" // the first part of a span from a replica
@@ -33,6 +32,7 @@ const (
 	firstPatience  = 900 * time.Millisecond // how long a peer may be silent; it grows with each round
 	stuckAfter     = 12 * time.Second       // for one step of work, or one write of an answer
 	suspectFor     = 3 * time.Second        // long enough for the cluster to notice a death
+	slowFor        = 30 * time.Second       // how long a peer whose link was too slow is avoided
 )
 
 var errSilent = errors.New("the peer went silent")
@@ -42,16 +42,24 @@ type peers struct {
 	client   *http.Client
 	live     func() []meta.Node
 	failedAt sync.Map // base.NodeID to the time.Time of the failure
+	slowAt   sync.Map // likewise, for [errSlowLink]
 }
 
 func (p *peers) suspects(node meta.Node) bool { return p.suspected(node.ID) }
 
 func (p *peers) suspected(node base.NodeID) bool {
-	at, ok := p.failedAt.Load(node)
-	return ok && time.Since(at.(time.Time)) < suspectFor
+	return lately(&p.failedAt, node, suspectFor) || p.slow(node)
+}
+
+func (p *peers) slow(node base.NodeID) bool { return lately(&p.slowAt, node, slowFor) }
+
+func lately(times *sync.Map, node base.NodeID, within time.Duration) bool {
+	at, ok := times.Load(node)
+	return ok && time.Since(at.(time.Time)) < within
 }
 
 // call appends a peer's frames to b. After an error b is as it was.
+// A peer that is known to be slow is asked only as a last resort, and so is given all the time that it needs.
 func (p *peers) call(ctx context.Context, node meta.Node, path string, req piece.Request, b *piece.Buffer) (piece.Result, error) {
 	rewind := b.Mark()
 	defer pace.Waiting(ctx)()
@@ -59,7 +67,9 @@ func (p *peers) call(ctx context.Context, node meta.Node, path string, req piece
 	switch {
 	case err != nil:
 		rewind()
-		if ctx.Err() == nil {
+		if errors.Is(err, errSlowLink) {
+			p.slowAt.Store(node.ID, time.Now())
+		} else if ctx.Err() == nil {
 			p.failedAt.Store(node.ID, time.Now())
 		}
 	case res.Failure != "":
@@ -80,6 +90,7 @@ func (p *peers) exchange(ctx context.Context, node meta.Node, path string, req p
 		cancel(errSilent)
 	})
 	defer answer.silence.Stop()
+	parts := &partReader{r: answer, patient: p.slow(node.ID)}
 
 	body := bytes.NewBuffer(piece.SpareIndexes.Grow(nil, 0))
 	if err := errors.Join(writeMessage(body, &req), writeIndex(body, req)); err != nil {
@@ -103,11 +114,11 @@ func (p *peers) exchange(ctx context.Context, node meta.Node, path string, req p
 		return res, fmt.Errorf("the peer answered %s", resp.Status)
 	}
 	answer.r = resp.Body
-	if err := readMessage(answer, &res); err != nil {
+	if err := readMessage(parts, &res); err != nil {
 		return res, err
 	}
 	answer.begun.Store(true)
-	return res, readPayloads(answer, req, res, b)
+	return res, readPayloads(parts, req, res, b)
 }
 
 // outwait reports whether heard comes true within stuckAfter, and while a node stays up.
@@ -177,13 +188,13 @@ func (s *Supplier) peerHandler(buffers *piece.Pool, produce func(context.Context
 	}
 }
 
-// peerWriter flushes each write, and gives it a deadline that frees the buffer if the peer stops reading.
+// peerWriter flushes each write as one part, and gives it a deadline that frees the buffer if the peer stops reading.
 type peerWriter struct{ w http.ResponseWriter }
 
 func (p peerWriter) Write(data []byte) (int, error) {
 	control := http.NewResponseController(p.w)
 	_ = control.SetWriteDeadline(time.Now().Add(stuckAfter)) // without one, the buffer is freed when the connection ends
-	n, err := p.w.Write(data)
+	n, err := writePart(p.w, data)
 	if err != nil {
 		return n, err
 	}
@@ -219,7 +230,7 @@ func (s *Supplier) keepAlive(w io.Writer) (stop func()) {
 			if time.Since(began) > stuckAfter && s.pacer.Stuck(stuckAfter) {
 				continue
 			}
-			if _, err := w.Write(make([]byte, 4)); err != nil {
+			if _, err := w.Write(nil); err != nil {
 				return err
 			}
 		}

@@ -4,7 +4,7 @@
 // Invariants:
 //   - No piece is cached or handed on before it has matched its totals.
 //   - A stack is handed on only for a client that is entitled to every instant in it.
-//   - Work on a piece ends when no export needs it, or when a node fails. It never ends because it has taken long.
+//   - Work on a piece ends when no export needs it, or when a node fails. It never ends because it has taken long, but it moves to another node if a link is very slow.
 package supply
 
 import (

@@ -21,13 +21,10 @@ func writeMessage(w io.Writer, message msgp.Marshaler) error {
 	return err
 }
 
-// readMessage skips any zero words before the message.
 func readMessage(r io.Reader, message msgp.Unmarshaler) error {
 	var length uint32
-	for length == 0 {
-		if err := binary.Read(r, binary.BigEndian, &length); err != nil {
-			return err
-		}
+	if err := binary.Read(r, binary.BigEndian, &length); err != nil {
+		return err
 	}
 	if length > piece.MaxMessageBytes {
 		return fmt.Errorf("a message claims to be %d bytes long", length)
