@@ -17,7 +17,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/stream"
-	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
 const (
@@ -27,6 +26,9 @@ const (
 	checkAfter = 350 * time.Millisecond
 	// silenceLimit is a little more than the longest time for which a working node sends nothing.
 	silenceLimit = 35 * time.Second
+	// A node says nothing until it has a call's body, and the socket hides how much of that has left. So a call is also given
+	// the time that its body takes at slowUpload bytes a second, up to longestUpload, which is as long as a node waits for one.
+	slowUpload, longestUpload = 8 << 10, time.Minute
 
 	maxAnswerBytes = 256 << 20
 )
@@ -57,6 +59,8 @@ type call struct {
 	effect         effect
 	idempotencyKey string
 	repeatFor      time.Duration // if set, how long after an attempt the cluster is sure to recognise a repeat of it
+	doubted        bool          // an earlier attempt may have taken effect
+	firstAt        time.Duration // when that attempt began, on a clock that goes on while this machine is suspended
 	admin          bool          // it changes the catalog or the membership, so it gets an idempotency key of its own
 	sent           string        // the date of the present attempt, if it has one
 	authorization  []string      // nil: the client's key
@@ -83,15 +87,11 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		}
 		call.idempotencyKey = NewIdempotencyKey()
 	}
-	var repeatUntil time.Duration // on a clock that goes on while this machine is suspended
 	for {
 		leader := call.table.leader(call.key)
 		n := retry.pick(cmp.Or(call.prefer, leader))
 		if n != leader {
 			call.table.refreshSoon()
-		}
-		if call.repeatFor > 0 && !uncertain {
-			repeatUntil = boottime.Now() + call.repeatFor
 		}
 		body, f := c.attemptInTurn(ctx, n, call, &retry)
 		if f == nil {
@@ -108,6 +108,7 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 			return nil, nil
 		}
 		uncertain = uncertain || (f.uncertain && call.effect >= idempotent)
+		call.doubted = call.doubted || uncertain
 		err := f.err
 		// If a node did run the call although a proxy answered in its place, the repeat fails, and the outcome is reported as unknown.
 		if ctx.Err() != nil {
@@ -115,8 +116,8 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		} else if call.effect != once || !f.uncertain || f.foreign {
 			err = retry.next(ctx, n, f)
 		}
-		if err == nil && uncertain && call.repeatFor > 0 && boottime.Now() > repeatUntil {
-			err = fmt.Errorf("a repeat after more than %v could be applied twice: %w", call.repeatFor, f.err)
+		if err == nil && call.tooLate() {
+			uncertain, err = true, fmt.Errorf("%w: %w", errTooLate, f.err)
 		}
 		if err != nil && uncertain {
 			return nil, &UnknownOutcomeError{IdempotencyKey: callersKey, Last: err}
@@ -137,7 +138,7 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 			if call.effect == pointRead || call.effect == once {
 				cancel(errSilent)
 			} else {
-				c.watch(ctx, cancel, n, patience)
+				c.watch(ctx, cancel, n, call, patience)
 			}
 		})
 		defer watchdog.Stop()
@@ -207,8 +208,8 @@ func (r *retrier) patience(n *node, call *call) time.Duration {
 // watch cancels an attempt once its node stops answering probes. That tells a paused node
 // from a long transaction, which a time limit could not. A node that commits others meanwhile
 // is only busy, and sending all of its transactions again would make it busier.
-func (c *Client) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, interval time.Duration) {
-	limit := time.After(silenceLimit)
+func (c *Client) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, call *call, interval time.Duration) {
+	limit := time.After(silenceLimit + min(time.Duration(len(call.body))*time.Second/slowUpload, longestUpload))
 	for {
 		if before := n.committed.Load(); !c.nodes.answers(n, interval) && n.committed.Load() == before {
 			break

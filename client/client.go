@@ -71,6 +71,7 @@ type Client struct {
 	onRetry       func(error, time.Duration)
 	nodes         *nodeSet
 	clock         clusterClock
+	doubts        doubts
 
 	routes       sync.Map // table name to *routes
 	routeLookups singleflight.Group

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/internal/format/stream"
+	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
 const txnPath = "/v1/txn"
@@ -59,6 +60,11 @@ func (c *Client) attemptInTurn(ctx context.Context, n *node, call *call, retry *
 	defer taken.Release(1)
 	if waited && !n.up.Load() && c.nodes.hasOther([]*node{n}) {
 		return nil, &failure{code: Unavailable, transient: true, err: &Error{Code: Unavailable, Message: n.url.Host + " stopped answering while the transaction waited for it"}}
+	}
+	if call.tooLate() {
+		return nil, &failure{code: OutcomeUnknown, uncertain: true, err: errTooLate}
+	} else if !call.doubted {
+		call.firstAt = boottime.Now()
 	}
 	began := time.Now()
 	body, f := c.attempt(ctx, n, call, retry)

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/tidwall/gjson"
 	"golang.org/x/net/http/httpguts"
@@ -76,10 +75,6 @@ func (c *Client) get(ctx context.Context, table string, key json.RawMessage) (Ro
 	return row, err
 }
 
-// commitRepeatLimit is how long a commit is repeated. The cluster keeps an
-// outcome for ten minutes, which leaves the last repeat a minute to arrive.
-const commitRepeatLimit = 9 * time.Minute
-
 // Commit applies the operations atomically, at most once, and returns their timestamp.
 // After an error nothing was written, unless it is an [UnknownOutcomeError].
 func (c *Client) Commit(ctx context.Context, ops ...Op) (Timestamp, error) {
@@ -89,6 +84,8 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (Timestamp, error) {
 // CommitWithKey is [Client.Commit] with the caller's idempotency key. Repeated within ten minutes
 // with the same key and operations, it applies them at most once. An earlier unknown outcome
 // is settled only by success, [ConditionFailed] or [Overflow].
+//
+// If this Client made the first call, it sends no repeat after those ten minutes. Otherwise, give it a context that ends by then.
 func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops ...Op) (Timestamp, error) {
 	if err := checkIdempotencyKey(idempotencyKey); err != nil {
 		return 0, err
@@ -112,7 +109,9 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 		ts, ok = timestampIn(answer, "ts")
 		return ok
 	}
-	if _, err := c.do(ctx, &commit); err != nil {
+	c.doubts.recall(&commit)
+	_, err = c.do(ctx, &commit)
+	if c.doubts.note(&commit, err); err != nil {
 		return 0, err
 	}
 	return ts, nil

@@ -112,7 +112,7 @@ func (c *Client) overStream(ctx context.Context, n *node, call *call, retry *ret
 			var cancel context.CancelCauseFunc
 			ctx, cancel = context.WithCancelCause(ctx)
 			defer cancel(nil) // the timer fires only once
-			go c.watch(ctx, cancel, n, patience)
+			go c.watch(ctx, cancel, n, call, patience)
 		case <-ctx.Done():
 			if call.effect != pointRead {
 				go s.send(stream.Frame{Kind: stream.Cancel, ID: id})
