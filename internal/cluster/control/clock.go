@@ -15,13 +15,15 @@ const (
 	settleTime = 2 * time.Second
 	// Two wall clocks that are within agreement of each other are both taken to be right.
 	agreement = time.Second
+	// Wall clocks may share a wrong source. So if they make the outage longer than longOutage, an absent node, which may have counted through it, is waited for.
+	longOutage = time.Minute
 )
 
 // clock is the cluster's time during one term, kept as an offset from the clock of the leader's host.
 //
 // It starts at the last time in the log, which leaves out the gap between the two leaders. The nodes fill that gap in. One
 // that has kept running has counted through it, and is believed. One that has restarted can only guess by its wall
-// clock, and is believed if another agrees. So no single wrong clock ends a lease, or hides an outage.
+// clock, and is believed if another agrees and none has counted. So no single wrong clock ends a lease, or hides an outage.
 type clock struct {
 	offset  base.Time
 	settled bool
@@ -75,14 +77,22 @@ func (c *clock) settle(voters int, absent []base.NodeID, late bool) {
 		return
 	}
 	slices.SortFunc(heard, func(a, b *opinion) int { return cmp.Compare(b.offset, a.offset) })
+	if i := slices.IndexFunc(heard, func(o *opinion) bool { return o.counted }); i >= 0 {
+		c.offset, c.settled = max(c.offset, heard[i].offset), true
+		return
+	}
+	waiting := len(absent) > 0 && !late
 	for i, o := range heard {
 		seconded := i+1 < len(heard) && o.offset.Sub(heard[i+1].offset) <= agreement && c.offset.Sub(o.offset) <= agreement
-		if o.counted || seconded || len(heard) == 1 && len(absent) == 0 {
+		if seconded && waiting && o.offset.Sub(c.offset) > longOutage {
+			return
+		}
+		if seconded || len(heard) == 1 && len(absent) == 0 {
 			c.offset, c.settled = max(c.offset, o.offset), true
 			return
 		}
 	}
-	if len(absent) > 0 && !late {
+	if waiting {
 		return
 	}
 	// No two clocks agree. The highest is not followed, since it may be wrong, and a node that is absent can tell whether it is.

@@ -45,7 +45,7 @@ func TestARangeThatTwoNodesReportDoesNotEndAnExport(t *testing.T) {
 type idleRig struct {
 	*Leader
 	members []meta.Node
-	export *meta.Export
+	export  *meta.Export
 }
 
 func newIdleRig() idleRig {
