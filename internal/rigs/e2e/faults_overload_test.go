@@ -25,27 +25,27 @@ func TestTooManyDownloadsAreRefused(t *testing.T) {
 	second := r.via().post("/v1/exports", `{"table":"t"}`).fails(429, "busy")
 	wantRetryAfter(t, second.status, second.header)
 
-	var stalled []io.Closer
-	began := time.Now()
+	var taken []io.ReadCloser
 	for range 200 {
 		resp, err := r.open(t.Context(), r.Nodes()[0], http.MethodGet, path, "")
 		noError(t, err)
 		defer resp.Body.Close()
-		switch {
-		case resp.StatusCode != http.StatusOK:
+		if resp.StatusCode == http.StatusOK {
+			taken = append(taken, resp.Body)
+		} else {
 			wantRetryAfter(t, resp.StatusCode, resp.Header)
-		case len(stalled) >= 128 && time.Since(began) > 5*time.Second: // it may have taken the place of one that has stalled for so long
-			resp.Body.Close()
-		default:
-			stalled = append(stalled, resp.Body)
 		}
 	}
-	if len(stalled) != 128 {
-		t.Errorf("a node took %d downloads of one export, want 128", len(stalled))
-	}
 	r.via().post("/v1/txn", addToAll()).is(200)
-	for _, body := range stalled {
-		body.Close()
+	// On a slow machine, a download may have taken the place of one that had stalled for long. That one then has no end.
+	whole := 0
+	for _, body := range taken {
+		if _, err := io.Copy(io.Discard, body); err == nil {
+			whole++
+		}
+	}
+	if whole != 128 {
+		t.Errorf("a node took %d downloads of one export and kept %d, want it to keep 128", len(taken), whole)
 	}
 	r.serves(path, r.file)
 }

@@ -40,17 +40,20 @@ func TestHistoryStaysWithinItsLimitAndFillsItHoweverWellItCompresses(t *testing.
 
 func TestTheLimitOnHistoryGivesWayBeforeMemoryRunsOut(t *testing.T) {
 	t.Parallel()
-	s := open(t, vfs.NewMem())
-	s.SetHistoryLimit(1)
-	b := s.NewBuffer()
-	for i := 0; i == 0 || !b.Admit(); i++ {
-		b.Set(recordKey(i), make([]byte, recordBytes))
+	for cacheBytes, mostWaiting := range map[int64]int{1 << 20: 32 << 20, 160 << 20: 40 << 20} {
+		s := open(t, vfs.NewMem())
+		s.cfg.CacheBytes = cacheBytes
+		s.SetHistoryLimit(1)
+		b := s.NewBuffer()
+		for i := 0; i == 0 || !b.Admit(); i++ {
+			b.Set(recordKey(i), make([]byte, recordBytes))
+		}
+		each := len(recordKey(0)) + recordBytes
+		must.Equal(t, "records that waited", b.Bytes()/each-1, mostWaiting/each)
+		b.Commit()
+		s.Flush()
+		must.Equal(t, "waiting, unflushed and admitted", []int64{s.WaitingHistoryBytes(), s.UnflushedHistoryBytes(), s.unflushed.admitted.Load()}, []int64{0, 0, 0})
 	}
-	each := len(recordKey(0)) + recordBytes
-	must.Equal(t, "records that waited", b.Bytes()/each-1, int(s.mostWaitingBytes())/each)
-	b.Commit()
-	s.Flush()
-	must.Equal(t, "waiting, unflushed and admitted", []int64{s.WaitingHistoryBytes(), s.UnflushedHistoryBytes(), s.unflushed.admitted.Load()}, []int64{0, 0, 0})
 }
 
 func TestCommittingReleasesAloneChangesNothingThatTheBufferShows(t *testing.T) {
