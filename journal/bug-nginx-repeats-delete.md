@@ -8,7 +8,7 @@
 
 **Fix.** The documented configuration gives a DELETE that lacks an `Idempotency-Key` nginx's own request id. That keeps failover, which `proxy_next_upstream off` would lose.
 
-nginx's defaults are covered as far as they can be. The meta group marks a bare deletion as unanswered, and its node clears the mark just before it answers. The same key's next bare deletion of that name within 10 minutes counts as the repeat. It gets 204 if the name is free, and 504 if it is in use again.
+nginx's defaults are covered as far as they can be. The meta group marks a bare deletion as unanswered, and its node clears the mark just before it answers. The same key's next bare deletion of that name within 10 minutes counts as the repeat. It gets 504 if the name is in use again. At first it got 204 if the name was free, which [was wrong](bug-two-deletes-both-succeed.md).
 
 **What failed.** At first *every* bare deletion of the name was refused for those 10 minutes, with the advice to send an id. The fault suite broke on that at once. A mark had been left behind, and a program that knows nothing of ids could not delete its table for the rest of the run. So only one is refused.
 

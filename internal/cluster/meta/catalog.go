@@ -63,6 +63,8 @@ const (
 type Table struct {
 	ID         base.TableID
 	Definition schema.Definition
+	// Succeeded is when it was created, if an earlier table had its name. A transaction that was sent before then may be meant for that one.
+	Succeeded base.Time `msg:",omitempty"`
 }
 
 // Role is what an API key may do.

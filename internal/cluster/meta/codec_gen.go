@@ -310,40 +310,72 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
 		for za0002 := range z.Tables {
-			// map header, size 2
-			// string "ID"
-			o = append(o, 0x82, 0xa2, 0x49, 0x44)
-			o, err = z.Tables[za0002].ID.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Tables", za0002, "ID")
-				return
-			}
-			// string "Definition"
-			o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-			o, err = z.Tables[za0002].Definition.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Tables", za0002, "Definition")
-				return
+			// check for omitted fields
+			zb0002Len := uint32(3)
+			var zb0002Mask uint8 /* 3 bits */
+			_ = zb0002Mask
+			// variable map header, size zb0002Len
+			o = append(o, 0x80|uint8(zb0002Len))
+
+			// skip if no fields are to be emitted
+			if zb0002Len != 0 {
+				// string "ID"
+				o = append(o, 0xa2, 0x49, 0x44)
+				o, err = z.Tables[za0002].ID.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Tables", za0002, "ID")
+					return
+				}
+				// string "Definition"
+				o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+				o, err = z.Tables[za0002].Definition.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Tables", za0002, "Definition")
+					return
+				}
+				// string "Succeeded"
+				o = append(o, 0xa9, 0x53, 0x75, 0x63, 0x63, 0x65, 0x65, 0x64, 0x65, 0x64)
+				o, err = z.Tables[za0002].Succeeded.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Tables", za0002, "Succeeded")
+					return
+				}
 			}
 		}
 		// string "Closing"
 		o = append(o, 0xa7, 0x43, 0x6c, 0x6f, 0x73, 0x69, 0x6e, 0x67)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Closing)))
 		for za0003 := range z.Closing {
-			// map header, size 2
-			// string "ID"
-			o = append(o, 0x82, 0xa2, 0x49, 0x44)
-			o, err = z.Closing[za0003].ID.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Closing", za0003, "ID")
-				return
-			}
-			// string "Definition"
-			o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-			o, err = z.Closing[za0003].Definition.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Closing", za0003, "Definition")
-				return
+			// check for omitted fields
+			zb0003Len := uint32(3)
+			var zb0003Mask uint8 /* 3 bits */
+			_ = zb0003Mask
+			// variable map header, size zb0003Len
+			o = append(o, 0x80|uint8(zb0003Len))
+
+			// skip if no fields are to be emitted
+			if zb0003Len != 0 {
+				// string "ID"
+				o = append(o, 0xa2, 0x49, 0x44)
+				o, err = z.Closing[za0003].ID.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Closing", za0003, "ID")
+					return
+				}
+				// string "Definition"
+				o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+				o, err = z.Closing[za0003].Definition.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Closing", za0003, "Definition")
+					return
+				}
+				// string "Succeeded"
+				o = append(o, 0xa9, 0x53, 0x75, 0x63, 0x63, 0x65, 0x65, 0x64, 0x65, 0x64)
+				o, err = z.Closing[za0003].Succeeded.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Closing", za0003, "Succeeded")
+					return
+				}
 			}
 		}
 		// string "Keys"
@@ -530,6 +562,12 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "Tables", za0002, "Definition")
 							return
 						}
+					case "Succeeded":
+						bts, err = z.Tables[za0002].Succeeded.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Tables", za0002, "Succeeded")
+							return
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -576,6 +614,12 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						bts, err = z.Closing[za0003].Definition.UnmarshalMsg(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Closing", za0003, "Definition")
+							return
+						}
+					case "Succeeded":
+						bts, err = z.Closing[za0003].Succeeded.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Closing", za0003, "Succeeded")
 							return
 						}
 					default:
@@ -721,11 +765,11 @@ func (z *Catalog) Msgsize() (s int) {
 	}
 	s += 7 + msgp.ArrayHeaderSize
 	for za0002 := range z.Tables {
-		s += 1 + 3 + z.Tables[za0002].ID.Msgsize() + 11 + z.Tables[za0002].Definition.Msgsize()
+		s += 1 + 3 + z.Tables[za0002].ID.Msgsize() + 11 + z.Tables[za0002].Definition.Msgsize() + 10 + z.Tables[za0002].Succeeded.Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
 	for za0003 := range z.Closing {
-		s += 1 + 3 + z.Closing[za0003].ID.Msgsize() + 11 + z.Closing[za0003].Definition.Msgsize()
+		s += 1 + 3 + z.Closing[za0003].ID.Msgsize() + 11 + z.Closing[za0003].Definition.Msgsize() + 10 + z.Closing[za0003].Succeeded.Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
 	for za0004 := range z.Keys {
@@ -4269,16 +4313,20 @@ func (z *NodeUsage) Msgsize() (s int) {
 func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Bare == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Doubted == false {
+	if z.Proxied == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Doubted == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4304,6 +4352,11 @@ func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Bare)
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Proxied"
+			o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x78, 0x69, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Proxied)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "Doubted"
 			o = append(o, 0xa7, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Doubted)
@@ -4358,6 +4411,12 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Bare")
 				return
 			}
+		case "Proxied":
+			z.Proxied, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Proxied")
+				return
+			}
 		case "Doubted":
 			z.Doubted, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -4378,7 +4437,7 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Origin) Msgsize() (s int) {
-	s = 1 + 3 + msgp.BytesPrefixSize + len(z.ID) + 4 + msgp.Uint64Size + 5 + z.Sent.Msgsize() + 5 + msgp.BoolSize + 8 + msgp.BoolSize
+	s = 1 + 3 + msgp.BytesPrefixSize + len(z.ID) + 4 + msgp.Uint64Size + 5 + z.Sent.Msgsize() + 5 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize
 	return
 }
 
@@ -6253,20 +6312,36 @@ func (z Subject) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "ID"
-	o = append(o, 0x82, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	// string "Definition"
-	o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	o, err = z.Definition.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Definition")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		// string "Definition"
+		o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.Definition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Definition")
+			return
+		}
+		// string "Succeeded"
+		o = append(o, 0xa9, 0x53, 0x75, 0x63, 0x63, 0x65, 0x65, 0x64, 0x65, 0x64)
+		o, err = z.Succeeded.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Succeeded")
+			return
+		}
 	}
 	return
 }
@@ -6301,6 +6376,12 @@ func (z *Table) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Definition")
 				return
 			}
+		case "Succeeded":
+			bts, err = z.Succeeded.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Succeeded")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6315,7 +6396,7 @@ func (z *Table) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Table) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 11 + z.Definition.Msgsize()
+	s = 1 + 3 + z.ID.Msgsize() + 11 + z.Definition.Msgsize() + 10 + z.Succeeded.Msgsize()
 	return
 }
 

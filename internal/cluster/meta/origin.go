@@ -24,6 +24,8 @@ type Origin struct {
 	Sent base.Time // when this copy left its client, as far as that is known
 	// Bare says that the client gave no id, so that only the copies that one node makes share this one.
 	Bare bool `msg:",omitempty"`
+	// Proxied says that it came through a proxy, which may have sent it before without its client's knowledge.
+	Proxied bool `msg:",omitempty"`
 	// Doubted says that another copy may still be on its way. A refusal is then recorded too, so that it stands.
 	Doubted bool `msg:",omitempty"`
 }
@@ -129,13 +131,14 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 	s, deletes := c.Subject()
 	h := m.history(s)
 	switch {
-	case deletes && c.Origin.Bare && h.Unanswered == c.Origin.Key && m.Now.Sub(h.Deleted) < unansweredTime:
-		if !h.Exists {
-			return Result{Answering: &Answering{s, h.Freed}}
+	// A client that has itself repeated a deletion knows what "not found" may mean.
+	case deletes && c.Origin.Bare && h.Unanswered == c.Origin.Key && m.Now.Sub(h.Deleted) < unansweredTime && (h.Exists || c.Origin.Proxied):
+		state := "The name is free"
+		if h.Exists {
+			state = "The name is in use again, and was left alone: to delete it, ask again"
 		}
 		// Only one is refused. It may be a new request after all, and its client has no other way to say so.
-		refusal := failure(base.OutcomeUnknown, "this may be a repeat of a deletion of %s that was made but never answered. "+
-			"The name is in use again, and was left alone: to delete it, ask again", s)
+		refusal := failure(base.OutcomeUnknown, "this may be a repeat of a deletion of %s that was made but never answered. %s", s, state)
 		m.answering(&Answering{s, h.Freed})
 		m.noteDone(c.Origin, refusal, nil)
 		return refusal

@@ -91,7 +91,6 @@ func TestABareDeletionThatWasNeverAnsweredIsNotMadeAgain(t *testing.T) {
 	forEachKind(t, func(r *rig, k named, want func(bool)) {
 		r.expect("", r.bare("1", k.create))
 		first := r.expect("", r.bare("2", k.remove)).Answering
-		r.expect("", r.bare("3", k.remove))
 		r.expect("", Command{Answering: first})
 
 		r.expect("", r.bare("4", k.create))
@@ -110,6 +109,44 @@ func TestABareDeletionThatWasNeverAnsweredIsNotMadeAgain(t *testing.T) {
 		r.expect("", r.bare("10", k.remove))
 		want(false)
 	})
+}
+
+func TestOnlyOneOfTwoBareDeletionsSucceeds(t *testing.T) {
+	forEachKind(t, func(r *rig, k named, want func(bool)) {
+		notFound := base.NotFound
+		if k.remove.DeleteTable != "" {
+			notFound = base.TableNotFound
+		}
+		proxied := func(id string) Command {
+			c := r.bare(id, k.remove)
+			c.Origin.Proxied = true
+			return c
+		}
+		r.expect("", r.bare("1", k.create))
+		r.expect("", r.bare("2", k.remove))
+		r.expect(notFound, r.bare("3", k.remove))
+		r.expect(base.OutcomeUnknown, proxied("4")) // it may be the proxy's repeat of the first
+		r.expect(notFound, proxied("5"))
+		want(false)
+	})
+}
+
+func TestOnlyATableThatTakesOverANameIsDated(t *testing.T) {
+	r := newRig(t)
+	other := definition
+	other.Name = "x"
+	create := Command{CreateTable: &CreateTable{Definition: other, Range: 3, Nodes: []base.NodeID{1}, Known: 1 << 40}}
+	r.pass(time.Second)
+	r.expect("", r.from("1", create))
+	must.Equal(t, "the first one's date", NewView(r.Catalog).Table("x").Succeeded, 0)
+	r.expect("", r.from("2", Command{DeleteTable: "x"}))
+	r.pass(time.Second)
+	r.expect("", r.from("3", create))
+	created := r.now
+	r.pass(time.Second)
+	r.expect("", r.from("4", create))
+	r.restart()
+	must.Equal(t, "the second one's date", NewView(r.Catalog).Table("x").Succeeded, created)
 }
 
 func TestARefusalStandsIfAnotherCopyMayFollow(t *testing.T) {

@@ -43,7 +43,11 @@ func (m *Machine) createTable(c *CreateTable) Result {
 		return Result{}
 	}
 	m.Catalog.LastTable++
-	m.Catalog.Tables = append(m.Catalog.Tables, Table{ID: m.Catalog.LastTable, Definition: c.Definition})
+	table := Table{ID: m.Catalog.LastTable, Definition: c.Definition}
+	if m.Freed(c.Definition.Name) != 0 {
+		table.Succeeded = m.Now
+	}
+	m.Catalog.Tables = append(m.Catalog.Tables, table)
 	first := base.Descriptor{ID: c.Range, Span: base.TableSpan(m.Catalog.LastTable), Generation: base.FirstGeneration}
 	for _, node := range c.Nodes {
 		first.Replicas = append(first.Replicas, base.Replica{ID: base.NewReplicaID(first.Generation, node)})

@@ -27,8 +27,9 @@ type View struct {
 
 // OpenTable is a table that is ready to parse and render rows.
 type OpenTable struct {
-	ID     base.TableID
-	Schema *schema.Table
+	ID        base.TableID
+	Schema    *schema.Table
+	Succeeded base.Time // see [Table]
 }
 
 // NewView indexes a catalog, which the caller must not change afterwards.
@@ -47,7 +48,7 @@ func NewView(c Catalog) *View {
 	}
 	v.storageNodes = len(StorageNode.Among(c.Nodes))
 	for _, t := range c.Tables {
-		open := &OpenTable{ID: t.ID, Schema: mustCompile(t.Definition)}
+		open := &OpenTable{ID: t.ID, Schema: mustCompile(t.Definition), Succeeded: t.Succeeded}
 		v.tables[t.Definition.Name], v.byID[t.ID] = open, open
 	}
 	return v

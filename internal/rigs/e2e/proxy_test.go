@@ -50,6 +50,7 @@ func TestTheDocumentedProxyConfigurationsWork(t *testing.T) {
 			p := startProxied(t, program, codeUnder(t, "proxies.md", heading), localcluster.Config{TLS: true})
 			p.checkAbandonedDelete(t)
 			p.checkLoad(t, 1<<20-20)
+			p.checkLongestKeys(t)
 			p.checkCommitsAcrossACrash(t)
 			p.checkPull(t)
 		})

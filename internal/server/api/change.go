@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"net/http"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -30,6 +31,9 @@ func (s *server) identify(c *call) (change, error) {
 	ch := change{idempotencyKey: c.r.Header.Get(idempotencyHeader), sent: s.Cluster.Now()}
 	if _, given := c.r.Header[idempotencyHeader]; given && ch.idempotencyKey == "" {
 		return ch, base.Errorf(base.BadRequest, "the Idempotency-Key is blank: give one, or leave the header out")
+	}
+	if len(c.r.Header[idempotencyHeader]) > 1 { // a proxy might pass on the first, the last or all of them joined
+		return ch, base.Errorf(base.BadRequest, "the request has several Idempotency-Key headers: give only one")
 	}
 	if dates := c.r.Header[base.SentHeader]; dates != nil {
 		sent, ok := base.ParseTime(dates[0])
@@ -63,12 +67,41 @@ func (ch *change) repeat(key *meta.Key, content []byte) string {
 	return string(h.Sum(scratch[:0])[:16])
 }
 
+// sentAtLatest returns the time to compare with those of changes to the catalog.
+func (ch *change) sentAtLatest() base.Time {
+	if ch.undated {
+		return ch.sent.Add(clockLag)
+	}
+	return ch.sent
+}
+
+// tableToWrite returns a table, unless the transaction may be meant for an earlier one of that name. That one's records of outcomes went with it.
+func (s *server) tableToWrite(c *call, name string) (*meta.OpenTable, error) {
+	t, err := s.table(c, name)
+	if err == nil && t.Succeeded > c.change.sentAtLatest() {
+		return nil, base.Errorf(base.Conflict, "table %q was created again after this request was sent: if it is meant for the new table, "+
+			"send it again, with the present time if it has %s", name, base.SentHeader)
+	}
+	return t, err
+}
+
+// allowForRepeat returns the answer to a request that has failed. A proxy sends a DELETE to the next node if the first does not answer,
+// and tells neither that node nor its client. So a node that could not look at the request must not say that nothing has changed.
+func allowForRepeat(r *http.Request, err error) error {
+	if code := base.CodeOf(err); r.Method != http.MethodDelete || code != base.Unavailable && code != base.Busy || !proxied(r) {
+		return err
+	}
+	return base.Errorf(base.OutcomeUnknown, "a proxy may have sent this deletion to another node first, and this node cannot tell: %v", err)
+}
+
+// proxied reports whether a request shows that it came through a proxy. By default, nginx shows that only by speaking HTTP/1.0.
+func proxied(r *http.Request) bool {
+	return !r.ProtoAtLeast(1, 1) || r.Header["Via"] != nil || r.Header["Forwarded"] != nil || r.Header["X-Forwarded-For"] != nil
+}
+
 // origin describes an admin's change. settings are all that it asks for.
 func (c *call) origin(settings ...any) *meta.Origin {
-	o := &meta.Origin{Key: c.key.ID, Sent: c.change.sent, Bare: c.change.idempotencyKey == ""}
-	if c.change.undated {
-		o.Sent = o.Sent.Add(clockLag)
-	}
+	o := &meta.Origin{Key: c.key.ID, Sent: c.change.sentAtLatest(), Bare: c.change.idempotencyKey == "", Proxied: proxied(c.r)}
 	if o.Bare {
 		o.ID = []byte(rand.Text())
 	} else {

@@ -37,12 +37,60 @@ func TestATransactionExpiresByItsDate(t *testing.T) {
 	}
 }
 
+func TestALateTransactionSparesTheTableThatReplacedItsOwn(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	succeed := func(at base.Time) {
+		n.cluster.data.Change(func(c *meta.Catalog) { c.Tables[0].Succeeded = at })
+		n.do("GET", "/v1/tables", "").want(200)
+		n.cluster.takeLast()
+	}
+	created, s := fakeNow.Add(-10*time.Second), n.dialStream()
+	succeed(created)
+	late := created.Add(-time.Millisecond).Header()
+	n.do("POST", "/v1/txn", deleteOne, base.SentHeader, late).wantError(409, base.Conflict, "created again").wantHeader(base.TimeHeader, "3600000000")
+	s.call(stream.Commit, 1, "k"+stream.SentMark+late, deleteOne).answerTo(1).wantError(409, base.Conflict, "created again").wantHeader(base.TimeHeader, "3600000000")
+	must.Equal(t, "what reached the cluster", n.cluster.takeLast(), nil)
+	n.do("POST", "/v1/txn", deleteOne, base.SentHeader, created.Header()).want(200)
+
+	succeed(fakeNow.Add(clockLag / 2)) // this node's clock is a little behind
+	n.do("POST", "/v1/txn", deleteOne).want(200)
+	succeed(fakeNow.Add(2 * clockLag))
+	n.do("POST", "/v1/txn", deleteOne).wantError(409, base.Conflict, "created again")
+}
+
+func TestADeletionThatAProxyMayHaveRepeatedIsNotDenied(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.do("DELETE", "/v1/tables/x", "", "Via", "1.1 nginx").want(204)
+	for code, status := range map[base.Code]int{base.Unavailable: 503, base.Busy: 429} {
+		n.cluster.set(func() { n.cluster.failure = base.Errorf(code, "not now") })
+		n.do("DELETE", "/v1/tables/x", "").want(status)
+		n.do("POST", "/v1/txn", deleteOne, "Via", "1.1 nginx").want(status)
+		for _, header := range []string{"Via", "Forwarded", "X-Forwarded-For"} {
+			n.do("DELETE", "/v1/tables/x", "", header, "proxy").wantError(504, base.OutcomeUnknown, "not now")
+		}
+		c := n.dialPlain()
+		fmt.Fprintf(c, "DELETE /v1/tables/x HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", n.key)
+		c.answer().wantError(504, base.OutcomeUnknown, "not now")
+	}
+}
+
 func TestABlankIdempotencyKeyIsRefused(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
 	n.do("POST", "/v1/txn", deleteOne, idempotencyHeader, " ").wantError(400, base.BadRequest, "blank")
 	n.do("POST", "/v1/exports", `{"table":"ledger"}`, idempotencyHeader, "").wantError(400, base.BadRequest, "blank")
 	n.dialStream().call(stream.Commit, 1, " \t", deleteOne).answerTo(1).wantError(400, base.BadRequest, "blank")
+	must.Equal(t, "what reached the cluster", n.cluster.takeLast(), nil)
+}
+
+func TestSeveralIdempotencyKeysAreRefused(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	c := n.dialPlain().send("POST /v1/txn", n.key, fmt.Sprintf("Idempotency-Key: a\r\nIdempotency-Key: b\r\nContent-Length: %d\r\n", len(deleteOne)))
+	fmt.Fprint(c, deleteOne)
+	c.answer().wantError(400, base.BadRequest, "several")
 	must.Equal(t, "what reached the cluster", n.cluster.takeLast(), nil)
 }
 

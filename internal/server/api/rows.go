@@ -66,7 +66,7 @@ func (s *server) commit(c *call) error {
 		}
 		defer room.leave()
 		return s.onCurrentTables(c, func() error {
-			ops, err := input.ParseOps(body, func(name string) (*meta.OpenTable, error) { return s.table(c, name) })
+			ops, err := input.ParseOps(body, func(name string) (*meta.OpenTable, error) { return s.tableToWrite(c, name) })
 			if err == nil {
 				err = room.stepAsideIfStranded(ops)
 			}
