@@ -6,7 +6,7 @@
 
 **Cause.** The function added a random id of its own. A node took the first of the two lines, but newer nginx joins them.
 
-**Fix.** The function sends one, which is `REQUEST_ID` if that is set. A node refuses a request that has several, so the habit cannot form where there is no proxy.
+**Fix.** The function adds an id only if its caller gave none. Taking the id from a variable was tried first, but left the natural `-H` as unsafe as before. A node refuses a request that has several, so the habit cannot form where there is no proxy.
 
 **Test.** `api.TestSeveralIdempotencyKeysAreRefused`.
 

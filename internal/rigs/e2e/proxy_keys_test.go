@@ -27,7 +27,8 @@ func (p *proxied) checkLongestKeys(t *testing.T) {
 	var got []byte
 	from := "offset=0"
 	for range 2 {
-		resp := must.Get(web.Do(must.Get(http.NewRequestWithContext(ctx, http.MethodGet, export.URL+"?page_bytes=1&"+from, nil))))
+		resp, err := web.Do(must.Get(http.NewRequestWithContext(ctx, http.MethodGet, export.URL+"?page_bytes=1&"+from, nil)))
+		noError(t, err)
 		must.Equal(t, "a page's status", resp.StatusCode, http.StatusOK)
 		got, from = append(got, must.Get(io.ReadAll(resp.Body))...), "resume="+resp.Header.Get("Tidemark-Resume-Token")
 		noError(t, resp.Body.Close())
