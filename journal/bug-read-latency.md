@@ -1,5 +1,5 @@
 # Point reads slowed by more than half during exports
-The known causes are fixed, but no night on a quiet machine has been run since, so the limit is not shown to hold.
+Still open. The known causes are fixed, but no night on a quiet machine has been run since, so the limit is not shown to hold.
 
 **Found by** the project's own nights, and a model-run test of a night.
 

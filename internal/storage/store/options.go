@@ -97,7 +97,7 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 func (cfg Config) checkJob(err error) {
 	// Pebble gives a flush that had nothing to write an error too, and does not export it.
 	if err != nil && !host.DiskIsFull(err) && !errors.Is(err, pebble.ErrCancelledCompaction) && err.Error() != "pebble: empty table" {
-		cfg.Fail(fmt.Errorf("flush or compact the store in %s: %w", cfg.Dir, err))
+		cfg.Fail(fmt.Errorf("flush or compact the store: %w", err))
 	}
 }
 
