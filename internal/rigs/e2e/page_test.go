@@ -170,7 +170,9 @@ func TestStatusPage(t *testing.T) {
 	b.awaitText("#problem", "has not answered yet")
 	b.awaitText("#health", "no answer")
 	noError(t, other.Resume())
-	await(t, "a gap in the chart", func() bool { return evaluate[int](b, `document.querySelectorAll("#traffic-chart polyline").length`) > 1 })
+	await(t, "a gap in the chart", func() bool {
+		return evaluate[int](b, `document.querySelectorAll("#traffic-chart polyline").length`) > 1
+	})
 	b.awaitText("#health", "healthy")
 
 	oracle.Kill()
