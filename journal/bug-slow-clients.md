@@ -12,7 +12,10 @@ A body lags if 1.5 s pass in which it brings less than a fortieth of its length,
 A fixed least speed would have made parallel uploads on a slow link break each other off for ever. At this pace a large body could not have arrived in its minute anyway.
 The count of a header starts again when `net/http` says that the connection is idle, and not when the handler returns, because the server may still read and discard the rest of a refused body.
 
-**Test.** `listener.TestEachHeaderCountsUntilItHasShownAKey`, `listener.TestAHeaderOfTooManyLinesIsRefused`, `transport.TestFewSilentConnectionsAreKeptFromTheHTTPServer`,
+The first fix for headers held in one run, at 392 MiB, and failed in the next, at 533. An evicted connection's charge was dropped when it was closed, but its header lives until its goroutine runs, and that was queued behind 1,900 others with bytes to parse.
+So the charge stays until the connection has ended, and no more headers are parsed while such charges are over the budget. Six runs then peaked between 349 and 377 MiB.
+
+**Test.** `listener.TestHeadersWaitUntilEvictedOnesHaveGone`, `listener.TestEachHeaderCountsUntilItHasShownAKey`, `listener.TestAHeaderOfTooManyLinesIsRefused`, `transport.TestFewSilentConnectionsAreKeptFromTheHTTPServer`,
 `admission.TestABodyLosesItsRoomOnlyIfItLagsWhileAnotherWaits` and `api.TestStalledUploadsGiveWay`.
 
 **What is left.** The start of a header that is pipelined behind an authorised request is read with that request, and is not counted.

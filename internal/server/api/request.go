@@ -53,6 +53,7 @@ func (s *server) withBody(c *call, limit int, use func(body []byte) error) error
 		}
 		switch {
 		case len(body) > limit:
+			room.Free()
 			drain(c)
 			return bodyTooLarge(limit)
 		case err == io.EOF:
@@ -65,6 +66,7 @@ func (s *server) withBody(c *call, limit int, use func(body []byte) error) error
 		case len(body) == cap(body):
 			size := min(4*int64(len(body)), whole)
 			if !room.Grow(c.ctx(), size, whole, c.interruptBody) {
+				room.Free()
 				drain(c)
 				return admission.ErrTooManyBytes
 			}
@@ -75,14 +77,6 @@ func (s *server) withBody(c *call, limit int, use func(body []byte) error) error
 
 // interruptBody makes the reading of a request's body fail. A stream's calls have theirs already.
 func (c *call) interruptBody() { _ = http.NewResponseController(c.w).SetReadDeadline(time.Unix(1, 0)) }
-
-// drain reads and discards a refused body, up to a limit, because many clients read no answer until they have sent the whole request.
-func drain(c *call) {
-	const most = 4 * maxTxnBytes
-	if c.r.ContentLength <= most {
-		_, _ = io.CopyN(io.Discard, c.r.Body, most)
-	}
-}
 
 func bodyTooLarge(limit int) error {
 	return base.Errorf(base.TooLarge, "the request's body is over %s", humanize.IBytes(uint64(limit)))
