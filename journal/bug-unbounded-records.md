@@ -13,6 +13,18 @@ and an export of a named snapshot needs no pin, so it costs its partner only a r
 **What was weighed.** Forgetting old records would bound the size. But an export's id follows from its idempotency key, so a repeat of a very old request would then make a new export under the old URL, with newer data.
 That is worse than the growth. Ids would first have to include the instant, which would end the URLs that exist.
 
-**Test.** `control.TestAPartnerCannotMakeRecordsOfExportsWithoutLimit`.
+**A second look.** A signed URL proves that its export existed, so a node could answer 410 to one that has no record, and an id that included the instant would keep an old URL from opening newer data.
+That settles downloads, but a record holds up three more promises, and we did not build it.
+
+| Promise | Without the record |
+|---|---|
+| The 410 gives the reason for which the export ended | The URL was signed before the end, so it cannot say. |
+| `GET /v1/exports/ID` describes an ended export, with the SHA-256 that `verify --export` checks | The path has no signature, so the answer would be 404. |
+| A repeat of a creation gets the first answer however late, and an ended snapshot's name answers 410 | Clients choose these keys and names, so nothing but a record tells a used one from a new one. |
+
+The last row cannot be met in bounded room by any design, since there is no bound on how many keys and names have been used. Admins' changes are [remembered for good](at-most-once.md) for the same reason.
+A bound therefore needs a promise with a horizon, such as a year, which is a change of the interface. Shorter records would only slow the growth.
+
+**Test.** `control.TestAPartnerCannotMakeRecordsOfExportsWithoutLimit`, and `meta.TestEndedExportsAndSnapshotsTakeBoundedRoom`, which is expected to fail.
 
 **Cost.** A limit that did not exist. Each new meta leader counts afresh, and an admin's exports and named snapshots are not counted.

@@ -1,0 +1,217 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/bench"
+	"github.com/quarrytide/tidemark/internal/tools/latency"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+// readsBalance returns how the promise is broken if a node gives the first row another balance. The node may stop, or go on refusing.
+func (r *rig) readsBalance(n *localcluster.Node, want string) error {
+	for deadline := time.Now().Add(time.Minute); n.PID() != 0 && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if a, err := r.try(5*time.Second, n, http.MethodGet, firstRow, ""); err == nil && !notYet(a) {
+			if got := a.is(200).text("row.balance"); got != want {
+				return known.Broken("the balance is %s after %s was acknowledged", got, want)
+			}
+			break
+		}
+	}
+	return nil
+}
+
+func TestARolledBackDiskLosesNoWriteWhileItsWitnessIsDown(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	witness, forgetful, absent, image := r.Nodes()[0], r.Nodes()[1], r.Nodes()[2], t.TempDir()
+	killNodes(forgetful, absent)
+	noError(t, faults.CopyFolder(image, forgetful.Dir))
+	noError(t, forgetful.Restart(t.Context()))
+	r.raiseBalances()
+	killNodes(witness, forgetful)
+	noError(t, faults.RollBack(forgetful.Dir, image))
+	noError(t, forgetful.Start())
+	noError(t, absent.Start())
+	known.Bug(t, "old-disk", func() error { return r.readsBalance(absent, "2") })
+}
+
+// It does not show if the node happens to flush its store, or to save its log's position, between the write and its death.
+func TestALoneNodeNoticesThatItsLastRecordsAreZeros(t *testing.T) {
+	t.Parallel()
+	r := newRigWithExits(t, 1)
+	n := r.Nodes()[0]
+	file := filepath.Join(n.Dir, "data", "log", "0000000001.log")
+	before := []byte(readText(t, file))
+	r.insist(n, http.MethodPost, "/v1/txn", txnBody(addOp("t", 0, 1))).is(200)
+	n.Kill()
+	zeroed := make([]byte, len(readText(t, file)))
+	copy(zeroed, before)
+	noError(t, os.WriteFile(file, zeroed, 0o600))
+	noError(t, n.Start())
+	known.Sometimes(t, "zeroed-log-tail", func() error { return r.readsBalance(n, "2") })
+}
+
+func TestARepeatOfABareDeleteSparesTheNextTable(t *testing.T) {
+	t.Parallel()
+	c := newCaller(t, startCluster(t, 1))
+	c.post("/v1/tables", reusedTable).is(201)
+	c.delete("/v1/tables/reused").is(204) // its client never gets this answer
+	c.post("/v1/tables", reusedTable).is(201)
+	c.txn(reusedPut).is(200)
+	known.Bug(t, "bare-delete-repeats", func() error {
+		c.delete("/v1/tables/reused")
+		if a := c.get(reusedRow); a.status != 200 {
+			a.fails(404, "table_not_found")
+			return known.Broken("the repeat has deleted the new table")
+		}
+		return nil
+	})
+}
+
+// Of five nodes, two that hold a range are frozen. They wake once the other three have died, so neither hears of the deletion.
+func TestTwoFrozenNodesRefuseAKeyThatWasDeletedMeanwhile(t *testing.T) {
+	t.Parallel()
+	r := newSuspendableRig(t, 5, faults.BuildFreezable)
+	key := r.insist(r.Nodes()[0], http.MethodPost, "/v1/keys", `{"name":"doomed","role":"writer"}`).is(201).text("key")
+	var first gjson.Result
+	await(t, "the first range to have a leader and three replicas", func() bool {
+		first = gjson.Get(r.insist(r.Nodes()[0], http.MethodGet, "/v1/tables/t/ranges", "").is(200).body, "ranges.0")
+		return first.Get("leader").Str != "" && first.Get("replicas.#").Int() == 3
+	})
+	leader, follower := r.NodeAt(first.Get("leader").Str), r.NodeAt(first.Get("replicas.0").Str)
+	if follower == leader {
+		follower = r.NodeAt(first.Get("replicas.1").Str)
+	}
+	others := slices.DeleteFunc(r.Nodes(), func(n *localcluster.Node) bool { return n == leader || n == follower })
+	wakeLeader, wakeFollower := must.Get(faults.Suspend(leader)), must.Get(faults.Suspend(follower))
+	r.insist(others[0], http.MethodDelete, "/v1/keys/doomed", "").is(204)
+	time.Sleep(5 * time.Second)
+	killNodes(others...)
+	must.Do(wakeFollower(), wakeLeader())
+	known.Sometimes(t, "frozen-clocks", func() error {
+		if a, _ := r.try(5*time.Second, leader, http.MethodGet, firstRow, "", "Authorization", "Bearer "+key); a.status == 200 {
+			return known.Broken("a key reads a row over 5 s after its deletion")
+		}
+		return nil
+	})
+}
+
+// It does not show if the kill happens to fall between two blocks, or if the text that is left ends inside a row.
+func TestAKilledZstdStreamFailsTheReaderOfItsText(t *testing.T) {
+	t.Parallel()
+	zstd := exec.CommandContext(t.Context(), needTool(t, "zstd"), "-dc")
+	kill := func(pull *exec.Cmd) {
+		time.Sleep(time.Second) // for the pipe to fill
+		noError(t, pull.Process.Kill())
+	}
+	zstd.Stdin = bytes.NewReader(newPullFixture(t).breakStream(t, "cut", kill, "--format", "csv", "--zstd"))
+	text, err := zstd.Output()
+	if err == nil {
+		t.Fatal("zstd took the stream")
+	}
+	known.Sometimes(t, "killed-zstd-stream", func() error {
+		if lines, err := csv.NewReader(bytes.NewReader(text)).ReadAll(); err == nil {
+			return known.Broken("a reader of the text takes its %d lines for the whole table", len(lines))
+		}
+		return nil
+	})
+}
+
+func TestABadBlockOnEveryNodeStopsNoExport(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 3)
+	random, memos := rand.New(rand.NewPCG(1, 1)), make([]string, 300)
+	var ops []string
+	for id := range memos {
+		for range 200 { // so that it is stored as it is, in a block with no other kind of record
+			memos[id] += fmt.Sprintf("%016x", random.Uint64())
+		}
+		ops = append(ops, fmt.Sprintf(`{"op":"put","table":"t","row":{"id":%d,"balance":1,"memo":%q}}`, id, memos[id]))
+	}
+	r.insist(r.Nodes()[0], http.MethodPost, "/v1/txn", txnBody(ops...)).is(200)
+	r.raiseBalances() // so that the transaction is no longer part of any range's state
+	path := r.export("")
+	r.awaitWhole()
+	for _, n := range r.Nodes() {
+		noError(t, n.Stop())
+	}
+	for i, n := range r.Nodes() {
+		flipIn(t, n, memos[50+100*i][:16])
+		noError(t, n.Start())
+	}
+	r.insist(r.Nodes()[0], http.MethodGet, "/v1/tables", "").is(200)
+	known.Sometimes(t, "bad-block-on-every-replica", func() error {
+		const patience = 20 * time.Second
+		for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			if a, err := r.try(5*time.Second, r.Nodes()[random.IntN(3)], http.MethodGet, path, ""); err == nil && !notYet(a) {
+				a.is(200)
+				return nil
+			}
+		}
+		return known.Broken("no download ends in %v, although every row has two sound copies", patience)
+	})
+}
+
+// A dead export node makes the meta leader wait before it answers a deletion that it has made.
+func TestAChangeIsAuditedThoughItsNodeDies(t *testing.T) {
+	t.Parallel()
+	r := &rig{Cluster: startWatched(t, localcluster.Config{Nodes: 3, ExportNodes: 1}), t: t}
+	oracle, _ := r.roles()
+	other := r.Nodes()[oracle.Number%3]
+	r.insist(other, http.MethodPost, "/v1/keys", `{"name":"app","role":"writer"}`).is(201)
+	r.ExportNodes()[0].Kill()
+	go func() { _, _ = r.try(time.Minute, other, http.MethodDelete, "/v1/keys/app", "") }()
+	await(t, "the key to go", func() bool {
+		return !strings.Contains(r.insist(oracle, http.MethodGet, "/v1/keys", "").is(200).body, `"app"`)
+	})
+	other.Kill()
+	noError(t, other.Restart(t.Context()))
+	known.Sometimes(t, "crash-loses-audit-line", func() error {
+		if !slices.ContainsFunc(r.Nodes(), func(n *localcluster.Node) bool { return strings.Contains(readText(t, n.Log), "key deleted") }) {
+			return known.Broken("the key has gone, and no log says who deleted it")
+		}
+		return nil
+	})
+}
+
+func TestReadsStayQuickBesidePartnersOnTheSameCores(t *testing.T) {
+	const variable = "TIDEMARK_LATENCY_TEST"
+	if os.Getenv(variable) == "" {
+		t.Skipf("set %s=1 to run this, on a quiet machine", variable)
+	}
+	c := startWatched(t, localcluster.Config{Nodes: 3, ExportNodes: 1})
+	cfg := bench.DefaultConfig()
+	cfg.Ledger.Rows, cfg.Load.Reads, cfg.Load.Writes = 1_000_000, 1000, 200
+	cfg.Partners.Count, cfg.Partners.Start = 40, "rush"
+	cfg.Warmup, cfg.Baseline, cfg.Window = 5*time.Second, 20*time.Second, 5*time.Second
+	r, err := bench.Run(t.Context(), cfg, bench.Env{Cluster: client.Config{URLs: c.URLs(), Key: c.AdminKey()}})
+	noError(t, err)
+	if _ = r.Print(t.Output()); !r.Correct {
+		t.Fatal("the night went wrong")
+	}
+	known.Sometimes(t, "read-latency", func() error {
+		if r.Verdict == latency.Failed {
+			return known.Broken("the night missed a gate")
+		}
+		return nil
+	})
+}

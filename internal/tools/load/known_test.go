@@ -1,0 +1,52 @@
+package load
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// storesNo loads a file, and returns how the promise is broken if that succeeds and the table has some line.
+func storesNo(t *testing.T, line string, c *fakeCluster, text string, opts Options) error {
+	if _, err := Load(t.Context(), c, "t", file(t, text), opts); err != nil {
+		wantError(t, err, "--verbatim")
+	} else if strings.Contains(c.export(base.CSV), "\n"+line+"\n") {
+		return known.Broken("the load succeeds, and the table has the row %q", line)
+	}
+	return nil
+}
+
+func TestNoLineOfTotalsBecomesARow(t *testing.T) {
+	const rows, sum = "id,amount\nann,10\nbob,25\ncy,7\n", "Oslo,42"
+	known.Bug(t, "total-becomes-row", func() error {
+		return storesNo(t, sum, new(fakeCluster), rows+sum+"\ndan,5\neve,9\n", byID)
+	})
+	known.Bug(t, "total-becomes-row", func() error {
+		return storesNo(t, "All,42", newCluster("*id string", "amount int64"), rows+"All,42\n", Options{})
+	})
+}
+
+func TestJoinedFilesWhoseKeysAscendAreNotTakenForAnExport(t *testing.T) {
+	const first, second = "key,value\nA,1\n", "Value,Key\nx,B\n"
+	known.Bug(t, "joined-files-swapped-columns", func() error {
+		return storesNo(t, "x,B", newCluster("*key string", "value string"), first+second, Options{})
+	})
+}
+
+func TestARestoreNeverMakesAMixture(t *testing.T) {
+	const backup, later = "id,n\n1,100\n2,0\n", "id,n\n1,60\n3,40\n"
+	for _, stored := range []string{backup, backupOf("t", backup)} {
+		c := newBalances()
+		must.Get(Load(t.Context(), c, "t", file(t, later), Options{}))
+		known.Bug(t, "restore-keeps-later-rows", func() error {
+			_, err := Load(t.Context(), c, "t", file(t, stored), Options{})
+			if got := c.export(base.CSV); got != backup && got != later {
+				return known.Broken("the table holds %q, and the load's error is %v", got, err)
+			}
+			return nil
+		})
+	}
+}
