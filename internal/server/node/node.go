@@ -284,7 +284,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 		n.beginRun()
 		db, err = store.Open(store.Config{
 			FS: vfs.Default, Dir: n.folder.Data("store"), MustExist: id.Node != 0, CacheBytes: n.Memory.Rows,
-			HistoryBytes: upkeep.UsableBytes(n.ExportDiskBytes), Logger: n.Logger, Fail: n.fail,
+			HistoryBytes: upkeep.UsableBytes(n.ExportDiskBytes), Damaged: n.damaged.Load(), Logger: n.Logger, Fail: n.fail,
 		})
 	}
 	if err != nil {

@@ -193,7 +193,9 @@ func (b *Buffer) Commit() {
 	s := b.store
 	batch := s.db.NewBatchWithSize(b.bytes + 8*len(b.writes) + 1024)
 	defer batch.Close()
-	s.pacer.awaitCompactions(s.cfg.Logger)
+	if !s.cfg.Damaged {
+		s.pacer.awaitCompactions(s.cfg.Logger)
+	}
 	b.withdraw()
 	b.admit()
 	for _, in := range b.cleared {

@@ -104,6 +104,34 @@ func TestAStoreThatCannotUseItsFilesFails(t *testing.T) {
 	}
 }
 
+func TestADamagedStoreOpensAndTakesWritesThoughACompactionIsDue(t *testing.T) {
+	fs, failures := breakable(errorfs.OpFileReadAt, syscall.EIO)
+	cfg := Config{FS: fs, Dir: "store", CacheBytes: 1 << 20, Damaged: true, Logger: slog.New(slog.DiscardHandler), Fail: func(error) { select {} }}
+	s := must.Get(Open(cfg))
+	for round := range 2 * dueSublevels {
+		flushRound(s, round)
+	}
+	must.Do(s.Close())
+
+	failures.Store(1 << 60)
+	compactions := make(chan int64)
+	go func() {
+		s := must.Get(Open(cfg))
+		s.pacer.deep.Store(true)
+		for round := range 2 * stopSublevels {
+			flushRound(s, round)
+		}
+		metrics := s.Metrics().Compact
+		compactions <- metrics.Count + metrics.NumInProgress
+	}()
+	select {
+	case n := <-compactions:
+		must.Equal(t, "compactions", n, 0)
+	case <-time.After(time.Minute):
+		t.Fatal("the store waits for a compaction that cannot read its files")
+	}
+}
+
 func TestADiskThatIsOutOfReachIsNotDamage(t *testing.T) {
 	var gone atomic.Bool
 	s := openDoomed(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {

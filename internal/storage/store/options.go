@@ -43,6 +43,7 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		ErrorIfNotExists:            cfg.MustExist,
 		DisableWAL:                  true,
+		DisableAutomaticCompactions: cfg.Damaged,
 		CacheSize:                   cfg.CacheBytes/8 + 2*memTable, // memtables count against it
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: mostMemTables,

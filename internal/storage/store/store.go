@@ -32,7 +32,10 @@ type Config struct {
 	CacheBytes int64 // for memtables, blocks and rows together
 	// HistoryBytes, unless it is zero, is how much history the files should hold at most. See [Buffer.Admit] and [Store.Overdrawn].
 	HistoryBytes int64
-	Logger       *slog.Logger
+	// Damaged says that the store has a bad block, and must serve until it is rebuilt. It then starts no compaction by itself,
+	// because the one that met the block is still due, and [Open] would wait for it.
+	Damaged bool
+	Logger  *slog.Logger
 	// Fail is called when the store cannot be read or written, other than for want of room. It must not return.
 	Fail func(error)
 }
