@@ -30,5 +30,8 @@ The first save within a batch was in the voters' loop, which observers do not us
 
 A limit of 16 MiB would have refused a delete of 10,000 rows of 1.7 KB, which is an ordinary request. Dropping long rows from their locks, and reading them again at the commit, would have needed a change to previews, and bounds no time.
 
+**What is left.** In a later run, the same flood of 16 MB puts followed the floods of adds, with the snapshot still held, and one node of five reached 554 MiB with a limit of 512. The floods of adds stayed under 440 MiB.
+The likely reason is that a leader counts a command only until it is answered, and a follower counts nothing, though both hold a prepared transaction's rows until its commit.
+
 **Cost.** A transaction that replaces over 32 MiB is refused, and must be sent in parts. One that adds to or deletes rows of over about 64 KiB takes one more Raft round for each doubling of its allowance, up to about nine.
 At 512 MiB a node coordinates one or two of those at a time. Commands have a new field. An entry of an earlier release that is too large is still replayed whole.
