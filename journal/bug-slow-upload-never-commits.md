@@ -2,7 +2,7 @@
 
 **Found by** reading the client.
 
-**How it showed.** In a test, a large commit that took 55 s to reach its node was cancelled after 35 s. Every repeat on such a link meets the same end, although a node waits a minute for a body.
+**How it showed.** A commit of 900 KB, over a link of 20 KB/s, was cancelled after 35 s, and so was its repeat, although a node waits a minute for a body. With the fix, it committed in 45 s.
 
 **Cause.** The 35 s for which a node may be silent were counted from the start of the request.
 

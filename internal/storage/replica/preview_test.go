@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -29,6 +30,20 @@ func TestOnlyALeaderPreviews(t *testing.T) {
 		r.await("the leader to step down", func() bool { return !leader.Leads() })
 		must.Equal(t, "a deposed leader fails", <-send(leader.Preview, "k d") != nil, true)
 		must.Equal(t, "previews", previews.Load(), 1)
+	})
+}
+
+func TestALeaderThatHasNotAppliedTheStartOfItsTermLogsTheCommand(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		r.check(propose(r.leader("k", 1), "k a"))
+		r.lose(func(_, _ base.NodeID, m *message) bool { return len(m.Entries) > 0 })
+		r.crash(1)
+		leader := r.leader("k", 2, 3)
+		answer := send(leader.Preview, "k b")
+		r.heal()
+		r.check(<-answer)
+		r.reads(leader, "k", "ab")
+		must.Equal(t, "previews", leader.Machine().(*notebook).previews.Load(), 0)
 	})
 }
 
