@@ -21,8 +21,17 @@ It would have put that node in the path of all reads, and in a large cluster eac
 **What the change broke on the way.** Raft never answers a round that is open when the leader becomes the only voter. A lease's renewals had hidden that, so a change of members now begins a round of its own.
 Raft also sends a probe at every answer to a heartbeat, which became one for each read of a range with a lagging follower. Only about one answer a tick may now do that.
 
-**Still trusted to a clock.** A call that needs no peer, such as a list of tables or a download from the cache, is answered from the old catalog until the next heartbeat, and for 4 s at most. A download's bytes are right for its instant either way.
-A read can also miss a deletion if every peer that it hears from has missed it too, which takes a second fault.
+**Calls that need no peer.** At first these still trusted the catalog for 4 s. A node that woke served an export over 5 s after its deletion, and a list refreshed its view but kept the key that it had found in the old one.
+Every request that opens an export now asks the meta leader whether it is active, every refresh checks the caller's key again, and the status, metrics, profiles, ranges and splits refresh first.
+A refresh would have served for downloads too, but it is a whole heartbeat, and a busy node would then send hundreds a second. So each request for bytes or pieces costs one small call to the meta leader and its round of confirmation, which we have not measured.
+`api.TestAnOldViewServesNoEndedExportAndNoDeletedKey` fails without this.
+
+Our first version answered 503 when the leader did not answer. It closed the hole, but stopped new requests for bytes during every election, and failed `TestADamagedNodeIsRebuilt`, which has a node serve its own replicas' bytes just after the others are killed.
+So a request waits half a second for the leader, and then goes by the catalog. In four freezes by hand, two of them of the meta leader, all 128 requests that waited for the waking node got 410.
+
+**What is left.** A node that wakes and gets no answer from the meta leader in that half second may serve an ended export for up to 4 s. A read can miss a deletion if every peer that it hears from has missed it too, and closing that would put the meta leader in the path of every read.
+`TestAFrozenNodeThatWakesAloneServesNoEndedExport` and `TestTwoFrozenNodesRefuseAKeyThatWasDeletedMeanwhile` show these, and are expected to fail.
+A download that was running at the freeze goes on until the next heartbeat, with the right bytes of its instant.
 
 **Tests.** `TestALeaderThatWasSuspendedServesNoStaleRead` and `TestANodeThatWasFrozenWithItsClocksActsOnNothingOld` both fail without the fix. See also `replica.TestALeaderAnswersNoReadOnEarlierHeartbeats`,
 `replica.TestReadsDoNotMultiplyProbes`, `ranges.TestACommitIsLeftToTheLogUnlessItsPrepareIsHere`, `transport.TestNewsArrivesBeforeAnyLaterFrameAndNeverFalls` and `txn.TestATransactionThatFailsItsCheckOnceItHasATimestampWritesNothing`.

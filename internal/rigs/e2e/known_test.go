@@ -2,15 +2,19 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"encoding/csv"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,6 +24,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
 	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/tools/bench"
 	"github.com/quarrytide/tidemark/internal/tools/latency"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
@@ -81,6 +86,26 @@ func TestARepeatOfABareDeleteSparesTheNextTable(t *testing.T) {
 		if a := c.get(reusedRow); a.status != 200 {
 			a.fails(404, "table_not_found")
 			return known.Broken("the repeat has deleted the new table")
+		}
+		return nil
+	})
+}
+
+func TestAFrozenNodeThatWakesAloneServesNoEndedExport(t *testing.T) {
+	t.Parallel()
+	r := newSuspendableRig(t, 3, faults.BuildFreezable)
+	oracle, frozen := r.roles()
+	path := r.export("")
+	r.serves(path, r.file)
+	resume, err := faults.Suspend(frozen)
+	noError(t, err)
+	r.insist(oracle, http.MethodDelete, path, "").is(204)
+	time.Sleep(5 * time.Second)
+	killNodes(slices.DeleteFunc(r.Nodes(), func(n *localcluster.Node) bool { return n == frozen })...)
+	noError(t, resume())
+	known.Sometimes(t, "frozen-clocks", func() error {
+		if a, _ := r.try(5*time.Second, frozen, http.MethodHead, path, ""); a.status == 200 {
+			return known.Broken("the export is served over 5 s after its end")
 		}
 		return nil
 	})
@@ -188,6 +213,28 @@ func TestAChangeIsAuditedThoughItsNodeDies(t *testing.T) {
 	known.Sometimes(t, "crash-loses-audit-line", func() error {
 		if !slices.ContainsFunc(r.Nodes(), func(n *localcluster.Node) bool { return strings.Contains(readText(t, n.Log), "key deleted") }) {
 			return known.Broken("the key has gone, and no log says who deleted it")
+		}
+		return nil
+	})
+}
+
+func TestFiveFloodedNodesKeepToTheLeastMemoryLimit(t *testing.T) {
+	needLongTests(t)
+	if runtime.GOOS != "linux" {
+		t.Skip("peak memory is read from /proc")
+	}
+	d := newDeluge(t, localcluster.Config{Nodes: 5, NodeFlags: []string{"--memory-limit", fmt.Sprint(memory.LeastLimit)}})
+	ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
+	defer stop()
+	var clients sync.WaitGroup
+	for client := range 128 {
+		clients.Go(func() { d.writeLarge(ctx, client) })
+	}
+	clients.Wait()
+	known.Sometimes(t, "add-to-large-rows", func() error {
+		peaks := d.checkPeaks(math.MaxUint64)
+		if t.Logf("peak MiB %v", peaks); slices.Max(peaks) > memory.LeastLimit>>20 {
+			return known.Broken("a node had %d MiB resident", slices.Max(peaks))
 		}
 		return nil
 	})

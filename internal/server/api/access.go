@@ -99,16 +99,31 @@ func (s *server) untilRevoked(c *call) (context.Context, context.CancelFunc) {
 }
 
 // refresh gives the call a view that shows every change made before now. If it fails, the call keeps the view that it had.
+// It fails if that view has lost the caller's key, which a node that was frozen with its clocks may only now find out.
 func (s *server) refresh(c *call) error { return s.refreshWithin(c, lookupTimeout) }
 
 func (s *server) refreshWithin(c *call, limit time.Duration) error {
 	ctx, cancel := context.WithTimeout(c.ctx(), limit)
 	defer cancel()
 	view, err := s.Cluster.Refresh(ctx)
-	if err == nil {
-		c.view = view
+	if err != nil {
+		return err
 	}
-	return err
+	if c.key != nil && view.Key(c.key.Hash) == nil {
+		return errNoKey
+	}
+	c.view = view
+	return nil
+}
+
+// refreshed has a handler wait for a fresh view, although it needs one only to be sure of its caller's key.
+func (s *server) refreshed(handle func(*call) error) func(*call) error {
+	return func(c *call) error {
+		if err := s.refresh(c); err != nil {
+			return err
+		}
+		return handle(c)
+	}
 }
 
 // mayUse reports whether a key that has passed its route's roles may use a table.

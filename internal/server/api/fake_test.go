@@ -111,10 +111,17 @@ func (f *fakeCluster) CreateExport(_ context.Context, spec meta.ExportSpec) (met
 	return f.data.Export(spec.Format, spec.Owner), nil
 }
 
-// LookupExport knows one export that has left the catalog.
+// LookupExport also knows one export that has left the catalog.
 func (f *fakeCluster) LookupExport(_ context.Context, id meta.ExportID) (meta.Export, error) {
 	if id == longGone.ID {
 		return longGone, nil
+	}
+	view, err := f.Node.View()
+	if err != nil {
+		return meta.Export{}, err
+	}
+	if e := view.Export(id); e != nil {
+		return *e, nil
 	}
 	return meta.Export{}, base.Errorf(base.ExportNotFound, "no such export")
 }

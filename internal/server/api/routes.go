@@ -58,8 +58,8 @@ func (s *server) routes() []route {
 		{pattern: "GET /v1/tables", roles: tableUsers, handle: s.listTables},
 		{pattern: "GET /v1/tables/{table}", roles: tableUsers, handle: s.getTable},
 		{pattern: "DELETE /v1/tables/{table}", roles: admins, handle: s.deleteTable},
-		{pattern: "GET /v1/tables/{table}/ranges", roles: writers, handle: s.listRanges},
-		{pattern: "POST /v1/tables/{table}/split", roles: writers, handle: s.splitTable},
+		{pattern: "GET /v1/tables/{table}/ranges", roles: writers, handle: s.refreshed(s.listRanges)},
+		{pattern: "POST /v1/tables/{table}/split", roles: writers, handle: s.refreshed(s.splitTable)},
 		{pattern: readPattern, roles: writers, handle: s.readRow, hot: true, observe: s.ObserveRead},
 		{pattern: TxnPattern, roles: writers, handle: commit, hot: true},
 		{pattern: "GET " + stream.Path, roles: writers, handle: s.openStream},
@@ -86,13 +86,13 @@ func (s *server) routes() []route {
 		{pattern: "GET /v1/keys", roles: admins, handle: s.listKeys},
 		{pattern: "DELETE /v1/keys/{name}", roles: admins, handle: s.deleteKey},
 		{pattern: "DELETE /v1/nodes/{id}", roles: admins, handle: s.removeNode},
-		{pattern: "GET /v1/status", roles: monitors, handle: s.status},
-		{pattern: "GET /metrics", roles: monitors, handle: stock(promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{}).ServeHTTP)},
+		{pattern: "GET /v1/status", roles: monitors, handle: s.refreshed(s.status)},
+		{pattern: "GET /metrics", roles: monitors, handle: s.refreshed(stock(promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{}).ServeHTTP))},
 
-		{pattern: "GET " + profilesPath + "{$}", roles: admins, handle: stock(pprof.Index)},
-		{pattern: "GET " + profilesPath + "{name}", roles: admins, handle: stock(pprof.Index)},
-		{pattern: "GET " + profilesPath + "profile", roles: admins, handle: stock(pprof.Profile)},
-		{pattern: "GET " + profilesPath + "trace", roles: admins, handle: stock(pprof.Trace)},
+		{pattern: "GET " + profilesPath + "{$}", roles: admins, handle: s.refreshed(stock(pprof.Index))},
+		{pattern: "GET " + profilesPath + "{name}", roles: admins, handle: s.refreshed(stock(pprof.Index))},
+		{pattern: "GET " + profilesPath + "profile", roles: admins, handle: s.refreshed(stock(pprof.Profile))},
+		{pattern: "GET " + profilesPath + "trace", roles: admins, handle: s.refreshed(stock(pprof.Trace))},
 	}
 }
 
