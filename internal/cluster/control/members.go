@@ -50,7 +50,7 @@ func (l *Leader) retire(ctx context.Context, r Retirement) (result meta.Result, 
 	if i >= 0 && !members[i].Lost {
 		m := members[i]
 		if itself := r.Running && r.Addr == m.Addr; !itself && l.Occupant(ctx, m.Addr) == m.Token {
-			return meta.Result{Err: base.Errorf(base.InUse, "node %d is running at %s from another folder, so empty this one", m.ID, m.Addr)}, nil
+			return meta.Result{Err: base.Errorf(base.InUse, "node %d is running at %s from another folder, so keep this one stopped", m.ID, m.Addr)}, nil
 		}
 		r.Node = m.ID
 		result, err = l.giveUp(ctx, &meta.Command{Lose: m.ID}, m)

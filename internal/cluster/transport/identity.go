@@ -12,6 +12,7 @@ type Identity struct {
 	Cluster string // empty until the node acts as a member
 	Node    base.NodeID
 	Moves   uint32 // how often the node's address has changed
+	Lineage uint32 // how often the whole cluster has moved; a copy of a cluster has a later one than its original
 }
 
 // Directory knows where the members are.
@@ -66,6 +67,8 @@ func (t *Transport) judge(kind connKind, ours, theirs hello) error {
 		return fmt.Errorf("the node at %s is not acting as a member of a cluster yet", theirs.from)
 	case ours.Cluster != theirs.Cluster:
 		return fmt.Errorf("the nodes at %s and %s belong to different clusters", ours.from, theirs.from)
+	case ours.Lineage != theirs.Lineage:
+		return fmt.Errorf("the cluster was moved or copied, and only one of the nodes at %s and %s went with it", ours.from, theirs.from)
 	case ours.incarnation == theirs.incarnation:
 		return nil // this process, by another spelling of its address
 	case ours.Node == theirs.Node:

@@ -18,7 +18,7 @@ func TestNewsArrivesBeforeAnyLaterFrameAndNeverFalls(t *testing.T) {
 }
 
 func TestNewsStaysInItsCluster(t *testing.T) {
-	a, b := startAs(t, Identity{"ours", 1, 0}, admitAll), startAs(t, Identity{"theirs", 1, 0}, admitAll)
+	a, b := startAs(t, Identity{"ours", 1, 0, 0}, admitAll), startAs(t, Identity{"theirs", 1, 0, 0}, admitAll)
 	a.Spread(7)
 	must.Get(b.Call(t.Context(), a.addr, methodGreet, nil))
 	must.Equal(t, "the other cluster's news", b.News(), 0)

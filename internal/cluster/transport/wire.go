@@ -62,16 +62,18 @@ func (h hello) encode() []byte {
 	b := binary.LittleEndian.AppendUint64(nil, h.incarnation)
 	b = binary.LittleEndian.AppendUint32(b, uint32(h.Node))
 	b = binary.LittleEndian.AppendUint32(b, h.Moves)
+	b = binary.LittleEndian.AppendUint32(b, h.Lineage)
 	return appendText(appendText(appendText(b, h.Cluster), h.from), h.to)
 }
 
 func readHello(r io.Reader) (h hello, err error) {
-	var b [16]byte
+	var b [20]byte
 	if _, err := io.ReadFull(r, b[:]); err != nil {
 		return hello{}, err
 	}
 	h.incarnation = binary.LittleEndian.Uint64(b[:])
 	h.Node, h.Moves = base.NodeID(binary.LittleEndian.Uint32(b[8:])), binary.LittleEndian.Uint32(b[12:])
+	h.Lineage = binary.LittleEndian.Uint32(b[16:])
 	for _, text := range []*string{&h.Cluster, &h.from, &h.to} {
 		if *text, err = readText(r); err != nil {
 			return hello{}, err

@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -93,4 +95,79 @@ func TestACopiedClusterStartsAtNewAddressesAndKeepsApartFromItsOriginal(t *testi
 	for _, n := range copied.Nodes() {
 		atCopy.insist(n, http.MethodGet, "/v1/tables/t/row?id=0", "").is(200).has("row.balance", "4")
 	}
+}
+
+// copyFounders stops a cluster, and starts copies of its first three folders elsewhere. Each copy's --join names only the first.
+func (r *rig) copyFounders() (copies []*localcluster.Node) {
+	copies = r.startSibling().Nodes()
+	for _, n := range slices.Concat(copies, r.AllNodes()) {
+		noError(r.t, n.Stop())
+	}
+	for i, n := range copies {
+		setFlag(n, "--join", copies[0].Addr)
+		noError(r.t, errors.Join(os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(r.Nodes()[i].Dir)), n.Start()))
+	}
+	for _, n := range copies {
+		r.insist(n, http.MethodGet, firstRow, "").is(200)
+	}
+	r.insist(copies[0], http.MethodPost, "/v1/txn", addToAll()).is(200)
+	return copies
+}
+
+func TestAMemberThatWasNotCopiedFollowsOnlyItsOwnJoin(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	stays, err := r.AddExportNode(t.Context())
+	noError(t, err)
+	follows, err := r.AddExportNode(t.Context())
+	noError(t, err)
+	copies := r.copyFounders()
+
+	setFlag(follows, "--join", copies[0].Addr)
+	noError(t, follows.Start())
+	r.insist(follows, http.MethodGet, firstRow, "").is(200).has("row.balance", "2")
+
+	noError(t, stays.Start())
+	for range 2 { // the copies call it while the originals are down
+		for _, n := range r.Nodes() {
+			noError(t, n.Start())
+		}
+		r.insist(stays, http.MethodGet, firstRow, "").is(200).has("row.balance", "1")
+		killNodes(r.Nodes()...)
+		await(t, "the export node to stop serving", func() bool {
+			a, _ := r.try(time.Second, stays, http.MethodGet, "/v1/tables", "")
+			return a.status != 200
+		})
+	}
+	r.insist(follows, http.MethodGet, firstRow, "").is(200).has("row.balance", "2")
+}
+
+func TestAMemberWaitsWhileAnotherRunsAtItsAddress(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	n := r.Nodes()[1]
+	command := slices.Clone(n.Command)
+	noError(t, n.Stop())
+	setFlag(n, "--advertise", r.Nodes()[0].Addr)
+	noError(t, n.Start())
+	r.awaitLogged(n, "another member is running at this node's --advertise")
+	noError(t, n.Stop())
+	n.Command = command
+	r.revive()
+	r.holdsBalances(1)
+}
+
+func TestANodeMovesWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	r := newRigWithExits(t, 4)
+	spare, mover, down := r.Nodes()[3], r.Nodes()[0], r.Nodes()[1]
+	tidemark(t, r.Cluster, "nodes", "remove", fmt.Sprint(r.storeID(spare)))
+	await(t, "the spare node to stop", func() bool { return spare.PID() == 0 })
+	killNodes(mover, down)
+	mover.Addr, mover.URL = spare.Addr, spare.URL
+	setFlag(mover, "--listen", spare.Addr)
+	noError(t, mover.Start())
+	r.insist(mover, http.MethodGet, firstRow, "").is(200).has("row.balance", "1")
+	noError(t, down.Start())
+	r.insist(down, http.MethodGet, firstRow, "").is(200).has("row.balance", "1")
 }

@@ -31,7 +31,7 @@ func (f *Folder) SetAside(node base.NodeID) error {
 	if err := errors.Join(os.Rename(f.Data(), filepath.Join(f.dir, name)), f.Load()); err != nil {
 		return err
 	}
-	return f.Update(func(id *Identity) { id.Members = old.Members })
+	return f.Update(func(id *Identity) { id.Members, id.Lineage = old.Members, old.Lineage })
 }
 
 // Sweep deletes the set-aside stores that are spent. It gives spent the node that [Folder.SetAside] was given.

@@ -32,6 +32,10 @@ type Identity struct {
 	// Addr is where the node last started, and Moves is how often that has changed since it joined.
 	Addr  string `json:"addr,omitempty"`
 	Moves uint32 `json:"moves,omitempty"`
+	// Moving is set from a change of Addr until peers have vouched for the store.
+	Moving bool `json:"moving,omitempty"`
+	// Lineage counts how often the whole cluster has started at new addresses. It tells a copied cluster from its original.
+	Lineage uint32 `json:"lineage,omitempty"`
 	// Epoch is when the cluster's clock began, by this machine's wall clock.
 	Epoch   time.Time `json:"epoch,omitzero"`
 	Removed bool      `json:"removed,omitempty"`

@@ -11,10 +11,13 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *guestRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Cluster"
-	o = append(o, 0x82, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0x83, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Cluster)
+	// string "Lineage"
+	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o = msgp.AppendUint32(o, z.Lineage)
 	// string "Request"
 	o = append(o, 0xa7, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74)
 	o = msgp.AppendBytes(o, z.Request)
@@ -45,6 +48,12 @@ func (z *guestRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Cluster")
 				return
 			}
+		case "Lineage":
+			z.Lineage, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
 		case "Request":
 			z.Request, bts, err = msgp.ReadBytesBytes(bts, z.Request)
 			if err != nil {
@@ -65,16 +74,16 @@ func (z *guestRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *guestRequest) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 8 + msgp.BytesPrefixSize + len(z.Request)
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 8 + msgp.Uint32Size + 8 + msgp.BytesPrefixSize + len(z.Request)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 17
 	// string "Token"
-	o = append(o, 0x8e, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = append(o, 0xde, 0x0, 0x11, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 	o = msgp.AppendString(o, z.Token)
 	// string "Cluster"
 	o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
@@ -115,6 +124,19 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Moves"
 	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 	o = msgp.AppendUint32(o, z.Moves)
+	// string "Moving"
+	o = append(o, 0xa6, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.Moving)
+	// string "Lineage"
+	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o = msgp.AppendUint32(o, z.Lineage)
+	// string "Occupant"
+	o = append(o, 0xa8, 0x4f, 0x63, 0x63, 0x75, 0x70, 0x61, 0x6e, 0x74)
+	o, err = z.Occupant.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Occupant")
+		return
+	}
 	// string "Callers"
 	o = append(o, 0xa7, 0x43, 0x61, 0x6c, 0x6c, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Callers)))
@@ -234,6 +256,24 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
+		case "Moving":
+			z.Moving, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moving")
+				return
+			}
+		case "Lineage":
+			z.Lineage, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
+		case "Occupant":
+			bts, err = z.Occupant.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Occupant")
+				return
+			}
 		case "Callers":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -329,11 +369,11 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *peerInfo) Msgsize() (s int) {
-	s = 1 + 6 + msgp.StringPrefixSize + len(z.Token) + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s = 3 + 6 + msgp.StringPrefixSize + len(z.Token) + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
-	s += 8 + msgp.BoolSize + 5 + msgp.Uint64Size + 5 + z.Role.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.Uint32Size + 8 + msgp.ArrayHeaderSize
+	s += 8 + msgp.BoolSize + 5 + msgp.Uint64Size + 5 + z.Role.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.Uint32Size + 7 + msgp.BoolSize + 8 + msgp.Uint32Size + 9 + z.Occupant.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0002 := range z.Callers {
 		s += msgp.StringPrefixSize + len(z.Callers[za0002])
 	}
@@ -347,9 +387,9 @@ func (z *peerInfo) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *vouchQuestion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Cluster"
-	o = append(o, 0x86, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0x87, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Cluster)
 	// string "Node"
 	o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
@@ -370,6 +410,9 @@ func (z *vouchQuestion) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Objection"
 	o = append(o, 0xa9, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendString(o, z.Objection)
+	// string "Lineage"
+	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o = msgp.AppendUint32(o, z.Lineage)
 	return
 }
 
@@ -427,6 +470,12 @@ func (z *vouchQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Objection")
 				return
 			}
+		case "Lineage":
+			z.Lineage, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -441,6 +490,6 @@ func (z *vouchQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *vouchQuestion) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Token) + 10 + msgp.StringPrefixSize + len(z.Objection)
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Token) + 10 + msgp.StringPrefixSize + len(z.Objection) + 8 + msgp.Uint32Size
 	return
 }

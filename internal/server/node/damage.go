@@ -143,11 +143,11 @@ func (n *Node) retire(ctx context.Context, cause error) (meta.Result, error) {
 func (n *Node) askToRetire(ctx context.Context) (meta.Result, error) {
 	id := n.folder.Identity()
 	answers := n.askPeers(ctx, sample(n.addresses(id.Members), joinSample))
-	addr, err := clusterToJoin(answers, id.Members)
+	addr, err := clusterToJoin(withinLineage(answers, id, n.Join), id.Members)
 	if addr == "" {
 		return meta.Result{}, cmp.Or[error](err, base.Errorf(base.Unavailable, "no other node of the cluster answers"))
 	}
 	retirement := &control.Retirement{Node: id.Node, Token: id.Token, Addr: n.Addr, Running: n.log.Load() != nil}
-	resp, err := n.askVia(ctx, addr, cmp.Or(id.Cluster, answers[addr].Cluster), &control.Request{Retire: retirement})
+	resp, err := n.askVia(ctx, addr, cmp.Or(id.Cluster, answers[addr].Cluster), answers[addr].Lineage, &control.Request{Retire: retirement})
 	return resp.Result, err
 }

@@ -56,7 +56,7 @@ func (n *Node) object(ctx context.Context, proof error) error {
 	}
 	id := n.folder.Identity()
 	for {
-		n.heed(vouchQuestion{Cluster: id.Cluster, Node: id.Node, Token: id.Token, Objection: id.Objection}, id)
+		n.heed(vouchQuestion{Cluster: id.Cluster, Node: id.Node, Token: id.Token, Objection: id.Objection, Lineage: id.Lineage}, id)
 		n.askPeers(ctx, n.addresses(id.Members))
 		if err := wait.For(ctx, refusalPause); err != nil {
 			return err
@@ -67,6 +67,9 @@ func (n *Node) object(ctx context.Context, proof error) error {
 // heed takes in the objection of a member that the cluster has not given up, if it has one.
 func (n *Node) heed(q vouchQuestion, id folder.Identity) {
 	if q.Objection == "" || q.Cluster != id.Cluster || !isMember(id.Members, q.Token) {
+		return
+	}
+	if q.Lineage != id.Lineage && !q.Moved { // it speaks of a copy of this cluster, or of the original
 		return
 	}
 	err := base.Errorf(base.Unavailable, "%s. Node %d still has them, and keeps the cluster from serving until an operator stops that node", q.Objection, q.Node)

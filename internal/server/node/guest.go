@@ -16,11 +16,11 @@ func guestMay(req *control.Request) bool {
 	return req.Command != nil && req.Command.Join != nil || req.Retire != nil || req.Member != ""
 }
 
-// askVia is [Node.askMeta] by way of the node at addr, which passes the request on only if it belongs to the cluster.
-func (n *Node) askVia(ctx context.Context, addr, cluster string, req *control.Request) (resp control.Response, err error) {
+// askVia is [Node.askMeta] by way of the node at addr, which passes the request on only if it belongs to that lineage of the cluster.
+func (n *Node) askVia(ctx context.Context, addr, cluster string, lineage uint32, req *control.Request) (resp control.Response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, metaTime+vouchTime)
 	defer cancel()
-	body, err := n.transport.Call(ctx, addr, route.MethodGuest, statemachine.Encode(nil, &guestRequest{cluster, statemachine.Encode(nil, req)}))
+	body, err := n.transport.Call(ctx, addr, route.MethodGuest, statemachine.Encode(nil, &guestRequest{cluster, lineage, statemachine.Encode(nil, req)}))
 	if err == nil {
 		_, err = resp.UnmarshalMsg(body)
 	}
@@ -43,7 +43,7 @@ func (n *Node) serveGuest(body []byte, reply func([]byte, error)) {
 			reply(nil, err)
 		case n.member.Load() == nil:
 			reply(nil, errStarting)
-		case guest.Cluster != n.folder.Identity().Cluster:
+		case guest.Cluster != n.folder.Identity().Cluster || guest.Lineage != n.folder.Identity().Lineage:
 			reply(nil, errors.New("the node belongs to another cluster"))
 		case !guestMay(&req):
 			reply(nil, errors.New("only a member may ask that"))

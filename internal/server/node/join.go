@@ -46,16 +46,18 @@ func (n *Node) join(ctx context.Context) error {
 	for {
 		known, pause := n.folder.Identity().Members, retryPause
 		answers := n.askPeers(ctx, sample(n.addresses(known), joinSample))
-		if addr, err := clusterToJoin(answers, known); err != nil {
+		if addr, err := clusterToJoin(withinLineage(answers, n.folder.Identity(), n.Join), known); err != nil {
 			n.Logger.Error("cannot tell which cluster to join", "error", err)
 		} else if t := answers[addr]; addr != "" {
-			resp, err := n.askVia(ctx, addr, t.Cluster, &control.Request{Command: &meta.Command{Join: new(n.self())}})
+			resp, err := n.askVia(ctx, addr, t.Cluster, t.Lineage, &control.Request{Command: &meta.Command{Join: new(n.self())}})
 			if base.CodeOf(err) == base.InUse {
 				n.Logger.Error("waiting to be let into the cluster", "error", err)
 				pause = refusalPause
 			}
 			if err == nil {
-				return n.folder.Update(func(id *folder.Identity) { id.Cluster, id.Node, id.Members = t.Cluster, resp.Result.Node, t.Members })
+				return n.folder.Update(func(id *folder.Identity) {
+					id.Cluster, id.Lineage, id.Node, id.Members = t.Cluster, t.Lineage, resp.Result.Node, t.Members
+				})
 			}
 		}
 		select {

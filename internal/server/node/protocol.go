@@ -16,26 +16,31 @@ type vouchQuestion struct {
 	Token   string
 	// Objection, if it is set, is the asker's proof that acknowledged writes are lost. It asks for nothing else.
 	Objection string
+	Lineage   uint32
 }
 
 // guestRequest is a [control.Request] from a node that is no member, and the cluster that it is meant for.
 type guestRequest struct {
 	Cluster string
+	Lineage uint32
 	Request []byte
 }
 
 // peerInfo is what a node says to one that is starting.
 type peerInfo struct {
-	Token   string
-	Cluster string // empty if it has not joined one
-	Node    base.NodeID
-	Members []meta.Node
-	Serving bool   // it has heard from the meta group lately
-	Seen    uint64 // the highest sequence number of the asker's log that it has seen
-	Role    meta.NodeRole
-	Addr    string // that it advertises
-	Moves   uint32
-	Callers []string // where members that have moved have asked from, if the asker has moved too
+	Token    string
+	Cluster  string // empty if it has not joined one
+	Node     base.NodeID
+	Members  []meta.Node
+	Serving  bool   // it has heard from the meta group lately
+	Seen     uint64 // the highest sequence number of the asker's log that it has seen
+	Role     meta.NodeRole
+	Addr     string // that it advertises
+	Moves    uint32
+	Moving   bool // it has a new address, and has not been vouched for there
+	Lineage  uint32
+	Occupant base.NodeID // the member to which it is connected at the asker's address, if any
+	Callers  []string    // where members that have moved have asked from, if the asker has moved too
 
 	// These let the asker check what it has seen of this node's log.
 	Seq     uint64

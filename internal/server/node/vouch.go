@@ -42,6 +42,7 @@ func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 			Token: id.Token, Cluster: id.Cluster, Node: id.Node, Members: id.Members, Role: n.folder.Role(), Addr: n.Addr, Moves: id.Moves,
 			Serving: stale == nil, Seen: log.Witnessed(asker.Node), Callers: n.callers.note(asker, id.Cluster),
 			Seq: log.Seq(), Gaps: id.Gaps, Running: n.member.Load() != nil, Empty: id.Empty,
+			Moving: id.Moving, Lineage: id.Lineage, Occupant: n.transport.Occupant(asker.Addr),
 		}
 		reply(statemachine.Encode(nil, &t), nil)
 	}()
@@ -54,7 +55,7 @@ func (n *Node) askPeers(ctx context.Context, addrs []string) map[string]peerInfo
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	id, answers := n.folder.Identity(), map[string]peerInfo{}
-	question := statemachine.Encode(nil, &vouchQuestion{id.Cluster, id.Node, n.Addr, hasMoved(id), id.Token, id.Objection})
+	question := statemachine.Encode(nil, &vouchQuestion{id.Cluster, id.Node, n.Addr, hasMoved(id), id.Token, id.Objection, id.Lineage})
 	for _, addr := range addrs {
 		asking.Go(func() {
 			var t peerInfo
@@ -82,12 +83,14 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		return fmt.Errorf("%w: its log had reached %d, and it ends at %d", replica.ErrWentBack, id.Reached, seq)
 	}
 	s := &search{cluster: id.Cluster, self: n.self(), members: slices.Clone(id.Members)}
+	line := &lineage{id: id, join: n.Join, witnessed: n.log.Load().Witnessed}
 	for round := 1; ; round++ {
 		heard, serving, empty := map[base.NodeID]bool{id.Node: true}, false, slices.Clone(id.Empty)
 		answers := n.askPeers(ctx, n.addresses(meta.StorageNode.Among(s.members), s.leads()...))
-		relevant, doubter := sift(answers, id, seq, s.members, n.log.Load().Witnessed)
+		related, apart := line.sort(answers)
+		relevant, doubter := sift(related, id, seq, s.members, n.log.Load().Witnessed)
 		if doubter != "" {
-			if _, err := n.askVia(ctx, doubter, id.Cluster, &control.Request{Member: id.Token}); base.CodeOf(err) == base.NotFound {
+			if _, err := n.askVia(ctx, doubter, id.Cluster, answers[doubter].Lineage, &control.Request{Member: id.Token}); base.CodeOf(err) == base.NotFound {
 				return errGivenUp
 			}
 		}
@@ -116,8 +119,11 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		silent := slices.DeleteFunc(slices.Clone(n.Join), func(addr string) bool { _, answered := answers[addr]; return answered })
 		needsAll := isCopy && !n.folder.CopyIsTrusted()
 		mayMix := needsAll && hasMoved(id) && len(silent) > 0
+		holder := s.addressHolder(fellows)
+		number, known := line.next(fellows, s.members, empty)
+		settled = settled && known && related != nil && holder == 0
 		if settled && (serving || enoughWitnesses(witnesses, heard, needsAll) && !mayMix) {
-			if err := n.saveMembers(s.members); err != nil {
+			if err := n.settle(number, s.members); err != nil {
 				return err
 			}
 			if isCopy {
@@ -125,8 +131,12 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 			}
 			return nil
 		}
-		if round%50 == 0 {
-			n.Logger.Warn("waiting for peers to confirm that this node's data is current", "heard", len(heard)-1, "copied", isCopy, "silent", silent)
+		switch {
+		case round%50 != 0:
+		case holder != 0:
+			n.Logger.Error("another member is running at this node's --advertise, so give this node its own", "advertise", n.Addr, "member", holder)
+		default:
+			n.Logger.Warn("waiting for peers to confirm that this node's data is current", "heard", len(heard)-1, "copied", isCopy, "silent", silent, "apart", apart)
 		}
 		if err := wait.For(ctx, retryPause); err != nil {
 			return err

@@ -26,7 +26,7 @@ func (n *Node) countMove() error {
 	stayed := id.Addr == "" && slices.ContainsFunc(id.Members, func(m meta.Node) bool { return m.ID == id.Node && m.Addr == n.Addr })
 	return n.folder.Update(func(id *folder.Identity) {
 		if id.Addr = n.Addr; id.Node != 0 && !stayed {
-			id.Moves++
+			id.Moves, id.Moving = id.Moves+1, true
 		}
 	})
 }
@@ -36,19 +36,11 @@ func hasMoved(id folder.Identity) bool {
 	return slices.ContainsFunc(id.Members, func(m meta.Node) bool { return m.ID == id.Node && m.Addr != id.Addr })
 }
 
-// saveMembers writes only if there is news, so that an ordinary start needs no room on the disk.
-func (n *Node) saveMembers(members []meta.Node) error {
-	if slices.Equal(members, n.folder.Identity().Members) {
-		return nil
-	}
-	return n.folder.Update(func(id *folder.Identity) { id.Members = members })
-}
-
 // identify opens the transport to the other members, once this store has been vouched for or has joined.
 func (n *Node) identify() {
 	id := n.folder.Identity()
 	n.book.Learn(append(slices.Clone(id.Members), n.self()))
-	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Node: id.Node, Moves: id.Moves}, n.book)
+	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Node: id.Node, Moves: id.Moves, Lineage: id.Lineage}, n.book)
 }
 
 // clusterToJoin returns the address of a node whose cluster a new store should join, or "" if no answer names one.
@@ -61,7 +53,7 @@ func clusterToJoin(answers map[string]peerInfo, known []meta.Node) (string, erro
 	for addr, t := range answers {
 		switch {
 		case t.Cluster == "" || len(known) > 0 && !slices.ContainsFunc(t.Members, isKnown):
-		case chosen != "" && answers[chosen].Cluster != t.Cluster:
+		case chosen != "" && (answers[chosen].Cluster != t.Cluster || answers[chosen].Lineage != t.Lineage):
 			return "", fmt.Errorf("the nodes at %s and %s belong to different clusters, so take one of them out of --join", min(chosen, addr), max(chosen, addr))
 		case chosen == "" || t.Serving && !answers[chosen].Serving:
 			chosen = addr
@@ -119,7 +111,7 @@ func (s *search) take(answers map[string]peerInfo) (fellows []peerInfo, settled 
 		switch other, seen := byID[t.Node]; {
 		case t.Cluster != s.cluster:
 		case t.Node == s.self.ID && t.Addr != s.self.Addr:
-			return nil, false, fmt.Errorf("node %d is running at %s too, so one of the two folders is a copy: stop that node, or empty this folder", t.Node, t.Addr)
+			return nil, false, fmt.Errorf("node %d is running at %s too, so one of the two folders is a copy: run only one of them", t.Node, t.Addr)
 		case seen && other.Addr != t.Addr:
 			settled = false
 		case t.Node != s.self.ID:
@@ -136,7 +128,11 @@ func (s *search) take(answers map[string]peerInfo) (fellows []peerInfo, settled 
 				return nil, false, err
 			}
 		}
-		s.callers = append(s.callers, t.Callers...)
+	}
+	for _, t := range answers { // its own too, since it may be the one node that the others' --join names
+		if t.Cluster == s.cluster {
+			s.callers = append(s.callers, t.Callers...)
+		}
 	}
 	for _, t := range byID {
 		i := s.index(t.Node)
@@ -152,12 +148,22 @@ func (s *search) take(answers map[string]peerInfo) (fellows []peerInfo, settled 
 	return fellows, slices.Equal(before, s.members) && len(s.callers) == leads, nil
 }
 
+// addressHolder returns another member that some fellow reaches at this node's address, or zero.
+func (s *search) addressHolder(fellows []peerInfo) base.NodeID {
+	for _, t := range fellows {
+		if t.Occupant != 0 && t.Occupant != s.self.ID {
+			return t.Occupant
+		}
+	}
+	return 0
+}
+
 // learn takes in another member's report of a node.
 func (s *search) learn(m meta.Node) error {
 	i := s.index(m.ID)
 	switch mine := m.ID == s.self.ID; {
 	case mine && m.Moves > 0 && m.Moves >= s.self.Moves && m.Addr != s.self.Addr:
-		return fmt.Errorf("node %d has moved to %s, and this folder is from before that: start the folder that was moved, or empty this one", m.ID, m.Addr)
+		return fmt.Errorf("node %d has moved to %s, and this folder is from before that: start the folder that was moved, and keep this one stopped", m.ID, m.Addr)
 	case mine && m.Moves > s.self.Moves:
 		return fmt.Errorf("%w: it has forgotten a change of its address", replica.ErrWentBack)
 	case i < 0:

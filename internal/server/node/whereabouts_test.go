@@ -82,3 +82,11 @@ func TestANewStoreJoinsOnlyWhereItIsSure(t *testing.T) {
 		t.Errorf("with two clusters, it gave %v", err)
 	}
 }
+
+func TestAMovedNodeAsksThoseThatHaveAskedIt(t *testing.T) {
+	s, own := searchFrom("new1", 1), at(1, "new1", 1)
+	own.Callers = []string{"new2", "new3"}
+	_, _, err := s.take(byAddr(own))
+	must.Do(err)
+	must.Equal(t, "the leads", s.leads(), []string{"new2", "new3", "old1"})
+}
