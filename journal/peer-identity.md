@@ -32,8 +32,27 @@ The first version followed a move as soon as it had judged the caller's hello. I
 The copies still dialled the old addresses, which their catalog had. An original that had not yet reached its peers took each call for a move, although the copy went on to refuse the connection,
 and the original cluster never formed. A move is now followed only after both verdicts.
 
+The second version still let a member that was not copied follow the copies, one id at a time. We had listed that as something that cannot be told from a move, and had not seen that
+one restart of an original is enough. It [lost acknowledged writes](bug-export-node-joins-copy.md), and led to lineages.
+
+## Lineages
+
+When every storage node that vouches for a start has just changed its address, and they are a majority, each adds one to its *lineage*. Members that were down with no replica do not count.
+The handshake refuses another lineage, and a starting node ignores its answers. A node takes up a later lineage only at its own start: if it has just moved itself, or its `--join` names the peer.
+It does not if that peer has a copy of it, if the original serves, or if it has seen a run of the original that the copy lacks.
+
+| Option | Against |
+|---|---|
+| The copy stops dialling members that it left behind | A node that joins the copy later finds them in the catalog. The original's member does not know the new id, and would admit it. |
+| Follow a move only once the catalog has it | With one of three nodes down, the catalog cannot change until the moved node is admitted. |
+| A random lineage, committed by the meta group | The group needs connections first, so the lineage would change under running nodes. |
+| A running node takes up the lineage of a peer that it knows at the same address | Of two export nodes that were left behind, one that was brought along would pull the other after it. |
+| **A count, which each moved node works out alone** | Two copies of one original have the same count. |
+
 ## What cannot be told apart
 
-- A node that was left out of a copy, such as an export node, follows the copies if they call it while the originals are stopped. That is exactly what a move looks like.
+- If a storage node with replicas stays in place and vouches for the copies, they are single moves within one lineage. Their originals must stay stopped.
+- Two copies of one original share a lineage. They meet only through a member that kept its address and was brought into one of them.
+- If two nodes move at once while the third is just starting, the two may begin a lineage without it. It then needs a restart with their addresses in `--join`.
 - A copy and its original that never meet are two clusters with one id. Each is sound, and neither may be given the other's nodes.
 - A clone that keeps its original's address is caught only by the marks of its log.

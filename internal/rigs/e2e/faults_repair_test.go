@@ -21,9 +21,9 @@ import (
 const firstRow = "/v1/tables/t/row?id=0"
 
 // newRigWithExits is [newRig] for a test in which nodes exit by themselves.
-func newRigWithExits(t *testing.T, nodes int, nodeFlags ...string) *rig {
+func newRigWithExits(t *testing.T, nodes int) *rig {
 	t.Helper()
-	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary(t), Dir: t.TempDir(), Nodes: nodes, NodeFlags: nodeFlags})
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary(t), Dir: t.TempDir(), Nodes: nodes})
 	noError(t, err)
 	t.Cleanup(cluster.Kill)
 	return rigOn(t, cluster)
