@@ -109,6 +109,9 @@ func (b *Bodies) breakOffLagging() {
 
 // BodyRoom is the memory that one request's body is charged with.
 type BodyRoom struct {
+	// Unsized says that the body's length is unknown, so that the whole that it may come to says nothing of the pace that it needs.
+	Unsized bool
+
 	all         *Bodies
 	short, long int64
 	from        *semaphore.Weighted // where long was taken
@@ -135,6 +138,9 @@ func (r *BodyRoom) Grow(ctx context.Context, size, whole int64, interrupt func()
 	r.Free()
 	r.long, r.from = whole, from
 	r.upload = &upload{interrupt: interrupt, stepped: time.Now(), step: max(leastStep, whole/steps)}
+	if r.Unsized {
+		r.upload.step = leastStep
+	}
 	r.all.mu.Lock()
 	defer r.all.mu.Unlock()
 	r.all.arriving[r.upload] = struct{}{}
@@ -169,5 +175,5 @@ func (r *BodyRoom) Free() {
 		_ = r.Received(0, true) // whether it lagged no longer matters
 		r.from.Release(r.long)
 	}
-	*r = BodyRoom{all: r.all}
+	*r = BodyRoom{Unsized: r.Unsized, all: r.all}
 }

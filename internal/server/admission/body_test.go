@@ -14,15 +14,19 @@ func TestABodyLosesItsRoomOnlyIfItLagsWhileAnotherWaits(t *testing.T) {
 	for name, c := range map[string]struct {
 		perTick       int64
 		arrived, lags bool
+		unsized       bool
 	}{
-		"stalled":   {0, false, true},
-		"trickling": {leastStep / 8, false, true},
-		"steady":    {whole / 400, false, false},
-		"arrived":   {0, true, false},
+		"stalled":                      {0, false, true, false},
+		"trickling":                    {leastStep / 8, false, true, false},
+		"steady":                       {whole / 400, false, false, false},
+		"steady, of unknown length":    {leastStep / 4, false, false, true},
+		"trickling, of unknown length": {leastStep / 32, false, true, true},
+		"arrived":                      {0, true, false, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			bodies, interrupted := NewBodies(&Quota{}, memory.Scale{}), make(chan struct{})
 			first, modest, second := bodies.Room(), bodies.Room(), bodies.Room()
+			first.Unsized = c.unsized
 			must.Equal(t, "the first has room", first.Grow(t.Context(), whole, whole, func() { close(interrupted) }), true)
 			must.Equal(t, "so has a modest one", modest.Grow(t.Context(), modestBody, modestBody, nil), true)
 			modest.Free()

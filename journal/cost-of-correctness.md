@@ -1,0 +1,25 @@
+# What the fixes after the second release cost
+
+About 120 [bugs](README.md#bugs) were fixed after `4dc95b4`. Each entry gives its own cost. This one has their sum on a night, at `0d7a06c`.
+
+Five storage and two export nodes ran on a 32-core AMD EPYC guest with nothing else on it. The table had 3 million rows, and took 10,000 reads and 10,000 row writes a second. Forty partners asked at once.
+The two builds ran alternately, three times each. The baselines were shorter than [the method](../docs/benchmark.md) asks.
+
+    tidemark bench --dev 5 --export-nodes 2 --rows 3000000 --warmup 10s --baseline 30s --after 10s \
+        --storage-cpus 0-15 --export-cpus 16-18 --load-cpus 19-21 --partner-cpus 22-27
+
+| | `4dc95b4` | `0d7a06c` |
+|---|---|---|
+| Longest wait for a copy, s | 14.1, 13.8, 13.9 | 13.2, 13.3, 12.7 |
+| Median read without exports, ms | 0.33, 0.34, 0.33 | 0.73, 0.72, 0.73 |
+| Read p99 without exports, ms | 0.91, 1.01, 0.86 | 1.53, 1.50, 1.51 |
+| Read p99 with them, ms | **3.60**, 1.18, 0.99 | 1.74, 1.68, 1.68 |
+| Write p99 without exports, ms | 9.9, 10.9, 9.7 | 10.0, 9.9, 9.9 |
+| Storage nodes' busy cores without exports | 7.3, 7.5, 7.3 | 10.2, 10.3, 10.2 |
+| Rows loaded a second, thousands | 234, 384, 426 | 406, 369, 427 |
+| Verdict | Failed, passed, passed | Passed three times |
+
+Reads take twice as long, and the storage nodes use two fifths more CPU at this load. We put that down to [confirming every read with a majority](bug-frozen-clocks.md), but did not time that change alone here.
+A higher baseline also makes the gate of 1.5 times easier to pass, so the better verdicts are no gain. Writes, loading and the partners' wait did not change beyond the noise.
+
+This night does not show two other costs. [Transactions over several tables](bug-lost-range-tears-other-tables.md) take more rounds, and [an export node that shares cores](bug-read-latency.md) with a storage node is slower.
