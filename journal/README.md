@@ -8,6 +8,7 @@ The last column below says where an entry describes a mechanism that has since b
 |---|---|
 | The baseline | Commit `38ff094`, the first whole Tidemark |
 | The first release | Commit `1dd3f3f` |
+| The second release | Commit `4dc95b4` |
 | The reference cluster | The machines of [the performance page](../docs/performance.md), with its table and load |
 | *Experiment* | A figure from a throwaway program that was written before the product. Commit `8f126ca` holds the code, raw results and methods, under `experiments/`. They ran on a 32-core KVM guest that other jobs shared, mostly once each, so gaps under about 30% mean little. |
 | The worker | A child process at idle priority that rendered and sent exports. It [has been removed](one-pace.md#what-went-and-what-each-was-worth). |
@@ -26,6 +27,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [fault-runs](fault-runs.md) | Long runs of the fault suite, and checks by hand | |
 | [versus-postgresql](versus-postgresql.md) | One node beside PostgreSQL | Its figures were taken with the worker. [one-machine](one-machine.md) has later ones. |
 | [one-machine](one-machine.md) | Nights on a single machine | |
+| [cost-of-correctness](cost-of-correctness.md) | What the fixes after the second release cost a night | |
 | [scale](scale.md) | Hundreds of nodes, and tens of thousands of ranges | Its way of limiting a node's peers was replaced by [replica sets](replica-sets.md). |
 | [big-table](big-table.md) | A night with a table of 100 GB, and the two faults that it found | |
 | [production-counts](production-counts.md) | What pins, progress and saved state cost at production's counts | |
@@ -72,7 +74,10 @@ The last column below says where an entry describes a mechanism that has since b
 | [slow-commits](slow-commits.md) | Keeping a slow cluster from making more work for itself | |
 | [forgetting-decisions](forgetting-decisions.md) | When an anchor drops a decision | |
 | [deleting-tables](deleting-tables.md) | Deleting a table that transactions are using | |
-| [leases](leases.md) | Leader leases, and suspended machines | |
+| [leases](leases.md) | Leader leases, and suspended machines | Leases, by [a confirmation for each batch of reads](bug-frozen-clocks.md) |
+| [at-most-once](at-most-once.md) | Changes that are repeated, or come late | |
+| [peer-identity](peer-identity.md) | Telling who is at an address | |
+| [giving-up-a-copy](giving-up-a-copy.md) | When the cluster can spare a node's data | |
 | [replica-sets](replica-sets.md) | Placing replicas on a ring | |
 | [catching-up](catching-up.md) | Catching up by snapshot | |
 | [returning-node](returning-node.md) | Bringing a node back without slowing the others | |
@@ -110,3 +115,8 @@ The last column below says where an entry describes a mechanism that has since b
 | [parquet](parquet.md) | Writing Parquet as the rows arrive, and going on after a kill | |
 | [long-links](long-links.md) | Links that are long or drop often, and pieces that stayed with storage nodes | |
 | [load-order](load-order.md), [load-guessing](load-guessing.md) | The order in which `load` writes a file, and how much it guesses | |
+
+## Bugs
+
+Each bug that was found in the second release, or in a fix to it, has a file `bug-NAME.md`. That says who found it, how it showed, its cause, the fix, the test and the cost.
+The bugs that are still open, wholly or in part, are the [known issues](../README.md#known-issues).

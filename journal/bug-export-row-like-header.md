@@ -8,7 +8,7 @@
 
 **Fix.** Such a row loads if the file starts with exactly the export's header and all of its keys ascend, as an export's do. Otherwise the load stops as before.
 
-**What is left.** A row that has the very names of the columns still stops the load, and the message names `--verbatim`. Two small joined files can have ascending keys by chance, so both readings fit. A pipe stops too, since its later keys are not known yet. NDJSON, which the backup recipe uses, has no header.
+**What is left.** A row that has the very names of the columns, or any spelling of them in another order, still stops the load, and the message names `--verbatim`. Two small joined files can have ascending keys by chance, so both readings fit. A pipe stops too, since its later keys are not known yet. NDJSON, which the backup recipe uses, has no header.
 
 **Test.** `load.TestAnExportWithARowLikeItsHeaderLoadsBack`.
 

@@ -1,6 +1,6 @@
 # What the fixes after the second release cost
 
-About 120 [bugs](README.md#bugs) were fixed after `4dc95b4`. Each entry gives its own cost. This one has their sum on a night, at `0d7a06c`.
+Over a hundred [bugs](README.md#bugs) were fixed after `4dc95b4`. Each entry gives its own cost. This one has their sum on a night, at `0d7a06c`.
 
 Five storage and two export nodes ran on a 32-core AMD EPYC guest with nothing else on it. The table had 3 million rows, and took 10,000 reads and 10,000 row writes a second. Forty partners asked at once.
 The two builds ran alternately, three times each. The baselines were shorter than [the method](../docs/benchmark.md) asks.

@@ -69,6 +69,7 @@ func TestASecondHeaderIsNoRowInAnyOrderOrSpelling(t *testing.T) {
 	}
 	// Here the keys ascend as an export's do, but the names are the very ones of the header.
 	wantRefusal(t, people(), first+"email,last,first\nzoe@example.test,Jones,Zoe\n", Options{}, "line 3", "header")
+	wantRefusal(t, people(), "email,first,last\n007@example.test,Ann,Smith\nEmail,Last,First\nzoe@example.test,Jones,Zoe\n", Options{}, "line 3", "header")
 	wantRefusal(t, newCluster("*name string", "2026 int64", "2027 int64"), "name,2026,2027\nz,1,2\nname,2027,2026\ny,3,4\n", Options{}, "line 3", "header")
 	const ordinary = first + "email,Em,Ail\nfirst@example.test,first,last\n"
 	wantTable(t, people(), ordinary, Options{}, ordinary)
@@ -76,7 +77,7 @@ func TestASecondHeaderIsNoRowInAnyOrderOrSpelling(t *testing.T) {
 
 func TestAnExportWithARowLikeItsHeaderLoadsBack(t *testing.T) {
 	labels := func() *fakeCluster { return newCluster("*key string", "value string") }
-	const export = "key,value\nKey,Value\nVALUE,KEY\na,b\n"
+	const export = "key,value\nKEY,VALUE\nKey,Value\na,b\n"
 	wantTable(t, labels(), export, Options{}, export)
 	// The very names fit joined files as well, so the user has to say which it is.
 	const both = "key,value\na,b\nkey,value\nz,y\n"

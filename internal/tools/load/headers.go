@@ -53,10 +53,14 @@ func (c *converter) resemblesHeader(fields []field) bool {
 }
 
 // refuseHeader refuses a record that resembles a header. But an export must load back, so if the input may be one,
-// and the record has more than the very names of the columns, it leaves that to [reading.refuseHeadersOutOfOrder].
+// and the record has neither the very names of the columns nor another order of them, it leaves that to [reading.refuseHeadersOutOfOrder].
 func (c *converter) refuseHeader(fields []field) error {
 	exact := !slices.ContainsFunc(fields, func(f field) bool { return !c.names.has(bytes.TrimPrefix(f.text, []byte(byteOrderMark))) })
-	if exact || !c.mayBeExport {
+	reordered := slices.ContainsFunc(fields, func(f field) bool {
+		named := c.names.find(f.text)
+		return named != noColumn && named != c.names.find(f.name)
+	})
+	if exact || reordered || !c.mayBeExport {
 		return errSecondHeader
 	}
 	c.likeHeader = true

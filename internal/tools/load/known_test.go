@@ -30,9 +30,9 @@ func TestNoLineOfTotalsBecomesARow(t *testing.T) {
 }
 
 func TestJoinedFilesWhoseKeysAscendAreNotTakenForAnExport(t *testing.T) {
-	const first, second = "key,value\nA,1\n", "Value,Key\nx,B\n"
+	const first, second = "key,value\nA,1\n", "Key,Value\nx,B\n"
 	known.Bug(t, "joined-files-swapped-columns", func() error {
-		return storesNo(t, "x,B", newCluster("*key string", "value string"), first+second, Options{})
+		return storesNo(t, "Key,Value", newCluster("*key string", "value string"), first+second, Options{})
 	})
 }
 
