@@ -316,6 +316,13 @@ func (n *liveNode) Locate(base.Key) (meta.Range, bool) {
 	return meta.Range{Descriptor: n.descriptor}, true
 }
 
+func (n *liveNode) LookupExport(_ context.Context, id meta.ExportID) (meta.Export, error) {
+	if e := n.table.view.Load().Export(id); e != nil {
+		return *e, nil
+	}
+	return meta.Export{}, base.Errorf(base.ExportNotFound, "there is no such export")
+}
+
 func (n *liveNode) Usage(context.Context) (meta.Usage, error) { return meta.Usage{}, nil }
 
 func (n *liveNode) Sections(_ context.Context, ts base.Timestamp, table base.TableID) ([]base.Extent, error) {
