@@ -90,6 +90,25 @@ func TestARepeatOfABareDeleteSparesTheNextTable(t *testing.T) {
 	})
 }
 
+func TestAnUndatedTransactionThatAProxyHeldSparesTheNextTable(t *testing.T) {
+	t.Parallel()
+	c := newCaller(t, startCluster(t, 1))
+	send := func() answer { return c.post("/v1/txn", txnBody(reusedPut), "Idempotency-Key", "1") }
+	c.post("/v1/tables", reusedTable).is(201)
+	send().is(200)
+	c.delete("/v1/tables/reused").is(204)
+	c.post("/v1/tables", reusedTable).is(201)
+	known.Bug(t, "undated-late-copy", func() error {
+		send()
+		a := c.get(reusedRow)
+		if a.status == 200 {
+			return known.Broken("the late copy has written to the new table")
+		}
+		a.fails(404, "row_not_found")
+		return nil
+	})
+}
+
 func TestAFrozenNodeThatWakesAloneServesNoEndedExport(t *testing.T) {
 	t.Parallel()
 	r := newSuspendableRig(t, 3, faults.BuildFreezable)
@@ -115,6 +134,9 @@ func TestTwoFrozenNodesRefuseAKeyThatWasDeletedMeanwhile(t *testing.T) {
 	t.Parallel()
 	r := newSuspendableRig(t, 5, faults.BuildFreezable)
 	key := r.insist(r.Nodes()[0], http.MethodPost, "/v1/keys", `{"name":"doomed","role":"writer"}`).is(201).text("key")
+	await(t, "the meta group to have five replicas", func() bool {
+		return !gjson.Get(r.insist(r.Nodes()[0], http.MethodGet, "/v1/status", "").is(200).body, "meta_under_replicated").Bool()
+	})
 	var first gjson.Result
 	await(t, "the first range to have a leader and three replicas", func() bool {
 		first = gjson.Get(r.insist(r.Nodes()[0], http.MethodGet, "/v1/tables/t/ranges", "").is(200).body, "ranges.0")

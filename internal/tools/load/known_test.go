@@ -50,3 +50,17 @@ func TestARestoreNeverMakesAMixture(t *testing.T) {
 		})
 	}
 }
+
+// The first release stored such times, and an export still has them.
+func TestAnExportWithTheYearZeroLoadsBack(t *testing.T) {
+	const export = "id,at\n1,0000-12-31T23:00:00.000000Z\n"
+	c := newCluster("*id int64", "at timestamp")
+	known.Bug(t, "year-zero-backup", func() error {
+		if _, err := Load(t.Context(), c, "t", file(t, export), Options{}); err != nil {
+			wantError(t, err, `column "at"`, "0001")
+			return known.Broken("the load fails: %v", err)
+		}
+		must.Equal(t, "the table", c.export(base.CSV), export)
+		return nil
+	})
+}
