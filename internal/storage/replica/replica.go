@@ -33,6 +33,8 @@ type Replica struct {
 	progress   atomic.Uint64
 	// awaitsApply says that the group has work which cannot go on until it hears that some entry has been applied.
 	awaitsApply atomic.Bool
+	// heldSnapshots counts those that [Replica.ship] has left behind.
+	heldSnapshots atomic.Int32
 
 	group *group // owned by the Raft goroutine; nil until started, and once stopped
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // A snapshot is a replica's whole state, for one that the log cannot bring up to date.
@@ -99,6 +101,9 @@ func (g *group) sendSnapshot(to base.ReplicaID) {
 			h.Logger.Debug("could not send a snapshot", "range", g.rangeID, "node", to.Node(), "error", err)
 			time.Sleep(snapshotRetry)
 		}
+		if errors.Is(err, errHeld) && wait.For(h.ctx, snapshotStall) == nil { // no sooner, since the next leader may hand it back
+			h.steps.push(g.passToAnyVoter)
+		}
 		h.steps.push(func() {
 			*s = shipment{notBefore: h.raft.now + snapshotRetry}
 			g.shipped(to, index, err)
@@ -121,7 +126,10 @@ func (g *group) shipped(to base.ReplicaID, index uint64, err error) {
 	g.wake()
 }
 
-var errNotNeeded = errors.New("the member no longer needs it")
+var (
+	errNotNeeded = errors.New("the member no longer needs it")
+	errHeld      = errors.New("a snapshot of this replica has stalled on a damaged store")
+)
 
 // shipInTurn waits for a slot, and then sends a snapshot if the member still needs one.
 // Meanwhile it may have created itself by a split, and a snapshot would replace a working replica.
@@ -151,7 +159,49 @@ func (g *group) shipInTurn(to base.ReplicaID) (index uint64, err error) {
 }
 
 // ship sends the replica's present state, and returns the index that the addressee has then reached.
-func (r *Replica) ship(to base.ReplicaID, pace func(ctx context.Context, bytes int) error) (index uint64, err error) {
+//
+// A damaged node holds any goroutine that meets a bad block. So another one does the work, and is left behind if it stalls there.
+// It keeps its view of the store, so the replica starts no further snapshot unless that one ends.
+func (r *Replica) ship(to base.ReplicaID, pace func(ctx context.Context, bytes int) error) (uint64, error) {
+	if r.heldSnapshots.Load() > 0 {
+		return 0, errHeld
+	}
+	h := r.host
+	ctx, cancel := context.WithCancel(h.ctx)
+	defer cancel()
+	held := make(chan struct{})
+	leaveBehind := sync.OnceFunc(func() { close(held) })
+	watchdog := time.AfterFunc(snapshotStall, func() {
+		if cancel(); h.Damaged {
+			h.steps.push(r.passToAnyVoter)
+			leaveBehind()
+		}
+	})
+
+	var index uint64
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		index, err = r.stream(ctx, to, func(bytes int) error {
+			watchdog.Stop()
+			defer watchdog.Reset(snapshotStall)
+			return pace(ctx, bytes)
+		})
+		watchdog.Stop()
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		return index, err
+	case <-held:
+		r.heldSnapshots.Add(1)
+		go func() { _ = <-ended; r.heldSnapshots.Add(-1) }()
+		return 0, errHeld
+	}
+}
+
+// stream does the work of [Replica.ship]. It calls pace before each write.
+func (r *Replica) stream(ctx context.Context, to base.ReplicaID, pace func(bytes int) error) (index uint64, err error) {
 	h := r.host
 	var s snapshot
 	r.Inspect(func(m statemachine.Machine) {
@@ -165,15 +215,6 @@ func (r *Replica) ship(to base.ReplicaID, pace func(ctx context.Context, bytes i
 	}
 	defer s.view.Close()
 
-	ctx, cancel := context.WithCancel(h.ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(snapshotStall, func() {
-		if cancel(); h.Damaged {
-			h.steps.push(r.passToAnyVoter)
-		}
-	})
-	defer watchdog.Stop()
-
 	body, sink := io.Pipe()
 	posted := make(chan error, 1)
 	go func() {
@@ -181,9 +222,7 @@ func (r *Replica) ship(to base.ReplicaID, pace func(ctx context.Context, bytes i
 		body.Close()
 	}()
 	sink.CloseWithError(s.writeTo(base.WriterFunc(func(p []byte) (int, error) {
-		watchdog.Stop()
-		err := pace(ctx, len(p))
-		if watchdog.Reset(snapshotStall); err != nil {
+		if err := pace(len(p)); err != nil {
 			return 0, err
 		}
 		return sink.Write(p)

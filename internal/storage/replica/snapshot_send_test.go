@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -57,6 +58,34 @@ func TestTheMetaGroupsSnapshotWaitsForNoTables(t *testing.T) {
 		defer cancel()
 		go func() { _ = leader.AddVoter(ctx, 2, 0) }()
 		r.await("the snapshot", func() bool { return r.host(2).Replica(base.MetaRange) != nil })
+	})
+}
+
+func TestASnapshotThatMeetsABadBlockGivesUpItsSlotAndIsNotRepeated(t *testing.T) {
+	withRig(t, 2, 1, func(t *testing.T, r *rig) {
+		leader, h := r.leader("k", 1), r.host(1)
+		r.check(propose(leader, "k 1"))
+		r.check(h.inRaft(func() { h.Damaged = true }))
+		badBlock := make(chan struct{})
+		release := sync.OnceFunc(func() { close(badBlock) })
+		defer release()
+		var tries atomic.Int32
+		r.mu.Lock()
+		r.shipping = func() { tries.Add(1); <-badBlock }
+		r.mu.Unlock()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() {
+			for leader.AddVoter(ctx, 2, 0) != nil && ctx.Err() == nil {
+				time.Sleep(tick)
+			}
+		}()
+		time.Sleep(5 * snapshotStall)
+		synctest.Wait()
+		must.Equal(t, "the slots in use", len(h.sendSlots), 0)
+		must.Equal(t, "the snapshots begun", tries.Load(), 1)
+		release() // as if only the network had stalled
+		r.awaitValue(2, "k", "1")
 	})
 }
 
