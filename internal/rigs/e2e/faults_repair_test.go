@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -286,6 +288,16 @@ func TestANodeThatLacksASmallFileIsRebuiltAndTidiesUp(t *testing.T) {
 
 func TestDataThatWasSetAsideMakesRoomForItsRebuilding(t *testing.T) {
 	t.Parallel()
+	rebuildOnAFullDisk(t, func(uint64) uint64 { return smallDisk - smallReserve })
+}
+
+func TestDataThatWasSetAsideMakesRoomForANewLog(t *testing.T) {
+	t.Parallel()
+	rebuildOnAFullDisk(t, func(free uint64) uint64 { return free - 256<<10 })
+}
+
+// rebuildOnAFullDisk damages a node whose data takes so many more bytes of a small disk, and waits for its repair.
+func rebuildOnAFullDisk(t *testing.T, fill func(free uint64) uint64) {
 	r := newRig(t, 3)
 	victim := r.Nodes()[2]
 	replaced := func(damage func()) {
@@ -298,8 +310,10 @@ func TestDataThatWasSetAsideMakesRoomForItsRebuilding(t *testing.T) {
 	}
 	replaced(func() { mountSmallDisk(t, victim.Dir) })
 	replaced(func() {
-		noError(t, os.WriteFile(filepath.Join(victim.Dir, "data", "rows"), make([]byte, smallDisk-smallReserve), 0o600))
 		noError(t, os.Remove(filepath.Join(victim.Dir, "data", "log", "0000000001.log")))
+		disk, err := vfs.Default.GetDiskUsage(victim.Dir)
+		noError(t, err)
+		noError(t, os.WriteFile(filepath.Join(victim.Dir, "data", "rows"), make([]byte, fill(disk.AvailBytes)), 0o600))
 	})
 	r.holdsBalances(1)
 }

@@ -1,21 +1,29 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const (
 	keepFolderEvery = 500 * time.Millisecond
 	// reachedEvery is how often the identity is saved in any case. That bounds the age of a backup that could pass for the original.
 	reachedEvery = time.Minute
+	// segmentsToJoin is the room, in segments of the log, that a new store needs until it is a member. It is well within the disk guard's reserve.
+	segmentsToJoin = 8
+
+	setAsideStays = "the disk is short of room, and its set-aside folder must stay"
 )
 
 // keepFolder saves what the next start will want to know, and deletes data that was set aside.
@@ -65,14 +73,62 @@ func (n *Node) isSpent(m *member, view *meta.View, node base.NodeID) bool {
 	if control.PressureOf(m.keeper.Load()) < control.NoNewPins {
 		return false
 	}
-	for _, member := range view.Nodes {
-		if member.ID != node && (node != 0 || !member.Lost) { // data of an unknown node may be that of any lost one
-			continue
+	return n.canSpare(context.Background(), node, view.Nodes, n.askMeta)
+}
+
+// canSpare reports whether every range works without the data that was set aside for a node.
+func (n *Node) canSpare(ctx context.Context, node base.NodeID, members []meta.Node, ask func(context.Context, *control.Request) (control.Response, error)) bool {
+	owners := []base.NodeID{node}
+	if node == 0 { // data of an unknown node may be that of any lost one
+		owners = nil
+		for _, member := range members {
+			if member.Lost {
+				owners = append(owners, member.ID)
+			}
 		}
-		if _, err := n.askMeta(context.Background(), &control.Request{Spare: member.ID}); err != nil {
-			n.Logger.Warn("the disk is short of room, and its set-aside folder must stay", "error", err)
+	}
+	for _, owner := range owners {
+		if _, err := ask(ctx, &control.Request{Spare: owner}); err != nil {
+			n.Logger.Warn(setAsideStays, "error", err)
 			return false
 		}
 	}
 	return true
+}
+
+// makeRoomToJoin returns once a new store has room to start, or no data that was set aside is left.
+// [Node.keepFolder] cannot make that room, since it runs only on a member.
+func (n *Node) makeRoomToJoin(ctx context.Context) error {
+	for {
+		disk, err := vfs.Default.GetDiskUsage(n.Dir)
+		if err != nil || disk.AvailBytes >= segmentsToJoin*logSegmentBytes(disk) {
+			return err
+		}
+		kept := false
+		err = n.folder.Sweep(func(node base.NodeID) bool {
+			spent := n.canSpareAsGuest(ctx, node)
+			kept = kept || !spent
+			return spent
+		})
+		if err != nil || !kept {
+			return err
+		}
+		if err := wait.For(ctx, refusalPause); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *Node) canSpareAsGuest(ctx context.Context, node base.NodeID) bool {
+	id := n.folder.Identity()
+	answers := n.askPeers(ctx, sample(n.addresses(id.Members), joinSample))
+	addr, err := clusterToJoin(withinLineage(answers, id, n.Join), id.Members)
+	if addr == "" {
+		n.Logger.Warn(setAsideStays, "error", cmp.Or(err, errors.New("no other node of the cluster answers")))
+		return false
+	}
+	peer := answers[addr]
+	return n.canSpare(ctx, node, peer.Members, func(ctx context.Context, req *control.Request) (control.Response, error) {
+		return n.askVia(ctx, addr, peer.Cluster, peer.Lineage, req)
+	})
 }

@@ -40,6 +40,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/system/host"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
@@ -241,7 +242,13 @@ func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 }
 
 func (n *Node) openData(ctx context.Context) (*store.Store, error) {
-	if err := n.folder.Load(); err != nil {
+	err := n.folder.Load()
+	if host.DiskIsFull(err) { // not even a new identity fits
+		if err = n.makeRoomToJoin(ctx); err == nil {
+			err = n.folder.Load()
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	id := n.folder.Identity()
@@ -259,11 +266,13 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 		return nil, err
 	}
 	disk, err := vfs.Default.GetDiskUsage(n.Dir)
+	if err == nil && id.Node == 0 {
+		err = n.makeRoomToJoin(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
-	// A log segment is allocated whole, so it must be small compared with the free space at which the disk guard acts.
-	log, err := raftlog.Open(vfs.Default, n.folder.Data("log"), int64(min(max(disk.TotalBytes/256, 1<<20), 64<<20)))
+	log, err := raftlog.Open(vfs.Default, n.folder.Data("log"), int64(logSegmentBytes(disk)))
 	if err != nil {
 		return nil, err
 	}
@@ -293,6 +302,9 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	}
 	return db, nil
 }
+
+// A log segment is allocated whole, so it must be small compared with the free space at which the disk guard acts.
+func logSegmentBytes(disk vfs.DiskUsage) uint64 { return min(max(disk.TotalBytes/256, 1<<20), 64<<20) }
 
 // settleDiskLimits fills in the default limits. The default for the cache leaves room for rows on a disk that is already partly full.
 func (n *Node) settleDiskLimits() error {
