@@ -87,6 +87,23 @@ func TestAMemberThatWasRemovedAndIsDeadNeedNotBeSpare(t *testing.T) {
 	must.Equal(t, "the lost nodes", r.lost(), []base.NodeID{4})
 }
 
+func TestTwoLostDisksOfFourAreGivenUpOneAfterTheOther(t *testing.T) {
+	t.Parallel()
+	r := newMembersRig(t)
+	r.apply(meta.Command{Drain: 5})
+	r.answers(2, meta.Load{})
+	for _, id := range []base.NodeID{3, 4} {
+		r.occupants[fmt.Sprint("a", id)], r.nodes[id] = fmt.Sprint("new", id), &nodeReport{heard: time.Now().Add(-2 * r.DeadAfter)}
+	}
+	remove := func(id base.NodeID) Request { return Request{Command: &meta.Command{Drain: id}} }
+	r.grants(remove(3))
+	r.refuses(remove(4), "add a node before removing this one")
+	r.grants(joinAt("a3", "new3"))
+	r.grants(remove(4))
+	r.grants(joinAt("a4", "new4"))
+	must.Equal(t, "the lost nodes", r.lost(), []base.NodeID{3, 4})
+}
+
 func TestNobodyTakesAnAddressAtWhichItDoesNotAnswer(t *testing.T) {
 	r := newMembersRig(t)
 	r.answers(2, meta.Load{})
