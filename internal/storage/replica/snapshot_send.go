@@ -179,23 +179,23 @@ func (r *Replica) ship(to base.ReplicaID, pace func(ctx context.Context, bytes i
 	})
 
 	var index uint64
-	ended := make(chan error, 1)
+	var err error
+	ended := make(chan struct{})
 	go func() {
-		var err error
+		defer close(ended)
+		defer watchdog.Stop()
 		index, err = r.stream(ctx, to, func(bytes int) error {
 			watchdog.Stop()
 			defer watchdog.Reset(snapshotStall)
 			return pace(ctx, bytes)
 		})
-		watchdog.Stop()
-		ended <- err
 	}()
 	select {
-	case err := <-ended:
+	case <-ended:
 		return index, err
 	case <-held:
 		r.heldSnapshots.Add(1)
-		go func() { _ = <-ended; r.heldSnapshots.Add(-1) }()
+		go func() { <-ended; r.heldSnapshots.Add(-1) }()
 		return 0, errHeld
 	}
 }
