@@ -94,7 +94,7 @@ func allowForRepeat(r *http.Request, err error) error {
 	return base.Errorf(base.OutcomeUnknown, "a proxy may have sent this deletion to another node first, and this node cannot tell: %v", err)
 }
 
-// proxied reports whether a request shows that it came through a proxy. By default, nginx shows that only by speaking HTTP/1.0.
+// proxied reports whether a request shows that it came through a proxy. By default, an older nginx shows that only by speaking HTTP/1.0, and a newer one not at all.
 func proxied(r *http.Request) bool {
 	return !r.ProtoAtLeast(1, 1) || r.Header["Via"] != nil || r.Header["Forwarded"] != nil || r.Header["X-Forwarded-For"] != nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/stream"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
@@ -74,6 +75,19 @@ func TestADeletionThatAProxyMayHaveRepeatedIsNotDenied(t *testing.T) {
 		fmt.Fprintf(c, "DELETE /v1/tables/x HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", n.key)
 		c.answer().wantError(504, base.OutcomeUnknown, "not now")
 	}
+}
+
+func TestADeletionThatAnUnmarkedProxyRepeatsIsNotDenied(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.do("DELETE", "/v1/tables/x", "", idempotencyHeader, "once").want(204) // the proxy loses this answer
+	n.cluster.set(func() { n.cluster.failure = base.Errorf(base.Unavailable, "no leader") })
+	known.Bug(t, "new-nginx-repeat-denies-deletion", func() error {
+		if repeat := n.do("DELETE", "/v1/tables/x", "", idempotencyHeader, "once"); repeat.status == 503 {
+			return known.Broken("the repeat of a deletion that was made gets 503, which says that nothing has changed")
+		}
+		return nil
+	})
 }
 
 func TestABlankIdempotencyKeyIsRefused(t *testing.T) {
