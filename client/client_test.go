@@ -302,6 +302,7 @@ func TestWhatSettlesATransaction(t *testing.T) {
 		{base.OutcomeUnknown, "", ""},
 		{base.OutcomeUnknown, base.ConditionFailed, base.ConditionFailed},
 		{lost, base.Overflow, base.Overflow},
+		{base.OutcomeUnknown, base.TooLarge, base.TooLarge},
 		{lost, base.Unavailable, base.OutcomeUnknown},
 		{lost, base.Conflict, base.OutcomeUnknown},
 		{lost, base.Unauthorized, base.OutcomeUnknown},

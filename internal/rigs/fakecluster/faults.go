@@ -16,7 +16,7 @@ var statuses = map[base.Code]int{
 	base.BadRequest: http.StatusBadRequest, base.Unauthorized: http.StatusUnauthorized, base.Forbidden: http.StatusForbidden,
 	base.TableNotFound: http.StatusNotFound, base.ExportNotFound: http.StatusNotFound, base.NotFound: http.StatusNotFound,
 	base.ConditionFailed: http.StatusConflict, base.Overflow: http.StatusConflict, base.Conflict: http.StatusConflict,
-	base.SnapshotExpired: http.StatusGone, base.Busy: http.StatusTooManyRequests,
+	base.SnapshotExpired: http.StatusGone, base.Busy: http.StatusTooManyRequests, base.TooLarge: http.StatusRequestEntityTooLarge,
 	base.Unavailable: http.StatusServiceUnavailable, base.OutcomeUnknown: http.StatusGatewayTimeout,
 }
 
