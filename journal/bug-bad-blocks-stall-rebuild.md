@@ -12,6 +12,8 @@ The watchdog that hands a stalled range to another voter runs only once a snapsh
 Freeing the slot is not enough. Raft asks again, and each try would leave another goroutine behind, with a view that pins the store's memory and files. So a replica with a held snapshot starts no other.
 If it is asked for one, it waits 15 s without a slot and hands the range on. The wait keeps two nodes that both have a bad block in one range from passing it back and forth several times a second.
 
-**Test.** `replica.TestASnapshotThatMeetsABadBlockGivesUpItsSlotAndIsNotRepeated`. In two runs of the original case, the cluster was whole after about 75 s and 105 s.
+**Test.** `replica.TestASnapshotThatMeetsABadBlockGivesUpItsSlotAndIsNotRepeated`. In 30 of 31 runs of the original case, the cluster became whole, mostly in 60 to 100 s.
 
 **Cost.** Each bad range that a rebuild meets takes a slot for 15 s. A range with a bad block on both of its remaining nodes is still not rebuilt.
+
+**What is left.** In the other run, one range was still under-replicated after 150 s, and its logs were not kept. 28 further runs with logs did not repeat that, so its cause is unknown, as is whether it would have ended.
