@@ -52,7 +52,7 @@ It does not if that peer has a copy of it, if the original serves, or if it has 
 ## What cannot be told apart
 
 - If a storage node with replicas stays in place and vouches for the copies, they are single moves within one lineage. Their originals must stay stopped.
-- Two copies of one original share a lineage. They meet only through a member that kept its address and was brought into one of them.
-- If two nodes move at once while the third is just starting, the two may begin a lineage without it. It then needs a restart with their addresses in `--join`.
+- Two copies of one original share a lineage. They meet only through a member that kept its address and was brought into one of them, which [can lose writes](bug-two-moves-share-lineage.md).
+- If two nodes move at once while the third is just starting, the two may begin a lineage without it. It then needs a restart with their addresses in `--join`. [One of the two](bug-readdressed-nodes-split.md) can be left out likewise.
 - A copy and its original that never meet are two clusters with one id. Each is sound, and neither may be given the other's nodes.
 - A clone that keeps its original's address is caught only by the marks of its log.

@@ -73,6 +73,9 @@ func (l *lineage) next(fellows []peerInfo, members []meta.Node, empty []base.Nod
 	if len(moved) == 0 {
 		return l.id.Lineage, true
 	}
+	if !slices.Contains(moved, l.id.Node) { // they may yet hear a node that stayed, so it waits for their number
+		return l.id.Lineage, false
+	}
 	unheard := slices.DeleteFunc(meta.StorageNode.Among(members), func(m meta.Node) bool {
 		return m.Lost || slices.Contains(moved, m.ID) || slices.Contains(empty, m.ID)
 	})

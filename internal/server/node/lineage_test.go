@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 )
@@ -33,7 +34,7 @@ func TestOnlyAMoveOfTheWholeClusterBeginsALineage(t *testing.T) {
 		"a majority's move":             {movingOne, []peerInfo{moving}, nil, 1, true},
 		"only an empty node stays":      {movingOne, []peerInfo{moving, {Node: 3}}, []base.NodeID{3}, 1, true},
 		"a minority's move":             {movingOne, []peerInfo{{Node: 3}}, []base.NodeID{3}, 1, false},
-		"an export node of a move":      {exporter, []peerInfo{moving, {Node: 3, Moving: true}}, nil, 1, true},
+		"an export node of a move":      {exporter, []peerInfo{moving, {Node: 3, Moving: true}}, nil, 0, false},
 	} {
 		if got, known := (&lineage{id: c.id}).next(c.fellows, oldPlaces, c.empty); got != c.want || known != c.known {
 			t.Errorf("%s gave %d and %t", name, got, known)
@@ -73,4 +74,34 @@ func TestAReplacementStoreStaysInItsLineage(t *testing.T) {
 	answers := byAddr(peerInfo{Addr: "earlier"}, peerInfo{Addr: "own", Lineage: 1}, peerInfo{Addr: "later", Lineage: 2}, peerInfo{Addr: "named", Lineage: 2})
 	kept := withinLineage(answers, folder.Identity{Lineage: 1}, []string{"earlier", "named"})
 	must.Equal(t, "the addresses", slices.Sorted(maps.Keys(kept)), []string{"named", "own"})
+}
+
+func TestTwoMovesOfOneClusterEndInDifferentLineages(t *testing.T) {
+	lineageAt := func(place string) uint32 {
+		id := movingOne
+		id.Addr = place + "1"
+		fellows := []peerInfo{{Node: 2, Addr: place + "2", Moving: true}, {Node: 3, Addr: place + "3", Moving: true}}
+		number, _ := (&lineage{id: id}).next(fellows, oldPlaces, nil)
+		return number
+	}
+	known.Bug(t, "two-moves-share-lineage", func() error {
+		if number := lineageAt("copy"); number == lineageAt("new") {
+			return known.Broken("the copy and its moved original are both in lineage %d", number)
+		}
+		return nil
+	})
+}
+
+// Nodes 1 and 2 have moved. Node 3 has not, and starts in time for only node 2 to hear it.
+func TestNodesThatMoveTogetherAgreeOnTheirLineage(t *testing.T) {
+	movingTwo := movingOne
+	movingTwo.Node = 2
+	first, settled := (&lineage{id: movingOne}).next([]peerInfo{{Node: 2, Moving: true}}, oldPlaces, nil)
+	second, _ := (&lineage{id: movingTwo}).next([]peerInfo{{Node: 1, Moving: true}, {Node: 3}}, oldPlaces, nil)
+	known.Bug(t, "readdressed-nodes-split", func() error {
+		if settled && first != second {
+			return known.Broken("node 1 is in lineage %d, and node 2 in lineage %d", first, second)
+		}
+		return nil
+	})
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,6 +51,11 @@ func newSnapshotsCommand() *cobra.Command {
 				return fmt.Errorf("the name %s has been used, so choose another: %w", args[0], err)
 			} else if err != nil {
 				return err
+			}
+			for _, table := range tables {
+				if !slices.Contains(s.Tables, table) {
+					return fmt.Errorf("snapshot %s exists already, without the table %s", s.Name, table)
+				}
 			}
 			return printDone(cmd, flags, s, "snapshot %s holds timestamp %s until %s", s.Name, s.SnapshotTS, wallTime(s.ExpiresAt))
 		}),
