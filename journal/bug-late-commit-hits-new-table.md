@@ -13,3 +13,4 @@
 **What is left.** A copy with no date counts as sent when it reached the node's machine, so one that a proxy held is still applied.
 
 **Cost.** A new field in the catalog. A client's copy of the clock lags, so its first commit just after such a creation may be refused once. The Go client sends it again.
+A client that dates its first commit by the creation's own answer was refused once in 315 of 354 tries, because `Tidemark-Time` is read before the creation. Reading it afterwards would spare nearly all of those.

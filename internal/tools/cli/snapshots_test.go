@@ -10,13 +10,17 @@ import (
 
 // A node of the second release answers with the snapshot that has the name, whatever its tables are.
 func TestASnapshotThatLacksATableIsNoSuccess(t *testing.T) {
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	cluster, _ := useFakeCluster(t)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/snapshots" {
+			cluster.Nodes[0].Config.Handler.ServeHTTP(w, r)
+			return
+		}
 		w.Header().Set("Content-Type", "application/json")
 		_, _ = io.WriteString(w, `{"name":"nightly","tables":["ledger"]}`)
 	}))
 	defer node.Close()
 	t.Setenv("TIDEMARK_URL", node.URL)
-	t.Setenv("TIDEMARK_KEY", "key")
 	runLine(t, exitOK, "snapshots create nightly --tables ledger")
 	if _, stderr := runLine(t, exitFailure, "snapshots create nightly --tables ledger,fees"); !strings.Contains(stderr, "without the table fees") {
 		t.Errorf("it said %q", stderr)
