@@ -101,8 +101,8 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 			redated = true
 			continue
 		}
-		if f.settles {
-			return nil, f.err
+		if f.code == ConditionFailed || f.code == Overflow || f.code == SnapshotExpired {
+			return nil, f.err // these are decided after the idempotency record is checked
 		}
 		if uncertain && call.effect == deletion && isNotFound(f.code) {
 			return nil, nil

@@ -302,10 +302,10 @@ func TestWhatSettlesATransaction(t *testing.T) {
 		{base.OutcomeUnknown, "", ""},
 		{base.OutcomeUnknown, base.ConditionFailed, base.ConditionFailed},
 		{lost, base.Overflow, base.Overflow},
-		{base.OutcomeUnknown, base.TooLarge, base.TooLarge},
 		{lost, base.Unavailable, base.OutcomeUnknown},
 		{lost, base.Conflict, base.OutcomeUnknown},
 		{lost, base.Unauthorized, base.OutcomeUnknown},
+		{lost, base.TooLarge, base.OutcomeUnknown},
 		{base.OutcomeUnknown, base.TableNotFound, base.OutcomeUnknown},
 	} {
 		t.Run(fmt.Sprintf("%s then %s", tc.first, tc.then), func(t *testing.T) {

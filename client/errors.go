@@ -77,7 +77,6 @@ type failure struct {
 	code        Code // empty unless a node answered, or a proxy found the request too large
 	transient   bool // another attempt may succeed
 	uncertain   bool // the request may have taken effect
-	settles     bool // it is the outcome of any earlier attempt too
 	unreachable bool // no node takes connections at the address
 	foreign     bool // something other than a node answered
 	disowned    bool // whatever answered does not know our key, signature or paths
@@ -131,8 +130,6 @@ func refusal(n *node, resp *http.Response) *failure {
 	switch code {
 	case Busy, Unavailable, Conflict:
 		f.transient = true
-	case ConditionFailed, Overflow, SnapshotExpired, TooLarge:
-		f.settles = true // these are decided after the idempotency record is checked, or by the request's bytes alone
 	case Unauthorized:
 		f.disowned = true
 	default:

@@ -83,7 +83,7 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (Timestamp, error) {
 
 // CommitWithKey is [Client.Commit] with the caller's idempotency key. Repeated within ten minutes
 // with the same key and operations, it applies them at most once. An earlier unknown outcome
-// is settled only by success, [ConditionFailed], [Overflow] or a node's [TooLarge].
+// is settled only by success, [ConditionFailed] or [Overflow].
 //
 // If this Client made the first call, it sends no repeat after those ten minutes. Otherwise, give it a context that ends by then.
 func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops ...Op) (Timestamp, error) {

@@ -16,4 +16,4 @@ If it is asked for one, it waits 15 s without a slot and hands the range on. The
 
 **Cost.** Each bad range that a rebuild meets takes a slot for 15 s. A range with a bad block on both of its remaining nodes is still not rebuilt.
 
-**What is left.** In the other run, one range was still under-replicated after 150 s, and its logs were not kept. 28 further runs with logs did not repeat that, so its cause is unknown, as is whether it would have ended.
+**What is left.** In the other run, one range was still under-replicated after 150 s, and its logs were not kept. 28 further runs with logs did not repeat that, but a later test did, and found [a cause that fits both](bug-next-block-stalls-rebuild.md).

@@ -105,3 +105,17 @@ func TestNodesThatMoveTogetherAgreeOnTheirLineage(t *testing.T) {
 		return nil
 	})
 }
+
+// The node has missed one move of its cluster, and starts during the next.
+func TestAStoreTakesUpNoLineageThatItsClusterIsLeaving(t *testing.T) {
+	leaving := at(2, "new2", 2, oldPlaces...)
+	leaving.Lineage, leaving.Moving = 1, true
+	l := &lineage{id: unmovedOne, join: []string{"new2"}, witnessed: func(base.NodeID) uint64 { return 0 }}
+	l.sort(byAddr(leaving))
+	known.Bug(t, "export-node-takes-passing-lineage", func() error {
+		if number, settled := l.next([]peerInfo{leaving}, oldPlaces, nil); settled && number == leaving.Lineage {
+			return known.Broken("it settles in lineage %d", number)
+		}
+		return nil
+	})
+}

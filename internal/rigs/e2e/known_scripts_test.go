@@ -1,0 +1,44 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/rigs/known"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// scripted returns the promise that a script checks on nodes of its own. The script exits with 1 if that is broken, and with 2 if it cannot tell.
+func scripted(t *testing.T, name string) func() error {
+	const variable = "TIDEMARK_SCRIPT_TESTS"
+	if os.Getenv(variable) == "" {
+		t.Skipf("set %s=1 to run this, with ten ports free from $PORT or 18000", variable)
+	}
+	return func() error {
+		script := exec.CommandContext(t.Context(), "python3", filepath.Join("testdata", "known", name))
+		script.Env = append(os.Environ(), "TIDEMARK_BIN="+must.Get(build()))
+		output, err := script.CombinedOutput()
+		if exit, failed := errors.AsType[*exec.ExitError](err); failed && exit.ExitCode() == 1 {
+			return known.Broken("%s", output)
+		} else if err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	}
+}
+
+func TestANewDiskIsLetInBesideTwoNodesWithBadBlocks(t *testing.T) {
+	known.Bug(t, "empty-node-kept-out", scripted(t, "empty-node-kept-out.py"))
+}
+
+func TestABadBlockJustAfterARangeDoesNotStopItsRebuild(t *testing.T) {
+	known.Bug(t, "next-block-stalls-rebuild", scripted(t, "next-block-stalls-rebuild.py"))
+}
+
+func TestADamagedNodeOnAFullDiskRemembersItsCluster(t *testing.T) {
+	known.Bug(t, "full-disk-forgets-members", scripted(t, "full-disk-forgets-members.py"))
+}
