@@ -1277,6 +1277,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
+	if z.Spare == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
 	if z.Balance == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
@@ -1386,12 +1390,18 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
 			o = msgp.AppendString(o, z.Member)
 		}
-		// string "Spare"
-		o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x72, 0x65)
-		o, err = z.Spare.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Spare")
-			return
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Spare"
+			o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x72, 0x65)
+			if z.Spare == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Spare.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Spare")
+					return
+				}
+			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Balance"
@@ -1565,10 +1575,21 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Spare":
-			bts, err = z.Spare.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Spare")
-				return
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Spare = nil
+			} else {
+				if z.Spare == nil {
+					z.Spare = new(base.NodeID)
+				}
+				bts, err = z.Spare.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Spare")
+					return
+				}
 			}
 		case "Balance":
 			z.Balance, bts, err = msgp.ReadBoolBytes(bts)
@@ -1620,7 +1641,13 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Retire.Msgsize()
 	}
-	s += 7 + msgp.StringPrefixSize + len(z.Member) + 6 + z.Spare.Msgsize() + 8 + msgp.BoolSize
+	s += 7 + msgp.StringPrefixSize + len(z.Member) + 6
+	if z.Spare == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Spare.Msgsize()
+	}
+	s += 8 + msgp.BoolSize
 	return
 }
 

@@ -90,6 +90,7 @@ func (l *Leader) callRoll(ctx context.Context, node base.NodeID) (since time.Tim
 
 // objectToLoss says why a node cannot be spared, if it cannot. Without it, each of its ranges needs a majority
 // of voters that have been heard from since some time, and among those one whose store can be copied.
+// Node zero may be any that has not been heard from.
 func (l *Leader) objectToLoss(node base.NodeID, since time.Time) *base.Error {
 	s := l.situation()
 	working, sound := map[base.NodeID]bool{}, map[base.NodeID]bool{}
@@ -103,7 +104,7 @@ func (l *Leader) objectToLoss(node base.NodeID, since time.Time) *base.Error {
 
 	needy, wanted := 0, []base.NodeID(nil)
 	for _, r := range s.ranges {
-		if _, member := r.Descriptor.On(node); !member {
+		if _, member := r.Descriptor.On(node); !member && node != 0 {
 			continue
 		}
 		voters, left := countVoters(r.Descriptor, working)
@@ -121,6 +122,9 @@ func (l *Leader) objectToLoss(node base.NodeID, since time.Time) *base.Error {
 		return nil
 	}
 	slices.Sort(wanted)
+	if node == 0 {
+		return base.Errorf(base.InUse, "%d ranges may need the data, since the nodes %v are down or damaged", needy, wanted)
+	}
 	return base.Errorf(base.InUse, "the cluster cannot spare the data of node %d: %d ranges need it, since the nodes %v are down or damaged. "+
 		"Start those nodes, or this one, with their data. If that is gone for good, 'tidemark nodes remove %d' gives the ranges up", node, needy, wanted, node)
 }

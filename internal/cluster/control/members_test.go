@@ -130,8 +130,19 @@ func TestDamagedNodesRetireOneAtATime(t *testing.T) {
 	must.Equal(t, "the node that has forgotten its id", r.grants(Request{Retire: &Retirement{Addr: "a4"}}).Node, 4)
 	r.refuses(retire(3), "[4] are down or damaged")
 	r.grants(retire(4))
-	r.grants(Request{Spare: 4})
+	r.grants(Request{Spare: new(base.NodeID(4))})
 	must.Equal(t, "the lost nodes", r.lost(), []base.NodeID{4})
+}
+
+func TestDataOfAnUnknownNodeIsSpareOnlyWhileEveryRangeWorks(t *testing.T) {
+	t.Parallel()
+	r := newMembersRig(t)
+	unknown := Request{Spare: new(base.NodeID)}
+	r.answers(1, meta.Load{})
+	r.answers(2, meta.Load{})
+	r.refuses(unknown, "1 ranges may need the data, since the nodes [3 4] are down")
+	r.answers(3, meta.Load{})
+	r.grants(unknown)
 }
 
 func TestALeaverIsForgottenOnlyWhenItIsEmptyAndIsThenKeptOut(t *testing.T) {

@@ -22,8 +22,8 @@ type Request struct {
 	Retire     *Retirement   `msg:",omitempty"`
 	// Member is refused with [base.NotFound] unless it is the token of a member that is not lost.
 	Member string `msg:",omitempty"`
-	// Spare is refused unless every range has a working majority without this node.
-	Spare base.NodeID `msg:",omitempty"`
+	// Spare is refused unless every range has a working majority without this node. Zero is a node whose id is unknown, and which may have held any range.
+	Spare *base.NodeID `msg:",omitempty"`
 	// Balance is answered once the planner has nothing left to move, or has had long enough.
 	Balance bool `msg:",omitempty"`
 }

@@ -55,8 +55,8 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Result, err = l.retire(ctx, *req.Retire)
 	case req.Member != "":
 		resp.Result.Err = l.disown(req.Member)
-	case req.Spare != 0:
-		resp.Result.Err = l.objectToLoss(req.Spare, l.callRoll(ctx, req.Spare))
+	case req.Spare != nil:
+		resp.Result.Err = l.objectToLoss(*req.Spare, l.callRoll(ctx, *req.Spare))
 	case req.Command != nil:
 		resp.Result, err = l.command(ctx, req.Command)
 	case req.Claim != nil:

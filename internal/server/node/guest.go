@@ -13,7 +13,7 @@ import (
 
 // guestMay reports whether a node that is no member may make a request.
 func guestMay(req *control.Request) bool {
-	return req.Command != nil && req.Command.Join != nil || req.Retire != nil || req.Member != "" || req.Spare != 0
+	return req.Command != nil && req.Command.Join != nil || req.Retire != nil || req.Member != "" || req.Spare != nil
 }
 
 // askVia is [Node.askMeta] by way of the node at addr, which passes the request on only if it belongs to that lineage of the cluster.

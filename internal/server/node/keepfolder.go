@@ -73,27 +73,16 @@ func (n *Node) isSpent(m *member, view *meta.View, node base.NodeID) bool {
 	if control.PressureOf(m.keeper.Load()) < control.NoNewPins {
 		return false
 	}
-	return n.canSpare(context.Background(), node, view.Nodes, n.askMeta)
+	return n.canSpare(context.Background(), node, n.askMeta)
 }
 
-// canSpare reports whether every range works without the data that was set aside for a node.
-func (n *Node) canSpare(ctx context.Context, node base.NodeID, members []meta.Node, ask func(context.Context, *control.Request) (control.Response, error)) bool {
-	owners := []base.NodeID{node}
-	if node == 0 { // data of an unknown node may be that of any lost one
-		owners = nil
-		for _, member := range members {
-			if member.Lost {
-				owners = append(owners, member.ID)
-			}
-		}
+// canSpare reports whether the meta leader says that every range works without the data that was set aside for a node.
+func (n *Node) canSpare(ctx context.Context, node base.NodeID, ask func(context.Context, *control.Request) (control.Response, error)) bool {
+	_, err := ask(ctx, &control.Request{Spare: &node})
+	if err != nil {
+		n.Logger.Warn(setAsideStays, "error", err)
 	}
-	for _, owner := range owners {
-		if _, err := ask(ctx, &control.Request{Spare: owner}); err != nil {
-			n.Logger.Warn(setAsideStays, "error", err)
-			return false
-		}
-	}
-	return true
+	return err == nil
 }
 
 // makeRoomToJoin returns once a new store has room to start, or no data that was set aside is left.
@@ -128,7 +117,7 @@ func (n *Node) canSpareAsGuest(ctx context.Context, node base.NodeID) bool {
 		return false
 	}
 	peer := answers[addr]
-	return n.canSpare(ctx, node, peer.Members, func(ctx context.Context, req *control.Request) (control.Response, error) {
+	return n.canSpare(ctx, node, func(ctx context.Context, req *control.Request) (control.Response, error) {
 		return n.askVia(ctx, addr, peer.Cluster, peer.Lineage, req)
 	})
 }
