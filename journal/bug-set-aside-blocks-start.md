@@ -12,5 +12,3 @@ The node asks that through a peer, and waits with the folder in place while the 
 **Test.** `TestDataThatWasSetAsideMakesRoomForANewLog`. The original case also recovers with no free byte at all.
 
 **Cost.** A node that is no member may make one more kind of request, which changes nothing.
-
-**What is left.** If the new identity does not fit just after the rename, the node exits once. At its next start it finds its peers only through `--join`, as an empty node does.

@@ -288,18 +288,29 @@ func TestANodeThatLacksASmallFileIsRebuiltAndTidiesUp(t *testing.T) {
 
 func TestDataThatWasSetAsideMakesRoomForItsRebuilding(t *testing.T) {
 	t.Parallel()
-	rebuildOnAFullDisk(t, func(uint64) uint64 { return smallDisk - smallReserve })
+	r := newRig(t, 3)
+	r.rebuildOnAFullDisk(r.Nodes()[2], func(uint64) uint64 { return smallDisk - smallReserve })
 }
 
 func TestDataThatWasSetAsideMakesRoomForANewLog(t *testing.T) {
 	t.Parallel()
-	rebuildOnAFullDisk(t, func(free uint64) uint64 { return free - 256<<10 })
+	r := newRig(t, 3)
+	r.rebuildOnAFullDisk(r.Nodes()[2], func(free uint64) uint64 { return free - 256<<10 })
+}
+
+func TestADamagedNodeOnAFullDiskRemembersItsCluster(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	victim := r.Nodes()[2]
+	r.rebuildOnAFullDisk(victim, func(free uint64) uint64 {
+		victim.Command[slices.Index(victim.Command, "--join")+1] = victim.Addr
+		return free
+	})
 }
 
 // rebuildOnAFullDisk damages a node whose data takes so many more bytes of a small disk, and waits for its repair.
-func rebuildOnAFullDisk(t *testing.T, fill func(free uint64) uint64) {
-	r := newRig(t, 3)
-	victim := r.Nodes()[2]
+func (r *rig) rebuildOnAFullDisk(victim *localcluster.Node, fill func(free uint64) uint64) {
+	t := r.t
 	replaced := func(damage func()) {
 		old := r.storeID(victim)
 		noError(t, victim.Stop())

@@ -38,7 +38,3 @@ func TestANewDiskIsLetInBesideTwoNodesWithBadBlocks(t *testing.T) {
 func TestABadBlockJustAfterARangeDoesNotStopItsRebuild(t *testing.T) {
 	known.Bug(t, "next-block-stalls-rebuild", scripted(t, "next-block-stalls-rebuild.py"))
 }
-
-func TestADamagedNodeOnAFullDiskRemembersItsCluster(t *testing.T) {
-	known.Bug(t, "full-disk-forgets-members", scripted(t, "full-disk-forgets-members.py"))
-}

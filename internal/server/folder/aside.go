@@ -7,8 +7,13 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quarrytide/tidemark/internal/base"
 )
+
+// formerName is the identity of a store that was set aside, until its successor has saved its own.
+const formerName = "former-identity.json"
 
 // MarkDamaged marks the data, so that it is never used again.
 func (f *Folder) MarkDamaged() error { return f.mark("condemned") }
@@ -23,15 +28,25 @@ func (f *Folder) mark(name string) error {
 	return errors.Join(os.WriteFile(f.Data(name), nil, 0o600), syncPath(f.Data()))
 }
 
-// SetAside moves the data out of the way and starts a new store, which still knows where its peers are.
+// SetAside moves the data out of the way. The store that [Folder.Load] then makes still knows where its peers are.
 // The data was that of a node, or of an unknown one if that is zero.
 func (f *Folder) SetAside(node base.NodeID) error {
-	old := f.Identity()
-	name := fmt.Sprintf("set-aside-%d-%s", node, rand.Text()[:6])
-	if err := errors.Join(os.Rename(f.Data(), filepath.Join(f.dir, name)), f.Load()); err != nil {
-		return err
+	// A link needs no room, which the new identity may have to wait for. If the identity is missing, the new store has only --join.
+	identity, former := f.Data(identityName), filepath.Join(f.dir, formerName)
+	if _ = os.Remove(former); os.Link(identity, former) != nil {
+		_ = vfs.Copy(vfs.Default, identity, former)
 	}
-	return f.Update(func(id *Identity) { id.Members, id.Lineage = old.Members, old.Lineage })
+	name := fmt.Sprintf("set-aside-%d-%s", node, rand.Text()[:6])
+	return errors.Join(syncPath(f.dir), os.Rename(f.Data(), filepath.Join(f.dir, name)), syncPath(f.dir))
+}
+
+// readFormer returns the identity of the store that was set aside, if no new one has been saved since.
+func (f *Folder) readFormer() (Identity, error) {
+	text, err := os.ReadFile(filepath.Join(f.dir, formerName))
+	if err != nil {
+		return Identity{}, err
+	}
+	return f.decode(text)
 }
 
 // Sweep deletes the set-aside stores that are spent. It gives spent the node that [Folder.SetAside] was given.

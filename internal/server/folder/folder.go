@@ -57,6 +57,9 @@ func Open(dir string) (*Folder, error) {
 // SettleRole fixes the node's role: the one that the folder was made with, or else the wanted one, which may be nil.
 func (f *Folder) SettleRole(wanted *meta.NodeRole) error {
 	id, err := f.read()
+	if errors.Is(err, fs.ErrNotExist) {
+		id, err = f.readFormer()
+	}
 	// An identity that cannot be read is reported by Load.
 	switch made := err == nil; {
 	case made && wanted != nil && *wanted != id.Role:
@@ -138,11 +141,17 @@ func exists(path string) bool {
 	return err == nil
 }
 
+// create saves a new store's identity. If that does not fit, [Folder.Identity] still says where the peers are.
 func (f *Folder) create() error {
+	former, _ := f.readFormer() // empty for a new folder
+	f.identity = Identity{Format: diskFormat, Token: rand.Text(), Role: f.role, Members: former.Members, Lineage: former.Lineage}
 	if err := errors.Join(os.MkdirAll(f.Data(), 0o700), syncPath(f.dir)); err != nil {
 		return err
 	}
-	return f.write(Identity{Format: diskFormat, Token: rand.Text(), Role: f.role})
+	if err := f.write(f.identity); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(f.dir, formerName))
 }
 
 // Update changes the identity, durably.

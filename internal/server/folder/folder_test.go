@@ -150,3 +150,18 @@ func TestSetAsideDataStaysUntilItIsSpent(t *testing.T) {
 		}
 	}
 }
+
+func TestANewStoreKnowsItsClusterThoughTheOldDataWentBeforeItWasMade(t *testing.T) {
+	f := memberFolder(t)
+	must.Do(f.Update(func(id *Identity) { id.Role, id.Lineage = meta.ExportNode, 7 }))
+	old := f.Identity()
+	must.Do(f.SetAside(2), f.Sweep(func(base.NodeID) bool { return true }), os.RemoveAll(f.Data()))
+
+	f = &Folder{dir: f.dir} // the next process
+	must.Do(f.SettleRole(nil), f.Load(), f.Load())
+	if id := f.Identity(); id.Node != 0 || id.Token == old.Token || id.Role != old.Role || id.Lineage != old.Lineage || !slices.Equal(id.Members, old.Members) {
+		t.Fatalf("the new store is %+v", id)
+	}
+	must.Do(os.RemoveAll(f.Data()), f.Load())
+	must.Equal(t, "the members of a folder that was emptied later", len(f.Identity().Members), 0)
+}
