@@ -39,6 +39,15 @@ func (c *Client) Ranges(ctx context.Context, table string) ([]Range, error) {
 	return list.Ranges, err
 }
 
+// CountRows returns how many rows a table has. The cluster pins an instant for that, as for an export, and releases it at once.
+func (c *Client) CountRows(ctx context.Context, table string) (int64, error) {
+	count, err := exchange[struct{ Rows *int64 }](ctx, c, call{method: http.MethodPost, path: tablePath(table) + "/count"}, nil)
+	if err != nil {
+		return 0, err
+	}
+	return *count.Rows, nil
+}
+
 // SplitTable makes each key, a JSON object, the start of a range, so that a load is spread from the start.
 func (c *Client) SplitTable(ctx context.Context, table string, keys []json.RawMessage) error {
 	split := call{method: http.MethodPost, path: tablePath(table) + "/split"}

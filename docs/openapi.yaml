@@ -142,6 +142,19 @@ paths:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/tables/{table}/count:
+    parameters: [{$ref: "#/components/parameters/Table"}]
+    post:
+      operationId: countRows
+      summary: Count the rows at one instant, ahead of a restore (admin, writer)
+      responses:
+        "200":
+          description: The count.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [rows], properties: {rows: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/txn:
     post:
       operationId: commit

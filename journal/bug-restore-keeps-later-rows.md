@@ -6,15 +6,20 @@
 
 **Cause.** `tables create` accepts an equal table, `load` only puts rows, and the recipe did not say to delete the table first.
 
-**Fix.** A `.zst` file from `pull` [now names its table](bug-cut-zst-backup-loads.md). When it is loaded into a table of that name, `load` counts the table's rows, and refuses before it writes if they are more than the backup's. If the table has some rows but no more, it counts again afterwards,
-and fails if there are then more. `--merge` turns that off. The recipe deletes the table first.
+**Fix.** The recipe deletes the table first. Besides that, `load` refuses a copy of the table itself, before it writes, if the table has a key that the copy lacks. It reads an export of the table beside the file, since both are in key order.
+`--merge` turns that off. It knows a copy because a `.zst` file from `pull` [names its table](bug-cut-zst-backup-loads.md), or because the file has the length and the checksum of an export that the cluster lists. The second way covers plain files and the backups of earlier releases.
+If the table had rows, it may be in use, so they are counted again afterwards.
+
+A `writer` key may not export. It can now ask for a table's count, and restores only into an empty table.
+
+**What failed.** The first fix only compared counts. Later deletes then hid later inserts, and the mixture was reported after it had been made. A writer got only a note, and `pull -o - --zstd` did not name the table.
 
 **What was weighed.** Making `tables create` fail on an existing table would break every script that makes sure of its tables at each start. Refusing any table that is not empty would stop the second try of an interrupted restore, which the manual calls safe.
+Refusing every writer would have needed no new call, but would stop a load into an empty table that the second release's manual shows.
 
-A test of the fix found that `pull -o - --zstd` wrote no such frame. It does now.
+**What is left, and why.** A copy that does not name its table is not known in a pipe, to a writer, or once 64 later exports have ended. No rule on its bytes can help. The interface fixes an export's bytes, and `id,n`, `1,100`, `2,0` is both the export of one table and
+an ordinary file that updates two rows of another, which has to load and keep the other rows. Only the user knows which is meant, and says so by deleting the table.
 
-**What is left.** If later deletes hide later inserts from the first count, the mixture is reported only once it has been made. A `writer` key cannot count rows, and gets a note. A plain file does not say that it is a backup.
+**Test.** `load.TestABackupDoesNotMixWithLaterRowsUnasked`, `TestAWriterRestoresOnlyIntoAnEmptyTable` and `e2e.TestNoCopyOfATableIsMixedWithItsLaterRows`. `load.TestRestoringAnOldPlainCopyMakesNoMixture` shows what is left.
 
-**Test.** `load.TestABackupDoesNotMixWithLaterRowsUnasked`.
-
-**Cost.** A restore pins one or two instants for a moment, and needs the cluster to admit an export.
+**Cost.** A restore needs the cluster to admit an export. Into a table that has rows, it downloads them and reads the file once more. An admin's load of any file lists the exports. A writer's second try at a restore needs `--merge`.

@@ -60,6 +60,7 @@ func (s *server) routes() []route {
 		{pattern: "DELETE /v1/tables/{table}", roles: admins, handle: s.deleteTable},
 		{pattern: "GET /v1/tables/{table}/ranges", roles: writers, handle: s.refreshed(s.listRanges)},
 		{pattern: "POST /v1/tables/{table}/split", roles: writers, handle: s.refreshed(s.splitTable)},
+		{pattern: "POST /v1/tables/{table}/count", roles: writers, handle: s.refreshed(s.countRows)},
 		{pattern: readPattern, roles: writers, handle: s.readRow, hot: true, observe: s.ObserveRead},
 		{pattern: TxnPattern, roles: writers, handle: commit, hot: true},
 		{pattern: "GET " + stream.Path, roles: writers, handle: s.openStream},

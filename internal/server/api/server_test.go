@@ -42,7 +42,7 @@ func TestRoles(t *testing.T) {
 	n := startNode(t, smallTable)
 	allowed := map[string]*regexp.Regexp{
 		"monitor": regexp.MustCompile(`^GET (/v1/status|/metrics)$`),
-		"writer":  regexp.MustCompile(`^(GET /v1/tables.*|POST /v1/txn|GET /v1/stream|POST .*/split)$`),
+		"writer":  regexp.MustCompile(`^(GET /v1/tables.*|POST /v1/txn|GET /v1/stream|POST .*/(split|count))$`),
 		"partner": regexp.MustCompile(`^(\w+ /v1/exports.*|GET /v1/(snapshots|tables|tables/ledger))$`),
 	}
 	public := []string{"GET /", "GET /status.css", "GET /status.js", "GET /healthz", "POST /v1/init"}

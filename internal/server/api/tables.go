@@ -2,6 +2,8 @@ package api
 
 import (
 	"encoding/json"
+	"net/http"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -11,6 +13,9 @@ import (
 )
 
 const maxSplitKeys = 10_000
+
+// countIdle is how long the export of a count lasts if its release fails.
+const countIdle = 5 * time.Second
 
 func (s *server) createTable(c *call) error {
 	var def schema.Definition
@@ -78,6 +83,21 @@ func (s *server) describeRanges(c *call, table base.TableID) (ranges []client.Ra
 		ranges = append(ranges, described)
 	}
 	return ranges
+}
+
+// countRows makes an export and ends it at once, since only a pinned instant has an exact count. Nobody gets its URL.
+func (s *server) countRows(c *call) error {
+	name := c.r.PathValue("table")
+	if _, err := s.table(c, name); err != nil {
+		return err
+	}
+	e, err := s.Cluster.CreateExport(c.ctx(), meta.ExportSpec{Table: name, Owner: c.key.ID, Lease: defaultLease, Idle: countIdle})
+	if err != nil {
+		return err
+	}
+	s.audit(c, "rows counted", "export", e.ID, "table", name, "rows", e.Rows)
+	_ = s.Cluster.ReleaseExport(c.ctx(), e.ID, "") // otherwise it ends when idle
+	return c.reply(http.StatusOK, map[string]int64{"rows": e.Rows})
 }
 
 func (s *server) splitTable(c *call) error {

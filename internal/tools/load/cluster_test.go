@@ -23,6 +23,9 @@ import (
 type fakeCluster struct {
 	// beforeCommit, if set, may delay or fail a transaction.
 	beforeCommit func(ops []client.Op) error
+	// writer says that the key is a writer's, and listed holds the exports that an admin's would see.
+	writer bool
+	listed []client.Export
 
 	mu      sync.Mutex
 	table   *schema.Table
@@ -106,8 +109,36 @@ func (c *fakeCluster) Commit(_ context.Context, ops ...client.Op) (client.Timest
 	return 1, nil
 }
 
+var errWriter = base.Errorf(base.Forbidden, "a writer may not do that")
+
 func (c *fakeCluster) CreateExport(context.Context, client.ExportRequest) (client.Export, error) {
+	if c.writer {
+		return client.Export{}, errWriter
+	}
 	return client.Export{Rows: int64(len(c.rows))}, nil
+}
+
+func (c *fakeCluster) Download(_ context.Context, _ client.Export, w io.Writer, _ client.DownloadOptions) error {
+	_, err := io.WriteString(w, c.export(base.NDJSON))
+	return err
+}
+
+func (c *fakeCluster) Exports(context.Context) ([]client.Export, error) {
+	if c.writer {
+		return nil, errWriter
+	}
+	return slices.Clone(c.listed), nil
+}
+
+// listing makes the cluster list a CSV export of a table.
+func (c *fakeCluster) listing(table, text string) *fakeCluster {
+	checksum := client.FormatChecksum(schema.Checksum([]byte(text)))
+	c.listed = append(c.listed, client.Export{Table: table, Rows: int64(strings.Count(text, "\n") - 1), Bytes: int64(len(text)), Checksum: checksum})
+	return c
+}
+
+func (c *fakeCluster) CountRows(context.Context, string) (int64, error) {
+	return int64(len(c.rows)), nil
 }
 
 func (c *fakeCluster) DeleteExport(context.Context, string) error { return nil }

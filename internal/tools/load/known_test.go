@@ -36,19 +36,17 @@ func TestJoinedFilesWhoseKeysAscendAreNotTakenForAnExport(t *testing.T) {
 	})
 }
 
-func TestARestoreNeverMakesAMixture(t *testing.T) {
-	const backup, later = "id,n\n1,100\n2,0\n", "id,n\n1,60\n3,40\n"
-	for _, stored := range []string{backup, backupOf("t", backup)} {
-		c := newBalances()
-		must.Get(Load(t.Context(), c, "t", file(t, later), Options{}))
-		known.Bug(t, "restore-keeps-later-rows", func() error {
-			_, err := Load(t.Context(), c, "t", file(t, stored), Options{})
-			if got := c.export(base.CSV); got != backup && got != later {
-				return known.Broken("the table holds %q, and the load's error is %v", got, err)
-			}
-			return nil
-		})
-	}
+// The file does not name its table, and the cluster no longer lists its export.
+func TestRestoringAnOldPlainCopyMakesNoMixture(t *testing.T) {
+	const backup, later = "id,n\n1,100\n2,0\n", "1,60\n3,40\n"
+	c := balancesWith(t, later)
+	known.Bug(t, "restore-keeps-later-rows", func() error {
+		_, err := Load(t.Context(), c, "t", file(t, backup), Options{})
+		if got := c.export(base.CSV); got != backup && got != "id,n\n"+later {
+			return known.Broken("the table holds %q, and the load's error is %v", got, err)
+		}
+		return nil
+	})
 }
 
 // The first release stored such times, and an export still has them.

@@ -39,6 +39,9 @@ type Cluster interface {
 	Commit(ctx context.Context, ops ...client.Op) (client.Timestamp, error)
 	CreateExport(ctx context.Context, req client.ExportRequest) (client.Export, error)
 	DeleteExport(ctx context.Context, id string) error
+	Download(ctx context.Context, export client.Export, w io.Writer, opts client.DownloadOptions) error
+	Exports(ctx context.Context) ([]client.Export, error)
+	CountRows(ctx context.Context, table string) (int64, error)
 }
 
 // Options say what the input itself cannot. The zero value suits most files.
@@ -203,7 +206,7 @@ func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 		err = j.write(ctx, inParallel(ctx, j.input.chunksAsBefore(j.reading.layout, found.chunks), j.reading.convert))
 	}
 	if err == nil && countAfter {
-		_, err = j.refuseMixture(ctx)
+		err = j.recount(ctx)
 	}
 	return err
 }

@@ -1,46 +1,139 @@
 package load
 
 // Loading a table's own backup is meant to give that table back. But a load only puts rows, so the rows that were
-// added since would stay, and with them halves of later transactions. A .zst file from pull says which table it is a copy of.
+// added since would stay, and with them halves of later transactions.
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"iter"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/format/zstdfile"
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// checkRestore refuses a backup of the table itself if the table has more rows. If it has some, they may be from an
-// earlier try at the same load or not, which shows only in their number afterwards.
-func (j *job) checkRestore(ctx context.Context) (countAfter bool, _ error) {
-	if j.opts.Merge || j.report.Proposed || j.input.file == nil {
+const (
+	// comparisonIdle is how long the export of a load that was killed keeps its table from being deleted.
+	comparisonIdle = 20 * time.Second
+	// comparisonPieces is how many pieces of that export are fetched at once.
+	comparisonPieces = 4
+	releaseTimeout   = 5 * time.Second
+)
+
+var errMixture = errors.New("to restore the table, delete it and create it again first; to keep its other rows, pass --merge")
+
+// checkRestore refuses a backup of the table itself if the table has a key that the backup lacks.
+// It reports whether the table has rows, and so may be in use.
+func (j *job) checkRestore(ctx context.Context) (hasRows bool, err error) {
+	if j.opts.Merge || j.report.Proposed {
 		return false, nil
 	}
-	start := make([]byte, zstdfile.MaxHeadBytes)
-	n, _ := j.input.file.ReadAt(start, 0) // the whole file has just been read
-	if head, _ := zstdfile.ParseHead(start[:n]); head.Table != j.reading.def.Name {
-		return false, nil
+	table := j.reading.def.Name
+	if j.input.namedTable() != table {
+		isBackup, err := j.isListed(ctx, func(e client.Export) bool { return e.Table == table && e.Rows == j.report.Checked })
+		if !isBackup {
+			return false, err
+		}
 	}
-	rows, err := j.refuseMixture(ctx)
-	if client.CodeOf(err) == client.Forbidden { // only an admin can restore a table, or count its rows
-		j.report.Notes = append(j.report.Notes, "any rows of the table that this copy of it lacks stay, and a writer's key cannot tell whether there are any")
-		return false, nil
+	if hasRows, err = j.compareKeys(ctx); err != nil && !errors.Is(err, errMixture) {
+		err = fmt.Errorf("comparing table %q with this backup of it (--merge skips that): %w", table, err)
 	}
-	return rows > 0, err
+	return hasRows, err
 }
 
-// refuseMixture counts the table's rows, and fails if they are more than the input's. Only an export has an exact count.
-func (j *job) refuseMixture(ctx context.Context) (rows int64, _ error) {
+func (j *job) compareKeys(ctx context.Context) (hasRows bool, _ error) {
 	table := j.reading.def.Name
-	export, err := j.cluster.CreateExport(ctx, client.ExportRequest{Table: table})
+	export, err := j.cluster.CreateExport(ctx, client.ExportRequest{Table: table, IdleSeconds: new(comparisonIdle.Seconds())})
+	if client.CodeOf(err) == client.Forbidden {
+		rows, err := j.cluster.CountRows(ctx, table)
+		if rows > 0 {
+			err = fmt.Errorf("table %q is not empty, and it takes an admin's key to see whether this backup of it has all of its keys: %w", table, errMixture)
+		}
+		return rows > 0, err
+	} else if err != nil {
+		return false, err
+	}
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+		defer cancel()
+		_ = j.cluster.DeleteExport(ctx, export.ID) // otherwise it ends when idle
+	}()
+	if export.Rows == 0 {
+		return false, nil
+	}
+	if err := j.refuseMoreRows(export.Rows); err != nil {
+		return true, err
+	}
+	return true, j.refuseOtherKeys(ctx, export)
+}
+
+func (j *job) refuseMoreRows(rows int64) error {
+	if rows <= j.report.Checked {
+		return nil
+	}
+	return fmt.Errorf("table %q has %d rows, and this backup of it only %d, so loading the backup gives a mixture of the two: %w",
+		j.reading.def.Name, rows, j.report.Checked, errMixture)
+}
+
+// refuseOtherKeys reads the table's export beside the backup. Both are in the order of their keys.
+func (j *job) refuseOtherKeys(ctx context.Context, export client.Export) error {
+	next, stop := iter.Pull2(j.blocks(ctx))
+	defer stop()
+	var ahead []row // of the backup
+	// skipTo passes over the backup's rows up to the one with a key.
+	skipTo := func(key []byte) (found bool, _ error) {
+		for {
+			for i, r := range ahead {
+				if bytes.Equal(r.key, key) {
+					ahead = ahead[i+1:]
+					return true, nil
+				}
+			}
+			b, err, more := next()
+			if ahead = b.rows; err != nil || !more {
+				return false, err
+			}
+		}
+	}
+	table := j.reading.table
+	var fault error
+	err := j.cluster.Download(ctx, export, base.WriterFunc(func(piece []byte) (int, error) {
+		for line := range bytes.Lines(piece) {
+			stored, err := table.ParseRow(nil, line)
+			if err != nil {
+				return 0, err
+			}
+			key := table.AppendKey(nil, stored)
+			if found, err := skipTo(key); err != nil {
+				return 0, err
+			} else if !found {
+				fault = j.lacksKey(key)
+				return 0, fault
+			}
+		}
+		return len(piece), nil
+	}), client.DownloadOptions{Parallel: comparisonPieces, Idle: comparisonIdle})
+	return cmp.Or(fault, err)
+}
+
+func (j *job) lacksKey(encoded []byte) error {
+	key, err := j.reading.table.AppendKeyJSON(nil, encoded)
 	if err != nil {
-		return 0, fmt.Errorf("counting the rows of table %q, to see that this backup restores it (--merge skips that): %w", table, err)
+		return err
 	}
-	_ = j.cluster.DeleteExport(ctx, export.ID) // otherwise it ends when idle
-	if export.Rows > j.report.Checked {
-		return export.Rows, fmt.Errorf("table %q has %d rows, and this backup of it only %d, so loading the backup gives a mixture of the two: "+
-			"to restore the table, delete it and create it again first; to keep the other rows, pass --merge", table, export.Rows, j.report.Checked)
+	return fmt.Errorf("table %q has the key %.200s, which is not in its place in this backup of it, so loading the backup gives a mixture of the two: %w",
+		j.reading.def.Name, key, errMixture)
+}
+
+// recount fails if rows were added to the table while its backup was being loaded.
+func (j *job) recount(ctx context.Context) error {
+	rows, err := j.cluster.CountRows(ctx, j.reading.def.Name)
+	if err != nil {
+		return fmt.Errorf("counting the table's rows, to see that none were added meanwhile: %w", err)
 	}
-	return export.Rows, nil
+	return j.refuseMoreRows(rows)
 }

@@ -69,25 +69,64 @@ func manyRows(size int) string {
 	return text.String()
 }
 
+func balancesWith(t *testing.T, rows string) *fakeCluster {
+	c := newBalances()
+	must.Get(Load(t.Context(), c, "t", file(t, "id,n\n"+rows), Options{}))
+	return c
+}
+
 func TestABackupDoesNotMixWithLaterRowsUnasked(t *testing.T) {
-	const backup = "id,n\n1,100\n2,0\n"
-	tableWith := func(rows string) *fakeCluster {
-		c := newBalances()
-		must.Get(Load(t.Context(), c, "t", file(t, "id,n\n"+rows), Options{}))
-		return c
+	const backup = "id,n\n1,100\n3,0\n"
+	for later, why := range map[string]string{
+		"1,60\n3,0\n4,40\n": "has 3 rows, and this backup of it only 2",
+		"1,60\n4,40\n":      `has the key {"id":4}`,
+		"2,40\n3,0\n":       `has the key {"id":2}`,
+		"0,5\n":             `has the key {"id":0}`,
+	} {
+		for stored, c := range map[string]*fakeCluster{
+			backupOf("t", backup): balancesWith(t, later),
+			backup:                balancesWith(t, later).listing("t", backup),
+			gzipped(backup):       balancesWith(t, later).listing("t", backup),
+		} {
+			_, err := Load(t.Context(), c, "t", file(t, stored), Options{})
+			wantError(t, err, why, "delete it", "--merge", "Nothing was loaded.")
+			must.Equal(t, "the table", c.export(base.CSV), "id,n\n"+later)
+		}
 	}
-	const later = "1,60\n2,0\n3,40\n"
-	c := tableWith(later)
-	_, err := Load(t.Context(), c, "t", file(t, backupOf("t", backup)), Options{})
-	wantError(t, err, "has 3 rows, and this backup of it only 2", "delete it", "--merge", "Nothing was loaded.")
-	must.Equal(t, "the table", c.export(base.CSV), "id,n\n"+later)
+	wantTable(t, balancesWith(t, "3,7\n"), backupOf("t", backup), Options{}, backup) // as after an interrupted restore
+	wantTable(t, balancesWith(t, "4,40\n"), backupOf("t", backup), Options{Merge: true}, backup+"4,40\n")
+	wantTable(t, balancesWith(t, "4,40\n"), backupOf("other", backup), Options{}, backup+"4,40\n")
+	wantTable(t, balancesWith(t, "4,40\n").listing("other", backup).listing("t", "id,n\n1,101\n3,0\n"), backup, Options{}, backup+"4,40\n")
+}
 
-	_, err = Load(t.Context(), tableWith("1,60\n3,40\n"), "t", file(t, backupOf("t", backup)), Options{})
-	wantError(t, err, "has 3 rows, and this backup of it only 2", "All 2 rows were loaded.")
+func TestALongBackupIsComparedWithItsTableToTheEnd(t *testing.T) {
+	text := manyRows(3 * chunkBytes)
+	some := "0,1\n30000,1\n60000,1\n"
+	_, err := Load(t.Context(), balancesWith(t, some+"900000,1\n"), "t", file(t, backupOf("t", text)), Options{})
+	wantError(t, err, `has the key {"id":900000}`, "Nothing was loaded.")
+	report := must.Get(Load(t.Context(), balancesWith(t, some), "t", file(t, backupOf("t", text)), Options{}))
+	must.Equal(t, "rows", int(report.Rows), strings.Count(text, "\n")-1)
+}
 
-	wantTable(t, tableWith("2,0\n"), backupOf("t", backup), Options{}, backup) // as after an interrupted restore
-	wantTable(t, tableWith(later), backupOf("t", backup), Options{Merge: true}, backup+"3,40\n")
-	wantTable(t, tableWith(later), backupOf("other", backup), Options{}, backup+"3,40\n")
+func TestAWriterRestoresOnlyIntoAnEmptyTable(t *testing.T) {
+	const backup = "id,n\n1,100\n"
+	empty, used := newBalances(), balancesWith(t, "2,40\n")
+	empty.writer, used.writer = true, true
+	wantTable(t, empty, backupOf("t", backup), Options{}, backup)
+	_, err := Load(t.Context(), used, "t", file(t, backupOf("t", backup)), Options{})
+	wantError(t, err, "is not empty", "an admin's key", "--merge", "Nothing was loaded.")
+	wantTable(t, used, backupOf("t", backup), Options{Merge: true}, backup+"2,40\n")
+}
+
+func TestARestoreReportsRowsThatAreAddedMeanwhile(t *testing.T) {
+	c := balancesWith(t, "1,60\n")
+	c.beforeCommit = func([]client.Op) error {
+		c.beforeCommit = nil
+		_, err := c.Commit(t.Context(), client.Put("t", []byte(`{"id":2,"n":40}`)))
+		return err
+	}
+	_, err := Load(t.Context(), c, "t", file(t, backupOf("t", "id,n\n1,100\n")), Options{})
+	wantError(t, err, "has 2 rows, and this backup of it only 1", "All 1 rows were loaded.")
 }
 
 // changingCluster changes a file between its check and its load.
