@@ -12,7 +12,7 @@ type Identity struct {
 	Cluster string // empty until the node acts as a member
 	Node    base.NodeID
 	Moves   uint32 // how often the node's address has changed
-	Lineage uint32 // how often the whole cluster has moved; a copy of a cluster has a later one than its original
+	Lineage uint32 // the name that the cluster took when it last moved as a whole; each copy of a cluster has its own
 }
 
 // Directory knows where the members are.

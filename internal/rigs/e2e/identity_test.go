@@ -142,6 +142,37 @@ func TestAMemberThatWasNotCopiedFollowsOnlyItsOwnJoin(t *testing.T) {
 	r.insist(follows, http.MethodGet, firstRow, "").is(200).has("row.balance", "2")
 }
 
+// The first copy is a rehearsal, and the second is the real move.
+func TestAMemberThatWasBroughtToOneCopyNeverServesAnother(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	exporter, err := r.AddExportNode(t.Context())
+	noError(t, err)
+	rehearsal, moved := r.copyFounders(), r.copyFounders()
+	r.insist(moved[0], http.MethodPost, "/v1/txn", addToAll()).is(200)
+	setFlag(exporter, "--join", moved[0].Addr)
+	noError(t, exporter.Start())
+	r.insist(exporter, http.MethodGet, firstRow, "").is(200).has("row.balance", "3")
+
+	killNodes(moved...)
+	for i, n := range rehearsal { // one at a time, so that each has more moves than its twin
+		noError(t, n.Stop())
+		n.Addr, n.URL = r.Nodes()[i].Addr, r.Nodes()[i].URL
+		setFlag(n, "--listen", n.Addr)
+		noError(t, n.Start())
+		r.insist(n, http.MethodGet, firstRow, "").is(200).has("row.balance", "2")
+	}
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if a, _ := r.try(time.Second, exporter, http.MethodGet, firstRow, ""); a.status == 200 {
+			t.Fatalf("while its own cluster is down, the export node serves %s", a.body)
+		}
+	}
+	for _, n := range moved {
+		noError(t, n.Start())
+	}
+	r.insist(exporter, http.MethodGet, firstRow, "").is(200).has("row.balance", "3")
+}
+
 func TestAMemberWaitsWhileAnotherRunsAtItsAddress(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3)

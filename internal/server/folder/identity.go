@@ -34,8 +34,12 @@ type Identity struct {
 	Moves uint32 `json:"moves,omitempty"`
 	// Moving is set from a change of Addr until peers have vouched for the store.
 	Moving bool `json:"moving,omitempty"`
-	// Lineage counts how often the whole cluster has started at new addresses. It tells a copied cluster from its original.
-	Lineage uint32 `json:"lineage,omitempty"`
+	// Lineage is the random name that the cluster took when it last started at new addresses, or zero. It tells a copied
+	// cluster from its original, and from any other copy. Ancestors lists its earlier names.
+	Lineage   uint32   `json:"lineage,omitempty"`
+	Ancestors []uint32 `json:"ancestors,omitempty"`
+	// Proposal is the name that a moving store wants for the next lineage, or zero.
+	Proposal uint32 `json:"proposal,omitempty"`
 	// Epoch is when the cluster's clock began, by this machine's wall clock.
 	Epoch   time.Time `json:"epoch,omitzero"`
 	Removed bool      `json:"removed,omitempty"`

@@ -81,9 +81,9 @@ func (z *guestRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 17
+	// map header, size 19
 	// string "Token"
-	o = append(o, 0xde, 0x0, 0x11, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = append(o, 0xde, 0x0, 0x13, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 	o = msgp.AppendString(o, z.Token)
 	// string "Cluster"
 	o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
@@ -127,9 +127,6 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Moving"
 	o = append(o, 0xa6, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Moving)
-	// string "Lineage"
-	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
-	o = msgp.AppendUint32(o, z.Lineage)
 	// string "Occupant"
 	o = append(o, 0xa8, 0x4f, 0x63, 0x63, 0x75, 0x70, 0x61, 0x6e, 0x74)
 	o, err = z.Occupant.MarshalMsg(o)
@@ -143,16 +140,28 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Callers {
 		o = msgp.AppendString(o, z.Callers[za0002])
 	}
+	// string "Lineage"
+	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o = msgp.AppendUint32(o, z.Lineage)
+	// string "Ancestors"
+	o = append(o, 0xa9, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ancestors)))
+	for za0003 := range z.Ancestors {
+		o = msgp.AppendUint32(o, z.Ancestors[za0003])
+	}
+	// string "Proposal"
+	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x70, 0x6f, 0x73, 0x61, 0x6c)
+	o = msgp.AppendUint32(o, z.Proposal)
 	// string "Seq"
 	o = append(o, 0xa3, 0x53, 0x65, 0x71)
 	o = msgp.AppendUint64(o, z.Seq)
 	// string "Gaps"
 	o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Gaps)))
-	for za0003 := range z.Gaps {
+	for za0004 := range z.Gaps {
 		o = msgp.AppendArrayHeader(o, uint32(2))
-		for za0004 := range z.Gaps[za0003] {
-			o = msgp.AppendUint64(o, z.Gaps[za0003][za0004])
+		for za0005 := range z.Gaps[za0004] {
+			o = msgp.AppendUint64(o, z.Gaps[za0004][za0005])
 		}
 	}
 	// string "Running"
@@ -161,10 +170,10 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Empty"
 	o = append(o, 0xa5, 0x45, 0x6d, 0x70, 0x74, 0x79)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Empty)))
-	for za0005 := range z.Empty {
-		o, err = z.Empty[za0005].MarshalMsg(o)
+	for za0006 := range z.Empty {
+		o, err = z.Empty[za0006].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Empty", za0005)
+			err = msgp.WrapError(err, "Empty", za0006)
 			return
 		}
 	}
@@ -262,12 +271,6 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Moving")
 				return
 			}
-		case "Lineage":
-			z.Lineage, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lineage")
-				return
-			}
 		case "Occupant":
 			bts, err = z.Occupant.UnmarshalMsg(bts)
 			if err != nil {
@@ -293,6 +296,37 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Lineage":
+			z.Lineage, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
+		case "Ancestors":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ancestors")
+				return
+			}
+			if cap(z.Ancestors) >= int(zb0004) {
+				z.Ancestors = (z.Ancestors)[:zb0004]
+			} else {
+				z.Ancestors = make([]uint32, zb0004)
+			}
+			for za0003 := range z.Ancestors {
+				z.Ancestors[za0003], bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ancestors", za0003)
+					return
+				}
+			}
+		case "Proposal":
+			z.Proposal, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Proposal")
+				return
+			}
 		case "Seq":
 			z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -300,32 +334,32 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Gaps":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Gaps")
 				return
 			}
-			if cap(z.Gaps) >= int(zb0004) {
-				z.Gaps = (z.Gaps)[:zb0004]
+			if cap(z.Gaps) >= int(zb0005) {
+				z.Gaps = (z.Gaps)[:zb0005]
 			} else {
-				z.Gaps = make([][2]uint64, zb0004)
+				z.Gaps = make([][2]uint64, zb0005)
 			}
-			for za0003 := range z.Gaps {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0004 := range z.Gaps {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Gaps", za0003)
+					err = msgp.WrapError(err, "Gaps", za0004)
 					return
 				}
-				if zb0005 != uint32(2) {
-					err = msgp.ArrayError{Wanted: uint32(2), Got: zb0005}
+				if zb0006 != uint32(2) {
+					err = msgp.ArrayError{Wanted: uint32(2), Got: zb0006}
 					return
 				}
-				for za0004 := range z.Gaps[za0003] {
-					z.Gaps[za0003][za0004], bts, err = msgp.ReadUint64Bytes(bts)
+				for za0005 := range z.Gaps[za0004] {
+					z.Gaps[za0004][za0005], bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Gaps", za0003, za0004)
+						err = msgp.WrapError(err, "Gaps", za0004, za0005)
 						return
 					}
 				}
@@ -337,21 +371,21 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Empty":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Empty")
 				return
 			}
-			if cap(z.Empty) >= int(zb0006) {
-				z.Empty = (z.Empty)[:zb0006]
+			if cap(z.Empty) >= int(zb0007) {
+				z.Empty = (z.Empty)[:zb0007]
 			} else {
-				z.Empty = make([]base.NodeID, zb0006)
+				z.Empty = make([]base.NodeID, zb0007)
 			}
-			for za0005 := range z.Empty {
-				bts, err = z.Empty[za0005].UnmarshalMsg(bts)
+			for za0006 := range z.Empty {
+				bts, err = z.Empty[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Empty", za0005)
+					err = msgp.WrapError(err, "Empty", za0006)
 					return
 				}
 			}
@@ -373,13 +407,13 @@ func (z *peerInfo) Msgsize() (s int) {
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
-	s += 8 + msgp.BoolSize + 5 + msgp.Uint64Size + 5 + z.Role.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.Uint32Size + 7 + msgp.BoolSize + 8 + msgp.Uint32Size + 9 + z.Occupant.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s += 8 + msgp.BoolSize + 5 + msgp.Uint64Size + 5 + z.Role.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.Uint32Size + 7 + msgp.BoolSize + 9 + z.Occupant.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0002 := range z.Callers {
 		s += msgp.StringPrefixSize + len(z.Callers[za0002])
 	}
-	s += 4 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (len(z.Gaps) * (2 * (msgp.Uint64Size))) + 8 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
-	for za0005 := range z.Empty {
-		s += z.Empty[za0005].Msgsize()
+	s += 8 + msgp.Uint32Size + 10 + msgp.ArrayHeaderSize + (len(z.Ancestors) * (msgp.Uint32Size)) + 9 + msgp.Uint32Size + 4 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (len(z.Gaps) * (2 * (msgp.Uint64Size))) + 8 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
+	for za0006 := range z.Empty {
+		s += z.Empty[za0006].Msgsize()
 	}
 	return
 }

@@ -56,7 +56,8 @@ func (n *Node) join(ctx context.Context) error {
 			}
 			if err == nil {
 				return n.folder.Update(func(id *folder.Identity) {
-					id.Cluster, id.Lineage, id.Node, id.Members = t.Cluster, t.Lineage, resp.Result.Node, t.Members
+					id.Cluster, id.Node, id.Members = t.Cluster, resp.Result.Node, t.Members
+					id.Lineage, id.Ancestors = t.Lineage, t.Ancestors
 				})
 			}
 		}

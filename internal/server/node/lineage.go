@@ -2,6 +2,8 @@ package node
 
 import (
 	"maps"
+	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -9,20 +11,30 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/folder"
 )
 
-// A cluster that starts at new addresses may be a copy, whose original can run too. So it begins a new lineage, and nodes of
-// different lineages refuse each other. A member that was not moved with it takes up that lineage only at its own start, by its own --join.
+// A cluster that starts at new addresses may be a copy, whose original can run too. So it begins a new lineage, with a random name,
+// and nodes of different lineages refuse each other. A member that was not moved with it takes up that lineage only at its own start,
+// by its own --join.
+//
+// The moved nodes agree on the name by proposals. A node saves its proposal before a round of questions, and acts on it only if every
+// moved node in that round shows the same. A node stays in the old lineage only after a round in which nobody, itself included, had one.
+// Of two nodes that hear each other, the one that decides later has therefore seen what the other decided, or was about to.
 
-// lineage decides whose answers count for a starting member, and in which lineage it will run.
+// lineage decides, for one round of a starting member's questions, whose answers count and in which lineage it will run.
 type lineage struct {
-	id        folder.Identity
+	id        folder.Identity // as it was before the round
 	join      []string
 	witnessed func(base.NodeID) uint64
-	latest    uint32 // among the answers that have counted
+	fresh     uint32 // the name to propose if nobody has one
 }
 
+// newLineageName never returns zero, which is the lineage of every new cluster.
+func newLineageName() uint32 { return 1 + rand.Uint32N(math.MaxUint32) }
+
+func (t peerInfo) descendsFrom(lineage uint32) bool { return slices.Contains(t.Ancestors, lineage) }
+
 // sort returns the answers that count, and the addresses of those that are left out for their lineage.
-// kept is nil if the store is claimed by both a copy and its original, and must not start.
-func (l *lineage) sort(answers map[string]peerInfo) (kept map[string]peerInfo, apart []string) {
+// kept is nil if the store is claimed by a copy and its original, or by two copies, and must not start.
+func (l lineage) sort(answers map[string]peerInfo) (kept map[string]peerInfo, apart []string) {
 	kept, later := map[string]peerInfo{}, map[string]peerInfo{}
 	served, diverged := false, false
 	for addr, t := range answers {
@@ -30,7 +42,7 @@ func (l *lineage) sort(answers map[string]peerInfo) (kept map[string]peerInfo, a
 		case t.Cluster != l.id.Cluster:
 		case t.Lineage == l.id.Lineage:
 			kept[addr], served = t, served || t.Serving
-		case t.Lineage > l.id.Lineage && (l.id.Moving || slices.Contains(l.join, addr)) && l.isAwaitedBy(t):
+		case t.descendsFrom(l.id.Lineage) && (l.id.Moving || slices.Contains(l.join, addr)) && l.isAwaitedBy(t):
 			// A storage node that moves with its cluster takes a forgotten run for lost writes, and objects.
 			movesWith := l.id.Moving && l.id.Role == meta.StorageNode
 			later[addr], diverged = t, diverged || !movesWith && t.hasRunWithout(l.witnessed(t.Node))
@@ -38,56 +50,113 @@ func (l *lineage) sort(answers map[string]peerInfo) (kept map[string]peerInfo, a
 			apart = append(apart, addr)
 		}
 	}
-	if len(later) > 0 && (served || diverged) { // it is asked to join a copy, but the original serves, or has run with it since
-		return nil, slices.AppendSeq(apart, maps.Keys(later))
+	latest := l.latest(slices.Collect(maps.Values(later)))
+	for _, t := range later {
+		// It is asked to join a copy, but the original serves, or has run with it since, or another copy asks too.
+		if served || diverged || t.Lineage != latest.Lineage && !latest.descendsFrom(t.Lineage) {
+			return nil, slices.AppendSeq(apart, maps.Keys(later))
+		}
 	}
-	for addr, t := range later {
-		kept[addr], l.latest = t, max(l.latest, t.Lineage)
-	}
+	maps.Copy(kept, later)
 	return kept, apart
 }
 
+// latest returns whichever has moved most often, of the store and some peers.
+func (l lineage) latest(peers []peerInfo) peerInfo {
+	all := append([]peerInfo{l.self()}, peers...)
+	return slices.MaxFunc(all, func(a, b peerInfo) int { return len(a.Ancestors) - len(b.Ancestors) })
+}
+
+func (l lineage) self() peerInfo {
+	id := l.id
+	return peerInfo{Node: id.Node, Role: id.Role, Moving: id.Moving, Lineage: id.Lineage, Ancestors: id.Ancestors, Proposal: id.Proposal}
+}
+
 // isAwaitedBy reports whether a peer has this store for a member, and not a copy of it.
-func (l *lineage) isAwaitedBy(t peerInfo) bool {
+func (l lineage) isAwaitedBy(t peerInfo) bool {
 	return slices.ContainsFunc(t.Members, func(m meta.Node) bool {
 		return m.Token == l.id.Token && (m.Addr == l.id.Addr || m.Moves < l.id.Moves)
 	})
 }
 
-// next returns the lineage in which to run, given the fellows that have vouched for the store. It is a new one if all of
-// those that may hold replicas have just moved, and each of them comes to the same number. Too few of them cannot tell yet.
-func (l *lineage) next(fellows []peerInfo, members []meta.Node, empty []base.NodeID) (number uint32, known bool) {
-	if l.latest > l.id.Lineage {
-		return l.latest, true
+// choice is where a store stands after a round.
+type choice struct {
+	lineage   uint32
+	ancestors []uint32
+	proposal  uint32
+	final     bool // it may run in that lineage
+}
+
+// next makes the choice that follows the answers of some fellows. Until the store has been vouched for, only its proposal can change.
+func (l lineage) next(fellows []peerInfo, members []meta.Node, empty []base.NodeID, vouched bool) choice {
+	c := choice{lineage: l.id.Lineage, ancestors: l.id.Ancestors, proposal: l.id.Proposal}
+	if latest := l.latest(fellows); latest.Lineage != c.lineage {
+		if !vouched {
+			return c
+		}
+		// If that lineage is on the move itself, the store goes on as one of its members would.
+		passing := slices.ContainsFunc(fellows, func(t peerInfo) bool { return t.Lineage == latest.Lineage && t.Moving })
+		return choice{lineage: latest.Lineage, ancestors: latest.Ancestors, final: !passing}
 	}
-	var moved []base.NodeID
-	for _, t := range append(slices.Clone(fellows), peerInfo{Node: l.id.Node, Role: l.id.Role, Moving: l.id.Moving}) {
+	n := count(append([]peerInfo{l.self()}, fellows...), members, empty)
+	switch {
+	case n.stayed > 0 || n.moved == 0:
+		// These are moves of single nodes, unless a proposal succeeds before its maker hears of those that stayed.
+		c.proposal, c.final = 0, vouched && (len(n.proposals) == 0 || n.serving || n.stayed >= n.moved+n.unheard)
+	case !l.id.Moving || l.id.Role != meta.StorageNode: // it waits for what the moved nodes decide
+	case n.moved <= n.unheard: // too few to tell yet
+	case len(n.proposals) == 0:
+		c.proposal = l.fresh
+	case vouched && len(n.proposals) == n.moved && slices.Min(n.proposals) == slices.Max(n.proposals):
+		return choice{lineage: c.proposal, ancestors: append(slices.Clone(c.ancestors), c.lineage), final: true}
+	default:
+		c.proposal = slices.Min(n.proposals)
+	}
+	return c
+}
+
+// census counts the storage nodes by what a round has shown of them. It leaves out those that hold nothing, unless they move or serve.
+type census struct {
+	moved, stayed, unheard int
+	serving                bool
+	proposals              []uint32
+}
+
+func count(heard []peerInfo, members []meta.Node, empty []base.NodeID) (n census) {
+	for _, t := range heard {
 		switch {
 		case t.Role != meta.StorageNode:
 		case t.Moving:
-			moved = append(moved, t.Node)
+			if n.moved++; t.Proposal != 0 {
+				n.proposals = append(n.proposals, t.Proposal)
+			}
 		case t.Serving || !slices.Contains(empty, t.Node):
-			return l.id.Lineage, true
+			n.stayed, n.serving = n.stayed+1, n.serving || t.Serving
 		}
 	}
-	if len(moved) == 0 {
-		return l.id.Lineage, true
+	for _, m := range meta.StorageNode.Among(members) {
+		if !m.Lost && !slices.Contains(empty, m.ID) && !slices.ContainsFunc(heard, func(t peerInfo) bool { return t.Node == m.ID }) {
+			n.unheard++
+		}
 	}
-	if !slices.Contains(moved, l.id.Node) { // they may yet hear a node that stayed, so it waits for their number
-		return l.id.Lineage, false
-	}
-	unheard := slices.DeleteFunc(meta.StorageNode.Among(members), func(m meta.Node) bool {
-		return m.Lost || slices.Contains(moved, m.ID) || slices.Contains(empty, m.ID)
-	})
-	return l.id.Lineage + 1, len(moved) > len(unheard)
+	return n
 }
 
-// settle records what a start has found out. It writes only if there is news, so that an ordinary start needs no room on the disk.
-func (n *Node) settle(lineage uint32, members []meta.Node) error {
-	if id := n.folder.Identity(); !id.Moving && id.Lineage == lineage && slices.Equal(members, id.Members) {
+// applyTo reports whether the choice changes an identity. members are saved with a final one.
+func (c choice) applyTo(id *folder.Identity, members []meta.Node) (changed bool) {
+	changed = id.Lineage != c.lineage || id.Proposal != c.proposal || c.final && (id.Moving || !slices.Equal(members, id.Members))
+	if id.Lineage, id.Ancestors, id.Proposal = c.lineage, c.ancestors, c.proposal; c.final {
+		id.Moving, id.Members = false, members
+	}
+	return changed
+}
+
+// saveChoice writes only if there is news, so that an ordinary start needs no room on the disk.
+func (n *Node) saveChoice(c choice, members []meta.Node) error {
+	if !c.applyTo(new(n.folder.Identity()), members) {
 		return nil
 	}
-	return n.folder.Update(func(id *folder.Identity) { id.Moving, id.Lineage, id.Members = false, lineage, members })
+	return n.folder.Update(func(id *folder.Identity) { c.applyTo(id, members) })
 }
 
 // withinLineage returns the answers that a store may act on while it is no member. If it replaces
@@ -95,7 +164,7 @@ func (n *Node) settle(lineage uint32, members []meta.Node) error {
 func withinLineage(answers map[string]peerInfo, id folder.Identity, join []string) map[string]peerInfo {
 	answers = maps.Clone(answers)
 	maps.DeleteFunc(answers, func(addr string, t peerInfo) bool {
-		return t.Lineage < id.Lineage || t.Lineage > id.Lineage && !slices.Contains(join, addr)
+		return t.Lineage != id.Lineage && (!t.descendsFrom(id.Lineage) || !slices.Contains(join, addr))
 	})
 	return answers
 }

@@ -1,13 +1,14 @@
 package node
 
 import (
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 )
@@ -18,35 +19,45 @@ var (
 )
 
 func TestOnlyAMoveOfTheWholeClusterBeginsALineage(t *testing.T) {
-	moving, exporter := peerInfo{Node: 2, Moving: true}, unmovedOne
-	exporter.Node, exporter.Role = 4, meta.ExportNode
-	for name, c := range map[string]struct {
+	const name = 7
+	moving, proposing := peerInfo{Node: 2, Moving: true}, peerInfo{Node: 2, Moving: true, Proposal: name}
+	exporter, proposer := unmovedOne, movingOne
+	exporter.Node, exporter.Role, proposer.Proposal = 4, meta.ExportNode, name
+	stays, begins := choice{final: true}, choice{lineage: name, ancestors: []uint32{0}, final: true}
+	for what, c := range map[string]struct {
 		id      folder.Identity
 		fellows []peerInfo
 		empty   []base.NodeID
-		want    uint32
-		known   bool
+		want    choice
 	}{
-		"a restart":                     {unmovedOne, []peerInfo{{Node: 2}}, nil, 0, true},
-		"one move while a node is down": {movingOne, []peerInfo{{Node: 2}}, nil, 0, true},
-		"another node's move":           {unmovedOne, []peerInfo{moving}, nil, 0, true},
-		"two moves beside a third node": {movingOne, []peerInfo{moving, {Node: 3}}, nil, 0, true},
-		"a majority's move":             {movingOne, []peerInfo{moving}, nil, 1, true},
-		"only an empty node stays":      {movingOne, []peerInfo{moving, {Node: 3}}, []base.NodeID{3}, 1, true},
-		"a minority's move":             {movingOne, []peerInfo{{Node: 3}}, []base.NodeID{3}, 1, false},
-		"an export node of a move":      {exporter, []peerInfo{moving, {Node: 3, Moving: true}}, nil, 0, false},
+		"a restart":                     {unmovedOne, []peerInfo{{Node: 2}}, nil, stays},
+		"one move while a node is down": {movingOne, []peerInfo{{Node: 2}}, nil, stays},
+		"another node's move":           {unmovedOne, []peerInfo{moving}, nil, stays},
+		"another node's proposal":       {unmovedOne, []peerInfo{proposing}, nil, choice{}},
+		"a proposal that cannot win":    {unmovedOne, []peerInfo{proposing, {Node: 3}}, nil, stays},
+		"two moves beside a third node": {movingOne, []peerInfo{moving, {Node: 3}}, nil, stays},
+		"a third node after a proposal": {proposer, []peerInfo{proposing, {Node: 3}}, nil, choice{}},
+		"a majority's move":             {movingOne, []peerInfo{moving}, nil, choice{proposal: 9}},
+		"a move beside a proposal":      {movingOne, []peerInfo{proposing}, nil, choice{proposal: name}},
+		"a proposal that one lacks":     {proposer, []peerInfo{proposing, {Node: 3, Moving: true}}, nil, choice{proposal: name}},
+		"a majority's proposal":         {proposer, []peerInfo{proposing}, nil, begins},
+		"only an empty node stays":      {proposer, []peerInfo{proposing, {Node: 3}}, []base.NodeID{3}, begins},
+		"a minority's move":             {movingOne, []peerInfo{{Node: 3}}, []base.NodeID{3}, choice{}},
+		"an export node of a move":      {exporter, []peerInfo{proposing, {Node: 3, Moving: true, Proposal: name}}, nil, choice{}},
 	} {
-		if got, known := (&lineage{id: c.id}).next(c.fellows, oldPlaces, c.empty); got != c.want || known != c.known {
-			t.Errorf("%s gave %d and %t", name, got, known)
-		}
+		must.Equal(t, "the choice after "+what, lineage{id: c.id, fresh: 9}.next(c.fellows, oldPlaces, c.empty, true), c.want)
 	}
+	must.Equal(t, "the choice of a store that is not vouched for", lineage{id: proposer}.next([]peerInfo{proposing}, oldPlaces, nil, false), choice{proposal: name})
 }
 
 func TestAStoreTakesUpALaterLineageOnlyIfItBelongsThere(t *testing.T) {
 	later, withCopy, serving := at(2, "new2", 1, oldPlaces...), at(2, "new2", 1, meta.Node{ID: 1, Token: "a", Addr: "new1", Moves: 1}), at(3, "old3", 0)
 	later.Lineage, later.Running, later.Seq, withCopy.Lineage, serving.Serving = 1, true, 5, 1, true
+	later.Ancestors, withCopy.Ancestors = []uint32{0}, []uint32{0}
+	rival := at(3, "other3", 1, oldPlaces...)
+	rival.Lineage, rival.Ancestors = 2, []uint32{0}
 	copied, join := movingOne, []string{"new2"}
-	copied.Moving, copied.Lineage = false, 1
+	copied.Moving, copied.Lineage, copied.Ancestors = false, 1, []uint32{0}
 	for name, c := range map[string]struct {
 		id      folder.Identity
 		join    []string
@@ -61,61 +72,112 @@ func TestAStoreTakesUpALaterLineageOnlyIfItBelongsThere(t *testing.T) {
 		"the original serves":         {unmovedOne, join, 5, byAddr(later, serving), nil},
 		"it has run with the other":   {unmovedOne, join, 6, byAddr(later), nil},
 		"a copy meets one left there": {copied, nil, 0, byAddr(serving), nil},
+		"its --join names two copies": {unmovedOne, []string{"new2", "other3"}, 0, byAddr(later, rival), nil},
+		"a copy meets another copy":   {copied, []string{"other3"}, 0, byAddr(rival), nil},
 	} {
-		l := &lineage{id: c.id, join: c.join, witnessed: func(base.NodeID) uint64 { return c.seen }}
+		l := lineage{id: c.id, join: c.join, witnessed: func(base.NodeID) uint64 { return c.seen }}
 		kept, _ := l.sort(c.answers)
-		if got := slices.Sorted(maps.Keys(kept)); !slices.Equal(got, c.want) || (l.latest == 1) != slices.Equal(c.want, join) {
-			t.Errorf("when %s, it kept %v and took up lineage %d", name, got, l.latest)
+		latest := l.next(slices.Collect(maps.Values(kept)), oldPlaces, nil, true).lineage
+		if got := slices.Sorted(maps.Keys(kept)); !slices.Equal(got, c.want) || (latest == 1 && c.id.Lineage == 0) != slices.Equal(c.want, join) {
+			t.Errorf("when %s, it kept %v and took up lineage %d", name, got, latest)
 		}
 	}
 }
 
 func TestAReplacementStoreStaysInItsLineage(t *testing.T) {
-	answers := byAddr(peerInfo{Addr: "earlier"}, peerInfo{Addr: "own", Lineage: 1}, peerInfo{Addr: "later", Lineage: 2}, peerInfo{Addr: "named", Lineage: 2})
-	kept := withinLineage(answers, folder.Identity{Lineage: 1}, []string{"earlier", "named"})
+	answers := byAddr(peerInfo{Addr: "earlier"}, peerInfo{Addr: "own", Lineage: 1}, peerInfo{Addr: "other", Lineage: 3, Ancestors: []uint32{0}},
+		peerInfo{Addr: "later", Lineage: 2, Ancestors: []uint32{0, 1}}, peerInfo{Addr: "named", Lineage: 2, Ancestors: []uint32{0, 1}})
+	kept := withinLineage(answers, folder.Identity{Lineage: 1}, []string{"earlier", "other", "named"})
 	must.Equal(t, "the addresses", slices.Sorted(maps.Keys(kept)), []string{"named", "own"})
 }
 
-func TestTwoMovesOfOneClusterEndInDifferentLineages(t *testing.T) {
-	lineageAt := func(place string) uint32 {
-		id := movingOne
-		id.Addr = place + "1"
-		fellows := []peerInfo{{Node: 2, Addr: place + "2", Moving: true}, {Node: 3, Addr: place + "3", Moving: true}}
-		number, _ := (&lineage{id: id}).next(fellows, oldPlaces, nil)
-		return number
+// starter is a node of a simulated start.
+type starter struct {
+	id      folder.Identity
+	upAt    int // the first step at which it runs
+	toAsk   []int
+	answers map[string]peerInfo
+	running bool
+}
+
+// startTogether interleaves the questions and the choices of some starting nodes at random, and returns the lineages in which they
+// end. Every --join names them all. Each letter is a node: one that has moved, one that has stayed, or an export node.
+// In upper case, it has missed the cluster's last move.
+func startTogether(t *testing.T, random *rand.Rand, kinds string) (lineages []uint32) {
+	var nodes []*starter
+	var members []meta.Node
+	var join []string
+	for i, kind := range kinds {
+		m := meta.Node{ID: base.NodeID(i + 1), Token: fmt.Sprint(i), Addr: fmt.Sprint("old", i)}
+		if kind == 'e' || kind == 'E' {
+			m.Role = meta.ExportNode
+		}
+		id := folder.Identity{Cluster: "ours", Node: m.ID, Token: m.Token, Addr: m.Addr, Role: m.Role}
+		if kind == 'm' || kind == 'M' {
+			id.Addr, id.Moves, id.Moving = fmt.Sprint("new", i), 1, true
+		}
+		if kind >= 'a' {
+			id.Lineage, id.Ancestors = 1, []uint32{0}
+		}
+		nodes, members, join = append(nodes, &starter{id: id, upAt: random.IntN(30 * len(kinds))}), append(members, m), append(join, id.Addr)
 	}
-	known.Bug(t, "two-moves-share-lineage", func() error {
-		if number := lineageAt("copy"); number == lineageAt("new") {
-			return known.Broken("the copy and its moved original are both in lineage %d", number)
+	for step := 0; slices.ContainsFunc(nodes, func(n *starter) bool { return !n.running }); step++ {
+		if step > 100_000 {
+			t.Fatalf("the nodes %s do not all start", kinds)
 		}
-		return nil
-	})
+		switch n := nodes[random.IntN(len(nodes))]; {
+		case n.running || step < n.upAt:
+		case n.answers == nil:
+			n.toAsk, n.answers = random.Perm(len(nodes)), map[string]peerInfo{}
+		case len(n.toAsk) > 0:
+			if peer := nodes[n.toAsk[0]]; peer != n && step >= peer.upAt {
+				answer := lineage{id: peer.id}.self()
+				answer.Cluster, answer.Members = "ours", members
+				n.answers[peer.id.Addr] = answer
+			}
+			n.toAsk = n.toAsk[1:]
+		default:
+			l := lineage{id: n.id, join: join, witnessed: func(base.NodeID) uint64 { return 0 }, fresh: 2 + random.Uint32N(1<<31)}
+			kept, _ := l.sort(n.answers)
+			heard := map[base.NodeID]bool{n.id.Node: true}
+			for _, answer := range kept {
+				heard[answer.Node] = true
+			}
+			c := l.next(slices.Collect(maps.Values(kept)), members, nil, kept != nil && enoughWitnesses(members, heard, false))
+			c.applyTo(&n.id, members)
+			n.running, n.answers = c.final, nil
+		}
+	}
+	for _, n := range nodes {
+		lineages = append(lineages, n.id.Lineage)
+	}
+	return lineages
 }
 
-// Nodes 1 and 2 have moved. Node 3 has not, and starts in time for only node 2 to hear it.
+func TestTwoMovesOfOneClusterEndInDifferentLineages(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, kinds := range []string{"m", "mmm", "mmmmm"} {
+		if copied, moved := startTogether(t, random, kinds)[0], startTogether(t, random, kinds)[0]; copied == moved || copied == 1 || moved == 1 {
+			t.Errorf("a copy of %s is in lineage %d, and its moved original in %d", kinds, copied, moved)
+		}
+	}
+}
+
 func TestNodesThatMoveTogetherAgreeOnTheirLineage(t *testing.T) {
-	movingTwo := movingOne
-	movingTwo.Node = 2
-	first, settled := (&lineage{id: movingOne}).next([]peerInfo{{Node: 2, Moving: true}}, oldPlaces, nil)
-	second, _ := (&lineage{id: movingTwo}).next([]peerInfo{{Node: 1, Moving: true}, {Node: 3}}, oldPlaces, nil)
-	known.Bug(t, "readdressed-nodes-split", func() error {
-		if settled && first != second {
-			return known.Broken("node 1 is in lineage %d, and node 2 in lineage %d", first, second)
-		}
-		return nil
-	})
+	agreeOnALineage(t, "mm", "mmm", "mms", "mss", "mmse", "mmmm", "mmms", "mmss", "mmmmm", "mmmms", "mmmss", "mmsss", "mmM", "mmmmM")
 }
 
-// The node has missed one move of its cluster, and starts during the next.
 func TestAStoreTakesUpNoLineageThatItsClusterIsLeaving(t *testing.T) {
-	leaving := at(2, "new2", 2, oldPlaces...)
-	leaving.Lineage, leaving.Moving = 1, true
-	l := &lineage{id: unmovedOne, join: []string{"new2"}, witnessed: func(base.NodeID) uint64 { return 0 }}
-	l.sort(byAddr(leaving))
-	known.Bug(t, "export-node-takes-passing-lineage", func() error {
-		if number, settled := l.next([]peerInfo{leaving}, oldPlaces, nil); settled && number == leaving.Lineage {
-			return known.Broken("it settles in lineage %d", number)
+	agreeOnALineage(t, "mE", "mmmE", "mmsE", "mmS")
+}
+
+func agreeOnALineage(t *testing.T, clusters ...string) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, kinds := range clusters {
+		for range 1000 {
+			if got := startTogether(t, random, kinds); slices.Min(got) != slices.Max(got) {
+				t.Fatalf("the nodes %s ended in the lineages %v", kinds, got)
+			}
 		}
-		return nil
-	})
+	}
 }

@@ -37,10 +37,14 @@ type peerInfo struct {
 	Role     meta.NodeRole
 	Addr     string // that it advertises
 	Moves    uint32
-	Moving   bool // it has a new address, and has not been vouched for there
-	Lineage  uint32
+	Moving   bool        // it has a new address, and has not been vouched for there
 	Occupant base.NodeID // the member to which it is connected at the asker's address, if any
 	Callers  []string    // where members that have moved have asked from, if the asker has moved too
+
+	// These are as in its identity.
+	Lineage   uint32
+	Ancestors []uint32
+	Proposal  uint32
 
 	// These let the asker check what it has seen of this node's log.
 	Seq     uint64

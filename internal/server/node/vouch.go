@@ -42,7 +42,7 @@ func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 			Token: id.Token, Cluster: id.Cluster, Node: id.Node, Members: id.Members, Role: n.folder.Role(), Addr: n.Addr, Moves: id.Moves,
 			Serving: stale == nil, Seen: log.Witnessed(asker.Node), Callers: n.callers.note(asker, id.Cluster),
 			Seq: log.Seq(), Gaps: id.Gaps, Running: n.member.Load() != nil, Empty: id.Empty,
-			Moving: id.Moving, Lineage: id.Lineage, Occupant: n.transport.Occupant(asker.Addr),
+			Moving: id.Moving, Lineage: id.Lineage, Ancestors: id.Ancestors, Proposal: id.Proposal, Occupant: n.transport.Occupant(asker.Addr),
 		}
 		reply(statemachine.Encode(nil, &t), nil)
 	}()
@@ -83,8 +83,8 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		return fmt.Errorf("%w: its log had reached %d, and it ends at %d", replica.ErrWentBack, id.Reached, seq)
 	}
 	s := &search{cluster: id.Cluster, self: n.self(), members: slices.Clone(id.Members)}
-	line := &lineage{id: id, join: n.Join, witnessed: n.log.Load().Witnessed}
 	for round := 1; ; round++ {
+		line := lineage{id: n.folder.Identity(), join: n.Join, witnessed: n.log.Load().Witnessed, fresh: newLineageName()}
 		heard, serving, empty := map[base.NodeID]bool{id.Node: true}, false, slices.Clone(id.Empty)
 		answers := n.askPeers(ctx, n.addresses(meta.StorageNode.Among(s.members), s.leads()...))
 		related, apart := line.sort(answers)
@@ -120,12 +120,12 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		needsAll := isCopy && !n.folder.CopyIsTrusted()
 		mayMix := needsAll && hasMoved(id) && len(silent) > 0
 		holder := s.addressHolder(fellows)
-		number, known := line.next(fellows, s.members, empty)
-		settled = settled && known && related != nil && holder == 0
-		if settled && (serving || enoughWitnesses(witnesses, heard, needsAll) && !mayMix) {
-			if err := n.settle(number, s.members); err != nil {
-				return err
-			}
+		vouched := settled && related != nil && holder == 0 && (serving || enoughWitnesses(witnesses, heard, needsAll) && !mayMix)
+		choice := line.next(fellows, s.members, empty, vouched)
+		if err := n.saveChoice(choice, s.members); err != nil {
+			return err
+		}
+		if choice.final {
 			if isCopy {
 				return n.folder.AcceptCopy()
 			}
