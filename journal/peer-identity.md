@@ -37,9 +37,9 @@ one restart of an original is enough. It [lost acknowledged writes](bug-export-n
 
 ## Lineages
 
-When every storage node that vouches for a start has just changed its address, and they are a majority, each adds one to its *lineage*. Members that were down with no replica do not count.
-The handshake refuses another lineage, and a starting node ignores its answers. A node takes up a later lineage only at its own start: if it has just moved itself, or its `--join` names the peer.
-It does not if that peer has a copy of it, if the original serves, or if it has seen a run of the original that the copy lacks.
+When every storage node that vouches for a start has just changed its address, and they are a majority, they begin a new *lineage*, which has a random name and a list of its ancestors. Members that were down with no replica do not count.
+The handshake refuses another lineage, and a starting node ignores its answers. A node takes up a descendant of its lineage only at its own start: if it has just moved itself, or its `--join` names the peer.
+It does not if that peer has a copy of it, if the original serves, if two copies claim it, or if it has seen a run of the original that the copy lacks.
 
 | Option | Against |
 |---|---|
@@ -47,12 +47,14 @@ It does not if that peer has a copy of it, if the original serves, or if it has 
 | Follow a move only once the catalog has it | With one of three nodes down, the catalog cannot change until the moved node is admitted. |
 | A random lineage, committed by the meta group | The group needs connections first, so the lineage would change under running nodes. |
 | A running node takes up the lineage of a peer that it knows at the same address | Of two export nodes that were left behind, one that was brought along would pull the other after it. |
-| **A count, which each moved node works out alone** | Two copies of one original have the same count. |
+| A count, which each moved node works out alone | Two copies of one original have the same count. It was the first design, and [lost writes](bug-two-moves-share-lineage.md). |
+| A name that the moved node with the lowest id chooses | Nodes start at different times, so two can each take themselves for the lowest. |
+| **A random name, which the moved nodes propose and copy until all show the same** | A move takes two more rounds of questions. |
 
 ## What cannot be told apart
 
 - If a storage node with replicas stays in place and vouches for the copies, they are single moves within one lineage. Their originals must stay stopped.
-- Two copies of one original share a lineage. They meet only through a member that kept its address and was brought into one of them, which [can lose writes](bug-two-moves-share-lineage.md).
-- If two nodes move at once while the third is just starting, the two may begin a lineage without it. It then needs a restart with their addresses in `--join`. [One of the two](bug-readdressed-nodes-split.md) can be left out likewise.
+- If two nodes move at once while the third is down or cut off, the two begin a lineage without it. It then needs a start with their addresses in `--join`.
+- If a moved node dies in the second in which it begins a lineage, and an unmoved node starts before any other has heard of that, the rest stay in the old lineage. The dead node may as well be a copy, so it stays apart, and is replaced like any lost node.
 - A copy and its original that never meet are two clusters with one id. Each is sound, and neither may be given the other's nodes.
 - A clone that keeps its original's address is caught only by the marks of its log.
