@@ -6,10 +6,12 @@
 
 **Cause.** That check ignores case, so as to catch [joined files](bug-joined-files-swapped-columns.md), and knew nothing of exports.
 
-**Fix.** Such a row loads if the file starts with exactly the export's header and all of its keys ascend, as an export's do. Otherwise the load stops as before.
+**Fix.** When a line looks like no data, `load` asks whether the file is an export. It is if `pull`'s head gives the length of its text, or if the cluster lists an export with its length and checksum. Every line is then a row.
 
-**What is left.** A row that has the very names of the columns, or any spelling of them in another order, still stops the load, and the message names `--verbatim`. Two small joined files can have ascending keys by chance, so both readings fit. A pipe stops too, since its later keys are not known yet. NDJSON, which the backup recipe uses, has no header.
+**A wrong guess.** The first fix took any file for an export if it had the export's header and its keys ascended. Two small joined files can have both by chance, and their second header became a row.
+
+**What is left.** A plain CSV export in a pipe, or one that the cluster does not list for the key, has the very bytes of two joined files. Both readings fit, so the load stops and names `--verbatim`. NDJSON, which the backup recipe uses, has no header.
 
 **Test.** `load.TestAnExportWithARowLikeItsHeaderLoadsBack`.
 
-**Cost.** None.
+**Cost.** Such a file is read twice more.

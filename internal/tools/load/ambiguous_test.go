@@ -71,18 +71,52 @@ func TestASecondHeaderIsNoRowInAnyOrderOrSpelling(t *testing.T) {
 	wantRefusal(t, people(), first+"email,last,first\nzoe@example.test,Jones,Zoe\n", Options{}, "line 3", "header")
 	wantRefusal(t, people(), "email,first,last\n007@example.test,Ann,Smith\nEmail,Last,First\nzoe@example.test,Jones,Zoe\n", Options{}, "line 3", "header")
 	wantRefusal(t, newCluster("*name string", "2026 int64", "2027 int64"), "name,2026,2027\nz,1,2\nname,2027,2026\ny,3,4\n", Options{}, "line 3", "header")
-	const ordinary = first + "email,Em,Ail\nfirst@example.test,first,last\n"
+	const ordinary = first + "first@example.test,first,last\nzoe,First,Smith\nzora,Zora,Last\n"
 	wantTable(t, people(), ordinary, Options{}, ordinary)
+}
+
+func TestASecondHeaderWithOtherNamesIsNoRow(t *testing.T) {
+	const first, below = "email,first,last\nAnn@example.test,Ann,Smith\n", "\nzoe@example.test,Jones,Zoe\n"
+	people := func() *fakeCluster { return newCluster("*email string", "first string", "last string") }
+	for _, header := range []string{
+		"email,surname,forename", "mail,last,first", "contact,last,given name", "surname,forename,E-Mail",
+		"Email Address,Last Name,First Name", "\ufeffKontakt,Nachname,Vorname",
+	} {
+		for _, opts := range []Options{{}, {Verbatim: true}} {
+			c := people()
+			_, err := Load(t.Context(), c, "t", pipe(t, first+header+below), opts)
+			if opts.Verbatim {
+				must.Do(err)
+				must.Equal(t, "rows with --verbatim", len(c.rows), 3)
+			} else {
+				wantError(t, err, "line 3", "joined to this one", "--verbatim")
+				must.Equal(t, "the rows of a pipe", c.export(base.CSV), first)
+			}
+		}
+		wantRefusal(t, people(), first+header+below, Options{}, "line 3", "joined to this one", "--verbatim")
+		wantRefusal(t, new(fakeCluster), first+header+below, Options{CreateKey: []string{"email"}}, "line 3", "joined to this one")
+	}
+	wantRefusal(t, new(fakeCluster), "id,age,zip\nann,30,1000\nwho,postcode,years\nbob,2000,40\n", byID, "line 3", `"postcode" and "years"`, "--verbatim")
+
+	const contacts = "id,kind,email\nbob,email,bob@example.test\nc17,email,none\ncy,email,\n"
+	wantTable(t, newCluster("*id string", "kind string", "email string?"), contacts, Options{}, contacts)
+	const settings = "name,value\ncolour,red\nname,Ann\n"
+	wantTable(t, newCluster("*name string", "value string"), settings, Options{}, settings)
+	const unknown = "id,age,zip\nann,30,1000\nbob,none,none\ncy,40,2000\n"
+	wantTable(t, new(fakeCluster), unknown, byID, unknown)
 }
 
 func TestAnExportWithARowLikeItsHeaderLoadsBack(t *testing.T) {
 	labels := func() *fakeCluster { return newCluster("*key string", "value string") }
-	const export = "key,value\nKEY,VALUE\nKey,Value\na,b\n"
-	wantTable(t, labels(), export, Options{}, export)
-	// The very names fit joined files as well, so the user has to say which it is.
-	const both = "key,value\na,b\nkey,value\nz,y\n"
-	wantRefusal(t, labels(), both, Options{}, "line 3", "--verbatim")
-	wantTable(t, labels(), both, Options{Verbatim: true}, both)
+	for _, export := range []string{"key,value\nA,1\nKey,Value\nx,B\n", "key,value\na,b\nkey,value\nz,y\n", "key,value\na,b\nvalue,key\n"} {
+		wantTable(t, labels().listing("original", export), export, Options{}, export)
+		wantTable(t, labels(), backupOf("original", export), Options{}, export)
+		// The same text fits joined files as well, so the user has to say which it is.
+		wantRefusal(t, labels().listing("original", strings.ToUpper(export)), export, Options{}, "line 3", "header", "--verbatim")
+		wantTable(t, labels(), export, Options{Verbatim: true}, export)
+	}
+	joined := backupOf("a", "key,value\na,b\n") + backupOf("b", "value,key\ny,z\n")
+	wantRefusal(t, labels(), joined, Options{}, "line 3", "header", "--verbatim")
 }
 
 func TestAColumnIsReadWithOneDecimalMark(t *testing.T) {

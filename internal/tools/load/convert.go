@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 	"unicode/utf8"
 
@@ -16,8 +17,6 @@ import (
 type row struct {
 	key  []byte // encoded
 	json []byte
-	// likeHeader says that the row is one only if the input is an export.
-	likeHeader bool
 }
 
 // block is the rows of a chunk.
@@ -25,6 +24,9 @@ type block struct {
 	extent
 	text chunk
 	rows []row
+	// For the rows of a reading that looks for totals, records has their text, and amounts their values in its summed columns.
+	records [][]byte
+	amounts []float64
 }
 
 var (
@@ -57,12 +59,17 @@ func (r *reading) convert(text chunk) (block, error) {
 			arena = make([]byte, 0, max(chunkBytes/4, 4*len(record)))
 		}
 		arena = r.table.AppendKey(arena[len(arena):], c.row)
-		next := row{key: arena, json: record, likeHeader: c.likeHeader}
+		next := row{key: arena, json: record}
 		if !asItIs {
 			arena = r.table.AppendObject(arena[len(arena):], c.row)
 			next.json = arena
 		}
-		b.rows = append(b.rows, next)
+		if b.rows = append(b.rows, next); len(r.summed) > 0 {
+			b.records = append(b.records, record)
+			for _, column := range r.summed {
+				b.amounts = append(b.amounts, c.amounts[column])
+			}
+		}
 		return nil
 	})
 	return b, err
@@ -86,11 +93,11 @@ func (r *reading) blame(text chunk, i int, err error) error {
 // the two agree wherever both succeed.
 type converter struct {
 	*reading
-	splitter   *splitter
-	builder    *schema.Builder
-	row        schema.Row
-	likeHeader bool // of that row
-	scratch    []byte
+	splitter *splitter
+	builder  *schema.Builder
+	row      schema.Row
+	amounts  []float64 // of that row, by column
+	scratch  []byte
 
 	exactJSON bool
 	exact     []bool   // by column
@@ -105,6 +112,7 @@ func (r *reading) newConverter() *converter {
 		splitter:  r.layout.newSplitter(r.opts),
 		builder:   r.table.NewBuilder(),
 		exactJSON: r.layout.csv == nil,
+		amounts:   make([]float64, len(r.def.Columns)),
 	}
 	for i, column := range r.def.Columns {
 		inDoubt := r.conventions[i].doubtPoint && (column.Type == schema.Decimal || column.Type == schema.Float64)
@@ -116,7 +124,7 @@ func (r *reading) newConverter() *converter {
 
 // parse sets c.row, and reports whether the server would take the record as it is.
 func (c *converter) parse(record []byte) (asItIs bool, err error) {
-	if c.likeHeader = false; c.exactJSON {
+	if c.exactJSON {
 		if c.row, err = c.table.ParseRow(c.row[:0], record); err == nil {
 			return true, c.table.CheckWritable(c.row)
 		}
@@ -127,6 +135,7 @@ func (c *converter) parse(record []byte) (asItIs bool, err error) {
 		return false, err
 	}
 	c.builder.Reset()
+	clear(c.amounts)
 	for i, f := range fields {
 		if column := c.find(i, f.name); column != noColumn {
 			err = c.set(column, f)
@@ -168,17 +177,26 @@ func (c *converter) set(i int, f field) error {
 		}
 		return c.builder.SetNull(i)
 	case c.exact[i] && c.builder.Set(i, f.text) == nil:
+		c.noteAmount(i, f.text)
 		return nil
 	}
 	c.exact[i] = false
 	text, err := c.normalize(column.Type, c.conventions[i].of(f), f)
 	if err == nil {
+		c.noteAmount(i, text)
 		return c.builder.Set(i, text)
 	}
 	if column.Nullable && f.form == csvText && slices.Contains(nullSpellings, string(f.text)) {
 		err = fmt.Errorf("%w (if it means null, pass --null '%s')", err, f.text)
 	}
 	return valueError(column, f, err)
+}
+
+// noteAmount takes a value as an export would write it.
+func (c *converter) noteAmount(i int, text []byte) {
+	if len(c.summed) > 0 && isNumber(c.def.Columns[i].Type) {
+		c.amounts[i], _ = strconv.ParseFloat(string(text), 64) // the builder judges the text
+	}
 }
 
 func (c *converter) setString(i int, f field) error {

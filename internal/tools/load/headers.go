@@ -5,12 +5,19 @@ package load
 
 import (
 	"bytes"
-	"iter"
 	"slices"
+	"strings"
+	"unicode"
 	"unicode/utf8"
 )
 
-var errSecondHeader = strayError("it repeats the header, or is the header of a file that was joined to this one")
+// longestName bounds the text that is compared with the columns' names.
+const longestName = 1 << 10
+
+var (
+	errSecondHeader = strayError("it repeats the header, or is the header of a file that was joined to this one")
+	errOtherHeader  = strayError("it may be the header of a file that was joined to this one, with other names for the columns")
+)
 
 // initials is a quick test that text cannot be one of some names, however it is spelt.
 type initials [256]bool
@@ -37,7 +44,6 @@ func (r *reading) namesMost(texts [][]byte) bool {
 
 // resemblesHeader reports whether the fields of a record could be a header of the table.
 func (c *converter) resemblesHeader(fields []field) bool {
-	const longestName = 1 << 10
 	mayNameKey := func(f field) bool { return len(f.text) > 0 && len(f.text) < longestName && c.initials[f.text[0]] }
 	if c.layout.headerLine == nil || !slices.ContainsFunc(fields, mayNameKey) {
 		return false
@@ -52,41 +58,45 @@ func (c *converter) resemblesHeader(fields []field) bool {
 	return c.namesMost(texts)
 }
 
-// refuseHeader refuses a record that resembles a header. But an export must load back, so if the input may be one,
-// and the record has neither the very names of the columns nor another order of them, it leaves that to [reading.refuseHeadersOutOfOrder].
-func (c *converter) refuseHeader(fields []field) error {
-	exact := !slices.ContainsFunc(fields, func(f field) bool { return !c.names.has(bytes.TrimPrefix(f.text, []byte(byteOrderMark))) })
-	reordered := slices.ContainsFunc(fields, func(f field) bool {
+// resemblesOtherHeader reports whether a record could be a header in which columns have been renamed. Such a record has nothing
+// but words, and one of them is a column's name, or most are akin to one, or it starts with a byte-order mark as a file does.
+// A name in its own place counts only if it is the key's and the other fields could be swapped, since Last is also a surname, and name,Ann a setting.
+func (c *converter) resemblesOtherHeader(fields []field) bool {
+	notName := func(f field) bool {
+		return !isWords(bytes.TrimPrefix(f.text, []byte(byteOrderMark))) && !c.names.has(f.text)
+	}
+	if c.layout.headerLine == nil || len(fields) < 2 || slices.ContainsFunc(fields, notName) {
+		return false
+	}
+	for i, f := range fields {
 		named := c.names.find(f.text)
-		return named != noColumn && named != c.names.find(f.name)
-	})
-	if exact || reordered || !c.mayBeExport {
-		return errSecondHeader
-	}
-	c.likeHeader = true
-	return nil
-}
-
-// refuseHeadersOutOfOrder fails at a row that resembles a header, once the order of the keys shows that the input is no export.
-func (r *reading) refuseHeadersOutOfOrder(blocks iter.Seq2[block, error]) iter.Seq2[block, error] {
-	if !r.mayBeExport {
-		return blocks
-	}
-	return func(yield func(block, error) bool) {
-		var order keyOrder
-		var suspect error
-		for b, err := range blocks {
-			for i, row := range b.rows {
-				if order.add(row.key); row.likeHeader && suspect == nil {
-					suspect = r.blame(b.text, i, errSecondHeader)
-				}
-			}
-			if suspect != nil && (order.broken || err != nil) {
-				err = suspect
-			}
-			if !yield(b, err) || err != nil {
-				return
-			}
+		if named != noColumn && (named != c.find(i, f.name) || c.textKey[named] && len(fields) > 2) {
+			return true
 		}
 	}
+	return bytes.HasPrefix(fields[0].text, []byte(byteOrderMark)) || 2*c.names.countAkin(fields) > len(fields)
+}
+
+// isWords reports whether text has letters, and nothing else that a heading is unlikely to have.
+func isWords(text []byte) bool {
+	other := func(r rune) bool {
+		return !unicode.IsLetter(r) && !unicode.IsMark(r) && !strings.ContainsRune(" _-./()#\r\n", r)
+	}
+	return len(text) < longestName && !bytes.ContainsFunc(text, other) && bytes.ContainsFunc(text, unicode.IsLetter)
+}
+
+// countAkin returns for how many columns there is a field that starts or ends with the name, or with which the name does, as in last and Last Name.
+func (n *names) countAkin(fields []field) int {
+	const shortest = 3
+	within := func(part, whole string) bool {
+		return len(part) >= shortest && (strings.HasPrefix(whole, part) || strings.HasSuffix(whole, part))
+	}
+	left := slices.Clone(n.foldedList)
+	for _, f := range fields {
+		text := fold(string(f.text))
+		if i := slices.IndexFunc(left, func(name string) bool { return within(name, text) || within(text, name) }); i >= 0 {
+			left = slices.Delete(left, i, i+1)
+		}
+	}
+	return len(n.list) - len(left)
 }

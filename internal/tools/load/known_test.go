@@ -19,20 +19,17 @@ func storesNo(t *testing.T, line string, c *fakeCluster, text string, opts Optio
 	return nil
 }
 
-func TestNoLineOfTotalsBecomesARow(t *testing.T) {
-	const rows, sum = "id,amount\nann,10\nbob,25\ncy,7\n", "Oslo,42"
+// Nothing in these files tells the line from a row.
+func TestASmallSubtotalWithoutALabelIsNoRow(t *testing.T) {
 	known.Bug(t, "total-becomes-row", func() error {
-		return storesNo(t, sum, new(fakeCluster), rows+sum+"\ndan,5\neve,9\n", byID)
-	})
-	known.Bug(t, "total-becomes-row", func() error {
-		return storesNo(t, "All,42", newCluster("*id string", "amount int64"), rows+"All,42\n", Options{})
+		return storesNo(t, "Oslo,35", new(fakeCluster), "id,amount\nann,10\nbob,25\nOslo,35\ndan,5\n", byID)
 	})
 }
 
-func TestJoinedFilesWhoseKeysAscendAreNotTakenForAnExport(t *testing.T) {
-	const first, second = "key,value\nA,1\n", "Key,Value\nx,B\n"
+func TestASecondHeaderThatSharesNoNameIsNoRow(t *testing.T) {
+	const header = "login,surname,forename"
 	known.Bug(t, "joined-files-swapped-columns", func() error {
-		return storesNo(t, "Key,Value", newCluster("*key string", "value string"), first+second, Options{})
+		return storesNo(t, header, newCluster("*user string", "first string", "last string"), "user,first,last\nann,Ann,Smith\n"+header+"\nbob,Jones,Bob\n", Options{})
 	})
 }
 

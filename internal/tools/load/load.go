@@ -180,7 +180,7 @@ func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 
 	var found keyIndex
 	if j.input.file != nil || j.opts.DryRun {
-		if err := j.check(ctx, &found); err != nil || j.opts.DryRun {
+		if err := j.checkUnlessExport(ctx, &found); err != nil || j.opts.DryRun {
 			return err
 		}
 	}
@@ -218,10 +218,28 @@ func (j *job) blocks(ctx context.Context) iter.Seq2[block, error] {
 
 // firstPass is [job.blocks] with the checks that compare rows with each other.
 func (j *job) firstPass(ctx context.Context) iter.Seq2[block, error] {
+	blocks := j.blocks(ctx)
 	if j.opts.creating() && !j.opts.KeepLast {
-		return j.unique(ctx)
+		blocks = j.unique(ctx)
 	}
-	return j.reading.refuseHeadersOutOfOrder(j.blocks(ctx))
+	return j.reading.refuseTotals(blocks, j.input.file == nil)
+}
+
+// checkUnlessExport is [job.check], but takes every line for a row if the input is known to be an export, which holds nothing else.
+func (j *job) checkUnlessExport(ctx context.Context, found *keyIndex) error {
+	suspicion := j.check(ctx, found)
+	if !errors.Is(suspicion, errStray) || j.opts.creating() {
+		return suspicion
+	}
+	isExport, err := j.isExport(ctx)
+	if !isExport {
+		return cmp.Or(err, suspicion)
+	}
+	j.opts.Verbatim, *found = true, keyIndex{}
+	if j.reading, _, err = newReading(j.input, j.reading.def, j.opts); err != nil {
+		return err
+	}
+	return j.check(ctx, found)
 }
 
 func (j *job) check(ctx context.Context, found *keyIndex) error {

@@ -15,15 +15,38 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/zstdfile"
 )
 
-// namedTable returns the table of which the input says that it is a copy, or "".
-func (in *input) namedTable() string {
+// fileHead returns what the input says of itself, which is nothing unless it is a .zst file from pull.
+func (in *input) fileHead() zstdfile.Head {
 	if in.file == nil {
-		return ""
+		return zstdfile.Head{}
 	}
 	start := make([]byte, zstdfile.MaxHeadBytes)
 	n, _ := in.file.ReadAt(start, 0) // these bytes have been read before
 	head, _ := zstdfile.ParseHead(start[:n])
-	return head.Table
+	return head
+}
+
+// isExport reports whether the input is known to be one export, with nothing joined to it.
+func (j *job) isExport(ctx context.Context) (bool, error) {
+	if head := j.input.fileHead(); head.Table != "" {
+		size, err := j.input.measure(ctx)
+		return err == nil && size.Bytes == head.TextBytes, err
+	}
+	return j.isListed(ctx, func(client.Export) bool { return true })
+}
+
+// measure reads all of a file's text.
+func (in *input) measure(ctx context.Context) (size base.Size, _ error) {
+	var sum schema.Summer
+	text, err := in.reread()
+	if err == nil {
+		size.Bytes, err = io.Copy(&sum, base.ContextReader(ctx, text))
+	}
+	if err != nil {
+		return size, readError(err)
+	}
+	size.Checksum = sum.Sum64()
+	return size, nil
 }
 
 // isListed reports whether the input is a file with the text of one of the wanted exports that the cluster lists.
@@ -41,17 +64,8 @@ func (j *job) isListed(ctx context.Context, wanted func(client.Export) bool) (bo
 	if listed = slices.DeleteFunc(listed, func(e client.Export) bool { return e.Rows == 0 || !wanted(e) }); len(listed) == 0 {
 		return false, nil
 	}
-	var sum schema.Summer
-	var length int64
-	text, err := j.input.reread()
-	if err == nil {
-		length, err = io.Copy(&sum, base.ContextReader(ctx, text))
-	}
-	if err != nil {
-		return false, readError(err)
-	}
-	return slices.ContainsFunc(listed, func(e client.Export) bool {
-		checksum, err := client.ParseChecksum(e.Checksum)
-		return err == nil && e.Bytes == length && checksum == sum.Sum64()
-	}), nil
+	size, err := j.input.measure(ctx)
+	return err == nil && slices.ContainsFunc(listed, func(e client.Export) bool {
+		return e.Bytes == size.Bytes && e.Checksum == client.FormatChecksum(size.Checksum)
+	}), err
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -21,9 +20,9 @@ type reading struct {
 	opts        Options
 	// quotesAll says that the file quotes every field, so that "" may be its only way to write null, and no option says whether it is.
 	quotesAll bool
-	// mayBeExport says that the input is a file that starts just as the table's CSV export does.
-	mayBeExport bool
-	initials    initials
+	// summed lists the columns in which a line of totals could have a sum. It is empty if no such line is looked for.
+	summed   []int
+	initials initials
 }
 
 // newReading fits the input to a table. The notes tell of what is left out or assumed.
@@ -52,7 +51,7 @@ func newReading(in *input, def schema.Definition, opts Options) (_ *reading, not
 		notes = append(notes, fmt.Sprintf("skipped the text above the header on line %d", r.layout.headerAt.line))
 	}
 	r.quotesAll = !opts.KeepEmpty && opts.Null == "" && r.layout.quotesAll(in)
-	r.mayBeExport = in.file != nil && !opts.creating() && bytes.HasPrefix(in.head, r.table.Header(base.CSV))
+	r.summed = summedColumns(r.def, opts)
 	r.initials = initialsOf(r.def.PrimaryKey)
 	return r, notes, r.checkTitle(in)
 }
@@ -105,6 +104,9 @@ func (r *reading) checkTitle(in *input) error {
 			padded = slices.Concat(record, bytes.Repeat([]byte{l.csv.Delimiter}, len(l.header)-len(fields)))
 		}
 		_, err := c.parse(padded)
+		if errors.Is(err, errOtherHeader) { // a suspicion is no reason to pass over a row
+			err = nil
+		}
 		if err == nil {
 			rows++
 		}

@@ -33,7 +33,7 @@ func (j *job) checkRestore(ctx context.Context) (hasRows bool, err error) {
 		return false, nil
 	}
 	table := j.reading.def.Name
-	if j.input.namedTable() != table {
+	if j.input.fileHead().Table != table {
 		isBackup, err := j.isListed(ctx, func(e client.Export) bool { return e.Table == table && e.Rows == j.report.Checked })
 		if !isBackup {
 			return false, err

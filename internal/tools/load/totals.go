@@ -26,6 +26,10 @@ type series struct {
 func (s *series) add(n numeral) {
 	var buf [64]byte
 	value, _ := strconv.ParseFloat(string(n.appendFloat(buf[:0])), 64) // one that is out of range is infinite
+	s.addValue(value)
+}
+
+func (s *series) addValue(value float64) {
 	if value != 0 {
 		s.merge(series{value, math.Abs(value), 1, value, value})
 	}
@@ -68,10 +72,14 @@ func (ps *profiles) refuseTotal(key []string) error {
 		for _, n := range []*numbers{&p.point, &p.comma} {
 			for i, at := range []spot{p.lastAt, p.firstAt} {
 				if value := []float64{n.last, n.first}[i]; !n.ruledOut && n.totals(value, n.scale) && (n.terms > leastTerms || totalWord.Match(at.record)) {
-					return &LineError{at.line, strayError(fmt.Sprintf("%s has the sum of the other values of column %q", schema.Excerpt(at.record), p.name))}
+					return &LineError{at.line, totalError(at.record, "other values of", p.name)}
 				}
 			}
 		}
 	}
 	return nil
+}
+
+func totalError(record []byte, values, column string) error {
+	return strayError(fmt.Sprintf("%s has the sum of the %s column %q", schema.Excerpt(record), values, column))
 }

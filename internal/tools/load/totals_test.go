@@ -1,0 +1,83 @@
+package load
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func newAmounts() *fakeCluster { return newCluster("*id string", "amount decimal") }
+
+func TestNoLineOfTotalsBecomesARow(t *testing.T) {
+	const rows = "id,amount\nann,10\nbob,25\ncy,7\n"
+	wantRefusal(t, new(fakeCluster), rows+"Oslo,42\ndan,5\neve,9\n", byID, `line 5: this line may not be data, since "Oslo,42" has the sum of the values above it in column "amount"`, "--verbatim")
+	wantRefusal(t, newCluster("*id string", "amount int64"), rows+"All,42\n", Options{}, "line 5", "has the sum", "--verbatim")
+	for text, line := range map[string]string{
+		rows + "total,42\n": "line 5",
+		"id,amount\nann,10\nbob,25\nOslo total,35\ncy,7\n":              "line 4",
+		"id;amount\na;1.000,25\nb;300,10\nc;7,00\nOslo;1.307,35\nd;1\n": "line 5",
+		"id,amount\na,100.25\nb,-30.10\nc,7\nNet,77.15\n":               "line 5",
+		"id,amount\nEurope,137.35\na,100.25\nb,30.10\nc,7\n":            "line 2",
+	} {
+		wantRefusal(t, newAmounts(), text, Options{}, line+": this line may not be data", "has the sum", "--verbatim")
+		c := newAmounts()
+		must.Get(Load(t.Context(), c, "t", file(t, text), Options{Verbatim: true}))
+		must.Equal(t, "rows with --verbatim", len(c.rows), strings.Count(text, "\n")-1)
+	}
+}
+
+func TestATotalIsFoundAcrossChunks(t *testing.T) {
+	var text strings.Builder
+	text.WriteString("id,amount\n")
+	rows := 0
+	for ; text.Len() < 3*chunkBytes; rows++ {
+		fmt.Fprintf(&text, "account %040d,1.01\n", rows)
+	}
+	fmt.Fprintf(&text, "Oslo,%d.%02d\nzoe,1\n", rows*101/100, rows*101%100)
+	wantRefusal(t, newAmounts(), text.String(), Options{}, fmt.Sprintf("line %d: this line may not be data", rows+2))
+}
+
+func TestAPipeSaysWhetherItsTotalWasLoaded(t *testing.T) {
+	const rows = "ann,10.00\nbob,25.00\n"
+	c := newAmounts()
+	_, err := Load(t.Context(), c, "t", pipe(t, "id,amount\n"+rows+"Total,35\ncy,1\n"), Options{})
+	wantError(t, err, "line 4", "has the sum", "Every row before line 4 was loaded (2 in all)")
+	must.Equal(t, "the table", c.export(base.CSV), "id,amount\n"+rows)
+
+	_, err = Load(t.Context(), newAmounts(), "t", pipe(t, "id,amount\nTotal,35\n"+rows), Options{})
+	wantError(t, err, "line 2", "the table has this line as a row", "3 rows were loaded")
+}
+
+func TestAnExportWithATotalLoadsBack(t *testing.T) {
+	const export = "id,amount\nann,10.00\nbob,25.00\ntotal,35.00\n"
+	wantTable(t, newAmounts().listing("original", export), export, Options{}, export)
+	wantTable(t, newAmounts(), backupOf("original", export), Options{}, export)
+	wantTable(t, newAmounts(), `{"id":"ann","amount":10}`+"\n"+`{"id":"bob","amount":25}`+"\n"+`{"id":"total","amount":35}`, Options{}, export)
+}
+
+func TestRowsThatAddUpByChanceLoad(t *testing.T) {
+	for _, rows := range []string{
+		"a,5.00\nb,10.00\nc,15.00\nd,30.00\ne,60.00\nf,70.00\n",
+		"a,1234.56\nb,-1234.56\nc,777.77\nd,777.77\ne,-1555.54\n",
+		"summer a,1.00\nsummer b,2.00\nsummer c,3.00\nsummer d,4.00\n",
+	} {
+		wantTable(t, newAmounts(), "id,amount\n"+rows, Options{}, "id,amount\n"+rows)
+		wantTable(t, new(fakeCluster), "id,amount\n"+rows, byID, "id,amount\n"+rows)
+	}
+	rng := rand.New(rand.NewPCG(1, 1))
+	for range 500 {
+		text, most := "id,a,b\n", pick(rng, 3, 10, 100, 10_000)
+		least := pick(rng, 0, -most)
+		for id := range 4 + rng.IntN(30) {
+			text += fmt.Sprintf("k%02d,%d,%d\n", id, least+rng.IntN(most-least), least+rng.IntN(most-least))
+		}
+		c := newCluster("*id string", "a int64", "b int64")
+		if _, err := Load(t.Context(), c, "t", pipe(t, text), Options{}); err != nil || c.export(base.CSV) != text {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
