@@ -18,6 +18,6 @@ So the charge stays until the connection has ended, and no more headers are pars
 **Test.** `listener.TestHeadersWaitUntilEvictedOnesHaveGone`, `listener.TestEachHeaderCountsUntilItHasShownAKey`, `listener.TestAHeaderOfTooManyLinesIsRefused`, `transport.TestFewSilentConnectionsAreKeptFromTheHTTPServer`,
 `admission.TestABodyLosesItsRoomOnlyIfItLagsWhileAnotherWaits` and `api.TestStalledUploadsGiveWay`.
 
-**What is left.** The start of a header that is pipelined behind an authorised request is read with that request, and is not counted.
+**What is left.** The start of a header that is pipelined behind an authorised request's body is read with that body, and is not counted.
 
 **Cost.** Each plain request takes the lock of the node's connections three more times. Streams do not. A flood of silent connections slows accepting to about 1,300 a second. Bodies may take 32 MiB more on a large node.

@@ -77,7 +77,7 @@ func takeSniffSlot(patient, hurried chan struct{}) (chan struct{}, time.Duration
 // route tells by a connection's first byte whether it is a peer's or a user's.
 func (t *Transport) route(raw net.Conn, first []byte, users *handoff) {
 	if len(first) == 0 || first[0] != magic[0] {
-		users.give(&sniffedConn{Conn: rawconn.Wrap(raw), unread: first})
+		users.give(&sniffedConn{Conn: rawconn.Wrap(raw), unread: first, meter: io.Reader.Read})
 	} else {
 		t.acceptPeer(raw, first)
 	}
@@ -169,24 +169,20 @@ func (h *handoff) Addr() net.Addr { return h.addr }
 type sniffedConn struct {
 	net.Conn
 	unread []byte
-	meter  func(bytes int)
+	meter  func(from io.Reader, p []byte) (int, error)
 }
 
-func (c *sniffedConn) Read(p []byte) (n int, err error) {
+func (c *sniffedConn) Read(p []byte) (int, error) {
 	if len(c.unread) == 0 {
-		n, err = c.Conn.Read(p)
-	} else {
-		n = copy(p, c.unread)
-		c.unread = c.unread[n:]
+		return c.meter(c.Conn, p)
 	}
-	if c.meter != nil {
-		c.meter(n)
-	}
+	n, err := c.meter(bytes.NewReader(c.unread), p)
+	c.unread = c.unread[n:]
 	return n, err
 }
 
-// Meter arranges for count to be called with the size of each read. Call it before the first read.
-func (c *sniffedConn) Meter(count func(bytes int)) { c.meter = count }
+// Meter makes read do all reading. Call it before the first read.
+func (c *sniffedConn) Meter(read func(from io.Reader, p []byte) (int, error)) { c.meter = read }
 
 // NetConn returns the connection underneath, for setting socket options.
 func (c *sniffedConn) NetConn() net.Conn { return c.Conn }

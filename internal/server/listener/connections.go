@@ -3,7 +3,6 @@ package listener
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"slices"
@@ -67,9 +66,7 @@ func ConnectionLimit() int {
 func (cs *connections) admit(ctx context.Context, conn net.Conn) context.Context {
 	c := &Conn{Conn: conn, all: cs}
 	c.MarkIdle()
-	if socket, ok := UnderTLS(conn).(metered); ok {
-		socket.Meter(c.received)
-	}
+	c.meter()
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if cs.open[conn] = c; len(cs.open) > cs.limit {
@@ -126,14 +123,6 @@ func (cs *connections) evict(chosen func(*Conn) bool) {
 		_ = UnderTLS(c.conn).Close() // closing the TLS connection itself sends close_notify, which could block
 	}
 	cs.changed.Broadcast()
-}
-
-// UnderTLS returns the connection beneath TLS, whose Close never blocks.
-func UnderTLS(conn net.Conn) net.Conn {
-	if secure, ok := conn.(*tls.Conn); ok {
-		return secure.NetConn()
-	}
-	return conn
 }
 
 // ConnOf returns a request's connection, or nil for a request that did not come through [NewServer].

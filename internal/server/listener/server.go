@@ -3,12 +3,9 @@
 package listener
 
 import (
-	"context"
 	"fmt"
-	stdlog "log"
 	"log/slog"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/system/memory"
@@ -53,20 +50,8 @@ func NewServer(h http.Handler, log *slog.Logger, maxOpen int, scale memory.Scale
 		ReadTimeout:       time.Minute,
 		WriteTimeout:      2 * time.Minute, // downloads lift it
 		IdleTimeout:       2 * time.Minute,
-		ErrorLog:          stdlog.New(serverLog{log}, "", 0),
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 		ConnContext:       conns.admit,
 		ConnState:         conns.track,
 	}
-}
-
-// serverLog takes net/http's complaints.
-type serverLog struct{ *slog.Logger }
-
-func (l serverLog) Write(line []byte) (int, error) {
-	level, text := slog.LevelWarn, strings.TrimSpace(string(line))
-	if strings.HasPrefix(text, "http: TLS handshake error") {
-		level = slog.LevelDebug // anyone can cause one, and each TCP health check does
-	}
-	l.Log(context.Background(), level, text)
-	return len(line), nil
 }

@@ -134,7 +134,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	public := n.transport.Listen(cfg.Listener)
 	if cfg.TLS != nil {
-		public = tls.NewListener(public, cfg.TLS)
+		public = listener.WithTLS(public, cfg.TLS)
 	}
 	handler := api.New(api.Config{
 		Cluster: n, Exports: n.exports, Secret: cfg.Secret, Logger: cfg.Logger, Metrics: n.metrics,
