@@ -25,6 +25,7 @@ type Client struct {
 	turn       atomic.Uint32
 	batchEvery atomic.Int64  // a duration
 	last       atomic.Uint64 // a timestamp
+	revoked    atomic.Uint64 // a version of the catalog, from the last batch
 	patience   patience
 
 	mu       sync.Mutex
@@ -97,7 +98,7 @@ func (c *Client) try(ctx context.Context, addr string, req *Request) (resp Respo
 	if addr == "" {
 		return Response{Elsewhere: true}, nil
 	}
-	if req.Timestamps > 0 || req.Heartbeat != nil {
+	if req.Timestamps > 0 || req.Revocations || req.Heartbeat != nil || req.Export != "" {
 		resp, err = c.askQuickly(ctx, addr, req)
 	} else {
 		resp, err = decodeResponse(c.transport.Call(ctx, addr, route.MethodMeta, statemachine.Encode(nil, req)))
@@ -108,7 +109,7 @@ func (c *Client) try(ctx context.Context, addr string, req *Request) (resp Respo
 	return resp, err
 }
 
-// Patience returns how long one try at a heartbeat or at timestamps may take just now.
+// Patience returns how long one try at a heartbeat, a batch or the state of an export may take just now.
 func (c *Client) Patience() time.Duration { return c.patience.limit() }
 
 // askQuickly waits only for as long as its patience lasts, but times an answer that comes later too.

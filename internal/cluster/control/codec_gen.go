@@ -1242,8 +1242,8 @@ func (z *Reckoning) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -1273,17 +1273,21 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Member == "" {
+	if z.Revocations == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Spare == nil {
+	if z.Member == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Balance == false {
+	if z.Spare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Balance == false {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1386,11 +1390,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Revocations"
+			o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendBool(o, z.Revocations)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Member"
 			o = append(o, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
 			o = msgp.AppendString(o, z.Member)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Spare"
 			o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x72, 0x65)
 			if z.Spare == nil {
@@ -1403,7 +1412,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Balance"
 			o = append(o, 0xa7, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65)
 			o = msgp.AppendBool(o, z.Balance)
@@ -1568,6 +1577,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Revocations":
+			z.Revocations, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revocations")
+				return
+			}
 		case "Member":
 			z.Member, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -1641,7 +1656,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Retire.Msgsize()
 	}
-	s += 7 + msgp.StringPrefixSize + len(z.Member) + 6
+	s += 12 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Member) + 6
 	if z.Spare == nil {
 		s += msgp.NilSize
 	} else {
@@ -1655,8 +1670,8 @@ func (z *Request) Msgsize() (s int) {
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Elsewhere == false {
 		zb0001Len--
@@ -1670,13 +1685,17 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.Briefing == nil {
+	if z.Lapsed == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Usage == nil {
+	if z.Briefing == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Usage == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1698,6 +1717,18 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa5, 0x42, 0x65, 0x67, 0x75, 0x6e)
 			o = msgp.AppendBool(o, z.Begun)
 		}
+		// string "Revoked"
+		o = append(o, 0xa7, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64)
+		o, err = z.Revoked.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Revoked")
+			return
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Lapsed"
+			o = append(o, 0xa6, 0x4c, 0x61, 0x70, 0x73, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Lapsed)
+		}
 		// string "Result"
 		o = append(o, 0xa6, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74)
 		o, err = z.Result.MarshalMsg(o)
@@ -1705,7 +1736,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Result")
 			return
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Briefing"
 			o = append(o, 0xa8, 0x42, 0x72, 0x69, 0x65, 0x66, 0x69, 0x6e, 0x67)
 			if z.Briefing == nil {
@@ -1725,7 +1756,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Sections")
 			return
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			if z.Usage == nil {
@@ -1776,6 +1807,18 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Begun, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Begun")
+				return
+			}
+		case "Revoked":
+			bts, err = z.Revoked.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revoked")
+				return
+			}
+		case "Lapsed":
+			z.Lapsed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lapsed")
 				return
 			}
 		case "Result":
@@ -1838,7 +1881,7 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Response) Msgsize() (s int) {
-	s = 1 + 10 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Leader) + 6 + msgp.BoolSize + 7 + z.Result.Msgsize() + 9
+	s = 1 + 10 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Leader) + 6 + msgp.BoolSize + 8 + z.Revoked.Msgsize() + 7 + msgp.BoolSize + 7 + z.Result.Msgsize() + 9
 	if z.Briefing == nil {
 		s += msgp.NilSize
 	} else {

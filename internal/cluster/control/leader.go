@@ -43,7 +43,7 @@ type Leader struct {
 	Config
 	ctx     context.Context // ends with the term
 	replica *replica.Replica
-	machine *meta.Machine // only for Window; see inspect
+	machine *meta.Machine // only for Window and Revoked; see inspect
 	began   time.Time     // for measuring other nodes' silence, which must not count a suspension of this machine
 	stopped atomic.Bool   // the replica has stopped, so what was read from it may be incomplete
 	catalog *meta.Catalog // the last copy, which briefings share; only within inspect

@@ -20,8 +20,10 @@ func TestAStoppedReplicaIsNotTakenForAnEmptyCatalog(t *testing.T) {
 	genesis := meta.Genesis("c", meta.Node{}, meta.Key{}, 1, 1<<20)
 	host.Bootstrap(genesis.Descriptor, statemachine.Encode(nil, &genesis))
 	r := host.Replica(base.MetaRange)
+	var machine *meta.Machine
+	r.Inspect(func(m statemachine.Machine) { machine = m.(*meta.Machine) })
 	ask := func(req *Request) Response {
-		l := &Leader{Config: Config{Host: host}, replica: r, began: time.Now(), clock: clock{offset: 1, settled: true}}
+		l := &Leader{Config: Config{Host: host}, replica: r, machine: machine, began: time.Now(), clock: clock{offset: 1, settled: true}}
 		return l.answer(t.Context(), req)
 	}
 	must.Equal(t, "a stranger's answer", ask(&Request{Heartbeat: &Heartbeat{Cluster: "other"}}).Result.Err.Code, base.Forbidden)

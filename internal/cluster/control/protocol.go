@@ -20,6 +20,8 @@ type Request struct {
 	Sections   *SectionsOf   `msg:",omitempty"`
 	Usage      bool          `msg:",omitempty"`
 	Retire     *Retirement   `msg:",omitempty"`
+	// Revocations asks for nothing but [Response.Revoked].
+	Revocations bool `msg:",omitempty"`
 	// Member is refused with [base.NotFound] unless it is the token of a member that is not lost.
 	Member string `msg:",omitempty"`
 	// Spare is refused unless every range has a working majority without this node. Zero is a node whose id is unknown, and which may have held any range.
@@ -51,6 +53,11 @@ type Response struct {
 	Leader    string `msg:",omitempty"`
 	// Begun goes with Elsewhere if the node led when the request came, and so may have carried it out.
 	Begun bool `msg:",omitempty"`
+
+	// Revoked is a version of the catalog that lacks every key and table that was deleted before the request came.
+	Revoked meta.CatalogVersion `msg:",omitempty"`
+	// Lapsed says that the lease of the export which was asked for may have run out.
+	Lapsed bool `msg:",omitempty"`
 
 	Result   meta.Result
 	Briefing *Briefing     `msg:",omitempty"`

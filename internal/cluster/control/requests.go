@@ -38,6 +38,7 @@ func (l *Leader) answer(ctx context.Context, req *Request) Response {
 	if err != nil || l.stopped.Load() {
 		return Response{Elsewhere: true, Begun: req.changes() && l.now() != 0}
 	}
+	resp.Revoked = l.machine.Revoked()
 	return resp
 }
 
@@ -45,6 +46,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 	switch {
 	case req.Timestamps > 0:
 		resp.Result.TS, err = l.issue(ctx, req.Timestamps)
+	case req.Revocations:
 	case req.Heartbeat != nil:
 		resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat)
 	case l.now() == 0:
@@ -63,6 +65,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Result, err = l.claim(ctx, *req.Claim)
 	case req.Export != "":
 		resp.Result = l.export(req.Export)
+		resp.Lapsed = resp.Result.Export != nil && resp.Result.Export.LapsesBy(l.now())
 	case req.Sections != nil:
 		resp.Sections = l.sections(req.Sections)
 	case req.Usage:

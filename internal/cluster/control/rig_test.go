@@ -69,6 +69,7 @@ func newLeaderRig(t *testing.T) *leaderRig {
 		ctx:    t.Context(), replica: group, began: time.Now(), beganOnHost: host.Clock(), clock: clock{offset: 1, settled: true},
 		nodes: map[base.NodeID]*nodeReport{}, ranges: map[base.RangeID]*rangeReport{}, exports: map[meta.ExportID]*exportReport{},
 	}
+	r.inspect(func(m *meta.Machine) { r.machine = m })
 	r.pinner.wake = make(chan struct{}, 1)
 	r.report(time.Now(), meta.Load{})
 	r.apply(meta.Command{RaiseCeiling: true})

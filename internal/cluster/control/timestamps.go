@@ -39,7 +39,7 @@ func batchGap(nodes int) time.Duration {
 	return max(min(all/easyBatches, easyGap), all/mostBatches)
 }
 
-// batch is the callers that share one request for timestamps.
+// batch is the callers that share one request, for timestamps or only for [Response.Revoked].
 type batch struct {
 	size  int
 	done  chan struct{}
@@ -50,28 +50,48 @@ type batch struct {
 // LastTimestamp returns the last timestamp that this node was given, or zero.
 func (c *Client) LastTimestamp() base.Timestamp { return base.Timestamp(c.last.Load()) }
 
-// AskTimestamp asks for a timestamp above all that were issued before the call.
-// To guarantee that, a caller shares a request with others only if that request has not been sent yet.
+// Revoked returns the [Response.Revoked] of the last batch that was answered.
+func (c *Client) Revoked() meta.CatalogVersion { return meta.CatalogVersion(c.revoked.Load()) }
+
+// AskTimestamp asks for a timestamp above all that were issued before the call. It does the work of [Client.AskRevocations] too.
 func (c *Client) AskTimestamp() txn.PendingTimestamp {
+	b, place := c.joinBatch(1)
+	return func(ctx context.Context) (base.Timestamp, error) {
+		if err := b.await(ctx); err != nil {
+			return 0, fmt.Errorf("wait for a timestamp: %w", err)
+		}
+		return b.first + base.Timestamp(place), nil
+	}
+}
+
+// AskRevocations returns a wait, after which [Client.Revoked] covers every deletion that was made before the call.
+func (c *Client) AskRevocations() func(context.Context) error {
+	b, _ := c.joinBatch(0)
+	return b.await
+}
+
+// joinBatch adds a caller to a request that has not been sent yet, so that the answer is later than the call.
+func (c *Client) joinBatch(timestamps int) (_ *batch, place int) {
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.next == nil {
 		c.next = &batch{done: make(chan struct{})}
 	}
-	b, place := c.next, c.next.size
-	b.size++
+	place = c.next.size
+	c.next.size += timestamps
 	if !c.fetching {
 		c.fetching = true
 		go c.fetchTimestamps()
 	}
-	c.mu.Unlock()
+	return c.next, place
+}
 
-	return func(ctx context.Context) (base.Timestamp, error) {
-		select {
-		case <-b.done:
-			return b.first + base.Timestamp(place), b.err
-		case <-ctx.Done():
-			return 0, fmt.Errorf("wait for a timestamp: %w", ctx.Err())
-		}
+func (b *batch) await(ctx context.Context) error {
+	select {
+	case <-b.done:
+		return b.err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
@@ -86,9 +106,12 @@ func (c *Client) fetchTimestamps() {
 		}
 		next := time.Now().Add(time.Duration(c.batchEvery.Load()))
 		ctx, cancel := context.WithTimeout(context.Background(), c.Patience()+searchTime)
-		resp, err := c.Call(ctx, &Request{Timestamps: b.size})
+		resp, err := c.Call(ctx, &Request{Timestamps: b.size, Revocations: b.size == 0})
 		cancel()
 		if b.first, b.err = resp.Result.TS, err; err == nil {
+			c.revoked.Store(uint64(resp.Revoked))
+		}
+		if err == nil && b.size > 0 {
 			c.last.Store(uint64(b.first) + uint64(b.size) - 1)
 		}
 		close(b.done)

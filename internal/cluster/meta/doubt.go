@@ -57,9 +57,14 @@ func (m *Machine) eachLease(change func(deadline *base.Time, doubt *time.Duratio
 	m.changed()
 }
 
+// LapsesBy reports whether an export is still active although its lease may have run out by now.
+func (e *Export) LapsesBy(now base.Time) bool {
+	return e.Ended == "" && e.Deadline.Add(lapseSlack-e.Doubt) <= now
+}
+
 // At returns a view in which the exports whose leases may have run out by now have lapsed. It may be v itself.
 func (v *View) At(now base.Time) *View {
-	lapses := func(e Export) bool { return e.Ended == "" && !e.Lapsed && e.Deadline.Add(lapseSlack-e.Doubt) <= now }
+	lapses := func(e Export) bool { return !e.Lapsed && e.LapsesBy(now) }
 	if !slices.ContainsFunc(v.Exports, lapses) {
 		return v
 	}

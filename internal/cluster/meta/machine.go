@@ -42,11 +42,12 @@ type State struct {
 	Sent       []Sent `msg:",omitempty"` // the last leader's counts, for the next
 }
 
-// Machine is the state machine. Only [Machine.Window] is safe for concurrent use.
+// Machine is the state machine. Only [Machine.Window] and [Machine.Revoked] are safe for concurrent use.
 type Machine struct {
 	State
 	store    statemachine.Store
 	window   atomic.Pointer[Window]
+	revoked  atomic.Uint64            // a [CatalogVersion]
 	sections map[sectionsKey]Sections // decoded from the store
 
 	confirmations confirmations
@@ -76,9 +77,15 @@ func Open(encoded []byte, store statemachine.Store) (*Machine, error) {
 		return nil, fmt.Errorf("decode the meta group's state: %w", err)
 	}
 	m.window.Store(&Window{})
+	m.noteRevocation()
 	m.forgetConfirmations()
 	return m, nil
 }
+
+// Revoked returns a version of the catalog that lacks every key and table that has been deleted.
+func (m *Machine) Revoked() CatalogVersion { return CatalogVersion(m.revoked.Load()) }
+
+func (m *Machine) noteRevocation() { m.revoked.Store(uint64(m.Catalog.Version)) }
 
 // Descriptor implements [statemachine.Machine].
 func (m *Machine) Descriptor() base.Descriptor { return m.State.Descriptor }

@@ -74,6 +74,7 @@ func (m *Machine) deleteTable(name string, closeFirst bool) Result {
 		m.purgeTable(ids[0])
 	}
 	m.changed()
+	m.noteRevocation()
 	return Result{}
 }
 

@@ -46,8 +46,7 @@ type link struct {
 	frames      uint64 // in queue
 	hasMessages bool   // some of those are one-way
 	lastWrite   time.Duration
-	pressing    bool   // the last batch had messages, so the next probably will
-	told        uint64 // the last news that it carried
+	pressing    bool // the last batch had messages, so the next probably will
 	calls       calls
 	pings       pings
 }
@@ -74,7 +73,6 @@ func (l *link) sendLocked(lane Lane, h header, body []byte) (place, error) {
 		l.used.Store(true)
 		l.callWriterLocked()
 	}
-	l.tellNewsLocked()
 	l.frames++
 	l.hasMessages = l.hasMessages || h.kind == kindMessage
 	return l.queue.push(lane, h, body), nil
@@ -199,10 +197,6 @@ func (l *link) read(c *conn) error {
 func (l *link) dispatch(h header, body []byte) {
 	if h.kind == kindPing {
 		l.onPing(decodePing(body))
-		return
-	}
-	if h.kind == kindNews {
-		l.t.Spread(uint64(h.id))
 		return
 	}
 	l.t.counters.framesReceived.Add(1)

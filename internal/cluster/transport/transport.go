@@ -99,7 +99,6 @@ type Transport struct {
 	started     time.Time
 
 	member      atomic.Pointer[membership] // nil until Identify
-	news        atomic.Uint64
 	handlers    [256]atomic.Pointer[handler]
 	onRoundTrip atomic.Pointer[func(string, time.Duration)]
 	counters    counters

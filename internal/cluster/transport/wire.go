@@ -123,7 +123,6 @@ const (
 	kindError
 	kindPing
 	kindTooLarge // in place of a reply
-	kindNews     // in the place of the id
 	kindStart    // of a frame that comes in parts: its kind and its body's size. It ends any earlier one.
 	kindPart
 )

@@ -3,11 +3,14 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,24 +31,54 @@ func corruptFiles(pattern string) func(dir, backup string) error {
 }
 
 // exportAlone downloads from one node while no other runs, so that the bytes are its own replicas'.
-// A node serves for a few seconds after it last heard from the meta group, once it knows where the
-// pieces lie. Listing them renders none.
 func (r *rig) exportAlone(alone *localcluster.Node, want map[string]string) {
 	r.t.Helper()
-	killNodes(r.Nodes()...)
-	noError(r.t, os.RemoveAll(filepath.Join(alone.Dir, "cache")))
-	r.revive()
-	for path := range want {
-		r.listPieces(alone, strings.Split(path, "/")[2])
-	}
-	for _, n := range r.Nodes() {
-		if n != alone {
-			n.Kill()
+	paths := slices.Collect(maps.Keys(want))
+	var answers []answer
+	for tries := 0; answers == nil || slices.ContainsFunc(answers, notYet); tries++ {
+		if tries == 5 {
+			r.t.Fatalf("node %d does not serve its own replicas' bytes", alone.Number)
 		}
+		killNodes(r.Nodes()...)
+		noError(r.t, os.RemoveAll(filepath.Join(alone.Dir, "cache")))
+		r.revive()
+		for _, path := range paths {
+			r.listPieces(alone, strings.Split(path, "/")[2]) // so that it knows where the pieces lie; this renders none
+		}
+		answers = r.askAsOthersDie(alone, paths)
 	}
-	for path, file := range want {
-		r.via(alone).get(path).is(200).holds(file)
+	for i, path := range paths {
+		answers[i].is(200).holds(want[path])
 	}
+}
+
+// askAsOthersDie has the other nodes confirm that some exports are active, and kills them before one node has read their answers.
+// That node never runs at the same time as they do. If a step takes too long, it gets no confirmation, and answers 503.
+func (r *rig) askAsOthersDie(alone *localcluster.Node, paths []string) []answer {
+	const step = 100 * time.Millisecond
+	others := slices.DeleteFunc(r.Nodes(), func(n *localcluster.Node) bool { return n == alone })
+	for _, n := range others {
+		noError(r.t, n.Pause())
+	}
+	answers := make([]answer, len(paths))
+	var asking sync.WaitGroup
+	for i, path := range paths {
+		asking.Go(func() {
+			if a, err := r.try(time.Minute, alone, http.MethodGet, path, ""); err == nil {
+				answers[i] = a
+			}
+		})
+	}
+	time.Sleep(step)
+	noError(r.t, alone.Pause())
+	for _, n := range others {
+		noError(r.t, n.Resume())
+	}
+	time.Sleep(step)
+	killNodes(others...)
+	noError(r.t, alone.Resume())
+	asking.Wait()
+	return answers
 }
 
 func (r *rig) listPieces(n *localcluster.Node, export string) {

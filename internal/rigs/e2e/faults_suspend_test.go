@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -120,4 +123,55 @@ func TestALeaseThatRanOutDuringASuspensionIsNeverServed(t *testing.T) {
 		a.is(410)
 	}
 	r.via().get(path).expired("lease")
+}
+
+func TestAFrozenNodeThatWakesAloneServesNoEndedExport(t *testing.T) {
+	t.Parallel()
+	r := newSuspendableRig(t, 3, faults.BuildFreezable)
+	oracle, frozen := r.roles()
+	path := r.export("")
+	r.serves(path, r.file)
+	resume, err := faults.Suspend(frozen)
+	noError(t, err)
+	r.insist(oracle, http.MethodDelete, path, "").is(204)
+	time.Sleep(5 * time.Second)
+	killNodes(slices.DeleteFunc(r.Nodes(), func(n *localcluster.Node) bool { return n == frozen })...)
+	noError(t, resume())
+	var asking sync.WaitGroup
+	for _, asked := range []string{path, "/v1/exports/" + strings.Split(path, "/")[2]} {
+		asking.Go(func() {
+			if a, _ := r.try(10*time.Second, frozen, http.MethodHead, asked, ""); a.status == 200 {
+				t.Errorf("%s is served over 5 s after the export's end", asked)
+			}
+		})
+	}
+	asking.Wait()
+}
+
+// Of five nodes, two that hold a range are frozen. They wake once the other three have died, so neither hears of the deletion.
+func TestTwoFrozenNodesRefuseAKeyThatWasDeletedMeanwhile(t *testing.T) {
+	t.Parallel()
+	r := newSuspendableRig(t, 5, faults.BuildFreezable)
+	key := r.insist(r.Nodes()[0], http.MethodPost, "/v1/keys", `{"name":"doomed","role":"writer"}`).is(201).text("key")
+	await(t, "the meta group to have five replicas", func() bool {
+		return !gjson.Get(r.insist(r.Nodes()[0], http.MethodGet, "/v1/status", "").is(200).body, "meta_under_replicated").Bool()
+	})
+	var first gjson.Result
+	await(t, "the first range to have a leader and three replicas", func() bool {
+		first = gjson.Get(r.insist(r.Nodes()[0], http.MethodGet, "/v1/tables/t/ranges", "").is(200).body, "ranges.0")
+		return first.Get("leader").Str != "" && first.Get("replicas.#").Int() == 3
+	})
+	leader, follower := r.NodeAt(first.Get("leader").Str), r.NodeAt(first.Get("replicas.0").Str)
+	if follower == leader {
+		follower = r.NodeAt(first.Get("replicas.1").Str)
+	}
+	others := slices.DeleteFunc(r.Nodes(), func(n *localcluster.Node) bool { return n == leader || n == follower })
+	wakeLeader, wakeFollower := must.Get(faults.Suspend(leader)), must.Get(faults.Suspend(follower))
+	r.insist(others[0], http.MethodDelete, "/v1/keys/doomed", "").is(204)
+	time.Sleep(5 * time.Second)
+	killNodes(others...)
+	must.Do(wakeFollower(), wakeLeader())
+	if a, _ := r.try(10*time.Second, leader, http.MethodGet, firstRow, "", "Authorization", "Bearer "+key); a.status == 200 {
+		t.Fatal("a key reads a row over 5 s after its deletion")
+	}
 }

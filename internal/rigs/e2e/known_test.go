@@ -17,12 +17,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
 	"github.com/quarrytide/tidemark/internal/rigs/known"
-	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/tools/bench"
 	"github.com/quarrytide/tidemark/internal/tools/latency"
@@ -105,57 +102,6 @@ func TestAnUndatedTransactionThatAProxyHeldSparesTheNextTable(t *testing.T) {
 			return known.Broken("the late copy has written to the new table")
 		}
 		a.fails(404, "row_not_found")
-		return nil
-	})
-}
-
-func TestAFrozenNodeThatWakesAloneServesNoEndedExport(t *testing.T) {
-	t.Parallel()
-	r := newSuspendableRig(t, 3, faults.BuildFreezable)
-	oracle, frozen := r.roles()
-	path := r.export("")
-	r.serves(path, r.file)
-	resume, err := faults.Suspend(frozen)
-	noError(t, err)
-	r.insist(oracle, http.MethodDelete, path, "").is(204)
-	time.Sleep(5 * time.Second)
-	killNodes(slices.DeleteFunc(r.Nodes(), func(n *localcluster.Node) bool { return n == frozen })...)
-	noError(t, resume())
-	known.Sometimes(t, "frozen-clocks", func() error {
-		if a, _ := r.try(5*time.Second, frozen, http.MethodHead, path, ""); a.status == 200 {
-			return known.Broken("the export is served over 5 s after its end")
-		}
-		return nil
-	})
-}
-
-// Of five nodes, two that hold a range are frozen. They wake once the other three have died, so neither hears of the deletion.
-func TestTwoFrozenNodesRefuseAKeyThatWasDeletedMeanwhile(t *testing.T) {
-	t.Parallel()
-	r := newSuspendableRig(t, 5, faults.BuildFreezable)
-	key := r.insist(r.Nodes()[0], http.MethodPost, "/v1/keys", `{"name":"doomed","role":"writer"}`).is(201).text("key")
-	await(t, "the meta group to have five replicas", func() bool {
-		return !gjson.Get(r.insist(r.Nodes()[0], http.MethodGet, "/v1/status", "").is(200).body, "meta_under_replicated").Bool()
-	})
-	var first gjson.Result
-	await(t, "the first range to have a leader and three replicas", func() bool {
-		first = gjson.Get(r.insist(r.Nodes()[0], http.MethodGet, "/v1/tables/t/ranges", "").is(200).body, "ranges.0")
-		return first.Get("leader").Str != "" && first.Get("replicas.#").Int() == 3
-	})
-	leader, follower := r.NodeAt(first.Get("leader").Str), r.NodeAt(first.Get("replicas.0").Str)
-	if follower == leader {
-		follower = r.NodeAt(first.Get("replicas.1").Str)
-	}
-	others := slices.DeleteFunc(r.Nodes(), func(n *localcluster.Node) bool { return n == leader || n == follower })
-	wakeLeader, wakeFollower := must.Get(faults.Suspend(leader)), must.Get(faults.Suspend(follower))
-	r.insist(others[0], http.MethodDelete, "/v1/keys/doomed", "").is(204)
-	time.Sleep(5 * time.Second)
-	killNodes(others...)
-	must.Do(wakeFollower(), wakeLeader())
-	known.Sometimes(t, "frozen-clocks", func() error {
-		if a, _ := r.try(5*time.Second, leader, http.MethodGet, firstRow, "", "Authorization", "Bearer "+key); a.status == 200 {
-			return known.Broken("a key reads a row over 5 s after its deletion")
-		}
 		return nil
 	})
 }

@@ -100,12 +100,14 @@ func (s *server) untilRevoked(c *call) (context.Context, context.CancelFunc) {
 
 // refresh gives the call a view that shows every change made before now. If it fails, the call keeps the view that it had.
 // It fails if that view has lost the caller's key, which a node that was frozen with its clocks may only now find out.
-func (s *server) refresh(c *call) error { return s.refreshWithin(c, lookupTimeout) }
-
-func (s *server) refreshWithin(c *call, limit time.Duration) error {
-	ctx, cancel := context.WithTimeout(c.ctx(), limit)
+func (s *server) refresh(c *call) error {
+	ctx, cancel := context.WithTimeout(c.ctx(), lookupTimeout)
 	defer cancel()
-	view, err := s.Cluster.Refresh(ctx)
+	return c.adopt(s.Cluster.Refresh(ctx))
+}
+
+// adopt gives the call a later view, unless that has lost the caller's key.
+func (c *call) adopt(view *meta.View, err error) error {
 	if err != nil {
 		return err
 	}
@@ -165,18 +167,22 @@ func (s *server) onCurrentTables(c *call, work func() error) error {
 }
 
 // findExport returns any export that ever existed. If it is active, this node's view has it.
+// It asks the meta leader, since a node that was frozen with its clocks cannot tell how old its view is.
 func (s *server) findExport(c *call, id meta.ExportID) (meta.Export, error) {
-	if c.view.Export(id) == nil {
-		if err := s.refresh(c); err != nil {
-			return meta.Export{}, err
-		}
-	}
-	if e := c.view.Export(id); e != nil {
-		return *e, nil
+	known := c.view.Export(id)
+	if known != nil && known.Ended != "" && c.key == nil {
+		return *known, nil // an end is final, and there is no key that could have been deleted
 	}
 	ctx, cancel := context.WithTimeout(c.ctx(), lookupTimeout)
 	defer cancel()
-	return s.Cluster.LookupExport(ctx, id)
+	e, err := s.Cluster.LookupExport(ctx, id)
+	switch {
+	case err != nil:
+		return e, err
+	case known == nil && e.Ended == "":
+		return e, s.refresh(c)
+	}
+	return e, c.adopt(s.Cluster.View())
 }
 
 // ownExport returns the export that the path names. Another key's export gets the same error as a missing one.

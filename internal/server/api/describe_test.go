@@ -18,12 +18,22 @@ func (leaderless) Refresh(context.Context) (*meta.View, error) {
 	return nil, base.Errorf(base.Unavailable, "the meta group has no leader")
 }
 
-func TestWithoutAMetaLeaderKnownExportsAreDescribedAndOthersGet503(t *testing.T) {
+func (l leaderless) LookupExport(ctx context.Context, _ meta.ExportID) (meta.Export, error) {
+	_, err := l.Refresh(ctx)
+	return meta.Export{}, err
+}
+
+// The node may have been frozen with its clocks, and its view may be of any age.
+func TestWithoutAMetaLeaderNoExportIsServedOrCalledActive(t *testing.T) {
 	n := startNode(t, smallTable)
-	export := n.export("ndjson")
+	export, ended := n.export("ndjson"), n.export("csv")
+	n.do(http.MethodDelete, ended.URL, "").want(http.StatusNoContent)
 	n.server.Cluster = leaderless{n.cluster}
-	n.do(http.MethodGet, "/v1/exports/"+export.ID, "").want(http.StatusOK)
-	n.do(http.MethodGet, "/v1/exports/unheard-of/pieces?offset=0", "").wantError(http.StatusServiceUnavailable, base.Unavailable, "no leader")
+	for _, path := range []string{export.ID, export.ID + "/pieces", export.ID + "/token", "unheard-of/pieces?offset=0"} {
+		n.do(http.MethodGet, "/v1/exports/"+path, "").wantError(http.StatusServiceUnavailable, base.Unavailable, "no leader")
+	}
+	n.do(http.MethodGet, export.URL, "").want(http.StatusServiceUnavailable)
+	n.do(http.MethodGet, ended.URL, "").want(http.StatusGone)
 }
 
 func TestAnExportThatWasEndedThroughAnotherNodeIsDescribedAsEnded(t *testing.T) {

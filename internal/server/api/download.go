@@ -39,7 +39,7 @@ func (s *server) signedExport(c *call) (e meta.Export, err error) {
 // signedFile also opens that export's file, which fails if the export has ended.
 func (s *server) signedFile(c *call) (e meta.Export, file *export.File, err error) {
 	if e, err = s.signedExport(c); err == nil {
-		file, err = s.open(c, &e)
+		file, err = s.open(&e)
 	}
 	return e, file, err
 }

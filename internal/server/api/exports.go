@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"net/http"
@@ -27,8 +26,6 @@ const (
 	maxURLs      = 16
 	// usageTimeout is short because an export can be described without its figures.
 	usageTimeout = 2 * time.Second
-	// confirmTimeout is how long a download waits for the meta leader's word that its export is active.
-	confirmTimeout = 500 * time.Millisecond
 )
 
 func (s *server) createExport(c *call) error {
@@ -109,15 +106,6 @@ func (s *server) getExport(c *call) error {
 	e, err := s.ownExport(c)
 	if err != nil {
 		return err
-	}
-	// An export may have been ended through another node a moment ago. If the meta group is away, this node's view is the best there is.
-	if err := s.refreshWithin(c, usageTimeout); errors.Is(err, errNoKey) {
-		return err
-	}
-	if e.Ended == "" {
-		if e, err = s.ownExport(c); err != nil {
-			return err
-		}
 	}
 	return s.replyExport(c, http.StatusOK, &e)
 }
@@ -317,7 +305,7 @@ func (s *server) openAtOffset(c *call) (e meta.Export, file *export.File, offset
 		e, err = s.ownExport(c)
 	}
 	if err == nil {
-		file, err = s.open(c, &e)
+		file, err = s.open(&e)
 	}
 	if err == nil {
 		err = input.CheckOffset(offset, e.Size.Bytes)
@@ -325,19 +313,10 @@ func (s *server) openAtOffset(c *call) (e meta.Export, file *export.File, offset
 	return e, file, offset, err
 }
 
-// open has the meta leader confirm that an export is active, since a node that was frozen with its clocks cannot tell how old its view is.
-// Without an answer it goes by that view, so that downloads outlast an election.
-func (s *server) open(c *call, e *meta.Export) (*export.File, error) {
-	ended := e.Ended
-	if ended == "" {
-		ctx, cancel := context.WithTimeout(c.ctx(), confirmTimeout)
-		defer cancel()
-		if current, err := s.Cluster.LookupExport(ctx, e.ID); err == nil {
-			ended = current.Ended
-		}
-	}
-	if ended != "" {
-		return nil, base.Expired(ended)
+// open returns the file of an export that [server.findExport] has just found.
+func (s *server) open(e *meta.Export) (*export.File, error) {
+	if err := e.Refusal(); err != nil {
+		return nil, err
 	}
 	return s.Exports.Open(e.ID)
 }

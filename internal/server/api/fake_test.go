@@ -116,6 +116,7 @@ func (f *fakeCluster) LookupExport(_ context.Context, id meta.ExportID) (meta.Ex
 	if id == longGone.ID {
 		return longGone, nil
 	}
+	f.set(func() { f.stale = nil })
 	view, err := f.Node.View()
 	if err != nil {
 		return meta.Export{}, err

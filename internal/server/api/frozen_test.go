@@ -20,11 +20,16 @@ func TestAnOldViewServesNoEndedExportAndNoDeletedKey(t *testing.T) {
 
 	freeze()
 	n.do("GET", active.URL, "").want(200)
+	freeze()
 	n.do("HEAD", ended.URL, "").want(410)
 	for _, path := range []string{ended.URL, "/v1/exports/" + ended.ID + "/pieces", "/v1/exports/" + ended.ID + "/token"} {
+		freeze()
 		n.do("GET", path, "").wantError(410, base.SnapshotExpired, "released")
 	}
+	freeze()
+	doomed.do("DELETE", "/v1/exports/"+active.ID, "").wantError(401, base.Unauthorized, "deleted")
 	for _, path := range []string{
+		"/v1/exports/" + active.ID + "/pieces", "/v1/exports/" + active.ID + "/token",
 		"/v1/tables", "/v1/tables/ledger", "/v1/tables/ledger/ranges", "/v1/exports", "/v1/exports/" + active.ID,
 		"/v1/snapshots", "/v1/schedules", "/v1/keys", "/v1/status", "/metrics", profilesPath,
 	} {

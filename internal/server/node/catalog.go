@@ -69,7 +69,8 @@ func (n *Node) LookupExport(ctx context.Context, id meta.ExportID) (meta.Export,
 	if err != nil || resp.Result.Export == nil {
 		return meta.Export{}, cmp.Or[error](err, base.Errorf(base.ExportNotFound, "an export's id cannot be empty"))
 	}
-	return *resp.Result.Export, nil
+	resp.Result.Export.Lapsed = resp.Lapsed
+	return *resp.Result.Export, n.catchUpTo(ctx, resp.Revoked)
 }
 
 // ReleaseExport implements [api.Cluster].

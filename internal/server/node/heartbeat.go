@@ -150,7 +150,6 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 		view = view.With(b.Progress)
 	}
 	old := n.briefing.view.Swap(view)
-	n.noteRevocations(old, view)
 	n.exports.Prune(view)
 	if old != nil {
 		n.logEndings(old, view)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -75,9 +76,10 @@ func (n *Node) Locate(key base.Key) (meta.Range, bool) { return n.ranges.Find(ke
 
 // Read implements [api.Cluster].
 func (n *Node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
+	asked := n.meta.AskRevocations()
 	version, servedBy, err := n.member.Load().router.Read(ctx, key)
 	if err == nil {
-		err = n.heedRevocations(ctx)
+		err = n.awaitRevocations(ctx, asked)
 	}
 	return version.Row, version.TS, servedBy, err
 }
@@ -110,7 +112,20 @@ func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, 
 	ts, err := m.coordinator.Commit(ctx, req)
 	code := base.CodeOf(err)
 	turn.Leave(err == nil || code == base.ConditionFailed || code == base.Overflow || code == base.TooLarge)
+	if code == base.ConditionFailed || code == base.Overflow {
+		err = cmp.Or(n.recheck(ctx, req), err)
+	}
 	return ts, err
+}
+
+// recheck returns an error if a transaction's key or one of its tables has been deleted.
+// One that fails on what its rows hold may not have waited for a timestamp, and so for the meta leader's word.
+func (n *Node) recheck(ctx context.Context, req txn.Request) error {
+	err := n.awaitRevocations(ctx, n.meta.AskRevocations())
+	for i := 0; err == nil && i < len(req.Ops); i++ {
+		err = req.Check(req.Ops[i].Key.Table())
+	}
+	return err
 }
 
 // identify returns a number that all copies of a transaction share. Without an idempotency key, it goes by the rows.
