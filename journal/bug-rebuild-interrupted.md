@@ -22,4 +22,4 @@ Joint consensus needs a new kind of entry and of descriptor, and gains nothing h
 
 **Cost.** A drain waits while another voter of the range is down, until that returns or counts as dead. No format changed.
 
-**What is left.** A group of one voter cannot grow without needing the second. So a cluster of one node that is being extended depends on its second node until the third has its copies.
+A group of one voter cannot grow in this way, and needed [a joint change](bug-growing-from-one-node.md).

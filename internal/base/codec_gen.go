@@ -48,10 +48,11 @@ func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Generation)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
 	for za0001 := range z.Replicas {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.Replicas[za0001].ID))
-		o = msgp.AppendBool(o, z.Replicas[za0001].Learner)
+		o, err = z.Replicas[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Replicas", za0001)
+			return
+		}
 	}
 	o = msgp.AppendUint32(o, uint32(z.Observer))
 	return
@@ -106,53 +107,23 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Replicas = make([]Replica, zb0003)
 		}
 		for za0001 := range z.Replicas {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Replicas[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Replicas", za0001)
 				return
-			}
-			for zb0004 > 0 {
-				{
-					var zb0005 uint64
-					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Replicas", za0001, "ID")
-						return
-					}
-					z.Replicas[za0001].ID = ReplicaID(zb0005)
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Replicas[za0001].Learner, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Replicas", za0001, "Learner")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Observer")
 				return
 			}
-			z.Observer = NodeID(zb0006)
+			z.Observer = NodeID(zb0004)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -171,7 +142,11 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Descriptor) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Span.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Replicas) * (12 + msgp.Uint64Size + msgp.BoolSize)) + msgp.Uint32Size
+	s = 1 + msgp.Uint64Size + z.Span.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Replicas {
+		s += z.Replicas[za0001].Msgsize()
+	}
+	s += msgp.Uint32Size
 	return
 }
 
@@ -560,10 +535,11 @@ func (z RangeID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Replica) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendBool(o, z.Learner)
+	o = msgp.AppendBool(o, z.Joining)
 	return
 }
 
@@ -596,6 +572,14 @@ func (z *Replica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Joining, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Joining")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -610,7 +594,7 @@ func (z *Replica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Replica) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -20,7 +20,9 @@ func (r ReplicaID) Generation() uint32 { return uint32(r >> 32) }
 // Replica is one member of a range's Raft group.
 type Replica struct {
 	ID      ReplicaID
-	Learner bool // still catching up, so it has no vote
+	Learner bool // it has no vote: it is still catching up, or waits for a second learner to join a lone voter with
+	// Joining marks the voters that a joint change is adding. Until that ends, a quorum needs a majority of the others too.
+	Joining bool
 }
 
 // Descriptor says which keys a range owns and where it lives. Descriptors are
@@ -46,4 +48,24 @@ func (d Descriptor) On(node NodeID) (Replica, bool) {
 		return Replica{}, false
 	}
 	return d.Replicas[i], true
+}
+
+// Voters returns how many of the range's replicas vote.
+func (d Descriptor) Voters() (count int) {
+	for _, r := range d.Replicas {
+		if !r.Learner {
+			count++
+		}
+	}
+	return count
+}
+
+// IsJoint reports whether some voters are still joining.
+func (d Descriptor) IsJoint() bool {
+	return slices.ContainsFunc(d.Replicas, func(r Replica) bool { return r.Joining })
+}
+
+// Settled returns the replicas that no change of their role awaits: the voters that have joined, and the learner of a range on two nodes.
+func (d Descriptor) Settled() []Replica {
+	return slices.DeleteFunc(slices.Clone(d.Replicas), func(r Replica) bool { return r.Joining || r.Learner && len(d.Replicas) > 2 })
 }

@@ -108,7 +108,8 @@ func (l *Leader) objectToLoss(node base.NodeID, since time.Time) *base.Error {
 			continue
 		}
 		voters, left := countVoters(r.Descriptor, working)
-		if _, sources := countVoters(r.Descriptor, sound); left > voters/2 && sources > 0 {
+		needsFirst := r.Descriptor.IsJoint() && !working[r.Descriptor.Settled()[0].ID.Node()]
+		if _, sources := countVoters(r.Descriptor, sound); left > voters/2 && sources > 0 && !needsFirst {
 			continue
 		}
 		needy++

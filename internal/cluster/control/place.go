@@ -194,10 +194,14 @@ func (l *Leader) awaitBalance(ctx context.Context) error {
 // placeTable gives a new table its first range.
 func (l *Leader) placeTable(c *meta.CreateTable) *base.Error {
 	s := l.situation()
+	s.storage = slices.DeleteFunc(s.storage, func(n meta.Node) bool { return n.Lost })
 	l.mu.Lock()
 	nodes, ranges, _ := l.forPlanner(s)
 	l.mu.Unlock()
 	holders := placement.First(nodes, ranges, s.replicas)
+	if l.replica.Descriptor().Voters() == 1 {
+		holders = []base.NodeID{l.Host.Node} // the cluster needs no other node yet, and neither must the table
+	}
 	if holders == nil {
 		return base.Errorf(base.Unavailable, "too few nodes are up to keep %d replicas", s.replicas)
 	}

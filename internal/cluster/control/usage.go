@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -49,14 +50,14 @@ func (l *Leader) usage() *meta.Usage {
 	return u
 }
 
-// soundReplicas counts a range's voters that are known to be up and caught up. The caller holds l.mu.
+// soundReplicas counts a range's settled replicas that are known to be up and caught up. The caller holds l.mu.
 func (l *Leader) soundReplicas(r meta.Range, up map[base.NodeID]bool) int {
 	report := l.ranges[r.Descriptor.ID]
 	if r.Remnant || report == nil || time.Since(report.heard) > 2*downAfter {
 		return 0
 	}
-	_, working := countVoters(r.Descriptor, up)
-	return min(working, report.caughtUp)
+	working := slices.DeleteFunc(r.Descriptor.Settled(), func(m base.Replica) bool { return !up[m.ID.Node()] })
+	return min(len(working), report.caughtUp)
 }
 
 // countVoters returns how many voters a range has, and how many of those are on some nodes.

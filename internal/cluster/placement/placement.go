@@ -113,7 +113,9 @@ func Plan(nodes []Node, ranges []Range) []Move {
 		if !steady[n] {
 			continue
 		}
-		if m, ok := p.spread(r, n); ok && !repairing {
+		if m, ok := p.relieve(r); ok && !repairing {
+			start(r, m)
+		} else if m, ok := p.spread(r, n); ok && !repairing {
 			start(r, m)
 		} else if m, ok := p.shiftLeader(r); ok && !r.NewLeader && handovers < max(leaderMoves, len(nodes)/2) {
 			handovers++
@@ -137,34 +139,36 @@ func scattered(ranges []Range) iter.Seq2[int, Range] {
 	}
 }
 
-// First returns the nodes for a new table's range, or nil if too few are up.
-// The first of them should lead.
+// First returns the nodes for a new table's range, or nil if too few are up. The first of them should lead.
+// Nodes that are leaving make up the number, since one may yet return, and a group of two would need both.
 func First(nodes []Node, ranges []Range, want int) []base.NodeID {
 	p := newPlanner(nodes, ranges)
-	var chosen []base.NodeID
-	for _, n := range nodes {
-		if !n.Leaving {
-			chosen = append(chosen, n.ID)
+	nodes = slices.Clone(nodes)
+	rank := func(last bool) int {
+		if last {
+			return 1
 		}
+		return 0
 	}
-	down := func(id base.NodeID) int64 {
-		if p.nodes[id].Up {
-			return 0
-		}
-		return 1
-	}
-	slices.SortStableFunc(chosen, func(a, b base.NodeID) int {
-		return cmp.Or(cmp.Compare(down(a), down(b)), cmp.Compare(p.replicas[a], p.replicas[b]))
+	slices.SortStableFunc(nodes, func(a, b Node) int {
+		return cmp.Or(rank(a.Leaving)-rank(b.Leaving), rank(!a.Up)-rank(!b.Up), p.replicas[a.ID]-p.replicas[b.ID])
 	})
-	if len(chosen) <= want/2 || down(chosen[want/2]) == 1 {
+	var chosen []base.NodeID
+	up := 0
+	for _, n := range nodes[:min(want, len(nodes))] {
+		if chosen = append(chosen, n.ID); n.Up {
+			up++
+		}
+	}
+	if up <= want/2 || !nodes[0].Up {
 		return nil
 	}
-	return chosen[:min(want, len(chosen))]
+	return chosen
 }
 
 // isSteady reports whether a range is healthy enough for a move that is only for balance.
 func (p *planner) isSteady(r Range) bool {
-	return !r.isMeta() && !slices.ContainsFunc(r.Descriptor.Replicas, func(m base.Replica) bool {
+	return !r.isMeta() && r.Descriptor.Voters() > 1 && !slices.ContainsFunc(r.Descriptor.Replicas, func(m base.Replica) bool {
 		return !p.nodes[m.ID.Node()].Up || !p.staying(m.ID.Node())
 	})
 }

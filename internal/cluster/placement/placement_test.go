@@ -348,3 +348,54 @@ func TestOfTwoLeaversTheOneThatIsDownGoesFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneVoterKeepsItsLearnersUntilTwoCanVote(t *testing.T) {
+	voter, learner := base.Replica{ID: 1}, func(id base.ReplicaID) base.Replica { return base.Replica{ID: id, Learner: true} }
+	up, down, dead := Node{Up: true}, Node{}, Node{Leaving: true}
+	for name, c := range map[string]struct {
+		others   []Node
+		replicas []base.Replica
+		want     []Step
+	}{
+		"a second node":       {[]Node{up}, []base.Replica{voter}, []Step{{Add: 2}}},
+		"no third":            {[]Node{up}, []base.Replica{voter, learner(2)}, nil},
+		"its learner is down": {[]Node{down}, []base.Replica{voter, learner(2)}, nil},
+		"its learner is dead": {[]Node{dead}, []base.Replica{voter, learner(2)}, []Step{{Remove: 2}}},
+		"a third node":        {[]Node{up, up}, []base.Replica{voter, learner(2)}, []Step{{Add: 3}}},
+		"one of two is down":  {[]Node{up, down}, []base.Replica{voter, learner(2), learner(3)}, nil},
+		"two learners":        {[]Node{up, up}, []base.Replica{voter, learner(2), learner(3)}, []Step{{Add: 2}}},
+		"a joint change":      {[]Node{dead, up, up}, []base.Replica{voter, learner(2), {ID: 3, Joining: true}, {ID: 4, Joining: true}}, []Step{{Add: 3}}},
+	} {
+		cluster := newCluster(t, 1, 1)
+		for i, n := range c.others {
+			n.ID = base.NodeID(i + 2)
+			cluster.nodes = append(cluster.nodes, n)
+		}
+		r := &cluster.ranges[0]
+		r.Descriptor.Replicas, r.Want, r.Load = c.replicas, min(len(cluster.nodes), 3), 10_000
+		var steps []Step
+		for _, m := range Plan(cluster.nodes, cluster.ranges) {
+			steps = append(steps, m.Steps()...)
+		}
+		if !slices.Equal(steps, c.want) {
+			t.Errorf("%s: the steps are %+v, and should be %+v", name, steps, c.want)
+		}
+	}
+}
+
+func TestANewTableGetsThreeVotersThoughOneNodeIsDead(t *testing.T) {
+	dead, draining := Node{ID: 1, Leaving: true}, Node{ID: 2, Leaving: true, Up: true}
+	a, b := Node{ID: 3, Up: true}, Node{ID: 4, Up: true}
+	for _, c := range []struct {
+		nodes []Node
+		want  []base.NodeID
+	}{
+		{[]Node{dead, a, b}, []base.NodeID{3, 4, 1}},
+		{[]Node{dead, draining, a, b}, []base.NodeID{3, 4, 2}},
+		{[]Node{dead, a, {ID: 4}}, nil},
+	} {
+		if got := First(c.nodes, nil, 3); !slices.Equal(got, c.want) {
+			t.Errorf("among %+v it goes to %v, and should go to %v", c.nodes, got, c.want)
+		}
+	}
+}

@@ -9,6 +9,9 @@ import (
 
 // repair returns the step that brings a range nearer to its proper members.
 func (p *planner) repair(r Range) (Move, bool) {
+	if r.Descriptor.Voters() == 1 || r.Descriptor.IsJoint() {
+		return p.grow(r)
+	}
 	var sound []base.NodeID
 	var leaving, learner base.NodeID
 	for _, member := range r.Descriptor.Replicas {
@@ -37,6 +40,30 @@ func (p *planner) repair(r Range) (Move, bool) {
 			return Move{Remove: sound[i]}, true
 		}
 		return Move{Remove: slices.MaxFunc(sound, p.byFullness(r))}, true
+	}
+	return Move{}, false
+}
+
+// grow is [planner.repair] for a lone voter. That keeps its learners until two of them can be given their votes together.
+func (p *planner) grow(r Range) (Move, bool) {
+	var learners []base.NodeID
+	for _, member := range r.Descriptor.Replicas {
+		switch node := member.ID.Node(); {
+		case member.Joining:
+			return Move{Add: node}, true
+		case !member.Learner || r.Descriptor.IsJoint(): // which must end before any other change
+		case !p.staying(node):
+			return Move{Remove: node}, true
+		case p.nodes[node].Up:
+			learners = append(learners, node)
+		}
+	}
+	switch {
+	case len(learners) >= 2:
+		return Move{Add: learners[0]}, true
+	case 1+len(learners) < r.Want:
+		target := p.emptiest(r)
+		return Move{Add: target}, target != 0
 	}
 	return Move{}, false
 }

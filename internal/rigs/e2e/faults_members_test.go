@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/faults"
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -38,6 +39,32 @@ func TestAddedNodesTakeTheirShareOfRangesAndOfTheMetaGroup(t *testing.T) {
 
 	killNodes(founders[:2]...) // a majority of the meta group as it was
 	r.insist(r.running()[0], http.MethodPost, "/v1/keys", `{"name":"later","role":"monitor"}`).is(201)
+}
+
+func TestAClusterOfOneGrowsWithoutNeedingItsSecondNode(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	first := r.Nodes()[0]
+	second, err := r.AddNode(t.Context())
+	noError(t, err)
+	r.awaitWhole()
+	r.insist(second, http.MethodPost, "/v1/tables", reusedTable).is(201)
+	r.awaitWhole()
+	second.Kill()
+	r.raiseBalances()
+	r.insist(first, http.MethodPost, "/v1/txn", txnBody(reusedPut)).is(200)
+
+	noError(t, faults.EmptyFolder(second.Dir))
+	r.revive()
+	killNodes(first, second)
+	noError(t, faults.EmptyFolder(second.Dir))
+	r.revive()
+	_, err = r.AddNode(t.Context())
+	noError(t, err)
+	r.awaitWhole()
+	first.Kill()
+	r.holdsBalances(2)
+	r.insist(second, http.MethodGet, reusedRow, "").is(200)
 }
 
 // Requests wait in the sockets of a frozen oracle, and are the first thing that it sees when it wakes.

@@ -114,6 +114,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 			}
 			heard[t.Node], serving, empty = true, serving || t.Serving, append(empty, t.Empty...)
 		}
+		empty = append(empty, replacedPartner(s.members, answers)...)
 		witnesses := slices.DeleteFunc(slices.Clone(s.members), func(m meta.Node) bool { return !heard[m.ID] && slices.Contains(empty, m.ID) })
 		// Until all the nodes of a copied cluster are up, an original could pass for one that has not moved.
 		silent := slices.DeleteFunc(slices.Clone(n.Join), func(addr string) bool { _, answered := answers[addr]; return answered })
@@ -156,6 +157,18 @@ func enoughWitnesses(members []meta.Node, heard map[base.NodeID]bool, isCopy boo
 		}
 	}
 	return missing == 0 || !isCopy && missing <= all/2 && missing < all-1
+}
+
+// replacedPartner returns the other storage node of a cluster of two, if a new store answers at its address. No witness
+// is then left to wait for, and the newcomer cannot join until this node runs.
+func replacedPartner(members []meta.Node, answers map[string]peerInfo) (gone []base.NodeID) {
+	pair := slices.DeleteFunc(meta.StorageNode.Among(members), func(m meta.Node) bool { return m.Lost })
+	for _, m := range pair {
+		if t, answered := answers[m.Addr]; len(pair) == 2 && answered && t.Cluster == "" {
+			gone = append(gone, m.ID)
+		}
+	}
+	return gone
 }
 
 // addresses returns those of some members, those of the nodes named at start, and any more, without repeats.

@@ -43,8 +43,8 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 		if d.ID != base.MetaRange {
 			report.Table, survey.Ranges = d.Span.Start.Table(), append(survey.Ranges, described)
 		}
-		for _, member := range d.Replicas {
-			if !member.Learner && slices.Contains(standing.CaughtUp, member.ID) {
+		for _, member := range d.Settled() {
+			if slices.Contains(standing.CaughtUp, member.ID) {
 				report.CaughtUp++
 			}
 		}

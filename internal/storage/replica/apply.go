@@ -82,7 +82,7 @@ func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 		return nil
 	}
 	r.store.sharing = r.Leads() && len(r.Descriptor().Replicas) > 1
-	var changes []raftpb.ConfChange
+	var changes []raftpb.ConfChangeI
 	var changed []func()
 	bytes := 0
 	for i := 0; i < len(committed) && rest == nil; i++ {
@@ -107,8 +107,10 @@ func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 	r.host.steps.pushQuietly(func() {
 		if g := r.group; g != nil {
 			for _, change := range changes {
-				g.raft.ApplyConfChange(change)
-				g.confirmations.regrouped = true
+				if change != nil {
+					g.raft.ApplyConfChange(change)
+					g.confirmations.regrouped = true
+				}
 			}
 			for i := range committed {
 				g.step(committed[i].Responses[0])
@@ -145,15 +147,15 @@ func cutBefore(committed []raftpb.Message, batch, entry int) (applied, rest []ra
 }
 
 // applyEntry applies the next entry. For a change of members, it returns what [Replica.applyChange] does.
-func (r *Replica) applyEntry(e *raftpb.Entry) (change raftpb.ConfChange, announce func()) {
+func (r *Replica) applyEntry(e *raftpb.Entry) (change raftpb.ConfChangeI, announce func()) {
 	r.reach(raftlog.Position{Index: e.Index, Term: e.Term})
-	if e.Type == raftpb.EntryConfChange {
-		return r.applyChange(e.Data)
+	if e.Type != raftpb.EntryNormal {
+		return r.applyChange(e)
 	}
 	if len(e.Data) > 0 {
 		r.applyCommand(e)
 	}
-	return change, nil
+	return nil, nil
 }
 
 // reach moves to the next entry. The first of a new term proves that the proposals of older

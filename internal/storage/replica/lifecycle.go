@@ -156,7 +156,7 @@ func (r *Replica) start(heir base.NodeID) {
 		r.group, h.raft.groups[r.rangeID] = g, g
 		g.promise = promise{leader: heir, since: h.raft.now}
 		g.touch()
-		if heir == h.Node || len(r.Descriptor().Replicas) == 1 {
+		if heir == h.Node || r.Descriptor().Voters() == 1 {
 			_ = node.Campaign() // a learner declines
 		} else if m, ok := h.raft.early[r.rangeID]; ok {
 			h.raft.deliver(&m)

@@ -30,6 +30,7 @@ var errChanged = errors.New("the range changed meanwhile")
 //
 // No quorum may need the newcomer, or one more failure of that machine would end the range. So a leaver that does not work
 // is removed first, once the newcomer has its copy, and the newcomer stays a learner while too few of the others work.
+// A lone voter's newcomer stays a learner too, and that is no error, until there is a second one.
 func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error {
 	for waited := time.Duration(0); ; {
 		d, caughtUp := r.Descriptor(), r.CaughtUp()
@@ -40,6 +41,8 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 		switch {
 		case !r.Leads():
 			return ErrNotLeader
+		case d.IsJoint():
+			err = r.endJoint(ctx, d)
 		case !present:
 			err = r.change(ctx, d, raftpb.ConfChangeAddLearnerNode, base.NewReplicaID(d.Generation+1, node))
 		case !member.Learner:
@@ -48,7 +51,16 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 			return fmt.Errorf("node %d is not answering", node)
 		case !slices.Contains(caughtUp, member.ID):
 			err = wait.For(ctx, pollEvery)
-		case working > (voters+1)/2 || voters == 1: // a lone voter has no other way to grow
+		case voters == 1:
+			partner, found := r.partnerOf(member, d, caughtUp)
+			if !found {
+				return nil
+			} else if slices.Contains(caughtUp, partner) {
+				err = r.beginJoint(ctx, d, member.ID, partner)
+			} else {
+				err = wait.For(ctx, pollEvery)
+			}
+		case working > (voters+1)/2:
 			err = r.change(ctx, d, raftpb.ConfChangeAddNode, member.ID)
 		case toLeave && !slices.Contains(caughtUp, leaving.ID):
 			err = r.RemoveMember(ctx, leaver)
@@ -105,9 +117,13 @@ func changeContext(d base.Descriptor, observer base.NodeID) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, d.Generation), uint32(observer))
 }
 
+// propose proposes a change of one member.
 func (r *Replica) propose(ctx context.Context, change raftpb.ConfChange) error {
-	proposal := r.host.proposals.Add(1)
-	change.ID = proposal
+	change.ID = r.host.proposals.Add(1)
+	return r.proposeAs(ctx, change.ID, change)
+}
+
+func (r *Replica) proposeAs(ctx context.Context, proposal uint64, change raftpb.ConfChangeI) error {
 	result := make(chan error, 1)
 	r.host.steps.push(func() {
 		r.submit(proposal, true, func(_ []byte, err error) { result <- err },
@@ -126,37 +142,61 @@ func (r *Replica) propose(ctx context.Context, change raftpb.ConfChange) error {
 	}
 }
 
-// applyChange applies a change of members to the machine. It returns the change for Raft
-// to make, and a function that answers the proposer once Raft is ready for the next.
-func (r *Replica) applyChange(data []byte) (change raftpb.ConfChange, announce func()) {
-	if err := change.Unmarshal(data); err != nil {
+// applyChange applies a change of members to the machine. It returns the change for Raft to make, or nil if that
+// has been overtaken, and a function that answers the proposer once Raft is ready for the next.
+func (r *Replica) applyChange(e *raftpb.Entry) (change raftpb.ConfChangeI, announce func()) {
+	decoded, proposal, err := decodeChange(e)
+	if err != nil {
 		r.host.Fail(fmt.Errorf("range %d: undecodable change of members: %w", r.rangeID, err))
 	}
 	if !r.Observes() {
 		r.recordCommit()
 	}
-	var outcome error
-	if d := r.machine.Descriptor(); d.Generation != binary.BigEndian.Uint32(change.Context) {
-		change.NodeID, outcome = raft.None, errChanged
-	} else {
-		id := base.ReplicaID(change.NodeID)
-		replicas := slices.DeleteFunc(slices.Clone(d.Replicas), func(m base.Replica) bool { return m.ID == id })
-		if change.Type != raftpb.ConfChangeRemoveNode {
-			replicas = append(replicas, base.Replica{ID: id, Learner: change.Type == raftpb.ConfChangeAddLearnerNode})
+	outcome := errChanged
+	if d := r.machine.Descriptor(); d.Generation == binary.BigEndian.Uint32(decoded.Context) {
+		if len(decoded.Context) >= 8 { // the first release wrote only the generation
+			d.Observer = base.NodeID(binary.BigEndian.Uint32(decoded.Context[4:]))
 		}
-		if len(change.Context) >= 8 { // the first release wrote only the generation
-			d.Observer = base.NodeID(binary.BigEndian.Uint32(change.Context[4:]))
-		}
-		r.machine.SetMembers(replicas, d.Observer)
+		r.machine.SetMembers(membersAfter(d.Replicas, decoded), d.Observer)
 		r.publish()
+		change, outcome = decoded, nil
 	}
-	done := r.claim(change.ID)
+	done := r.claim(proposal)
 	return change, func() {
 		if done != nil {
 			done(nil, outcome)
 			r.host.Changed()
 		}
 	}
+}
+
+func decodeChange(e *raftpb.Entry) (change raftpb.ConfChangeV2, proposal uint64, err error) {
+	if e.Type == raftpb.EntryConfChange {
+		var single raftpb.ConfChange
+		err = single.Unmarshal(e.Data)
+		return single.AsV2(), single.ID, err
+	}
+	if err = change.Unmarshal(e.Data); err != nil {
+		return change, 0, err
+	}
+	return change, binary.BigEndian.Uint64(change.Context[8:]), nil
+}
+
+// membersAfter returns a new list. No change but the end of a joint one can come while members are joining.
+func membersAfter(replicas []base.Replica, change raftpb.ConfChangeV2) []base.Replica {
+	replicas = slices.Clone(replicas)
+	for i := range replicas {
+		replicas[i].Joining = false
+	}
+	_, joint := change.EnterJoint()
+	for _, c := range change.Changes {
+		id := base.ReplicaID(c.NodeID)
+		replicas = slices.DeleteFunc(replicas, func(m base.Replica) bool { return m.ID == id })
+		if c.Type != raftpb.ConfChangeRemoveNode {
+			replicas = append(replicas, base.Replica{ID: id, Learner: c.Type == raftpb.ConfChangeAddLearnerNode, Joining: joint})
+		}
+	}
+	return replicas
 }
 
 // recordCommit syncs the commit index, which otherwise waits for the next entries. Members that

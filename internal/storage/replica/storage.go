@@ -25,11 +25,17 @@ func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
 	last, _ := s.LastIndex()
 	hard.Commit = max(hard.Commit, s.start.Index, min(s.replica.releasedAt, last))
 	var conf raftpb.ConfState
-	for _, r := range s.replica.Descriptor().Replicas {
+	d := s.replica.Descriptor()
+	for _, r := range d.Replicas {
 		if r.Learner {
 			conf.Learners = append(conf.Learners, uint64(r.ID))
 		} else {
 			conf.Voters = append(conf.Voters, uint64(r.ID))
+		}
+	}
+	if d.IsJoint() {
+		for _, r := range d.Settled() {
+			conf.VotersOutgoing = append(conf.VotersOutgoing, uint64(r.ID))
 		}
 	}
 	return hard, conf, nil

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func addVoter(leader *Replica, node base.NodeID) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	return leader.AddVoter(ctx, node, 0)
+}
+
+func TestAGroupOfOneDoesNotNeedItsFirstNewcomer(t *testing.T) {
+	withRig(t, 2, 1, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.check(propose(leader, "k 1"))
+		r.check(addVoter(leader, 2))
+		r.awaitValue(2, "k", "1")
+		r.crash(2)
+		r.check(propose(leader, "k 2"))
+	})
+}
+
+// Either newcomer is cut off after each of the four changes in turn: two learners, and both entries of the joint change.
+func TestNoStepOfGrowthNeedsOneNewcomer(t *testing.T) {
+	for changes := range uint32(4) {
+		for failing := base.NodeID(2); failing <= 3; failing++ {
+			withRig(t, 3, 1, func(t *testing.T, r *rig) {
+				leader := r.leader("k", 1)
+				r.check(propose(leader, "k 1"))
+				r.lose(func(from, to base.NodeID, _ *message) bool {
+					return (from == failing || to == failing) && leader.Descriptor().Generation > base.FirstGeneration+changes
+				})
+				_, _ = addVoter(leader, 2), addVoter(leader, 3)
+				r.crash(failing)
+				r.check(propose(r.leader("k", 1, 5-failing), "k 2"))
+				r.awaitValue(5-failing, "k", "12")
+			})
+		}
+	}
+}
+
+// withJointRig stops a group's growth between the two entries of the joint change.
+func withJointRig(t *testing.T, test func(*rig, *Replica)) {
+	withRig(t, 3, 1, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.check(propose(leader, "b 1"))
+		r.check(addVoter(leader, 2))
+		r.crash(2)
+		r.check(addVoter(leader, 3))
+		r.start(2)
+		r.await("both learners", func() bool { return len(leader.CaughtUp()) == 3 })
+		d := leader.Descriptor()
+		r.check(leader.beginJoint(t.Context(), d, d.Replicas[1].ID, d.Replicas[2].ID))
+		r.check(propose(leader, "b 2"))
+		r.awaitValue(2, "b", "12")
+		r.awaitValue(3, "b", "12")
+		test(r, leader)
+	})
+}
+
+func TestAJointChangeOutlivesASplitAndAPowerCut(t *testing.T) {
+	withJointRig(t, func(r *rig, leader *Replica) {
+		r.check(propose(leader, "split m"))
+		r.check(propose(r.leader("x", 1, 2, 3), "x 1"))
+		for id := base.NodeID(1); id <= 3; id++ {
+			r.awaitValue(id, "x", "1")
+			r.host(id).Checkpoint()
+		}
+		r.crash(1, 2, 3)
+		r.start(2)
+		r.start(3)
+		time.Sleep(10 * electionTicks * tick)
+		for _, rep := range append(r.host(2).Replicas(), r.host(3).Replicas()...) {
+			must.Equal(r.t, "whether a newcomer leads without the first voter", rep.Leads(), false)
+		}
+
+		r.start(1)
+		for _, key := range []base.Key{"b", "x"} {
+			r.check(addVoter(r.leader(key, 1, 2, 3), 2))
+			must.Equal(r.t, "the settled members", len(r.leader(key, 1, 2, 3).Descriptor().Settled()), 3)
+		}
+		time.Sleep(2 * tick)
+		r.crash(1)
+		r.reads(r.leader("b", 2, 3), "b", "12")
+		r.check(propose(r.leader("x", 2, 3), "x 2"))
+	})
+}
+
+func TestAJointChangeThatWasOvertakenChangesNothing(t *testing.T) {
+	withJointRig(t, func(r *rig, leader *Replica) {
+		stale := leader.Descriptor()
+		r.check(propose(leader, "split m"))
+		must.Equal(r.t, "the answer", leader.endJoint(r.t.Context(), stale), errChanged)
+		must.Equal(r.t, "whether it is joint", leader.Descriptor().IsJoint(), true)
+		r.check(addVoter(leader, 3))
+		r.check(leader.RemoveMember(r.t.Context(), 3))
+	})
+}
