@@ -23,4 +23,4 @@ Giving each file its full length at once would have a young node read 128 MiB of
 
 **Cost.** A new segment takes about seven more syncs in its 64 MiB, and a recycled one takes at most one. The first start after an upgrade seals the old segment.
 
-**What is left.** Records of the last minute before a crash that are overwritten with zeros, in a file that keeps its length, are a torn tail to a lone node. In a cluster the peers' marks show it.
+Records that a disk overwrote with zeros, in a file that kept its length, were [a bug of their own](bug-zeroed-log-tail.md).

@@ -43,6 +43,8 @@ type files struct {
 	err    error    // final: ErrFailed or ErrClosed
 	size   atomic.Int64
 
+	reached reached
+
 	mu       sync.RWMutex
 	segments map[segmentID]*segment // nil once closed
 
@@ -259,6 +261,9 @@ func (f *files) close() error {
 	}
 	if f.next != nil {
 		err = errors.Join(err, f.next.close())
+	}
+	if f.reached.file != nil {
+		err = errors.Join(err, f.reached.file.Close())
 	}
 	return err
 }

@@ -10,6 +10,7 @@
 //     record until the seal is synced. So only the last segment in use can have a torn tail, and a
 //     missing segment is always noticed.
 //   - A segment's file goes on beyond its last record, so a file that was cut short is always noticed.
+//   - The loss of a record that was attested is always noticed.
 //   - A segment is removed only once a synced checkpoint holds all that is needed from it.
 //   - Readers never wait for a write or a sync.
 package raftlog

@@ -37,7 +37,7 @@ func (l *Log) recover() error {
 	}
 	hasSpare := slices.Contains(names, spareName)
 	if len(ids) == 0 {
-		if hasSpare {
+		if hasSpare || slices.Contains(names, reachedName) {
 			return fmt.Errorf("%w: all segments are missing", ErrCorrupt)
 		}
 		first, err := f.create(1, 0)
@@ -60,7 +60,7 @@ func (l *Log) recover() error {
 			return err
 		}
 	}
-	if err := f.dropTornTail(tail.data); err != nil {
+	if err := f.dropTornTail(tail.data, l.Seq()); err != nil {
 		return err
 	}
 	for _, u := range doubtful {
@@ -148,10 +148,10 @@ func errDamaged(s *segment) error {
 
 // dropTornTail deals with what follows the active segment's last good record. Unsynced records reach the disk in any
 // order, so good ones may follow a torn one. They are erased, or they could be read again after new records have been
-// written. But if one of them says that the bad record had been synced, then that record was damaged, not torn.
+// written. But if one of them says that the bad record had been synced, or it was attested, then it was damaged, not torn.
 //
 // An erased header keeps its salt, so that the next start erases it again in case this start's sync fails.
-func (f *files) dropTornTail(data []byte) error {
+func (f *files) dropTornTail(data []byte, seq uint64) error {
 	s := f.active
 	if s.version == formatVersion && s.salt.cutShort(data[s.end:]) {
 		return fmt.Errorf("%w: segment %d is cut short at offset %d", ErrCorrupt, s.id, len(data))
@@ -162,6 +162,9 @@ func (f *files) dropTornTail(data []byte) error {
 			return errDamaged(s)
 		}
 		strays = append(strays, offset)
+	}
+	if err := f.checkReached(seq); err != nil {
+		return err
 	}
 	for _, offset := range strays {
 		if _, err := s.file.WriteAt(make([]byte, recordHeaderSize-len(s.salt)), offset+int64(len(s.salt))); err != nil {

@@ -130,17 +130,18 @@ func (w *logWriter) runSome(jobs []logJob) int {
 		jobs[0].alone()
 		return 1
 	}
-	n, bytes := 0, int64(0)
+	n, bytes, unwitnessed := 0, int64(0), false
 	for ; n < len(jobs) && jobs[n].alone == nil && bytes < maxWriteBytes; n++ {
 		if job := &jobs[n]; job.write {
 			w.writes = append(w.writes, raftlog.Write{
 				Range: job.group.rangeID, Replica: job.group.id, HardState: job.hard, Entries: job.entries,
 			})
+			unwitnessed = unwitnessed || job.group.Descriptor().Voters() == 1
 		}
 		bytes += dataBytes(jobs[n].entries)
 	}
 	began := w.host.now()
-	if len(w.writes) == 0 || w.append(w.writes) {
+	if len(w.writes) == 0 || w.append(w.writes) && (!unwitnessed || w.persist(w.host.Log.Attest)) {
 		w.respond(jobs[:n])
 	}
 	w.unlogged.Add(-bytes)
@@ -161,12 +162,17 @@ func (w *logWriter) runSome(jobs []logJob) int {
 	return n
 }
 
-// append writes and syncs. On a full disk it waits for room, and fails only if the host stops.
+// append writes and syncs, as [logWriter.persist] describes.
 func (w *logWriter) append(writes []raftlog.Write) bool {
+	return w.persist(func() error { return w.host.Log.Append(writes, true) })
+}
+
+// persist runs a write to the log. On a full disk it waits for room, and fails only if the host stops.
+func (w *logWriter) persist(write func() error) bool {
 	w.busySince.Store(int64(w.host.now()))
 	defer w.busySince.Store(0)
 	for warned := false; w.host.ctx.Err() == nil; warned = true {
-		err := w.call(func() error { return w.host.Log.Append(writes, true) })
+		err := w.call(write)
 		if err == nil {
 			return true
 		}
