@@ -16,7 +16,7 @@ func addVoter(leader *Replica, node base.NodeID) error {
 }
 
 func TestAGroupOfOneDoesNotNeedItsFirstNewcomer(t *testing.T) {
-	withRig(t, 2, 1, func(t *testing.T, r *rig) {
+	withRig(t, 2, 1, func(_ *testing.T, r *rig) {
 		leader := r.leader("k", 1)
 		r.check(propose(leader, "k 1"))
 		r.check(addVoter(leader, 2))
@@ -30,7 +30,7 @@ func TestAGroupOfOneDoesNotNeedItsFirstNewcomer(t *testing.T) {
 func TestNoStepOfGrowthNeedsOneNewcomer(t *testing.T) {
 	for changes := range uint32(4) {
 		for failing := base.NodeID(2); failing <= 3; failing++ {
-			withRig(t, 3, 1, func(t *testing.T, r *rig) {
+			withRig(t, 3, 1, func(_ *testing.T, r *rig) {
 				leader := r.leader("k", 1)
 				r.check(propose(leader, "k 1"))
 				r.lose(func(from, to base.NodeID, _ *message) bool {

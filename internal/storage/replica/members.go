@@ -52,12 +52,12 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 		case !slices.Contains(caughtUp, member.ID):
 			err = wait.For(ctx, pollEvery)
 		case voters == 1:
-			partner, found := r.partnerOf(member, d, caughtUp)
-			if !found {
+			switch partner, found := r.partnerOf(member, d, caughtUp); {
+			case !found:
 				return nil
-			} else if slices.Contains(caughtUp, partner) {
+			case slices.Contains(caughtUp, partner):
 				err = r.beginJoint(ctx, d, member.ID, partner)
-			} else {
+			default:
 				err = wait.For(ctx, pollEvery)
 			}
 		case working > (voters+1)/2:
