@@ -983,8 +983,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(30)
-	var zb0001Mask uint32 /* 30 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.Doubt == nil {
 		zb0001Len--
@@ -1066,17 +1066,21 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Join == nil {
+	if z.Verdict == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
+	if z.Join == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
+	}
 	if z.KeepOut == false {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask |= 0x10000000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000000
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1341,6 +1345,32 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "Verdict"
+			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
+			if z.Verdict == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "Coordinator"
+				o = append(o, 0x83, 0xab, 0x43, 0x6f, 0x6f, 0x72, 0x64, 0x69, 0x6e, 0x61, 0x74, 0x6f, 0x72)
+				o, err = z.Verdict.Coordinator.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Verdict", "Coordinator")
+					return
+				}
+				// string "Serial"
+				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x61, 0x6c)
+				o = msgp.AppendUint64(o, z.Verdict.Serial)
+				// string "TS"
+				o = append(o, 0xa2, 0x54, 0x53)
+				o, err = z.Verdict.TS.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Verdict", "TS")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -1367,7 +1397,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -1379,7 +1409,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Lose")
 			return
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -1852,6 +1882,58 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Verdict":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Verdict = nil
+			} else {
+				if z.Verdict == nil {
+					z.Verdict = new(Verdict)
+				}
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Verdict")
+					return
+				}
+				for zb0011 > 0 {
+					zb0011--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Verdict")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Coordinator":
+						bts, err = z.Verdict.Coordinator.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Verdict", "Coordinator")
+							return
+						}
+					case "Serial":
+						z.Verdict.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Verdict", "Serial")
+							return
+						}
+					case "TS":
+						bts, err = z.Verdict.TS.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Verdict", "TS")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Verdict")
+							return
+						}
+					}
+				}
+			}
 		case "Join":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1894,16 +1976,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0011) {
-				z.Ranges = (z.Ranges)[:zb0011]
+			if cap(z.Ranges) >= int(zb0012) {
+				z.Ranges = (z.Ranges)[:zb0012]
 			} else {
-				z.Ranges = make([]Range, zb0011)
+				z.Ranges = make([]Range, zb0012)
 			}
 			for za0004 := range z.Ranges {
 				bts, err = z.Ranges[za0004].UnmarshalMsg(bts)
@@ -2008,6 +2090,12 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Answering.Msgsize()
+	}
+	s += 8
+	if z.Verdict == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 12 + z.Verdict.Coordinator.Msgsize() + 7 + msgp.Uint64Size + 3 + z.Verdict.TS.Msgsize()
 	}
 	s += 5
 	if z.Join == nil {
@@ -6573,6 +6661,84 @@ func (z *Usage) Msgsize() (s int) {
 		s += z.Exports[za0002].Msgsize()
 	}
 	s += 7 + msgp.IntSize + 16 + msgp.IntSize + 20 + msgp.BoolSize + 5 + msgp.IntSize + 13 + msgp.Int64Size + 11 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Coordinator"
+	o = append(o, 0x83, 0xab, 0x43, 0x6f, 0x6f, 0x72, 0x64, 0x69, 0x6e, 0x61, 0x74, 0x6f, 0x72)
+	o, err = z.Coordinator.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Coordinator")
+		return
+	}
+	// string "Serial"
+	o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x61, 0x6c)
+	o = msgp.AppendUint64(o, z.Serial)
+	// string "TS"
+	o = append(o, 0xa2, 0x54, 0x53)
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Coordinator":
+			bts, err = z.Coordinator.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Coordinator")
+				return
+			}
+		case "Serial":
+			z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Serial")
+				return
+			}
+		case "TS":
+			bts, err = z.TS.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TS")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Verdict) Msgsize() (s int) {
+	s = 1 + 12 + z.Coordinator.Msgsize() + 7 + msgp.Uint64Size + 3 + z.TS.Msgsize()
 	return
 }
 

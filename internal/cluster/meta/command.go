@@ -43,6 +43,8 @@ type Command struct {
 	DeleteKey   string       `msg:",omitempty"`
 	Answering   *Answering   `msg:",omitempty"`
 
+	Verdict *Verdict `msg:",omitempty"`
+
 	// Join adds the node with this token, or changes its address.
 	Join    *Node       `msg:",omitempty"`
 	Drain   base.NodeID `msg:",omitempty"`

@@ -73,11 +73,15 @@ type history struct {
 	running map[*task]*call
 	owners  map[base.Timestamp]*call
 	writes  map[base.Key][]ranges.Version // that the witnesses applied, in order
+	voted   map[base.Timestamp]bool       // of joint attempts
 	checks  []func(model)
 }
 
 func newHistory() *history {
-	return &history{running: map[*task]*call{}, owners: map[base.Timestamp]*call{}, writes: map[base.Key][]ranges.Version{}}
+	return &history{
+		running: map[*task]*call{}, owners: map[base.Timestamp]*call{},
+		writes: map[base.Key][]ranges.Version{}, voted: map[base.Timestamp]bool{},
+	}
 }
 
 func (h *history) later(check func(model)) { h.checks = append(h.checks, check) }

@@ -168,6 +168,21 @@ func (n *node) AskTimestamp() txn.PendingTimestamp {
 	}
 }
 
+func (n *node) Arbitrate(_ context.Context, id ranges.TxnID, ts base.Timestamp) (base.Timestamp, error) {
+	encoded := statemachine.Encode(nil, &meta.Command{Verdict: &meta.Verdict{Coordinator: id.Coordinator, Serial: id.Serial, TS: ts}})
+	var body []byte
+	var err error
+	inTime := n.await(func(done func()) {
+		n.persist(n.current.deadline, func(reply answer) { n.metaGroup().propose(encoded, reply) }, func(reply []byte, failure error) { body, err = reply, failure; done() })
+	})
+	if !inTime || err != nil {
+		return 0, errNoAnswer
+	}
+	var result meta.Result
+	must.Get(result.UnmarshalMsg(body))
+	return result.TS, nil
+}
+
 func (n *node) SendWithin(ctx context.Context, limit time.Duration, commands ...ranges.Command) (replies []txn.Reply) {
 	n.within(min(limit, n.current.deadline-n.now), func() { replies = n.Send(ctx, limit, commands...) })
 	return replies

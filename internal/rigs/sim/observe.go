@@ -35,7 +35,11 @@ func (w *world) observe(g *group, encoded []byte, reply statemachine.Reply) {
 	w.tracef("range %d: %s %x %+v: %s", g.id, name, c.Key, detail, status)
 
 	switch {
+	case c.Commit != nil && w.history.voted[c.Commit.TS]:
+		w.history.sawCommit(c.Commit.TS, w.moment())
 	case status != "ok":
+	case c.Vote != nil:
+		w.history.voted[result.TS] = true
 	case c.OnePhase != nil, c.Decide != nil && c.Decide.TS != 0:
 		w.history.sawCommit(result.TS, w.moment())
 	case c.Decide != nil:
@@ -59,6 +63,8 @@ func describe(c *ranges.Command) (name string, detail any) {
 		return "prepare", c.Prepare.Txn
 	case c.Decide != nil:
 		return "decide", ranges.Commit{Txn: c.Decide.Txn, TS: c.Decide.TS}
+	case c.Vote != nil:
+		return "vote", *c.Vote
 	case c.Commit != nil:
 		return "commit", *c.Commit
 	case c.Abort != nil:
@@ -81,7 +87,12 @@ func (w *world) observeMeta(encoded []byte, result *meta.Result) {
 	var c meta.Command
 	must.Get(c.UnmarshalMsg(encoded))
 	w.tracef("meta: %+v: %+v", c, *result)
+	if c.Verdict != nil && result.TS != 0 {
+		w.history.sawCommit(result.TS, w.moment())
+	}
 	switch {
+	case c.Verdict != nil && c.Verdict.TS != result.TS:
+		w.mark(map[bool]string{true: "a vote to commit is overruled", false: "a vote to abort is overruled"}[result.TS == 0])
 	case c.Cut != 0 && result.Err != nil:
 		w.mark("a pin is abandoned before its cut")
 	case c.FinishPin != nil && result.Err != nil:

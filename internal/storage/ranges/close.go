@@ -5,11 +5,11 @@ import (
 )
 
 // close closes a range of a deleted table. It aborts the attempts that the range could still
-// decide. The other attempts have their anchors elsewhere, and end as those anchors decide.
+// decide. The other attempts are decided elsewhere, and end accordingly.
 func (r *Range) close() Result {
 	r.state.Closed = true
 	for _, txn := range r.gather().Prepared {
-		if r.span().Contains(txn.Anchor) {
+		if !txn.Joint && r.span().Contains(txn.Anchor) {
 			r.abort(txn.Txn)
 		}
 	}

@@ -387,8 +387,8 @@ func (z *Clash) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -500,6 +500,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Close)
 	o = msgp.AppendBool(o, z.Cuts)
+	if z.Vote == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Vote.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Vote")
+			return
+		}
+	}
 	return
 }
 
@@ -810,6 +819,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Vote = nil
+		} else {
+			if z.Vote == nil {
+				z.Vote = new(Vote)
+			}
+			bts, err = z.Vote.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vote")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -864,14 +892,19 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + z.Split.Right.Msgsize() + msgp.BoolSize
 	}
 	s += msgp.BoolSize + msgp.BoolSize
+	if z.Vote == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Vote.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -891,21 +924,6 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Await)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Participants)))
-	for za0001 := range z.Participants {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Participants[za0001].First.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Participants", za0001, "First")
-			return
-		}
-		o, err = z.Participants[za0001].Last.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Participants", za0001, "Last")
-			return
-		}
-	}
 	return
 }
 
@@ -976,53 +994,6 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Participants")
-			return
-		}
-		if cap(z.Participants) >= int(zb0003) {
-			z.Participants = (z.Participants)[:zb0003]
-		} else {
-			z.Participants = make([]Bounds, zb0003)
-		}
-		for za0001 := range z.Participants {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Participants", za0001)
-				return
-			}
-			for zb0004 > 0 {
-				bts, err = z.Participants[za0001].First.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Participants", za0001, "First")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = z.Participants[za0001].Last.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Participants", za0001, "Last")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1037,10 +1008,7 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Commit) Msgsize() (s int) {
-	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + z.TS.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Participants {
-		s += 1 + z.Participants[za0001].First.Msgsize() + z.Participants[za0001].Last.Msgsize()
-	}
+	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + z.TS.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -2012,11 +1980,7 @@ func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Undated)
 	o = msgp.AppendInt64(o, z.Allowance)
 	o = msgp.AppendBool(o, z.Wary)
-	o, err = z.Witness.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Witness")
-		return
-	}
+	o = msgp.AppendBool(o, z.Joint)
 	return
 }
 
@@ -2160,9 +2124,9 @@ func (z *Prepare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Witness.UnmarshalMsg(bts)
+		z.Joint, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Witness")
+			err = msgp.WrapError(err, "Joint")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2186,15 +2150,15 @@ func (z *Prepare) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + z.Witness.Msgsize()
+	s += z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -2241,9 +2205,11 @@ func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Receipt)
 	o = msgp.AppendBool(o, z.Undated)
-	o, err = z.Witness.MarshalMsg(o)
+	o = msgp.AppendBool(o, z.Joint)
+	o = msgp.AppendBool(o, z.Voted)
+	o, err = z.Vote.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Witness")
+		err = msgp.WrapError(err, "Vote")
 		return
 	}
 	return
@@ -2397,9 +2363,25 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Witness.UnmarshalMsg(bts)
+		z.Joint, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Witness")
+			err = msgp.WrapError(err, "Joint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Voted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Voted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Vote.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Vote")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2423,7 +2405,7 @@ func (z *Prepared) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += z.TS.Msgsize() + msgp.Uint64Size + z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.BoolSize + z.Witness.Msgsize()
+	s += z.TS.Msgsize() + msgp.Uint64Size + z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Vote.Msgsize()
 	return
 }
 
@@ -3622,6 +3604,109 @@ func (z *TxnID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TxnID) Msgsize() (s int) {
 	s = 1 + z.Coordinator.Msgsize() + msgp.Uint64Size + z.Began.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Vote) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Txn.Coordinator.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn", "Coordinator")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Txn.Serial)
+	o, err = z.Txn.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn", "Began")
+		return
+	}
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Vote) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Txn")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Txn.Coordinator.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn", "Coordinator")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Txn.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn", "Serial")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Txn.Began.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn", "Began")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.TS.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TS")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Vote) Msgsize() (s int) {
+	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + z.TS.Msgsize()
 	return
 }
 

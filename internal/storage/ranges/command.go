@@ -7,10 +7,10 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-//msgp:vartuple Command OnePhase Prepare Decide Commit Split Write Add TxnID Bounds Result Clash
+//msgp:vartuple Command OnePhase Prepare Decide Vote Commit Split Write Add TxnID Bounds Result Clash
 
 // Command is one entry of a range's log. It goes to the range that holds Key,
-// and at most one of the fields from OnePhase to Close is set.
+// and at most one of the fields from OnePhase to Close, and Vote, is set.
 type Command struct {
 	Key base.Key
 	Now base.Time // by the sender's copy of the cluster clock
@@ -30,6 +30,8 @@ type Command struct {
 
 	// Cuts goes with Arm: see [Pin]. Entries of disk formats 1 and 2 lack it.
 	Cuts bool
+
+	Vote *Vote
 
 	// Unhurried lets the leader hold the command back, to share a Raft round with the next. It is not logged.
 	Unhurried bool `msg:"-"`
@@ -71,8 +73,8 @@ type Prepare struct {
 	// Above promises that the attempt will commit, if at all, with a higher timestamp than this.
 	// Sharers at or below it need not wait for its outcome.
 	Above base.Timestamp
-	// Receipt, if not empty, is the transaction's Repeat. Its outcome is then kept under the first
-	// write's key as well as at its anchor, whose table may be deleted while this one stays.
+	// Receipt, if not empty, is the transaction's Repeat. Its outcome is then kept in this table, which may outlast the others:
+	// under Anchor if this is the anchor's table, and otherwise under the first write's key.
 	Receipt string
 	// Linger is how much longer than usual its claims should last, since its coordinator will be slow to come back.
 	Linger  time.Duration
@@ -81,8 +83,8 @@ type Prepare struct {
 	Allowance int64
 	// Wary says that it does not share a key with a holder that has stalled. Older logs do not say so.
 	Wary bool
-	// Witness, if the attempt spans tables, is the key whose range is asked for the outcome once the anchor's table has gone.
-	Witness base.Key
+	// Joint says that the attempt spans tables, so that it is decided by [Vote], and not by its anchor. Older logs do not say so.
+	Joint bool
 }
 
 // Decide settles an attempt at its anchor, which is the command's Key.
@@ -103,6 +105,16 @@ type Decide struct {
 	Timed bool
 }
 
+// Vote asks a participant of a joint attempt to vote for a commit at TS, or for an abort if that is zero.
+// Its first vote stands, and is the answer. The answer is [Aborted] if the attempt is not prepared there.
+//
+// A vote decides nothing by itself. The attempt has committed if every participant has voted for that.
+// Short of knowing so, anyone may put one vote to the meta group, whose first verdict stands.
+type Vote struct {
+	Txn TxnID
+	TS  base.Timestamp
+}
+
 // Bounds are the first and the last key that an attempt prepared in one range.
 type Bounds struct{ First, Last base.Key }
 
@@ -114,8 +126,6 @@ type Commit struct {
 	// is in the log, so the participant must be told without Await as well. Two attempts can each be
 	// waiting for the other's commit, so wait long for that only once all participants have been told.
 	Await bool
-	// Participants, if set, make this range a witness: it keeps the decision too, under the command's Key, as the anchor does.
-	Participants []Bounds
 }
 
 // Split cuts a range in two. The left half keeps the range's id.
@@ -156,7 +166,7 @@ const (
 	Die             // an older one is in the way: give up all locks and try again
 	Stale           // the timestamp is too low, or the attempt is under a veto: take a new one
 	Failed          // a condition does not hold, or the table is deleted; see Failure
-	Aborted         // the attempt is not prepared here, and will never commit from now on
+	Aborted         // the attempt is not prepared here. From its anchor, this says that it will never commit from now on
 	Repeated        // the transaction was committed earlier, by the attempt in Txn
 	Refused         // the pin or split cannot be made now
 	Heavy           // the rows that it replaces come to more than its allowance

@@ -5,6 +5,7 @@
 //   - The writes to one row are applied in timestamp order.
 //   - The segments tile the span, and their totals are those of the current rows.
 //   - An attempt that was found aborted at its anchor never commits.
+//   - A joint attempt is never aborted by a range of its own accord, and its vote here never changes.
 //   - A receipt has an outcome, or one undecided attempt that holds it, or neither.
 //   - A closed range makes no new decision.
 //   - A replaced version is kept in history if, and only if, a pin here can see it.
@@ -135,8 +136,9 @@ func (r *Range) dispatch(c *Command) statemachine.Outcome {
 		return r.answer(r.prepare(c.Prepare))
 	case c.Decide != nil:
 		return r.answer(r.decide(c.Key, c.Decide))
+	case c.Vote != nil:
+		return r.answer(r.vote(c.Vote))
 	case c.Commit != nil:
-		r.witness(c.Key, c.Commit)
 		r.commit(c.Commit.Txn, c.Commit.TS)
 		return r.await(c.Key, func() (Result, bool) {
 			waiting := r.prepared[c.Commit.Txn] != nil

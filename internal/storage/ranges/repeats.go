@@ -51,7 +51,7 @@ type Outcome struct {
 	Failure *base.Error
 }
 
-// receipt is where a table other than the anchor's keeps a transaction's outcome.
+// receipt is where each of several tables keeps a transaction's outcome.
 //
 // An attempt holds it from its prepare until it is decided. Copies of a transaction have different
 // anchors if its first table was replaced between them, and then only this keeps two from committing.
@@ -60,7 +60,15 @@ type receipt struct {
 	repeat string
 }
 
-func (p *Prepared) receipt() receipt { return receipt{p.Writes[0].Key, p.Receipt} }
+func receiptOf(writes []Write, anchor base.Key, repeat string) receipt {
+	if writes[0].Key.Table() == anchor.Table() {
+		return receipt{anchor, repeat}
+	}
+	return receipt{writes[0].Key, repeat}
+}
+
+func (c *Prepare) receipt() receipt  { return receiptOf(c.Writes, c.Anchor, c.Receipt) }
+func (p *Prepared) receipt() receipt { return receiptOf(p.Writes, p.Anchor, p.Receipt) }
 
 func (r *Range) holdReceipt(txn *Prepared) {
 	if txn.Receipt != "" && txn.TS == 0 {

@@ -83,9 +83,9 @@ func (r *Range) countHoldings() *holdings {
 
 // Orphan is an attempt that may have lost its coordinator.
 type Orphan struct {
-	Txn     TxnID
-	Anchor  base.Key
-	Witness base.Key // see [Prepare]
+	Txn    TxnID
+	Anchor base.Key
+	Joint  bool // see [Prepare]
 	// Here is where it has left something: its prepared writes in this range or,
 	// if this range has decided it, all of its participants.
 	Here    []Bounds
@@ -98,7 +98,7 @@ func (r *Range) Orphans(preparedBefore, decidedBefore base.Time) []Orphan {
 	for _, txn := range r.prepared {
 		if txn.TS == 0 && txn.Since < preparedBefore {
 			here := Bounds{txn.Writes[0].Key, txn.Writes[len(txn.Writes)-1].Key}
-			orphans = append(orphans, Orphan{Txn: txn.Txn, Anchor: txn.Anchor, Witness: txn.Witness, Here: []Bounds{here}})
+			orphans = append(orphans, Orphan{Txn: txn.Txn, Anchor: txn.Anchor, Joint: txn.Joint, Here: []Bounds{here}})
 		}
 	}
 	for _, d := range r.decisions {

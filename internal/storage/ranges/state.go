@@ -70,7 +70,7 @@ func (r *Range) gather() State {
 func (p *Prepared) only(keep func(Write) bool) *Prepared {
 	part := *p
 	part.Writes, part.held = filter(p.Writes, keep), 0
-	if !keep(p.Writes[0]) {
+	if at := p.receipt().key; p.Receipt != "" && !slices.ContainsFunc(part.Writes, func(w Write) bool { return w.Key == at }) {
 		part.Receipt = ""
 	}
 	return &part

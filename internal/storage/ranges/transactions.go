@@ -21,7 +21,10 @@ type Prepared struct {
 	Above   base.Timestamp // see [Prepare]
 	Receipt string         // likewise
 	Undated bool           // likewise
-	Witness base.Key       // likewise
+	Joint   bool           // likewise
+
+	Voted bool           // see [Vote]
+	Vote  base.Timestamp // likewise
 
 	held      int // writes that are not applied yet
 	previewed bool
@@ -91,10 +94,10 @@ func (r *Range) prepare(c *Prepare) Result {
 	if r.state.Closed {
 		return r.deleted()
 	}
-	if earlier, ok := r.recall(c.Writes[0].Key, c.Receipt); ok {
+	if earlier, ok := r.recall(c.receipt().key, c.Receipt); ok {
 		return earlier
 	}
-	if c.Txn.Began < r.state.Veto && r.span().Contains(c.Anchor) {
+	if c.Joint && r.overdue(c.Txn.Began) || c.Txn.Began < r.state.Veto && r.span().Contains(c.Anchor) {
 		return Result{Status: Stale, Veto: r.state.Veto}
 	}
 	if refusal := r.contend(c); refusal.Status != OK {
@@ -118,7 +121,7 @@ func (r *Range) prepare(c *Prepare) Result {
 	r.state.Prepares++
 	txn := &Prepared{
 		Txn: c.Txn, Age: c.Age, Anchor: c.Anchor, Since: r.state.Now, Serial: r.state.Prepares, Writes: c.Writes,
-		Above: c.Above, Receipt: c.Receipt, Undated: c.Undated, Witness: c.Witness,
+		Above: c.Above, Receipt: c.Receipt, Undated: c.Undated, Joint: c.Joint,
 	}
 	r.prepared[c.Txn] = txn
 	r.holdReceipt(txn)
@@ -133,7 +136,7 @@ func (r *Range) prepare(c *Prepare) Result {
 // contend returns the worst clash among a prepare's keys. A prepare that is next in turn claims
 // all of its keys. Otherwise a large transaction would find different keys taken at every try.
 func (r *Range) contend(c *Prepare) (worst Result) {
-	if rival := r.receipts[receipt{c.Writes[0].Key, c.Receipt}]; rival != nil {
+	if rival := r.receipts[c.receipt()]; rival != nil {
 		worst = Result{Status: Wait, Clash: Clash{c.Writes[0].Key, c.Writes[0].mode()}}
 		if rival.Age < c.Age {
 			worst.Status = Die
@@ -187,11 +190,15 @@ func (r *Range) decide(anchor base.Key, c *Decide) Result {
 	return Result{TS: c.TS, Waiting: r.prepared[c.Txn] != nil}
 }
 
-// witness keeps a decision that was taken elsewhere, if the commit asks for that.
-func (r *Range) witness(key base.Key, c *Commit) {
-	if len(c.Participants) > 0 {
-		r.decisions[c.Txn] = Decision{Txn: c.Txn, Anchor: key, TS: c.TS, Since: r.state.Now, Participants: c.Participants}
+func (r *Range) vote(c *Vote) Result {
+	txn := r.prepared[c.Txn]
+	if txn == nil {
+		return Result{Status: Aborted}
 	}
+	if !txn.Voted {
+		txn.Voted, txn.Vote = true, c.TS
+	}
+	return Result{TS: txn.Vote}
 }
 
 func (r *Range) commit(id TxnID, ts base.Timestamp) {
@@ -200,7 +207,7 @@ func (r *Range) commit(id TxnID, ts base.Timestamp) {
 		return
 	}
 	txn.TS, txn.Barrier = ts, r.state.Prepares
-	r.record(txn.Writes[0].Key, txn.Receipt, txn.Undated, Outcome{TS: ts, Txn: id})
+	r.record(txn.receipt().key, txn.Receipt, txn.Undated, Outcome{TS: ts, Txn: id})
 	delete(r.receipts, txn.receipt())
 	for i := range txn.Writes {
 		r.settle(txn, txn.Writes[i].Key)

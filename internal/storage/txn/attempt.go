@@ -74,7 +74,7 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 			commands[i] = ranges.Command{Key: batch[0].Key, Prepare: &ranges.Prepare{
 				Txn: a.id, Age: a.age, Anchor: a.anchor, Writes: batch, Above: a.above, Receipt: a.receiptIn(batch),
 				Linger: min(lingerRounds*a.round, longestLinger), Undated: a.undated,
-				Allowance: a.shareOf(batch, pendingWrites), Wary: true, Witness: a.witness,
+				Allowance: a.shareOf(batch, pendingWrites), Wary: true, Joint: a.joint(),
 			}}
 		}
 		var again [][]ranges.Write
@@ -198,6 +198,8 @@ func (a *attempt) aborts(where []ranges.Bounds) []ranges.Command {
 	return commands
 }
 
+func (a *attempt) turnLimit() time.Duration { return min(turnPatience+turnRounds*a.round, longestTurn) }
+
 // apply returns once readers see a decided attempt in every range. The ranges log it in the background.
 //
 // One exchange with their leaders nearly always does, in which each answers once the writes have had their turn.
@@ -207,14 +209,11 @@ func (a *attempt) apply(ctx context.Context, decision ranges.Result) (base.Times
 	untold := spansOf(slices.DeleteFunc(slices.Clone(a.locked), func(b ranges.Bounds) bool {
 		return decision.Span.Contains(b.First) && decision.Span.Contains(b.Last)
 	}))
-	limit := min(turnPatience+turnRounds*a.round, longestTurn)
+	limit := a.turnLimit()
 	a.endWithin(a.id, limit) // a participant that we cannot reach may then ask the anchor itself
 	unseen, await := untold, commit
 	if await.Await = true; decision.Waiting {
 		unseen = spansOf(a.locked)
-	}
-	if a.writes[0].Key.Table() != a.writes[len(a.writes)-1].Key.Table() {
-		return a.applyAcrossTables(ctx, unseen, commit)
 	}
 	a.tell(finished{txn: a.id, anchor: a.anchor}, untold, ranges.Command{Commit: &commit, Unhurried: true}, tellRounds)
 	parts, commands := address(a.cluster, unseen, ranges.Command{Commit: &await})

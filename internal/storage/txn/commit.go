@@ -18,20 +18,19 @@ const (
 // transaction is what all attempts at one request share.
 type transaction struct {
 	*Coordinator
-	writes  []ranges.Write
-	anchor  base.Key
-	witness base.Key // its lowest key outside the anchor's table, if it has one
-	repeat  string
-	age     ranges.Age
-	wanted  func() bool
-	began   base.Time // on this node
+	writes []ranges.Write
+	anchor base.Key
+	repeat string
+	age    ranges.Age
+	wanted func() bool
+	began  base.Time // on this node
 	// These are as in [Request].
 	lockWait time.Duration
 	expires  base.Time
 	undated  bool
 	check    func(base.TableID) error
 	makeRoom func(int64) error
-	// receipts are the keys under which its other tables keep its outcome. There are none without a repeat.
+	// receipts are the keys under which its tables keep its outcome, if it has a repeat.
 	receipts []base.Key
 
 	// doubt says that an attempt may have committed without our hearing of it.
@@ -69,11 +68,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		expires: req.Expires, undated: req.Undated, check: req.Check, makeRoom: req.MakeRoom, allowance: firstAllowance(writes),
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
-	if others := receiptKeys(writes, t.anchor); len(others) > 0 {
-		if t.witness = others[0]; t.repeat != "" {
-			t.receipts = others
-		}
-	}
+	t.receipts = receiptKeys(writes, t.anchor)
 	defer t.leaveLine()
 	for len(byRange(c.cluster, writes)) == 1 {
 		if ts, err := t.onePhase(ctx); !errors.Is(err, errRetry) {
@@ -107,6 +102,9 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	}
 	return 0, t.giveUp()
 }
+
+// joint reports whether the transaction spans tables.
+func (t *transaction) joint() bool { return len(t.receipts) > 1 }
 
 // lostTable answers for a transaction that has outlasted the ranges of one of its tables.
 func (t *transaction) lostTable(ops []Op, table base.TableID) error {
@@ -228,6 +226,9 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 	if err := t.refusal(); err != nil {
 		a.abort()
 		return 0, err
+	}
+	if t.joint() {
+		return a.decideJointly(ctx, ts)
 	}
 	return a.decide(ctx, ts)
 }

@@ -3,7 +3,8 @@
 // A transaction on one range takes a timestamp and commits in one Raft round. Any other
 // prepares everywhere while it takes its timestamp, is decided at the range of its first key, and
 // is shown by every range's leader before the client hears of it. So a read need not wait for a lock.
-// The other ranges log the outcome afterwards, unless the transaction spans tables.
+// The other ranges log the outcome afterwards. A transaction that spans tables is decided by all of
+// its ranges, or else by the meta group, and is in every log before the client hears of it.
 //
 // The coordinator holds nothing that matters: if it dies, ranges settle what it left.
 // It has no clock, socket or goroutine of its own, so a simulation can drive it.
@@ -69,6 +70,9 @@ type Cluster interface {
 	Post(commands ...ranges.Command)
 	// SendThen is Send that does not wait. It gives the replies to done, which must not block.
 	SendThen(patience time.Duration, commands []ranges.Command, done func([]Reply))
+	// Arbitrate asks the meta group to commit a joint attempt at ts, or to abort it if that is zero. It returns
+	// the verdict that stands, in the same form. After an error, this one may yet come to stand.
+	Arbitrate(ctx context.Context, id ranges.TxnID, ts base.Timestamp) (base.Timestamp, error)
 }
 
 // Coordinator runs transactions for one node. It is safe for concurrent use.

@@ -54,12 +54,13 @@ type cluster struct {
 	purged   base.TableID
 	limit    time.Duration // of the last SendWithin
 	silent   bool          // SendThen gets no answers
+	verdicts map[ranges.TxnID]base.Timestamp
 	// network, if set, decides what becomes of a command.
 	network func(c ranges.Command) Reply
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, buffer: machinetest.NewStore(t).NewBuffer()}
+	c := &cluster{t: t, buffer: machinetest.NewStore(t).NewBuffer(), verdicts: map[ranges.TxnID]base.Timestamp{}}
 	c.Coordinator = NewCoordinator(1, c)
 	whole := base.TableSpan(1)
 	for i, span := range []base.Span{{Start: whole.Start, End: key(away)}, {Start: key(away), End: whole.End}} {
@@ -96,6 +97,13 @@ func (c *cluster) AskTimestamp() PendingTimestamp {
 func (c *cluster) SendWithin(ctx context.Context, limit time.Duration, commands ...ranges.Command) []Reply {
 	c.limit = limit
 	return c.Send(ctx, limit, commands...)
+}
+
+func (c *cluster) Arbitrate(_ context.Context, id ranges.TxnID, ts base.Timestamp) (base.Timestamp, error) {
+	if _, stands := c.verdicts[id]; !stands {
+		c.verdicts[id] = ts
+	}
+	return c.verdicts[id], nil
 }
 
 func (c *cluster) Sleep(_ context.Context, d time.Duration) error {

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -25,55 +24,6 @@ func TestAnUndatedCopyIsNotAppliedAgainAfterDays(t *testing.T) {
 		}
 		c.wantBalances("1,40 9,160")
 		return known.Broken("one transfer of 30 has moved 60")
-	})
-}
-
-// settleIn does a keeper's round for some ranges. It fails for as long as it needs one that is lost.
-func (c *threeTables) settleIn(tables ...*ranges.Range) {
-	c.deadline = c.now.Add(fullPatience)
-	for _, r := range tables {
-		for _, o := range r.Orphans(math.MaxInt64, math.MaxInt64) {
-			_ = c.Settle(c.t.Context(), o, c)
-		}
-	}
-}
-
-func inFirstTable(command ranges.Command) bool { return command.Key.Table() == 1 }
-
-func TestALostAnchorTearsNoTransactionInOtherTables(t *testing.T) {
-	c := newThreeTables(t)
-	c.drop = func(command ranges.Command) bool { return command.Commit != nil && command.Key.Table() == 2 }
-	_, err := c.commit("", c.ops...)
-	must.Equal(t, "the code", base.CodeOf(err), base.OutcomeUnknown)
-	c.settleIn(c.tables[2])
-
-	c.drop, c.purged = inFirstTable, 1
-	c.settleIn(c.tables[1:]...)
-	known.Bug(t, "lost-range-tears-other-tables", func() error {
-		has := func(op Op) bool { return len(ranges.Current(c.buffer.Get, op.Key).Row) > 0 }
-		if second, third := has(c.ops[1]), has(c.ops[2]); second != third {
-			return known.Broken("the second table has its row: %t, and the third: %t", second, third)
-		}
-		return nil
-	})
-}
-
-func TestALostAnchorLeavesNoLockInOtherTables(t *testing.T) {
-	c := newThreeTables(t)
-	lost := false
-	c.drop = func(command ranges.Command) bool {
-		lost = lost || command.Decide != nil
-		return lost && inFirstTable(command)
-	}
-	_, err := c.commit("", c.ops...)
-	must.Equal(t, "the code", base.CodeOf(err), base.OutcomeUnknown)
-	c.now = c.now.Add(time.Hour)
-	c.settleIn(c.tables[1:]...)
-	known.Bug(t, "lost-range-tears-other-tables", func() error {
-		if c.tables[1].Report().InFlight {
-			return known.Broken("an hour later, a healthy table's row is still locked")
-		}
-		return nil
 	})
 }
 

@@ -8,20 +8,22 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
-// receiptKeys returns the lowest key in each table other than the anchor's. Every copy of a
+// receiptKeys returns the anchor, and the lowest key in each other table, in order. Every copy of a
 // transaction finds the same key in a table, whatever has become of the others.
-func receiptKeys(writes []ranges.Write, anchor base.Key) (keys []base.Key) {
+func receiptKeys(writes []ranges.Write, anchor base.Key) []base.Key {
+	keys := []base.Key{anchor}
 	for i := range writes {
 		if table := writes[i].Key.Table(); table != anchor.Table() && (i == 0 || table != writes[i-1].Key.Table()) {
 			keys = append(keys, writes[i].Key)
 		}
 	}
+	slices.Sort(keys)
 	return keys
 }
 
-// receiptIn returns the [ranges.Prepare.Receipt] for a batch. A table's lowest key always begins one.
+// receiptIn returns the [ranges.Prepare.Receipt] for a batch. Only a joint attempt holds receipts.
 func (t *transaction) receiptIn(batch []ranges.Write) string {
-	if _, found := slices.BinarySearch(t.receipts, batch[0].Key); found {
+	if i, _ := slices.BinarySearch(t.receipts, batch[0].Key); t.joint() && i < len(t.receipts) && t.receipts[i] <= boundsOf(batch).Last {
 		return t.repeat
 	}
 	return ""
@@ -43,9 +45,7 @@ func (a *attempt) fail(ctx context.Context) (base.Timestamp, error) {
 		}
 		return 0, a.failure
 	}
-	keys := append(slices.Clone(a.receipts), a.anchor)
-	slices.Sort(keys)
-	for len(keys) > 0 {
+	for keys := a.receipts; len(keys) > 0; {
 		decide := &ranges.Decide{Txn: a.id, Repeat: a.repeat, Undated: a.undated, Failure: a.failure}
 		reply, _ := a.insist(ctx, ranges.Command{Key: keys[0], Decide: decide})
 		switch {

@@ -8,26 +8,49 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
-// applyAcrossTables applies a commit so that other tables stay right if the anchor's range is lost for good, and its table is then deleted.
+// An attempt that spans tables is joint. If one range decided it, the loss of that range would leave the other tables
+// locked, or torn. So once it is prepared everywhere, every participant is asked to vote for its commit:
+//   - If all do, it has committed, and the meta group never hears of it.
+//   - Otherwise the meta group decides. The coordinator asks it for a commit, and a participant whose coordinator has gone
+//     asks it for whatever that participant has voted for. One that has not voted yet first votes for an abort.
 //
-// The client is answered only once every participant has logged the commit. And if the other tables have several
-// participants, one of those, the witness, logs it first, and from then on sees to the rest as the anchor does.
-func (a *attempt) applyAcrossTables(ctx context.Context, untold []base.Span, commit ranges.Commit) (base.Timestamp, error) {
-	defer a.end(a.id)
-	holders := []base.Key{a.anchor}
-	others := slices.DeleteFunc(slices.Clone(a.locked), func(b ranges.Bounds) bool { return b.First.Table() == a.anchor.Table() })
-	if len(others) > 1 {
-		witnessed := commit
-		witnessed.Participants = a.locked
-		// If the witness is down, the others must not stay locked for it. applyAt goes on waiting.
-		a.cluster.Send(ctx, lockedPatience, ranges.Command{Key: a.witness, Commit: &witnessed})
-		holders = append(holders, a.witness)
-	}
-	ts, err := a.applyAt(ctx, untold, commit)
-	if err == nil {
-		for _, key := range holders {
-			a.finish(finished{txn: a.id, anchor: key})
+// The two ways cannot disagree, since nobody asks for an abort if every vote is for the commit.
+
+// decideJointly has the participants vote on a commit, and acts on the outcome that stands.
+func (a *attempt) decideJointly(ctx context.Context, ts base.Timestamp) (base.Timestamp, error) {
+	everywhere := spansOf(a.locked)
+	if !a.poll(ctx, everywhere, ts) {
+		a.end(a.id) // the participants may reach the meta group when we cannot
+		verdict, err := a.cluster.Arbitrate(ctx, a.id, ts)
+		if err != nil {
+			a.doubt = true
+			return a.retry(err)
+		}
+		if verdict == 0 {
+			a.abort()
+			return a.retry(errGivenUp)
 		}
 	}
-	return ts, err
+	defer a.end(a.id)
+	a.endWithin(a.id, a.turnLimit()) // a participant that we cannot reach may then ask the meta group itself
+	return a.applyAt(ctx, everywhere, ranges.Commit{Txn: a.id, TS: ts})
+}
+
+// poll reports whether every range in the spans has voted for a commit.
+func (a *attempt) poll(ctx context.Context, spans []base.Span, ts base.Timestamp) bool {
+	parts, commands := address(a.cluster, spans, ranges.Command{Vote: &ranges.Vote{Txn: a.id, TS: ts}})
+	replies := a.cluster.Send(ctx, lockedPatience, commands...)
+	return len(unreached(parts, replies)) == 0 && !slices.ContainsFunc(replies, func(r Reply) bool { return r.TS != ts })
+}
+
+// appeal returns the outcome of a joint attempt whose coordinator has gone: its timestamp, or zero if it is aborted.
+func (c *Coordinator) appeal(ctx context.Context, o ranges.Orphan) (base.Timestamp, error) {
+	vote := c.cluster.Send(ctx, fullPatience, ranges.Command{Key: o.Here[0].First, Vote: &ranges.Vote{Txn: o.Txn}})[0]
+	if vote.Err != nil {
+		return 0, vote.Err
+	}
+	if vote.Status != ranges.OK { // the range has split, or has heard the outcome meanwhile
+		return 0, ErrRefused
+	}
+	return c.cluster.Arbitrate(ctx, o.Txn, vote.TS)
 }

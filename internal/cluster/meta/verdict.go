@@ -1,0 +1,27 @@
+package meta
+
+import (
+	"encoding/binary"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// verdictSpace has the verdicts. They are kept for good, since a range that needs one may be down for any time.
+const verdictSpace = statemachine.MetaSpace + "j"
+
+// Verdict is the outcome of an attempt at a transaction that spans tables, if a fault has kept its ranges from agreeing on one.
+type Verdict struct {
+	Coordinator base.NodeID
+	Serial      uint64         // of the attempt, at its coordinator
+	TS          base.Timestamp // zero for an abort
+}
+
+// judge records a verdict, unless its attempt has one, and answers with the timestamp of the one that stands.
+func (m *Machine) judge(v Verdict) Result {
+	key := string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte(verdictSpace), uint32(v.Coordinator)), v.Serial))
+	if !m.load(key, &v) {
+		m.store.Set(key, statemachine.Encode(nil, &v))
+	}
+	return Result{TS: v.TS}
+}
