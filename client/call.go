@@ -59,8 +59,8 @@ type call struct {
 	effect         effect
 	idempotencyKey string
 	repeatFor      time.Duration // if set, how long after an attempt the cluster is sure to recognise a repeat of it
-	doubted        bool          // an earlier attempt may have taken effect
-	firstAt        time.Duration // when that attempt began, on a clock that goes on while this machine is suspended
+	doubt          *doubt        // set for a commit
+	settled        bool          // an answer has given that commit's outcome
 	admin          bool          // it changes the catalog or the membership, so it gets an idempotency key of its own
 	sent           string        // the date of the present attempt, if it has one
 	authorization  []string      // nil: the client's key
@@ -101,14 +101,13 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 			redated = true
 			continue
 		}
-		if f.code == ConditionFailed || f.code == Overflow || f.code == SnapshotExpired {
+		if f.settles || f.code == SnapshotExpired {
 			return nil, f.err // these are decided after the idempotency record is checked
 		}
 		if uncertain && call.effect == deletion && isNotFound(f.code) {
 			return nil, nil
 		}
 		uncertain = uncertain || (f.uncertain && call.effect >= idempotent)
-		call.doubted = call.doubted || uncertain
 		err := f.err
 		// If a node did run the call although a proxy answered in its place, the repeat fails, and the outcome is reported as unknown.
 		if ctx.Err() != nil {

@@ -15,56 +15,85 @@ const (
 	settleLimit = 10 * time.Minute
 	// commitRepeatLimit is how long the first call repeats a commit. It leaves its caller a minute in which to settle it.
 	commitRepeatLimit = settleLimit - time.Minute
-	// A commit whose outcome is unknown is remembered for doubtLifetime, unless there are doubtsKept later ones.
-	doubtLifetime, doubtsKept = time.Hour, 100_000
 )
 
 var errTooLate = errors.New("a repeat so long after the first copy could be applied twice")
 
+// doubts has the transactions that calls are committing, and those that they have left in doubt.
+// None is forgotten until it is settled, since the next call would then be taken for the first.
+type doubts struct {
+	mu   sync.Mutex
+	open map[commitID]*doubt
+}
+
+type commitID struct {
+	idempotencyKey string
+	body           uint64 // a hash
+}
+
+// doubt is what the calls for one transaction know between them.
+type doubt struct {
+	calls int // in progress; guarded by the mutex of doubts
+
+	mu      sync.Mutex
+	flying  int           // attempts that have not ended
+	reached bool          // an attempt that has ended may have given the transaction its outcome
+	since   time.Duration // when the first of all those began, on a clock that goes on while this machine is suspended
+}
+
+// join makes a commit go on from the other calls for its transaction. leave takes the call's error, and returns the one to report.
+func (all *doubts) join(commit *call) (leave func(error) error) {
+	id := commitID{commit.idempotencyKey, xxhash.Sum64(commit.body)}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	d := all.open[id]
+	if d != nil {
+		commit.repeatFor = settleLimit
+	} else {
+		if d = new(doubt); all.open == nil {
+			all.open = map[commitID]*doubt{}
+		}
+		all.open[id] = d
+	}
+	commit.doubt = d
+	d.calls++
+	return func(err error) error {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.calls--; d.calls == 0 && (commit.settled || !d.reached) {
+			delete(all.open, id)
+		} else if !commit.settled && CodeOf(err) != OutcomeUnknown {
+			return &UnknownOutcomeError{IdempotencyKey: id.idempotencyKey, Last: err}
+		}
+		return err
+	}
+}
+
 // tooLate reports whether the cluster may have forgotten the outcome of an earlier attempt.
 func (call *call) tooLate() bool {
-	return call.doubted && call.repeatFor > 0 && boottime.Now()-call.firstAt > call.repeatFor
-}
-
-// doubts remembers when each commit whose outcome is unknown was first sent. A call
-// that is made to settle it would otherwise count its time for repeats from its own start.
-type doubts struct {
-	mu           sync.Mutex
-	newer, older map[string]doubt // by idempotency key
-}
-
-type doubt struct {
-	body    uint64 // a hash
-	firstAt time.Duration
-}
-
-// recall makes a commit go on from an earlier call for the same transaction, if one was left in doubt.
-func (d *doubts) recall(commit *call) {
-	d.mu.Lock()
-	earlier, ok := d.newer[commit.idempotencyKey]
-	if !ok {
-		earlier, ok = d.older[commit.idempotencyKey]
-	}
-	d.mu.Unlock()
-	if ok && boottime.Now()-earlier.firstAt < doubtLifetime && earlier.body == xxhash.Sum64(commit.body) {
-		commit.doubted, commit.firstAt, commit.repeatFor = true, earlier.firstAt, settleLimit
-	}
-}
-
-// note records how a commit has ended.
-func (d *doubts) note(commit *call, err error) {
-	if !commit.doubted {
-		return
+	d := call.doubt
+	if d == nil {
+		return false
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	delete(d.newer, commit.idempotencyKey)
-	delete(d.older, commit.idempotencyKey)
-	if code := CodeOf(err); err == nil || code == ConditionFailed || code == Overflow {
-		return
+	return (d.reached || d.flying > 0) && boottime.Now()-d.since > call.repeatFor
+}
+
+// send notes that an attempt begins.
+func (d *doubt) send() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.flying++; d.flying == 1 && !d.reached {
+		d.since = boottime.Now()
 	}
-	if d.newer == nil || len(d.newer) == doubtsKept {
-		d.newer, d.older = map[string]doubt{}, d.newer
-	}
-	d.newer[commit.idempotencyKey] = doubt{xxhash.Sum64(commit.body), commit.firstAt}
+}
+
+// land notes that an attempt has ended.
+func (d *doubt) land(reached bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.flying, d.reached = d.flying-1, d.reached || reached
 }

@@ -77,6 +77,7 @@ type failure struct {
 	code        Code // empty unless a node answered, or a proxy found the request too large
 	transient   bool // another attempt may succeed
 	uncertain   bool // the request may have taken effect
+	settles     bool // the error is a transaction's outcome, whatever became of earlier attempts
 	unreachable bool // no node takes connections at the address
 	foreign     bool // something other than a node answered
 	disowned    bool // whatever answered does not know our key, signature or paths
@@ -121,6 +122,7 @@ func refusal(n *node, resp *http.Response) *failure {
 	}
 	n.noteAnswer()
 	f := &failure{code: code, retryAfter: min(retryAfter(resp), longestRetryAfter)}
+	f.settles = code == ConditionFailed || code == Overflow || resp.Header.Get(base.SettledHeader) == "true"
 	var body struct{ Error *Error }
 	if json.Unmarshal(text, &body) == nil && body.Error != nil && body.Error.Code == code {
 		f.err = body.Error

@@ -8,7 +8,20 @@ import (
 
 // AgeDoubt makes a commit whose outcome is unknown seem to have been first sent so long ago. A simulation does not reach that clock.
 func (c *Client) AgeDoubt(idempotencyKey string, age time.Duration) {
-	d := c.doubts.newer[idempotencyKey]
-	d.firstAt = boottime.Now() - age
-	c.doubts.newer[idempotencyKey] = d
+	c.doubts.mu.Lock()
+	defer c.doubts.mu.Unlock()
+	for id, d := range c.doubts.open {
+		if id.idempotencyKey == idempotencyKey {
+			d.mu.Lock()
+			d.since = boottime.Now() - age
+			d.mu.Unlock()
+		}
+	}
+}
+
+// Doubts returns how many transactions the client remembers.
+func (c *Client) Doubts() int {
+	c.doubts.mu.Lock()
+	defer c.doubts.mu.Unlock()
+	return len(c.doubts.open)
 }

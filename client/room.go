@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/internal/format/stream"
-	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
 const txnPath = "/v1/txn"
@@ -63,11 +62,12 @@ func (c *Client) attemptInTurn(ctx context.Context, n *node, call *call, retry *
 	}
 	if call.tooLate() {
 		return nil, &failure{code: OutcomeUnknown, uncertain: true, err: errTooLate}
-	} else if !call.doubted {
-		call.firstAt = boottime.Now()
 	}
 	began := time.Now()
+	call.doubt.send()
 	body, f := c.attempt(ctx, n, call, retry)
+	call.settled = f == nil || f.settles
+	call.doubt.land(call.settled || f.uncertain)
 	if usual := n.room.usual.Load(); f == nil {
 		n.room.usual.Store(usual + (int64(time.Since(began))-usual)/16)
 	}

@@ -85,7 +85,8 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (Timestamp, error) {
 // with the same key and operations, it applies them at most once. An earlier unknown outcome
 // is settled only by success, [ConditionFailed] or [Overflow].
 //
-// If this Client made the first call, it sends no repeat after those ten minutes. Otherwise, give it a context that ends by then.
+// While another call of this Client is committing the transaction, or has left it in doubt, the Client knows more. It sends no repeat
+// after those ten minutes, and every error that settles nothing is an [UnknownOutcomeError]. Give any other repeat a context that ends by then.
 func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops ...Op) (Timestamp, error) {
 	if err := checkIdempotencyKey(idempotencyKey); err != nil {
 		return 0, err
@@ -96,9 +97,10 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 	}
 	commit := call{method: http.MethodPost, path: txnPath, body: body, effect: idempotent, idempotencyKey: idempotencyKey, repeatFor: commitRepeatLimit}
 	commit.frame = stream.Frame{Kind: stream.Commit, Head: []byte(idempotencyKey), Body: body}
+	leave := c.doubts.join(&commit)
 	leader, err := c.coordinate(ctx, &commit, ops)
 	if err != nil {
-		return 0, err
+		return 0, leave(err)
 	}
 	if leader != nil {
 		leader.commits.Add(1)
@@ -109,12 +111,10 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 		ts, ok = timestampIn(answer, "ts")
 		return ok
 	}
-	c.doubts.recall(&commit)
-	_, err = c.do(ctx, &commit)
-	if c.doubts.note(&commit, err); err != nil {
-		return 0, err
+	if _, err = c.do(ctx, &commit); err != nil {
+		return 0, leave(err)
 	}
-	return ts, nil
+	return ts, leave(nil)
 }
 
 // fewCommits is how many commits may be under way at a node before it counts as busy.

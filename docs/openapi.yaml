@@ -569,7 +569,8 @@ components:
       description: A refusal or a failure. To a download without Range, 429 and 503 have no body unless Accept names JSON.
       headers:
         Tidemark-Error: {required: true, schema: {$ref: "#/components/schemas/Code"}}
-        Retry-After: {description: With 429 and 503., schema: {type: integer}}
+        Retry-After: {description: "With 429 and 503, and with a 504 that takes their place.", schema: {type: integer}}
+        Tidemark-Settled: {description: With a 413 that is recorded as its transaction's outcome., schema: {type: string, enum: ["true"]}}
       content:
         application/json:
           schema:

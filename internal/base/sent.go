@@ -12,6 +12,9 @@ const (
 	SentHeader = "Tidemark-Sent"
 )
 
+// SettledHeader is "true" on a 413 that is recorded as its transaction's outcome. Any other 413 says nothing of an earlier copy.
+const SettledHeader = "Tidemark-Settled"
+
 // RequestLifetime is how long after it was sent a copy of a change may be carried out.
 // It allows for the minute that a body may take to arrive.
 const RequestLifetime = 90 * time.Second

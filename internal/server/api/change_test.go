@@ -171,3 +171,14 @@ func TestPingsDoNotKeepADeletedKeysStreamOpen(t *testing.T) {
 	})
 	kept.call(stream.Read, 1, "ledger", "id=1").answerTo(1).want(200)
 }
+
+func TestOnlyARecordedRefusalForSizeSaysThatItSettles(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	s, refusal := n.dialStream(), base.Errorf(base.TooLarge, "too long")
+	for failure, settled := range map[error]string{refusal: "", &txn.SettledError{Refusal: refusal}: "true"} {
+		n.cluster.set(func() { n.cluster.failure = failure })
+		n.do("POST", "/v1/txn", deleteOne, idempotencyHeader, "k").wantError(413, base.TooLarge, "too long").wantHeader(base.SettledHeader, settled)
+		s.call(stream.Commit, 1, "k", deleteOne).answerTo(1).wantError(413, base.TooLarge, "too long").wantHeader(base.SettledHeader, settled)
+	}
+}

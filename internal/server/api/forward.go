@@ -51,7 +51,7 @@ func (s *server) forwardCommit(c *call) error {
 		case err != nil:
 			return base.Errorf(base.OutcomeUnknown, "the transaction may have committed: the storage node that ran it did not answer")
 		}
-		copyHeaders(c.w.Header(), resp.Header, "Tidemark-Error", "Retry-After", "WWW-Authenticate", base.TimeHeader)
+		copyHeaders(c.w.Header(), resp.Header, "Tidemark-Error", "Retry-After", "WWW-Authenticate", base.TimeHeader, base.SettledHeader)
 		c.replyEncoded(resp.StatusCode, answer)
 		return nil
 	})

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 
@@ -80,6 +81,9 @@ func (s *server) commit(c *call) error {
 				Check:    func(table base.TableID) error { return s.stillHas(c, table) },
 				MakeRoom: func(rowBytes int64) error { return room.holdRows(c.ctx(), ops, rowBytes) },
 			})
+			if _, settled := errors.AsType[*txn.SettledError](err); settled {
+				c.w.Header().Set(base.SettledHeader, "true")
+			}
 			if err != nil {
 				return err
 			}

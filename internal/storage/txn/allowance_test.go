@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -114,4 +115,18 @@ func TestASwampedLeaderRefusesATransactionAsBusy(t *testing.T) {
 	}
 	c.wantBalances("1,70 9,130")
 	c.wantNothingInFlight()
+}
+
+func TestOnlyARefusalForSizeThatIsOnRecordIsSettled(t *testing.T) {
+	const end = away + 40
+	c := withDocuments(t, 0, end)
+	settled := func(repeat string, ops []Op) bool {
+		_, err := c.commit(repeat, ops...)
+		must.Equal(t, "the code", base.CodeOf(err), base.TooLarge)
+		_, is := errors.AsType[*SettledError](err)
+		return is
+	}
+	for repeat, ops := range map[string][]Op{"one range": eachOf(Add, away, end), "two ranges": eachOf(Add, 0, end)} {
+		must.Equal(t, "with no key, with one, and repeated", []bool{settled("", ops), settled(repeat, ops), settled(repeat, ops)}, []bool{false, true, true})
+	}
 }

@@ -183,7 +183,7 @@ func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
 	case reply.Status == ranges.OK:
 		return ts, nil
 	case reply.Status == ranges.Failed:
-		return 0, reply.Failure
+		return 0, t.recorded(reply.Failure)
 	case reply.Status == ranges.Repeated:
 		return t.earlierOutcome(ctx, reply.Result)
 	case reply.Status == ranges.Heavy:

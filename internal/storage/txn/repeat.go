@@ -59,7 +59,21 @@ func (a *attempt) fail(ctx context.Context) (base.Timestamp, error) {
 			return a.retry(errContended)
 		}
 	}
-	return 0, a.failure
+	return 0, a.recorded(a.failure)
+}
+
+// SettledError is a refusal for size that is recorded as a transaction's outcome: no copy has committed, and none will.
+type SettledError struct{ Refusal *base.Error }
+
+func (e *SettledError) Error() string { return e.Refusal.Error() }
+func (e *SettledError) Unwrap() error { return e.Refusal }
+
+// recorded returns the answer for a failure that the ranges have on record. Only [base.TooLarge] has other causes too, and so needs a mark.
+func (t *transaction) recorded(failure *base.Error) error {
+	if t.repeat != "" && failure.Code == base.TooLarge {
+		return &SettledError{failure}
+	}
+	return failure
 }
 
 // earlierOutcome answers with a commit that is on record. It may not have been applied
