@@ -4,7 +4,11 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"net"
 	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -24,11 +28,12 @@ type change struct {
 	idempotencyKey string
 	sent           base.Time
 	undated        bool // the client gave no time, so sent is when the request reached this machine
+	proxied        bool // it is a deletion that a proxy may have sent before
 }
 
 // identify reads the headers of a request that changes something. Call it before waiting for anything, such as the body.
 func (s *server) identify(c *call) (change, error) {
-	ch := change{idempotencyKey: c.r.Header.Get(idempotencyHeader), sent: s.Cluster.Now()}
+	ch := change{idempotencyKey: c.r.Header.Get(idempotencyHeader), sent: s.Cluster.Now(), proxied: c.r.Method == http.MethodDelete && s.proxied(c)}
 	if _, given := c.r.Header[idempotencyHeader]; given && ch.idempotencyKey == "" {
 		return ch, base.Errorf(base.BadRequest, "the Idempotency-Key is blank: give one, or leave the header out")
 	}
@@ -87,21 +92,31 @@ func (s *server) tableToWrite(c *call, name string) (*meta.OpenTable, error) {
 
 // allowForRepeat returns the answer to a request that has failed. A proxy sends a DELETE to the next node if the first does not answer,
 // and tells neither that node nor its client. So a node that could not look at the request must not say that nothing has changed.
-func allowForRepeat(r *http.Request, err error) error {
-	if code := base.CodeOf(err); r.Method != http.MethodDelete || code != base.Unavailable && code != base.Busy || !proxied(r) {
+func (c *call) allowForRepeat(err error) error {
+	e := base.AsError(err)
+	if c.r.Method != http.MethodDelete || e.Code != base.Unavailable && e.Code != base.Busy {
 		return err
 	}
-	return base.Errorf(base.OutcomeUnknown, "a proxy may have sent this deletion to another node first, and this node cannot tell: %v", err)
+	c.askToWait(e)
+	return base.Errorf(base.OutcomeUnknown, "%v: this copy of the deletion has changed nothing, but a proxy may have sent another, so send it again", err)
 }
 
-// proxied reports whether a request shows that it came through a proxy. By default, an older nginx shows that only by speaking HTTP/1.0, and a newer one not at all.
-func proxied(r *http.Request) bool {
-	return !r.ProtoAtLeast(1, 1) || r.Header["Via"] != nil || r.Header["Forwarded"] != nil || r.Header["X-Forwarded-For"] != nil
+// proxied reports whether a request may have come through a proxy. A recent nginx shows that only by not addressing it to this node.
+func (s *server) proxied(c *call) bool {
+	own, _ := url.Parse(nodeURL(c.view, s.Cluster.Self())) // it is valid, or empty
+	direct := own != nil && strings.EqualFold(c.r.Host, own.Host) || namesOwnSocket(c.r)
+	return !direct || !c.r.ProtoAtLeast(1, 1) || c.r.Header["Via"] != nil || c.r.Header["Forwarded"] != nil || c.r.Header["X-Forwarded-For"] != nil
+}
+
+// namesOwnSocket reports whether a request's Host is the address at which it arrived.
+func namesOwnSocket(r *http.Request) bool {
+	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	return local != nil && (r.Host == local.String() || r.Host == "localhost:"+strconv.Itoa(local.Port))
 }
 
 // origin describes an admin's change. settings are all that it asks for.
 func (c *call) origin(settings ...any) *meta.Origin {
-	o := &meta.Origin{Key: c.key.ID, Sent: c.change.sentAtLatest(), Bare: c.change.idempotencyKey == "", Proxied: proxied(c.r)}
+	o := &meta.Origin{Key: c.key.ID, Sent: c.change.sentAtLatest(), Bare: c.change.idempotencyKey == "", Proxied: c.change.proxied}
 	if o.Bare {
 		o.ID = []byte(rand.Text())
 	} else {

@@ -1,7 +1,11 @@
 package api
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +13,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/stream"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
@@ -66,7 +69,7 @@ func TestADeletionThatAProxyMayHaveRepeatedIsNotDenied(t *testing.T) {
 	n.do("DELETE", "/v1/tables/x", "", "Via", "1.1 nginx").want(204)
 	for code, status := range map[base.Code]int{base.Unavailable: 503, base.Busy: 429} {
 		n.cluster.set(func() { n.cluster.failure = base.Errorf(code, "not now") })
-		n.do("DELETE", "/v1/tables/x", "").want(status)
+		n.do("DELETE", "/v1/tables/x", "").wantError(504, base.OutcomeUnknown, "not now").wantHeader("Retry-After", "1")
 		n.do("POST", "/v1/txn", deleteOne, "Via", "1.1 nginx").want(status)
 		for _, header := range []string{"Via", "Forwarded", "X-Forwarded-For"} {
 			n.do("DELETE", "/v1/tables/x", "", header, "proxy").wantError(504, base.OutcomeUnknown, "not now")
@@ -82,12 +85,19 @@ func TestADeletionThatAnUnmarkedProxyRepeatsIsNotDenied(t *testing.T) {
 	n := startNode(t, smallTable)
 	n.do("DELETE", "/v1/tables/x", "", idempotencyHeader, "once").want(204) // the proxy loses this answer
 	n.cluster.set(func() { n.cluster.failure = base.Errorf(base.Unavailable, "no leader") })
-	known.Bug(t, "new-nginx-repeat-denies-deletion", func() error {
-		if repeat := n.do("DELETE", "/v1/tables/x", "", idempotencyHeader, "once"); repeat.status == 503 {
-			return known.Broken("the repeat of a deletion that was made gets 503, which says that nothing has changed")
-		}
-		return nil
-	})
+	n.do("DELETE", "/v1/tables/x", "", idempotencyHeader, "once").wantError(504, base.OutcomeUnknown, "no leader")
+	n.do("DELETE", "/v1/tables/x", "").wantError(504, base.OutcomeUnknown, "no leader")
+}
+
+func TestADeletionThatIsNotAddressedToTheNodeCountsAsProxied(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	view := meta.NewView(meta.Catalog{Nodes: []meta.Node{{ID: n.cluster.Self(), URL: "https://db1:7400"}}})
+	ctx := context.WithValue(t.Context(), http.LocalAddrContextKey, &net.TCPAddr{IP: net.IPv4(10, 0, 0, 1), Port: 7400})
+	for host, proxied := range map[string]bool{"10.0.0.1:7400": false, "DB1:7400": false, "db1": true, "tidemark": true} {
+		c := &call{view: view, r: httptest.NewRequestWithContext(ctx, "DELETE", "https://"+host+"/v1/tables/x", nil)}
+		must.Equal(t, host, must.Get(n.server.identify(c)).proxied, proxied)
+	}
 }
 
 func TestABlankIdempotencyKeyIsRefused(t *testing.T) {
@@ -129,7 +139,7 @@ func TestAChangeThatMayHaveBeenMadeIsAudited(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
 	n.cluster.set(func() { n.cluster.failure = base.Errorf(base.Unavailable, "no leader") })
-	n.do("DELETE", "/v1/tables/refused", "").want(503)
+	n.do("DELETE", "/v1/tables/refused", "").wantError(504, base.OutcomeUnknown, "has changed nothing")
 	n.cluster.set(func() { n.cluster.failure = base.Errorf(base.OutcomeUnknown, "no answer") })
 	n.do("DELETE", "/v1/tables/doubted", "").want(504)
 	if log := n.log.String(); !strings.Contains(log, "table=doubted outcome=unknown") || strings.Contains(log, "table=refused") {

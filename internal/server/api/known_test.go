@@ -26,20 +26,3 @@ func TestInitNeedsProofThroughARelayThatAddsNoHeader(t *testing.T) {
 		return nil
 	})
 }
-
-// The proxy speaks HTTP/1.1 and adds no header. It has lost the first answer, and the meta group is away when it asks again.
-func TestADeletionThatAnUnmarkedProxyRepeatedIsNotDenied(t *testing.T) {
-	t.Parallel()
-	n := startNode(t, smallTable)
-	n.do("POST", "/v1/tables", otherTable).want(201)
-	n.do("DELETE", "/v1/tables/other", "").want(204)
-	n.cluster.set(func() { n.cluster.failure = base.Errorf(base.Unavailable, "the meta group has no leader") })
-	known.Bug(t, "bare-delete-repeats", func() error {
-		a := n.do("DELETE", "/v1/tables/other", "")
-		if a.status == 503 {
-			return known.Broken("the table has gone, and the answer says that nothing has changed")
-		}
-		a.want(504)
-		return nil
-	})
-}

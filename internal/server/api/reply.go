@@ -65,7 +65,7 @@ func (c *call) replyError(e *base.Error) {
 	case base.Unauthorized:
 		h.Set("WWW-Authenticate", "Bearer")
 	case base.Busy, base.Unavailable:
-		h.Set("Retry-After", strconv.Itoa(int(max(1, math.Ceil(e.RetryAfter.Seconds())))))
+		c.askToWait(e)
 		if wouldSaveBody(c.r) {
 			c.w.WriteHeader(status)
 			return
@@ -74,11 +74,14 @@ func (c *call) replyError(e *base.Error) {
 	_ = c.reply(status, map[string]*base.Error{"error": e}) // strings always encode
 }
 
+func (c *call) askToWait(e *base.Error) {
+	c.w.Header().Set("Retry-After", strconv.Itoa(int(max(1, math.Ceil(e.RetryAfter.Seconds())))))
+}
+
 // wouldSaveBody reports whether a download tool would take an error's body for the start
 // of the file, and append to it when it tries again.
 func wouldSaveBody(r *http.Request) bool {
-	return strings.HasPrefix(r.URL.Path, signing.DownloadPrefix) && r.Method != http.MethodDelete &&
-		r.Header.Get("Range") == "" && !accepts(r.Header, "Accept", "application/json")
+	return strings.HasPrefix(r.URL.Path, signing.DownloadPrefix) && r.Header.Get("Range") == "" && !accepts(r.Header, "Accept", "application/json")
 }
 
 // accepts reports whether a header such as Accept names a value, with a weight above zero.

@@ -156,7 +156,7 @@ func (s *server) handler(route route) http.HandlerFunc {
 		}
 		if err := s.serve(c, &route); err != nil {
 			s.tellTime(c)
-			s.fail(c, allowForRepeat(r, err))
+			s.fail(c, c.allowForRepeat(err))
 		}
 		took := time.Since(start)
 		latency.Observe(took.Seconds())
