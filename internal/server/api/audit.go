@@ -14,6 +14,20 @@ func (s *server) audit(c *call, what string, details ...any) {
 	logging.Audit(s.Logger, what, append(who, details...)...)
 }
 
+// beginChange logs an admin's change before it is asked for, so that there is a line even if this node dies. end logs how it went,
+// with any more details, and returns err, which is the change's.
+func (s *server) beginChange(c *call, what string, details ...any) (end func(made bool, err error, more ...any) error) {
+	named := append([]any{"change", what}, details...)
+	s.audit(c, "change begun", named...)
+	return func(made bool, err error, more ...any) error {
+		s.tellTime(c) // again, or a request that is dated by this answer would seem to have been sent before the change
+		if code := base.CodeOf(err); code != base.OutcomeUnknown && (err != nil || !made) {
+			s.audit(c, "change not made", append(named, "code", code)...)
+		}
+		return s.auditChange(c, made, err, what, append(details, more...)...)
+	}
+}
+
 // auditChange logs a change that was made, or may have been. It returns err, which is the change's.
 func (s *server) auditChange(c *call, made bool, err error, what string, details ...any) error {
 	switch {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -142,9 +143,11 @@ func TestAChangeThatMayHaveBeenMadeIsAudited(t *testing.T) {
 	n.do("DELETE", "/v1/tables/refused", "").wantError(504, base.OutcomeUnknown, "has changed nothing")
 	n.cluster.set(func() { n.cluster.failure = base.Errorf(base.OutcomeUnknown, "no answer") })
 	n.do("DELETE", "/v1/tables/doubted", "").want(504)
-	if log := n.log.String(); !strings.Contains(log, "table=doubted outcome=unknown") || strings.Contains(log, "table=refused") {
-		t.Errorf("the log is:\n%s", log)
-	}
+	must.Equal(t, "the lines", regexp.MustCompile(`from=\S+ `).ReplaceAllString(strings.Join(regexp.MustCompile(`msg=.*table=.*`).FindAllString(n.log.String(), -1), "\n"), ""),
+		`msg="change begun" audit=true by=admin change="table deleted" table=refused
+msg="change not made" audit=true by=admin change="table deleted" table=refused code=unavailable
+msg="change begun" audit=true by=admin change="table deleted" table=doubted
+msg="table deleted" audit=true by=admin table=doubted outcome=unknown`)
 }
 
 func TestAKeyThatIsDeletedBeforeTheBodyComesDoesNothing(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"strconv"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -22,13 +21,14 @@ func (s *server) initCluster(c *call) error {
 	}
 	admin := meta.Key{Name: "admin", Role: meta.Admin, Seed: rand.Text()}
 	secret := setSecret(&admin, s.signer.FirstKey(admin.Seed))
-	err := s.Cluster.Init(c.ctx(), admin)
+	end := s.beginChange(c, "cluster created")
+	err := end(true, s.Cluster.Init(c.ctx(), admin))
 	switch {
 	case base.CodeOf(err) == base.AlreadyExists && proven:
 		return s.showFirstKey(c, err)
 	case base.CodeOf(err) == base.AlreadyExists:
 		return base.Errorf(base.AlreadyExists, "%s; if an interrupted init left you without its key, use tidemark init --secret-file", base.AsError(err).Message)
-	case s.auditChange(c, true, err, "cluster created") != nil:
+	case err != nil:
 		return err
 	}
 	return c.reply(http.StatusCreated, describeKey(admin, secret))
@@ -60,7 +60,7 @@ func (s *server) fromOwner(r *http.Request) bool {
 	if !s.Private || local == nil || err != nil || !peer.Addr().IsLoopback() {
 		return false
 	}
-	if r.Host != local.String() && r.Host != "localhost:"+strconv.Itoa(local.Port) {
+	if !namesOwnSocket(r) {
 		return false
 	}
 	if slices.ContainsFunc(relayHeaders, func(name string) bool { return r.Header[name] != nil }) {

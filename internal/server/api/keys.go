@@ -54,8 +54,8 @@ func (s *server) createKey(c *call) error {
 	}
 	origin := c.origin(key.Name, key.Role, key.Tables, key.MaxExports, key.MaxLease)
 	secret := setSecret(&key, rand.Text())
-	err = s.Cluster.CreateKey(c.ctx(), origin, key)
-	if s.auditChange(c, true, err, "key created", "name", key.Name, "role", key.Role, "tables", key.Tables) != nil {
+	end := s.beginChange(c, "key created", "name", key.Name, "role", key.Role, "tables", key.Tables)
+	if err := end(true, s.Cluster.CreateKey(c.ctx(), origin, key)); err != nil {
 		return err
 	}
 	return c.reply(http.StatusCreated, describeKey(key, secret))
@@ -74,8 +74,8 @@ func (s *server) listKeys(c *call) error {
 
 func (s *server) deleteKey(c *call) error {
 	name := c.r.PathValue("name")
-	err := s.Cluster.DeleteKey(c.ctx(), c.origin(name), name)
-	return c.replyDone(s.auditChange(c, true, err, "key deleted", "name", name))
+	end := s.beginChange(c, "key deleted", "name", name)
+	return c.replyDone(end(true, s.Cluster.DeleteKey(c.ctx(), c.origin(name), name)))
 }
 
 func describeKey(key meta.Key, secret string) client.Key {

@@ -67,6 +67,6 @@ func (s *server) removeNode(c *call) error {
 	if err != nil {
 		return base.Errorf(base.BadRequest, "a node's id is a number, not %.100q", c.r.PathValue("id"))
 	}
-	err = s.Cluster.RemoveNode(c.ctx(), c.origin(id), base.NodeID(id))
-	return c.replyDone(s.auditChange(c, true, err, "node draining", "target", id))
+	end := s.beginChange(c, "node draining", "target", id)
+	return c.replyDone(end(true, s.Cluster.RemoveNode(c.ctx(), c.origin(id), base.NodeID(id))))
 }

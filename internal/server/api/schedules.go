@@ -20,8 +20,9 @@ func (s *server) createSchedule(c *call) error {
 		return err
 	}
 	origin := c.origin(wanted.Name, wanted.Tables, wanted.Cron, wanted.TimeZone, wanted.Lease)
+	end := s.beginChange(c, "schedule created", "schedule", wanted.Name, "tables", wanted.Tables, "cron", wanted.Cron, "time_zone", wanted.TimeZone)
 	schedule, created, err := s.Cluster.CreateSchedule(c.ctx(), origin, wanted)
-	if s.auditChange(c, created, err, "schedule created", "schedule", wanted.Name, "tables", wanted.Tables, "cron", wanted.Cron, "time_zone", wanted.TimeZone) != nil {
+	if end(created, err) != nil {
 		return err
 	}
 	return c.reply(createdOrOK(created), describeSchedule(schedule))
@@ -55,8 +56,8 @@ func (s *server) listSchedules(c *call) error {
 
 func (s *server) deleteSchedule(c *call) error {
 	name := c.r.PathValue("name")
-	err := s.Cluster.DeleteSchedule(c.ctx(), c.origin(name), name)
-	return c.replyDone(s.auditChange(c, true, err, "schedule deleted", "schedule", name))
+	end := s.beginChange(c, "schedule deleted", "schedule", name)
+	return c.replyDone(end(true, s.Cluster.DeleteSchedule(c.ctx(), c.origin(name), name)))
 }
 
 func describeSchedule(s meta.Schedule) client.Schedule {

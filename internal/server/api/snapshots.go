@@ -29,8 +29,9 @@ func (s *server) createSnapshot(c *call) error {
 		return err
 	}
 	tables := distinct(req.Tables)
+	end := s.beginChange(c, "snapshot created", "snapshot", req.Name, "tables", req.Tables)
 	snapshot, created, err := s.Cluster.CreateSnapshot(c.ctx(), c.origin(req.Name, tables, lease), req.Name, tables, lease)
-	if s.auditChange(c, created, err, "snapshot created", "snapshot", req.Name, "snapshot_ts", snapshot.TS.String(), "tables", req.Tables) != nil {
+	if end(created, err, "snapshot_ts", snapshot.TS.String()) != nil {
 		return err
 	}
 	return c.reply(createdOrOK(created), describeSnapshot(c, snapshot))
@@ -53,8 +54,8 @@ func (s *server) listSnapshots(c *call) error {
 
 func (s *server) deleteSnapshot(c *call) error {
 	name := c.r.PathValue("name")
-	err := s.Cluster.DeleteSnapshot(c.ctx(), c.origin(name), name)
-	return c.replyDone(s.auditChange(c, true, err, "snapshot deleted", "snapshot", name))
+	end := s.beginChange(c, "snapshot deleted", "snapshot", name)
+	return c.replyDone(end(true, s.Cluster.DeleteSnapshot(c.ctx(), c.origin(name), name)))
 }
 
 // describeSnapshot leaves out the tables that the caller may not use.

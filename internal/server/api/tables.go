@@ -26,8 +26,9 @@ func (s *server) createTable(c *call) error {
 	if err != nil {
 		return err
 	}
+	end := s.beginChange(c, "table created", "table", def.Name)
 	created, err := s.Cluster.CreateTable(c.ctx(), c.origin(table.Definition()), table.Definition())
-	if s.auditChange(c, created, err, "table created", "table", def.Name) != nil {
+	if end(created, err) != nil {
 		return err
 	}
 	return c.reply(createdOrOK(created), table.Definition())
@@ -60,8 +61,8 @@ func (s *server) getTable(c *call) error {
 
 func (s *server) deleteTable(c *call) error {
 	name := c.r.PathValue("table")
-	err := s.Cluster.DeleteTable(c.ctx(), c.origin(name), name)
-	return c.replyDone(s.auditChange(c, true, err, "table deleted", "table", name))
+	end := s.beginChange(c, "table deleted", "table", name)
+	return c.replyDone(end(true, s.Cluster.DeleteTable(c.ctx(), c.origin(name), name)))
 }
 
 func (s *server) listRanges(c *call) error {
