@@ -25,6 +25,7 @@ const (
 	endedSnapshotSpace = statemachine.MetaSpace + "n"
 	doneSpace          = statemachine.MetaSpace + "d"
 	historySpace       = statemachine.MetaSpace + "h"
+	verdictSpace       = statemachine.MetaSpace + "j"
 	sectionsSpace      = statemachine.MetaSpace + "s"
 )
 
@@ -164,6 +165,8 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.deleteKey(c.DeleteKey)
 	case c.Answering != nil:
 		m.answering(c.Answering)
+	case c.Verdict != nil:
+		return m.judge(*c.Verdict)
 	case c.Join != nil:
 		return m.join(*c.Join)
 	case c.Drain != 0:

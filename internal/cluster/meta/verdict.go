@@ -7,10 +7,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-// verdictSpace has the verdicts. They are kept for good, since a range that needs one may be down for any time.
-const verdictSpace = statemachine.MetaSpace + "j"
-
 // Verdict is the outcome of an attempt at a transaction that spans tables, if a fault has kept its ranges from agreeing on one.
+// It is kept for good, since a range that needs it may be down for any time.
 type Verdict struct {
 	Coordinator base.NodeID
 	Serial      uint64         // of the attempt, at its coordinator

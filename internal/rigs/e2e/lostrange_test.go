@@ -1,0 +1,96 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+// withUnevenTables creates tables until two nodes have a majority of one, and of neither of two others. It returns those nodes, and that table first.
+func withUnevenTables(t *testing.T, cluster *localcluster.Cluster, c *client.Client) (pair []*localcluster.Node, tables []string) {
+	const count = 8
+	for i := range count {
+		noError(t, c.CreateTable(t.Context(), counters(fmt.Sprint("t", i))))
+	}
+	var replicas [count][]string
+	await(t, "the ranges to settle on their nodes", func() bool {
+		time.Sleep(3 * time.Second)
+		before := replicas
+		for i := range replicas {
+			replicas[i] = must.Get(c.Ranges(t.Context(), fmt.Sprint("t", i)))[0].Replicas
+		}
+		return slices.EqualFunc(before[:], replicas[:], func(a, b []string) bool { return len(b) == 3 && slices.Equal(a, b) })
+	})
+	for _, a := range cluster.Nodes() {
+		for _, b := range cluster.Nodes()[a.Number:] {
+			lost := map[bool][]string{}
+			for i, on := range replicas {
+				both := slices.Contains(on, a.URL) && slices.Contains(on, b.URL)
+				lost[both] = append(lost[both], fmt.Sprint("t", i))
+			}
+			if len(lost[true]) > 0 && len(lost[false]) > 1 {
+				return []*localcluster.Node{a, b}, append(lost[true][:1], lost[false][:2]...)
+			}
+		}
+	}
+	t.Fatalf("no two nodes divide the tables: %v", replicas)
+	return nil, nil
+}
+
+func TestARangeThatIsDownHoldsUpNoOtherTable(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	const writers = 32
+	cluster := startCluster(t, 5)
+	c := newClient(t, cluster, client.Config{})
+	pair, tables := withUnevenTables(t, cluster, c)
+
+	ctx, stop := context.WithCancel(t.Context())
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	defer stop()
+	var next, acknowledged atomic.Int64
+	for range writers {
+		writing.Go(func() {
+			for ctx.Err() == nil {
+				row := fmt.Appendf(nil, `{"id":%d,"n":0}`, next.Add(1))
+				if _, err := c.Commit(ctx, client.Put(tables[0], row), client.Put(tables[1], row), client.Put(tables[2], row)); err == nil {
+					acknowledged.Add(1)
+				}
+			}
+		})
+	}
+	await(t, "some commits", func() bool { return acknowledged.Load() > 10*writers })
+	killNodes(pair...)
+	stop()
+	writing.Wait()
+
+	// An instant is complete only when no lock from before it is left.
+	wantAlike := func(tables []string) {
+		var checksums []string
+		for _, table := range tables {
+			var export client.Export
+			await(t, "an export of "+table, func() bool {
+				var err error
+				export, err = c.CreateExport(t.Context(), client.ExportRequest{Table: table})
+				return err == nil
+			})
+			must.Equal(t, table+" has the acknowledged rows", export.Rows >= acknowledged.Load(), true)
+			checksums = append(checksums, export.Checksum)
+		}
+		must.Equal(t, "the tables' checksums", slices.Compact(slices.Clone(checksums)), checksums[:1])
+	}
+	wantAlike(tables[1:])
+	for _, n := range pair {
+		noError(t, n.Start())
+	}
+	wantAlike(tables)
+}
