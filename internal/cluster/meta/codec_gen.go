@@ -3418,12 +3418,16 @@ func (z Firing) Msgsize() (s int) {
 func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Tables == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Route == "" {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3460,6 +3464,18 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0001 := range z.Tables {
 				o = msgp.AppendString(o, z.Tables[za0001])
 			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Route"
+			o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
+			o = msgp.AppendString(o, z.Route)
+		}
+		// string "Questioned"
+		o = append(o, 0xaa, 0x51, 0x75, 0x65, 0x73, 0x74, 0x69, 0x6f, 0x6e, 0x65, 0x64)
+		o, err = z.Questioned.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Questioned")
+			return
 		}
 	}
 	return
@@ -3540,6 +3556,18 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Route":
+			z.Route, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Route")
+				return
+			}
+		case "Questioned":
+			bts, err = z.Questioned.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Questioned")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3558,6 +3586,7 @@ func (z *History) Msgsize() (s int) {
 	for za0001 := range z.Tables {
 		s += msgp.StringPrefixSize + len(z.Tables[za0001])
 	}
+	s += 6 + msgp.StringPrefixSize + len(z.Route) + 11 + z.Questioned.Msgsize()
 	return
 }
 
@@ -4401,8 +4430,8 @@ func (z *NodeUsage) Msgsize() (s int) {
 func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Bare == false {
 		zb0001Len--
@@ -4412,9 +4441,17 @@ func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Doubted == false {
+	if z.Undated == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Route == "" {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.Doubted == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4445,6 +4482,16 @@ func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Proxied)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Undated"
+			o = append(o, 0xa7, 0x55, 0x6e, 0x64, 0x61, 0x74, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Undated)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Route"
+			o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
+			o = msgp.AppendString(o, z.Route)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Doubted"
 			o = append(o, 0xa7, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Doubted)
@@ -4505,6 +4552,18 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Proxied")
 				return
 			}
+		case "Undated":
+			z.Undated, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Undated")
+				return
+			}
+		case "Route":
+			z.Route, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Route")
+				return
+			}
 		case "Doubted":
 			z.Doubted, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -4525,7 +4584,7 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Origin) Msgsize() (s int) {
-	s = 1 + 3 + msgp.BytesPrefixSize + len(z.ID) + 4 + msgp.Uint64Size + 5 + z.Sent.Msgsize() + 5 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize
+	s = 1 + 3 + msgp.BytesPrefixSize + len(z.ID) + 4 + msgp.Uint64Size + 5 + z.Sent.Msgsize() + 5 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Route) + 8 + msgp.BoolSize
 	return
 }
 

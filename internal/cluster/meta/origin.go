@@ -9,13 +9,18 @@ import (
 )
 
 // An admin's change names what it acts on, and a name can be used again. So a copy that is
-// repeated or late could delete a successor, or bring back what was deleted. Three rules stop it:
+// repeated or late could delete a successor, or bring back what was deleted. Four rules stop it:
 //   - A change that was made is recorded under its request's id for good, and a repeat gets the first result.
 //   - A copy does not undo a change to its name that was made after the copy was sent.
 //   - A bare deletion, which has no id, is not made if it is the first to follow one that was never answered.
+//   - A bare deletion that a proxy may have held since before its name was last deleted is made only if it is sent again.
 
 // unansweredTime is how long a proxy or a client is expected to go on repeating a bare deletion.
 const unansweredTime = 10 * time.Minute
+
+// A deletion that may have been held is questioned for successorTime after its name was taken again. All the copies that a proxy
+// has held come at once, so only one that comes between leastRepeatPause and unansweredTime after the first counts as a repeat.
+const successorTime, leastRepeatPause = time.Hour, time.Second
 
 // Origin says where an admin's change comes from.
 type Origin struct {
@@ -26,6 +31,9 @@ type Origin struct {
 	Bare bool `msg:",omitempty"`
 	// Proxied says that it came through a proxy, which may have sent it before without its client's knowledge.
 	Proxied bool `msg:",omitempty"`
+	Undated bool `msg:",omitempty"` // Sent is only when it reached a node
+	// Route tells the proxies and the clients from which nodes get deletions apart.
+	Route string `msg:",omitempty"`
 	// Doubted says that another copy may still be on its way. A refusal is then recorded too, so that it stands.
 	Doubted bool `msg:",omitempty"`
 }
@@ -65,6 +73,9 @@ type History struct {
 	// Unanswered is the key that made the last deletion, if that was bare and its node has yet to answer it.
 	Unanswered KeyID
 	Tables     []string `msg:",omitempty"` // of a snapshot
+	// Route is that of the last deletion, and Questioned is when a later one was last asked to come again.
+	Route      string    `msg:",omitempty"`
+	Questioned base.Time `msg:",omitempty"`
 }
 
 // Done is the record of a change.
@@ -139,11 +150,13 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 		}
 		// Only one is refused. It may be a new request after all, and its client has no other way to say so.
 		refusal := failure(base.OutcomeUnknown, "this may be a repeat of a deletion of %s that was made but never answered. %s", s, state)
-		m.answering(&Answering{s, h.Freed})
-		m.noteDone(c.Origin, refusal, nil)
-		return refusal
+		h.Unanswered = 0
+		return m.question(c.Origin, s, h, refusal)
 	case deletes && h.Exists && h.Created > c.Origin.Sent:
 		return Result{Err: tooLate(fmt.Sprintf("%s was created after this request was sent", s))}
+	case deletes && m.mayHaveBeenHeld(c.Origin, h):
+		return m.question(c.Origin, s, h, failure(base.OutcomeUnknown, "this may be a late copy of a deletion of %s that was made another way. "+
+			"The name is in use again, and was left alone: to delete it, ask again after Retry-After", s))
 	case !deletes && !h.Exists && h.Deleted > c.Origin.Sent:
 		return Result{Err: tooLate(fmt.Sprintf("%s was deleted after this request was sent", s))}
 	case c.CreateTable != nil && c.CreateTable.Known < h.Freed:
@@ -164,14 +177,38 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 	return result
 }
 
+// mayHaveBeenHeld reports whether a deletion could be one whose client gave up on a stalled proxy, and deleted the name another way.
+// Such a copy is not sent again, and nothing else tells it from a new request.
+func (m *Machine) mayHaveBeenHeld(o *Origin, h History) bool {
+	if !o.Bare || !o.Undated || !o.Proxied || !h.Exists || h.Freed == 0 || h.Route == o.Route || m.Now.Sub(h.Created) >= successorTime {
+		return false
+	}
+	return !m.awaitsRepeat(h) || m.Now.Sub(h.Questioned) < leastRepeatPause
+}
+
+func (m *Machine) awaitsRepeat(h History) bool {
+	return h.Questioned != 0 && m.Now.Sub(h.Questioned) < unansweredTime
+}
+
+// question refuses a bare deletion in such a way that its client, if it is still there, can insist.
+func (m *Machine) question(o *Origin, s Subject, h History, refusal Result) Result {
+	if !m.awaitsRepeat(h) {
+		h.Questioned = m.Now
+	}
+	refusal.Err.RetryAfter = 2 * leastRepeatPause
+	m.setHistory(s, h)
+	m.noteDone(o, refusal, nil)
+	return refusal
+}
+
 func (m *Machine) noteChange(o *Origin, s Subject, deleted bool) {
 	if s == "" {
 		return
 	}
 	h := m.history(s)
 	if h.Exists = !deleted; h.Exists {
-		h.Created = m.Now
-	} else if h.Deleted, h.Freed, h.Unanswered = m.Now, m.Catalog.Version, 0; o.Bare {
+		h.Created, h.Questioned = m.Now, 0
+	} else if h.Deleted, h.Freed, h.Route, h.Unanswered = m.Now, m.Catalog.Version, o.Route, 0; o.Bare {
 		h.Unanswered = o.Key
 	}
 	m.setHistory(s, h)

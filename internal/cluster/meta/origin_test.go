@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -233,4 +234,44 @@ func TestAPartnerCannotTellThatAnotherTablesSnapshotExists(t *testing.T) {
 		c.Export.Owner = 3
 		r.expect(known, Command{Claim: &c})
 	}
+}
+
+func TestABareDeletionThatAProxyMayHaveHeldMustBeSentAgain(t *testing.T) {
+	forEachKind(t, func(r *rig, k named, want func(bool)) {
+		requests := 0
+		send := func(code base.Code, route string, c Command) {
+			r.t.Helper()
+			requests++
+			c = r.bare(fmt.Sprint(requests), c)
+			c.Origin.Undated, c.Origin.Proxied, c.Origin.Route = true, route != "direct", route
+			if a := r.expect(code, c).Answering; a != nil {
+				r.expect("", Command{Answering: a})
+			}
+		}
+		r.pass(time.Hour)
+		for _, route := range []string{"proxy", "proxy", "direct", "direct"} { // none of these can have been held
+			send("", route, k.create)
+			send("", route, k.remove)
+		}
+		send("", "direct", k.create)
+		for range 2 { // the proxy stalls twice, and has held three copies each time
+			for range 3 {
+				send(base.OutcomeUnknown, "proxy", k.remove)
+				r.pass(leastRepeatPause / 4)
+			}
+			r.restart()
+			r.pass(unansweredTime)
+		}
+		want(true)
+		send(base.OutcomeUnknown, "proxy", k.remove)
+		r.pass(leastRepeatPause)
+		send("", "proxy", k.remove)
+		want(false)
+
+		send("", "proxy", k.create)
+		send(base.OutcomeUnknown, "another proxy", k.remove)
+		r.pass(successorTime)
+		send("", "another proxy", k.remove)
+		want(false)
+	})
 }

@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -160,28 +159,6 @@ func TestABadBlockOnEveryNodeStopsNoExport(t *testing.T) {
 			}
 		}
 		return known.Broken("no download ends in %v, although every row has two sound copies", patience)
-	})
-}
-
-// A dead export node makes the meta leader wait before it answers a deletion that it has made.
-func TestAChangeIsAuditedThoughItsNodeDies(t *testing.T) {
-	t.Parallel()
-	r := &rig{Cluster: startWatched(t, localcluster.Config{Nodes: 3, ExportNodes: 1}), t: t}
-	oracle, _ := r.roles()
-	other := r.Nodes()[oracle.Number%3]
-	r.insist(other, http.MethodPost, "/v1/keys", `{"name":"app","role":"writer"}`).is(201)
-	r.ExportNodes()[0].Kill()
-	go func() { _, _ = r.try(time.Minute, other, http.MethodDelete, "/v1/keys/app", "") }()
-	await(t, "the key to go", func() bool {
-		return !strings.Contains(r.insist(oracle, http.MethodGet, "/v1/keys", "").is(200).body, `"app"`)
-	})
-	other.Kill()
-	noError(t, other.Restart(t.Context()))
-	known.Sometimes(t, "crash-loses-audit-line", func() error {
-		if !slices.ContainsFunc(r.Nodes(), func(n *localcluster.Node) bool { return strings.Contains(readText(t, n.Log), "key deleted") }) {
-			return known.Broken("the key has gone, and no log says who deleted it")
-		}
-		return nil
 	})
 }
 

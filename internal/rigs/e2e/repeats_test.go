@@ -1,8 +1,14 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
@@ -98,4 +104,61 @@ func TestAPausedNodeDoesNotServeTheTableThatANewOneHasReplaced(t *testing.T) {
 	}
 	deleted().is(204)
 	created().is(201)
+}
+
+// A dead export node makes the meta leader wait before it answers a deletion that it has made.
+func TestAChangeIsAuditedThoughItsNodeDies(t *testing.T) {
+	t.Parallel()
+	r := &rig{Cluster: startWatched(t, localcluster.Config{Nodes: 3, ExportNodes: 1}), t: t}
+	oracle, _ := r.roles()
+	other := r.Nodes()[oracle.Number%3]
+	r.insist(other, http.MethodPost, "/v1/keys", `{"name":"app","role":"writer"}`).is(201)
+	r.ExportNodes()[0].Kill()
+	go func() { _, _ = r.try(time.Minute, other, http.MethodDelete, "/v1/keys/app", "") }()
+	await(t, "the key to go", func() bool {
+		return !strings.Contains(r.insist(oracle, http.MethodGet, "/v1/keys", "").is(200).body, `"app"`)
+	})
+	other.Kill()
+	noError(t, other.Restart(t.Context()))
+	awaitAudit(t, other, map[string]any{"msg": "change begun", "change": "key deleted", "name": "app", "by": "admin"})
+}
+
+func TestARequestThatIsDatedByAChangesAnswerIsNotLate(t *testing.T) {
+	t.Parallel()
+	c := newCaller(t, startCluster(t, 1))
+	last := c.get("/healthz")
+	for i := range 10 {
+		send := func(method, path, body string, status int) {
+			last = c.do(method, path, body, "Idempotency-Key", fmt.Sprint(i), "Tidemark-Sent", last.header.Get("Tidemark-Time")).is(status)
+		}
+		send(http.MethodPost, "/v1/tables", reusedTable, 201)
+		created := last
+		send(http.MethodPost, "/v1/txn", txnBody(reusedPut), 200)
+		last = created
+		send(http.MethodDelete, "/v1/tables/reused", "", 204)
+	}
+}
+
+func TestABareDeleteThatAProxyHeldSparesTheNextTable(t *testing.T) {
+	t.Parallel()
+	c := newCaller(t, startCluster(t, 1))
+	node := must.Get(url.Parse(c.urls[0]))
+	relay := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(node); r.Out.Host = r.In.Host }})
+	defer relay.Close()
+	proxy := c
+	proxy.urls = []string{relay.URL}
+
+	c.post("/v1/tables", reusedTable).is(201)
+	c.delete("/v1/tables/reused").is(204)
+	c.post("/v1/tables", reusedTable).is(201)
+	c.txn(reusedPut).is(200)
+	held := proxy.delete("/v1/tables/reused")
+	held.fails(504, "outcome_unknown")
+	c.get(reusedRow).is(200)
+
+	time.Sleep(must.Get(time.ParseDuration(held.header.Get("Retry-After") + "s")))
+	for range 3 { // a client that is still there insists, and is not asked again while it keeps to that proxy
+		proxy.delete("/v1/tables/reused").is(204)
+		proxy.post("/v1/tables", reusedTable).is(201)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"net"
 	"net/http"
 	"net/url"
@@ -18,6 +19,8 @@ import (
 
 const (
 	idempotencyHeader = "Idempotency-Key"
+	// arrivedHeader is when a transaction reached the export node that passes it on.
+	arrivedHeader = "Tidemark-Arrived"
 	// clockLag allows for this node's copy of the cluster's time being behind the meta leader's. Without
 	// it, an undated request could seem older than the change that its client had made just before.
 	clockLag = time.Second
@@ -53,6 +56,9 @@ func (s *server) identify(c *call) (change, error) {
 		ch.sent = w.arrived
 	} else if conn := listener.ConnOf(c.r); conn != nil {
 		ch.sent = ch.sent.Add(-conn.Waited())
+	}
+	if arrived, ok := base.ParseTime(c.r.Header.Get(arrivedHeader)); ok {
+		ch.sent = min(ch.sent, arrived)
 	}
 	return ch, nil
 }
@@ -97,8 +103,9 @@ func (c *call) allowForRepeat(err error) error {
 	if c.r.Method != http.MethodDelete || e.Code != base.Unavailable && e.Code != base.Busy {
 		return err
 	}
-	c.askToWait(e)
-	return base.Errorf(base.OutcomeUnknown, "%v: this copy of the deletion has changed nothing, but a proxy may have sent another, so send it again", err)
+	unknown := base.Errorf(base.OutcomeUnknown, "%v: this copy of the deletion has changed nothing, but a proxy may have sent another, so send it again", err)
+	unknown.RetryAfter = max(e.RetryAfter, time.Second)
+	return unknown
 }
 
 // proxied reports whether a request may have come through a proxy. A recent nginx shows that only by not addressing it to this node.
@@ -116,7 +123,11 @@ func namesOwnSocket(r *http.Request) bool {
 
 // origin describes an admin's change. settings are all that it asks for.
 func (c *call) origin(settings ...any) *meta.Origin {
-	o := &meta.Origin{Key: c.key.ID, Sent: c.change.sentAtLatest(), Bare: c.change.idempotencyKey == "", Proxied: c.change.proxied}
+	o := &meta.Origin{Key: c.key.ID, Sent: c.change.sentAtLatest(), Bare: c.change.idempotencyKey == "", Proxied: c.change.proxied, Undated: c.change.undated}
+	if c.r.Method == http.MethodDelete {
+		peer, _, _ := net.SplitHostPort(c.r.RemoteAddr) // without one, the Host must do
+		o.Route = fmt.Sprintf("%s %.100s", peer, c.r.Host)
+	}
 	if o.Bare {
 		o.ID = []byte(rand.Text())
 	} else {

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/stream"
@@ -195,3 +197,26 @@ func TestOnlyARecordedRefusalForSizeSaysThatItSettles(t *testing.T) {
 		s.call(stream.Commit, 1, "k", deleteOne).answerTo(1).wantError(413, base.TooLarge, "too long").wantHeader(base.SettledHeader, settled)
 	}
 }
+
+func TestAForwardedTransactionKeepsItsAge(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	front := n.as(n.key)
+	front.web = httptest.NewServer(New(Config{
+		Cluster: earlier{n.cluster}, Secret: testSecret, Metrics: prometheus.NewRegistry(),
+		Forward: func(ctx context.Context, request func(context.Context, string) *http.Request) (*http.Response, error) {
+			return n.web.Client().Do(request(ctx, n.web.URL))
+		},
+	}))
+	defer front.web.Close()
+	for undated, headers := range map[bool][]string{true: nil, false: {base.SentHeader, fakeNow.Header()}} {
+		front.do("POST", "/v1/txn", deleteOne, headers...).want(200)
+		req := n.cluster.takeLast().(txn.Request)
+		must.Equal(t, "its expiry, and whether it is undated", []any{req.Expires, req.Undated}, []any{earlier{}.Now().Add(base.RequestLifetime), undated})
+	}
+}
+
+// earlier is a node as it was a minute ago.
+type earlier struct{ Cluster }
+
+func (earlier) Now() base.Time { return fakeNow.Add(-time.Minute) }

@@ -61,21 +61,19 @@ func (c *call) replyError(e *base.Error) {
 	}
 	h := c.w.Header()
 	h.Set("Tidemark-Error", string(e.Code))
+	if e.Code == base.Busy || e.Code == base.Unavailable || e.RetryAfter > 0 {
+		h.Set("Retry-After", strconv.Itoa(int(max(1, math.Ceil(e.RetryAfter.Seconds())))))
+	}
 	switch e.Code {
 	case base.Unauthorized:
 		h.Set("WWW-Authenticate", "Bearer")
 	case base.Busy, base.Unavailable:
-		c.askToWait(e)
 		if wouldSaveBody(c.r) {
 			c.w.WriteHeader(status)
 			return
 		}
 	}
 	_ = c.reply(status, map[string]*base.Error{"error": e}) // strings always encode
-}
-
-func (c *call) askToWait(e *base.Error) {
-	c.w.Header().Set("Retry-After", strconv.Itoa(int(max(1, math.Ceil(e.RetryAfter.Seconds())))))
 }
 
 // wouldSaveBody reports whether a download tool would take an error's body for the start
