@@ -11,6 +11,6 @@ A deposed leader says whether it had begun. If any copy may have been applied an
 
 **Test.** `TestADeletionIsNotMadeAgainAtTheNextMetaLeader`, `meta.TestARepeatGetsTheFirstResultHoweverLate`, `meta.TestARefusalStandsIfAnotherCopyMayFollow`, `control.TestAChangeThatMayHaveBeenMadeIsNotCalledRefused` and `api.TestAChangeThatMayHaveBeenMadeIsAudited`. The first uses a key, because [a table's name](bug-recreated-table-stale-node.md) is not free until that wait is over.
 
-**What is left.** A node that crashes between the change and its answer writes no audit line, unless the client repeats the request.
+A node that crashed between the change and its answer still [wrote no audit line](bug-crash-loses-audit-line.md).
 
 **Cost.** New fields and two kinds of record in the meta group, which are part of format 3. Some answers that were 503 are 504.

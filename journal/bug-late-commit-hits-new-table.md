@@ -10,7 +10,7 @@
 
 **Tests.** `api.TestALateTransactionSparesTheTableThatReplacedItsOwn` and `meta.TestOnlyATableThatTakesOverANameIsDated`.
 
-**What is left.** A copy with no date counts as sent when it reached the node's machine, so one that a proxy held is still applied.
+**What is left.** A copy with no date counts as sent when it reached the node's machine, so one that a proxy held [is still applied](bug-undated-late-copy.md).
 
 **Cost.** A new field in the catalog. A client's copy of the clock lags, so its first commit just after such a creation may be refused once. The Go client sends it again.
-A client that dates its first commit by the creation's own answer was refused once in 315 of 354 tries, because `Tidemark-Time` is read before the creation. Reading it afterwards would spare nearly all of those.
+A client that dates its first commit by the creation's own answer was refused once in 315 of 354 tries, because `Tidemark-Time` was read before the creation. The answer to every admin's change now reads it afterwards, which `TestARequestThatIsDatedByAChangesAnswerIsNotLate` checks.

@@ -10,6 +10,6 @@
 
 **Test.** `txn.TestALateCopyIsNotAppliedAgain`, `txn.TestALateCopyThatHasNoDateGetsTheFirstOutcome`, `ranges.TestAnUndatedOutcomeIsKeptForADayAndThenDropped` and `ranges.TestABusyRangeKeepsItsLatestUndatedOutcomes`. Both cases that showed the bug held in runs of 25 minutes.
 
-**What is left.** An undated copy that is held for longer than its outcome is kept is applied again.
+**What is left.** An undated copy that is held for longer than its outcome is kept [is applied again](bug-undated-late-copy.md).
 
 **Cost.** Two headers. Undated outcomes take more disk, and a range that has them makes up to four more lookups for each transaction with a key.

@@ -1,24 +1,31 @@
-# A lost range took acknowledged rows from healthy tables
+# A lost range tore transactions in healthy tables, and kept their rows locked
 
 **Found by** a model-run test of the core.
 
-**How it showed.** Transactions put a row in each of three tables. Two nodes lost their disks, which took a majority of only the first table's range. A healthy table could then not be exported, which by the manual marked it as the one to delete. Once the lost table was deleted, an acknowledged transaction was in one healthy table and not in the other.
+**How it showed.** Transactions put a row in each of three tables. Two nodes lost their disks, which took a majority of only the first table's range. A healthy table could then not be exported. Once the lost table was deleted, a transaction was in one healthy table and not in the other.
 
-**Cause.** The client was answered after a preview, when only the anchor's log had the outcome. The purge passes over a lost range, and a purged anchor was taken as proof of an abort.
+**Cause.** One range, the anchor, decided the transaction. Only it could say whether an abort was safe, so other tables waited for it. Once its table had gone, they took that for proof of an abort, though some had been told of a commit.
 
-**Fix.** A transaction over several tables is answered only once every range has logged the commit. One within a table keeps its previews, since a lost range means that the whole table is loaded again.
+**Fix.** No range decides a transaction that spans tables. After the prepares, every range logs a vote for the commit, and all of those votes together commit it. If anything goes wrong, the meta group decides, and its first verdict stands.
+A range that is left alone needs only itself and the meta group: it votes for an abort unless it has voted, and asks for what it voted for. The two ways cannot disagree, since nobody asks for an abort if every vote is for the commit.
+It does not matter how many ranges are lost, and the meta group is one whose loss stops everything anyway.
 
-That leaves a transaction in flight, which one healthy range has logged and another has not. So if the other tables have several ranges in it, one is told first, and keeps a copy of the decision. It finishes the rest as an anchor would, without waiting for the lost table to be deleted.
-Giving every participant the list of all the others would be simpler, but grows with the square of their number, and a transaction may span 10,000 ranges.
+The anchor's table now has a receipt like the others, under the same key as before, so a repeat still finds an outcome that an earlier release recorded. The check for an overdue attempt has moved to the prepare, where the receipts are looked up.
 
-The manual says how to find the lost table.
+**What failed.**
 
-**What failed.** We meant to have the anchor's surviving replica announce the decisions that it had applied. But a follower hears of a commit only with a later message, so it would lack the very decisions that matter. Those in its log may never have been committed.
+| Attempt | Why it failed |
+|---|---|
+| Answer only once every range has logged the commit. | It saved the acknowledged writes, and we have kept it. It did nothing for transactions in flight. |
+| Have the anchor's surviving replica announce its decisions. | A follower hears of a commit only with a later message, so it lacks the very decisions that matter. |
+| Tell one other range first, as a *witness* with a copy of the decision. This was built, and [repaired once](bug-witness-down-tears-tables.md). | Another range could log the commit while the witness had no leader. Rows also stayed locked. |
+| Wait strictly for the witness. We only designed this. | Two lost nodes often take ranges of two tables, so each table would need a witness, told in turn. And every witness would be one more range whose loss locks the others. |
+| Have the meta group decide every such transaction. We only designed this. | It would put their whole load on the group that issues timestamps. |
 
-**Test.** `txn.TestACommitIsInTheLogsOfOtherTablesBeforeItIsAnswered` and `txn.TestAWitnessFinishesACommitWhoseAnchorIsLost`.
+We had also written that only the anchor can free the locks. That is true of two-phase commit, and we wrongly took it to be true of the problem.
 
-**What is left.** An attempt that no healthy range knows the outcome of keeps its rows locked, and holds up their table's exports, until the lost table is deleted. Only the anchor could say that it is safe to abort.
-A transaction that was never acknowledged can still be torn if another range logs its commit before the witness does, as when the witness has no leader, and the coordinator and the anchor are then both lost.
+**Test.** `txn.TestALostAnchorTearsNoTransactionInOtherTables`, `txn.TestALostAnchorLeavesNoLockInOtherTables`, `txn.TestTablesAgreeWithoutTheirCoordinatorOrEachOther`, and `TestARangeThatIsDownHoldsUpNoOtherTable` on real nodes.
+The simulation has votes of both kinds overruled, and passed 1,200 seeds.
 
-**Cost.** One more Raft round for a transaction over two tables, and two for one with a witness. On three nodes of a crowded machine, in two runs of 3 s each, one client's commits a second fell from about 145 to 90 and 117 over two tables, and from 133 to 90 over three.
-With 64 clients the difference was lost in the noise: 3,400 to 4,300 a second before, and 3,000 to 4,900 after, over two tables.
+**Cost.** Such a transaction takes three Raft rounds and three entries in every range. Before, it took two entries in each, and three rounds, or four with a witness.
+Each attempt that a fault interrupts leaves a verdict of about 60 bytes in the meta group for good, since a range that needs it may be down for any time. The new command and record are part of format 3.

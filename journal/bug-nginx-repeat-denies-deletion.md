@@ -11,6 +11,6 @@ Turning nginx's repeats off would have lost failover, and done nothing for its d
 
 **Test.** `api.TestADeletionThatAProxyMayHaveRepeatedIsNotDenied`.
 
-**What is left.** A proxy that repeats deletions, speaks HTTP/1.1 and adds none of those headers cannot be told from a client.
+That guess at proxies [proved wrong](bug-new-nginx-repeat-denies-deletion.md), and every DELETE now gets the 504.
 
 **Cost.** Behind a proxy, a deletion during an outage has an unknown outcome even if no node took it.

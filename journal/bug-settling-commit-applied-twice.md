@@ -13,4 +13,4 @@ Putting the time in the key would reach other processes, but would refuse a key 
 
 **What is left.** Another `Client` cannot know of the first call, so the manual tells its caller to set a deadline.
 
-**Cost.** Up to 200,000 remembered keys after a long outage.
+**Cost.** Up to 200,000 remembered keys after a long outage. That limit and the hour [were bugs too](bug-client-forgets-doubt.md).

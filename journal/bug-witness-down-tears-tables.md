@@ -9,6 +9,6 @@
 **Fix.** Each prepare names the witness, which is the lowest key outside the anchor's table. Once that table has gone, a participant asks the witness as it would have asked the anchor, and waits for it if it is down.
 The purge could have waited for every other table's ranges instead, but then any outage would hold up the repair.
 
-**Test.** `txn.TestAWitnessThatIsDownIsWaitedForOnceTheAnchorHasGone`.
+That fix has since gone, with the witness: [the ranges now vote](bug-lost-range-tears-other-tables.md).
 
-**Cost.** One more key in each prepare of a transaction that spans tables. Rows that are in doubt stay locked until the witness is back, or its table is deleted too.
+**Test.** `txn.TestTablesAgreeWithoutTheirCoordinatorOrEachOther`.
