@@ -18,4 +18,27 @@ and the marked leases lose as much as two clocks say they have lost. The marks a
 
 **Cost.** New fields in disk format 3. After a restart of all nodes, a cluster whose clocks disagree starts up to 2 s later. If the witness never returns, a doubted export answers 503 until its lease ends by the lower clock.
 
-**What is left.** A cluster of one node has one clock, and believes it. So does a cluster whose nodes are all up, and all disagree: it takes the second highest.
+## One node, two nodes, and a frozen one
+
+A cluster of one node still believed its wall clock, and a second reading of the rules found three more ways to hide an outage.
+
+| Case | Fix |
+|---|---|
+| The process restarts, and the wall clock is behind | A node saves how the cluster's time stands to its machine's uptime, with the id of that boot. On the same boot, the uptime is the least that has passed. |
+| The machine restarts too, and every clock is over a minute before the last logged time, as after a dead battery | Such a clock is known to be wrong, and shows nothing. Every lease that exists is in doubt. |
+| A cluster has only two members, and they disagree | The higher clock was dismissed, since no witness was absent. It now leaves a doubt. |
+| One node was frozen with its clocks through the outage | Its short count beat two right guesses. A count that no other node confirms now leaves a doubt about any higher guess. |
+| A second doubt arises while the first stands | A witness of the second cleared both. Only a node that was absent both times may do so. |
+
+We first meant the uptime to replace the wall clock, which would also have saved leases from a clock that is ahead. But a node that is stopped before its virtual machine is paused, as the manual advises, has a short uptime and a right wall clock. So the guess is the higher of the two.
+
+**Tests.** `TestALoneNodesClockThatIsBehindRevivesNoLease`, `node.TestUptimeIsTheLeastTimeThatARestartCanHaveTaken`, `meta.TestOnlyANodeThatMissedEveryDoubtedOutageIsAWitness`, and new rows of `control.TestANewLeaderSetsTheClock`.
+
+**Cost.** One more field in `identity.json`. A doubt that has no witness is never settled, so its exports answer 503 until they are deleted, or their leases end by the lower clock. New exports work.
+
+## What no fix can reach
+
+A lease is counted too short only if no clock that the deciding nodes have saw the time pass. Take two runs of one node. In the first, the machine is off for a minute. In the second it is off for a day, and its clock loses all but a minute of that.
+The disk, the clocks and the requests are the same in both, so the node must answer alike. It has to serve in the first, since exports outlive a loss of power. The same holds when a majority of the meta group is frozen with its clocks, and wakes before it hears from the rest.
+Only an outside source of time could tell the runs apart, and Tidemark needs none. `control.TestALoneNodesWrongClockHidesNoOutage` shows the first case, and is expected to fail.
+A lone node whose clock is ahead likewise ends leases early. A cluster of three or more whose nodes are all up, and all disagree, has several wrong clocks, and takes the second highest.

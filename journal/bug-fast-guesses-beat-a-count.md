@@ -10,4 +10,4 @@
 
 **Test.** `control.TestANewLeaderSetsTheClock`.
 
-**Cost.** After a long outage with a node missing, the cluster starts 2 s later. A count that is short, because a hypervisor hid a pause from that node, beats two right guesses in whichever order they come. Before, it won only if it came before the second.
+**Cost.** After a long outage with a node missing, the cluster starts 2 s later. A count can be short, if a hypervisor hid a pause from that node. So a lone count against higher guesses ends no lease, but [leaves a doubt](bug-clock-behind-revives-lease.md#one-node-two-nodes-and-a-frozen-one).

@@ -22,8 +22,8 @@ const (
 // clock is the cluster's time during one term, kept as an offset from the clock of the leader's host.
 //
 // It starts at the last time in the log, which leaves out the gap between the two leaders. The nodes fill that gap in. One
-// that has kept running has counted through it, and is believed. One that has restarted can only guess by its wall
-// clock, and is believed if another agrees and none has counted. So no single wrong clock ends a lease, or hides an outage.
+// that has kept running has counted through it, and is followed. One that has restarted can only guess, and is followed if another
+// agrees and none has counted. A higher guess that is not outvoted leaves a doubt. So no single wrong clock ends a lease, or hides an outage.
 type clock struct {
 	offset  base.Time
 	settled bool
@@ -78,7 +78,11 @@ func (c *clock) settle(voters int, absent []base.NodeID, late bool) {
 	}
 	slices.SortFunc(heard, func(a, b *opinion) int { return cmp.Compare(b.offset, a.offset) })
 	if i := slices.IndexFunc(heard, func(o *opinion) bool { return o.counted }); i >= 0 {
-		c.offset, c.settled = max(c.offset, heard[i].offset), true
+		// A count is never too high. It is too low if its machine was frozen with its clocks, so by itself it disproves no higher guess.
+		c.set(heard[i].offset)
+		if !slices.ContainsFunc(heard, func(o *opinion) bool { return o != heard[i] && o.offset.Sub(c.offset).Abs() <= agreement }) {
+			c.doubtBy(heard[0].offset.Sub(c.offset), absent)
+		}
 		return
 	}
 	waiting := len(absent) > 0 && !late
@@ -87,19 +91,35 @@ func (c *clock) settle(voters int, absent []base.NodeID, late bool) {
 		if seconded && waiting && o.offset.Sub(c.offset) > longOutage {
 			return
 		}
-		if seconded || len(heard) == 1 && len(absent) == 0 {
-			c.offset, c.settled = max(c.offset, o.offset), true
+		if seconded {
+			c.set(o.offset)
 			return
 		}
 	}
-	if waiting {
-		return
+	switch highest := heard[0]; {
+	case waiting:
+	case highest.first.Time != 0 && c.offset.Sub(highest.offset) > longOutage:
+		// Every clock has gone back, as after the loss of its battery, so none says how long the outage was.
+		c.set(c.offset)
+		c.doubtBy(meta.MostDoubt, absent)
+	case len(heard) == 1 && len(absent) == 0:
+		c.set(highest.offset)
+	default:
+		// No two clocks agree. The highest is not followed, since it may be wrong. It is not dismissed either, unless all have spoken and two are lower.
+		if c.set(c.offset); len(heard) > 1 {
+			c.set(heard[1].offset)
+		}
+		if len(absent) > 0 || len(heard) == 2 {
+			c.doubtBy(highest.offset.Sub(c.offset), absent)
+		}
 	}
-	// No two clocks agree. The highest is not followed, since it may be wrong, and a node that is absent can tell whether it is.
-	if c.settled = true; len(heard) > 1 {
-		c.offset = max(c.offset, heard[1].offset)
-	}
-	if by := heard[0].offset.Sub(c.offset); by > agreement && len(absent) > 0 {
+}
+
+// set settles the clock. It never goes back.
+func (c *clock) set(offset base.Time) { c.offset, c.settled = max(c.offset, offset), true }
+
+func (c *clock) doubtBy(by time.Duration, absent []base.NodeID) {
+	if by > agreement {
 		c.doubt = &meta.Doubt{By: by, Absent: absent}
 	}
 }
@@ -134,7 +154,7 @@ func (l *Leader) timeFor(hb *Heartbeat, catalog *meta.Catalog, logged base.Time)
 	if !l.clock.settled {
 		voters, _ := countVoters(l.replica.Descriptor(), nil)
 		if l.clock.hear(hb.Node, hb.Clock, l.elapsed(), catalog.Nodes, voters); l.clock.doubt != nil {
-			l.Logger.Warn("the nodes' clocks disagree on how long the cluster was down: exports whose leases may have run out wait for another node",
+			l.Logger.Warn("the clocks do not show how long the cluster was down: exports whose leases may have run out get 503, unless an absent node settles that",
 				"by", l.clock.doubt.By, "absent", l.clock.doubt.Absent)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
+// Its machine has restarted too, so the wall clock is all that it has.
 func TestALoneNodesWrongClockHidesNoOutage(t *testing.T) {
 	const logged, outage = time.Hour, 8 * time.Hour
 	c := clock{offset: base.Time(logged)}

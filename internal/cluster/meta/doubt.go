@@ -7,12 +7,15 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// Doubt says that an outage may have been longer than the cluster's time allows for. That happens when all nodes have restarted,
-// and the wall clocks of those that are up disagree. Each lease then runs on, but is not served while it may have run out.
+// Doubt says that an outage may have been longer than the cluster's time allows for. That happens when the clocks of the nodes that are up
+// disagree about it, or have all gone back. Each lease then runs on, but is not served while it may have run out.
 type Doubt struct {
 	By     time.Duration
 	Absent []base.NodeID // any of these can settle it
 }
+
+// MostDoubt is longer than any lease.
+const MostDoubt = 100 * 365 * 24 * time.Hour
 
 // Witness is the word of a node that was absent when a [Doubt] arose.
 type Witness struct {
@@ -29,8 +32,13 @@ func (m *Machine) doubtLeases(term uint64, d *Doubt) {
 		return
 	}
 	m.DoubtTerm = term
-	m.Catalog.Witnesses = d.Absent
-	m.eachLease(func(_ *base.Time, doubt *time.Duration) { *doubt += d.By })
+	var standing bool
+	m.eachLease(func(_ *base.Time, doubt *time.Duration) {
+		standing, *doubt = standing || *doubt > 0, min(*doubt+min(d.By, MostDoubt), MostDoubt)
+	})
+	// A witness settles all doubt, so it must have been absent each time. Any other has been told a time that may be short.
+	earlier := m.Catalog.Witnesses
+	m.Catalog.Witnesses = slices.DeleteFunc(d.Absent, func(n base.NodeID) bool { return standing && !slices.Contains(earlier, n) })
 }
 
 // hearWitness takes from each doubted lease the time that two clocks say it has lost.

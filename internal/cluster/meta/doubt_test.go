@@ -33,6 +33,19 @@ func TestALeaseInDoubtIsNeitherServedNorEndedUntilAWitnessReturns(t *testing.T) 
 	}
 }
 
+func TestOnlyANodeThatMissedEveryDoubtedOutageIsAWitness(t *testing.T) {
+	r := newRig(t)
+	r.pin(export("e", ""))
+	for _, d := range []Doubt{{MostDoubt, []base.NodeID{3}}, {MostDoubt, []base.NodeID{2, 3}}, {MostDoubt, []base.NodeID{2, 3}}} {
+		r.term++
+		r.expect("", Command{Doubt: &d})
+	}
+	r.expect("", Command{Witness: &Witness{Node: 2}})
+	must.Equal(t, "after a node that saw the first", r.refusal("e"), base.Unavailable)
+	r.expect("", Command{Witness: &Witness{Node: 3}})
+	must.Equal(t, "after one that did not", r.refusal("e"), "")
+}
+
 func TestAnExportInheritsTheDoubtOfItsSnapshot(t *testing.T) {
 	r := newRig(t)
 	r.pin(snapshot("s"))

@@ -2,8 +2,11 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,4 +64,21 @@ func TestOneWrongClockDoesNotEndALease(t *testing.T) {
 		}
 	}
 	c.wantFile(in)
+}
+
+func TestALoneNodesClockThatIsBehindRevivesNoLease(t *testing.T) {
+	t.Parallel()
+	const lease, outage = 8 * time.Second, 11 * time.Second
+	r := newRig(t, 1)
+	n, path := r.Nodes()[0], r.export(fmt.Sprint(`,"lease_s":`, lease.Seconds()))
+	file := filepath.Join(n.Dir, "data", "identity.json")
+	await(t, "the node to save the time", func() bool { return strings.Contains(readText(t, file), `"epoch"`) })
+	n.Kill()
+	time.Sleep(outage)
+	var identity map[string]json.RawMessage
+	noError(t, json.Unmarshal([]byte(readText(t, file)), &identity))
+	identity["epoch"] = toJSON(t, time.Now()) // as if its clock had stood still
+	noError(t, os.WriteFile(file, toJSON(t, identity), 0o600))
+	noError(t, n.Start())
+	r.insist(n, http.MethodGet, path, "").expired("lease")
 }

@@ -41,8 +41,10 @@ type Identity struct {
 	// Proposal is the name that a moving store wants for the next lineage, or zero.
 	Proposal uint32 `json:"proposal,omitempty"`
 	// Epoch is when the cluster's clock began, by this machine's wall clock.
-	Epoch   time.Time `json:"epoch,omitzero"`
-	Removed bool      `json:"removed,omitempty"`
+	Epoch time.Time `json:"epoch,omitzero"`
+	// Boot ties the cluster's clock to one that nobody can set, until the machine starts again.
+	Boot    Boot `json:"boot,omitzero"`
+	Removed bool `json:"removed,omitempty"`
 	// Genesis is the first state of the meta group, until its founder has stored that.
 	Genesis []byte `json:"genesis,omitempty"`
 
@@ -60,6 +62,12 @@ type Identity struct {
 	// Birthmark did that job in formats 1 and 2. It is the change time of a file that is never written again.
 	Birthmark int64  `json:"birthmark,omitempty"`
 	Checksum  uint32 `json:"checksum,omitempty"`
+}
+
+// Boot is one run of a machine.
+type Boot struct {
+	ID    string    `json:"id"`
+	Began base.Time `json:"began"` // on the cluster's clock
 }
 
 // Gaps lists the Seqs that the log skipped at its latest starts, each as the one before and the one after.

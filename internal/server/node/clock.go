@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
@@ -42,10 +43,23 @@ func (c *clock) reckoning() control.Reckoning {
 
 // resume guesses the cluster's time after a restart. This is the only place where the
 // wall clock counts, and a new meta leader goes by one node's guess only if the cluster has no other node.
-func (c *clock) resume(epoch time.Time) {
-	if !epoch.IsZero() {
-		c.set(base.Time(time.Since(epoch)))
+//
+// If the machine has kept running, its uptime shows the least time that has passed, whatever the wall clock says.
+// That is no upper bound, since a virtual machine may have been frozen.
+func (c *clock) resume(epoch time.Time, last folder.Boot) {
+	if epoch.IsZero() {
+		return
 	}
+	guess := base.Time(time.Since(epoch))
+	if last.ID != "" && last.ID == boottime.Boot() {
+		guess = max(guess, last.Began.Add(boottime.Uptime()))
+	}
+	c.set(guess)
+}
+
+// boot returns the machine's present run.
+func (c *clock) boot() folder.Boot {
+	return folder.Boot{ID: boottime.Boot(), Began: c.now().Add(-boottime.Uptime())}
 }
 
 // epoch returns when the cluster's time began, by the wall clock as it is now.

@@ -7,6 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/server/folder"
 )
 
 func TestASlowAnswerDoesNotSetTheClockBack(t *testing.T) {
@@ -14,7 +15,7 @@ func TestASlowAnswerDoesNotSetTheClockBack(t *testing.T) {
 	var c clock
 	days := func() time.Duration { return time.Duration(c.now()).Round(day) / day }
 	must.Equal(t, "a new node's reckoning", c.reckoning(), control.Reckoning{})
-	c.resume(time.Now().Add(-50 * day))
+	c.resume(time.Now().Add(-50*day), folder.Boot{})
 	must.Equal(t, "a guess is a count", c.reckoning().Counted, false)
 	c.hear(base.Time(10*day), 100*day)
 	must.Equal(t, "a guess gives way", days(), 10)
@@ -24,4 +25,20 @@ func TestASlowAnswerDoesNotSetTheClockBack(t *testing.T) {
 	must.Equal(t, "one that is ahead comes back", days(), 9)
 	c.hear(base.Time(12*day), day)
 	must.Equal(t, "one that is behind goes on", days(), 12)
+}
+
+func TestUptimeIsTheLeastTimeThatARestartCanHaveTaken(t *testing.T) {
+	const day = 24 * time.Hour
+	var before clock
+	before.set(base.Time(10 * day))
+	same, other := before.boot(), before.boot()
+	other.ID = "another"
+	guess := func(byWall time.Duration, last folder.Boot) time.Duration {
+		var c clock
+		c.resume(time.Now().Add(-byWall), last)
+		return time.Duration(c.now()).Round(day) / day
+	}
+	must.Equal(t, "with a wall clock that is behind", guess(5*day, same), 10)
+	must.Equal(t, "after a freeze that only the wall clock shows", guess(20*day, same), 20)
+	must.Equal(t, "on a machine that has started again", guess(5*day, other), 5)
 }

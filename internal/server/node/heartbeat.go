@@ -200,15 +200,16 @@ func (n *Node) load(m *member) meta.Load {
 
 // remember keeps on disk what the node will need to find its cluster, and the time, after a restart.
 func (n *Node) remember(view *meta.View) error {
-	id, epoch := n.folder.Identity(), n.clock.epoch()
+	id, epoch, boot := n.folder.Identity(), n.clock.epoch(), n.clock.boot()
 	if me := view.Node(id.Node); me != nil && (me.Addr != n.Addr || me.URL != n.URL || me.PublicURL != n.PublicURL.String()) {
 		if _, err := n.askMeta(context.Background(), &control.Request{Command: &meta.Command{Join: new(n.self())}}); err != nil {
 			return err
 		}
 	}
 	members := n.book.Latest(view.Nodes)
-	if slices.Equal(id.Members, members) && epoch.Sub(id.Epoch).Abs() < time.Second/2 {
+	drift := max(epoch.Sub(id.Epoch).Abs(), boot.Began.Sub(id.Boot.Began).Abs())
+	if slices.Equal(id.Members, members) && boot.ID == id.Boot.ID && drift < time.Second/2 {
 		return nil
 	}
-	return n.folder.Update(func(id *folder.Identity) { id.Members, id.Epoch = members, epoch })
+	return n.folder.Update(func(id *folder.Identity) { id.Members, id.Epoch, id.Boot = members, epoch, boot })
 }

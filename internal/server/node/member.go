@@ -38,7 +38,7 @@ type member struct {
 func (n *Node) startMember(db *store.Store) (*member, error) {
 	id := n.folder.Identity()
 	n.book.Learn(id.Members)
-	n.clock.resume(id.Epoch)
+	n.clock.resume(id.Epoch, id.Boot)
 	disk, err := vfs.Default.GetDiskUsage(n.Dir)
 	if err != nil {
 		return nil, err

@@ -15,3 +15,8 @@ func read() time.Duration {
 	}
 	return time.Duration(now.Nano())
 }
+
+func bootID() string {
+	id, _ := unix.Sysctl("kern.bootsessionuuid") // it is empty on failure
+	return id
+}

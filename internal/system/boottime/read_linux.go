@@ -2,6 +2,7 @@ package boottime
 
 import (
 	"os"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -15,4 +16,14 @@ func read() time.Duration {
 		panic(os.NewSyscallError("clock_gettime", errno)) // every kernel that Go supports has this clock
 	}
 	return time.Duration(now.Nano())
+}
+
+func bootID() string {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return ""
+	}
+	// A container may have its own origin for the clock. A kernel without this file gives it none.
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets")
+	return strings.Join(strings.Fields(string(id)+string(offsets)), " ")
 }
