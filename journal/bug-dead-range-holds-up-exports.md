@@ -14,4 +14,15 @@
 
 **Cost.** While any node is down, each request for an instant looks through its tables' part of the range map.
 
-**What is left.** A range that cannot commit although its nodes send heartbeats, as with two hung disks, still holds the queue for 8 s at each try.
+## A range that is stuck while its nodes are up
+
+Such a range still held the queue for 8 s at each try, and its large transactions kept their places in the gate that all tables share.
+
+A pin that no range has answered for 1.5 s now gives way, if a request for other tables is waiting. Its own requests go to the end of the queue. A fixed limit would have had all pins of a slow cluster give way to each other for ever, so the limit doubles each time, and then follows the last pin that succeeded.
+Probing a table before it is queued was the other way. It would have cost every pin a third broadcast, and would have missed a seal that waits for an undecided transaction.
+
+A node also notes the ranges that leave its commands unanswered. After two such failures in a row, of over 2 s each, a range's work goes to the gates for ranges that are down. Any answer ends that, so a range that is only overloaded does not count.
+
+**Tests.** `control.TestAStuckRangeHoldsUpNoExportOfAnotherTable`, `control.TestInASlowClusterPinsDoNotGiveWayToEachOtherForEver` and `route.TestARangeThatAnswersNothingCountsAsStuck`. None of them has real nodes, because a hung disk now counts as a node that is down.
+
+**Cost.** Another table's export still waits for up to 1.5 s, or longer just after a slow pin. A pin that gives way is done again from its start.

@@ -16,6 +16,6 @@ Giving the weight back after some time still leaves healthy reads in one line be
 
 **Test.** `api.TestWorkOnARangeThatIsDownLeavesTheGatesToOthers` and `admission.TestOneTablesStuckReadsLeaveRoomForAnothers`. On real nodes, all 392 reads of healthy tables were answered.
 
-**What is left.** For the few seconds until the meta leader says that the nodes are down, their ranges' work still uses the common gates. So do large transactions for a range that is stuck while its nodes seem up.
+**What is left.** For the few seconds until the meta leader says that the nodes are down, their ranges' work still uses the common gates. So does the work of a range that is [stuck while its nodes seem up](bug-dead-range-holds-up-exports.md), until two commands have failed.
 
 **Cost.** One table's wide reads have 24 MiB in place of 32. A transaction looks up the state of its ranges' nodes.

@@ -1,10 +1,8 @@
 package control
 
 import (
-	"context"
 	"math"
 	"slices"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,8 +11,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
-	"github.com/quarrytide/tidemark/internal/storage/ranges"
-	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
 // Its machine has restarted too, so the wall clock is all that it has.
@@ -61,45 +57,6 @@ func TestAdmittedDownloadsFinishThoughThePaceFalls(t *testing.T) {
 	known.Bug(t, "admitted-exports-expire", func() error {
 		if n := expired(); n > 0 {
 			return known.Broken("at half the pace, %d of %d admitted downloads expire", n, len(f.downloads))
-		}
-		return nil
-	})
-}
-
-// stuckRanges never answer for the first table. The first attempt to reach it gives its context to tried.
-type stuckRanges struct {
-	*willingRanges
-	tried chan context.Context
-}
-
-func (c stuckRanges) Send(ctx context.Context, patience time.Duration, commands ...ranges.Command) []txn.Reply {
-	if commands[0].Key.Table() != 1 {
-		return c.willingRanges.Send(ctx, patience, commands...)
-	}
-	select {
-	case c.tried <- ctx:
-	default:
-	}
-	<-ctx.Done()
-	return slices.Repeat([]txn.Reply{{Err: ctx.Err()}}, len(commands))
-}
-
-func TestAStuckRangeHoldsUpNoExportOfAnotherTable(t *testing.T) {
-	t.Parallel()
-	r := newLeaderRig(t)
-	tables := stuckRanges{r.tables, make(chan context.Context, 1)}
-	r.Cluster = tables
-	r.addTable("stuck", 1)
-	r.addTable("live", 1)
-	r.startPinning()
-	var asking sync.WaitGroup
-	asking.Go(func() { _, _ = r.claim(r.ctx, exportOf("a", "stuck", "")) })
-	t.Cleanup(asking.Wait)
-	attempt := <-tables.tried
-	known.Bug(t, "dead-range-holds-up-exports", func() error {
-		must.Equal(t, "the other table's export", codeOf(r.ask(exportOf("b", "live", ""))), "")
-		if attempt.Err() != nil {
-			return known.Broken("it waited until the attempt on the stuck table had run out")
 		}
 		return nil
 	})

@@ -30,6 +30,9 @@ const (
 // pinner is the queue of requests for a new instant.
 type pinner struct {
 	wake chan struct{}
+	// stall is how long the next attempt may stall, if that is over leastStall. It grows while attempts give
+	// way or are slow, so that in a slow cluster they do not all give way to each other. Only pinFor uses it.
+	stall time.Duration
 
 	mu      sync.Mutex
 	waiting []*pinRequest
@@ -178,7 +181,7 @@ func (p *pinner) take(tables []base.TableID) (taken []*pinRequest) {
 	defer p.mu.Unlock()
 	bytes := 0
 	p.waiting = slices.DeleteFunc(p.waiting, func(w *pinRequest) bool {
-		covered := bytes < maxClaimBytes && !slices.ContainsFunc(w.tables, func(t base.TableID) bool { return !slices.Contains(tables, t) })
+		covered := bytes < maxClaimBytes && covers(tables, w.tables)
 		if covered {
 			taken, bytes = append(taken, w), bytes+w.claim.Msgsize()
 		}
@@ -221,18 +224,29 @@ func (l *Leader) pinLoop() {
 func (l *Leader) pinFor(tables []base.TableID) {
 	ctx, cancel := context.WithTimeout(l.ctx, pinTime)
 	defer cancel()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	a, stall := &attempt{Cluster: l.Cluster, tables: tables, began: time.Now()}, max(l.pinner.stall, leastStall)
 	go every(ctx, outageEvery, func() {
 		if l.outageIn(tables) != nil {
 			cancel()
+		} else if a.stalledFor() > stall && l.pinner.isHeldUpBy(a) {
+			giveUp(errGaveWay)
 		}
 	})
 
-	ts, err := l.arm(ctx, tables)
+	ts, err := l.arm(ctx, a)
 	// A request that arrives before the cut may share the instant, because the instant is later than every write that its client has seen.
 	pinRequests := l.pinner.take(tables)
+	a.shared.Store(slices.ContainsFunc(pinRequests, a.mayHoldUp))
 	var results []meta.Result
 	if err == nil {
-		results, err = l.complete(ctx, ts, tables, pinRequests)
+		results, err = l.complete(ctx, ts, a, pinRequests)
+	}
+	if err == nil {
+		l.pinner.stall = time.Since(a.began)
+	} else if errors.Is(context.Cause(ctx), errGaveWay) {
+		l.pinner.stall, pinRequests, err = 2*stall, l.pinner.postpone(a, pinRequests), errGaveWay
 	}
 	if err != nil {
 		if !l.abandonPin() {
@@ -263,15 +277,15 @@ func (l *Leader) abandonPin() bool {
 	}
 }
 
-func (l *Leader) arm(ctx context.Context, tables []base.TableID) (base.Timestamp, error) {
-	begun, err := l.mustApply(ctx, &meta.Command{BeginPin: tables})
+func (l *Leader) arm(ctx context.Context, a *attempt) (base.Timestamp, error) {
+	begun, err := l.mustApply(ctx, &meta.Command{BeginPin: a.tables})
 	if err != nil {
 		return 0, err
 	}
-	return begun.TS, txn.Arm(ctx, l.inWaves(), begun.TS, tables)
+	return begun.TS, txn.Arm(ctx, l.inWaves(a), begun.TS, a.tables)
 }
 
-func (l *Leader) complete(ctx context.Context, ts base.Timestamp, tables []base.TableID, pinRequests []*pinRequest) ([]meta.Result, error) {
+func (l *Leader) complete(ctx context.Context, ts base.Timestamp, a *attempt, pinRequests []*pinRequest) ([]meta.Result, error) {
 	if _, err := l.mustApply(ctx, &meta.Command{Cut: ts}); err != nil {
 		return nil, err
 	}
@@ -279,13 +293,13 @@ func (l *Leader) complete(ctx context.Context, ts base.Timestamp, tables []base.
 	if !agreed {
 		takenAt = time.Now()
 	}
-	sections, err := txn.Seal(ctx, l.inWaves(), ts, tables)
+	sections, err := txn.Seal(ctx, l.inWaves(a), ts, a.tables)
 	if err != nil {
 		return nil, err
 	}
 	// From here on the ranges have answered, so the attempt's deadline no longer counts.
 	finish := &meta.FinishPin{TS: ts}
-	if finish.Sections, err = l.logSections(ts, tables, sections); err != nil {
+	if finish.Sections, err = l.logSections(ts, a.tables, sections); err != nil {
 		return nil, err
 	}
 	for _, w := range pinRequests {

@@ -48,4 +48,4 @@ func (c inWaves) Send(ctx context.Context, patience time.Duration, commands ...r
 	return replies
 }
 
-func (l *Leader) inWaves() txn.Cluster { return inWaves{l.Cluster, len(l.storageNodes())} }
+func (l *Leader) inWaves(c txn.Cluster) txn.Cluster { return inWaves{c, len(l.storageNodes())} }

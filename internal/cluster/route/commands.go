@@ -64,7 +64,9 @@ func (r *Router) SendThen(now base.Time, patience time.Duration, commands []rang
 func (r *Router) start(ctx context.Context, now base.Time, patience time.Duration, commands []ranges.Command, complete func(chan answer)) chan answer {
 	answers := make(chan answer, len(commands))
 	var count atomic.Int64
+	calls, began := make([]call, len(commands)), time.Now()
 	deliver := func(a answer) {
+		r.noteOutcome(&calls[a.index], began, a.err)
 		if answers <- a; count.Add(1) == int64(cap(answers)) {
 			complete(answers)
 		}
@@ -72,7 +74,6 @@ func (r *Router) start(ctx context.Context, now base.Time, patience time.Duratio
 	if len(commands) == 0 {
 		complete(answers)
 	}
-	calls := make([]call, len(commands))
 	for i := range commands {
 		commands[i].Now = now
 		calls[i] = newCommandCall(&commands[i])

@@ -36,6 +36,7 @@ type Router struct {
 	reading   *semaphore.Weighted
 	forwarder forwarder
 	bulk      bulkRoom
+	silences  silences
 }
 
 // New returns a router.

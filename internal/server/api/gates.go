@@ -9,7 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
-var errStranded = base.Errorf(base.Unavailable, "most replicas of a range that the request needs are down")
+var errStranded = base.Errorf(base.Unavailable, "most replicas of a range that the request needs are down, or do not answer")
 
 // admitRead counts a read by the likely size of its row, until leave is called.
 func (s *server) admitRead(ctx context.Context, key base.Key) (leave func(), _ error) {

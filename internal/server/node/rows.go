@@ -54,7 +54,7 @@ func (n *Node) RangeCount(table base.TableID) int { return n.ranges.Count(table)
 // Stranded implements [api.Cluster].
 func (n *Node) Stranded(key base.Key) bool {
 	r, _ := n.ranges.Find(key)
-	return n.lacksMajority(r.Descriptor)
+	return n.lacksMajority(r.Descriptor) || n.member.Load().router.Stuck(r.Descriptor.ID)
 }
 
 func (n *Node) lacksMajority(d base.Descriptor) bool {
