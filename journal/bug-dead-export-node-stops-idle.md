@@ -10,4 +10,4 @@
 
 **Test.** `control.TestADeadExportNodeDoesNotKeepAnEarlierLeadersExportForGood`.
 
-**Cost.** A partner that keeps to one export node, which is cut off across a change of meta leader, has `--dead-after` and `idle_s` together before its export ends.
+**Cost.** A partner that has yet to use its export node, which is cut off across a change of meta leader, has `--dead-after` and `idle_s` together before its export ends.

@@ -56,3 +56,11 @@ So a read takes twice as long over loopback, and at this light load the nodes us
 Asking only one follower would halve the messages, but a read would then wait a tick whenever that one was slow.
 
 The meta leader's word costs more on top of that. Every read pauses while the meta group elects a leader, as every write already did. In a cluster of over 16 nodes, a read waits for its node's turn, which is up to 8 ms with 64 nodes.
+The same command, with a baseline of 8 s, ran three times on each side of that change, in turn, on an idle 32-core guest.
+
+| Median of three | Before | With the leader's word |
+|---|--:|--:|
+| Read p50, ms | 0.77 | 1.23 |
+| Read p99, ms | 1.65 | 2.59 |
+| Write p50, ms | 4.70 | 4.58 |
+| Nodes' cores | 3.39 | 3.99 |

@@ -10,7 +10,7 @@
 
 | The node | Excuses the export |
 |---|---|
-| It has served the export under this leader | Until it is back, or is being removed |
+| It has served the export | Until it is back, or is being removed |
 | It is an export node, and the export was made under this leader and has not been used | Likewise, unless it was down when the export was made |
 | Any other | Until `--dead-after`, with the same exception |
 
@@ -20,4 +20,9 @@
 
 **Cost.** An export that is abandoned while its node is dead is held until its lease ends, or the node is removed. Any node's death delays other idle ends by `--dead-after`.
 
-**What is left.** A partner that keeps to a storage node which the present leader has not seen it use has only `--dead-after` and `idle_s` together.
+**When the cut-off node was the meta leader.** The next leader did not know where an export had been used, so one cut could still end the export of a partner with one URL. The nodes that an export has used are now logged with its counts of bytes.
+The node that created it is in its record, and excuses it until its first use. `control.TestANewLeaderKnowsWhichNodeAnExportMayBeAsking` shows both. The cost above now outlasts a failover too.
+
+**What is left, and why.** A partner that moves to a node which is already cut off, and asks only that one, has `--dead-after` and `idle_s` together. No rule can be right here. The rest of the cluster sees a silent node and an unused export, exactly as when the node is dead and the partner has gone.
+In that case the export must end, or one dead node would keep every abandoned export's history for its whole lease. We [made that mistake once](bug-dead-export-node-stops-idle.md). A dead node is common, and half an hour of 503 from one new node is not, so the export ends.
+`control.TestAnExportIsNotIdleWhileItsPartnerAsksANewNodeInVain` shows it, and is expected to fail.

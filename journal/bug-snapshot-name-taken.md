@@ -12,6 +12,7 @@ And a partner could tell from 400 or 410, against 404, that another table's snap
 
 **Test.** `meta.TestASnapshotsNameDoesNotStandForOtherTables`, `meta.TestAScheduleDoesNotAdoptASnapshotWithAFutureName` and `meta.TestAPartnerCannotTellThatAnotherTablesSnapshotExists`.
 
-**What is left.** A snapshot whose tables are not on record still answers 410 once it has ended. That is one from an earlier release, or one of a deleted schedule that was ended early.
+**Snapshots with no record of their tables.** At first these still answered 410 to every partner: those of an earlier release, and those of a deleted schedule that were ended early. A schedule that took over a name also lent its tables to its predecessor's snapshots.
+A partner is now told only of what is known to have one of its tables, and the tables are recorded when a snapshot ends, whoever took it. A flag in the leader's commands turns that on, so that older logs replay as they did. `meta.TestOnlyItsOwnPartnersCanTellThatASnapshotExisted` shows it.
 
-**Cost.** None.
+**Cost.** For a snapshot that ended before the upgrade, its own partners get 404 where they got 410. Nothing says whose it was.

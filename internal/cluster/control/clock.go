@@ -138,11 +138,11 @@ func (l *Leader) now() base.Time {
 	return l.clock.at(l.elapsed())
 }
 
-// stamp puts the time on a command.
+// stamp puts the time on a command, and marks it as one of this release.
 func (l *Leader) stamp(c *meta.Command) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c.Now, c.Doubt = l.clock.at(l.elapsed()), l.clock.doubt
+	c.Now, c.Doubt, c.KeepTables = l.clock.at(l.elapsed()), l.clock.doubt, true
 }
 
 // elapsed returns how long the term has lasted, with any time for which this machine was suspended.

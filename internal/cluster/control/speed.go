@@ -67,11 +67,12 @@ func (s *speed) sample(now, active time.Time) {
 	s.began, s.beganWith, s.stalled = now, s.sent, nil
 }
 
-// carryOn takes over the counts of the last leader. Without them, a download that confirms nothing would seem to have all of its file yet to fetch.
+// carryOn takes over the counts of the last leader. Without them, a download that confirms nothing would seem to have all of its file yet to fetch,
+// and one whose node was cut off together with that leader would seem idle.
 func (l *Leader) carryOn(counts []meta.Sent) {
 	for _, count := range counts {
-		s := &lookup(l.exports, count.ID).speed
-		s.sent, s.beganWith = count.Bytes, count.Bytes
+		r := lookup(l.exports, count.ID)
+		r.speed.sent, r.speed.beganWith, r.via = count.Bytes, count.Bytes, slices.Clone(count.Via)
 	}
 }
 
@@ -80,11 +81,11 @@ func (l *Leader) countsToLog(active []meta.Export, logged []meta.Sent) (counts [
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, e := range active {
-		if r := l.exports[e.ID]; r != nil && r.speed.beganWith > 0 {
-			counts = append(counts, meta.Sent{ID: e.ID, Bytes: r.speed.beganWith}) // which changes only once a sample
+		if r := l.exports[e.ID]; r != nil && (r.speed.beganWith > 0 || r.via != nil) {
+			counts = append(counts, meta.Sent{ID: e.ID, Bytes: r.speed.beganWith, Via: slices.Clone(r.via)}) // the bytes change only once a sample
 		}
 	}
-	if slices.Equal(counts, logged) {
+	if slices.EqualFunc(counts, logged, func(a, b meta.Sent) bool { return a.ID == b.ID && a.Bytes == b.Bytes && slices.Equal(a.Via, b.Via) }) {
 		return nil
 	}
 	return counts

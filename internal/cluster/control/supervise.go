@@ -100,12 +100,12 @@ func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []
 // A partner with one URL stays with its node, however long that is away. The caller holds l.mu.
 func (l *Leader) mayBeAsking(r *exportReport, e meta.Export, n meta.Node) bool {
 	switch silence := l.silence(n.ID); {
-	case slices.Contains(r.via, n.ID):
+	case slices.Contains(r.via, n.ID), r.via == nil && n.ID == e.Via:
 		return true
 	case silence > l.lastTime.Sub(e.Created)+downAfter:
 		return false // it was down already when the export's URL was given out
 	default:
-		// Of an older export, this leader knows neither where it was used nor whether the node was down already.
+		// Of an older export, this leader does not know whether the node was down already.
 		unused := r.via == nil && e.Created >= l.firstTime
 		return unused && n.Role == meta.ExportNode || silence <= l.DeadAfter
 	}

@@ -109,6 +109,28 @@ func TestAnExportIsNotIdleWhileItsNodeCannotServe(t *testing.T) {
 	}
 }
 
+func TestANewLeaderKnowsWhichNodeAnExportMayBeAsking(t *testing.T) {
+	twoInUse := Heartbeat{Node: 2, Activity: threeInUse.Activity}
+	for name, c := range map[string]struct {
+		createdAt base.NodeID
+		before    []Heartbeat
+		ends      bool
+	}{
+		"it was used there":                        {1, []Heartbeat{one, twoInUse, three}, false},
+		"it was created there, and is unused":      {2, []Heartbeat{one, two, three}, false},
+		"it was created there, and used elsewhere": {2, []Heartbeat{one, two, threeInUse}, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			old, next := newIdleRig(), newIdleRig()
+			next.firstTime, next.export.Via = 1, c.createdAt
+			old.endsWithin(2*time.Second, c.before...)
+			next.carryOn(old.countsToLog([]meta.Export{*old.export}, nil))
+			must.Equal(t, name+": it ends while node 2 is cut off", next.endsWithin(time.Hour, one, three), c.ends)
+			must.Equal(t, name+": it ends once that is back", next.endsWithin(8*time.Second, one, two, three), true)
+		})
+	}
+}
+
 func TestADeadExportNodeDoesNotKeepAnEarlierLeadersExportForGood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newIdleRig()

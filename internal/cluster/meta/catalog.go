@@ -144,6 +144,7 @@ type Export struct {
 	Rows int64
 	Size base.Size // of the whole file, a CSV header included
 
+	Via       base.NodeID `msg:",omitempty"` // the node at which it was asked for
 	Created   base.Time
 	Deadline  base.Time
 	ExpiresAt time.Time // Deadline by the creator's wall clock, for display only
@@ -169,5 +170,6 @@ type ExportSpec struct {
 	Lease    time.Duration
 	Idle     time.Duration
 	Budget   int64
-	Repeat   string // optional: the same request with the same Repeat gets the same ID
+	Via      base.NodeID `msg:",omitempty"` // the node that took the request
+	Repeat   string      // optional: the same request with the same Repeat gets the same ID
 }

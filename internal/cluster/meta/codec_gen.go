@@ -983,104 +983,108 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(31)
-	var zb0001Mask uint32 /* 31 bits */
+	zb0001Len := uint32(32)
+	var zb0001Mask uint32 /* 32 bits */
 	_ = zb0001Mask
 	if z.Doubt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.Origin == nil {
+	if z.KeepTables == false {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.RaiseCeiling == false {
+	if z.Origin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.BeginPin == nil {
+	if z.RaiseCeiling == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Sections == nil {
+	if z.BeginPin == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x20
 	}
-	if z.FinishPin == nil {
+	if z.Sections == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Witness == nil {
+	if z.FinishPin == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200
+		zb0001Mask |= 0x100
 	}
-	if z.Claim == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.EndExport == nil {
+	if z.Claim == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Confirm == nil {
+	if z.EndExport == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Sent == nil {
+	if z.Confirm == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.DeleteSnapshot == "" {
+	if z.Sent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.CreateSchedule == nil {
+	if z.DeleteSnapshot == "" {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.DeleteSchedule == "" {
+	if z.CreateSchedule == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.CreateTable == nil {
+	if z.DeleteSchedule == "" {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.DeleteTable == "" {
+	if z.CreateTable == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.CloseFirst == false {
+	if z.DeleteTable == "" {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.CreateKey == nil {
+	if z.CloseFirst == false {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x100000
 	}
-	if z.DeleteKey == "" {
+	if z.CreateKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Answering == nil {
+	if z.DeleteKey == "" {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Verdict == nil {
+	if z.Answering == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Join == nil {
+	if z.Verdict == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
+	if z.Join == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
+	}
 	if z.KeepOut == false {
 		zb0001Len--
-		zb0001Mask |= 0x10000000
+		zb0001Mask |= 0x20000000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000000
+		zb0001Mask |= 0x80000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1117,6 +1121,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "KeepTables"
+			o = append(o, 0xaa, 0x4b, 0x65, 0x65, 0x70, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+			o = msgp.AppendBool(o, z.KeepTables)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "Origin"
 			o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
 			if z.Origin == nil {
@@ -1129,12 +1138,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "RaiseCeiling"
 			o = append(o, 0xac, 0x52, 0x61, 0x69, 0x73, 0x65, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.RaiseCeiling)
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "BeginPin"
 			o = append(o, 0xa8, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x50, 0x69, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.BeginPin)))
@@ -1153,7 +1162,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Cut")
 			return
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Sections"
 			o = append(o, 0xa8, 0x53, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			if z.Sections == nil {
@@ -1166,7 +1175,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "FinishPin"
 			o = append(o, 0xa9, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x50, 0x69, 0x6e)
 			if z.FinishPin == nil {
@@ -1186,7 +1195,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "EvictPin")
 			return
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -1205,7 +1214,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Witness.Ahead)
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Claim"
 			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
 			if z.Claim == nil {
@@ -1218,7 +1227,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "EndExport"
 			o = append(o, 0xa9, 0x45, 0x6e, 0x64, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 			if z.EndExport == nil {
@@ -1231,7 +1240,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Confirm"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d)
 			if z.Confirm == nil {
@@ -1246,26 +1255,24 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Confirm.Offset)
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Sent"
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
 			for za0003 := range z.Sent {
-				// map header, size 2
-				// string "ID"
-				o = append(o, 0x82, 0xa2, 0x49, 0x44)
-				o = msgp.AppendString(o, string(z.Sent[za0003].ID))
-				// string "Bytes"
-				o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-				o = msgp.AppendInt64(o, z.Sent[za0003].Bytes)
+				o, err = z.Sent[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Sent", za0003)
+					return
+				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "DeleteSnapshot"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.DeleteSnapshot)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "CreateSchedule"
 			o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			if z.CreateSchedule == nil {
@@ -1278,12 +1285,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "DeleteSchedule"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteSchedule)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "CreateTable"
 			o = append(o, 0xab, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			if z.CreateTable == nil {
@@ -1296,12 +1303,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "DeleteTable"
 			o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteTable)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "CloseFirst"
 			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.CloseFirst)
@@ -1313,7 +1320,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PurgeTable")
 			return
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "CreateKey"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.CreateKey == nil {
@@ -1326,12 +1333,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "DeleteKey"
 			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -1344,7 +1351,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Verdict"
 			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
 			if z.Verdict == nil {
@@ -1370,7 +1377,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -1397,7 +1404,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -1409,7 +1416,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Lose")
 			return
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -1507,6 +1514,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					}
 				}
+			}
+		case "KeepTables":
+			z.KeepTables, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeepTables")
+				return
 			}
 		case "Origin":
 			if msgp.IsNil(bts) {
@@ -1739,43 +1752,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Sent = make([]Sent, zb0008)
 			}
 			for za0003 := range z.Sent {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Sent[za0003].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Sent", za0003)
 					return
-				}
-				for zb0009 > 0 {
-					zb0009--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Sent", za0003)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "ID":
-						{
-							var zb0010 string
-							zb0010, bts, err = msgp.ReadStringBytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Sent", za0003, "ID")
-								return
-							}
-							z.Sent[za0003].ID = ExportID(zb0010)
-						}
-					case "Bytes":
-						z.Sent[za0003].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Sent", za0003, "Bytes")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Sent", za0003)
-							return
-						}
-					}
 				}
 			}
 		case "DeleteSnapshot":
@@ -1893,14 +1873,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Verdict == nil {
 					z.Verdict = new(Verdict)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Verdict")
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Verdict")
@@ -1976,16 +1956,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0012) {
-				z.Ranges = (z.Ranges)[:zb0012]
+			if cap(z.Ranges) >= int(zb0010) {
+				z.Ranges = (z.Ranges)[:zb0010]
 			} else {
-				z.Ranges = make([]Range, zb0012)
+				z.Ranges = make([]Range, zb0010)
 			}
 			for za0004 := range z.Ranges {
 				bts, err = z.Ranges[za0004].UnmarshalMsg(bts)
@@ -2017,7 +1997,7 @@ func (z *Command) Msgsize() (s int) {
 			s += z.Doubt.Absent[za0001].Msgsize()
 		}
 	}
-	s += 7
+	s += 11 + msgp.BoolSize + 7
 	if z.Origin == nil {
 		s += msgp.NilSize
 	} else {
@@ -2065,7 +2045,7 @@ func (z *Command) Msgsize() (s int) {
 	}
 	s += 5 + msgp.ArrayHeaderSize
 	for za0003 := range z.Sent {
-		s += 1 + 3 + msgp.StringPrefixSize + len(string(z.Sent[za0003].ID)) + 6 + msgp.Int64Size
+		s += z.Sent[za0003].Msgsize()
 	}
 	s += 15 + msgp.StringPrefixSize + len(z.DeleteSnapshot) + 15
 	if z.CreateSchedule == nil {
@@ -2566,8 +2546,8 @@ func (z *EndExport) Msgsize() (s int) {
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -2575,11 +2555,11 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.SHA256 == "" {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x100000
 	}
 	if z.Doubt == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2637,6 +2617,13 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Size")
 			return
 		}
+		// string "Via"
+		o = append(o, 0xa3, 0x56, 0x69, 0x61)
+		o, err = z.Via.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Via")
+			return
+		}
 		// string "Created"
 		o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
 		o, err = z.Created.MarshalMsg(o)
@@ -2677,12 +2664,12 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Ended")
 			return
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "SHA256"
 			o = append(o, 0xa6, 0x53, 0x48, 0x41, 0x32, 0x35, 0x36)
 			o = msgp.AppendString(o, z.SHA256)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			o = msgp.AppendDuration(o, z.Doubt)
@@ -2783,6 +2770,12 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Size")
 				return
 			}
+		case "Via":
+			bts, err = z.Via.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Via")
+				return
+			}
 		case "Created":
 			bts, err = z.Created.UnmarshalMsg(bts)
 			if err != nil {
@@ -2857,7 +2850,7 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Export) Msgsize() (s int) {
-	s = 3 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 10 + msgp.StringPrefixSize + len(z.OwnerName) + 6 + z.Table.Msgsize() + 10 + msgp.StringPrefixSize + len(z.TableName) + 7 + z.Format.Msgsize() + 3 + z.TS.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 8 + msgp.TimeSize + 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 6 + msgp.DurationSize
+	s = 3 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 10 + msgp.StringPrefixSize + len(z.OwnerName) + 6 + z.Table.Msgsize() + 10 + msgp.StringPrefixSize + len(z.TableName) + 7 + z.Format.Msgsize() + 3 + z.TS.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 8 + msgp.TimeSize + 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 4 + z.Via.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 6 + msgp.DurationSize
 	return
 }
 
@@ -2975,38 +2968,54 @@ func (z *ExportProgress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
-	// string "ID"
-	o = append(o, 0x89, 0xa2, 0x49, 0x44)
-	o = msgp.AppendString(o, string(z.ID))
-	// string "Owner"
-	o = append(o, 0xa5, 0x4f, 0x77, 0x6e, 0x65, 0x72)
-	o = msgp.AppendUint64(o, uint64(z.Owner))
-	// string "Table"
-	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-	o = msgp.AppendString(o, z.Table)
-	// string "Format"
-	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
-	o, err = z.Format.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Format")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
+	_ = zb0001Mask
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendString(o, string(z.ID))
+		// string "Owner"
+		o = append(o, 0xa5, 0x4f, 0x77, 0x6e, 0x65, 0x72)
+		o = msgp.AppendUint64(o, uint64(z.Owner))
+		// string "Table"
+		o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+		o = msgp.AppendString(o, z.Table)
+		// string "Format"
+		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+		o, err = z.Format.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
+		}
+		// string "Snapshot"
+		o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+		o = msgp.AppendString(o, z.Snapshot)
+		// string "Lease"
+		o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+		o = msgp.AppendDuration(o, z.Lease)
+		// string "Idle"
+		o = append(o, 0xa4, 0x49, 0x64, 0x6c, 0x65)
+		o = msgp.AppendDuration(o, z.Idle)
+		// string "Budget"
+		o = append(o, 0xa6, 0x42, 0x75, 0x64, 0x67, 0x65, 0x74)
+		o = msgp.AppendInt64(o, z.Budget)
+		// string "Via"
+		o = append(o, 0xa3, 0x56, 0x69, 0x61)
+		o, err = z.Via.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Via")
+			return
+		}
+		// string "Repeat"
+		o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x65, 0x61, 0x74)
+		o = msgp.AppendString(o, z.Repeat)
 	}
-	// string "Snapshot"
-	o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
-	o = msgp.AppendString(o, z.Snapshot)
-	// string "Lease"
-	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
-	o = msgp.AppendDuration(o, z.Lease)
-	// string "Idle"
-	o = append(o, 0xa4, 0x49, 0x64, 0x6c, 0x65)
-	o = msgp.AppendDuration(o, z.Idle)
-	// string "Budget"
-	o = append(o, 0xa6, 0x42, 0x75, 0x64, 0x67, 0x65, 0x74)
-	o = msgp.AppendInt64(o, z.Budget)
-	// string "Repeat"
-	o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x65, 0x61, 0x74)
-	o = msgp.AppendString(o, z.Repeat)
 	return
 }
 
@@ -3084,6 +3093,12 @@ func (z *ExportSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Budget")
 				return
 			}
+		case "Via":
+			bts, err = z.Via.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Via")
+				return
+			}
 		case "Repeat":
 			z.Repeat, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -3104,7 +3119,7 @@ func (z *ExportSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportSpec) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + z.Format.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 7 + msgp.StringPrefixSize + len(z.Repeat)
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + z.Format.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 4 + z.Via.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Repeat)
 	return
 }
 
@@ -5682,15 +5697,40 @@ func (z *SectionsPage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Sent) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Sent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "ID"
-	o = append(o, 0x82, 0xa2, 0x49, 0x44)
-	o = msgp.AppendString(o, string(z.ID))
-	// string "Bytes"
-	o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.Bytes)
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Via == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendString(o, string(z.ID))
+		// string "Bytes"
+		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.Bytes)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Via"
+			o = append(o, 0xa3, 0x56, 0x69, 0x61)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Via)))
+			for za0001 := range z.Via {
+				o, err = z.Via[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Via", za0001)
+					return
+				}
+			}
+		}
+	}
 	return
 }
 
@@ -5728,6 +5768,25 @@ func (z *Sent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Bytes")
 				return
 			}
+		case "Via":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Via")
+				return
+			}
+			if cap(z.Via) >= int(zb0003) {
+				z.Via = (z.Via)[:zb0003]
+			} else {
+				z.Via = make([]base.NodeID, zb0003)
+			}
+			for za0001 := range z.Via {
+				bts, err = z.Via[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Via", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5741,8 +5800,11 @@ func (z *Sent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Sent) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Int64Size
+func (z *Sent) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Int64Size + 4 + msgp.ArrayHeaderSize
+	for za0001 := range z.Via {
+		s += z.Via[za0001].Msgsize()
+	}
 	return
 }
 
@@ -6142,8 +6204,8 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Removed == nil {
 		zb0001Len--
@@ -6156,6 +6218,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Sent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.KeepTables == false {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -6228,14 +6294,17 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
 			for za0003 := range z.Sent {
-				// map header, size 2
-				// string "ID"
-				o = append(o, 0x82, 0xa2, 0x49, 0x44)
-				o = msgp.AppendString(o, string(z.Sent[za0003].ID))
-				// string "Bytes"
-				o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-				o = msgp.AppendInt64(o, z.Sent[za0003].Bytes)
+				o, err = z.Sent[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Sent", za0003)
+					return
+				}
 			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "KeepTables"
+			o = append(o, 0xaa, 0x4b, 0x65, 0x65, 0x70, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+			o = msgp.AppendBool(o, z.KeepTables)
 		}
 	}
 	return
@@ -6360,44 +6429,17 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Sent = make([]Sent, zb0006)
 			}
 			for za0003 := range z.Sent {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Sent[za0003].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Sent", za0003)
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Sent", za0003)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "ID":
-						{
-							var zb0008 string
-							zb0008, bts, err = msgp.ReadStringBytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Sent", za0003, "ID")
-								return
-							}
-							z.Sent[za0003].ID = ExportID(zb0008)
-						}
-					case "Bytes":
-						z.Sent[za0003].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Sent", za0003, "Bytes")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Sent", za0003)
-							return
-						}
-					}
-				}
+			}
+		case "KeepTables":
+			z.KeepTables, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeepTables")
+				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -6423,8 +6465,9 @@ func (z *State) Msgsize() (s int) {
 	}
 	s += 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
 	for za0003 := range z.Sent {
-		s += 1 + 3 + msgp.StringPrefixSize + len(string(z.Sent[za0003].ID)) + 6 + msgp.Int64Size
+		s += z.Sent[za0003].Msgsize()
 	}
+	s += 11 + msgp.BoolSize
 	return
 }
 

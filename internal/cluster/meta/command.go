@@ -12,6 +12,8 @@ import (
 type Command struct {
 	Now   base.Time
 	Doubt *Doubt `msg:",omitempty"` // goes with Now
+	// KeepTables has the tables of every snapshot that ends from now on recorded, which older logs do not expect.
+	KeepTables bool `msg:",omitempty"`
 	// Origin goes with an admin's change. Older logs have none.
 	Origin *Origin `msg:",omitempty"`
 
@@ -99,6 +101,7 @@ type Confirm struct {
 type Sent struct {
 	ID    ExportID
 	Bytes int64
+	Via   []base.NodeID `msg:",omitempty"` // the nodes at which it has been used
 }
 
 // CreateTable adds a table, with one range.

@@ -118,7 +118,7 @@ func (m *Machine) createExport(c Claim, ts base.Timestamp, table base.TableID, n
 		ID: spec.ID, Owner: spec.Owner, OwnerName: m.key(spec.Owner).Name,
 		Table: table, TableName: spec.Table, Format: spec.Format, TS: ts, TakenAt: c.TakenAt,
 		Rows: totals.Rows, Size: totals.In[spec.Format],
-		Created: m.Now, Deadline: m.Now.Add(spec.Lease), ExpiresAt: c.WallTime.Add(spec.Lease),
+		Via: spec.Via, Created: m.Now, Deadline: m.Now.Add(spec.Lease), ExpiresAt: c.WallTime.Add(spec.Lease),
 		Idle: spec.Idle, Budget: spec.Budget, Needs: base.TableSpan(table).Start,
 	}
 	if named != nil {

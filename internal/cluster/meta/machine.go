@@ -41,6 +41,7 @@ type State struct {
 	LastKey    KeyID
 	DoubtTerm  uint64 `msg:",omitempty"` // of the last [Doubt]
 	Sent       []Sent `msg:",omitempty"` // the last leader's counts, for the next
+	KeepTables bool   `msg:",omitempty"` // see [Command]
 }
 
 // Machine is the state machine. Only [Machine.Window] and [Machine.Revoked] are safe for concurrent use.
@@ -111,7 +112,7 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	if _, err := c.UnmarshalMsg(encoded); err != nil {
 		panic(fmt.Sprintf("undecodable command in the meta group's log: %v", err))
 	}
-	m.Now = max(m.Now, c.Now)
+	m.Now, m.KeepTables = max(m.Now, c.Now), m.KeepTables || c.KeepTables
 	m.expireLeases()
 	m.doubtLeases(term, c.Doubt)
 	apply := m.dispatch

@@ -28,7 +28,7 @@ func openRig(t *testing.T, state []byte) *rig {
 
 func newRig(t *testing.T) *rig {
 	r := openRig(t, statemachine.Encode(nil, new(Genesis("c", Node{Addr: "a:1", Token: "x"}, Key{Name: "admin", Role: Admin}, 1, 1<<20))))
-	r.expect("", Command{RaiseCeiling: true})
+	r.expect("", Command{RaiseCeiling: true, KeepTables: true})
 	r.expect("", Command{CreateTable: &CreateTable{Definition: definition, Range: 2, Nodes: []base.NodeID{1}}})
 	return r
 }

@@ -29,23 +29,46 @@ func noSnapshot(name string) *Result {
 	return new(failure(base.SnapshotNotFound, "there is no snapshot %q", name))
 }
 
-// hidden reports whether a name is that of a snapshot or a schedule with none of a partner's tables.
-// It is false if the name's tables are not known.
+// hidden reports whether a partner may not know of a snapshot or a schedule, because it is not known to have one of the partner's tables.
 func (m *Machine) hidden(name string, from *Key) bool {
 	if from == nil || from.Role != Partner {
 		return false
 	}
-	tables := m.history(subject("snapshot", name)).Tables
-	owner, _ := m.scheduleOwning(name)
-	if live := m.liveSnapshot(name); live != nil {
-		tables = nil
-		for _, id := range live.Tables {
-			tables = append(tables, find(m.Catalog.Tables, hasID(id)).Definition.Name)
-		}
-	} else if owner = cmp.Or(owner, m.Catalog.Schedule(name)); owner != nil {
-		tables = owner.Tables
+	return !slices.ContainsFunc(m.tablesUnder(name), func(t string) bool { return slices.Contains(from.Tables, t) })
+}
+
+// tablesUnder returns the tables of what an export would take a name to mean, or nil if they are not on record.
+func (m *Machine) tablesUnder(name string) []string {
+	if s := m.Catalog.Schedule(name); s != nil {
+		return s.Tables
 	}
-	return tables != nil && !slices.ContainsFunc(tables, func(t string) bool { return slices.Contains(from.Tables, t) })
+	if live := m.liveSnapshot(name); live != nil {
+		return m.tableNames(live.Tables)
+	}
+	// A time before a schedule's creation belongs to an earlier schedule of that name, or to nobody.
+	if s, due := m.scheduleOwning(name); s != nil && due.After(s.Created) {
+		return s.Tables
+	}
+	return m.history(subject("snapshot", name)).Tables
+}
+
+// tableNames takes tables that are pinned, and so cannot have been deleted.
+func (m *Machine) tableNames(ids []base.TableID) (names []string) {
+	for _, id := range ids {
+		names = append(names, find(m.Catalog.Tables, hasID(id)).Definition.Name)
+	}
+	return names
+}
+
+// recordEnd keeps why a snapshot has ended, and its tables, which say who may be told.
+func (m *Machine) recordEnd(s Snapshot, reason base.EndReason) {
+	m.store.Set(endedSnapshotSpace+s.Name, []byte(reason))
+	if m.KeepTables {
+		name := subject("snapshot", s.Name)
+		h := m.history(name)
+		h.Tables = m.tableNames(s.Tables)
+		m.setHistory(name, h)
+	}
 }
 
 // endOfSnapshot returns why a snapshot that is not live has ended, or "" if there never was one.
@@ -108,7 +131,7 @@ func (m *Machine) createSnapshot(c Claim, ts base.Timestamp, tables []base.Table
 	m.Catalog.Snapshots = append(m.Catalog.Snapshots, s)
 	result := Result{Snapshot: &s, Created: true}
 	if o := c.Snapshot.Origin; o != nil {
-		m.setHistory(subject("snapshot", s.Name), History{Created: m.Now, Exists: true, Tables: c.Snapshot.Tables})
+		m.setHistory(subject("snapshot", s.Name), History{Created: m.Now, Exists: true})
 		m.noteDone(o, result, nil)
 	}
 	return result
@@ -131,7 +154,7 @@ func (m *Machine) endSnapshots(reason base.EndReason, match func(Snapshot) bool)
 	}
 	for _, s := range m.Catalog.Snapshots {
 		if match(s) && (s.Schedule == "" || reason != base.EndLease) {
-			m.store.Set(endedSnapshotSpace+s.Name, []byte(reason))
+			m.recordEnd(s, reason)
 		}
 	}
 	m.Catalog.Snapshots = slices.DeleteFunc(m.Catalog.Snapshots, match)
