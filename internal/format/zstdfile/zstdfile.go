@@ -21,7 +21,9 @@ import (
 )
 
 const (
-	emptyFrame = "\x28\xb5\x2f\xfd\x00\x05\x01\x00\x00"
+	// Opening is how every head starts. It is a frame's header, which blocks can follow.
+	Opening    = "\x28\xb5\x2f\xfd\x00\x05"
+	emptyFrame = Opening + "\x01\x00\x00"
 	headStart  = emptyFrame + "\x5d\x2a\x4d\x18"
 	// MaxHeadBytes is enough for a head with any table's name.
 	MaxHeadBytes = 256

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
 )
@@ -66,6 +67,11 @@ func TestAFailedStreamFailsItsReader(t *testing.T) {
 	}
 	breaks := map[string]func(t *testing.T, snapshot string, pull *exec.Cmd){
 		"SIGINT": signal(syscall.SIGINT), "SIGKILL": signal(syscall.SIGKILL),
+		"SIGKILL-unread": func(t *testing.T, _ string, pull *exec.Cmd) {
+			time.Sleep(time.Second) // for the pipe to fill
+			noError(t, pull.Process.Kill())
+			_ = pull.Wait()
+		},
 		"SIGTERM-unread": func(t *testing.T, _ string, pull *exec.Cmd) {
 			noError(t, pull.Process.Signal(syscall.SIGTERM))
 			_ = pull.Wait() // it must end although nothing reads
@@ -115,9 +121,11 @@ func TestAFailedStreamFailsItsReader(t *testing.T) {
 			if name != "zstd" {
 				return
 			}
-			for _, how := range []string{"unauthorized", "unusable", "misspelt", "ended", "SIGINT"} { // a kill may cut a block
-				if out, err := read(t, "zstd -dc | "+strings.TrimSpace(psql), streams[how]); err == nil {
-					t.Errorf("psql took the text of a zstd stream after %s:\n%s", how, out)
+			for how, stream := range streams {
+				for _, reader := range []string{strings.TrimSpace(psql), python} {
+					if out, err := read(t, "zstd -dc | "+reader, stream); err == nil {
+						t.Errorf("%s took the text of a zstd stream after %s:\n%s", reader, how, out)
+					}
 				}
 			}
 		})

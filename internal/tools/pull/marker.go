@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -15,7 +16,6 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // A program that reads a stream cannot see its writer's exit code. psql, for one, commits whatever came before the end.
@@ -23,7 +23,7 @@ import (
 //
 //   - A pull that fails ends the stream with a marker, which readers of its format refuse.
 //   - A guard process writes the marker if the pull dies, even by kill -9.
-//   - If the guard dies too, as when a container is killed, the stream most likely ends just after the start of a row.
+//   - If the guard dies too, as when a container is killed, the stream ends just after the start of a row: see portions.go.
 
 // A marker must be refused wherever the stream was cut, inside quotes or not. It must also spoil the row that was cut,
 // since a reader that acts row by row would otherwise keep a shortened value.
@@ -34,8 +34,9 @@ const (
 	csvBadLines                  = "\"\xff\n,\xff\n,,\xff\n"
 	csvMarkerStart, csvMarkerEnd = "\xfftidemark pull failed: this stream is incomplete", csvBadLines + csvBadLines
 	// csvPadding is how many spaces stand between the two. Python's reader refuses nothing by default but a longer field than this.
-	// It is also the most that a zstd block may hold.
 	csvPadding = 128 << 10
+	// smallestWindow is the most that a block may hold in any zstd frame.
+	smallestWindow = 1 << 10
 	// The quote either opens a string that never ends, or closes one too early.
 	ndjsonMarker = "{\"tidemark pull failed: this stream is incomplete\n"
 )
@@ -67,7 +68,7 @@ func (j Job) markerFor(w io.Writer) marker {
 	text, blocks := ndjsonMarker, textBlock(ndjsonMarker)
 	if j.format() == base.CSV {
 		text = csvMarkerStart + padding + csvMarkerEnd
-		blocks = textBlock(csvMarkerStart) + block(repeatedByteBlock, csvPadding, " ") + textBlock(csvMarkerEnd)
+		blocks = textBlock(csvMarkerStart) + strings.Repeat(block(repeatedByteBlock, smallestWindow, " "), csvPadding/smallestWindow) + textBlock(csvMarkerEnd)
 	}
 	if j.Container == Zstd {
 		return marker{text, blocks}
@@ -78,7 +79,7 @@ func (j Job) markerFor(w io.Writer) marker {
 // Spoil writes the stream of a pull that failed before [Job.ToWriter] could be called. It needs only the job's format and container.
 func (j Job) Spoil(w io.Writer) {
 	s := &stream{Job: j, hashes: newHashes(j.Container), marker: j.markerFor(w)}
-	_ = s.write(context.Background(), w, client.Export{}, errors.New("the pull has not begun"))
+	_ = s.write(context.Background(), w, client.Export{}, cmp.Or(s.open(w), errors.New("the pull has not begun")))
 }
 
 func (j Job) format() base.Format {
@@ -129,39 +130,4 @@ func (g *guard) dismiss() {
 		_, _ = io.WriteString(g.input, "\n") // either fails only if the guard has been killed
 		_ = g.process.Wait()
 	}
-}
-
-// withholder takes whole rows. It passes on everything up to the first byte of the last row, and holds back the rest of that row.
-type withholder struct {
-	w      io.Writer
-	format base.Format
-	held   []byte
-}
-
-func (h *withholder) Write(rows []byte) (int, error) {
-	last := 0
-	for {
-		n := schema.RowLen(h.format, rows[last:])
-		if n == 0 || last+n == len(rows) {
-			break
-		}
-		last += n
-	}
-	cut := min(last+1, len(rows))
-	if err := h.flush(); err != nil {
-		return 0, err
-	}
-	if n, err := h.w.Write(rows[:cut]); err != nil {
-		return n, err
-	}
-	h.held = append(h.held, rows[cut:]...)
-	return len(rows), nil
-}
-
-func (h *withholder) flush() (err error) {
-	if len(h.held) > 0 {
-		_, err = h.w.Write(h.held)
-	}
-	h.held = h.held[:0]
-	return err
 }

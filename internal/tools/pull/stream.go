@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/zstdfile"
 )
@@ -28,7 +26,11 @@ func (j Job) ToWriter(ctx context.Context, w io.Writer) (Result, error) {
 	guard := startGuard(w, marker.stored)
 	s := &stream{Job: j, hashes: newHashes(j.Container), marker: marker}
 
-	export, err := j.Client.CreateExport(ctx, j.Request)
+	var export client.Export
+	err := s.open(w)
+	if err == nil {
+		export, err = j.Client.CreateExport(ctx, j.Request)
+	}
 	done := make(chan error, 1)
 	go func() { done <- s.write(ctx, w, export, err) }()
 	var sums Sums
@@ -60,24 +62,29 @@ type stream struct {
 	marker marker
 }
 
+// open puts a zstd stream inside a frame, so that the guard's marker reaches the text's reader even if there is no export yet.
+func (s *stream) open(w io.Writer) (err error) {
+	if s.Container == Zstd {
+		_, err = io.WriteString(s.hashes.ofFile(w), zstdfile.Opening)
+	}
+	return err
+}
+
 // write writes the export, or as much as it can and then the marker. failure is why there is no export, if there is none.
 func (s *stream) write(ctx context.Context, w io.Writer, export client.Export, failure error) error {
-	writeText := func(w io.Writer) error {
+	writeText := func(w io.Writer, portion int) error {
 		if failure != nil {
 			return failure
 		}
-		rows := &withholder{w: w, format: s.format()}
+		rows := &withholder{w: w, format: s.format(), limit: portion}
 		return errors.Join(s.download(ctx, rows, export, func() error { return nil }), rows.flush())
 	}
 	err := failure
 	switch stored := s.hashes.ofFile(w); {
 	case s.Container == Plain:
-		err = writeText(stored)
+		err = writeText(stored, atomicBytes)
 	case s.Container == Zstd:
-		if failure == nil {
-			_, failure = stored.Write(zstdfile.Head{Table: export.Table, TextBytes: export.Bytes}.Bytes())
-		}
-		err = s.compress(stored, writeText)
+		err = s.compress(stored, zstdfile.Head{Table: export.Table, TextBytes: export.Bytes}, writeText)
 	case failure == nil:
 		err = s.writeParquet(ctx, stored, export)
 	}
@@ -102,27 +109,17 @@ func (s *stream) download(ctx context.Context, w io.Writer, export client.Export
 
 // compress writes one frame, so that a stream that is cut anywhere is not valid zstd. After a failure the frame
 // ends with the text's marker, for whatever reads the decompressor's output.
-func (s *stream) compress(w io.Writer, writeText func(io.Writer) error) error {
-	encoder, err := zstd.NewWriter(w, zstd.WithZeroFrames(true), zstd.WithWindowSize(zstdWindowBytes))
+func (s *stream) compress(w io.Writer, head zstdfile.Head, writeText func(w io.Writer, portion int) error) error {
+	blocks, err := newBlockWriter(w, head.Bytes()[len(zstdfile.Opening):])
 	if err != nil {
 		return err
 	}
-	if err = writeText(flushingWriter{encoder}); err != nil {
-		_, _ = io.WriteString(encoder, s.marker.text)
-		_ = encoder.Close()
+	if err = writeText(blocks, blockTextBytes); err != nil {
+		_, _ = io.WriteString(blocks, s.marker.text)
+		_ = blocks.Close()
 		return err
 	}
-	return encoder.Close()
-}
-
-type flushingWriter struct{ *zstd.Encoder }
-
-func (f flushingWriter) Write(p []byte) (int, error) {
-	n, err := f.Encoder.Write(p)
-	if err != nil {
-		return n, err
-	}
-	return n, f.Flush()
+	return blocks.Close()
 }
 
 // writeParquet leaves out the footer after a failure, and nothing takes such a file for a table.

@@ -65,7 +65,7 @@ func TestAMarkerIsRefusedWhereverTheStreamWasCut(t *testing.T) {
 func TestAZstdMarkerBetweenBlocksReachesTheTextsReader(t *testing.T) {
 	for format, sample := range samples {
 		var stream, text bytes.Buffer
-		must.Get(flushingWriter{must.Get(zstd.NewWriter(&stream))}.Write([]byte(sample)))
+		must.Get(must.Get(newBlockWriter(&stream, nil)).Write([]byte(sample)))
 		marker := Job{Request: client.ExportRequest{Format: format}, Container: Zstd}.markerFor(nil)
 		stream.WriteString(marker.stored)
 		if unpackZstd(&text, &stream) == nil {
@@ -109,7 +109,7 @@ func TestAStreamEndsInsideARowUntilItIsWhole(t *testing.T) {
 		"ndjson": slices.Collect(strings.Lines(samples["ndjson"])),
 	} {
 		var got bytes.Buffer
-		rows := &withholder{w: &got, format: must.Get(base.ParseFormat(name))}
+		rows := &withholder{w: &got, format: must.Get(base.ParseFormat(name)), limit: atomicBytes}
 		for _, piece := range pieces {
 			if must.Get(rows.Write([]byte(piece))); readers[name](got.Bytes()) == nil {
 				t.Errorf("%q passes as whole", &got)
@@ -118,6 +118,64 @@ func TestAStreamEndsInsideARowUntilItIsWhole(t *testing.T) {
 		must.Do(rows.flush())
 		must.Equal(t, "the whole stream", got.String(), strings.Join(pieces, ""))
 	}
+}
+
+// A kill leaves whole writes in a pipe, if they are short.
+func TestAStreamThatIsKilledAfterAnyWriteFailsTheReaderOfItsText(t *testing.T) {
+	for _, container := range []Container{Plain, Zstd} {
+		t.Run(string(container), func(t *testing.T) {
+			p := newPullTest(t)
+			p.job.Container = container
+			var stream []byte
+			var ends []int
+			must.Get(p.job.ToWriter(t.Context(), base.WriterFunc(func(b []byte) (int, error) {
+				if len(b) > atomicBytes {
+					t.Errorf("a write has %d bytes", len(b))
+				}
+				stream = append(stream, b...)
+				ends = append(ends, len(stream))
+				return len(b), nil
+			})))
+			textOf := func(stored []byte) []byte {
+				if container == Plain {
+					return stored
+				}
+				var text bytes.Buffer
+				_ = unpackZstd(&text, bytes.NewReader(stored))
+				return text.Bytes()
+			}
+			for i := 0; i < len(ends); i += 1 + i/8 {
+				cut := stream[:ends[i]]
+				text := textOf(cut)
+				if len(text) > 0 && len(text) < len(p.want) && !bytes.HasSuffix(text, []byte("\n{")) && string(text) != "{" {
+					t.Fatalf("the text of %d writes ends with %q", i+1, text[max(0, len(text)-20):])
+				}
+				marked := textOf(slices.Concat(cut, []byte(p.job.markerFor(nil).stored)))
+				if i < len(ends)-1 && string(marked) != string(text)+ndjsonMarker {
+					t.Fatalf("the marker does not reach the reader after %d writes", i+1)
+				}
+			}
+		})
+	}
+}
+
+func TestRowsOfAnyLengthPassInShortPortions(t *testing.T) {
+	const limit = 16
+	var text string
+	for length := range 3 * limit {
+		text += strings.Repeat("x", length) + "\n"
+	}
+	var got string
+	rows := &withholder{format: base.CSV, limit: limit, w: base.WriterFunc(func(b []byte) (int, error) {
+		if got += string(b); len(b) > limit {
+			t.Errorf("a write has %d bytes", len(b))
+		}
+		return len(b), nil
+	})}
+	must.Get(rows.Write([]byte(text)))
+	must.Get(rows.Write([]byte(text)))
+	must.Do(rows.flush())
+	must.Equal(t, "the text", got, text+text)
 }
 
 func TestAWholeStream(t *testing.T) {

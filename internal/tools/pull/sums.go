@@ -77,6 +77,10 @@ type hashingWriter struct {
 }
 
 func (h hashingWriter) Write(p []byte) (int, error) {
+	if len(p) <= atomicBytes { // waking another core would take longer
+		h.hash.Write(p)
+		return h.w.Write(p)
+	}
 	var hashing sync.WaitGroup
 	defer hashing.Wait()
 	hashing.Go(func() { h.hash.Write(p) })

@@ -1,0 +1,102 @@
+package pull
+
+// A process that is killed while it waits for its reader leaves a long write cut at any byte. A short write to a pipe is made whole or
+// not at all. So a stream is written in short portions, each of which ends where the guard's marker works, and where a reader fails without it.
+
+import (
+	"bytes"
+	"io"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/format/zstdfile"
+)
+
+const (
+	// atomicBytes is Linux's PIPE_BUF.
+	atomicBytes = 4096
+	// blockTextBytes leaves room for a file's head, a frame's header and a block's, beside text that does not compress.
+	blockTextBytes = atomicBytes - zstdfile.MaxHeadBytes - zstd.HeaderMaxSize - 3
+)
+
+// withholder takes whole rows, and holds back all but the first byte of the last one. Each of its writes has at most
+// limit bytes, and ends after the first byte of a row unless the row is longer than that.
+type withholder struct {
+	w      io.Writer
+	format base.Format
+	limit  int
+	ready  []byte // ends after the first byte of a row
+	held   []byte // the rest of that row
+}
+
+func (h *withholder) Write(rows []byte) (int, error) {
+	rest := h.held
+	for at := 0; at < len(rows); {
+		length := schema.RowLen(h.format, rows[at:])
+		if length == 0 {
+			length = len(rows) - at
+		}
+		if len(h.ready)+len(rest) >= h.limit {
+			if err := h.pass(); err != nil {
+				return 0, err
+			}
+		}
+		h.ready, rest = append(append(h.ready, rest...), rows[at]), rows[at+1:at+length]
+		at += length
+	}
+	h.held = append(h.held[:0], rest...)
+	return len(rows), h.pass()
+}
+
+func (h *withholder) pass() error {
+	ready := h.ready
+	h.ready = h.ready[:0]
+	for portion := range slices.Chunk(ready, h.limit) {
+		if _, err := h.w.Write(portion); err != nil {
+			h.held = nil // nothing may follow a gap
+			return err
+		}
+	}
+	return nil
+}
+
+// flush passes on what has been held back.
+func (h *withholder) flush() error {
+	h.ready, h.held = append(h.ready, h.held...), nil
+	return h.pass()
+}
+
+// blockWriter makes one zstd frame. It turns each write into whole blocks, and passes those on in one write.
+type blockWriter struct {
+	w       io.Writer
+	encoder *zstd.Encoder
+	stored  bytes.Buffer
+}
+
+// newBlockWriter returns a writer whose first write starts with some bytes that come before the frame.
+func newBlockWriter(w io.Writer, before []byte) (_ *blockWriter, err error) {
+	b := &blockWriter{w: w}
+	b.stored.Write(before)
+	b.encoder, err = zstd.NewWriter(&b.stored, zstd.WithZeroFrames(true), zstd.WithWindowSize(zstdWindowBytes), zstd.WithEncoderConcurrency(1))
+	return b, err
+}
+
+func (b *blockWriter) Write(text []byte) (int, error) {
+	if n, err := b.encoder.Write(text); err != nil {
+		return n, err
+	}
+	return len(text), b.pass(b.encoder.Flush())
+}
+
+// Close ends the frame.
+func (b *blockWriter) Close() error { return b.pass(b.encoder.Close()) }
+
+func (b *blockWriter) pass(err error) error {
+	if err == nil {
+		_, err = b.stored.WriteTo(b.w)
+	}
+	return err
+}
