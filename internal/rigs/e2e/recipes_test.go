@@ -33,11 +33,15 @@ type recipeRig struct {
 	deleted    atomic.Bool
 }
 
-const recipeRow = `{"id":1}` + "\n"
+const (
+	recipeRow = `{"id":1}` + "\n"
+	// recipeFile has words that aria2c also uses when it does not trust a node.
+	recipeFile = "authorities_certificates-1.ndjson"
+)
 
 // newRecipeRig calls disturb before each download, with its number. That reports whether it has answered.
 func newRecipeRig(t *testing.T, disturb func(rig *recipeRig, n int32, w http.ResponseWriter, r *http.Request) bool) *recipeRig {
-	const rows, path = 10_000, "/download/ledger-1.ndjson"
+	const rows, path = 10_000, "/download/" + recipeFile
 	rig := &recipeRig{home: t.TempDir(), content: strings.Repeat(recipeRow, rows)}
 	var creations atomic.Int32
 	rig.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -121,7 +125,7 @@ func TestPartnersRecipesOutlastADeadNodeBrokenHandshakesAndRefusals(t *testing.T
 			if code, said := rig.run(t, args); code != 0 || !rig.deleted.Load() {
 				t.Fatalf("it exited with %d:\n%s", code, said)
 			}
-			wantFile(t, filepath.Join(rig.home, "ledger-1.ndjson"), []byte(rig.content))
+			wantFile(t, filepath.Join(rig.home, recipeFile), []byte(rig.content))
 			// A time and a process id are the same in two containers that start together.
 			for key := range rig.keys.Range {
 				if len(key.(string)) < 32 {
@@ -159,4 +163,28 @@ func TestTheCurlRecipeStopsBehindAProxyThatDropsRanges(t *testing.T) {
 	if code, said := rig.run(t, partnersRecipes(t)["curl"]); code != 1 || !strings.Contains(said, "(33)") {
 		t.Errorf("it exited with %d:\n%s", code, said)
 	}
+}
+
+func TestTheAria2cRecipeStopsAtANodeThatItDoesNotTrust(t *testing.T) {
+	t.Parallel()
+	rig := newRecipeRig(t, func(*recipeRig, int32, http.ResponseWriter, *http.Request) bool { return false })
+	noError(t, os.Remove(filepath.Join(rig.home, ".aria2", "aria2.conf")))
+	script := strings.Replace(partnersRecipes(t)["aria2c"][2], "$(aria2c", "$(env -u SSL_CERT_FILE aria2c", 1)
+	if code, said := rig.run(t, []string{"sh", "-c", script}); code != 1 || !strings.Contains(said, "handshake failure") {
+		t.Errorf("it exited with %d:\n%s", code, said)
+	}
+}
+
+// Before Python 3.10, a socket's timeout was no TimeoutError.
+func TestThePythonRecipeRetriesATimeoutOfPython39(t *testing.T) {
+	t.Parallel()
+	definitions, _, _ := strings.Cut(recipe(t, "With Python's standard library"), "def next_of")
+	mustRun(t, exec.CommandContext(t.Context(), needTool(t, "python3"), "-c", definitions+`
+import socket
+socket.timeout = type("timeout", (OSError,), {})
+failures = [socket.timeout()]
+def action():
+    if failures:
+        raise failures.pop()
+retrying(action)`))
 }

@@ -1,0 +1,51 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestTheManualsBackupOutlastsLaterRunsThatFail(t *testing.T) {
+	t.Parallel()
+	needTool(t, "jq")
+	page, err := os.ReadFile("../../../docs/operations.md")
+	noError(t, err)
+	recipes := regexp.MustCompile("(?s)# Backups\n.*?```sh\n(.*?)```.*?```sh\n(.*?)```").FindStringSubmatch(string(page))
+	backUp, restore := recipes[1], "cd backup-0105 && "+recipes[2]
+	cluster, dir := startCluster(t, 1), t.TempDir()
+	run := func(succeeds bool, script string) {
+		t.Helper()
+		cmd := exec.CommandContext(t.Context(), "sh", "-c", script)
+		cmd.Dir, cmd.Env = dir, append(command(t, cluster).Env, "PATH="+filepath.Dir(binary(t))+":"+os.Getenv("PATH"))
+		if out, err := cmd.CombinedOutput(); (err == nil) != succeeds {
+			t.Fatalf("%s\ngave %v:\n%s", script, err, out)
+		}
+	}
+	c := newCaller(t, cluster)
+	content := createAwkward(c, "ledger")
+	createAwkward(c, "accounts")
+	wantLedger := func() {
+		t.Helper()
+		export := c.post("/v1/exports", `{"table":"ledger"}`).is(201)
+		c.get(export.text("url")).is(200).holds(content)
+		tidemark(t, cluster, "exports", "delete", export.text("id"))
+	}
+
+	// The first try fails at its second table, and the next has the same instant.
+	run(false, `tidemark() { [ "$1 $2" != "pull accounts" ] && command tidemark "$@"; }; `+backUp)
+	c.txn(putOp("ledger", `{"tenant":"later","id":1}`)).is(200)
+	run(true, "test ! -e backup-0105 && "+backUp)
+	run(false, backUp)
+	run(false, "export TIDEMARK_KEY=wrong; "+strings.ReplaceAll(backUp, "0105", "0106"))
+	run(true, restore)
+	wantLedger()
+
+	tidemark(t, cluster, "tables", "delete", "ledger")
+	run(true, restore)
+	run(false, ": > backup-0105/ledger.json; "+restore)
+	wantLedger()
+}
