@@ -198,6 +198,9 @@ func encodeTransaction(ops []Op) ([]byte, error) {
 			}
 			b = append(append(append(append(b, `,"`...), member.name...), `":`...), member.value...)
 		}
+		if op.AllowYearZero {
+			b = append(b, `,"allow_year_zero":true`...)
+		}
 		if op.IfVersion != nil {
 			b = append(strconv.AppendUint(append(b, `,"if_version":"`...), uint64(*op.IfVersion), 10), '"')
 		}

@@ -30,6 +30,8 @@ type Op struct {
 	Column    string          `json:"column,omitempty"`
 	Delta     json.RawMessage `json:"delta,omitempty"`
 	IfVersion *Timestamp      `json:"if_version,omitempty,string"`
+	// AllowYearZero lets a put write back a time in the year 0000, which only the first release took from anyone.
+	AllowYearZero bool `json:"allow_year_zero,omitempty"`
 }
 
 // Row is the answer to a point read.

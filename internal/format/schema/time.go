@@ -30,7 +30,7 @@ func WritableTime(t time.Time) bool { return yearOne <= t.UnixMicro() && t.UnixM
 
 // CheckWritable refuses a new row that has a time in the year 0000, which PostgreSQL and Python cannot read
 // from an export. Parsing admits that year, because rows that are already stored may have it,
-// and they must still be read, exported, verified and deleted.
+// and they must still be read, exported, verified, restored and deleted.
 func (t *Table) CheckWritable(row Row) error {
 	at := 0
 	for _, i := range t.times {

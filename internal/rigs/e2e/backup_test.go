@@ -49,3 +49,22 @@ func TestTheManualsBackupOutlastsLaterRunsThatFail(t *testing.T) {
 	run(false, ": > backup-0105/ledger.json; "+restore)
 	wantLedger()
 }
+
+func TestARowOfTheYearZeroIsRestored(t *testing.T) {
+	t.Parallel()
+	const row = `{"tenant":"a","id":1,"at":"0000-12-31T23:00:00.000000Z","amount":null,"rate":null,"open":null,"memo":null}`
+	cluster, dir := startCluster(t, 1), t.TempDir()
+	c := newCaller(t, cluster)
+	c.post("/v1/tables", everyTypeTable("old")).is(201)
+	put := func(allow string) string { return `{"op":"put","table":"old","row":` + row + allow + `}` }
+	for _, refused := range []string{"", `,"allow_year_zero":false`, `,"allow_year_zero":"true"`} {
+		c.txn(put(refused)).fails(400, "bad_request")
+	}
+	c.txn(put(`,"allow_year_zero":true`)).is(200)
+	for table, name := range map[string]string{"a": "old.ndjson.zst", "b": "old.csv"} {
+		tidemark(t, cluster, "pull", "old", "-o", filepath.Join(dir, name))
+		c.post("/v1/tables", everyTypeTable(table)).is(201)
+		tidemark(t, cluster, "load", table, filepath.Join(dir, name))
+		c.get(c.post("/v1/exports", `{"table":"`+table+`"}`).is(201).text("url")).is(200).holds(row + "\n")
+	}
+}

@@ -27,10 +27,11 @@ const (
 	columnField
 	deltaField
 	ifVersionField
+	yearZeroField
 	opFields
 )
 
-var opFieldNames = [opFields]string{"op", "table", "row", "key", "column", "delta", "if_version"}
+var opFieldNames = [opFields]string{"op", "table", "row", "key", "column", "delta", "if_version", "allow_year_zero"}
 
 // rawOp is an operation's members as they stand in the body. One that is absent or null is empty.
 type rawOp [opFields][]byte
@@ -227,13 +228,20 @@ func (raw *rawOp) parse(t *meta.OpenTable) (op txn.Op, err error) {
 	if op.IfVersion, err = raw.ifVersion(); err != nil {
 		return op, err
 	}
+	yearZero := string(raw[yearZeroField])
+	if yearZero != "" && (op.Kind != txn.Put || yearZero != "true" && yearZero != "false") {
+		return op, base.Errorf(base.BadRequest, "only put takes %q, as true or false", opFieldNames[yearZeroField])
+	}
 	if op.Kind == txn.Put {
 		if op.Row, err = t.Schema.ParseRow(make([]byte, 0, len(raw[rowField])), raw[rowField]); err != nil {
 			return op, err
 		}
 		var scratch [64]byte
 		op.Key = base.RowKey(t.ID, t.Schema.AppendKey(scratch[:0], op.Row))
-		return op, t.Schema.CheckWritable(op.Row)
+		if yearZero != "true" {
+			err = t.Schema.CheckWritable(op.Row)
+		}
+		return op, err
 	}
 	primaryKey, err := t.Schema.ParseKey(raw[keyField])
 	if err != nil {

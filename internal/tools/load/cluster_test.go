@@ -102,6 +102,9 @@ func (c *fakeCluster) Commit(_ context.Context, ops ...client.Op) (client.Timest
 	touched := map[int]bool{}
 	for _, op := range ops {
 		row := must.Get(c.table.ParseRow(nil, op.Row))
+		if !op.AllowYearZero {
+			must.Do(c.table.CheckWritable(row))
+		}
 		key := string(c.table.AppendKey(nil, row))
 		c.rows[key], touched[c.rangeOf(key)] = row, true
 	}

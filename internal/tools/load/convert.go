@@ -10,13 +10,19 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
+
+// exportedTime is how an export writes a time. The builder and [converter.checkTimes] judge such a time's year.
+const exportedTime = "2006-01-02T15:04:05.000000Z"
 
 // row is a row that is ready to send.
 type row struct {
 	key  []byte // encoded
 	json []byte
+	// yearZero says that it is an exported row with a time that no new row may have.
+	yearZero bool
 }
 
 // block is the rows of a chunk.
@@ -59,7 +65,7 @@ func (r *reading) convert(text chunk) (block, error) {
 			arena = make([]byte, 0, max(chunkBytes/4, 4*len(record)))
 		}
 		arena = r.table.AppendKey(arena[len(arena):], c.row)
-		next := row{key: arena, json: record}
+		next := row{key: arena, json: record, yearZero: c.yearZero}
 		if !asItIs {
 			arena = r.table.AppendObject(arena[len(arena):], c.row)
 			next.json = arena
@@ -96,6 +102,7 @@ type converter struct {
 	splitter *splitter
 	builder  *schema.Builder
 	row      schema.Row
+	yearZero bool      // of that row
 	amounts  []float64 // of that row, by column
 	scratch  []byte
 
@@ -126,7 +133,7 @@ func (r *reading) newConverter() *converter {
 func (c *converter) parse(record []byte) (asItIs bool, err error) {
 	if c.exactJSON {
 		if c.row, err = c.table.ParseRow(c.row[:0], record); err == nil {
-			return true, c.table.CheckWritable(c.row)
+			return true, c.checkTimes(record)
 		}
 		c.exactJSON = c.layout.filler(record)
 	}
@@ -149,7 +156,17 @@ func (c *converter) parse(record []byte) (asItIs bool, err error) {
 	if c.row, err = c.builder.AppendRow(c.row[:0]); err != nil {
 		return false, err
 	}
-	return false, cmp.Or(c.table.CheckWritable(c.row), c.refuseStray(record, fields))
+	return false, cmp.Or(c.checkTimes(record), c.refuseStray(record, fields))
+}
+
+// checkTimes refuses a time in the year 0000, unless the record is just as an export writes it. The first release stored such times.
+func (c *converter) checkTimes(record []byte) error {
+	err := c.table.CheckWritable(c.row)
+	exported := func(f base.Format) bool { return bytes.Equal(trimLineEnd(c.table.AppendLine(nil, f, c.row)), record) }
+	if c.yearZero = err != nil && (exported(base.NDJSON) || exported(base.CSV)); c.yearZero {
+		return nil
+	}
+	return err
 }
 
 // find returns the column for the name of field i, which is mostly what it was in the last record.
@@ -230,7 +247,7 @@ func (c *converter) normalize(kind schema.Type, h conventions, f field) (text []
 		c.scratch = append(c.scratch[:0], word...)
 	case schema.Timestamp:
 		var t time.Time
-		if t, err = h.instant(string(f.text)); err == nil && !schema.WritableTime(t) {
+		if t, err = h.instant(string(f.text)); err == nil && !schema.WritableTime(t) && string(f.text) != t.Format(exportedTime) {
 			err = schema.ErrTimeRange
 		}
 		c.scratch = t.AppendFormat(c.scratch[:0], time.RFC3339Nano)

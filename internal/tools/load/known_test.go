@@ -6,7 +6,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/known"
-	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 // storesNo loads a file, and returns how the promise is broken if that succeeds and the table has some line.
@@ -42,20 +41,6 @@ func TestRestoringAnOldPlainCopyMakesNoMixture(t *testing.T) {
 		if got := c.export(base.CSV); got != backup && got != "id,n\n"+later {
 			return known.Broken("the table holds %q, and the load's error is %v", got, err)
 		}
-		return nil
-	})
-}
-
-// The first release stored such times, and an export still has them.
-func TestAnExportWithTheYearZeroLoadsBack(t *testing.T) {
-	const export = "id,at\n1,0000-12-31T23:00:00.000000Z\n"
-	c := newCluster("*id int64", "at timestamp")
-	known.Bug(t, "year-zero-backup", func() error {
-		if _, err := Load(t.Context(), c, "t", file(t, export), Options{}); err != nil {
-			wantError(t, err, `column "at"`, "0001")
-			return known.Broken("the load fails: %v", err)
-		}
-		must.Equal(t, "the table", c.export(base.CSV), export)
 		return nil
 	})
 }

@@ -129,6 +129,19 @@ func TestARestoreReportsRowsThatAreAddedMeanwhile(t *testing.T) {
 	wantError(t, err, "has 2 rows, and this backup of it only 1", "All 1 rows were loaded.")
 }
 
+// The first release stored such times, and an export still has them.
+func TestAnExportWithTheYearZeroLoadsBack(t *testing.T) {
+	const export = "id,at\n0000-01-01T00:00:00.000000Z,\n0000-12-31T23:00:00.000000Z,0000-02-29T00:00:00.000001Z\n2027-01-05T00:00:00.000000Z,\n"
+	times := func() *fakeCluster { return newCluster("*id timestamp", "at timestamp?") }
+	c := times()
+	wantTable(t, c, export, Options{}, export)
+	wantTable(t, times(), backupOf("t", c.export(base.NDJSON)), Options{}, export)
+	for _, typed := range []string{"0001-01-01T00:00:00+01:00", "0000-12-31T23:00:00Z", "0000-12-31"} {
+		wantRefusal(t, times(), "id,at\n"+typed+",\n", Options{}, `line 2: column "id"`, "outside the years 0001 to 9999")
+		wantRefusal(t, times(), `{"id":"`+typed+`","at":null}`, Options{}, `line 1: column "id"`, "outside the years 0001 to 9999")
+	}
+}
+
 // changingCluster changes a file between its check and its load.
 type changingCluster struct {
 	*fakeCluster

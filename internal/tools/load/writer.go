@@ -65,6 +65,8 @@ type batch struct {
 	json bytes.Buffer // which grows in fewer steps than a slice
 	ends []int
 	keys keySpan
+	// yearZero says that some row needs [client.Op.AllowYearZero].
+	yearZero bool
 }
 
 // receipt is what later batches know of a queued one.
@@ -110,6 +112,7 @@ func (w *writer) put(rows []row) error {
 		b.json.Write(r.json)
 		b.ends = append(b.ends, b.json.Len())
 		b.keys.include(r.key)
+		b.yearZero = b.yearZero || r.yearZero
 		w.openBytes += len(r.json)
 		if len(b.ends) == batchRows || b.json.Len() >= batchBytes {
 			w.queue(l)
@@ -189,6 +192,7 @@ func (w *writer) commit(b batch, leader *semaphore.Weighted) error {
 	ops, start := make([]client.Op, len(b.ends)), 0
 	for i, end := range b.ends {
 		ops[i], start = client.Put(w.table, b.json.Bytes()[start:end]), end
+		ops[i].AllowYearZero = b.yearZero
 	}
 	return w.commitInParts(ops)
 }
