@@ -628,6 +628,7 @@ components:
         column: {type: string, description: For add.}
         delta: {description: For add; a string for a decimal., oneOf: [{type: integer, format: int64}, {type: string}]}
         if_version: {$ref: "#/components/schemas/Timestamp"}
+        allow_year_zero: {type: boolean, description: For a put that writes back a time in the year 0000.}
     Export:
       type: object
       additionalProperties: false

@@ -6,10 +6,10 @@
 
 **Cause.** aria2c retries only 502, 503 and 504.
 
-**Fix.** [The recipe's loop](bug-recipes-tls-drop.md) runs it again, on the next node.
+**Fix.** [The recipe's loop](bug-recipes-tls-drop.md) runs it again, on the next node. For partners who keep the line that they have copied, a node answers 503 in place of 429 when the `User-Agent` is aria2c's.
 
-**What was weighed.** Answering 503 would have mended the recipes that partners have copied already, but 429 is the documented answer to too many downloads, and programs go by it.
+**What was weighed.** Answering 503 to everyone would need no look at a header, but 429 is the documented answer to too many downloads, and programs go by it.
 
-**Test.** `e2e.TestPartnersRecipesOutlastADeadNodeBrokenHandshakesAndRefusals`.
+**Test.** `e2e.TestPartnersRecipesOutlastADeadNodeBrokenHandshakesAndRefusals`, and the test of a partner's limits in `api`.
 
-**Cost.** None.
+**Cost.** Such a refusal is counted as `unavailable`, not as `busy`.

@@ -10,7 +10,7 @@
 
 **What was tried.** Three markers were each appended to two sample files cut at every byte, 75 streams in all, and given to DuckDB 1.5.1 and Python 3.11. With the bad byte only in the first line, DuckDB accepted 13 of them, among them every cut of the file with one column.
 With it in every line, neither reader accepted any. A stand-in header, which the finder suggested, needs the guard process to know whether anything has been written, and it cannot.
-The padding does not fit in an environment variable, so the guard's `printf` makes it. In a zstd stream it is a block of four bytes, so that it cannot fill up a block that was cut.
+The padding does not fit in an environment variable, so the guard's `printf` makes it. In a zstd stream it is 128 blocks of four bytes, which fit the window of any frame.
 
 **Test.** `e2e.TestAFailedStreamFailsItsReader` now has Python among its readers, and `pull.TestTheGuardWritesTheWholeMarker` covers the guard. DuckDB was tried by hand only.
 

@@ -12,6 +12,8 @@ The loops stop at an untrusted certificate, a file that cannot be written, a ref
 
 **What was tried.** `curl --retry-all-errors` would have mended the first step, but it also repeats a wrong key a hundred times. With `-m 1`, aria2c starts each run with a request for the whole file, so it keeps five tries of its own.
 
+No change to the nodes can help a partner who keeps the old lines. The link cuts the handshake before any byte from the node arrives, and both tools take that for final.
+
 **Test.** `e2e.TestPartnersRecipesOutlastADeadNodeBrokenHandshakesAndRefusals`, `TestPartnersRecipesStopOnceTheExportHasEnded` and `TestTheCurlRecipeStopsBehindAProxyThatDropsRanges`. They run the text of the manual.
 
 **Cost.** The recipes are 20 lines longer, and partners have to copy them again.

@@ -20,7 +20,8 @@ func TestTheManualsBackupOutlastsLaterRunsThatFail(t *testing.T) {
 	run := func(succeeds bool, script string) {
 		t.Helper()
 		cmd := exec.CommandContext(t.Context(), "sh", "-c", script)
-		cmd.Dir, cmd.Env = dir, append(command(t, cluster).Env, "PATH="+filepath.Dir(binary(t))+":"+os.Getenv("PATH"))
+		cmd.Dir, cmd.Env = dir, command(t, cluster).Env
+		cmd.Env = append(cmd.Env, "PATH="+filepath.Dir(binary(t))+":"+os.Getenv("PATH"))
 		if out, err := cmd.CombinedOutput(); (err == nil) != succeeds {
 			t.Fatalf("%s\ngave %v:\n%s", script, err, out)
 		}

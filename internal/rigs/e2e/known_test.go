@@ -1,14 +1,11 @@
 package e2e
 
 import (
-	"bytes"
-	"encoding/csv"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -101,27 +98,6 @@ func TestAnUndatedTransactionThatAProxyHeldSparesTheNextTable(t *testing.T) {
 			return known.Broken("the late copy has written to the new table")
 		}
 		a.fails(404, "row_not_found")
-		return nil
-	})
-}
-
-// It does not show if the kill happens to fall between two blocks, or if the text that is left ends inside a row.
-func TestAKilledZstdStreamFailsTheReaderOfItsText(t *testing.T) {
-	t.Parallel()
-	zstd := exec.CommandContext(t.Context(), needTool(t, "zstd"), "-dc")
-	kill := func(pull *exec.Cmd) {
-		time.Sleep(time.Second) // for the pipe to fill
-		noError(t, pull.Process.Kill())
-	}
-	zstd.Stdin = bytes.NewReader(newPullFixture(t).breakStream(t, "cut", kill, "--format", "csv", "--zstd"))
-	text, err := zstd.Output()
-	if err == nil {
-		t.Fatal("zstd took the stream")
-	}
-	known.Sometimes(t, "killed-zstd-stream", func() error {
-		if lines, err := csv.NewReader(bytes.NewReader(text)).ReadAll(); err == nil {
-			return known.Broken("a reader of the text takes its %d lines for the whole table", len(lines))
-		}
 		return nil
 	})
 }

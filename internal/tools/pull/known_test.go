@@ -12,7 +12,7 @@ import (
 func TestAStreamOfOneColumnFailsItsReaderWithoutTheGuard(t *testing.T) {
 	var stream bytes.Buffer
 	must.Get((&withholder{w: &stream, format: base.CSV, limit: atomicBytes}).Write([]byte("id\n10\n20\n")))
-	known.Bug(t, "killed-zstd-stream", func() error {
+	known.Bug(t, "stream-killed-with-guard", func() error {
 		if readers["csv"](stream.Bytes()) == nil {
 			return known.Broken("%q passes as whole", &stream)
 		}
