@@ -10,8 +10,35 @@ below its commit index as if the logs matched, so A became a follower of a histo
 **Fix, for what can be told.** A log that is [cut short, or older than the identity](bug-missing-log-served.md), is noticed by B alone. So is [a restored folder](bug-chmod-blocks-restart.md), even one that is copied back in place.
 A node that has once been told that it went back marks its folder, so that it cannot pass at a later start while the witness is down.
 
+**Fix, where some other node knows.** Two more cases lost writes although a witness could have been asked.
+
+- B and C started as soon as they had heard each other, even if A was only a moment behind them. A storage node that hears no serving peer now waits 3 s for those that are silent.
+- Export nodes get every mark from the meta leader, and save them, but nobody asked for theirs. They are now asked during that wait. If one saw more, B counts as a copy, also after a restart: it waits for every storage node, or for the operator's `copy-is-current`.
+  An export node's word does not condemn B, because export nodes are left as they are when all storage nodes are restored on purpose.
+
+| Who knows that B went back | Outcome |
+|---|---|
+| B itself: its log is shorter than its identity says, or its files were copied | It is rebuilt, or waits for every storage node. |
+| C, because the image is older than C's last word from B | B is rebuilt once A is back. |
+| Any other storage node that answers. In a cluster of five or more, every node that ran has the meta leader's marks. | B is rebuilt once its ranges can spare it. |
+| A, if it starts within 3 s of the others | B is rebuilt. |
+| An export node that answers | B waits for A. |
+| Only nodes that stay silent | The writes are lost. |
+
+Marks take about two seconds to spread and be saved, so an image from the last two seconds before a power cut may be known to nobody. To close that, each commit would need a second round of syncs.
+
 **Why the rest cannot be told.** Take two histories. In one, B is imaged, A and B take writes, and B's whole disk returns to the image. In the other, all power fails at the moment of the image, and A never returns.
 Every bit that B and C hold is the same in both, and so is every message that they can exchange. In the second they must serve, or one dead node of three would stop the cluster after any power cut. So they serve in the first.
+That holds for any rule, also one for each range, because a vouch can only repeat what the voucher's disk holds.
+
+| Option | Against |
+|---|---|
+| A restarted node votes in a range only once all its other members have vouched | It is safe. But with one node dead, no other could ever restart. |
+| It does so only if its log shows that it ran on without C | That catches an image which was taken well after C stopped, and not one taken with it. It also stops an honest cluster: C is down, A and B lose power, and A is broken. Two sound disks of three must be enough. |
+| A clean stop is trusted, and a crash is not | An image can be taken of a node that was stopped cleanly. |
+| A write needs all three nodes, or a note on the third | No write could be made with one node down. |
+| A counter outside the node's folder | It goes back with an image of the machine, and a folder is promised to hold all of a node's state. |
+| The disk's serial number, or its mount, is part of the identity | Containers change those at honest restarts, and a rollback in place keeps them. |
 
 **Fix, for the rest.** The witness stops the cluster when it returns. It has two ways to know.
 
@@ -25,8 +52,11 @@ The witness saves its proof, never starts its replicas again, and repeats the pr
 
 **Test.** `TestAReturningWitnessStopsAClusterThatWentOnWithoutItsWrites`, `replica.TestAWitnessStopsWhenALeaderLacksItsCommittedEntries` and `folder.TestGapsHoldOnlyWhatWasSkippedLately`.
 The case that showed the bug leaves `identity.json` alone, so B itself notices it. The first test rolls that file back too.
+`TestAWitnessThatStartsAMomentLateIsHeard` and `TestAnExportNodeKeepsARolledBackDiskFromMakingAMajority` show the two later cases, and `TestAnExportNodeHoldsUpNoHonestRestart` the honest history.
+`TestARolledBackDiskLosesNoWriteWhileItsWitnessIsDown` shows what is left, and is expected to fail.
 
 **Cost.** A start has three more syncs. Each seq in the log takes 8 bytes where it took 2 or 3.
+A cluster that has stopped serving, and comes back with a storage node missing, does so 3 s later. A restart beside a serving peer, or with every node up, takes no longer.
 
 **What is left.** Between B's start and A's return the cluster answers without the writes, and no command merges them back. If B is down when A returns, or A was only cut off, A notices only entries
 that it knew to be committed, which may leave out a range's very last write.

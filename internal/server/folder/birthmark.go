@@ -34,6 +34,15 @@ func (f *Folder) IsCopy() bool {
 	return f.copied
 }
 
+// TakeForCopy makes the data count as a copy until it is accepted, also at later starts.
+func (f *Folder) TakeForCopy() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	id := f.identity
+	f.copied, id.File, id.Birthmark = true, birthmark{}, 0
+	return f.write(id)
+}
+
 // CopyIsTrusted reports whether an operator has answered for this copy, in place of the members that are down.
 func (f *Folder) CopyIsTrusted() bool { return exists(f.Data(trustName)) }
 

@@ -78,11 +78,12 @@ func (n *Node) askPeers(ctx context.Context, addrs []string) map[string]peerInfo
 // last saw it. A store that was rolled back may have forgotten a vote or an entry that it
 // acknowledged, so it must never act under its old name again.
 func (n *Node) proveCurrent(ctx context.Context) error {
-	id, seq, isCopy := n.folder.Identity(), n.log.Load().Seq(), n.folder.IsCopy()
+	id, seq := n.folder.Identity(), n.log.Load().Seq()
 	if seq < id.Reached {
 		return fmt.Errorf("%w: its log had reached %d, and it ends at %d", replica.ErrWentBack, id.Reached, seq)
 	}
 	s := &search{cluster: id.Cluster, self: n.self(), members: slices.Clone(id.Members)}
+	var late stragglers
 	for round := 1; ; round++ {
 		line := lineage{id: n.folder.Identity(), join: n.Join, witnessed: n.log.Load().Witnessed, fresh: newLineageName()}
 		heard, serving, empty := map[base.NodeID]bool{id.Node: true}, false, slices.Clone(id.Empty)
@@ -116,12 +117,20 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		}
 		empty = append(empty, replacedPartner(s.members, answers)...)
 		witnesses := slices.DeleteFunc(slices.Clone(s.members), func(m meta.Node) bool { return !heard[m.ID] && slices.Contains(empty, m.ID) })
+		lacksWitness := id.Role == meta.StorageNode && !serving && !enoughWitnesses(witnesses, heard, true)
+		if lacksWitness {
+			if err := n.consultExportNodes(ctx, s.members, seq); err != nil {
+				return err
+			}
+		}
+		isCopy := n.folder.IsCopy()
 		// Until all the nodes of a copied cluster are up, an original could pass for one that has not moved.
 		silent := slices.DeleteFunc(slices.Clone(n.Join), func(addr string) bool { _, answered := answers[addr]; return answered })
 		needsAll := isCopy && !n.folder.CopyIsTrusted()
 		mayMix := needsAll && hasMoved(id) && len(silent) > 0
 		holder := s.addressHolder(fellows)
 		vouched := settled && related != nil && holder == 0 && (serving || enoughWitnesses(witnesses, heard, needsAll) && !mayMix)
+		vouched = late.outwaited(vouched, time.Now()) || vouched && !lacksWitness
 		choice := line.next(fellows, s.members, empty, vouched)
 		if err := n.saveChoice(choice, s.members); err != nil {
 			return err
