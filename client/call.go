@@ -35,7 +35,9 @@ const (
 
 var (
 	errSilent = errors.New("no answer in time")
-	jsonType  = []string{"application/json"}
+	// errHung is the silence of a call whose probes were answered. Behind a load balancer, other nodes answer those.
+	errHung  = fmt.Errorf("%w, although probes were answered", errSilent)
+	jsonType = []string{"application/json"}
 )
 
 // effect says what a call changes, and so how it may be retried.
@@ -217,7 +219,7 @@ func (c *Client) watch(ctx context.Context, cancel context.CancelCauseFunc, n *n
 		case <-ctx.Done():
 			return
 		case <-limit:
-			cancel(errSilent)
+			cancel(errHung)
 			return
 		case <-time.After(interval):
 		}

@@ -21,16 +21,21 @@ const (
 // retrier paces the attempts of one call and moves them between nodes.
 type retrier struct {
 	client   *Client
-	since    time.Time
-	silences int     // attempts that were given up for want of an answer
-	failed   []*node // in this round
-	unusable []*node // the given nodes whose scheme or certificate cannot work
+	since    time.Time // from when its time for retries counts
+	picked   time.Time // when its last attempt began
+	hangs    int       // attempts whose time was not counted
+	silences int       // attempts that were given up for want of an answer
+	failed   []*node   // in this round
+	unusable []*node   // the given nodes whose scheme or certificate cannot work
 	backoff  time.Duration
 }
 
 func (c *Client) newRetrier() retrier { return retrier{client: c, since: time.Now()} }
 
-func (r *retrier) pick(preferred *node) *node { return r.client.nodes.pick(preferred, r.failed) }
+func (r *retrier) pick(preferred *node) *node {
+	r.picked = time.Now()
+	return r.client.nodes.pick(preferred, r.failed)
+}
 
 // stretch doubles a time limit each time that it runs out, so that slow links and nodes get through in the end.
 func (r *retrier) stretch(limit time.Duration) time.Duration { return limit << min(r.silences, 6) }
@@ -54,6 +59,10 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 
 	if errors.Is(f.err, errSilent) {
 		r.silences++
+	}
+	// One hung node behind a load balancer would use up all of the time, while the others are sound.
+	if errors.Is(f.err, errHung) && r.hangs < nodesPerRound-1 {
+		r.since, r.hangs = r.since.Add(time.Since(r.picked)), r.hangs+1
 	}
 	wait, err := r.wait(n, f), f.err
 	if !r.client.nodes.contacted() {
