@@ -16,4 +16,16 @@ Treating the newcomer as exclusive would have been a smaller change. But its nod
 **Test.** `txn.TestAnAddBehindAStalledHolderIsRefusedAndWritesNothing` and `txn.TestAnOldLogsPrepareStillSharesWithAStalledHolder`. On real nodes, all 600 adds got 429 at once in three runs, and every write to another row got 200.
 A fourth run had no undecided transfer at the crash.
 
+**What is left.** A transfer between tables no longer stalls, because [its ranges settle it without the one that is down](bug-lost-range-tears-other-tables.md), and the case above now gives no 504. One within a table still waits for its anchor.
+An add that has joined it and committed cannot be answered 200, and we found no way out that is not worse:
+
+| Idea | Why not |
+|---|---|
+| Decide an add only once the holders before it are decided. | Nothing tells a holder that will stall from one that is a millisecond old. Each sharer would wait for the one before, which is the exclusive lock's 100 writes a second. |
+| Apply the add out of turn. | The holder may commit below it. Readers would have seen a version whose value no order of timestamps gives. |
+| Answer 200, and hold reads of the row until the add has had its turn. | A hot row in a healthy range could not be read for the whole outage, to spare a few writers an answer that is true. |
+| Have the ranges vote within one table too. | Every transfer would take three Raft rounds in place of two. |
+
+`txn.TestAnAddBehindANewlyStalledHolderGetsADefiniteAnswer` shows it, and is expected to fail.
+
 **Cost.** Adds that arrive in the first second or two of the outage still join, and get 504. That answer is true, since they have committed. During a failover, adds to a hot key wait in line, and those beyond the line's 256 get 429.
