@@ -30,7 +30,7 @@ A refresh would have served for downloads too, but it is a whole heartbeat, and 
 No such scheme can work. Nodes that wake out of reach cannot tell that from a partition which has just begun, so each read must hear from somebody whom the deletion had to reach. A deletion must work while a range is down, so it can count only on a majority of the meta group.
 The frames were removed. We also let a download wait half a second for the leader, and then go by the catalog, because a 503 at that point stopped new requests during every election. That served an ended export on a node that woke alone. Waiting out the election does both jobs.
 
-**The same mistake elsewhere.** The description of an export went by the catalog when the leader was away. A deleted admin's key could delete another's export or list its pieces. A transaction on several ranges could answer `condition_failed` from a deleted table, since it fails before it has a timestamp. All now wait for the leader's word.
+**The same mistake elsewhere.** The description of an export went by the catalog when the leader was away. A deleted admin's key could delete another's export or list its pieces. A transaction on several ranges could answer `condition_failed` from a deleted table, since it fails before it has a timestamp. A row could get 400 by a deleted table's columns if the refresh failed. All now wait for the leader's word.
 
 **A test that had to change.** The tests of rebuilt disks had a node serve an export after all others were killed, to show that the bytes were its own. That is the very answer which this fix forbids.
 They now pause the node after it has asked, let the others confirm, and kill those before it goes on. It still never runs beside another node while it serves.

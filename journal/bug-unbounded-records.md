@@ -25,6 +25,16 @@ That settles downloads, but a record holds up three more promises, and we did no
 The last row cannot be met in bounded room by any design, since there is no bound on how many keys and names have been used. Admins' changes are [remembered for good](at-most-once.md) for the same reason.
 A bound therefore needs a promise with a horizon, such as a year, which is a change of the interface. Shorter records would only slow the growth.
 
+**A third look, by what each record guards against.** We asked which records could go once that can no longer happen, so that no promise would change.
+
+| Record | It guards against | When that can no longer happen |
+|---|---|---|
+| An ended export | A request to its URL, which must get the true reason | Never. Even a deleted key's URLs must answer. The reason is one of four, and is chosen after the URL is signed, so it takes some bits for each export in any design. |
+| An ended snapshot, and the history of a name | A second use of the name, or a late copy of a deletion | Never, for a request that has no date. |
+| The result of an admin's change | A repeat | When its key is deleted, or after 90 s if it has no `Idempotency-Key`. |
+
+Only some of the last row can go. Those are the fewest, and only an admin makes them, so a sweep would bound nothing, and would add a way to apply a change twice. We left them.
+
 **Test.** `control.TestAPartnerCannotMakeRecordsOfExportsWithoutLimit`, and `meta.TestEndedExportsAndSnapshotsTakeBoundedRoom`, which is expected to fail.
 
 **Cost.** A limit that did not exist. Each new meta leader counts afresh, and an admin's exports and named snapshots are not counted.

@@ -160,7 +160,10 @@ func (s *server) onCurrentTables(c *call, work func() error) error {
 	if code := base.CodeOf(err); code != base.TableNotFound && code != base.BadRequest {
 		return err
 	}
-	if s.refresh(c) == nil && c.view.Version != seen {
+	if err := s.refresh(c); err != nil {
+		return err // the refusal may be that of a table which has gone
+	}
+	if c.view.Version != seen {
 		return work()
 	}
 	return err

@@ -36,6 +36,12 @@ func TestWithoutAMetaLeaderNoExportIsServedOrCalledActive(t *testing.T) {
 	n.do(http.MethodGet, ended.URL, "").want(http.StatusGone)
 }
 
+func TestWithoutAMetaLeaderNoRowIsRefusedForItsColumns(t *testing.T) {
+	n := startNode(t, smallTable)
+	n.server.Cluster = leaderless{n.cluster}
+	n.do(http.MethodGet, "/v1/tables/ledger/row?new_key=1", "").wantError(http.StatusServiceUnavailable, base.Unavailable, "no leader")
+}
+
 func TestAnExportThatWasEndedThroughAnotherNodeIsDescribedAsEnded(t *testing.T) {
 	n := startNode(t, smallTable)
 	export := n.export("ndjson")
