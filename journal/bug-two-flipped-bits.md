@@ -30,4 +30,4 @@ With a third bit, both sources of the rebuild are damaged, and neither would tak
 
 **Cost.** Ranges that need the damaged node pause for its restart and up to 3 s more. While it waits, a held goroutine may keep it from applying a range, compacting or cutting its log.
 
-**What is left.** A damaged log, or a store that does not open, cannot be run on. Two such nodes wait with their data in place, and their shared ranges are down.
+**What is left.** See [a bad block on every replica](bug-bad-block-on-every-replica.md).

@@ -8,7 +8,7 @@ ended that range, although every row still had two good copies. Five bugs had th
 ## Decision
 
 Only the meta leader marks a member as lost, and a node renames its data only after that (`control/members.go`, `node/damage.go`). The leader first calls the roll: it asks every node for a heartbeat,
-and counts only those that arrive afterwards. Each range of the member must keep a majority of such voters, of which one has an undamaged store. One lock covers the check and the command.
+and counts only those that arrive afterwards. Each range of the member must keep a majority of such voters, of which one has an undamaged store, unless the range has been [read whole from the damaged ones](bug-empty-node-kept-out.md). One lock covers the check and the command.
 
 A refused node keeps its data where it is, logs the nodes that it waits for, and asks again every second. It waits and does not exit, so that it goes on by itself under any supervisor.
 The one way past the check is `nodes remove`, and that counts only once the node has been silent for `--dead-after`, as it does for purging a table.
@@ -29,5 +29,3 @@ Replacing a disk takes one more round of heartbeats. While a second node of one 
 
 - A store that was given up cannot come back. If one node boots without its disk, and another loses its own before the repair ends, the first disk does not help.
 - The check reads the range map, which lags a change of members by up to half a second.
-- If all three nodes of a range are damaged, none is given up, since any may have the only readable copy of some range. They go on voting, but the range cannot be exported, and reads of
-  its leader's bad block get no answer. An operator must add a node, and remove a damaged one.

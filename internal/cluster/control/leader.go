@@ -54,6 +54,7 @@ type Leader struct {
 	beganOnHost time.Duration // the same moment as began, on the host's clock
 
 	losing sync.Mutex // held from finding that a member can be spared until it is marked as lost
+	trials *trials
 
 	oracleMu sync.Mutex
 	oracle   meta.Oracle
@@ -99,7 +100,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 		Config: cfg, ctx: ctx, replica: r, began: time.Now(), beganOnHost: cfg.Host.Clock(), oracle: meta.Oracle{Term: r.Leadership().Term},
 		nodes: map[base.NodeID]*nodeReport{}, ranges: map[base.RangeID]*rangeReport{}, exports: map[meta.ExportID]*exportReport{},
 	}
-	l.presence.last = l.began
+	l.presence.last, l.trials = l.began, newTrials(cfg.Router)
 	l.pinner.wake = make(chan struct{}, 1)
 	for _, id := range cfg.Book.Down() {
 		l.nodes[id] = &nodeReport{}

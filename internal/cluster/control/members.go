@@ -89,7 +89,7 @@ func (l *Leader) callRoll(ctx context.Context, node base.NodeID) (since time.Tim
 }
 
 // objectToLoss says why a node cannot be spared, if it cannot. Without it, each of its ranges needs a majority
-// of voters that have been heard from since some time, and among those one whose store can be copied.
+// of voters that have been heard from since some time, and among those one whose store is sound, or else a [trial] that has passed.
 // Node zero may be any that has not been heard from.
 func (l *Leader) objectToLoss(node base.NodeID, since time.Time) *base.Error {
 	s := l.situation()
@@ -102,15 +102,19 @@ func (l *Leader) objectToLoss(node base.NodeID, since time.Time) *base.Error {
 	}
 	l.mu.Unlock()
 
-	needy, wanted := 0, []base.NodeID(nil)
+	needy, wanted, untried := 0, []base.NodeID(nil), map[trial]base.Descriptor{}
 	for _, r := range s.ranges {
 		if _, member := r.Descriptor.On(node); !member && node != 0 {
 			continue
 		}
 		voters, left := countVoters(r.Descriptor, working)
 		needsFirst := r.Descriptor.IsJoint() && !working[r.Descriptor.Settled()[0].ID.Node()]
-		if _, sources := countVoters(r.Descriptor, sound); left > voters/2 && sources > 0 && !needsFirst {
-			continue
+		if left > voters/2 && !needsFirst {
+			question := trial{node, r.Descriptor.ID, r.Descriptor.Generation, left}
+			if _, sources := countVoters(r.Descriptor, sound); sources > 0 || l.trials.hasPassed(question) {
+				continue
+			}
+			untried[question] = r.Descriptor
 		}
 		needy++
 		for _, other := range r.Descriptor.Replicas {
@@ -123,6 +127,10 @@ func (l *Leader) objectToLoss(node base.NodeID, since time.Time) *base.Error {
 		return nil
 	}
 	slices.Sort(wanted)
+	if len(untried) == needy {
+		l.startTrials(node, untried)
+		return base.Errorf(base.InUse, "the cluster cannot spare the data of node %d until it has read %d ranges without it, since the nodes %v are down or damaged", node, needy, wanted)
+	}
 	if node == 0 {
 		return base.Errorf(base.InUse, "%d ranges may need the data, since the nodes %v are down or damaged", needy, wanted)
 	}

@@ -2,9 +2,11 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +25,8 @@ type membersRig struct {
 func newMembersRig(t *testing.T) membersRig {
 	r := membersRig{newLeaderRig(t), map[string]string{}}
 	r.DeadAfter, r.Occupant = time.Hour, func(_ context.Context, addr string) string { return r.occupants[addr] }
+	r.trials = newTrials(nil)
+	r.trials.try = func(context.Context, base.Descriptor, base.NodeID) error { return errors.New("a bad block") }
 	for id := 2; id <= 5; id++ {
 		r.apply(meta.Command{Join: &meta.Node{Addr: fmt.Sprint("a", id), Token: fmt.Sprint("t", id)}})
 	}
@@ -132,6 +136,28 @@ func TestDamagedNodesRetireOneAtATime(t *testing.T) {
 	r.grants(retire(4))
 	r.grants(Request{Spare: new(base.NodeID(4))})
 	must.Equal(t, "the lost nodes", r.lost(), []base.NodeID{4})
+}
+
+func TestAMemberIsSparedOnceItsRangesHaveBeenReadFromDamagedVoters(t *testing.T) {
+	t.Parallel()
+	r := newMembersRig(t)
+	r.addTable("u", 2, 3, 4)
+	r.occupants["a2"] = "new"
+	r.answers(3, meta.Load{Damaged: true})
+	r.answers(4, meta.Load{Damaged: true})
+	var tries atomic.Int32
+	var mended atomic.Bool
+	r.trials.try = func(_ context.Context, _ base.Descriptor, without base.NodeID) error {
+		if without != 2 || tries.Add(1) > 1 && !mended.Load() {
+			return errors.New("a bad block")
+		}
+		return nil
+	}
+	r.refuses(joinAt("a2", "new"), "until it has read 1 ranges")
+	mended.Store(true)
+	time.Sleep(restAfterTrial)
+	r.grants(joinAt("a2", "new"))
+	must.Equal(t, "the lost nodes", r.lost(), []base.NodeID{2})
 }
 
 func TestDataOfAnUnknownNodeIsSpareOnlyWhileEveryRangeWorks(t *testing.T) {

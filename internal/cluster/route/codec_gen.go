@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Members) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -39,6 +39,15 @@ func (z *Members) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Observer.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Observer")
+			return
+		}
+	}
+	if z.CopyWithout == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.CopyWithout.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyWithout")
 			return
 		}
 	}
@@ -105,6 +114,25 @@ func (z *Members) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.CopyWithout = nil
+		} else {
+			if z.CopyWithout == nil {
+				z.CopyWithout = new(base.NodeID)
+			}
+			bts, err = z.CopyWithout.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopyWithout")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -124,6 +152,11 @@ func (z *Members) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Observer.Msgsize()
+	}
+	if z.CopyWithout == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.CopyWithout.Msgsize()
 	}
 	return
 }

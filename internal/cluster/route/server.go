@@ -194,6 +194,8 @@ func serveMembers(rep *replica.Replica, body []byte) error {
 		return rep.RemoveMember(ctx, m.Remove)
 	case m.Observer != nil:
 		return rep.SetObserver(ctx, *m.Observer)
+	case m.CopyWithout != nil:
+		return rep.TryCopy(*m.CopyWithout)
 	case !rep.Leads():
 		return replica.ErrNotLeader
 	case rep.Leadership().Node == m.Lead:

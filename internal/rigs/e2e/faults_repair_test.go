@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -100,69 +99,6 @@ func TestNodesThatBootWithoutTheirDisksLoseNothing(t *testing.T) {
 	r.holdsBalances(1)
 }
 
-func TestABadBlockOnEachOfTwoNodesLosesNothing(t *testing.T) {
-	needLongTests(t)
-	t.Parallel()
-	r := newRig(t, 3)
-	random, memos := rand.New(rand.NewPCG(1, 1)), make([]string, 200)
-	var ops []string
-	for id := range memos {
-		for range 200 { // so that it is stored as it is, in a block with no other kind of record
-			memos[id] += fmt.Sprintf("%016x", random.Uint64())
-		}
-		ops = append(ops, fmt.Sprintf(`{"op":"put","table":"t","row":{"id":%d,"balance":1,"memo":%q}}`, id, memos[id]))
-	}
-	r.insist(r.Nodes()[0], http.MethodPost, "/v1/txn", txnBody(ops...)).is(200)
-	r.raiseBalances() // so that the transaction is no longer part of any range's state
-	r.awaitWhole()
-	victims := r.Nodes()[1:]
-	for _, n := range r.Nodes() {
-		noError(t, n.Stop())
-	}
-	for i, n := range victims {
-		flipIn(t, n, memos[50+100*i][:16])
-	}
-	// With the sound node down, each of the two leads in turn and meets its block, and neither can be spared.
-	for _, n := range victims {
-		noError(t, n.Start())
-	}
-	for i, n := range victims {
-		await(t, "the node to meet its bad block", func() bool {
-			for _, id := range []int{50, 150} {
-				_, _ = r.try(time.Second, victims[1-i], http.MethodGet, fmt.Sprint("/v1/tables/t/row?id=", id), "")
-			}
-			return strings.Contains(readText(t, n.Log), "keeping this node's data in place")
-		})
-	}
-	r.insist(victims[0], http.MethodGet, "/v1/tables/t/row?id=3999", "").is(200).has("row.balance", "2")
-	noError(t, r.Nodes()[0].Start())
-	for _, n := range victims {
-		r.awaitLogged(n, "setting this node's data aside")
-	}
-	r.awaitWhole()
-	for id, memo := range memos {
-		r.insist(victims[0], http.MethodGet, fmt.Sprint("/v1/tables/t/row?id=", id), "").is(200).has("row.memo", memo)
-	}
-}
-
-// flipIn changes one bit of a text, wherever a node's store has it.
-func flipIn(t *testing.T, n *localcluster.Node, text string) {
-	t.Helper()
-	paths, _ := filepath.Glob(filepath.Join(n.Dir, faults.StoreFiles))
-	flipped := false
-	for _, path := range paths {
-		data := []byte(readText(t, path))
-		if at := bytes.Index(data, []byte(text)); at >= 0 {
-			data[at] ^= 1
-			flipped = true
-			noError(t, os.WriteFile(path, data, 0o600))
-		}
-	}
-	if !flipped {
-		t.Fatalf("the store of node %d lacks %s", n.Number, text)
-	}
-}
-
 func TestALoneNodeWithADamagedLogStopsWithItsDataInPlace(t *testing.T) {
 	t.Parallel()
 	r := newRigWithExits(t, 1)
@@ -190,6 +126,22 @@ func TestALoneNodeWithADamagedLogStopsWithItsDataInPlace(t *testing.T) {
 	noError(t, os.WriteFile(file, whole, 0o600))
 	r.revive()
 	r.holdsBalances(2)
+}
+
+func TestALoneNodeNoticesThatItsLastRecordsAreZeros(t *testing.T) {
+	t.Parallel()
+	r := newRigWithExits(t, 1)
+	n := r.Nodes()[0]
+	file := filepath.Join(n.Dir, "data", "log", "0000000001.log")
+	before := []byte(readText(t, file))
+	r.insist(n, http.MethodPost, "/v1/txn", txnBody(addOp("t", 0, 1))).is(200)
+	n.Kill()
+	zeroed := make([]byte, len(readText(t, file)))
+	copy(zeroed, before)
+	noError(t, os.WriteFile(file, zeroed, 0o600))
+	noError(t, n.Start())
+	noError(t, r.readsBalance(n, "2"))
+	r.awaitLogged(n, "its log had reached")
 }
 
 func TestAReturningWitnessStopsAClusterThatWentOnWithoutItsWrites(t *testing.T) {

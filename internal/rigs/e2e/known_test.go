@@ -3,10 +3,8 @@ package e2e
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"net/http"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -50,22 +48,6 @@ func TestARolledBackDiskLosesNoWriteWhileItsWitnessIsDown(t *testing.T) {
 	known.Bug(t, "old-disk", func() error { return r.readsBalance(absent, "2") })
 }
 
-// It does not show if the node happens to flush its store, or to save its log's position, between the write and its death.
-func TestALoneNodeNoticesThatItsLastRecordsAreZeros(t *testing.T) {
-	t.Parallel()
-	r := newRigWithExits(t, 1)
-	n := r.Nodes()[0]
-	file := filepath.Join(n.Dir, "data", "log", "0000000001.log")
-	before := []byte(readText(t, file))
-	r.insist(n, http.MethodPost, "/v1/txn", txnBody(addOp("t", 0, 1))).is(200)
-	n.Kill()
-	zeroed := make([]byte, len(readText(t, file)))
-	copy(zeroed, before)
-	noError(t, os.WriteFile(file, zeroed, 0o600))
-	noError(t, n.Start())
-	known.Sometimes(t, "zeroed-log-tail", func() error { return r.readsBalance(n, "2") })
-}
-
 func TestARepeatOfABareDeleteSparesTheNextTable(t *testing.T) {
 	t.Parallel()
 	c := newCaller(t, startCluster(t, 1))
@@ -102,39 +84,23 @@ func TestAnUndatedTransactionThatAProxyHeldSparesTheNextTable(t *testing.T) {
 	})
 }
 
-func TestABadBlockOnEveryNodeStopsNoExport(t *testing.T) {
+func TestAWriteToBadBlocksDoesNotEndARangeThatHasNoSoundCopy(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()
 	r := newRig(t, 3)
-	random, memos := rand.New(rand.NewPCG(1, 1)), make([]string, 300)
-	var ops []string
-	for id := range memos {
-		for range 200 { // so that it is stored as it is, in a block with no other kind of record
-			memos[id] += fmt.Sprintf("%016x", random.Uint64())
-		}
-		ops = append(ops, fmt.Sprintf(`{"op":"put","table":"t","row":{"id":%d,"balance":1,"memo":%q}}`, id, memos[id]))
-	}
-	r.insist(r.Nodes()[0], http.MethodPost, "/v1/txn", txnBody(ops...)).is(200)
-	r.raiseBalances() // so that the transaction is no longer part of any range's state
-	path := r.export("")
-	r.awaitWhole()
-	for _, n := range r.Nodes() {
-		noError(t, n.Stop())
-	}
-	for i, n := range r.Nodes() {
-		flipIn(t, n, memos[50+100*i][:16])
-		noError(t, n.Start())
-	}
-	r.insist(r.Nodes()[0], http.MethodGet, "/v1/tables", "").is(200)
+	r.damageAllBut(r.Nodes()[0], r.putMemos(200))
+	emptied, victim := r.Nodes()[0], r.Nodes()[1]
+	_, _ = r.try(3*time.Second, victim, http.MethodPost, "/v1/txn", txnBody(addOp("t", 50, 1), addOp("t", 150, 1)))
+	noError(t, faults.EmptyFolder(emptied.Dir))
+	noError(t, emptied.Start())
 	known.Sometimes(t, "bad-block-on-every-replica", func() error {
 		const patience = 20 * time.Second
 		for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-			if a, err := r.try(5*time.Second, r.Nodes()[random.IntN(3)], http.MethodGet, path, ""); err == nil && !notYet(a) {
-				a.is(200)
+			if a, _ := r.try(time.Second, victim, http.MethodPost, "/v1/txn", txnBody(addOp("t", 0, 1))); a.status == 200 {
 				return nil
 			}
 		}
-		return known.Broken("no download ends in %v, although every row has two sound copies", patience)
+		return known.Broken("the range takes no write in %v, although every row has a sound copy", patience)
 	})
 }
 

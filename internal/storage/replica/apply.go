@@ -152,7 +152,9 @@ func (r *Replica) applyEntry(e *raftpb.Entry) (change raftpb.ConfChangeI, announ
 	if e.Type != raftpb.EntryNormal {
 		return r.applyChange(e)
 	}
-	if len(e.Data) > 0 {
+	if len(e.Data) == proposalIDLen {
+		r.takeStill(binary.BigEndian.Uint64(e.Data))
+	} else if len(e.Data) > 0 {
 		r.applyCommand(e)
 	}
 	return nil, nil

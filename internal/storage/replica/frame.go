@@ -34,6 +34,8 @@ const (
 	tail                    // an observer's last entry; or, in answer, the entries that follow and the last that is applied
 	tooOld                  // in answer to that: the log no longer has the entries that follow
 	seed                    // asks for a snapshot for an observer
+	tile                    // asks for some records of a still; or, in answer, has them
+	dropStill               // says that a still is no longer needed
 )
 
 type message struct {

@@ -40,6 +40,11 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 			if kind, m := h.tail(q, len(answer) < batchBytes); kind != tail || m.Commit != q.Index {
 				answer = appendMessage(answer, q.rangeID, kind, &m)
 			}
+		case tile:
+			m, err := h.tile(q.rangeID, &q.Message)
+			return appendMessage(answer, q.rangeID, tile, &m), err
+		case dropStill:
+			h.dropStill(q.rangeID, q.Index)
 		default:
 			return nil, fmt.Errorf("a question of kind %d", q.kind)
 		}

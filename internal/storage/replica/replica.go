@@ -33,8 +33,10 @@ type Replica struct {
 	progress   atomic.Uint64
 	// awaitsApply says that the group has work which cannot go on until it hears that some entry has been applied.
 	awaitsApply atomic.Bool
-	// heldSnapshots counts those that [Replica.ship] has left behind.
+	// heldSnapshots counts those that [Replica.read] has left behind.
 	heldSnapshots atomic.Int32
+	still         atomic.Pointer[still] // the latest, which may have been dropped
+	assembling    sync.Mutex            // held while reading a mosaic
 
 	group *group // owned by the Raft goroutine; nil until started, and once stopped
 

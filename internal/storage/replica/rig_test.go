@@ -98,6 +98,7 @@ type rig struct {
 	disks    map[base.NodeID]*vfs.MemFS
 	began    time.Time
 	logBytes int64
+	damaged  []base.NodeID // which start as such
 
 	mu    sync.Mutex
 	hosts map[base.NodeID]*Host // those that are running
@@ -155,13 +156,14 @@ func (r *rig) start(id base.NodeID) {
 func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
 	r.t.Helper()
 	logger, fail := slog.New(slog.DiscardHandler), func(err error) { panic(err) }
+	damaged := slices.Contains(r.damaged, id)
 	log, err := raftlog.Open(disk, "/log", 16<<10)
 	r.check(err)
-	db, err := store.Open(store.Config{FS: disk, Dir: "/store", CacheBytes: 1 << 20, Logger: logger, Fail: fail})
+	db, err := store.Open(store.Config{FS: disk, Dir: "/store", CacheBytes: 1 << 20, Damaged: damaged, Logger: logger, Fail: fail})
 	r.check(err)
 	h, err := Start(Config{
 		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: logger, Clock: r.clock,
-		LogBytes: r.logBytes, Open: openNotebook, Changed: func() {}, Fail: fail,
+		LogBytes: r.logBytes, Damaged: damaged, Open: openNotebook, Changed: func() {}, Fail: fail,
 	})
 	r.check(err)
 	r.mu.Lock()

@@ -101,7 +101,7 @@ func (g *group) sendSnapshot(to base.ReplicaID) {
 			h.Logger.Debug("could not send a snapshot", "range", g.rangeID, "node", to.Node(), "error", err)
 			time.Sleep(snapshotRetry)
 		}
-		if errors.Is(err, errHeld) && wait.For(h.ctx, snapshotStall) == nil { // no sooner, since the next leader may hand it back
+		if (errors.Is(err, errHeld) || errors.Is(err, errUnreadable)) && wait.For(h.ctx, snapshotStall) == nil { // no sooner, since the next leader may hand it back
 			h.steps.push(g.passToAnyVoter)
 		}
 		h.steps.push(func() {
@@ -159,10 +159,43 @@ func (g *group) shipInTurn(to base.ReplicaID) (index uint64, err error) {
 }
 
 // ship sends the replica's present state, and returns the index that the addressee has then reached.
-//
-// A damaged node holds any goroutine that meets a bad block. So another one does the work, and is left behind if it stalls there.
-// It keeps its view of the store, so the replica starts no further snapshot unless that one ends.
 func (r *Replica) ship(to base.ReplicaID, pace func(ctx context.Context, bytes int) error) (uint64, error) {
+	return r.read(0, pace, func(ctx context.Context, s snapshot, paced func(io.Writer) io.Writer) error {
+		if member, _ := s.descriptor.On(to.Node()); member.ID != to && !isObserver(to) {
+			return errChanged
+		}
+		s.record.id = to
+		body, sink := io.Pipe()
+		posted := make(chan error, 1)
+		go func() {
+			posted <- r.host.Network.Post(ctx, to.Node(), body)
+			body.Close()
+		}()
+		written := s.writeTo(paced(sink))
+		sink.CloseWithError(written)
+		if err := <-posted; err != nil { // an addressee that has the state already does not read to the end
+			return errors.Join(err, written)
+		}
+		return nil
+	})
+}
+
+// TryCopy reads a whole snapshot of a range that this replica leads, without the help of one node, and drops it.
+func (r *Replica) TryCopy(without base.NodeID) error {
+	if !r.Leads() {
+		return ErrNotLeader
+	}
+	_, err := r.read(without, r.host.Network.Pace, func(_ context.Context, s snapshot, paced func(io.Writer) io.Writer) error {
+		return s.writeTo(paced(io.Discard))
+	})
+	return err
+}
+
+// read gives use a snapshot, and returns its index. If that meets a bad block, it gives use a [mosaic].
+//
+// A damaged node holds a goroutine that applies a command to a bad block, with the replica's lock. So another one does the work,
+// and is left behind if it stalls. It may keep a view of the store, so the replica starts no further snapshot unless that one ends.
+func (r *Replica) read(without base.NodeID, pace func(context.Context, int) error, use func(context.Context, snapshot, func(io.Writer) io.Writer) error) (uint64, error) {
 	if r.heldSnapshots.Load() > 0 {
 		return 0, errHeld
 	}
@@ -178,17 +211,33 @@ func (r *Replica) ship(to base.ReplicaID, pace func(ctx context.Context, bytes i
 		}
 	})
 
+	paced := func(w io.Writer) io.Writer {
+		return base.WriterFunc(func(p []byte) (int, error) {
+			watchdog.Stop()
+			err := pace(ctx, len(p))
+			if watchdog.Reset(snapshotStall); err != nil {
+				return 0, err
+			}
+			return w.Write(p)
+		})
+	}
+
 	var index uint64
 	var err error
+	try := func(s snapshot) error {
+		index = s.record.applied.Index
+		return use(ctx, s, paced)
+	}
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
 		defer watchdog.Stop()
-		index, err = r.stream(ctx, to, func(bytes int) error {
-			watchdog.Stop()
-			defer watchdog.Reset(snapshotStall)
-			return pace(ctx, bytes)
-		})
+		if without != h.Node {
+			err = r.readOwn(try)
+		}
+		if without == h.Node || store.IsCorrupt(err) {
+			err = r.readMosaic(ctx, without, try)
+		}
 	}()
 	select {
 	case <-ended:
@@ -200,41 +249,32 @@ func (r *Replica) ship(to base.ReplicaID, pace func(ctx context.Context, bytes i
 	}
 }
 
-// stream does the work of [Replica.ship]. It calls pace before each write.
-func (r *Replica) stream(ctx context.Context, to base.ReplicaID, pace func(bytes int) error) (index uint64, err error) {
-	h := r.host
+func (r *Replica) readOwn(use func(snapshot) error) error {
 	var s snapshot
-	r.Inspect(func(m statemachine.Machine) {
-		if member, ok := m.Descriptor().On(to.Node()); r.whole() && (ok && member.ID == to || isObserver(to)) {
-			r.save()
-			s = snapshot{m.Descriptor(), record{to, r.applied, m.AppendState(nil)}, m.Intervals(), h.Store.View()}
-		}
-	})
-	if s.view == nil {
-		return 0, errChanged
+	var view *store.View
+	r.Inspect(func(statemachine.Machine) { s, view = r.capture() })
+	if view == nil {
+		return errChanged
 	}
-	defer s.view.Close()
+	defer view.Close()
+	return use(s)
+}
 
-	body, sink := io.Pipe()
-	posted := make(chan error, 1)
-	go func() {
-		posted <- h.Network.Post(ctx, to.Node(), body)
-		body.Close()
-	}()
-	sink.CloseWithError(s.writeTo(base.WriterFunc(func(p []byte) (int, error) {
-		if err := pace(len(p)); err != nil {
-			return 0, err
-		}
-		return sink.Write(p)
-	})))
-	return s.record.applied.Index, <-posted
+// capture returns the replica's state, and the view that it reads from. There is none unless the replica is whole. The caller holds r.mu.
+func (r *Replica) capture() (snapshot, *store.View) {
+	if !r.whole() {
+		return snapshot{}, nil
+	}
+	r.save()
+	m, view := r.machine, r.host.Store.View()
+	return snapshot{m.Descriptor(), record{r.id, r.applied, m.AppendState(nil)}, m.Intervals(), view.TryScan}, view
 }
 
 type snapshot struct {
 	descriptor base.Descriptor
 	record     record
 	intervals  []statemachine.Interval
-	view       *store.View
+	scan       func(start, end string, yield func(key, value []byte) bool) error
 }
 
 func (s snapshot) writeTo(sink io.Writer) error {
@@ -249,7 +289,9 @@ func (s snapshot) writeTo(sink io.Writer) error {
 	}
 	slices.SortFunc(s.intervals, func(a, b statemachine.Interval) int { return strings.Compare(a.Start, b.Start) })
 	for _, in := range s.intervals {
-		s.view.Scan(in.Start, in.End, func(key, value []byte) bool { return field(key) == nil && field(value) == nil })
+		if err := s.scan(in.Start, in.End, func(key, value []byte) bool { return field(key) == nil && field(value) == nil }); err != nil {
+			return err
+		}
 	}
 	return errors.Join(field(nil), w.Flush())
 }

@@ -54,7 +54,7 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 		FlushDelayDeleteRange:       10 * time.Minute, // the reclaimer flushes sooner, if anything is to be gained
 		CompactionConcurrencyRange:  pacer.lineup.concurrency,
 		EventListener: &pebble.EventListener{
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { cfg.Fail(info.Details) },
+			DataCorruption:  cfg.noteCorruption,
 			BackgroundError: cfg.backgroundError,
 			CompactionBegin: pacer.lineup.begin,
 			TableCreated:    pacer.lineup.noteFile,
@@ -91,6 +91,13 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 	}
 	o.EnsureDefaults()
 	return o
+}
+
+// noteCorruption hears of a bad block before its reader does. Once the damage is known, that reader decides.
+func (cfg Config) noteCorruption(info pebble.DataCorruptionInfo) {
+	if !cfg.Damaged {
+		cfg.Fail(info.Details)
+	}
 }
 
 // checkJob takes the error of a flush or a compaction, which Pebble would repeat at once, and for ever.

@@ -28,15 +28,32 @@ func (s *Store) view(options *pebble.IterOptions) *View {
 
 // Scan implements [machine.Scanner].
 func (v *View) Scan(start, end string, yield func(key, value []byte) bool) {
-	v.iter.SetBounds([]byte(start), []byte(end))
-	for ok := v.iter.First(); ok; ok = v.iter.Next() {
-		value, err := v.iter.ValueAndErr()
+	v.store.check(scanWith(v.iter, start, end, yield))
+}
+
+// TryScan is [View.Scan], except that on a store that is known to be damaged, it returns the error of a bad block.
+// It has then yielded every record up to the last one that it could read, and the view is still good for other keys.
+func (v *View) TryScan(start, end string, yield func(key, value []byte) bool) error {
+	if !v.store.cfg.Damaged {
+		v.Scan(start, end, yield)
+		return nil
+	}
+	iter, err := v.iter.Clone(pebble.CloneOptions{})
+	v.store.check(err)
+	if err = errors.Join(scanWith(iter, start, end, yield), iter.Close()); !IsCorrupt(err) {
 		v.store.check(err)
-		if !yield(v.iter.Key(), value) {
-			break
+	}
+	return err
+}
+
+func scanWith(iter *pebble.Iterator, start, end string, yield func(key, value []byte) bool) error {
+	iter.SetBounds([]byte(start), []byte(end))
+	for ok := iter.First(); ok; ok = iter.Next() {
+		if value, err := iter.ValueAndErr(); err != nil || !yield(iter.Key(), value) {
+			return err
 		}
 	}
-	v.store.check(v.iter.Error())
+	return iter.Error()
 }
 
 // Peek implements [machine.Peeker]. A scan would read a block at every level, but this stops at the first that has the key.

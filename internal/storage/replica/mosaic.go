@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// A range can be copied although every voter has a bad block, as long as each key can be read on one of them.
+// The leader logs an empty command, at which every member keeps a view of its store: a still. Members that have
+// applied the same entries have the same records, so the leader can take each tile of a snapshot from any still.
+const (
+	tileBytes = 1 << 20
+	// stillWait is how long a member that is asked for a tile waits to apply the command that makes its still.
+	stillWait = 2 * time.Second
+	tileTime  = snapshotStall / 2
+	// stillLife ends a still that the leader has failed to drop. It allows for copying a range over a slow link.
+	stillLife = 10 * time.Minute
+)
+
+var (
+	errUnreadable = errors.New("a part of the range is in a bad block on every voter")
+	errNoStill    = errors.New("the replica has no view at that index")
+)
+
+// still is a replica's state at an empty command.
+type still struct {
+	snapshot
+	drop context.CancelFunc
+
+	mu     sync.Mutex // held while scanning
+	closed bool
+}
+
+// takeStill applies an empty command. The caller holds r.mu.
+func (r *Replica) takeStill(proposal uint64) {
+	if r.Observes() {
+		return
+	}
+	outcome := errChanged
+	if state, view := r.capture(); view != nil {
+		life, drop := context.WithTimeout(r.host.ctx, stillLife)
+		s := &still{snapshot: state, drop: drop}
+		if old := r.still.Swap(s); old != nil {
+			old.drop()
+		}
+		r.host.running.Go(func() {
+			<-life.Done()
+			r.still.CompareAndSwap(s, nil)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.closed = true
+			view.Close()
+		})
+		outcome = nil
+	}
+	if done := r.claim(proposal); done != nil {
+		done(nil, outcome)
+	}
+}
+
+func (h *Host) stillAt(id base.RangeID, index uint64) *still {
+	if r := h.Replica(id); r != nil {
+		if s := r.still.Load(); s != nil && s.record.applied.Index == index {
+			return s
+		}
+	}
+	return nil
+}
+
+func (h *Host) dropStill(id base.RangeID, index uint64) {
+	if s := h.stillAt(id, index); s != nil {
+		s.drop()
+	}
+}
+
+// tile answers a question, whose two entries are the keys to start at and to end before. The answer's entries are keys
+// and values in turn, and its context is the key at which to go on. That is the start if a bad block is in the way.
+func (h *Host) tile(id base.RangeID, q *raftpb.Message) (answer raftpb.Message, _ error) {
+	s := h.stillAt(id, q.Index)
+	for waited := time.Duration(0); s == nil && waited < stillWait && wait.For(h.ctx, pollEvery) == nil; waited += pollEvery {
+		s = h.stillAt(id, q.Index)
+	}
+	if s == nil || len(q.Entries) != 2 {
+		return answer, errNoStill
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return answer, errNoStill
+	}
+	start, end, size := q.Entries[0].Data, q.Entries[1].Data, 0
+	err := s.scan(string(start), string(end), func(key, value []byte) bool {
+		answer.Entries = append(answer.Entries, raftpb.Entry{Data: bytes.Clone(key)}, raftpb.Entry{Data: bytes.Clone(value)})
+		size += len(key) + len(value) + 2*entryOverhead
+		return size < tileBytes
+	})
+	switch {
+	case err == nil && size < tileBytes:
+		answer.Context = end
+	case size == 0:
+		answer.Context = start
+	default:
+		answer.Context = slices.Concat(answer.Entries[len(answer.Entries)-2].Data, []byte{0})
+	}
+	return answer, nil
+}
+
+// mosaic reads a range from the stills of some voters.
+type mosaic struct {
+	*Replica
+	index   uint64
+	sources []base.NodeID // in the order in which to ask them
+	lost    error         // why some are no longer among those
+}
+
+// readMosaic gives use a snapshot that is read from all voters that are alive but one. The replica must lead.
+func (r *Replica) readMosaic(ctx context.Context, without base.NodeID, use func(snapshot) error) error {
+	if !r.assembling.TryLock() {
+		return errBusy
+	}
+	defer r.assembling.Unlock()
+	taken := make(chan error, 1)
+	r.Propose(nil, true, func(_ []byte, err error) { taken <- err })
+	select {
+	case err := <-taken:
+		if err != nil {
+			return err
+		}
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	own := r.still.Load()
+	if own == nil {
+		return errNoStill
+	}
+	defer own.drop()
+
+	h, m := r.host, &mosaic{Replica: r, index: own.record.applied.Index}
+	for _, member := range own.descriptor.Replicas {
+		node := member.ID.Node()
+		if node != h.Node {
+			defer h.running.Go(func() { _, _ = m.ask(node, dropStill, &raftpb.Message{Index: m.index}) }) // or else it ends by itself
+		}
+		switch {
+		case node == without || member.Learner:
+		case node == h.Node:
+			m.sources = slices.Insert(m.sources, 0, node)
+		case h.Network.Alive(node):
+			m.sources = append(m.sources, node)
+		}
+	}
+	s := own.snapshot
+	s.scan = m.scan
+	return use(s)
+}
+
+func (m *mosaic) scan(start, end string, yield func(key, value []byte) bool) error {
+	for start < end {
+		t, err := m.next(start, end)
+		if err != nil {
+			return err
+		}
+		for pair := range slices.Chunk(t.Entries, 2) {
+			if !yield(pair[0].Data, pair[1].Data) {
+				return nil
+			}
+		}
+		start = string(t.Context)
+	}
+	return nil
+}
+
+// next returns a tile from the first source that can read beyond start.
+func (m *mosaic) next(start, end string) (raftpb.Message, error) {
+	q := &raftpb.Message{Index: m.index, Entries: []raftpb.Entry{{Data: []byte(start)}, {Data: []byte(end)}}}
+	for _, node := range slices.Clone(m.sources) {
+		switch t, err := m.tileFrom(node, q); {
+		case err != nil:
+			m.sources = slices.DeleteFunc(m.sources, func(other base.NodeID) bool { return other == node })
+			m.lost = errors.Join(m.lost, fmt.Errorf("node %d: %w", node, err))
+		case string(t.Context) > start:
+			return t, nil
+		}
+	}
+	return raftpb.Message{}, cmp.Or(m.lost, errUnreadable)
+}
+
+func (m *mosaic) tileFrom(node base.NodeID, q *raftpb.Message) (raftpb.Message, error) {
+	if node == m.host.Node {
+		return m.host.tile(m.rangeID, q)
+	}
+	answers, err := m.ask(node, tile, q)
+	if err != nil || len(answers) != 1 {
+		return raftpb.Message{}, cmp.Or(err, errNoStill)
+	}
+	return answers[0].Message, nil
+}
+
+func (m *mosaic) ask(node base.NodeID, k kind, q *raftpb.Message) ([]message, error) {
+	return m.host.ask(node, appendMessage(m.host.newFrame(nil), m.rangeID, k, q), tileTime)
+}
