@@ -29,8 +29,7 @@ func (w *pageWriter) appendChunk(dst []byte, c *column) (_ []byte, chunk format.
 	if c.physical == format.ByteArray && w.dictionary.build(c.plain) {
 		encoding, distinct = format.RLEDictionary, w.dictionary.plain
 		chunk.Encoding, chunk.DictionaryPageOffset = append(chunk.Encoding, encoding), int64(len(dst))
-		header := format.DictionaryPageHeader{NumValues: int32(w.dictionary.len()), Encoding: format.Plain}
-		dst, err = w.appendPage(dst, &chunk, format.PageHeader{Type: format.DictionaryPage, DictionaryPageHeader: thrift.New(header)}, distinct)
+		dst, err = w.appendPage(dst, &chunk, dictionaryHeader(int32(w.dictionary.len())), distinct)
 		if err != nil {
 			return nil, chunk, err
 		}
@@ -43,16 +42,24 @@ func (w *pageWriter) appendChunk(dst []byte, c *column) (_ []byte, chunk format.
 		if err != nil {
 			return nil, chunk, err
 		}
-		header := format.DataPageHeader{
-			NumValues: int32(to.rows - from.rows), Encoding: encoding, DefinitionLevelEncoding: format.RLE, RepetitionLevelEncoding: format.RLE,
-			Statistics: format.Statistics{NullCount: int64(to.rows - from.rows - (to.values - from.values))},
-		}
-		if dst, err = w.appendPage(dst, &chunk, format.PageHeader{Type: format.DataPage, DataPageHeader: thrift.New(header)}, body); err != nil {
+		header := dataHeader(encoding, int32(to.rows-from.rows), int64(to.rows-from.rows-(to.values-from.values)))
+		if dst, err = w.appendPage(dst, &chunk, header, body); err != nil {
 			return nil, chunk, err
 		}
 		from = to
 	}
 	return dst, chunk, nil
+}
+
+func dictionaryHeader(values int32) format.PageHeader {
+	return format.PageHeader{Type: format.DictionaryPage, DictionaryPageHeader: thrift.New(format.DictionaryPageHeader{NumValues: values, Encoding: format.Plain})}
+}
+
+func dataHeader(encoding format.Encoding, rows int32, nulls int64) format.PageHeader {
+	return format.PageHeader{Type: format.DataPage, DataPageHeader: thrift.New(format.DataPageHeader{
+		NumValues: rows, Encoding: encoding, DefinitionLevelEncoding: format.RLE, RepetitionLevelEncoding: format.RLE,
+		Statistics: format.Statistics{NullCount: nulls},
+	})}
 }
 
 func hasDictionary(chunk *format.ColumnMetaData) bool {

@@ -23,7 +23,7 @@ var twosComplement = new(big.Int).Lsh(big.NewInt(1), 8*decimalBytes)
 
 // Unpack writes the NDJSON export that a Parquet file was made from, and returns the file's labels.
 // It goes by the names, types and values that any reader of the file would see. Other readers also
-// trust the footer's counts and statistics, so it fails unless the footer is the one that a [Writer] gives those rows.
+// trust the footer's counts and statistics, so it fails unless the footer and the pages' headers are those that a [Writer] gives those rows.
 func Unpack(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (labels map[string]string, err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // the library panics on some damaged footers
@@ -40,6 +40,9 @@ func Unpack(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (lab
 	}
 	// This comes before any page is read. One wrong bit can name LZ4, whose decoder answers bad input by taking ever more memory.
 	if labels, err = checkFooter(opened, lines.columns); err != nil {
+		return nil, err
+	}
+	if err := checkPages(ctx, opened); err != nil {
 		return nil, err
 	}
 	return labels, writeLines(ctx, w, opened, lines)

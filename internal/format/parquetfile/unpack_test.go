@@ -100,6 +100,20 @@ func TestEveryWrongBitOfAFooterIsNoticed(t *testing.T) {
 	}
 }
 
+// Other readers go by a page's sizes, counts and encodings too.
+func TestEveryWrongBitOfAPageIsNoticed(t *testing.T) {
+	whole := parquetOf(everyType, strings.Repeat(everyValue, 100))
+	group := must.Get(parquet.OpenFile(bytes.NewReader(whole), int64(len(whole)))).Metadata().RowGroups[0]
+	must.Equal(t, "whether the strings have a dictionary", hasDictionary(&group.Columns[4].MetaData), true)
+	for bit := range 8 * (group.FileOffset + group.TotalCompressedSize) {
+		file := slices.Clone(whole)
+		file[bit/8] ^= 1 << (bit % 8)
+		if _, err := unpacked(t, file); err == nil {
+			t.Errorf("a change of bit %d went unnoticed", bit)
+		}
+	}
+}
+
 func TestParquetOfOtherTypesIsRefused(t *testing.T) {
 	var file bytes.Buffer
 	if err := parquet.Write(&file, []struct{ Small int32 }{{1}}, parquet.Compression(&parquet.Zstd)); err != nil {

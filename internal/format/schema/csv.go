@@ -20,6 +20,7 @@ type Dialect struct {
 	Delimiter byte
 	Newline   byte
 	Padded    bool // a space follows each delimiter
+	Literal   bool // every quote is text
 }
 
 var exportDialect = Dialect{Delimiter: ',', Newline: '\n'}
@@ -40,7 +41,7 @@ func (d Dialect) RecordLen(data []byte) int {
 			end = n + i + 1
 		}
 		i := bytes.IndexByte(data[n:end], '"')
-		if i < 0 {
+		if i < 0 || d.Literal {
 			return end
 		}
 		n += i
@@ -66,7 +67,7 @@ func (d Dialect) Split(dst []Field, record []byte) ([]Field, error) {
 	for {
 		var field Field
 		var end int
-		if field.Quoted = len(record) > 0 && record[0] == '"'; field.Quoted {
+		if field.Quoted = !d.Literal && len(record) > 0 && record[0] == '"'; field.Quoted {
 			if end = quotedLen(record); end == 0 {
 				return dst, errOpenQuote
 			}

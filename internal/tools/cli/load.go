@@ -52,6 +52,7 @@ A file is checked first: if a line is bad, nothing is loaded. From a pipe, the r
 	flags.BoolVar(&opts.DryRun, "dry-run", false, "check the file and change nothing; with --create, print the table")
 	flags.StringVar(&opts.Format, "format", "", "`ndjson` or csv (default: by the content)")
 	flags.StringVar(&own.delimiter, "delimiter", "", "the `character` between CSV fields, or tab (default: by the content)")
+	flags.StringVar((*string)(&opts.Quoting), "quoting", "", "`csv` if quotes enclose fields, or none if they are text (default: by the content)")
 	flags.IntVar(&opts.SkipLines, "skip-lines", 0, "ignore the first `N` lines")
 	flags.BoolVar(&opts.NoHeader, "no-header", false, "the CSV has no header, and the table's columns in order")
 	flags.BoolVar(&opts.SkipUnknown, "skip-unknown", false, "leave out columns that the table lacks")
@@ -116,6 +117,8 @@ func (f *loadFlags) apply(opts *load.Options, common *clientFlags) (err error) {
 		return usageErrorf("--date-order is dmy or mdy, not %q", f.dateOrder)
 	case opts.Format != "" && opts.Format != "ndjson" && opts.Format != "csv":
 		return usageErrorf("--format is ndjson or csv, not %q", opts.Format)
+	case opts.Quoting != "" && opts.Quoting != load.CSVQuoting && opts.Quoting != load.NoQuoting:
+		return usageErrorf("--quoting is csv or none, not %q", opts.Quoting)
 	case opts.SkipLines < 0:
 		return usageErrorf("--skip-lines cannot be negative")
 	case f.decimalMark == "." || f.decimalMark == ",":

@@ -50,6 +50,56 @@ func TestRowsAboveAHeaderAreNoTitle(t *testing.T) {
 	}
 }
 
+func TestRowsAboveAHeaderAreNoTitleEvenIfTheyWouldNotLoad(t *testing.T) {
+	dates := func() *fakeCluster { return newCluster("*id int64", "booked timestamp") }
+	wantRefusal(t, dates(), "1,01/09/2027\n2,02/09/2027\nid,booked\n", Options{}, "line 1: this looks like a row", "--skip-lines 2")
+	wantRefusal(t, dates(), "1,unknown\nid,booked\n", Options{}, "line 1: this looks like a row")
+	wantTable(t, dates(), "Bookings as of January 5, 2027\nAccount,4711\nid,booked\n", Options{}, "id,booked\n")
+
+	const february = "id,amount,ccy\nC,7,EUR\n"
+	amounts := func() *fakeCluster { return newCluster("*id string", "amount int64", "ccy string") }
+	for _, january := range []string{"id,amt,cur,memo\nA,5,EUR,x\n", "ref,amt\nA,5\nB,6\n", "amt;ref;cur\n5;A;EUR\n"} {
+		wantRefusal(t, amounts(), january+february, Options{}, "this looks like a row", "--skip-lines")
+	}
+	wantTable(t, amounts(), "Report,,\nAccount,4711\nPeriod,January\n"+february, Options{}, february)
+}
+
+func TestQuotesThatMayBeTextStopTheLoad(t *testing.T) {
+	sizes := func() *fakeCluster { return newCluster("*id int64", "size string", "n int64") }
+	for _, delimiter := range []string{"\t", "|"} {
+		with := func(rows string) string { return strings.ReplaceAll("id~size~n\n1~large~5\n"+rows, "~", delimiter) }
+		const first = "id,size,n\n1,large,5\n"
+		inches, title := with("2~\"~6\n3~small~7\n4~12\"~8\n"), with("2~\"Heroes\"~6\n")
+		for _, text := range []string{inches, title, with("2~\"Weird Al\" Yankovic~6\n")} {
+			wantRefusal(t, sizes(), text, Options{}, `line 3: column "size"`, "--quoting none")
+			wantRefusal(t, new(fakeCluster), text, verbatim, `line 3: column "size"`, "--quoting none")
+		}
+		wantTable(t, sizes(), inches, Options{Quoting: NoQuoting}, first+"2,\"\"\"\",6\n3,small,7\n4,\"12\"\"\",8\n")
+		wantTable(t, sizes(), title, Options{Quoting: NoQuoting}, first+`2,"""Heroes""",6`+"\n")
+		wantTable(t, sizes(), title, Options{Quoting: CSVQuoting}, first+"2,Heroes,6\n")
+
+		const asExcelWrites = "2~\"two\nlines\"~6\n3~\"Smith, Ann\"~7\n4~\"12\"\"\"~8\n"
+		wantTable(t, sizes(), with(asExcelWrites), Options{}, first+strings.ReplaceAll(asExcelWrites, "~", ","))
+		wantTable(t, sizes(), strings.ReplaceAll(title, "large", `"large"`), Options{}, first+"2,Heroes,6\n")
+	}
+}
+
+func TestTheMarkOfAJoinedFileIsNoPartOfAKey(t *testing.T) {
+	codes := func() *fakeCluster { return newCluster("*id string", "n int64") }
+	wantRefusal(t, codes(), "\ufeffA,1\n\ufeffB,2\n", Options{NoHeader: true}, "line 2", "byte-order mark", "--verbatim")
+	wantRefusal(t, codes(), "\ufeffid,n\r\nA,1\r\n\ufeffB,2\r\n", Options{}, "line 3", "byte-order mark")
+	wantTable(t, codes(), "\ufeffA,1\nB,2\n", Options{NoHeader: true}, "id,n\nA,1\nB,2\n")
+}
+
+func TestAColumnIsReadWithOneOrderOfDates(t *testing.T) {
+	dates := func() *fakeCluster { return newCluster("*id int64", "day timestamp?") }
+	const mixed = "1,20-11-2044\n2,10-13-2044\n"
+	wantRefusal(t, dates(), "id,day\n"+mixed, Options{}, `line 2: column "day"`, "--date-order")
+	wantRefusal(t, new(fakeCluster), "id,day\n"+mixed, byID, `line 2: column "day"`, "--date-order")
+	wantRefusal(t, dates(), "id,day\n"+strings.Repeat("1234567890123456,\n", headBytes/16)+mixed, Options{}, `"20-11-2044"`, "--date-order")
+	wantTable(t, dates(), "id,day\n1,20-11-2044\n2,01-12-2044\n", Options{}, "id,day\n1,2044-11-20T00:00:00.000000Z\n2,2044-12-01T00:00:00.000000Z\n")
+}
+
 func TestATitleWithACommaIsNoRowOfATableOfText(t *testing.T) {
 	const people = "email,name,city\nann@example.test,Ann,Oslo\n"
 	table := func() *fakeCluster { return newCluster("*email string", "name string", "city string?") }

@@ -246,6 +246,9 @@ func (c *converter) normalize(kind schema.Type, h conventions, f field) (text []
 		}
 		c.scratch = append(c.scratch[:0], word...)
 	case schema.Timestamp:
+		if h.order == "" && provenOrder(string(f.text)) != "" { // another row may have the other order
+			return nil, errLoneOrder
+		}
 		var t time.Time
 		if t, err = h.instant(string(f.text)); err == nil && !schema.WritableTime(t) && string(f.text) != t.Format(exportedTime) {
 			err = schema.ErrTimeRange

@@ -88,6 +88,9 @@ func (s *splitter) split(record []byte) ([]field, error) {
 
 func (s *splitter) splitCSV(record []byte) (err error) {
 	s.csvFields, err = s.csv.Split(s.csvFields[:0], record)
+	if err != nil && s.bare != nil {
+		err = fmt.Errorf("%w; if the file's quotes are text, pass --quoting none", err)
+	}
 	switch n := len(s.csvFields); {
 	case err != nil && n < len(s.header):
 		return fmt.Errorf("column %s: %w", schema.Excerpt(s.header[n]), err)
@@ -98,6 +101,9 @@ func (s *splitter) splitCSV(record []byte) (err error) {
 	case n > len(s.header):
 		// Even extra fields that are empty are an error, because an unquoted 1,234 may have shifted the fields after it.
 		return fmt.Errorf("the row has %d fields, not %d: a value with %q in it needs quotes", n, len(s.header), s.csv.Delimiter)
+	}
+	if err := s.refuseQuotes(record, s.csvFields); err != nil {
+		return err
 	}
 	for i, f := range s.csvFields {
 		kind := csvText

@@ -16,6 +16,7 @@ const longestName = 1 << 10
 
 var (
 	errSecondHeader = strayError("it repeats the header, or is the header of a file that was joined to this one")
+	errSecondMark   = strayError("it starts with a byte-order mark, as a file that was joined to this one does")
 	errOtherHeader  = strayError("it may be the header of a file that was joined to this one, with other names for the columns")
 )
 

@@ -35,6 +35,8 @@ type layout struct {
 	headerAt position
 	// headerLine is the header as it was written, or nil if it was assumed.
 	headerLine []byte
+	// bare is set if a quote may be text. It says, by field, whether the column has values without quotes.
+	bare []bool
 }
 
 // repeatsHeader reports whether a record is the header again, as it is where files were joined.
@@ -54,6 +56,14 @@ func (l *layout) recordLen(text []byte) int {
 
 // findLayout studies the head of the input. A CSV header is the line that has most of the given names.
 func findLayout(in *input, known *names, opts Options) (*layout, error) {
+	l, err := findHeader(in, known, opts)
+	if err == nil {
+		l.bare = l.findBareColumns(in, opts)
+	}
+	return l, err
+}
+
+func findHeader(in *input, known *names, opts Options) (*layout, error) {
 	l := &layout{start: in.top, newline: in.newline, headerAt: in.top}
 	text := in.head[in.top.offset:]
 	switch {
@@ -74,7 +84,7 @@ func findLayout(in *input, known *names, opts Options) (*layout, error) {
 			break
 		}
 		for _, delimiter := range opts.delimiters() {
-			dialect := schema.Dialect{Delimiter: delimiter, Newline: in.newline}
+			dialect := opts.dialect(delimiter, in.newline)
 			record := firstRecord(in.head[at.offset:], dialect) // a name may have a line break in it
 			if len(record) == len(in.head[at.offset:]) && !in.whole {
 				continue
@@ -110,6 +120,10 @@ func (o *Options) delimiters() []byte {
 		return []byte{o.Delimiter}
 	}
 	return []byte{',', ';', '\t', '|'}
+}
+
+func (o *Options) dialect(delimiter, newline byte) schema.Dialect {
+	return schema.Dialect{Delimiter: delimiter, Newline: newline, Literal: o.Quoting == NoQuoting}
 }
 
 // firstRecord returns text up to the end of its first record, or all of it.
@@ -159,7 +173,7 @@ func (l *layout) assumeHeader(text []byte, known *names, opts Options) error {
 	}
 	rows := bytes.TrimLeft(text, "\r\n")
 	for _, delimiter := range opts.delimiters() {
-		d := schema.Dialect{Delimiter: delimiter, Newline: l.newline}
+		d := opts.dialect(delimiter, l.newline)
 		fields, err := d.Split(nil, trimLineEnd(firstRecord(rows, d)))
 		switch {
 		case err != nil || len(fields) != len(l.header):
@@ -171,7 +185,7 @@ func (l *layout) assumeHeader(text []byte, known *names, opts Options) error {
 		}
 	}
 	if l.csv == nil { // the first row will say what is wrong
-		l.csv = &schema.Dialect{Delimiter: opts.delimiters()[0], Newline: l.newline}
+		l.csv = new(opts.dialect(opts.delimiters()[0], l.newline))
 	}
 	return nil
 }

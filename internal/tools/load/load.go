@@ -60,6 +60,7 @@ type Options struct {
 
 	Format      string // "ndjson", "csv", or "" to tell by the content
 	Delimiter   byte   // of CSV fields, or 0 to tell by the content
+	Quoting     Quoting
 	SkipLines   int    // lines to ignore at the top
 	NoHeader    bool   // the CSV has the table's columns in order
 	SkipUnknown bool   // ignore columns that the table lacks

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -20,6 +20,8 @@ type reading struct {
 	opts        Options
 	// quotesAll says that the file quotes every field, so that "" may be its only way to write null, and no option says whether it is.
 	quotesAll bool
+	// exportHeader says that the input starts just as the table's CSV export does.
+	exportHeader bool
 	// summed lists the columns in which a line of totals could have a sum. It is empty if no such line is looked for.
 	summed   []int
 	initials initials
@@ -51,6 +53,7 @@ func newReading(in *input, def schema.Definition, opts Options) (_ *reading, not
 		notes = append(notes, fmt.Sprintf("skipped the text above the header on line %d", r.layout.headerAt.line))
 	}
 	r.quotesAll = !opts.KeepEmpty && opts.Null == "" && r.layout.quotesAll(in)
+	r.exportHeader = bytes.HasPrefix(in.head, r.table.Header(base.CSV))
 	r.summed = summedColumns(r.def, opts)
 	r.initials = initialsOf(r.def.PrimaryKey)
 	return r, notes, r.checkTitle(in)
@@ -78,49 +81,6 @@ func (r *reading) checkHeader() (notes []string, err error) {
 		}
 	}
 	return notes, nil
-}
-
-// checkTitle makes sure that the lines above the header are not rows. They are rows if the file was sorted along with its header,
-// or if it was joined to the end of a file that has fewer columns.
-func (r *reading) checkTitle(in *input) error {
-	l, c, rows := r.layout, r.newConverter(), 0
-	var earlierHeader struct {
-		dialect schema.Dialect
-		fields  int
-	}
-	return l.eachRecord(chunk{in.top, in.head[in.top.offset:l.headerAt.offset]}, func(record []byte) error {
-		if l.filler(record) {
-			return nil
-		}
-		advice := fmt.Sprintf("pass --skip-lines %d to leave out all that is above it", l.headerAt.line-1)
-		if fields, _ := earlierHeader.dialect.Split(nil, record); earlierHeader.fields > 0 && len(fields) == earlierHeader.fields {
-			return fmt.Errorf("this looks like a row under a header, but line %d is a header with other columns: load the two parts one by one, or %s", l.headerAt.line, advice)
-		}
-		// Any sentence with a comma is a short row of a table of text, so there it takes two.
-		fields, _ := l.csv.Split(nil, record)
-		short := 1 < len(fields) && len(fields) < len(l.header) && !blank(fields[1].Text)
-		padded := record
-		if short {
-			padded = slices.Concat(record, bytes.Repeat([]byte{l.csv.Delimiter}, len(l.header)-len(fields)))
-		}
-		_, err := c.parse(padded)
-		if errors.Is(err, errOtherHeader) { // a suspicion is no reason to pass over a row
-			err = nil
-		}
-		if err == nil {
-			rows++
-		}
-		if err == nil && (!short || rows > 1 || !slices.Contains(c.textKey, true)) {
-			return fmt.Errorf("this looks like a row, but the header is on line %d: move that up, or %s", l.headerAt.line, advice)
-		}
-		for _, delimiter := range r.opts.delimiters() {
-			dialect, header := splitHeader(record, schema.Dialect{Delimiter: delimiter, Newline: l.newline}, r.names)
-			if r.namesMost(header) && len(header) >= max(2, earlierHeader.fields) {
-				earlierHeader.dialect, earlierHeader.fields = dialect, len(header)
-			}
-		}
-		return nil
-	})
 }
 
 func blank(text []byte) bool { return len(bytes.TrimSpace(text)) == 0 }

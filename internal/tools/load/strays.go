@@ -32,6 +32,8 @@ func (c *converter) refuseStray(record []byte, fields []field) error {
 	// An export of one column may well hold that column's name.
 	case (len(fields) > 1 || c.opts.creating()) && c.resemblesHeader(fields):
 		return errSecondHeader
+	case !c.exportHeader && bytes.HasPrefix(record, []byte(byteOrderMark)):
+		return errSecondMark
 	case c.resemblesOtherHeader(fields):
 		return errOtherHeader
 	case !c.opts.creating():
