@@ -2,10 +2,16 @@ package e2e
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -74,4 +80,36 @@ func TestAnExportNodeHoldsUpNoHonestRestart(t *testing.T) {
 	noError(t, r.Nodes()[1].Start())
 	noError(t, r.Nodes()[2].Start())
 	r.holdsBalances(2)
+}
+
+// forgetID gives a stopped node the identity that it had while it waited to join.
+func forgetID(t *testing.T, n *localcluster.Node) {
+	f := must.Get(folder.Open(n.Dir))
+	noError(t, f.Load())
+	noError(t, f.Update(func(id *folder.Identity) {
+		*id = folder.Identity{Format: id.Format, Token: id.Token, Addr: id.Addr, File: id.File}
+	}))
+	noError(t, f.Close())
+}
+
+func TestAFolderFromBeforeItsNodeJoinedGetsANewID(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	n := r.Nodes()[1]
+	for _, lost := range [][]string{{"log", "store"}, nil} { // the whole folder goes back, and then only its identity
+		old := r.storeID(n)
+		noError(t, n.Stop())
+		forgetID(t, n)
+		for _, part := range lost {
+			noError(t, os.RemoveAll(filepath.Join(n.Dir, "data", part)))
+		}
+		noError(t, n.Start())
+		r.insist(n, http.MethodGet, "/v1/tables", "").is(200)
+		if id := must.Get(os.ReadFile(filepath.Join(n.Dir, "data", "identity.json"))); gjson.GetBytes(id, "node").Int() == int64(old) {
+			t.Fatalf("it is node %d again, and nobody has vouched for it", old)
+		}
+		r.awaitWhole()
+	}
+	r.awaitLogged(n, "its identity has no id")
+	r.holdsBalances(1)
 }

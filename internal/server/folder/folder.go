@@ -154,6 +154,15 @@ func (f *Folder) create() error {
 	return os.RemoveAll(filepath.Join(f.dir, formerName))
 }
 
+// RenewToken makes a store that has yet to join a new one, which is no copy of any other.
+func (f *Folder) RenewToken() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	id := f.identity
+	f.copied, id.Token = false, rand.Text()
+	return f.write(id)
+}
+
 // Update changes the identity, durably.
 func (f *Folder) Update(change func(*Identity)) error {
 	f.mu.Lock()

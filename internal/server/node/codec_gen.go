@@ -81,9 +81,9 @@ func (z *guestRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 19
+	// map header, size 20
 	// string "Token"
-	o = append(o, 0xde, 0x0, 0x13, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = append(o, 0xde, 0x0, 0x14, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 	o = msgp.AppendString(o, z.Token)
 	// string "Cluster"
 	o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
@@ -134,11 +134,17 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Occupant")
 		return
 	}
+	// string "Join"
+	o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Join)))
+	for za0002 := range z.Join {
+		o = msgp.AppendString(o, z.Join[za0002])
+	}
 	// string "Callers"
 	o = append(o, 0xa7, 0x43, 0x61, 0x6c, 0x6c, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Callers)))
-	for za0002 := range z.Callers {
-		o = msgp.AppendString(o, z.Callers[za0002])
+	for za0003 := range z.Callers {
+		o = msgp.AppendString(o, z.Callers[za0003])
 	}
 	// string "Lineage"
 	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
@@ -146,8 +152,8 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Ancestors"
 	o = append(o, 0xa9, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ancestors)))
-	for za0003 := range z.Ancestors {
-		o = msgp.AppendUint32(o, z.Ancestors[za0003])
+	for za0004 := range z.Ancestors {
+		o = msgp.AppendUint32(o, z.Ancestors[za0004])
 	}
 	// string "Proposal"
 	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x70, 0x6f, 0x73, 0x61, 0x6c)
@@ -158,10 +164,10 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Gaps"
 	o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Gaps)))
-	for za0004 := range z.Gaps {
+	for za0005 := range z.Gaps {
 		o = msgp.AppendArrayHeader(o, uint32(2))
-		for za0005 := range z.Gaps[za0004] {
-			o = msgp.AppendUint64(o, z.Gaps[za0004][za0005])
+		for za0006 := range z.Gaps[za0005] {
+			o = msgp.AppendUint64(o, z.Gaps[za0005][za0006])
 		}
 	}
 	// string "Running"
@@ -170,10 +176,10 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Empty"
 	o = append(o, 0xa5, 0x45, 0x6d, 0x70, 0x74, 0x79)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Empty)))
-	for za0006 := range z.Empty {
-		o, err = z.Empty[za0006].MarshalMsg(o)
+	for za0007 := range z.Empty {
+		o, err = z.Empty[za0007].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Empty", za0006)
+			err = msgp.WrapError(err, "Empty", za0007)
 			return
 		}
 	}
@@ -277,22 +283,41 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Occupant")
 				return
 			}
-		case "Callers":
+		case "Join":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Join")
+				return
+			}
+			if cap(z.Join) >= int(zb0003) {
+				z.Join = (z.Join)[:zb0003]
+			} else {
+				z.Join = make([]string, zb0003)
+			}
+			for za0002 := range z.Join {
+				z.Join[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Join", za0002)
+					return
+				}
+			}
+		case "Callers":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Callers")
 				return
 			}
-			if cap(z.Callers) >= int(zb0003) {
-				z.Callers = (z.Callers)[:zb0003]
+			if cap(z.Callers) >= int(zb0004) {
+				z.Callers = (z.Callers)[:zb0004]
 			} else {
-				z.Callers = make([]string, zb0003)
+				z.Callers = make([]string, zb0004)
 			}
-			for za0002 := range z.Callers {
-				z.Callers[za0002], bts, err = msgp.ReadStringBytes(bts)
+			for za0003 := range z.Callers {
+				z.Callers[za0003], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Callers", za0002)
+					err = msgp.WrapError(err, "Callers", za0003)
 					return
 				}
 			}
@@ -303,21 +328,21 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ancestors":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ancestors")
 				return
 			}
-			if cap(z.Ancestors) >= int(zb0004) {
-				z.Ancestors = (z.Ancestors)[:zb0004]
+			if cap(z.Ancestors) >= int(zb0005) {
+				z.Ancestors = (z.Ancestors)[:zb0005]
 			} else {
-				z.Ancestors = make([]uint32, zb0004)
+				z.Ancestors = make([]uint32, zb0005)
 			}
-			for za0003 := range z.Ancestors {
-				z.Ancestors[za0003], bts, err = msgp.ReadUint32Bytes(bts)
+			for za0004 := range z.Ancestors {
+				z.Ancestors[za0004], bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Ancestors", za0003)
+					err = msgp.WrapError(err, "Ancestors", za0004)
 					return
 				}
 			}
@@ -334,32 +359,32 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Gaps":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Gaps")
 				return
 			}
-			if cap(z.Gaps) >= int(zb0005) {
-				z.Gaps = (z.Gaps)[:zb0005]
+			if cap(z.Gaps) >= int(zb0006) {
+				z.Gaps = (z.Gaps)[:zb0006]
 			} else {
-				z.Gaps = make([][2]uint64, zb0005)
+				z.Gaps = make([][2]uint64, zb0006)
 			}
-			for za0004 := range z.Gaps {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0005 := range z.Gaps {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Gaps", za0004)
+					err = msgp.WrapError(err, "Gaps", za0005)
 					return
 				}
-				if zb0006 != uint32(2) {
-					err = msgp.ArrayError{Wanted: uint32(2), Got: zb0006}
+				if zb0007 != uint32(2) {
+					err = msgp.ArrayError{Wanted: uint32(2), Got: zb0007}
 					return
 				}
-				for za0005 := range z.Gaps[za0004] {
-					z.Gaps[za0004][za0005], bts, err = msgp.ReadUint64Bytes(bts)
+				for za0006 := range z.Gaps[za0005] {
+					z.Gaps[za0005][za0006], bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Gaps", za0004, za0005)
+						err = msgp.WrapError(err, "Gaps", za0005, za0006)
 						return
 					}
 				}
@@ -371,21 +396,21 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Empty":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Empty")
 				return
 			}
-			if cap(z.Empty) >= int(zb0007) {
-				z.Empty = (z.Empty)[:zb0007]
+			if cap(z.Empty) >= int(zb0008) {
+				z.Empty = (z.Empty)[:zb0008]
 			} else {
-				z.Empty = make([]base.NodeID, zb0007)
+				z.Empty = make([]base.NodeID, zb0008)
 			}
-			for za0006 := range z.Empty {
-				bts, err = z.Empty[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.Empty {
+				bts, err = z.Empty[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Empty", za0006)
+					err = msgp.WrapError(err, "Empty", za0007)
 					return
 				}
 			}
@@ -407,13 +432,17 @@ func (z *peerInfo) Msgsize() (s int) {
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
-	s += 8 + msgp.BoolSize + 5 + msgp.Uint64Size + 5 + z.Role.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.Uint32Size + 7 + msgp.BoolSize + 9 + z.Occupant.Msgsize() + 8 + msgp.ArrayHeaderSize
-	for za0002 := range z.Callers {
-		s += msgp.StringPrefixSize + len(z.Callers[za0002])
+	s += 8 + msgp.BoolSize + 5 + msgp.Uint64Size + 5 + z.Role.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.Uint32Size + 7 + msgp.BoolSize + 9 + z.Occupant.Msgsize() + 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Join {
+		s += msgp.StringPrefixSize + len(z.Join[za0002])
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Callers {
+		s += msgp.StringPrefixSize + len(z.Callers[za0003])
 	}
 	s += 8 + msgp.Uint32Size + 10 + msgp.ArrayHeaderSize + (len(z.Ancestors) * (msgp.Uint32Size)) + 9 + msgp.Uint32Size + 4 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (len(z.Gaps) * (2 * (msgp.Uint64Size))) + 8 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
-	for za0006 := range z.Empty {
-		s += z.Empty[za0006].Msgsize()
+	for za0007 := range z.Empty {
+		s += z.Empty[za0007].Msgsize()
 	}
 	return
 }

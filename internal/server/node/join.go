@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -38,6 +40,15 @@ var errExists = base.Errorf(base.AlreadyExists, "the cluster has already been cr
 func (n *Node) self() meta.Node {
 	id := n.folder.Identity()
 	return meta.Node{ID: id.Node, Addr: n.Addr, Moves: id.Moves, URL: n.URL, PublicURL: n.PublicURL.String(), Token: id.Token, Role: n.folder.Role()}
+}
+
+// startAfresh gives a store that has no id a new token. The folder may be an image from before its node joined,
+// or one of many clones, and the cluster would give the old token an id that has voted.
+func (n *Node) startAfresh(log *raftlog.Log) error {
+	if log.Seq() > 0 {
+		return fmt.Errorf("%w: its log is a member's, and its identity has no id", folder.ErrDamaged)
+	}
+	return n.folder.RenewToken()
 }
 
 // join gives a new store its id: from the cluster if there is one, or else by being told to found it.
@@ -109,7 +120,7 @@ func (n *Node) bootstrapMeta(m *member) error {
 }
 
 // Init implements [api.Cluster]. Every node named at start must be there and have no cluster, and
-// the storage node with the lowest token founds it. So two inits at once cannot make two clusters.
+// each of them would choose the same founder. So two inits at once cannot make two clusters.
 func (n *Node) Init(ctx context.Context, admin meta.Key) error {
 	if n.folder.Identity().Cluster != "" {
 		return errExists
@@ -118,16 +129,13 @@ func (n *Node) Init(ctx context.Context, admin meta.Key) error {
 	defer cancel()
 	addrs := n.addresses(nil)
 	answers := n.askPeers(ctx, addrs)
-	tokens, founder := map[string]bool{}, ""
-	for addr, t := range answers {
+	tokens, founder := map[string]bool{}, chooseFounder(answers)
+	for _, t := range answers {
 		if t.Cluster != "" || len(t.Members) > 0 {
 			return errExists
 		}
-		if t.Role != meta.StorageNode {
-			continue
-		}
-		if tokens[t.Token] = true; founder == "" || t.Token < answers[founder].Token {
-			founder = addr
+		if t.Role == meta.StorageNode {
+			tokens[t.Token] = true
 		}
 	}
 	for _, addr := range addrs {

@@ -276,6 +276,11 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	if id.Node == 0 { // before any peer is told its token
+		if err := n.startAfresh(log); err != nil {
+			return nil, errors.Join(err, log.Close())
+		}
+	}
 	log.Shrink(n.Memory.Scale)
 	n.log.Store(log)
 	if id.Node != 0 && id.Format < firstFormatWithOwnMarks {

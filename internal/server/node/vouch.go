@@ -44,6 +44,9 @@ func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 			Seq: log.Seq(), Gaps: id.Gaps, Running: n.member.Load() != nil, Empty: id.Empty,
 			Moving: id.Moving, Lineage: id.Lineage, Ancestors: id.Ancestors, Proposal: id.Proposal, Occupant: n.transport.Occupant(asker.Addr),
 		}
+		if id.Cluster == "" {
+			t.Join = n.Join
+		}
 		reply(statemachine.Encode(nil, &t), nil)
 	}()
 }
