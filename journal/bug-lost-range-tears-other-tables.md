@@ -28,4 +28,6 @@ We had also written that only the anchor can free the locks. That is true of two
 The simulation has votes of both kinds overruled, and passed 1,200 seeds.
 
 **Cost.** Such a transaction takes three Raft rounds and three entries in every range. Before, it took two entries in each, and three rounds, or four with a witness.
+On three nodes that shared three cores with their clients, in three alternating runs of 3 s, the difference was lost in the noise. 64 clients made 2,470 to 3,020 commits a second over two tables before, and 2,260 to 2,930 after.
+Over three tables they made 1,860 to 2,170 before, and 2,010 to 2,390 after.
 Each attempt that a fault interrupts leaves a verdict of about 60 bytes in the meta group for good, since a range that needs it may be down for any time. The new command and record are part of format 3.

@@ -34,6 +34,7 @@ var errStopping = base.Errorf(base.Unavailable, "this node is stopping")
 type streams struct {
 	read, commit http.HandlerFunc
 	open         admission.Quota
+	pauses       pauses
 
 	alive    context.Context // when it ends, all streams are closed
 	closeAll context.CancelFunc
@@ -76,6 +77,7 @@ func (s *server) openStream(c *call) error {
 		return base.Errorf(base.Busy, "this node has too many streams: use plain requests")
 	}
 	defer s.streams.open.Give(1)
+	s.streams.pauses.watch(s.streams.alive)
 	conn, buffered, err := http.NewResponseController(c.w).Hijack()
 	if err != nil {
 		return err
@@ -130,6 +132,9 @@ func (sc *streamConn) takeFrame(f *stream.Frame) bool {
 		return false
 	}
 	arrived := sc.server.Cluster.Now()
+	if f.Kind == stream.Commit && !bytes.Contains(f.Head, []byte(stream.SentMark)) {
+		arrived = arrived.Add(-sc.server.streams.pauses.longestWait(boottime.Now()))
+	}
 	if !sc.extendDeadline() {
 		return false
 	}
