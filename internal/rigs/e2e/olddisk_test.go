@@ -113,3 +113,15 @@ func TestAFolderFromBeforeItsNodeJoinedGetsANewID(t *testing.T) {
 	r.awaitLogged(n, "its identity has no id")
 	r.holdsBalances(1)
 }
+
+// A start moves the log's sequence number up to the time of day.
+func TestARestartDoesNotInflateTheCountOfSyncs(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	n := r.Nodes()[0]
+	noError(t, n.Restart(t.Context()))
+	r.raiseBalances()
+	if syncs := must.Get(metricOf(t.Context(), r.Cluster, n, "tidemark_log_syncs_total")); syncs < 1 || syncs > 1e6 {
+		t.Errorf("the node counts %g syncs", syncs)
+	}
+}

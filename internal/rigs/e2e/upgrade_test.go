@@ -238,3 +238,19 @@ func testUpgradeIsUndoneFromCopiesOfAllFolders(t *testing.T, u *upgrade) {
 	write()
 	u.pulls(u.old, latest)
 }
+
+func TestUpgradeOfHalfTheNodesCanBeTakenBack(t *testing.T) {
+	fromEachRelease(t, func(t *testing.T, u *upgrade) {
+		_, err := u.AddNode(t.Context())
+		noError(t, err)
+		u.awaitWhole()
+		time.Sleep(2 * time.Second) // for every node to save the fourth
+		half := u.Nodes()[:2]
+		u.install(u.today, half...)
+		for _, n := range half {
+			u.awaitLogged(n, "waiting for peers")
+		}
+		u.install(u.old, half...)
+		u.awaitOwnData()
+	})
+}

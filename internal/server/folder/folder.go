@@ -127,10 +127,13 @@ func (f *Folder) Load() error {
 	return syncPath(f.Data()) // the last process may have been killed between renaming the identity and syncing that
 }
 
+// IsMigrated reports whether the folder has the present format.
+func (f *Folder) IsMigrated() bool { return f.Identity().Format == diskFormat }
+
 // Migrate raises the folder to the present format, after which earlier releases refuse it.
 // It must be durable before the node logs or stores anything.
 func (f *Folder) Migrate() error {
-	if f.Identity().Format == diskFormat {
+	if f.IsMigrated() {
 		return nil
 	}
 	return f.Update(func(id *Identity) { id.Format = diskFormat })

@@ -21,7 +21,8 @@ func (n *Node) registerMetrics(m *member) {
 	counter("peer_writes_total", "Writes to peers' sockets, bulk traffic apart.", func() uint64 { return n.transport.Stats().Writes })
 	counter("peer_frames_total", "Frames sent to peers.", func() uint64 { return n.transport.Stats().FramesSent })
 	counter("peer_bytes_total", "Bytes sent to peers, bulk traffic apart.", func() uint64 { return n.transport.Stats().BytesSent })
-	counter("log_syncs_total", "Synced appends to the Raft log, over the store's life.", m.host.Log.Seq)
+	began := m.host.Log.Seq() // which jumps at each start
+	counter("log_syncs_total", "Synced appends to the Raft log.", func() uint64 { return m.host.Log.Seq() - began })
 	counter("saved_state_bytes_total", "What replicas have written to the store of their own state, rows and history apart.", m.host.SavedStateBytes)
 	gauge("log_bytes", "Size of the Raft log.", m.host.Log.Size)
 	gauge("replicas", "Replicas on this node.", func() int64 { return int64(len(m.host.Replicas())) })

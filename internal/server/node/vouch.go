@@ -132,7 +132,8 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		needsAll := isCopy && !n.folder.CopyIsTrusted()
 		mayMix := needsAll && hasMoved(id) && len(silent) > 0
 		holder := s.addressHolder(fellows)
-		vouched := settled && related != nil && holder == 0 && (serving || enoughWitnesses(witnesses, heard, needsAll) && !mayMix)
+		enough := enoughWitnesses(witnesses, heard, needsAll) && !mayMix && (n.folder.IsMigrated() || areMost(witnesses, heard))
+		vouched := settled && related != nil && holder == 0 && (serving || enough)
 		vouched = late.outwaited(vouched, time.Now()) || vouched && !lacksWitness
 		choice := line.next(fellows, s.members, empty, vouched)
 		if err := n.saveChoice(choice, s.members); err != nil {
@@ -160,7 +161,18 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 // enoughWitnesses says whether a node may start although the cluster is not serving. After an ordinary restart, a majority must
 // have answered. A copied folder needs every member, because the one peer that knows it to be stale may be the last to return.
 func enoughWitnesses(members []meta.Node, heard map[base.NodeID]bool, isCopy bool) bool {
-	all, missing := 0, 0
+	all, missing := countMissing(members, heard)
+	return missing == 0 || !isCopy && missing <= all/2 && missing < all-1
+}
+
+// areMost says whether more than half have answered. A folder of an earlier format needs that,
+// since it cannot go back once it has started, and the other half may be serving with the earlier release.
+func areMost(members []meta.Node, heard map[base.NodeID]bool) bool {
+	all, missing := countMissing(members, heard)
+	return 2*missing < all || missing == 0
+}
+
+func countMissing(members []meta.Node, heard map[base.NodeID]bool) (all, missing int) {
 	for _, m := range meta.StorageNode.Among(members) {
 		if !m.Lost {
 			if all++; !heard[m.ID] {
@@ -168,7 +180,7 @@ func enoughWitnesses(members []meta.Node, heard map[base.NodeID]bool, isCopy boo
 			}
 		}
 	}
-	return missing == 0 || !isCopy && missing <= all/2 && missing < all-1
+	return all, missing
 }
 
 // replacedPartner returns the other storage node of a cluster of two, if a new store answers at its address. No witness
