@@ -206,11 +206,16 @@ func (r *retrier) patience(n *node, call *call) time.Duration {
 	return n.patience(r.stretch(checkAfter))
 }
 
+// uploadTime returns how long a body may take to reach a node.
+func uploadTime(bytes int64) time.Duration {
+	return min(time.Duration(bytes)*time.Second/slowUpload, longestUpload)
+}
+
 // watch cancels an attempt once its node stops answering probes. That tells a paused node
 // from a long transaction, which a time limit could not. A node that commits others meanwhile
 // is only busy, and sending all of its transactions again would make it busier.
 func (c *Client) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, call *call, interval time.Duration) {
-	limit := time.After(silenceLimit + min(time.Duration(len(call.body))*time.Second/slowUpload, longestUpload))
+	limit := time.After(silenceLimit + uploadTime(int64(len(call.body))))
 	for {
 		if before := n.committed.Load(); !c.nodes.answers(n, interval) && n.committed.Load() == before {
 			break

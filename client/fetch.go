@@ -213,10 +213,10 @@ func (f *fetch) attempt(
 	sent := f.pace.bytesFrom(n)
 	body := &watchedBody{ctx: ctx, download: f.download, node: n, sent: sent}
 	interval, slow, absent := n.patience(retry.stretch(stallCheck)), f.pace.limit()<<min(f.detours, 6), f.absentHome(n)
-	go orCancel(cancel, func() { f.watch(ctx, cancel, n, body, interval, slow, absent) })
+	req := request(ctx, n)
+	go orCancel(cancel, func() { f.watch(ctx, cancel, n, body, uploadTime(req.ContentLength), interval, slow, absent) })
 	defer func(before int64) { f.crowdedOut = body.received == 0 && sent.Load() > before }(sent.Load())
 
-	req := request(ctx, n)
 	start := time.Now()
 	f.asked.Store(true)
 	resp, fail := f.client.roundTrip(n, req)

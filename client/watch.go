@@ -10,10 +10,11 @@ import (
 
 // watch cancels an attempt in three cases: its node has stopped, it takes longer than slow while other nodes could be asked,
 // or its piece can go back to the node that it was meant for. A node that sends nothing but answers probes has not
-// stopped, since it may be rendering the piece or pacing its exports.
-func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, body *watchedBody, interval, slow time.Duration, absent *node) {
+// stopped, since it may be rendering the piece or pacing its exports. Nor has one that may still be
+// receiving the request, for up to upload: on a thin uplink, probes wait behind that.
+func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, body *watchedBody, upload, interval, slow time.Duration, absent *node) {
 	start := time.Now()
-	heard := start
+	heard := start.Add(upload)
 	for tick := time.Tick(watchEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -31,7 +32,7 @@ func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *no
 				cancel(errSilent)
 			}
 		}
-		switch waited := time.Since(start); {
+		switch waited := time.Since(start) - upload; {
 		case absent != nil && waited > slowFloor && f.client.nodes.usable(absent):
 			cancel(errMoved)
 		case f.limiter != nil:

@@ -14,7 +14,7 @@ Of 40 streams that were killed at random, the marker had reached the text's read
 
 **What was weighed.** A guard that relays the stream, and passes on only whole blocks, would keep long blocks. It would have to be a second copy of the program, report the reader's and the disk's errors back, and would be no help when both are killed.
 
-**What is left, and why.** If the guard is killed too, only the cut can fail the reader. Every prefix of an unquoted CSV of one column is a valid table, as is an empty stream, and the interface fixes the bytes. A row that is longer than a write has to be cut inside. On macOS only 512 bytes are sure to be atomic.
+**What is left, and why.** If the guard is killed too, only the cut can fail the reader. Every prefix of an unquoted CSV of one column is a valid table, as is an empty stream, and the interface fixes the bytes. A process that is killed as it starts has written nothing either, and no program can act before it runs. A row that is longer than a write has to be cut inside. On macOS only 512 bytes are sure to be atomic.
 
 **Test.** `pull.TestAStreamThatIsKilledAfterAnyWriteFailsTheReaderOfItsText`, and the zstd streams of `e2e.TestAFailedStreamFailsItsReader`. `pull.TestAStreamOfOneColumnFailsItsReaderWithoutTheGuard` shows what is left.
 

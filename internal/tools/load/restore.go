@@ -21,7 +21,8 @@ const (
 	comparisonIdle = 20 * time.Second
 	// comparisonPieces is how many pieces of that export are fetched at once.
 	comparisonPieces = 4
-	releaseTimeout   = 5 * time.Second
+	// releaseTimeout is how long an interrupted load waits to learn of that export, and then to end it.
+	releaseTimeout = 5 * time.Second
 )
 
 var errMixture = errors.New("to restore the table, delete it and create it again first; to keep its other rows, pass --merge")
@@ -47,7 +48,7 @@ func (j *job) checkRestore(ctx context.Context) (hasRows bool, err error) {
 
 func (j *job) compareKeys(ctx context.Context) (hasRows bool, _ error) {
 	table := j.reading.def.Name
-	export, err := j.cluster.CreateExport(ctx, client.ExportRequest{Table: table, IdleSeconds: new(comparisonIdle.Seconds())})
+	export, err := j.createExport(ctx)
 	if client.CodeOf(err) == client.Forbidden {
 		rows, err := j.cluster.CountRows(ctx, table)
 		if rows > 0 {
@@ -69,6 +70,14 @@ func (j *job) compareKeys(ctx context.Context) (hasRows bool, _ error) {
 		return true, err
 	}
 	return true, j.refuseOtherKeys(ctx, export)
+}
+
+// createExport outlasts an interrupt for a moment. An export whose answer is not heard cannot be ended, and the restore's next try could not delete its table.
+func (j *job) createExport(ctx context.Context) (client.Export, error) {
+	patient, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(releaseTimeout, cancel) })()
+	return j.cluster.CreateExport(patient, client.ExportRequest{Table: j.reading.def.Name, IdleSeconds: new(comparisonIdle.Seconds())})
 }
 
 func (j *job) refuseMoreRows(rows int64) error {

@@ -129,6 +129,34 @@ func TestARestoreReportsRowsThatAreAddedMeanwhile(t *testing.T) {
 	wantError(t, err, "has 2 rows, and this backup of it only 1", "All 1 rows were loaded.")
 }
 
+// interruptedCluster is interrupted while it makes an export.
+type interruptedCluster struct {
+	*fakeCluster
+	interrupt func()
+	active    int
+}
+
+func (c *interruptedCluster) CreateExport(ctx context.Context, _ client.ExportRequest) (client.Export, error) {
+	c.active++
+	c.interrupt()
+	return client.Export{}, ctx.Err()
+}
+
+func (c *interruptedCluster) DeleteExport(ctx context.Context, _ string) error {
+	if ctx.Err() == nil {
+		c.active--
+	}
+	return ctx.Err()
+}
+
+func TestAnInterruptedRestoreLeavesNoExport(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	c := &interruptedCluster{fakeCluster: newBalances(), interrupt: cancel}
+	_, err := Load(ctx, c, "t", file(t, backupOf("t", "id,n\n1,100\n")), Options{})
+	wantError(t, err, "interrupted", "Nothing was loaded.")
+	must.Equal(t, "active exports", c.active, 0)
+}
+
 // The first release stored such times, and an export still has them.
 func TestAnExportWithTheYearZeroLoadsBack(t *testing.T) {
 	const export = "id,at\n0000-01-01T00:00:00.000000Z,\n0000-12-31T23:00:00.000000Z,0000-02-29T00:00:00.000001Z\n2027-01-05T00:00:00.000000Z,\n"
