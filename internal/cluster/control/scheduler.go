@@ -140,7 +140,7 @@ func (l *Leader) snapshotFor(ctx context.Context, spec *meta.ExportSpec) (string
 		case s == nil || !slices.Contains(s.Tables, spec.Table):
 			return spec.Snapshot, nil
 		case err != nil || now.IsZero():
-		case isAwaited(s.Last, due, now) && (s.Last.Equal(asked.Last) || s.Last.Before(wanted)):
+		case isAwaited(s, due, now) && (s.Last.Equal(asked.Last) || s.Last.Before(wanted)):
 			err = l.tryFiring(ctx, s.Name)
 		case s.HasFired():
 			return s.SnapshotName(s.Last), nil
@@ -161,11 +161,14 @@ func (l *Leader) snapshotFor(ctx context.Context, spec *meta.ExportSpec) (string
 }
 
 // isAwaited reports whether an export that is asked for now must wait for a schedule's next snapshot.
-func isAwaited(last, due, now time.Time) bool {
-	return !due.After(now) || due.Sub(now) <= earlyBy && due.Sub(last) >= oftenEvery
+func isAwaited(s *meta.Schedule, due, now time.Time) bool {
+	gap := due.Sub(s.Last)
+	if times, err := timetable.Parse(s.Cron, s.TimeZone); err == nil && !s.HasFired() { // Last is then only when it was created
+		gap = times.Next(due).Sub(due)
+	}
+	return !due.After(now) || due.Sub(now) <= earlyBy && gap >= oftenEvery
 }
 
-// createSchedule starts a schedule from the time on which the nodes agree.
 // dateSchedule gives a new schedule the time from which it runs.
 func (l *Leader) dateSchedule(s *meta.Schedule) *base.Error {
 	var known bool

@@ -38,3 +38,13 @@ func TestASchedulesNameNeverMeansAnEarlierNight(t *testing.T) {
 	must.Equal(t, "once that has ended", ask("e", night(3).Add(time.Hour), roomy), string(base.SnapshotExpired))
 	must.Equal(t, "an earlier night by its own name", codeOf(r.ask(exportOf("e", "t", "nightly@2030-01-02T00:00:00Z"))), "")
 }
+
+func TestAnExportWaitsForTheFirstNightOfAScheduleThatIsNew(t *testing.T) {
+	night := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	for cron, want := range map[string]bool{"@daily": true, "* * * * *": true, "@every 10s": false} {
+		created := night.Add(-10 * time.Second)
+		s := &meta.Schedule{Cron: cron, TimeZone: "UTC", Created: created, Last: created}
+		must.Equal(t, cron+", a second early", isAwaited(s, night, night.Add(-time.Second)), want)
+		must.Equal(t, cron+", earlier", isAwaited(s, night, night.Add(-2*earlyBy)), false)
+	}
+}
