@@ -6,10 +6,11 @@
 
 **Cause.** aria2c retries only 502, 503 and 504.
 
-**Fix.** [The recipe's loop](bug-recipes-tls-drop.md) runs it again, on the next node. For partners who keep the line that they have copied, a node answers 503 in place of 429 when the `User-Agent` is aria2c's.
+**Fix.** [The recipe's loop](bug-recipes-tls-drop.md) runs it again, on the next node. Partners must copy the recipe again.
 
-**What was weighed.** Answering 503 to everyone would need no look at a header, but 429 is the documented answer to too many downloads, and programs go by it.
+**What was undone.** For a while a node answered 503 in place of 429 when the `User-Agent` was aria2c's, and the old recipe then held too.
+We took that out. It served only old copies of one recipe, and made the answer depend on the caller's name. Answering 503 to everyone would break the programs that go by the documented 429.
 
-**Test.** `e2e.TestPartnersRecipesOutlastADeadNodeBrokenHandshakesAndRefusals`, and the test of a partner's limits in `api`.
+**Test.** `e2e.TestPartnersRecipesOutlastADeadNodeBrokenHandshakesAndRefusals`.
 
-**Cost.** Such a refusal is counted as `unavailable`, not as `busy`.
+**Cost.** None.

@@ -60,7 +60,6 @@ func TestOnePartnerCannotFillANode(t *testing.T) {
 		n.server.perPartner.Take(owner)
 	}
 	greedy.do("GET", e.URL, "").want(429)
-	greedy.do("GET", e.URL, "", "User-Agent", "aria2/1.36.0").want(503).wantHeader("Retry-After", "1") // it would give up at a 429
 	greedy.do("GET", "/v1/exports", "").wantError(429, base.Busy, "greedy")
 	other.do("GET", other.export("csv").URL, "").want(200)
 }

@@ -50,9 +50,6 @@ var (
 // fail answers with an error. Nothing may have been written yet.
 func (s *server) fail(c *call, err error) {
 	e := base.AsError(err)
-	if e.Code == base.Busy && strings.HasPrefix(c.r.UserAgent(), "aria2/") { // it gives up for good at a 429, and asks again after a 503
-		e = &base.Error{Code: base.Unavailable, Message: e.Message, RetryAfter: e.RetryAfter}
-	}
 	s.metrics.errors.WithLabelValues(string(e.Code)).Inc()
 	c.replyError(e)
 }
