@@ -13,7 +13,7 @@ The voters go from {1, 2, lost} to {1, 2} to {1, 2, new}, and two always suffice
 Of two leavers the planner replaces first the one that is down.
 
 **What was weighed.** Removing the dead voter before the copy begins is simpler, but a node that is only silent may return, and would be the second copy if another failed meanwhile.
-Joint consensus needs a new kind of entry and of descriptor, and gains nothing here.
+Joint consensus needs a new kind of entry and of descriptor, and seemed to gain nothing here. [That was wrong](bug-repair-drops-returning-voter.md), and it has replaced the step through two voters.
 
 **A first version** refused at once when a voter lagged. The planner then drops the learner of a move for balance, so one slow moment would have wasted a whole copy. It waits 5 s first.
 

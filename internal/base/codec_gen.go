@@ -533,13 +533,14 @@ func (z RangeID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Replica) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Replica) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendBool(o, z.Learner)
 	o = msgp.AppendBool(o, z.Joining)
+	o = msgp.AppendBool(o, z.Leaving)
 	return
 }
 
@@ -580,6 +581,14 @@ func (z *Replica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Leaving, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaving")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -593,8 +602,8 @@ func (z *Replica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Replica) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+func (z *Replica) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

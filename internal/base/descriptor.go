@@ -21,8 +21,9 @@ func (r ReplicaID) Generation() uint32 { return uint32(r >> 32) }
 type Replica struct {
 	ID      ReplicaID
 	Learner bool // it has no vote: it is still catching up, or waits for a second learner to join a lone voter with
-	// Joining marks the voters that a joint change is adding. Until that ends, a quorum needs a majority of the others too.
-	Joining bool
+	// Joining and Leaving mark the voters that a joint change is adding and removing.
+	// Until that ends, a quorum needs a majority both of the voters from before it and of those from after it.
+	Joining, Leaving bool
 }
 
 // Descriptor says which keys a range owns and where it lives. Descriptors are
@@ -65,7 +66,28 @@ func (d Descriptor) IsJoint() bool {
 	return slices.ContainsFunc(d.Replicas, func(r Replica) bool { return r.Joining })
 }
 
-// Settled returns the replicas that no change of their role awaits: the voters that have joined, and the learner of a range on two nodes.
+// Settled returns the replicas that no change of their role awaits: the voters that are neither joining nor leaving, and the learner of a range on two nodes.
 func (d Descriptor) Settled() []Replica {
-	return slices.DeleteFunc(slices.Clone(d.Replicas), func(r Replica) bool { return r.Joining || r.Learner && len(d.Replicas) > 2 })
+	return slices.DeleteFunc(slices.Clone(d.Replicas), func(r Replica) bool { return r.Joining || r.Leaving || r.Learner && len(d.Replicas) > 2 })
+}
+
+// HasQuorum reports whether the replicas on some nodes are enough to commit.
+func (d Descriptor) HasQuorum(counts func(NodeID) bool) bool {
+	var before, after int // the voters that count, less those that do not
+	for _, r := range d.Replicas {
+		if r.Learner {
+			continue
+		}
+		vote := -1
+		if counts(r.ID.Node()) {
+			vote = 1
+		}
+		if !r.Joining {
+			before += vote
+		}
+		if !r.Leaving {
+			after += vote
+		}
+	}
+	return before > 0 && after > 0
 }

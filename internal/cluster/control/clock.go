@@ -152,7 +152,7 @@ func (l *Leader) elapsed() time.Duration { return l.Host.Clock() - l.beganOnHost
 // logged is the last time in the log. The caller holds l.mu.
 func (l *Leader) timeFor(hb *Heartbeat, catalog *meta.Catalog, logged base.Time) base.Time {
 	if !l.clock.settled {
-		voters, _ := countVoters(l.replica.Descriptor(), nil)
+		voters := l.replica.Descriptor().Voters()
 		if l.clock.hear(hb.Node, hb.Clock, l.elapsed(), catalog.Nodes, voters); l.clock.doubt != nil {
 			l.Logger.Warn("the clocks do not show how long the cluster was down: exports whose leases may have run out get 503, unless an absent node settles that",
 				"by", l.clock.doubt.By, "absent", l.clock.doubt.Absent)

@@ -107,11 +107,9 @@ func (l *Leader) objectToLoss(node base.NodeID, since time.Time) *base.Error {
 		if _, member := r.Descriptor.On(node); !member && node != 0 {
 			continue
 		}
-		voters, left := countVoters(r.Descriptor, working)
-		needsFirst := r.Descriptor.IsJoint() && !working[r.Descriptor.Settled()[0].ID.Node()]
-		if left > voters/2 && !needsFirst {
-			question := trial{node, r.Descriptor.ID, r.Descriptor.Generation, left}
-			if _, sources := countVoters(r.Descriptor, sound); sources > 0 || l.trials.hasPassed(question) {
+		if hasQuorum(r.Descriptor, working) {
+			question := trial{node, r.Descriptor.ID, r.Descriptor.Generation, votersOn(r.Descriptor, working)}
+			if votersOn(r.Descriptor, sound) > 0 || l.trials.hasPassed(question) {
 				continue
 			}
 			untried[question] = r.Descriptor

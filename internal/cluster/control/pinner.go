@@ -138,10 +138,7 @@ func (l *Leader) outageIn(tables []base.TableID) (outage *base.Error) {
 	if !slices.ContainsFunc(members, func(n meta.Node) bool { return !up[n.ID] }) {
 		return nil
 	}
-	down := func(r meta.Range) bool {
-		voters, working := countVoters(r.Descriptor, up)
-		return working <= voters/2
-	}
+	down := func(r meta.Range) bool { return !hasQuorum(r.Descriptor, up) }
 	l.inspect(func(m *meta.Machine) {
 		for _, t := range m.Catalog.Tables {
 			if slices.Contains(tables, t.ID) && slices.ContainsFunc(m.Ranges.Overlapping(base.TableSpan(t.ID)), down) {

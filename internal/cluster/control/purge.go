@@ -49,7 +49,7 @@ func (p *purger) close(ranges meta.RangeMap, finished map[base.Span]bool) bool {
 	hopeful := p.mayAnswer(p.members())
 	for _, r := range ranges {
 		// A range whose majority is gone for good has lost its decisions along with its rows.
-		if voters, left := countVoters(r.Descriptor, hopeful); left > voters/2 && !finished[r.Descriptor.Span] {
+		if hasQuorum(r.Descriptor, hopeful) && !finished[r.Descriptor.Span] {
 			open = append(open, r.Descriptor.Span)
 		}
 	}

@@ -60,17 +60,18 @@ func (l *Leader) soundReplicas(r meta.Range, up map[base.NodeID]bool) int {
 	return min(len(working), report.caughtUp)
 }
 
-// countVoters returns how many voters a range has, and how many of those are on some nodes.
-func countVoters(d base.Descriptor, nodes map[base.NodeID]bool) (all, among int) {
+// votersOn returns how many of a range's voters are on some nodes.
+func votersOn(d base.Descriptor, nodes map[base.NodeID]bool) (count int) {
 	for _, r := range d.Replicas {
-		if r.Learner {
-			continue
-		}
-		if all++; nodes[r.ID.Node()] {
-			among++
+		if !r.Learner && nodes[r.ID.Node()] {
+			count++
 		}
 	}
-	return all, among
+	return count
+}
+
+func hasQuorum(d base.Descriptor, nodes map[base.NodeID]bool) bool {
+	return d.HasQuorum(func(id base.NodeID) bool { return nodes[id] })
 }
 
 // describe returns a member's state and load. The caller holds l.mu.

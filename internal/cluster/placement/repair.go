@@ -45,6 +45,7 @@ func (p *planner) repair(r Range) (Move, bool) {
 }
 
 // grow is [planner.repair] for a lone voter. That keeps its learners until two of them can be given their votes together.
+// It also ends any joint change that was broken off.
 func (p *planner) grow(r Range) (Move, bool) {
 	var learners []base.NodeID
 	for _, member := range r.Descriptor.Replicas {

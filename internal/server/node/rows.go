@@ -59,16 +59,7 @@ func (n *Node) Stranded(key base.Key) bool {
 
 func (n *Node) lacksMajority(d base.Descriptor) bool {
 	down := n.book.Down()
-	var voters, gone int
-	for _, m := range d.Replicas {
-		if m.Learner {
-			continue
-		}
-		if voters++; slices.Contains(down, m.ID.Node()) || n.book.Addr(m.ID.Node()) == "" {
-			gone++
-		}
-	}
-	return gone > 0 && voters-gone <= voters/2
+	return len(d.Replicas) > 0 && !d.HasQuorum(func(id base.NodeID) bool { return !slices.Contains(down, id) && n.book.Addr(id) != "" })
 }
 
 // Locate implements [export.Source].
@@ -163,11 +154,7 @@ func (n *Node) checkRoom(req txn.Request) error {
 	full := *n.briefing.full.Load()
 	for i := 0; len(full) > 0 && i < len(req.Ops); i++ {
 		r, _ := n.ranges.Find(req.Ops[i].Key)
-		replicas := r.Descriptor.Replicas
-		roomy := slices.DeleteFunc(slices.Clone(replicas), func(m base.Replica) bool {
-			return slices.Contains(full, m.ID.Node()) || !n.book.Alive(m.ID.Node())
-		})
-		if len(roomy) <= len(replicas)/2 {
+		if !r.Descriptor.HasQuorum(func(id base.NodeID) bool { return !slices.Contains(full, id) && n.book.Alive(id) }) {
 			return base.Errorf(base.Unavailable, "the disk is full on nodes %v: writes resume when there is room", full)
 		}
 	}

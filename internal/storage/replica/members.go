@@ -29,7 +29,7 @@ var errChanged = errors.New("the range changed meanwhile")
 // AddVoter gives the range a replica on a node. It returns once that has caught up and may vote.
 //
 // No quorum may need the newcomer, or one more failure of that machine would end the range. So a leaver that does not work
-// is removed first, once the newcomer has its copy, and the newcomer stays a learner while too few of the others work.
+// is swapped for it in a joint change, once it has its copy, and it stays a learner while too few of the others work.
 // A lone voter's newcomer stays a learner too, and that is no error, until there is a second one.
 func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error {
 	for waited := time.Duration(0); ; {
@@ -56,14 +56,14 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 			case !found:
 				return nil
 			case slices.Contains(caughtUp, partner):
-				err = r.beginJoint(ctx, d, member.ID, partner)
+				err = r.beginJoint(ctx, d, promotion(member.ID), promotion(partner))
 			default:
 				err = wait.For(ctx, pollEvery)
 			}
 		case working > (voters+1)/2:
 			err = r.change(ctx, d, raftpb.ConfChangeAddNode, member.ID)
-		case toLeave && !slices.Contains(caughtUp, leaving.ID):
-			err = r.RemoveMember(ctx, leaver)
+		case working > voters/2 && toLeave && !leaving.Learner && !slices.Contains(caughtUp, leaving.ID):
+			err = r.beginJoint(ctx, d, promotion(member.ID), raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(leaving.ID)})
 		case waited < changeTime: // a voter that lags for a moment must not waste the copy
 			waited += pollEvery
 			err = wait.For(ctx, pollEvery)
@@ -184,16 +184,16 @@ func decodeChange(e *raftpb.Entry) (change raftpb.ConfChangeV2, proposal uint64,
 
 // membersAfter returns a new list. No change but the end of a joint one can come while members are joining.
 func membersAfter(replicas []base.Replica, change raftpb.ConfChangeV2) []base.Replica {
-	replicas = slices.Clone(replicas)
+	replicas = slices.DeleteFunc(slices.Clone(replicas), func(m base.Replica) bool { return m.Leaving })
 	for i := range replicas {
 		replicas[i].Joining = false
 	}
 	_, joint := change.EnterJoint()
 	for _, c := range change.Changes {
-		id := base.ReplicaID(c.NodeID)
+		id, removal := base.ReplicaID(c.NodeID), c.Type == raftpb.ConfChangeRemoveNode
 		replicas = slices.DeleteFunc(replicas, func(m base.Replica) bool { return m.ID == id })
-		if c.Type != raftpb.ConfChangeRemoveNode {
-			replicas = append(replicas, base.Replica{ID: id, Learner: c.Type == raftpb.ConfChangeAddLearnerNode, Joining: joint})
+		if joint || !removal {
+			replicas = append(replicas, base.Replica{ID: id, Learner: c.Type == raftpb.ConfChangeAddLearnerNode, Joining: joint && !removal, Leaving: removal})
 		}
 	}
 	return replicas

@@ -2,8 +2,11 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -51,6 +54,51 @@ func TestNoStepOfARepairNeedsTheNewcomer(t *testing.T) {
 			r.awaitValue(2, "k", "12")
 		})
 	}
+}
+
+// Node 3 is down and is being replaced. Node 2 is lost after each change of members in turn, and node 3 then returns.
+func TestNoStepOfARepairNeedsBothVotersThatStay(t *testing.T) {
+	for changes := range uint32(3) {
+		for _, powerCut := range []bool{false, true} {
+			withRig(t, 4, 3, func(t *testing.T, r *rig) {
+				leader := r.leader("k", 1)
+				r.check(propose(leader, "k 1"))
+				r.crash(3)
+				r.lose(func(from, to base.NodeID, _ *message) bool {
+					return (from == 2 || to == 2) && leader.Descriptor().Generation > base.FirstGeneration+changes
+				})
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+				defer cancel()
+				_ = leader.AddVoter(ctx, 4, 3)
+				if r.crash(2); powerCut {
+					r.host(1).Checkpoint()
+					r.crash(1, 4)
+					r.start(1)
+					r.start(4)
+				}
+				r.start(3)
+				r.check(propose(r.leader("k", 1, 3, 4), "k 2"))
+				r.awaitValue(4, "k", "12")
+			})
+		}
+	}
+}
+
+func TestALeaverThatLeadsDoesNotEndItsOwnJointChange(t *testing.T) {
+	withRig(t, 4, 3, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		newcomer := base.NewReplicaID(base.FirstGeneration+1, 4)
+		r.check(leader.change(t.Context(), leader.Descriptor(), raftpb.ConfChangeAddLearnerNode, newcomer))
+		r.await("the copy", func() bool { return len(leader.CaughtUp()) == 4 })
+		removal := raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(leader.ID())}
+		r.check(leader.beginJoint(t.Context(), leader.Descriptor(), promotion(newcomer), removal))
+		must.Equal(t, "whether it declines", errors.Is(leader.AddVoter(t.Context(), 4, 1), ErrNotLeader), true)
+		next := r.leader("k", 2, 3, 4)
+		r.check(propose(next, "k 1"))
+		r.check(next.AddVoter(t.Context(), 4, 1))
+		_, present := next.Descriptor().On(1)
+		must.Equal(t, "whether the leaver is a member", present, false)
+	})
 }
 
 func TestANewcomerStaysALearnerWhileAVoterThatStaysIsDown(t *testing.T) {

@@ -27,15 +27,16 @@ func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
 	var conf raftpb.ConfState
 	d := s.replica.Descriptor()
 	for _, r := range d.Replicas {
+		id := uint64(r.ID)
 		if r.Learner {
-			conf.Learners = append(conf.Learners, uint64(r.ID))
-		} else {
-			conf.Voters = append(conf.Voters, uint64(r.ID))
+			conf.Learners = append(conf.Learners, id)
+			continue
 		}
-	}
-	if d.IsJoint() {
-		for _, r := range d.Settled() {
-			conf.VotersOutgoing = append(conf.VotersOutgoing, uint64(r.ID))
+		if !r.Leaving {
+			conf.Voters = append(conf.Voters, id)
+		}
+		if !r.Joining && d.IsJoint() {
+			conf.VotersOutgoing = append(conf.VotersOutgoing, id)
 		}
 	}
 	return hard, conf, nil

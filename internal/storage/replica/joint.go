@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,8 +11,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// A group of two voters needs both. So a lone voter gives two learners their votes at once, in a joint change.
-// Between that change's two entries a quorum is the first voter and either newcomer.
+// A group of two voters needs both, so no change of members passes through one. A lone voter gives two learners
+// their votes at once, and a voter that is down is swapped for a learner. Each is a joint change, of two entries.
 
 // partnerOf returns another learner whose node is alive, and if it can, one that has caught up.
 func (r *Replica) partnerOf(learner base.Replica, d base.Descriptor, caughtUp []base.ReplicaID) (partner base.ReplicaID, found bool) {
@@ -23,15 +24,19 @@ func (r *Replica) partnerOf(learner base.Replica, d base.Descriptor, caughtUp []
 	return partner, found
 }
 
-func (r *Replica) beginJoint(ctx context.Context, d base.Descriptor, learners ...base.ReplicaID) error {
-	change := raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit}
-	for _, id := range learners {
-		change.Changes = append(change.Changes, raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode, NodeID: uint64(id)})
-	}
-	return r.proposeJoint(ctx, d, change)
+func promotion(learner base.ReplicaID) raftpb.ConfChangeSingle {
+	return raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode, NodeID: uint64(learner)}
 }
 
+func (r *Replica) beginJoint(ctx context.Context, d base.Descriptor, changes ...raftpb.ConfChangeSingle) error {
+	return r.proposeJoint(ctx, d, raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit, Changes: changes})
+}
+
+// endJoint is not for a leader that is leaving, which hands over. Its replica could be deleted while the others still needed its vote.
 func (r *Replica) endJoint(ctx context.Context, d base.Descriptor) error {
+	if self, _ := d.On(r.host.Node); self.Leaving {
+		return errors.Join(r.HandOver(ctx, 0), ErrNotLeader)
+	}
 	return r.proposeJoint(ctx, d, raftpb.ConfChangeV2{})
 }
 
