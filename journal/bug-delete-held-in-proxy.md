@@ -15,10 +15,12 @@ It may have been held if it came through a proxy, its name was taken again in th
 **What failed.** `option abortonclose` looked like the whole answer, and the script that showed the bug held with it in 3 runs of 3. That script uses no TLS and a new connection. The test of the documented configuration, which has TLS, lost its table at the first try.
 With HAProxy 2.6 alone and 20 closed TLS connections that had each carried a request before, all 20 DELETEs were delivered. Holding them for 100 ms with `inspect-delay` or `wait-for-body`, or testing `fc_err`, changed nothing.
 
+At first only a deletion with no id was asked for again. A model-run test then lost its table behind the documented nginx, which makes up an id when it wakes. So the rule now covers every deletion that has no date.
+
 We also tried having the node send `100 Continue` first, so that the proxy would find its client gone. With a stand-in for the node, that exposed 5 held copies of 5 behind HAProxy 2.6.
 But nginx 1.22, set up as in the released manual but without TLS, took it for the final answer, and both curl and Python timed out.
 
-**Test.** `meta.TestABareDeletionThatAProxyMayHaveHeldMustBeSentAgain`, `TestABareDeleteThatAProxyHeldSparesTheNextTable`, `meta.TestAHeldCopyUndoesNothingThatCameAfterIt`, `TestARepeatedOrHeldDeleteSparesTheNextTable`, and `TestTheDocumentedProxyConfigurationsWork`, which pauses each proxy.
+**Test.** `meta.TestABareDeletionThatAProxyMayHaveHeldMustBeSentAgain`, `meta.TestAnIDDoesNotShowThatADeletionWasNotHeld`, `TestABareDeleteThatAProxyHeldSparesTheNextTable`, `meta.TestAHeldCopyUndoesNothingThatCameAfterIt`, `TestARepeatedOrHeldDeleteSparesTheNextTable`, and `TestTheDocumentedProxyConfigurationsWork`, which pauses each proxy.
 
 **What is left.** A held bare copy is still applied if its name had never been deleted, if the successor is over an hour old, if the other deletion came the same way, or if the proxy rewrites `Host` to the node's own address and adds no header.
 So is one that a second proxy delivers within ten minutes of the first. [A repeat](bug-bare-delete-repeats.md) cannot be stopped at all.

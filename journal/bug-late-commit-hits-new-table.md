@@ -8,7 +8,10 @@
 
 **Fix.** A table that takes over a name has its time of creation in the catalog. A transaction that was sent before then gets 409 `conflict`. The time of the deletion would not do: a copy that was sent between the two, while another was answered with 404, is late too.
 
-**Tests.** `api.TestALateTransactionSparesTheTableThatReplacedItsOwn` and `meta.TestOnlyATableThatTakesOverANameIsDated`.
+An undated copy is given a second of slack for its node's clock, and a table can be replaced sooner than that. So such a copy is also refused if its node did not know the new table when the copy came.
+That needs no clock, because a creation is answered only once every node that serves has heard of it.
+
+**Tests.** `api.TestAnUndatedTransactionSparesATableThatReplacedItsOwnAMomentLater`, `api.TestALateTransactionSparesTheTableThatReplacedItsOwn` and `meta.TestOnlyATableThatTakesOverANameIsDated`.
 
 **What is left.** A copy with no date counts as sent when it reached the node's machine, so one that a proxy held [is still applied](bug-undated-late-copy.md).
 

@@ -13,7 +13,7 @@ import (
 //   - A change that was made is recorded under its request's id for good, and a repeat gets the first result.
 //   - A copy does not undo a change to its name that was made after the copy was sent.
 //   - A bare deletion, which has no id, is not made if it is the first to follow one that was never answered.
-//   - A bare deletion that a proxy may have held since before its name was last deleted is made only if it is sent again.
+//   - An undated deletion that a proxy may have held since before its name was last deleted is made only if it is sent again.
 
 // unansweredTime is how long a proxy or a client is expected to go on repeating a bare deletion.
 const unansweredTime = 10 * time.Minute
@@ -178,9 +178,9 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 }
 
 // mayHaveBeenHeld reports whether a deletion could be one whose client gave up on a stalled proxy, and deleted the name another way.
-// Such a copy is not sent again, and nothing else tells it from a new request.
+// Such a copy is not sent again, and nothing else tells it from a new request. Its id does not, since the proxy may have made that.
 func (m *Machine) mayHaveBeenHeld(o *Origin, h History) bool {
-	if !o.Bare || !o.Undated || !o.Proxied || !h.Exists || h.Freed == 0 || h.Route == o.Route || m.Now.Sub(h.Created) >= successorTime {
+	if !o.Undated || !o.Proxied || !h.Exists || h.Freed == 0 || h.Route == o.Route || m.Now.Sub(h.Created) >= successorTime {
 		return false
 	}
 	return !m.awaitsRepeat(h) || m.Now.Sub(h.Questioned) < leastRepeatPause
@@ -190,14 +190,16 @@ func (m *Machine) awaitsRepeat(h History) bool {
 	return h.Questioned != 0 && m.Now.Sub(h.Questioned) < unansweredTime
 }
 
-// question refuses a bare deletion in such a way that its client, if it is still there, can insist.
+// question refuses a deletion in such a way that its client, if it is still there, can insist.
 func (m *Machine) question(o *Origin, s Subject, h History, refusal Result) Result {
 	if !m.awaitsRepeat(h) {
 		h.Questioned = m.Now
 	}
 	refusal.Err.RetryAfter = 2 * leastRepeatPause
 	m.setHistory(s, h)
-	m.noteDone(o, refusal, nil)
+	if o.Bare { // only its node repeats this id. A client insists under the same one
+		m.noteDone(o, refusal, nil)
+	}
 	return refusal
 }
 

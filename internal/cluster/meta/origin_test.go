@@ -275,3 +275,22 @@ func TestABareDeletionThatAProxyMayHaveHeldMustBeSentAgain(t *testing.T) {
 		want(false)
 	})
 }
+
+func TestAnIDDoesNotShowThatADeletionWasNotHeld(t *testing.T) {
+	forEachKind(t, func(r *rig, k named, want func(bool)) {
+		held := func() Command {
+			c := r.from("held", k.remove)
+			c.Origin.Undated, c.Origin.Proxied, c.Origin.Route = true, true, "proxy"
+			return c
+		}
+		r.pass(time.Hour)
+		for i, c := range []Command{k.create, k.remove, k.create} {
+			r.expect("", r.from(fmt.Sprint(i), c))
+		}
+		r.expect(base.OutcomeUnknown, held())
+		want(true)
+		r.pass(leastRepeatPause)
+		r.expect("", held())
+		want(false)
+	})
+}

@@ -21,6 +21,8 @@ const (
 	idempotencyHeader = "Idempotency-Key"
 	// arrivedHeader is when a transaction reached the export node that passes it on.
 	arrivedHeader = "Tidemark-Arrived"
+	// lastTableHeader is the newest table that that node knew of then.
+	lastTableHeader = "Tidemark-Last-Table"
 	// clockLag allows for this node's copy of the cluster's time being behind the meta leader's. Without
 	// it, an undated request could seem older than the change that its client had made just before.
 	clockLag = time.Second
@@ -30,8 +32,9 @@ const (
 type change struct {
 	idempotencyKey string
 	sent           base.Time
-	undated        bool // the client gave no time, so sent is when the request reached this machine
-	proxied        bool // it is a deletion that a proxy may have sent before
+	undated        bool         // the client gave no time, so sent is when the request reached this machine
+	lastTable      base.TableID // the newest that was known when it came
+	proxied        bool         // it is a deletion that a proxy may have sent before
 }
 
 // identify reads the headers of a request that changes something. Call it before waiting for anything, such as the body.
@@ -51,7 +54,7 @@ func (s *server) identify(c *call) (change, error) {
 		ch.sent = min(ch.sent, sent)
 		return ch, nil
 	}
-	ch.undated = true
+	ch.undated, ch.lastTable = true, c.view.LastTable
 	if w, ok := c.w.(*streamWorker); ok {
 		ch.sent = w.arrived
 	} else if conn := listener.ConnOf(c.r); conn != nil {
@@ -59,6 +62,9 @@ func (s *server) identify(c *call) (change, error) {
 	}
 	if arrived, ok := base.ParseTime(c.r.Header.Get(arrivedHeader)); ok {
 		ch.sent = min(ch.sent, arrived)
+	}
+	if last, err := strconv.ParseUint(c.r.Header.Get(lastTableHeader), 10, 32); err == nil {
+		ch.lastTable = base.TableID(last)
 	}
 	return ch, nil
 }
@@ -86,10 +92,16 @@ func (ch *change) sentAtLatest() base.Time {
 	return ch.sent
 }
 
+// precedes reports whether a request may have been sent before a table took over its name. The time of an undated
+// one is only good to clockLag. But a creation is not answered until every node that serves knows the table.
+func (ch *change) precedes(t *meta.OpenTable) bool {
+	return t.Succeeded > ch.sentAtLatest() || ch.undated && t.Succeeded != 0 && t.ID > ch.lastTable
+}
+
 // tableToWrite returns a table, unless the transaction may be meant for an earlier one of that name. That one's records of outcomes went with it.
 func (s *server) tableToWrite(c *call, name string) (*meta.OpenTable, error) {
 	t, err := s.table(c, name)
-	if err == nil && t.Succeeded > c.change.sentAtLatest() {
+	if err == nil && c.change.precedes(t) {
 		return nil, base.Errorf(base.Conflict, "table %q was created again after this request was sent: if it is meant for the new table, "+
 			"send it again, with the present time if it has %s", name, base.SentHeader)
 	}

@@ -48,7 +48,7 @@ func TestALateTransactionSparesTheTableThatReplacedItsOwn(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
 	succeed := func(at base.Time) {
-		n.cluster.data.Change(func(c *meta.Catalog) { c.Tables[0].Succeeded = at })
+		n.cluster.data.Change(func(c *meta.Catalog) { c.Tables[0].Succeeded, c.LastTable = at, c.Tables[0].ID })
 		n.do("GET", "/v1/tables", "").want(200)
 		n.cluster.takeLast()
 	}
@@ -201,14 +201,7 @@ func TestOnlyARecordedRefusalForSizeSaysThatItSettles(t *testing.T) {
 func TestAForwardedTransactionKeepsItsAge(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
-	front := n.as(n.key)
-	front.web = httptest.NewServer(New(Config{
-		Cluster: earlier{n.cluster}, Secret: testSecret, Metrics: prometheus.NewRegistry(),
-		Forward: func(ctx context.Context, request func(context.Context, string) *http.Request) (*http.Response, error) {
-			return n.web.Client().Do(request(ctx, n.web.URL))
-		},
-	}))
-	defer front.web.Close()
+	front := n.behindAnExportNode(earlier{n.cluster})
 	for undated, headers := range map[bool][]string{true: nil, false: {base.SentHeader, fakeNow.Header()}} {
 		front.do("POST", "/v1/txn", deleteOne, headers...).want(200)
 		req := n.cluster.takeLast().(txn.Request)
@@ -220,3 +213,35 @@ func TestAForwardedTransactionKeepsItsAge(t *testing.T) {
 type earlier struct{ Cluster }
 
 func (earlier) Now() base.Time { return fakeNow.Add(-time.Minute) }
+
+// behindAnExportNode returns the node as seen through another, which forwards transactions to it.
+func (n *node) behindAnExportNode(cluster Cluster) *node {
+	front := n.as(n.key)
+	front.web = httptest.NewServer(New(Config{
+		Cluster: cluster, Secret: testSecret, Metrics: prometheus.NewRegistry(),
+		Forward: func(ctx context.Context, request func(context.Context, string) *http.Request) (*http.Response, error) {
+			return n.web.Client().Do(request(ctx, n.web.URL))
+		},
+	}))
+	n.t.Cleanup(front.web.Close)
+	return front
+}
+
+func TestAnUndatedTransactionSparesATableThatReplacedItsOwnAMomentLater(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	for _, via := range []*node{n, n.behindAnExportNode(n.cluster)} {
+		n.data.Change(func(c *meta.Catalog) { c.Tables[0].Definition.Name = "gone" })
+		n.do("GET", "/v1/tables", "").want(200)
+		c := via.dialPlain().send("POST /v1/txn", n.key, fmt.Sprintf("Expect: 100-continue\r\nContent-Length: %d\r\n", len(deleteOne)))
+		c.answer().want(100)
+		n.data.Change(func(c *meta.Catalog) {
+			c.LastTable = max(c.LastTable, c.Tables[0].ID) + 1
+			c.Tables[0].Definition.Name, c.Tables[0].ID, c.Tables[0].Succeeded = "ledger", c.LastTable, fakeNow.Add(time.Millisecond)
+		})
+		n.do("GET", "/v1/tables", "").want(200)
+		fmt.Fprint(c, deleteOne)
+		c.answer().wantError(409, base.Conflict, "created again")
+		via.do("POST", "/v1/txn", deleteOne).want(200)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -39,6 +40,7 @@ func (s *server) forwardCommit(c *call) error {
 			date := base.SentHeader
 			if c.change.undated { // it must stay so, or its outcome would be kept for less long
 				date = arrivedHeader
+				req.Header.Set(lastTableHeader, fmt.Sprint(c.change.lastTable))
 			}
 			req.Header.Set(date, c.change.sent.Header())
 			// With an Idempotency-Key, net/http would resend it by itself, and could then report only the second try's failure.
