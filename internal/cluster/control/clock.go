@@ -13,8 +13,7 @@ import (
 const (
 	// settleTime is how long after the first opinion a new leader waits for one that it can trust.
 	settleTime = 2 * time.Second
-	// Two wall clocks that are within agreement of each other are both taken to be right.
-	agreement = time.Second
+	agreement  = meta.Agreement
 	// Wall clocks may share a wrong source. So if they make the outage longer than longOutage, an absent node, which may have counted through it, is waited for.
 	longOutage = time.Minute
 )
@@ -29,6 +28,8 @@ type clock struct {
 	settled bool
 	// doubt is set if the gap may have been longer than the clock allows for. Every command of the term carries it.
 	doubt *meta.Doubt
+	// standing is the doubt that earlier terms have left, if any.
+	standing *meta.Doubt
 
 	opinions map[base.NodeID]*opinion
 	since    time.Duration // when in the term the first opinion was whole
@@ -43,21 +44,23 @@ type opinion struct {
 	whole bool
 }
 
-// hear records the time that a node reports, at some point in the term. voters is the size of the meta group.
-func (c *clock) hear(node base.NodeID, r Reckoning, elapsed time.Duration, members []meta.Node, voters int) {
-	if c.settled {
-		return
-	}
+// note records the time that a node reports, at some point in the term.
+func (c *clock) note(node base.NodeID, r Reckoning, elapsed time.Duration) *opinion {
 	if c.opinions == nil {
 		c.opinions = map[base.NodeID]*opinion{}
 	}
-	if c.opinions[node] == nil {
-		c.opinions[node] = &opinion{first: r, offset: r.Time.Add(-elapsed), counted: r.Counted}
-		return
-	}
 	o := c.opinions[node]
+	if o == nil {
+		c.opinions[node] = &opinion{first: r, offset: r.Time.Add(-elapsed), counted: r.Counted}
+		return c.opinions[node]
+	}
 	o.offset, o.whole = max(o.offset, r.Time.Add(-elapsed)), o.whole || r != o.first || r.Time == 0
-	if !o.whole {
+	return o
+}
+
+// hear notes a node's report, and sets the clock if it can. voters is the size of the meta group.
+func (c *clock) hear(node base.NodeID, r Reckoning, elapsed time.Duration, members []meta.Node, voters int) {
+	if c.settled || !c.note(node, r, elapsed).whole {
 		return
 	}
 	c.since = cmp.Or(c.since, elapsed)
@@ -81,7 +84,7 @@ func (c *clock) settle(voters int, absent []base.NodeID, late bool) {
 		// A count is never too high. It is too low if its machine was frozen with its clocks, so by itself it disproves no higher guess.
 		c.set(heard[i].offset)
 		if !slices.ContainsFunc(heard, func(o *opinion) bool { return o != heard[i] && o.offset.Sub(c.offset).Abs() <= agreement }) {
-			c.doubtBy(heard[0].offset.Sub(c.offset), absent)
+			c.raise(meta.Doubt{By: c.unexplained(), Absent: absent})
 		}
 		return
 	}
@@ -98,19 +101,21 @@ func (c *clock) settle(voters int, absent []base.NodeID, late bool) {
 	}
 	switch highest := heard[0]; {
 	case waiting:
-	case highest.first.Time != 0 && c.offset.Sub(highest.offset) > longOutage:
+	case highest.first.Time != 0 && c.offset.Sub(highest.offset) > meta.GoneBack:
 		// Every clock has gone back, as after the loss of its battery, so none says how long the outage was.
 		c.set(c.offset)
-		c.doubtBy(meta.MostDoubt, absent)
+		c.raise(meta.Doubt{By: meta.MostDoubt, Absent: absent})
 	case len(heard) == 1 && len(absent) == 0:
 		c.set(highest.offset)
 	default:
 		// No two clocks agree. The highest is not followed, since it may be wrong. It is not dismissed either, unless all have spoken and two are lower.
+		// A clock that is behind the log is known to be wrong, and outvotes nothing.
+		lone := len(heard) == 1 || c.offset.Sub(heard[1].offset) > agreement
 		if c.set(c.offset); len(heard) > 1 {
 			c.set(heard[1].offset)
 		}
-		if len(absent) > 0 || len(heard) == 2 {
-			c.doubtBy(highest.offset.Sub(c.offset), absent)
+		if len(absent) > 0 || len(heard) == 2 || lone {
+			c.raise(meta.Doubt{By: c.unexplained(), Absent: absent, Lone: lone})
 		}
 	}
 }
@@ -118,9 +123,23 @@ func (c *clock) settle(voters int, absent []base.NodeID, late bool) {
 // set settles the clock. It never goes back.
 func (c *clock) set(offset base.Time) { c.offset, c.settled = max(c.offset, offset), true }
 
-func (c *clock) doubtBy(by time.Duration, absent []base.NodeID) {
-	if by > agreement {
-		c.doubt = &meta.Doubt{By: by, Absent: absent}
+// unexplained returns how far the highest opinion is ahead of the clock. A witness may be ahead by the standing doubt without raising another.
+func (c *clock) unexplained() (most time.Duration) {
+	for node, o := range c.opinions {
+		ahead := o.offset.Sub(c.offset)
+		if c.standing.Awaits(node) {
+			ahead = max(ahead, 0) - c.standing.By
+		}
+		if o.whole {
+			most = max(most, ahead)
+		}
+	}
+	return most
+}
+
+func (c *clock) raise(d meta.Doubt) {
+	if d.By > agreement {
+		c.doubt = &d
 	}
 }
 
@@ -152,6 +171,7 @@ func (l *Leader) elapsed() time.Duration { return l.Host.Clock() - l.beganOnHost
 // logged is the last time in the log. The caller holds l.mu.
 func (l *Leader) timeFor(hb *Heartbeat, catalog *meta.Catalog, logged base.Time) base.Time {
 	if !l.clock.settled {
+		l.clock.standing = catalog.Doubt
 		voters := l.replica.Descriptor().Voters()
 		if l.clock.hear(hb.Node, hb.Clock, l.elapsed(), catalog.Nodes, voters); l.clock.doubt != nil {
 			l.Logger.Warn("the clocks do not show how long the cluster was down: exports whose leases may have run out get 503, unless an absent node settles that",
@@ -159,12 +179,14 @@ func (l *Leader) timeFor(hb *Heartbeat, catalog *meta.Catalog, logged base.Time)
 		}
 	}
 	now := l.timeToServe(logged)
-	if now == 0 || !slices.Contains(catalog.Witnesses, hb.Node) {
+	if now == 0 || !catalog.Doubt.Awaits(hb.Node) {
 		return now
 	}
 	// The node would forget its own reckoning if it were given the time, so its word is logged first.
-	word := &meta.Witness{Node: hb.Node, Ahead: hb.Clock.Time.Sub(now)}
-	go func() { _, _ = l.propose(l.ctx, &meta.Command{Witness: word}) }() // if this fails, its next heartbeat does it
+	if o := l.clock.note(hb.Node, hb.Clock, l.elapsed()); o.whole {
+		word := &meta.Witness{Node: hb.Node, Ahead: o.offset.Sub(l.clock.offset)}
+		go func() { _, _ = l.propose(l.ctx, &meta.Command{Witness: word}) }() // if this fails, its next heartbeat does it
+	}
 	return 0
 }
 

@@ -59,6 +59,7 @@ func TestANewLeaderSetsTheClock(t *testing.T) {
 		"and without it there is doubt":                            {3, all{guess(1, 2*logged, ms), guess(2, right, ms), guess(2, right, late)}, 2 * logged, 7 * logged},
 		"a clock that stays alone is doubted":                      {3, all{guess(1, right, ms), guess(1, right, late)}, logged, 8 * logged},
 		"of three that disagree, the middle":                       {3, all{guess(1, year, ms), guess(2, right, ms), guess(3, 2*logged, ms)}, right, 0},
+		"two that have gone back outvote nothing":                  {3, all{guess(1, -year, ms), guess(2, -year, ms), guess(3, right, ms)}, logged, 8 * logged},
 		"slow clocks never take the time back":                     {2, all{guess(1, ms, ms), guess(2, -year, ms)}, logged, meta.MostDoubt},
 		"of the only two clocks, neither is dismissed":             {2, all{guess(1, 2*logged, ms), guess(2, right, ms)}, 2 * logged, 7 * logged},
 		"a lone clock that went back shows nothing":                {1, all{guess(1, -year, ms)}, logged, meta.MostDoubt},
@@ -84,4 +85,30 @@ func TestANewLeaderSetsTheClock(t *testing.T) {
 			must.Equal(t, "the doubt", cmp.Or(clock.doubt, new(meta.Doubt)).By, c.doubt)
 		})
 	}
+}
+
+// settledBy returns the clock of a term in which nodes 1 and 2 of three have reported, and the last time in the log is zero.
+func settledBy(standing *meta.Doubt, reckonings ...Reckoning) clock {
+	c := clock{standing: standing}
+	for _, when := range []time.Duration{1, 2, settleTime + time.Second} {
+		for i, r := range reckonings {
+			c.hear(base.NodeID(i+1), Reckoning{r.Time.Add(when), r.Counted}, when, []meta.Node{{ID: 1}, {ID: 2}, {ID: 3}}, 3)
+		}
+	}
+	return c
+}
+
+func TestAWitnessThatReturnsInAnotherTermRaisesNoSecondDoubt(t *testing.T) {
+	standing := &meta.Doubt{By: time.Hour, Absent: []base.NodeID{2}}
+	for _, counted := range []bool{true, false} {
+		must.Equal(t, "the doubt", settledBy(standing, Reckoning{0, counted}, Reckoning{Time: base.Time(time.Hour)}).doubt, nil)
+		must.Equal(t, "if it is further ahead", settledBy(standing, Reckoning{0, counted}, Reckoning{Time: base.Time(3 * time.Hour)}).doubt.By, 2*time.Hour)
+	}
+}
+
+func TestADoubtSaysWhetherASecondClockHasShownTheOutage(t *testing.T) {
+	high := Reckoning{Time: base.Time(time.Hour)}
+	must.Equal(t, "alone", settledBy(nil, high).doubt.Lone, true)
+	must.Equal(t, "with one that is behind the log", settledBy(nil, high, Reckoning{Time: -high.Time}).doubt.Lone, true)
+	must.Equal(t, "with a lower one", settledBy(nil, high, Reckoning{Time: high.Time / 2}).doubt.Lone, false)
 }

@@ -30,7 +30,7 @@ type Catalog struct {
 	Schedules []Schedule `msg:",omitempty"`
 	Exports   []Export   // the active ones, and the last few to end
 
-	Witnesses []base.NodeID `msg:",omitempty"` // any of these can settle the last [Doubt], while that stands
+	Doubt *Doubt `msg:",omitempty"` // the sum of those that no witness has settled
 }
 
 // Node is a member of the cluster.

@@ -261,7 +261,7 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Witnesses == nil {
+	if z.Doubt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
@@ -431,13 +431,14 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
-			// string "Witnesses"
-			o = append(o, 0xa9, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Witnesses)))
-			for za0009 := range z.Witnesses {
-				o, err = z.Witnesses[za0009].MarshalMsg(o)
+			// string "Doubt"
+			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
+			if z.Doubt == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Doubt.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Witnesses", za0009)
+					err = msgp.WrapError(err, "Doubt")
 					return
 				}
 			}
@@ -726,22 +727,20 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Witnesses":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Witnesses")
-				return
-			}
-			if cap(z.Witnesses) >= int(zb0013) {
-				z.Witnesses = (z.Witnesses)[:zb0013]
-			} else {
-				z.Witnesses = make([]base.NodeID, zb0013)
-			}
-			for za0009 := range z.Witnesses {
-				bts, err = z.Witnesses[za0009].UnmarshalMsg(bts)
+		case "Doubt":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Witnesses", za0009)
+					return
+				}
+				z.Doubt = nil
+			} else {
+				if z.Doubt == nil {
+					z.Doubt = new(Doubt)
+				}
+				bts, err = z.Doubt.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Doubt")
 					return
 				}
 			}
@@ -791,9 +790,11 @@ func (z *Catalog) Msgsize() (s int) {
 	for za0008 := range z.Exports {
 		s += z.Exports[za0008].Msgsize()
 	}
-	s += 10 + msgp.ArrayHeaderSize
-	for za0009 := range z.Witnesses {
-		s += z.Witnesses[za0009].Msgsize()
+	s += 6
+	if z.Doubt == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Doubt.Msgsize()
 	}
 	return
 }
@@ -1104,19 +1105,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Doubt == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 2
-				// string "By"
-				o = append(o, 0x82, 0xa2, 0x42, 0x79)
-				o = msgp.AppendDuration(o, z.Doubt.By)
-				// string "Absent"
-				o = append(o, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Doubt.Absent)))
-				for za0001 := range z.Doubt.Absent {
-					o, err = z.Doubt.Absent[za0001].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "Doubt", "Absent", za0001)
-						return
-					}
+				o, err = z.Doubt.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Doubt")
+					return
 				}
 			}
 		}
@@ -1147,10 +1139,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "BeginPin"
 			o = append(o, 0xa8, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x50, 0x69, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.BeginPin)))
-			for za0002 := range z.BeginPin {
-				o, err = z.BeginPin[za0002].MarshalMsg(o)
+			for za0001 := range z.BeginPin {
+				o, err = z.BeginPin[za0001].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "BeginPin", za0002)
+					err = msgp.WrapError(err, "BeginPin", za0001)
 					return
 				}
 			}
@@ -1259,10 +1251,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Sent"
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
-			for za0003 := range z.Sent {
-				o, err = z.Sent[za0003].MarshalMsg(o)
+			for za0002 := range z.Sent {
+				o, err = z.Sent[za0002].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Sent", za0003)
+					err = msgp.WrapError(err, "Sent", za0002)
 					return
 				}
 			}
@@ -1420,10 +1412,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
-			for za0004 := range z.Ranges {
-				o, err = z.Ranges[za0004].MarshalMsg(o)
+			for za0003 := range z.Ranges {
+				o, err = z.Ranges[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0004)
+					err = msgp.WrapError(err, "Ranges", za0003)
 					return
 				}
 			}
@@ -1467,52 +1459,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Doubt == nil {
 					z.Doubt = new(Doubt)
 				}
-				var zb0002 uint32
-				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Doubt.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Doubt")
 					return
-				}
-				for zb0002 > 0 {
-					zb0002--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Doubt")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "By":
-						z.Doubt.By, bts, err = msgp.ReadDurationBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Doubt", "By")
-							return
-						}
-					case "Absent":
-						var zb0003 uint32
-						zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Doubt", "Absent")
-							return
-						}
-						if cap(z.Doubt.Absent) >= int(zb0003) {
-							z.Doubt.Absent = (z.Doubt.Absent)[:zb0003]
-						} else {
-							z.Doubt.Absent = make([]base.NodeID, zb0003)
-						}
-						for za0001 := range z.Doubt.Absent {
-							bts, err = z.Doubt.Absent[za0001].UnmarshalMsg(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Doubt", "Absent", za0001)
-								return
-							}
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Doubt")
-							return
-						}
-					}
 				}
 			}
 		case "KeepTables":
@@ -1545,21 +1495,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "BeginPin":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "BeginPin")
 				return
 			}
-			if cap(z.BeginPin) >= int(zb0004) {
-				z.BeginPin = (z.BeginPin)[:zb0004]
+			if cap(z.BeginPin) >= int(zb0002) {
+				z.BeginPin = (z.BeginPin)[:zb0002]
 			} else {
-				z.BeginPin = make([]base.TableID, zb0004)
+				z.BeginPin = make([]base.TableID, zb0002)
 			}
-			for za0002 := range z.BeginPin {
-				bts, err = z.BeginPin[za0002].UnmarshalMsg(bts)
+			for za0001 := range z.BeginPin {
+				bts, err = z.BeginPin[za0001].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "BeginPin", za0002)
+					err = msgp.WrapError(err, "BeginPin", za0001)
 					return
 				}
 			}
@@ -1620,14 +1570,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0003 > 0 {
+					zb0003--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -1700,14 +1650,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Confirm == nil {
 					z.Confirm = new(Confirm)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Confirm")
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0004 > 0 {
+					zb0004--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Confirm")
@@ -1716,13 +1666,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "ID":
 						{
-							var zb0007 string
-							zb0007, bts, err = msgp.ReadStringBytes(bts)
+							var zb0005 string
+							zb0005, bts, err = msgp.ReadStringBytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Confirm", "ID")
 								return
 							}
-							z.Confirm.ID = ExportID(zb0007)
+							z.Confirm.ID = ExportID(zb0005)
 						}
 					case "Offset":
 						z.Confirm.Offset, bts, err = msgp.ReadInt64Bytes(bts)
@@ -1740,21 +1690,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Sent":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Sent")
 				return
 			}
-			if cap(z.Sent) >= int(zb0008) {
-				z.Sent = (z.Sent)[:zb0008]
+			if cap(z.Sent) >= int(zb0006) {
+				z.Sent = (z.Sent)[:zb0006]
 			} else {
-				z.Sent = make([]Sent, zb0008)
+				z.Sent = make([]Sent, zb0006)
 			}
-			for za0003 := range z.Sent {
-				bts, err = z.Sent[za0003].UnmarshalMsg(bts)
+			for za0002 := range z.Sent {
+				bts, err = z.Sent[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Sent", za0003)
+					err = msgp.WrapError(err, "Sent", za0002)
 					return
 				}
 			}
@@ -1873,14 +1823,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Verdict == nil {
 					z.Verdict = new(Verdict)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Verdict")
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Verdict")
@@ -1956,21 +1906,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0010) {
-				z.Ranges = (z.Ranges)[:zb0010]
+			if cap(z.Ranges) >= int(zb0008) {
+				z.Ranges = (z.Ranges)[:zb0008]
 			} else {
-				z.Ranges = make([]Range, zb0010)
+				z.Ranges = make([]Range, zb0008)
 			}
-			for za0004 := range z.Ranges {
-				bts, err = z.Ranges[za0004].UnmarshalMsg(bts)
+			for za0003 := range z.Ranges {
+				bts, err = z.Ranges[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0004)
+					err = msgp.WrapError(err, "Ranges", za0003)
 					return
 				}
 			}
@@ -1992,10 +1942,7 @@ func (z *Command) Msgsize() (s int) {
 	if z.Doubt == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 3 + msgp.DurationSize + 7 + msgp.ArrayHeaderSize
-		for za0001 := range z.Doubt.Absent {
-			s += z.Doubt.Absent[za0001].Msgsize()
-		}
+		s += z.Doubt.Msgsize()
 	}
 	s += 11 + msgp.BoolSize + 7
 	if z.Origin == nil {
@@ -2004,8 +1951,8 @@ func (z *Command) Msgsize() (s int) {
 		s += z.Origin.Msgsize()
 	}
 	s += 13 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
-	for za0002 := range z.BeginPin {
-		s += z.BeginPin[za0002].Msgsize()
+	for za0001 := range z.BeginPin {
+		s += z.BeginPin[za0001].Msgsize()
 	}
 	s += 4 + z.Cut.Msgsize() + 9
 	if z.Sections == nil {
@@ -2044,8 +1991,8 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 3 + msgp.StringPrefixSize + len(string(z.Confirm.ID)) + 7 + msgp.Int64Size
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0003 := range z.Sent {
-		s += z.Sent[za0003].Msgsize()
+	for za0002 := range z.Sent {
+		s += z.Sent[za0002].Msgsize()
 	}
 	s += 15 + msgp.StringPrefixSize + len(z.DeleteSnapshot) + 15
 	if z.CreateSchedule == nil {
@@ -2084,8 +2031,8 @@ func (z *Command) Msgsize() (s int) {
 		s += z.Join.Msgsize()
 	}
 	s += 6 + z.Drain.Msgsize() + 7 + z.Forget.Msgsize() + 8 + msgp.BoolSize + 5 + z.Lose.Msgsize() + 7 + msgp.ArrayHeaderSize
-	for za0004 := range z.Ranges {
-		s += z.Ranges[za0004].Msgsize()
+	for za0003 := range z.Ranges {
+		s += z.Ranges[za0003].Msgsize()
 	}
 	return
 }
@@ -2368,18 +2315,45 @@ func (z *Done) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Doubt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "By"
-	o = append(o, 0x82, 0xa2, 0x42, 0x79)
-	o = msgp.AppendDuration(o, z.By)
-	// string "Absent"
-	o = append(o, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Absent)))
-	for za0001 := range z.Absent {
-		o, err = z.Absent[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Absent", za0001)
-			return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Lone == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Least == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "By"
+		o = append(o, 0xa2, 0x42, 0x79)
+		o = msgp.AppendDuration(o, z.By)
+		// string "Absent"
+		o = append(o, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Absent)))
+		for za0001 := range z.Absent {
+			o, err = z.Absent[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Absent", za0001)
+				return
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Lone"
+			o = append(o, 0xa4, 0x4c, 0x6f, 0x6e, 0x65)
+			o = msgp.AppendBool(o, z.Lone)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Least"
+			o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x74)
+			o = msgp.AppendDuration(o, z.Least)
 		}
 	}
 	return
@@ -2428,6 +2402,18 @@ func (z *Doubt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Lone":
+			z.Lone, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lone")
+				return
+			}
+		case "Least":
+			z.Least, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Least")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2446,6 +2432,7 @@ func (z *Doubt) Msgsize() (s int) {
 	for za0001 := range z.Absent {
 		s += z.Absent[za0001].Msgsize()
 	}
+	s += 5 + msgp.BoolSize + 6 + msgp.DurationSize
 	return
 }
 

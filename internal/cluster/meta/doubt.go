@@ -11,8 +11,23 @@ import (
 // disagree about it, or have all gone back. Each lease then runs on, but is not served while it may have run out.
 type Doubt struct {
 	By     time.Duration
-	Absent []base.NodeID // any of these can settle it
+	Absent []base.NodeID // any of these may settle it
+
+	// Lone says that only one clock has shown how long the outage was. A witness that says less is then one clock against another.
+	Lone bool `msg:",omitempty"`
+	// Least is how much longer two clocks say that the outage was.
+	Least time.Duration `msg:",omitempty"`
 }
+
+const (
+	// Agreement is how close two wall clocks must be for both to be taken as right.
+	Agreement = time.Second
+	// GoneBack is how far a clock must be behind a time that is known to have passed, for it to show nothing.
+	GoneBack = time.Minute
+)
+
+// Awaits reports whether a node is a witness that has yet to be heard. d may be nil.
+func (d *Doubt) Awaits(node base.NodeID) bool { return d != nil && slices.Contains(d.Absent, node) }
 
 // MostDoubt is longer than any lease.
 const MostDoubt = 100 * 365 * 24 * time.Hour
@@ -36,21 +51,33 @@ func (m *Machine) doubtLeases(term uint64, d *Doubt) {
 	m.eachLease(func(_ *base.Time, doubt *time.Duration) {
 		standing, *doubt = standing || *doubt > 0, min(*doubt+min(d.By, MostDoubt), MostDoubt)
 	})
-	// A witness settles all doubt, so it must have been absent each time. Any other has been told a time that may be short.
-	earlier := m.Catalog.Witnesses
-	m.Catalog.Witnesses = slices.DeleteFunc(d.Absent, func(n base.NodeID) bool { return standing && !slices.Contains(earlier, n) })
+	if earlier := m.Catalog.Doubt; standing && earlier != nil {
+		// A witness settles all doubt, so it must have been absent each time. Any other has been told a time that may be short.
+		d.Absent = slices.DeleteFunc(d.Absent, func(n base.NodeID) bool { return !earlier.Awaits(n) })
+		d.By, d.Lone, d.Least = min(earlier.By+min(d.By, MostDoubt), MostDoubt), d.Lone || earlier.Lone, earlier.Least
+	}
+	m.Catalog.Doubt = d
 }
 
-// hearWitness takes from each doubted lease the time that two clocks say it has lost.
+// hearWitness takes from each doubted lease the time that two clocks say it has lost, if the witness settles that.
 func (m *Machine) hearWitness(w *Witness) {
-	if !slices.Contains(m.Catalog.Witnesses, w.Node) {
+	d := m.Catalog.Doubt
+	if !d.Awaits(w.Node) {
 		return
 	}
-	m.Catalog.Witnesses = nil
-	m.eachLease(func(deadline *base.Time, doubt *time.Duration) {
-		*deadline, *doubt = deadline.Add(-min(max(w.Ahead, 0), *doubt)), 0
-	})
-	m.expireLeases()
+	d.Absent = slices.DeleteFunc(d.Absent, func(n base.NodeID) bool { return n == w.Node })
+	m.changed()
+	switch ahead := max(w.Ahead, d.Least); {
+	case w.Ahead < -GoneBack:
+	case d.Lone && ahead < d.By-Agreement:
+		d.Lone, d.Least = false, ahead
+	default:
+		m.Catalog.Doubt = nil
+		m.eachLease(func(deadline *base.Time, doubt *time.Duration) {
+			*deadline, *doubt = deadline.Add(-min(ahead, *doubt)), 0
+		})
+		m.expireLeases()
+	}
 }
 
 func (m *Machine) eachLease(change func(deadline *base.Time, doubt *time.Duration)) {

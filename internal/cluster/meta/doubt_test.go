@@ -17,7 +17,7 @@ func (r *rig) refusal(id ExportID) base.Code {
 }
 
 func TestALeaseInDoubtIsNeitherServedNorEndedUntilAWitnessReturns(t *testing.T) {
-	for ahead, want := range map[time.Duration]base.Code{0: "", -time.Hour: "", 2 * time.Hour: base.SnapshotExpired} {
+	for ahead, want := range map[time.Duration]base.Code{0: "", -5 * time.Second: "", 2 * time.Hour: base.SnapshotExpired} {
 		r := newRig(t)
 		r.pin(export("e", ""))
 		r.term++
@@ -33,12 +33,44 @@ func TestALeaseInDoubtIsNeitherServedNorEndedUntilAWitnessReturns(t *testing.T) 
 	}
 }
 
+func TestAWitnessWhoseClockIsBehindRevivesNoLease(t *testing.T) {
+	const outage, back = 2 * time.Hour, -time.Hour
+	type words = []time.Duration
+	for name, c := range map[string]struct {
+		doubt Doubt
+		words words
+		want  base.Code
+	}{
+		"every clock has gone back":          {Doubt{By: MostDoubt}, words{back, back}, base.Unavailable},
+		"all but the last have":              {Doubt{By: MostDoubt}, words{back, outage}, base.SnapshotExpired},
+		"one against one that has gone back": {Doubt{By: outage, Lone: true}, words{back}, base.Unavailable},
+		"one against one that lost a part":   {Doubt{By: outage, Lone: true}, words{time.Minute}, base.Unavailable},
+		"two against one that lost a part":   {Doubt{By: outage, Lone: true}, words{time.Minute, outage}, base.SnapshotExpired},
+		"two against one that is ahead":      {Doubt{By: outage, Lone: true}, words{time.Minute, time.Minute}, ""},
+		"the middle of three":                {Doubt{By: 2 * outage, Lone: true}, words{outage, 0}, base.SnapshotExpired},
+		"one that is seconded":               {Doubt{By: outage, Lone: true}, words{outage - Agreement/2}, base.SnapshotExpired},
+	} {
+		r := newRig(t)
+		r.pin(export("e", ""))
+		r.term++
+		c.doubt.Absent = []base.NodeID{2, 3}
+		r.expect("", Command{Doubt: &c.doubt})
+		for i, ahead := range c.words {
+			r.restart()
+			for range 2 { // a word that is logged twice counts once
+				r.expect("", Command{Doubt: &c.doubt, Witness: &Witness{Node: base.NodeID(2 + i), Ahead: ahead}})
+			}
+		}
+		must.Equal(t, name, r.refusal("e"), c.want)
+	}
+}
+
 func TestOnlyANodeThatMissedEveryDoubtedOutageIsAWitness(t *testing.T) {
 	r := newRig(t)
 	r.pin(export("e", ""))
-	for _, d := range []Doubt{{MostDoubt, []base.NodeID{3}}, {MostDoubt, []base.NodeID{2, 3}}, {MostDoubt, []base.NodeID{2, 3}}} {
+	for _, absent := range [][]base.NodeID{{3}, {2, 3}, {2, 3}} {
 		r.term++
-		r.expect("", Command{Doubt: &d})
+		r.expect("", Command{Doubt: &Doubt{By: MostDoubt, Absent: absent}})
 	}
 	r.expect("", Command{Witness: &Witness{Node: 2}})
 	must.Equal(t, "after a node that saw the first", r.refusal("e"), base.Unavailable)
