@@ -183,7 +183,8 @@ func (m *Machine) mayHaveBeenHeld(o *Origin, h History) bool {
 	if !o.Undated || !o.Proxied || !h.Exists || h.Freed == 0 || h.Route == o.Route || m.Now.Sub(h.Created) >= successorTime {
 		return false
 	}
-	return !m.awaitsRepeat(h) || m.Now.Sub(h.Questioned) < leastRepeatPause
+	// A doubted copy was sent again by its node, which shows nothing of its client.
+	return o.Doubted || !m.awaitsRepeat(h) || m.Now.Sub(h.Questioned) < leastRepeatPause
 }
 
 func (m *Machine) awaitsRepeat(h History) bool {

@@ -288,8 +288,11 @@ func TestAnIDDoesNotShowThatADeletionWasNotHeld(t *testing.T) {
 			r.expect("", r.from(fmt.Sprint(i), c))
 		}
 		r.expect(base.OutcomeUnknown, held())
-		want(true)
 		r.pass(leastRepeatPause)
+		byItsNode := held()
+		byItsNode.Origin.Doubted = true
+		r.expect(base.OutcomeUnknown, byItsNode)
+		want(true)
 		r.expect("", held())
 		want(false)
 	})
