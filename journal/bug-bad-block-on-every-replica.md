@@ -21,6 +21,7 @@ So the three are rebuilt in turn, and the download ends about 6 s after they sta
 
 **What is left.** A write needs the row that it replaces. If that is in a bad block, the replica is held in the middle of the command, and can keep no view. A range whose other copies are lost,
 or have a bad block in the same range, is then never rebuilt. `TestAWriteToBadBlocksDoesNotEndARangeThatHasNoSoundCopy` shows that, and is expected to fail.
+By reading, the same holds for [a lone voter](bug-voter-bad-block.md), which cannot apply the promotion of its learner while it is held.
 
 The held replica could ask a peer for the row. But it needs the row as of its own entry, which a peer that is ahead has overwritten. A peer that is behind has it only if nothing wrote the row in between,
 and the one record of that is the bad block. What is left to try is to have the leader refuse, before it logs them, the writes whose rows a damaged voter cannot read.

@@ -17,6 +17,7 @@ type Node struct {
 	Up      bool
 	Leaving bool // draining, lost, or down for too long: its replicas must be rebuilt elsewhere
 	Full    bool // too short of disk to take more, or damaged
+	Damaged bool
 }
 
 // takes reports whether the node may be given more.

@@ -351,20 +351,22 @@ func TestOfTwoLeaversTheOneThatIsDownGoesFirst(t *testing.T) {
 
 func TestALoneVoterKeepsItsLearnersUntilTwoCanVote(t *testing.T) {
 	voter, learner := base.Replica{ID: 1}, func(id base.ReplicaID) base.Replica { return base.Replica{ID: id, Learner: true} }
-	up, down, dead := Node{Up: true}, Node{}, Node{Leaving: true}
+	up, down, dead, full := Node{Up: true}, Node{}, Node{Leaving: true}, Node{Up: true, Full: true}
 	for name, c := range map[string]struct {
 		others   []Node
 		replicas []base.Replica
 		want     []Step
 	}{
-		"a second node":       {[]Node{up}, []base.Replica{voter}, []Step{{Add: 2}}},
-		"no third":            {[]Node{up}, []base.Replica{voter, learner(2)}, nil},
-		"its learner is down": {[]Node{down}, []base.Replica{voter, learner(2)}, nil},
-		"its learner is dead": {[]Node{dead}, []base.Replica{voter, learner(2)}, []Step{{Remove: 2}}},
-		"a third node":        {[]Node{up, up}, []base.Replica{voter, learner(2)}, []Step{{Add: 3}}},
-		"one of two is down":  {[]Node{up, down}, []base.Replica{voter, learner(2), learner(3)}, nil},
-		"two learners":        {[]Node{up, up}, []base.Replica{voter, learner(2), learner(3)}, []Step{{Add: 2}}},
-		"a joint change":      {[]Node{dead, up, up}, []base.Replica{voter, learner(2), {ID: 3, Joining: true}, {ID: 4, Joining: true}}, []Step{{Add: 3}}},
+		"a second node":           {[]Node{up}, []base.Replica{voter}, []Step{{Add: 2}}},
+		"no third":                {[]Node{up}, []base.Replica{voter, learner(2)}, nil},
+		"its learner is down":     {[]Node{down}, []base.Replica{voter, learner(2)}, nil},
+		"its learner is dead":     {[]Node{dead}, []base.Replica{voter, learner(2)}, []Step{{Remove: 2}}},
+		"a third node":            {[]Node{up, up}, []base.Replica{voter, learner(2)}, []Step{{Add: 3}}},
+		"one of two is down":      {[]Node{up, down}, []base.Replica{voter, learner(2), learner(3)}, nil},
+		"two learners":            {[]Node{up, up}, []base.Replica{voter, learner(2), learner(3)}, []Step{{Add: 2}}},
+		"one is full":             {[]Node{full, up, up}, []base.Replica{voter, learner(2), learner(3)}, []Step{{Add: 4}}},
+		"one of only two is full": {[]Node{full, up}, []base.Replica{voter, learner(2), learner(3)}, []Step{{Add: 3}}},
+		"a joint change":          {[]Node{dead, up, up}, []base.Replica{voter, learner(2), {ID: 3, Joining: true}, {ID: 4, Joining: true}}, []Step{{Add: 3}}},
 	} {
 		cluster := newCluster(t, 1, 1)
 		for i, n := range c.others {
@@ -397,5 +399,23 @@ func TestANewTableGetsThreeVotersThoughOneNodeIsDead(t *testing.T) {
 		if got := First(c.nodes, nil, 3); !slices.Equal(got, c.want) {
 			t.Errorf("among %+v it goes to %v, and should go to %v", c.nodes, got, c.want)
 		}
+	}
+}
+
+func TestADamagedLoneVoterGivesItsLearnerAVote(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	c.nodes[0].Full, c.nodes[0].Damaged = true, true
+	c.ranges[0].Descriptor.Replicas, c.ranges[0].Want = []base.Replica{{ID: 1}, {ID: 2, Learner: true}}, 2
+	if moves := Plan(c.nodes, c.ranges); len(moves) != 1 || moves[0].Add != 2 {
+		t.Errorf("the moves are %+v", moves)
+	}
+}
+
+func TestARepairTurnsFromALearnerWhoseDiskHasFilled(t *testing.T) {
+	c := newCluster(t, 5, 1)
+	c.nodes[2].Leaving, c.nodes[3].Full = true, true
+	c.ranges[0].Descriptor.Replicas = append(c.ranges[0].Descriptor.Replicas, base.Replica{ID: 4, Learner: true})
+	if moves := Plan(c.nodes, c.ranges); len(moves) != 1 || moves[0].Remove != 4 {
+		t.Errorf("the moves are %+v", moves)
 	}
 }

@@ -26,7 +26,7 @@ func (p *planner) repair(r Range) (Move, bool) {
 	}
 	short := len(sound) < r.Want
 	switch {
-	case learner != 0 && short && p.nodes[learner].Up && p.staying(learner):
+	case learner != 0 && short && p.nodes[learner].Up && p.staying(learner) && (!p.nodes[learner].Full || p.emptiest(r) == 0):
 		return Move{Add: learner, Remove: leaving}, true
 	case learner != 0:
 		return Move{Remove: learner}, true
@@ -47,24 +47,31 @@ func (p *planner) repair(r Range) (Move, bool) {
 // grow is [planner.repair] for a lone voter. That keeps its learners until two of them can be given their votes together.
 // It also ends any joint change that was broken off.
 func (p *planner) grow(r Range) (Move, bool) {
-	var learners []base.NodeID
+	var roomy []base.NodeID // learners that are up
+	full, damaged := 0, false
 	for _, member := range r.Descriptor.Replicas {
 		switch node := member.ID.Node(); {
 		case member.Joining:
 			return Move{Add: node}, true
-		case !member.Learner || r.Descriptor.IsJoint(): // which must end before any other change
+		case r.Descriptor.IsJoint(): // which must end before any other change
+		case !member.Learner:
+			damaged = p.nodes[node].Damaged
 		case !p.staying(node):
 			return Move{Remove: node}, true
+		case p.nodes[node].takes():
+			roomy = append(roomy, node)
 		case p.nodes[node].Up:
-			learners = append(learners, node)
+			full++
 		}
 	}
-	switch {
-	case len(learners) >= 2:
-		return Move{Add: learners[0]}, true
-	case 1+len(learners) < r.Want:
-		target := p.emptiest(r)
-		return Move{Add: target}, target != 0
+	if len(roomy) >= 2 || len(roomy) == 1 && damaged {
+		return Move{Add: roomy[0]}, true
+	}
+	if target := p.emptiest(r); target != 0 && 1+len(roomy) < r.Want {
+		return Move{Add: target}, true
+	}
+	if len(roomy) == 1 && full > 0 { // a full one will do, if it keeps up
+		return Move{Add: roomy[0]}, true
 	}
 	return Move{}, false
 }

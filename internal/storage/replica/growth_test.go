@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -100,5 +101,33 @@ func TestAJointChangeThatWasOvertakenChangesNothing(t *testing.T) {
 		must.Equal(r.t, "whether it is joint", leader.Descriptor().IsJoint(), true)
 		r.check(addVoter(leader, 3))
 		r.check(leader.RemoveMember(r.t.Context(), 3))
+	})
+}
+
+func TestADamagedLoneVoterHandsOverToItsLearner(t *testing.T) {
+	withRig(t, 2, 1, func(_ *testing.T, r *rig) {
+		r.check(propose(r.leader("k", 1), "k 1"))
+		r.check(addVoter(r.leader("k", 1), 2))
+		r.crash(1)
+		r.damaged = []base.NodeID{1}
+		r.start(1)
+		_ = addVoter(r.leader("k", 1), 2) // it may hand over before it hears that this is done
+		r.reads(r.leader("k", 2), "k", "1")
+	})
+}
+
+func TestGrowthDoesNotWaitForALearnerThatIsBehind(t *testing.T) {
+	withRig(t, 4, 1, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.check(addVoter(leader, 2))
+		r.isolate(2)
+		for range closeEnough + 1 {
+			r.check(propose(leader, "k ."))
+		}
+		if err := addVoter(leader, 3); err == nil || errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("beside a learner that is behind, it gave %v", err)
+		}
+		r.check(addVoter(leader, 4))
+		must.Equal(t, "the voters", leader.Descriptor().Voters(), 3)
 	})
 }

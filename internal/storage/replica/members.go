@@ -51,14 +51,16 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 			return fmt.Errorf("node %d is not answering", node)
 		case !slices.Contains(caughtUp, member.ID):
 			err = wait.For(ctx, pollEvery)
+		case voters == 1 && r.host.Damaged: // the range needs the newcomer already, and that must be able to lead
+			err = r.change(ctx, d, raftpb.ConfChangeAddNode, member.ID)
 		case voters == 1:
 			switch partner, found := r.partnerOf(member, d, caughtUp); {
 			case !found:
 				return nil
 			case slices.Contains(caughtUp, partner):
 				err = r.beginJoint(ctx, d, promotion(member.ID), promotion(partner))
-			default:
-				err = wait.For(ctx, pollEvery)
+			default: // it may never catch up, and other ranges wait for this move to end
+				return fmt.Errorf("the learner on node %d is behind", partner.Node())
 			}
 		case working > (voters+1)/2:
 			err = r.change(ctx, d, raftpb.ConfChangeAddNode, member.ID)

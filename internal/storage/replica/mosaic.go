@@ -124,7 +124,7 @@ type mosaic struct {
 	lost    error         // why some are no longer among those
 }
 
-// readMosaic gives use a snapshot that is read from all voters that are alive but one. The replica must lead.
+// readMosaic gives use a snapshot that is read from all members that have a copy, but one. The replica must lead.
 func (r *Replica) readMosaic(ctx context.Context, without base.NodeID, use func(snapshot) error) error {
 	if !r.assembling.TryLock() {
 		return errBusy
@@ -153,7 +153,7 @@ func (r *Replica) readMosaic(ctx context.Context, without base.NodeID, use func(
 			defer h.running.Go(func() { _, _ = m.ask(node, dropStill, &raftpb.Message{Index: m.index}) }) // or else it ends by itself
 		}
 		switch {
-		case node == without || member.Learner:
+		case node == without || member.Learner && !slices.Contains(r.CaughtUp(), member.ID):
 		case node == h.Node:
 			m.sources = slices.Insert(m.sources, 0, node)
 		case h.Network.Alive(node):
