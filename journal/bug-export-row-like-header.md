@@ -6,7 +6,7 @@
 
 **Cause.** That check ignores case, so as to catch [joined files](bug-joined-files-swapped-columns.md), and knew nothing of exports.
 
-**Fix.** When a line looks like no data, `load` asks whether the file is an export. It is if `pull`'s head gives the length of its text, or if the cluster lists an export with its length and checksum. Every line is then a row.
+**Fix.** When a line looks like no data, `load` asks whether the file is an export. It is if `pull`'s head gives the length of its text, or if the cluster lists an export with its length and checksum. Every line is then a row, also with `--create`.
 
 **A wrong guess.** The first fix took any file for an export if it had the export's header and its keys ascended. Two small joined files can have both by chance, and their second header became a row.
 

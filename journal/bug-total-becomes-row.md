@@ -6,20 +6,18 @@
 
 **Cause.** A total was known only by its label, and no list of labels is whole.
 
-**Fix.** `--create` also stops at a first or last row that has the sum of a column's other values, to within a rounded last place. It never skips the line.
+**Fix.** Every row is compared with the sums of the rows above it, and the first row with the sums of all others, to within a rounded last place. That finds a total and the first subtotal in one pass, also in a pipe and in a table that exists.
+The load stops if the key is a total's label, or if the sum has ten terms of one sign and is 100,000 times their greatest common divisor. It never skips the line.
 
-**What was weighed.** The sum alone would stop at the rows 1, 2 and 3. So it takes three other values that are not zero, or else a word such as "total" on the line.
+Sums miss totals whose amounts have a currency sign or brackets, are rounded, or come to zero. So with `--create`, a key that starts with the word "total" stops the load too, although it may be a shop's name.
 
-A test of that fix showed that sums miss totals whose amounts have a currency sign or brackets, are rounded, come to zero, or are followed by an average. So a key that starts with the word "total" stops the load too, although it may be a shop's name.
+**What failed.** Three terms and four significant digits were once enough without a label, and a label could be part of any word on the line. That [refused ordinary files](bug-load-refuses-ordinary-rows.md), since real amounts are not random.
 
-**The second fix.** Subtotals, and loads into an existing table, were still unchecked. Now every row is compared with the sums of the rows above it. That finds a last total and the first subtotal in one pass, also in a pipe.
-An export may hold a total as a real row, and [is known by other evidence](bug-export-row-like-header.md).
+**What is left, and why.** `ann,10`, `bob,25`, `Oslo,35` is byte for byte both three accounts and two with their subtotal. A rule that stops at the second stops at the first, and at every list that starts 1, 2, 3. A line of averages has no sum at all.
+So a total with no known label becomes a row if it has few terms or digits, or terms of both signs.
 
-Every row is then a candidate, so chance matters. Of columns with random values from 1 to 10, over 1% have a fourth value that is the sum of the first three, and a nightly load must not stop that often. So without a word such as "total", a sum needs four significant digits.
-With `--create`, which a person runs, two are enough if every number on the line is a sum. A ledger's running sum keeps returning to zero, after which any amount that comes twice would look like a sum. So in the middle of a file only columns of one sign count.
+An export may hold a total as a real row, and has to load back from any pipe. So without `--create`, such a line is loaded with a note if the input has the export's header, its keys ascend, and the line is written as an export writes it. A sorted report can have those very bytes.
 
-**What is left, and why.** `ann,10`, `bob,25`, `Oslo,35` is byte for byte both three accounts and two with their subtotal. A rule that stops at the second stops at the first, and at every list that starts 1, 2, 3. A line of averages has no sum at all. No rule on the file can be whole.
-
-**Test.** `load.TestNoLineOfTotalsBecomesARow`, `TestRowsThatAddUpByChanceLoad`, `TestAnExportWithATotalLoadsBack` and cases of `TestCreateStopsAndNamesTheCause`. `TestASmallSubtotalWithoutALabelIsNoRow` shows what is left.
+**Test.** `load.TestNoLineOfTotalsBecomesARow`, `TestRowsThatAddUpByChanceLoad`, `TestAnExportWithATotalLoadsBack` and cases of `TestCreateStopsAndNamesTheCause`. `TestASmallSubtotalWithoutALabelIsNoRow` and `TestATotalInASortedFileIsNoRow` show what is left.
 
 **Cost.** A real row that is such a sum needs `--verbatim`. With a key of text, each number in a CSV is parsed once more.

@@ -80,6 +80,7 @@ func TestQuotesThatMayBeTextStopTheLoad(t *testing.T) {
 
 		const asExcelWrites = "2~\"two\nlines\"~6\n3~\"Smith, Ann\"~7\n4~\"12\"\"\"~8\n"
 		wantTable(t, sizes(), with(asExcelWrites), Options{}, first+strings.ReplaceAll(asExcelWrites, "~", ","))
+		wantTable(t, sizes(), with("2~\"NULL\"~6\n"), Options{Null: "NULL"}, first+"2,NULL,6\n")
 		wantTable(t, sizes(), strings.ReplaceAll(title, "large", `"large"`), Options{}, first+"2,Heroes,6\n")
 	}
 }
@@ -94,16 +95,23 @@ func TestTheMarkOfAJoinedFileIsNoPartOfAKey(t *testing.T) {
 func TestAColumnIsReadWithOneOrderOfDates(t *testing.T) {
 	dates := func() *fakeCluster { return newCluster("*id int64", "day timestamp?") }
 	const mixed = "1,20-11-2044\n2,10-13-2044\n"
-	wantRefusal(t, dates(), "id,day\n"+mixed, Options{}, `line 2: column "day"`, "--date-order")
-	wantRefusal(t, new(fakeCluster), "id,day\n"+mixed, byID, `line 2: column "day"`, "--date-order")
+	wantRefusal(t, dates(), "id,day\n"+mixed, Options{}, `line 3: column "day"`, "--date-order")
+	wantRefusal(t, new(fakeCluster), "id,day\n"+mixed, byID, `line 3: column "day"`, "--date-order")
 	wantRefusal(t, dates(), "id,day\n"+strings.Repeat("1234567890123456,\n", headBytes/16)+mixed, Options{}, `"20-11-2044"`, "--date-order")
+	late := "id,day\n" + strings.Repeat("1234567890123456,\n", headBytes/16) + "1,31.01.2027\n"
+	wantTable(t, dates(), late, Options{}, "id,day\n1,2027-01-31T00:00:00.000000Z\n1234567890123456,\n")
+	wantRefusal(t, dates(), late+"2,01.02.2027\n", Options{}, `"01.02.2027" could have the day or the month first`)
+	wantRefusal(t, dates(), late+strings.Repeat("1234567890123456,\n", chunkBytes/16)+"2,01.31.2027\n", Options{}, `"01.31.2027" does not have`, `such as "31.01.2027"`)
 	wantTable(t, dates(), "id,day\n1,20-11-2044\n2,01-12-2044\n", Options{}, "id,day\n1,2044-11-20T00:00:00.000000Z\n2,2044-12-01T00:00:00.000000Z\n")
 }
 
 func TestATitleWithACommaIsNoRowOfATableOfText(t *testing.T) {
 	const people = "email,name,city\nann@example.test,Ann,Oslo\n"
 	table := func() *fakeCluster { return newCluster("*email string", "name string", "city string?") }
-	for _, title := range []string{"Customers as of January 5, 2027\n", "Report,Customers\n", "Email\nOur customers\n"} {
+	for _, title := range []string{
+		"Customers as of January 5, 2027\n", "Report,Customers\n", "Email\nOur customers\n",
+		"Acme, Inc.\nCustomers as of January 5, 2027\n\n", "# made by a,b\n# for c,d\n", "Account:,DE123\nPeriod:,January\n",
+	} {
 		wantTable(t, table(), title+people, Options{}, people)
 	}
 	wantRefusal(t, table(), "bob@example.test,Bob\ncy@example.test,Cy\n"+people, Options{}, "line 2: this looks like a row")
@@ -121,17 +129,14 @@ func TestASecondHeaderIsNoRowInAnyOrderOrSpelling(t *testing.T) {
 	wantRefusal(t, people(), first+"email,last,first\nzoe@example.test,Jones,Zoe\n", Options{}, "line 3", "header")
 	wantRefusal(t, people(), "email,first,last\n007@example.test,Ann,Smith\nEmail,Last,First\nzoe@example.test,Jones,Zoe\n", Options{}, "line 3", "header")
 	wantRefusal(t, newCluster("*name string", "2026 int64", "2027 int64"), "name,2026,2027\nz,1,2\nname,2027,2026\ny,3,4\n", Options{}, "line 3", "header")
-	const ordinary = first + "first@example.test,first,last\nzoe,First,Smith\nzora,Zora,Last\n"
+	const ordinary = first + "email,Em,Ail\nfirst@example.test,first,last\ntest,First,Last\nzoe,First,Smith\nzora,Zora,Last\n"
 	wantTable(t, people(), ordinary, Options{}, ordinary)
 }
 
 func TestASecondHeaderWithOtherNamesIsNoRow(t *testing.T) {
 	const first, below = "email,first,last\nAnn@example.test,Ann,Smith\n", "\nzoe@example.test,Jones,Zoe\n"
 	people := func() *fakeCluster { return newCluster("*email string", "first string", "last string") }
-	for _, header := range []string{
-		"email,surname,forename", "mail,last,first", "contact,last,given name", "surname,forename,E-Mail",
-		"Email Address,Last Name,First Name", "\ufeffKontakt,Nachname,Vorname",
-	} {
+	for _, header := range []string{"mail,last,first", "First,Last,Email Address", "\ufeffKontakt,Nachname,Vorname"} {
 		for _, opts := range []Options{{}, {Verbatim: true}} {
 			c := people()
 			_, err := Load(t.Context(), c, "t", pipe(t, first+header+below), opts)
@@ -146,13 +151,12 @@ func TestASecondHeaderWithOtherNamesIsNoRow(t *testing.T) {
 		wantRefusal(t, people(), first+header+below, Options{}, "line 3", "joined to this one", "--verbatim")
 		wantRefusal(t, new(fakeCluster), first+header+below, Options{CreateKey: []string{"email"}}, "line 3", "joined to this one")
 	}
-	wantRefusal(t, new(fakeCluster), "id,age,zip\nann,30,1000\nwho,postcode,years\nbob,2000,40\n", byID, "line 3", `"postcode" and "years"`, "--verbatim")
 
 	const contacts = "id,kind,email\nbob,email,bob@example.test\nc17,email,none\ncy,email,\n"
 	wantTable(t, newCluster("*id string", "kind string", "email string?"), contacts, Options{}, contacts)
 	const settings = "name,value\ncolour,red\nname,Ann\n"
 	wantTable(t, newCluster("*name string", "value string"), settings, Options{}, settings)
-	const unknown = "id,age,zip\nann,30,1000\nbob,none,none\ncy,40,2000\n"
+	const unknown = "id,age,zip\nann,30,1000\nbob,none,unknown\ncy,40,2000\n"
 	wantTable(t, new(fakeCluster), unknown, byID, unknown)
 }
 
@@ -161,6 +165,7 @@ func TestAnExportWithARowLikeItsHeaderLoadsBack(t *testing.T) {
 	for _, export := range []string{"key,value\nA,1\nKey,Value\nx,B\n", "key,value\na,b\nkey,value\nz,y\n", "key,value\na,b\nvalue,key\n"} {
 		wantTable(t, labels().listing("original", export), export, Options{}, export)
 		wantTable(t, labels(), backupOf("original", export), Options{}, export)
+		wantTable(t, new(fakeCluster), backupOf("original", export), Options{CreateKey: []string{"key"}}, export)
 		// The same text fits joined files as well, so the user has to say which it is.
 		wantRefusal(t, labels().listing("original", strings.ToUpper(export)), export, Options{}, "line 3", "header", "--verbatim")
 		wantTable(t, labels(), export, Options{Verbatim: true}, export)

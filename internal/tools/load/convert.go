@@ -33,6 +33,8 @@ type block struct {
 	// For the rows of a reading that looks for totals, records has their text, and amounts their values in its summed columns.
 	records [][]byte
 	amounts []float64
+	// orders has the first date of each order in each column whose order is open.
+	orders []shownOrder
 }
 
 var (
@@ -70,6 +72,7 @@ func (r *reading) convert(text chunk) (block, error) {
 			arena = r.table.AppendObject(arena[len(arena):], c.row)
 			next.json = arena
 		}
+		c.rows++
 		if b.rows = append(b.rows, next); len(r.summed) > 0 {
 			b.records = append(b.records, record)
 			for _, column := range r.summed {
@@ -78,6 +81,7 @@ func (r *reading) convert(text chunk) (block, error) {
 		}
 		return nil
 	})
+	b.orders = c.orders
 	return b, err
 }
 
@@ -105,6 +109,8 @@ type converter struct {
 	yearZero bool      // of that row
 	amounts  []float64 // of that row, by column
 	scratch  []byte
+	orders   []shownOrder // of all rows so far
+	rows     int          // so far
 
 	exactJSON bool
 	exact     []bool   // by column
@@ -162,11 +168,15 @@ func (c *converter) parse(record []byte) (asItIs bool, err error) {
 // checkTimes refuses a time in the year 0000, unless the record is just as an export writes it. The first release stored such times.
 func (c *converter) checkTimes(record []byte) error {
 	err := c.table.CheckWritable(c.row)
-	exported := func(f base.Format) bool { return bytes.Equal(trimLineEnd(c.table.AppendLine(nil, f, c.row)), record) }
-	if c.yearZero = err != nil && (exported(base.NDJSON) || exported(base.CSV)); c.yearZero {
+	if c.yearZero = err != nil && (c.isExported(record, base.NDJSON) || c.isExported(record, base.CSV)); c.yearZero {
 		return nil
 	}
 	return err
+}
+
+// isExported reports whether record is just how an export writes c.row.
+func (c *converter) isExported(record []byte, f base.Format) bool {
+	return bytes.Equal(trimLineEnd(c.table.AppendLine(nil, f, c.row)), record)
 }
 
 // find returns the column for the name of field i, which is mostly what it was in the last record.
@@ -201,6 +211,7 @@ func (c *converter) set(i int, f field) error {
 	text, err := c.normalize(column.Type, c.conventions[i].of(f), f)
 	if err == nil {
 		c.noteAmount(i, text)
+		c.noteOrder(i, f.text)
 		return c.builder.Set(i, text)
 	}
 	if column.Nullable && f.form == csvText && slices.Contains(nullSpellings, string(f.text)) {
@@ -246,9 +257,6 @@ func (c *converter) normalize(kind schema.Type, h conventions, f field) (text []
 		}
 		c.scratch = append(c.scratch[:0], word...)
 	case schema.Timestamp:
-		if h.order == "" && provenOrder(string(f.text)) != "" { // another row may have the other order
-			return nil, errLoneOrder
-		}
 		var t time.Time
 		if t, err = h.instant(string(f.text)); err == nil && !schema.WritableTime(t) && string(f.text) != t.Format(exportedTime) {
 			err = schema.ErrTimeRange

@@ -102,7 +102,7 @@ func (s *splitter) splitCSV(record []byte) (err error) {
 		// Even extra fields that are empty are an error, because an unquoted 1,234 may have shifted the fields after it.
 		return fmt.Errorf("the row has %d fields, not %d: a value with %q in it needs quotes", n, len(s.header), s.csv.Delimiter)
 	}
-	if err := s.refuseQuotes(record, s.csvFields); err != nil {
+	if err := s.refuseQuotes(record, s.csvFields, s.null); err != nil {
 		return err
 	}
 	for i, f := range s.csvFields {

@@ -59,9 +59,9 @@ func (c *converter) resemblesHeader(fields []field) bool {
 	return c.namesMost(texts)
 }
 
-// resemblesOtherHeader reports whether a record could be a header in which columns have been renamed. Such a record has nothing
-// but words, and one of them is a column's name, or most are akin to one, or it starts with a byte-order mark as a file does.
-// A name in its own place counts only if it is the key's and the other fields could be swapped, since Last is also a surname, and name,Ann a setting.
+// resemblesOtherHeader reports whether a record could be a header in which the key has been renamed. Such a record has nothing but words,
+// and most of them name columns, or it starts with a byte-order mark as a file does. One name shows nothing, since Manager is also a title.
+// Nor do two in their own places, as in test,First,Last.
 func (c *converter) resemblesOtherHeader(fields []field) bool {
 	notName := func(f field) bool {
 		return !isWords(bytes.TrimPrefix(f.text, []byte(byteOrderMark))) && !c.names.has(f.text)
@@ -69,13 +69,15 @@ func (c *converter) resemblesOtherHeader(fields []field) bool {
 	if c.layout.headerLine == nil || len(fields) < 2 || slices.ContainsFunc(fields, notName) {
 		return false
 	}
+	var texts [][]byte
+	var moved bool
 	for i, f := range fields {
-		named := c.names.find(f.text)
-		if named != noColumn && (named != c.find(i, f.name) || c.textKey[named] && len(fields) > 2) {
-			return true
+		if named := c.names.find(f.text); named != noColumn {
+			texts, moved = append(texts, f.text), moved || named != c.find(i, f.name)
 		}
 	}
-	return bytes.HasPrefix(fields[0].text, []byte(byteOrderMark)) || 2*c.names.countAkin(fields) > len(fields)
+	named := c.names.count(texts)
+	return bytes.HasPrefix(fields[0].text, []byte(byteOrderMark)) || 2*named > len(fields) && (moved || named > 2)
 }
 
 // isWords reports whether text has letters, and nothing else that a heading is unlikely to have.
@@ -84,20 +86,4 @@ func isWords(text []byte) bool {
 		return !unicode.IsLetter(r) && !unicode.IsMark(r) && !strings.ContainsRune(" _-./()#\r\n", r)
 	}
 	return len(text) < longestName && !bytes.ContainsFunc(text, other) && bytes.ContainsFunc(text, unicode.IsLetter)
-}
-
-// countAkin returns for how many columns there is a field that starts or ends with the name, or with which the name does, as in last and Last Name.
-func (n *names) countAkin(fields []field) int {
-	const shortest = 3
-	within := func(part, whole string) bool {
-		return len(part) >= shortest && (strings.HasPrefix(whole, part) || strings.HasSuffix(whole, part))
-	}
-	left := slices.Clone(n.foldedList)
-	for _, f := range fields {
-		text := fold(string(f.text))
-		if i := slices.IndexFunc(left, func(name string) bool { return within(name, text) || within(text, name) }); i >= 0 {
-			left = slices.Delete(left, i, i+1)
-		}
-	}
-	return len(n.list) - len(left)
 }

@@ -19,7 +19,6 @@ var (
 	errNotTime     = errors.New("is not a date or time such as 2027-01-31 or 2027-01-31 09:30:00+01:00")
 	errWhichOrder  = errors.New("could have the day or the month first: pass --date-order dmy or --date-order mdy")
 	errOtherOrder  = errors.New("does not have the day and month in the order of the other dates")
-	errLoneOrder   = errors.New("has the day or the month first, and the start of the file does not show one order for all its dates: pass --date-order dmy or --date-order mdy")
 	errUnknownZone = errors.New("has a zone that is not Z, UTC, GMT or an offset such as +01:00")
 	errClockChange = errors.New("came twice or never in that zone, as the clocks changed: give its offset")
 	errTooFine     = errors.New("is finer than a microsecond")

@@ -18,18 +18,35 @@ func storesNo(t *testing.T, line string, c *fakeCluster, text string, opts Optio
 	return nil
 }
 
-// Nothing in these files tells the line from a row.
+// Ordinary rows have sums of a few terms too.
 func TestASmallSubtotalWithoutALabelIsNoRow(t *testing.T) {
+	for line, text := range map[string]string{
+		"Oslo,35":     "id,amount\nann,10\nbob,25\nOslo,35\ndan,5\n",
+		"Oslo,137.35": "id,amount\na,100.25\nb,30.10\nc,7.00\nOslo,137.35\n",
+		"Net,77.15":   "id,amount\na,100.25\nb,-30.10\nc,7.00\nNet,77.15\n",
+	} {
+		t.Run(line, func(t *testing.T) {
+			known.Bug(t, "total-becomes-row", func() error { return storesNo(t, line, new(fakeCluster), text, byID) })
+		})
+	}
+}
+
+// The file has the very bytes of an export, which has to load back.
+func TestATotalInASortedFileIsNoRow(t *testing.T) {
 	known.Bug(t, "total-becomes-row", func() error {
-		return storesNo(t, "Oslo,35", new(fakeCluster), "id,amount\nann,10\nbob,25\nOslo,35\ndan,5\n", byID)
+		return storesNo(t, "Total,35.00", newAmounts(), "id,amount\nA-1,10.00\nA-2,25.00\nTotal,35.00\n", Options{})
 	})
 }
 
-func TestASecondHeaderThatSharesNoNameIsNoRow(t *testing.T) {
-	const header = "login,surname,forename"
-	known.Bug(t, "joined-files-swapped-columns", func() error {
-		return storesNo(t, header, newCluster("*user string", "first string", "last string"), "user,first,last\nann,Ann,Smith\n"+header+"\nbob,Jones,Bob\n", Options{})
-	})
+// Each of these lines has the form of a row such as email,Em,Ail.
+func TestASecondHeaderThatSharesFewNamesIsNoRow(t *testing.T) {
+	for _, header := range []string{"login,surname,forename", "user,surname,forename", "login,last,given name", "login,first,last", "User Name,Last Name,First Name"} {
+		t.Run(header, func(t *testing.T) {
+			known.Bug(t, "joined-files-swapped-columns", func() error {
+				return storesNo(t, header, newCluster("*user string", "first string", "last string"), "user,first,last\nann,Ann,Smith\n"+header+"\nbob,Jones,Bob\n", Options{})
+			})
+		})
+	}
 }
 
 // The file does not name its table, and the cluster no longer lists its export.

@@ -165,32 +165,27 @@ func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 	if j.input, err = open(r, j.opts.SkipLines); err != nil {
 		return err
 	}
-	if j.report.Proposed {
-		if def, j.report.Notes, err = propose(ctx, j.input, table, j.opts); err != nil {
-			return err
-		}
-	} else if j.opts.creating() && !slices.EqualFunc(j.opts.CreateKey, def.PrimaryKey, sameName) {
+	if !j.report.Proposed && j.opts.creating() && !slices.EqualFunc(j.opts.CreateKey, def.PrimaryKey, sameName) {
 		return fmt.Errorf("table %q exists, and its key is %q", table, def.PrimaryKey)
 	}
-	j.report.Table = def
-	var notes []string
-	if j.reading, notes, err = newReading(j.input, def, j.opts); err != nil {
-		return err
-	}
-	j.report.Notes = append(j.report.Notes, notes...)
-
-	var found keyIndex
-	if j.input.file != nil || j.opts.DryRun {
-		if err := j.checkUnlessExport(ctx, &found); err != nil || j.opts.DryRun {
-			return err
+	found, err := j.prepare(ctx, table, def)
+	if j.mayBeMisjudged(err) {
+		// An export holds nothing but rows, and its text is never anything else.
+		isExport, unknown := j.isExport(ctx)
+		if err = cmp.Or(unknown, err); isExport {
+			j.opts.Verbatim = true
+			found, err = j.prepare(ctx, table, def)
 		}
+	}
+	if err != nil || j.opts.DryRun {
+		return err
 	}
 	countAfter, err := j.checkRestore(ctx)
 	if err != nil {
 		return err
 	}
 	if j.report.Proposed {
-		if err := j.cluster.CreateTable(ctx, def); err != nil {
+		if err := j.cluster.CreateTable(ctx, j.report.Table); err != nil {
 			return fmt.Errorf("creating the table: %w", err)
 		}
 		j.report.Created = true
@@ -212,6 +207,32 @@ func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 	return err
 }
 
+// prepare decides how to read the input, and checks it unless it is a pipe that is to be loaded. def is the table, if that exists.
+func (j *job) prepare(ctx context.Context, table string, def client.Table) (found keyIndex, err error) {
+	if j.report.Proposed {
+		if def, j.report.Notes, err = propose(ctx, j.input, table, j.opts); err != nil {
+			return found, err
+		}
+	} else {
+		j.report.Notes = nil
+	}
+	j.report.Table = def
+	var notes []string
+	if j.reading, notes, err = newReading(j.input, def, j.opts); err != nil {
+		return found, err
+	}
+	if j.report.Notes = append(j.report.Notes, notes...); j.input.file != nil || j.opts.DryRun {
+		err = j.check(ctx, &found)
+	}
+	return found, err
+}
+
+// mayBeMisjudged reports whether err is a doubt that would not arise if the input were known to be an export.
+func (j *job) mayBeMisjudged(err error) bool {
+	is := func(doubt error) bool { return errors.Is(err, doubt) }
+	return !j.opts.Verbatim && (is(errStray) || j.opts.creating() && slices.ContainsFunc([]error{errNullOrText, errWhichOrder, errOtherOrder, errWhichMark}, is))
+}
+
 // blocks yields the rows in the input's order, up to the first fault.
 func (j *job) blocks(ctx context.Context) iter.Seq2[block, error] {
 	return inParallel(ctx, j.input.chunks(j.reading.layout), j.reading.convert)
@@ -223,24 +244,7 @@ func (j *job) firstPass(ctx context.Context) iter.Seq2[block, error] {
 	if j.opts.creating() && !j.opts.KeepLast {
 		blocks = j.unique(ctx)
 	}
-	return j.reading.refuseTotals(blocks, j.input.file == nil)
-}
-
-// checkUnlessExport is [job.check], but takes every line for a row if the input is known to be an export, which holds nothing else.
-func (j *job) checkUnlessExport(ctx context.Context, found *keyIndex) error {
-	suspicion := j.check(ctx, found)
-	if !errors.Is(suspicion, errStray) || j.opts.creating() {
-		return suspicion
-	}
-	isExport, err := j.isExport(ctx)
-	if !isExport {
-		return cmp.Or(err, suspicion)
-	}
-	j.opts.Verbatim, *found = true, keyIndex{}
-	if j.reading, _, err = newReading(j.input, j.reading.def, j.opts); err != nil {
-		return err
-	}
-	return j.check(ctx, found)
+	return j.refuseTotals(j.reading.refuseMixedOrders(blocks))
 }
 
 func (j *job) check(ctx context.Context, found *keyIndex) error {

@@ -12,9 +12,9 @@ const noColumn = -1
 
 // names finds columns by what a file calls them.
 type names struct {
-	list, foldedList []string
-	exact            map[string]int
-	folded           map[string]int // noColumn where two columns fold alike
+	list   []string
+	exact  map[string]int
+	folded map[string]int // noColumn where two columns fold alike
 }
 
 func newNames(list []string) *names {
@@ -22,7 +22,6 @@ func newNames(list []string) *names {
 	for i, name := range list {
 		n.exact[name] = i
 		key := fold(name)
-		n.foldedList = append(n.foldedList, key)
 		if _, taken := n.folded[key]; taken {
 			i = noColumn
 		}

@@ -46,7 +46,6 @@ func (s *notations) merge(o notations) {
 // numbers sums up a column's values as read with one decimal mark.
 type numbers struct {
 	notations
-	series
 	whole, scale int  // the most digits before and after the mark
 	leastScale   int  // the fewest after it
 	grouped      bool // some value has a thousands separator
@@ -78,7 +77,6 @@ func (ns *numbers) add(written string, mark byte, fromJSON bool) {
 		return // in JSON, 1.0 and 1 are one value
 	}
 	var buf [64]byte
-	ns.series.add(n)
 	shape := append(buf[:0], written...)
 	for i := 0; i < len(shape) && shape[i]|0x20 != 'e'; i++ {
 		if isDigit(shape[i]) {
@@ -99,7 +97,6 @@ func isDigit(b byte) bool { return b-'0' <= 9 }
 
 func (ns *numbers) merge(o numbers) {
 	ns.notations.merge(o.notations)
-	ns.series.merge(o.series)
 	ns.whole, ns.scale, ns.leastScale = max(ns.whole, o.whole), max(ns.scale, o.scale), min(ns.leastScale, o.leastScale)
 	ns.grouped, ns.groupedWhole = ns.grouped || o.grouped, ns.groupedWhole || o.groupedWhole
 	ns.scientific = ns.scientific || o.scientific
@@ -163,8 +160,7 @@ type profile struct {
 	values int64 // that are not null
 	forms  forms
 	// blanks counts the CSV fields that are "" or have only spaces, and spaces the latter. They differ from a field with nothing in it.
-	blanks, spaces  int64
-	firstAt, lastAt spot
+	blanks, spaces int64
 
 	point, comma numbers
 	bools, times notations
@@ -198,9 +194,6 @@ func (p *profile) add(f field, h conventions, verbatim bool) {
 	p.addBool(text, f.form)
 	p.addTime(text, h, verbatim)
 }
-
-// terms returns how many numbers other than zero the column has had so far, by the reading that has lasted longer.
-func (p *profile) terms() int64 { return max(p.point.terms, p.comma.terms) }
 
 func (p *profile) addBool(written string, f form) {
 	text := strings.TrimSpace(written)
@@ -248,12 +241,6 @@ func (p *profile) merge(o *profile) {
 	p.values += o.values
 	p.forms |= o.forms
 	p.blanks, p.spaces = p.blanks+o.blanks, p.spaces+o.spaces
-	if p.firstAt.line == 0 {
-		p.firstAt = o.firstAt
-	}
-	if o.lastAt.line != 0 {
-		p.lastAt = o.lastAt
-	}
 	p.point.merge(o.point)
 	p.comma.merge(o.comma)
 	p.bools.merge(o.bools)

@@ -91,23 +91,12 @@ func study(c chunk, l *layout, opts Options) (*profiles, error) {
 		}
 		for _, f := range fields {
 			p := part.column(f.name)
-			terms := p.terms()
 			if p.add(f, h, opts.Verbatim); f.form == csvText && !blank(f.text) {
 				p.valueKinds.add(f.text, line)
-			}
-			if p.terms() > terms {
-				if p.lastAt.record = record; terms == 0 {
-					p.firstAt.record = record
-				}
 			}
 		}
 		return err
 	})
-	for _, p := range part.columns {
-		if p.terms() > 0 {
-			p.firstAt.line, p.lastAt.line = l.lineOf(c, p.firstAt.record), l.lineOf(c, p.lastAt.record)
-		}
-	}
 	return part, err
 }
 

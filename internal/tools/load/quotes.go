@@ -39,8 +39,8 @@ func (l *layout) findBareColumns(in *input, opts Options) []bool {
 }
 
 // refuseQuotes returns an error for a record that makes as much sense if its quotes are text. That is so if each of its lines
-// is a whole row, or if it has needless quotes in a column whose other values have none.
-func (l *layout) refuseQuotes(record []byte, fields []schema.Field) error {
+// is a whole row, or if it has needless quotes in a column whose other values have none. The spelling of null needs them.
+func (l *layout) refuseQuotes(record []byte, fields []schema.Field, null string) error {
 	if l.bare == nil {
 		return nil
 	}
@@ -50,7 +50,7 @@ func (l *layout) refuseQuotes(record []byte, fields []schema.Field) error {
 		}
 		// Excel quotes a value with a comma or a semicolon whatever the delimiter.
 		needless := len(f.Text) > 0 && !bytes.ContainsAny(f.Text, "\",;\r\n"+string(rune(l.csv.Delimiter))) && len(bytes.TrimSpace(f.Text)) == len(f.Text)
-		if needless && l.bare[i] || bytes.IndexByte(f.Text, l.newline) >= 0 && l.linesAreRows(record) {
+		if needless && l.bare[i] && string(f.Text) != null || bytes.IndexByte(f.Text, l.newline) >= 0 && l.linesAreRows(record) {
 			return fmt.Errorf("column %s has %s, and %w", schema.Excerpt(l.header[i]), schema.Excerpt(f.Text), errWhichQuoting)
 		}
 	}

@@ -117,30 +117,9 @@ func (ps *profiles) refuseStrays(key []string) error {
 			return &LineError{p.words.line, strayError(fmt.Sprintf("column %q has %s among numbers or dates", p.name, p.words.text))}
 		}
 	}
-	if err := ps.refuseHeadings(); err != nil {
-		return err
-	}
-	if err := ps.refuseTotal(key); err != nil {
-		return err
-	}
 	rows := ps.records - ps.remarks.count
 	if ps.remarks.count > 0 && rows >= ps.remarks.count && !firstHasFigure && some(func(p *profile) bool { return p.values == rows }) {
 		return &LineError{ps.remarks.line, strayError("it has only " + ps.remarks.text)}
-	}
-	return nil
-}
-
-// refuseHeadings returns an error for a line that has different words in two columns whose other values are all figures.
-func (ps *profiles) refuseHeadings() error {
-	words := map[int64]string{} // by line
-	for _, p := range ps.columns {
-		if p.words.count != 1 || !p.mostlyFigures() || p.figures < 2 {
-			continue
-		}
-		if other, ok := words[p.words.line]; ok && other != p.words.text {
-			return &LineError{p.words.line, strayError(fmt.Sprintf("it has %s and %s in columns of numbers or dates, as a second header would", other, p.words.text))}
-		}
-		words[p.words.line] = p.words.text
 	}
 	return nil
 }

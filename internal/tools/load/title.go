@@ -28,24 +28,26 @@ func (r *reading) checkTitle(in *input) error {
 		if fields, _ := earlierHeader.dialect.Split(nil, record); earlierHeader.fields > 0 && len(fields) == earlierHeader.fields {
 			return fmt.Errorf("this looks like a row under a header, but line %d is a header with other columns: load the two parts one by one, or %s", l.headerAt.line, advice)
 		}
-		var isHeader, full bool
+		var isHeader, full, caption bool
 		for _, delimiter := range r.opts.delimiters() {
 			dialect, fields := splitHeader(record, r.opts.dialect(delimiter, l.newline), r.names)
 			if r.namesMost(fields) && len(fields) >= max(2, earlierHeader.fields) {
 				earlierHeader.dialect, earlierHeader.fields, isHeader = dialect, len(fields), true
 			}
 			full = full || l.isFull(fields) && (!dialect.Padded || l.csv.Padded) // a sentence has a space after each comma
+			caption = caption || isCaption(fields)
 		}
 		fields, _ := l.csv.Split(nil, record)
 		keyFits, allFit := c.fit(fields)
 		_, err := c.parse(record)
 		isRow := err == nil || errors.Is(err, errOtherHeader) || errors.Is(err, errSecondMark)
-		if full && !isHeader {
+		if full && !isHeader && !caption {
 			fullLines++
 			isRow = isRow || keyFits && len(fields) >= len(l.header) || fullLines > 1
 		}
-		// Any sentence with a comma is a short row of a table of text, so there it takes two.
-		if allFit && 1 < len(fields) && len(fields) < len(l.header) && !blank(fields[1].Text) {
+		// Any two words are a short row of a table of text, so there it takes two such lines.
+		short := 1 < len(fields) && len(fields) < len(l.header) && !blank(fields[1].Text)
+		if short && allFit && !caption && fields[1].Text[0] != ' ' {
 			shortRows++
 			isRow = isRow || shortRows > 1 || !slices.Contains(c.textKey, true)
 		}
@@ -54,6 +56,11 @@ func (r *reading) checkTitle(in *input) error {
 		}
 		return nil
 	})
+}
+
+// isCaption reports whether a line is a comment, or starts with a label such as "Account:".
+func isCaption(fields [][]byte) bool {
+	return len(fields) > 0 && (bytes.HasPrefix(fields[0], []byte("# ")) || bytes.HasSuffix(fields[0], []byte(":")))
 }
 
 // isFull reports whether a line has as many fields as the header or more, and values in most of a row's worth of them.
@@ -73,7 +80,7 @@ func (c *converter) fit(fields []schema.Field) (key, all bool) {
 		}
 		err := c.set(column, field{text: bytes.TrimPrefix(f.Text, []byte(byteOrderMark)), form: csvText})
 		inDoubt := func(doubt error) bool { return errors.Is(err, doubt) }
-		if err != nil && !slices.ContainsFunc([]error{errWhichOrder, errOtherOrder, errLoneOrder, errWhichMark, errOtherMark, errLateMark}, inDoubt) {
+		if err != nil && !slices.ContainsFunc([]error{errWhichOrder, errOtherOrder, errWhichMark, errOtherMark, errLateMark}, inDoubt) {
 			key, all = key && !slices.Contains(c.def.PrimaryKey, c.def.Columns[column].Name), false
 		}
 	}

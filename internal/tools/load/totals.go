@@ -1,48 +1,67 @@
 package load
 
+// A line of totals at either end of a file, and the first subtotal in it, have the sum of other values. Ordinary rows often do so too:
+// ranks start with 1, 2 and 3, and an order of three costs as much as three orders of one. So a sum counts only if the line's key is
+// the label of a total, or if the sum has too many terms and digits for chance.
+
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"regexp"
 	"slices"
-	"strconv"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// leastTerms is how many numbers must add up to another for that alone to mark a total. Fewer often do so by chance, as 1, 2 and 3 do.
-const leastTerms = 3
+const (
+	// A sum without a label needs tellingTerms terms of one sign, and must be tellingSteps times their greatest common divisor.
+	tellingTerms, tellingSteps = 10, 100_000
+	// stepsInOne is how finely that divisor is measured.
+	stepsInOne = 10_000
+)
 
-// totalWord matches a line that says that it may be a total.
-var totalWord = regexp.MustCompile(`(?i)total|\bsum|somm[ae]|gesamt|\ball\b|合計|合计|итого`)
+// totalLabel matches the key of a total. Words that also start names and titles, such as "all", count only if they stand alone.
+var totalLabel = regexp.MustCompile(`(?i)\b(sub)?totals?\b|^\s*(all|sum|sum of .*|summe|somm[ae]|totale|(ins)?gesamt\w*|合計|合计|итого):?\s*$`)
 
-// series sums up a column's numbers, to tell whether the first or the last is the total of the others. Floats are exact enough for that.
-type series struct {
-	sum, size   float64 // of the numbers, and of their absolute values
-	terms       int64   // that are not zero
-	first, last float64
+func isNumber(t schema.Type) bool {
+	return t == schema.Int64 || t == schema.Decimal || t == schema.Float64
 }
 
-func (s *series) add(n numeral) {
-	var buf [64]byte
-	value, _ := strconv.ParseFloat(string(n.appendFloat(buf[:0])), 64) // one that is out of range is infinite
-	s.addValue(value)
-}
-
-func (s *series) addValue(value float64) {
-	if value != 0 {
-		s.merge(series{value, math.Abs(value), 1, value, value})
+// summedColumns returns the columns of numbers outside the key. Only a key with text has room for a total's label.
+func summedColumns(def schema.Definition, opts Options) (columns []int) {
+	var labelled bool
+	for i, c := range def.Columns {
+		if slices.Contains(def.PrimaryKey, c.Name) {
+			labelled = labelled || c.Type == schema.String
+		} else if isNumber(c.Type) {
+			columns = append(columns, i)
+		}
 	}
+	if !labelled || opts.Verbatim {
+		return nil
+	}
+	return columns
 }
 
-func (s *series) merge(o series) {
-	if o.terms == 0 {
+// series sums up a column's numbers. Floats are exact enough for that.
+type series struct {
+	sum, size float64 // of the numbers, and of their absolute values
+	terms     int64   // that are not zero
+	step      uint64  // their greatest common divisor, in parts of which stepsInOne make 1
+}
+
+func (s *series) add(value float64) {
+	if value == 0 {
 		return
 	}
-	if s.terms == 0 {
-		s.first = o.first
+	s.sum, s.size, s.terms = s.sum+value, s.size+math.Abs(value), s.terms+1
+	for steps := uint64(min(math.Round(math.Abs(value)*stepsInOne), 1<<62)); steps > 0; {
+		s.step, steps = steps, s.step%steps
 	}
-	s.sum, s.size, s.terms, s.last = s.sum+o.sum, s.size+o.size, s.terms+o.terms, o.last
 }
 
 // totals reports whether one of the numbers is the sum of the others, which may have been rounded to some places.
@@ -54,32 +73,104 @@ func (s *series) totals(value float64, places int) bool {
 	return s.terms > 1 && math.Abs(value) > 100*slack && math.Abs(s.sum-2*value) <= slack
 }
 
-// spot is where a column's first or last number that is not zero stands.
-type spot struct {
-	record []byte
-	line   int64 // 0 until its chunk has been studied
+// beyondChance reports whether such a sum is too unlikely for a row. Numbers of both signs keep coming back to the same sums, as a ledger's do.
+func (s *series) beyondChance(value float64) bool {
+	return s.terms > tellingTerms && math.Abs(s.sum) == s.size && math.Abs(value)*stepsInOne >= tellingSteps*float64(s.step)
 }
 
-// refuseTotal returns an error for a line that totals a column. Only a key of text has room for that line's label.
-func (ps *profiles) refuseTotal(key []string) error {
-	if !slices.ContainsFunc(key, func(name string) bool { return ps.byName[name].point.ruledOut && ps.byName[name].times.ruledOut }) {
-		return nil
+// entry is a row's text, and its values in the summed columns.
+type entry struct {
+	text    chunk
+	record  []byte
+	amounts []float64
+}
+
+// runningSums sums up the rows so far.
+type runningSums struct {
+	*converter
+	columns     []series
+	first, last entry
+	keys        keyOrder
+	// unlikeExport says that a line which looks like a total is not written as an export would write it.
+	unlikeExport bool
+}
+
+func (s *runningSums) add(e entry, key []byte) {
+	for i, amount := range e.amounts {
+		s.columns[i].add(amount)
 	}
-	for _, p := range ps.columns {
-		if slices.Contains(key, p.name) || !p.forms.hasAll(csvText) {
+	s.keys.add(key)
+	if s.last = e; s.first.record == nil {
+		s.first = e
+	}
+}
+
+// suspect returns an error if a row has a sum of the others so far. other is a row that shows whether labels are common.
+func (s *runningSums) suspect(e, other entry, values string) error {
+	for i, amount := range e.amounts {
+		sums, column := &s.columns[i], &s.def.Columns[s.summed[i]]
+		var places int
+		if column.Scale != nil {
+			places = *column.Scale
+		}
+		if !sums.totals(amount, places) || !sums.beyondChance(amount) && (!s.isLabelled(e.record) || s.isLabelled(other.record)) {
 			continue
 		}
-		for _, n := range []*numbers{&p.point, &p.comma} {
-			for i, at := range []spot{p.lastAt, p.firstAt} {
-				if value := []float64{n.last, n.first}[i]; !n.ruledOut && n.totals(value, n.scale) && (n.terms > leastTerms || totalWord.Match(at.record)) {
-					return &LineError{at.line, totalError(at.record, "other values of", p.name)}
-				}
-			}
-		}
+		_, err := s.parse(e.record)
+		s.unlikeExport = s.unlikeExport || err != nil || !s.isExported(e.record, base.CSV)
+		why := fmt.Sprintf("%s has the sum of the %s column %q", schema.Excerpt(e.record), values, column.Name)
+		return &LineError{s.layout.lineOf(e.text, e.record), strayError(why)}
 	}
 	return nil
 }
 
-func totalError(record []byte, values, column string) error {
-	return strayError(fmt.Sprintf("%s has the sum of the %s column %q", schema.Excerpt(record), values, column))
+func (s *runningSums) isLabelled(record []byte) bool {
+	fields, _ := s.splitter.split(record) // it has been split before
+	return slices.ContainsFunc(fields, func(f field) bool {
+		column := s.names.find(f.name)
+		return column != noColumn && s.textKey[column] && totalLabel.Match(f.text)
+	})
+}
+
+// mayBeExport reports whether the rows so far could be an export of the table. That may hold a total as a row, and has to load back.
+func (s *runningSums) mayBeExport() bool {
+	return s.exportHeader && !s.keys.broken && !s.unlikeExport && !s.opts.creating()
+}
+
+// refuseTotals yields the rows up to the first that has a sum of those above it. The first row can be judged only after all have been yielded,
+// and so can any row while the input may be an export. From a pipe they have been loaded by then.
+func (j *job) refuseTotals(blocks iter.Seq2[block, error]) iter.Seq2[block, error] {
+	width := len(j.reading.summed)
+	if width == 0 {
+		return blocks
+	}
+	return func(yield func(block, error) bool) {
+		sums := runningSums{converter: j.reading.newConverter(), columns: make([]series, width)}
+		var total error
+		for b, err := range blocks {
+			for i, row := range b.rows {
+				if sums.add(entry{b.text, b.records[i], b.amounts[i*width:][:width]}, row.key); total != nil {
+					continue
+				}
+				if total = sums.suspect(sums.last, sums.first, "values above it in"); total != nil && !sums.mayBeExport() {
+					b.rows, err = b.rows[:i], total
+					break
+				}
+			}
+			if !yield(b, err) || err != nil {
+				return
+			}
+		}
+		line, found := errors.AsType[*LineError](cmp.Or(total, sums.suspect(sums.first, sums.last, "other values of")))
+		switch {
+		case !found:
+		case sums.mayBeExport():
+			j.report.Notes = append(j.report.Notes, fmt.Sprintf("line %d looks like a total, but is taken for a row, since the input is written as an export is", line.Line))
+		case j.input.file == nil:
+			// It is no [LineError], since the rows after it have been loaded too.
+			yield(block{}, errors.New(line.Error()+". That shows only at the pipe's end, so the table has this line as a row"))
+		default:
+			yield(block{}, line)
+		}
+	}
 }

@@ -14,14 +14,19 @@ func newAmounts() *fakeCluster { return newCluster("*id string", "amount decimal
 
 func TestNoLineOfTotalsBecomesARow(t *testing.T) {
 	const rows = "id,amount\nann,10\nbob,25\ncy,7\n"
-	wantRefusal(t, new(fakeCluster), rows+"Oslo,42\ndan,5\neve,9\n", byID, `line 5: this line may not be data, since "Oslo,42" has the sum of the values above it in column "amount"`, "--verbatim")
+	const ten = "a,100.25\nb,30.10\nc,7\nd,400\ne,55.55\nf,80\ng,219.99\nh,64.30\ni,12\nj,338.16\n"
+	wantRefusal(t, new(fakeCluster), "id,amount\n"+ten+"Oslo,1307.35\nk,5\n", byID,
+		`line 12: this line may not be data, since "Oslo,1307.35" has the sum of the values above it in column "amount"`, "--verbatim")
+	wantRefusal(t, new(fakeCluster), rows+"合計,42\n", byID, "line 5", "has the sum", "--verbatim")
 	wantRefusal(t, newCluster("*id string", "amount int64"), rows+"All,42\n", Options{}, "line 5", "has the sum", "--verbatim")
 	for text, line := range map[string]string{
-		rows + "total,42\n": "line 5",
-		"id,amount\nann,10\nbob,25\nOslo total,35\ncy,7\n":              "line 4",
-		"id;amount\na;1.000,25\nb;300,10\nc;7,00\nOslo;1.307,35\nd;1\n": "line 5",
-		"id,amount\na,100.25\nb,-30.10\nc,7\nNet,77.15\n":               "line 5",
-		"id,amount\nEurope,137.35\na,100.25\nb,30.10\nc,7\n":            "line 2",
+		rows + "total,42\n":                                              "line 5",
+		rows + "total,42.00\ndan,1\n":                                    "line 5",
+		"id,amount\nann,10\nbob,25\nOslo total,35\ncy,7\n":               "line 4",
+		"id;amount\na;1.000,25\nb;300,10\nc;7,00\nSumme;1.307,35\nd;1\n": "line 5",
+		"id,amount\na,100.25\nb,-30.10\nc,7\nNet total,77.15\n":          "line 5",
+		"id,amount\n" + ten + "Oslo,1307.35\n":                           "line 12",
+		"id,amount\nworld,1307.35\n" + ten:                               "line 2",
 	} {
 		wantRefusal(t, newAmounts(), text, Options{}, line+": this line may not be data", "has the sum", "--verbatim")
 		c := newAmounts()
@@ -33,11 +38,12 @@ func TestNoLineOfTotalsBecomesARow(t *testing.T) {
 func TestATotalIsFoundAcrossChunks(t *testing.T) {
 	var text strings.Builder
 	text.WriteString("id,amount\n")
-	rows := 0
+	rows, cents := 0, 0
 	for ; text.Len() < 3*chunkBytes; rows++ {
-		fmt.Fprintf(&text, "account %040d,1.01\n", rows)
+		fmt.Fprintf(&text, "account %040d,1.0%d\n", rows, rows%10)
+		cents += 100 + rows%10
 	}
-	fmt.Fprintf(&text, "Oslo,%d.%02d\nzoe,1\n", rows*101/100, rows*101%100)
+	fmt.Fprintf(&text, "Oslo,%d.%02d\nzoe,1\n", cents/100, cents%100)
 	wantRefusal(t, newAmounts(), text.String(), Options{}, fmt.Sprintf("line %d: this line may not be data", rows+2))
 }
 
@@ -50,12 +56,27 @@ func TestAPipeSaysWhetherItsTotalWasLoaded(t *testing.T) {
 
 	_, err = Load(t.Context(), newAmounts(), "t", pipe(t, "id,amount\nTotal,35\n"+rows), Options{})
 	wantError(t, err, "line 2", "the table has this line as a row", "3 rows were loaded")
+
+	_, err = Load(t.Context(), newAmounts(), "t", pipe(t, "id,amount\n"+rows+"total,35.00\ncy,1.00\n"), Options{})
+	wantError(t, err, "line 4", "the table has this line as a row", "4 rows were loaded")
 }
 
 func TestAnExportWithATotalLoadsBack(t *testing.T) {
 	const export = "id,amount\nann,10.00\nbob,25.00\ntotal,35.00\n"
-	wantTable(t, newAmounts().listing("original", export), export, Options{}, export)
-	wantTable(t, newAmounts(), backupOf("original", export), Options{}, export)
+	for _, text := range []string{export, "id,amount\nAll,35.00\nann,10.00\nbob,25.00\n"} {
+		for way, source := range sources {
+			c := newAmounts()
+			c.writer = true
+			report, err := Load(t.Context(), c, "t", source(t, text), Options{})
+			if err != nil || c.export(base.CSV) != text || !strings.Contains(fmt.Sprint(report.Notes), "looks like a total") {
+				t.Errorf("%q from a %s: %v, with the notes %q", text, way, err, report.Notes)
+			}
+		}
+	}
+	for _, text := range []string{export, "id,amount\n\\N,1.00\n", "id,day\na,01/02/2027\n", "id,day\na,13/01/2027\nb,01/13/2027\nc,01/02/2027\n", "id,n\na,\"1,234\"\n"} {
+		wantTable(t, new(fakeCluster).listing("original", text), text, byID, text)
+		wantTable(t, new(fakeCluster), backupOf("original", text), byID, text)
+	}
 	wantTable(t, newAmounts(), `{"id":"ann","amount":10}`+"\n"+`{"id":"bob","amount":25}`+"\n"+`{"id":"total","amount":35}`, Options{}, export)
 }
 
