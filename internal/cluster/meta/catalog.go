@@ -172,4 +172,6 @@ type ExportSpec struct {
 	Budget   int64
 	Via      base.NodeID `msg:",omitempty"` // the node that took the request
 	Repeat   string      // optional: the same request with the same Repeat gets the same ID
+	// CountOnly says that the export is ended at once and sends nothing, so it needs no place among the downloads.
+	CountOnly bool `msg:",omitempty"`
 }

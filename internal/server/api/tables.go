@@ -92,7 +92,7 @@ func (s *server) countRows(c *call) error {
 	if _, err := s.table(c, name); err != nil {
 		return err
 	}
-	e, err := s.Cluster.CreateExport(c.ctx(), meta.ExportSpec{Table: name, Owner: c.key.ID, Lease: defaultLease, Idle: countIdle})
+	e, err := s.Cluster.CreateExport(c.ctx(), meta.ExportSpec{Table: name, Owner: c.key.ID, Lease: defaultLease, Idle: countIdle, CountOnly: true})
 	if err != nil {
 		return err
 	}

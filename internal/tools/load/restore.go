@@ -48,36 +48,34 @@ func (j *job) checkRestore(ctx context.Context) (hasRows bool, err error) {
 
 func (j *job) compareKeys(ctx context.Context) (hasRows bool, _ error) {
 	table := j.reading.def.Name
-	export, err := j.createExport(ctx)
-	if client.CodeOf(err) == client.Forbidden {
-		rows, err := j.cluster.CountRows(ctx, table)
-		if rows > 0 {
-			err = fmt.Errorf("table %q is not empty, and it takes an admin's key to see whether this backup of it has all of its keys: %w", table, errMixture)
-		}
+	// An export whose answer is not heard cannot be ended, and the restore's next try could not delete its table. A count makes one too.
+	patient, cancel := outlasting(ctx)
+	defer cancel()
+	// A count needs no place among the exports, so a restore into an empty table does not wait for partners.
+	rows, err := j.cluster.CountRows(patient, table)
+	if err = cmp.Or(ctx.Err(), err, j.refuseMoreRows(rows)); err != nil || rows == 0 {
 		return rows > 0, err
-	} else if err != nil {
-		return false, err
+	}
+	export, err := j.cluster.CreateExport(patient, client.ExportRequest{Table: table, IdleSeconds: new(comparisonIdle.Seconds())})
+	if client.CodeOf(err) == client.Forbidden {
+		err = fmt.Errorf("table %q is not empty, and it takes an admin's key to see whether this backup of it has all of its keys: %w", table, errMixture)
+	}
+	if err != nil {
+		return true, err
 	}
 	defer func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 		defer cancel()
 		_ = j.cluster.DeleteExport(ctx, export.ID) // otherwise it ends when idle
 	}()
-	if export.Rows == 0 {
-		return false, nil
-	}
-	if err := j.refuseMoreRows(export.Rows); err != nil {
-		return true, err
-	}
 	return true, j.refuseOtherKeys(ctx, export)
 }
 
-// createExport outlasts an interrupt for a moment. An export whose answer is not heard cannot be ended, and the restore's next try could not delete its table.
-func (j *job) createExport(ctx context.Context) (client.Export, error) {
+// outlasting returns a context that ends a moment after ctx.
+func outlasting(ctx context.Context) (context.Context, context.CancelFunc) {
 	patient, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(releaseTimeout, cancel) })()
-	return j.cluster.CreateExport(patient, client.ExportRequest{Table: j.reading.def.Name, IdleSeconds: new(comparisonIdle.Seconds())})
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(releaseTimeout, cancel) })
+	return patient, func() { stop(); cancel() }
 }
 
 func (j *job) refuseMoreRows(rows int64) error {

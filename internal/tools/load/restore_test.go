@@ -151,7 +151,7 @@ func (c *interruptedCluster) DeleteExport(ctx context.Context, _ string) error {
 
 func TestAnInterruptedRestoreLeavesNoExport(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
-	c := &interruptedCluster{fakeCluster: newBalances(), interrupt: cancel}
+	c := &interruptedCluster{fakeCluster: balancesWith(t, "1,60\n"), interrupt: cancel}
 	_, err := Load(ctx, c, "t", file(t, backupOf("t", "id,n\n1,100\n")), Options{})
 	wantError(t, err, "interrupted", "Nothing was loaded.")
 	must.Equal(t, "active exports", c.active, 0)
