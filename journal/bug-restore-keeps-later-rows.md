@@ -22,4 +22,4 @@ an ordinary file that updates two rows of another, which has to load and keep th
 
 **Test.** `load.TestABackupDoesNotMixWithLaterRowsUnasked`, `TestAWriterRestoresOnlyIntoAnEmptyTable` and `e2e.TestNoCopyOfATableIsMixedWithItsLaterRows`. `load.TestRestoringAnOldPlainCopyMakesNoMixture` shows what is left.
 
-**Cost.** A restore needs the cluster to admit an export. Into a table that has rows, it downloads them and reads the file once more. An admin's load of any file lists the exports. A writer's second try at a restore needs `--merge`.
+**Cost.** A restore into a table that has rows needs the cluster to admit an export, downloads the rows, and reads the file once more. An admin's load of any file lists the exports. A writer's second try at a restore needs `--merge`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -48,6 +49,10 @@ type pinRequest struct {
 // claim grants an export or a named snapshot, pinning a new instant if it needs one.
 func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	c.MaxExports = l.MaxExports
+	countOnly := c.Export != nil && c.Export.CountOnly
+	if countOnly {
+		c.MaxExports = math.MaxInt32
+	}
 	if c.Export != nil && c.Export.Snapshot != "" {
 		spec, began := *c.Export, time.Now()
 		var refusal *base.Error
@@ -69,7 +74,7 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 				}
 			}
 		})
-		if answer != nil {
+		if answer != nil || countOnly {
 			return nil
 		}
 		refusal := l.admit(a)

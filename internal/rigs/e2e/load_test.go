@@ -88,6 +88,25 @@ func TestNoCopyOfATableIsMixedWithItsLaterRows(t *testing.T) {
 	c.get(c.post("/v1/exports", `{"table":"t"}`).is(201).text("url")).is(200).holds(content)
 }
 
+func TestARestoreNeedsNoPlaceAmongTheExports(t *testing.T) {
+	t.Parallel()
+	cluster, backup := startCluster(t, 1, "--max-exports", "1"), filepath.Join(t.TempDir(), "t.ndjson.zst")
+	c := newCaller(t, cluster)
+	createAwkward(c, "t")
+	createAwkward(c, "other")
+	rows := c.post("/v1/tables/t/count", "").is(200).text("rows")
+	tidemark(t, cluster, "pull", "t", "-o", backup)
+	writer := c.post("/v1/keys", `{"name":"app","role":"writer"}`).is(201).text("key")
+	c.post("/v1/exports", `{"table":"other"}`).is(201)
+	for _, key := range [][]string{nil, {"--key", writer}} {
+		tidemark(t, cluster, "tables", "delete", "t")
+		c.post("/v1/tables", everyTypeTable("t")).is(201)
+		tidemark(t, cluster, append([]string{"load", "t", backup, "--retry-for", "10s"}, key...)...)
+		c.post("/v1/tables/t/count", "").is(200).has("rows", rows)
+	}
+	c.post("/v1/exports", `{"table":"t"}`).fails(429, "busy")
+}
+
 func TestLoadCreateSaysThatAKeyIsNotUnique(t *testing.T) {
 	t.Parallel()
 	cluster, file := startCluster(t, 1), filepath.Join(t.TempDir(), "accounts.csv")
