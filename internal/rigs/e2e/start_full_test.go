@@ -1,11 +1,17 @@
 package e2e
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -22,4 +28,42 @@ func TestANodeThatWaitsForRoomSaysSoAndStops(t *testing.T) {
 	noError(t, node.Start())
 	await(t, "the node to say why it waits", func() bool { return strings.Contains(node.LogTail(20), "the store waits for room") })
 	noError(t, node.Stop())
+}
+
+func TestANodeWhoseDiskStaysFullCanBeRemoved(t *testing.T) {
+	t.Parallel()
+	r := newRigWithExits(t, 3)
+	leaver := r.Nodes()[2]
+	old := r.storeID(leaver)
+	noError(t, leaver.Stop())
+	mountSmallDisk(t, leaver.Dir)
+	noError(t, leaver.Start())
+	await(t, "the node to join anew", func() bool { id := r.storeID(leaver); return id != 0 && id != old })
+	r.awaitWhole()
+
+	junk := must.Get(os.Create(filepath.Join(leaver.Dir, "junk")))
+	fill := func() {
+		for block := make([]byte, 4096); ; {
+			if _, err := junk.Write(block); err != nil {
+				return
+			}
+		}
+	}
+	fill()
+	var filling sync.WaitGroup
+	defer filling.Wait()
+	defer junk.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	filling.Go(func() {
+		for wait.For(ctx, time.Millisecond) == nil {
+			fill()
+		}
+	})
+	_, err := r.AddNode(t.Context())
+	noError(t, err)
+	tidemark(t, r.Cluster, "nodes", "remove", "--no-wait", fmt.Sprint(r.storeID(leaver)))
+	await(t, "the cluster to forget the node", func() bool { return r.storeID(leaver) == 0 })
+	leaver.Kill()
+	r.holdsBalances(1)
 }

@@ -186,6 +186,11 @@ func (h *Host) Replicas() []*Replica {
 	return all
 }
 
+// Kept counts this node's replicas, but for those that only wait to be deleted.
+func (h *Host) Kept() int {
+	return len(slices.DeleteFunc(h.Replicas(), func(r *Replica) bool { return r.unwanted.Load() }))
+}
+
 func (h *Host) firstEndingAfter(key base.Key) int {
 	return sort.Search(len(h.byKey), func(i int) bool { return h.byKey[i].Descriptor().Span.End > key })
 }

@@ -218,6 +218,7 @@ func (r *Replica) split(c *statemachine.Child) {
 
 // Remove deletes a replica for good. The caller must know that the range no longer needs it.
 func (h *Host) Remove(r *Replica) {
+	r.unwanted.Store(true)
 	h.lifecycle.Lock()
 	defer h.lifecycle.Unlock()
 	if h.Replica(r.rangeID) != r || r.halt() != nil {

@@ -33,6 +33,8 @@ type Replica struct {
 	progress   atomic.Uint64
 	// awaitsApply says that the group has work which cannot go on until it hears that some entry has been applied.
 	awaitsApply atomic.Bool
+	// unwanted is set once [Host.Remove] has been called, which on a full disk waits for room.
+	unwanted atomic.Bool
 	// heldSnapshots counts those that [Replica.read] has left behind.
 	heldSnapshots atomic.Int32
 	still         atomic.Pointer[still] // the latest, which may have been dropped
