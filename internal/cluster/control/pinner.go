@@ -34,9 +34,11 @@ type pinner struct {
 	// stall is how long the next attempt may stall, if that is over leastStall. It grows while attempts give
 	// way or are slow, so that in a slow cluster they do not all give way to each other. Only pinFor uses it.
 	stall time.Duration
+	took  time.Duration // the last attempt that succeeded; likewise
 
 	mu      sync.Mutex
 	waiting []*pinRequest
+	failed  map[base.TableID]bool // the tables whose last attempt failed
 }
 
 type pinRequest struct {
@@ -229,10 +231,11 @@ func (l *Leader) pinFor(tables []base.TableID) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	a, stall := &attempt{Cluster: l.Cluster, tables: tables, began: time.Now()}, max(l.pinner.stall, leastStall)
+	usual := max(l.pinner.took, leastStall)
 	go every(ctx, outageEvery, func() {
 		if l.outageIn(tables) != nil {
 			cancel()
-		} else if a.stalledFor() > stall && l.pinner.isHeldUpBy(a) {
+		} else if stalled := a.stalledFor(); stalled > stall && l.pinner.isHeldUpBy(a) || stalled > usual && l.pinner.hasBetterThan(a) {
 			giveUp(errGaveWay)
 		}
 	})
@@ -245,10 +248,10 @@ func (l *Leader) pinFor(tables []base.TableID) {
 	if err == nil {
 		results, err = l.complete(ctx, ts, a, pinRequests)
 	}
-	if err == nil {
-		l.pinner.stall = time.Since(a.began)
+	if l.pinner.note(tables, err != nil); err == nil {
+		l.pinner.stall, l.pinner.took = time.Since(a.began), time.Since(a.began)
 	} else if errors.Is(context.Cause(ctx), errGaveWay) {
-		l.pinner.stall, pinRequests, err = 2*stall, l.pinner.postpone(a, pinRequests), errGaveWay
+		l.pinner.stall, pinRequests, err = min(2*stall, pinTime), l.pinner.postpone(a, pinRequests), errGaveWay
 	}
 	if err != nil {
 		if !l.abandonPin() {

@@ -51,6 +51,28 @@ func (p *pinner) isHeldUpBy(a *attempt) bool {
 	return a.shared.Load() || slices.ContainsFunc(p.waiting, a.mayHoldUp)
 }
 
+// hasBetterThan reports whether an attempt's tables have failed before, while those of a request that waits for it have not.
+// Such an attempt gets no more than the usual time, however long the stuck tables have come to allow each other.
+func (p *pinner) hasBetterThan(a *attempt) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	failed := func(t base.TableID) bool { return p.failed[t] }
+	return slices.ContainsFunc(a.tables, failed) &&
+		slices.ContainsFunc(p.waiting, func(w *pinRequest) bool { return !slices.ContainsFunc(w.tables, failed) })
+}
+
+// note records how an attempt on some tables has ended.
+func (p *pinner) note(tables []base.TableID, failed bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.failed == nil {
+		p.failed = map[base.TableID]bool{}
+	}
+	for _, t := range tables {
+		p.failed[t] = failed
+	}
+}
+
 // postpone moves the requests of an attempt that gave way to the end of the queue. It returns the
 // rest: those that it may have held up, and those that have waited for as long as an attempt may take.
 func (p *pinner) postpone(a *attempt, taken []*pinRequest) []*pinRequest {

@@ -70,6 +70,34 @@ func TestAStuckRangeHoldsUpNoExportOfAnotherTable(t *testing.T) {
 	}
 }
 
+func TestTablesThatAreStuckTogetherStillGiveWay(t *testing.T) {
+	t.Parallel()
+	r := newLeaderRig(t)
+	tried := make(chan context.Context, 64)
+	r.Cluster = slowRanges{r.tables, func(ctx context.Context, c ranges.Command) error {
+		if c.Key.Table() != 1 {
+			return nil
+		}
+		select {
+		case tried <- ctx:
+		default:
+		}
+		<-ctx.Done()
+		return ctx.Err()
+	}}
+	r.addTable("stuck", 1)
+	r.addTable("live", 1)
+	r.pinner.stall = pinTime // as it is once stuck tables have given way to each other for a while
+	r.pinner.note([]base.TableID{1}, true)
+	r.startPinning()
+	var asking sync.WaitGroup
+	asking.Go(func() { _, _ = r.claim(r.ctx, exportOf("a", "stuck", "")) })
+	t.Cleanup(asking.Wait)
+	first := <-tried
+	must.Equal(t, "the other table's export", codeOf(r.ask(exportOf("b", "live", ""))), "")
+	must.Equal(t, "what ended the attempt on the stuck table", context.Cause(first), errGaveWay)
+}
+
 func TestInASlowClusterPinsDoNotGiveWayToEachOtherForEver(t *testing.T) {
 	t.Parallel()
 	r := newLeaderRig(t)
