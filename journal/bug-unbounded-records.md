@@ -1,5 +1,5 @@
 # One partner could grow the meta group without bound
-Still open in part: the records' growth is limited, but they are never removed.
+Still open in part: a partner's records are bounded, but none is ever removed.
 
 **Found by** a model-run reading of the code.
 
@@ -35,6 +35,12 @@ A bound therefore needs a promise with a horizon, such as a year, which is a cha
 
 Only some of the last row can go. Those are the fewest, and only an admin makes them, so a sweep would bound nothing, and would add a way to apply a change twice. We left them.
 
-**Test.** `control.TestAPartnerCannotMakeRecordsOfExportsWithoutLimit`, and `meta.TestEndedExportsAndSnapshotsTakeBoundedRoom`, which is expected to fail.
+**A bound that forgets nothing.** Since no record can go, we bounded how many a partner can make. A partner's key may make a million exports in its life, which is about 350 MB, and then gets 403. Only an admin can give it another key.
+That is 27 years of a hundred tables a night, or 100 days at the daily limit. The count is in the meta group's store, so it outlives failovers. Entries of earlier releases are not counted, so their logs replay as they did.
 
-**Cost.** A limit that did not exist. Each new meta leader counts afresh, and an admin's exports and named snapshots are not counted.
+A partner cannot write, so it causes no [verdicts](bug-lost-range-tears-other-tables.md). Those take about 60 bytes for each transaction across tables that a fault interrupts. One could go once every range of its attempt has logged the outcome,
+and no late command of that attempt can arrive. Nothing reports that to the meta group, and a verdict that went too soon could tear a transaction, so they stay.
+
+**Test.** `meta.TestAPartnersKeyLeavesABoundedNumberOfRecords`, `control.TestAPartnerCannotMakeRecordsOfExportsWithoutLimit`, and `meta.TestEndedExportsAndSnapshotsTakeBoundedRoom`, which is expected to fail.
+
+**Cost.** Two limits that did not exist. Each new meta leader counts the daily one afresh, and an admin's exports and named snapshots are not counted.

@@ -83,6 +83,8 @@ func (m *Machine) checkLimits(c Claim) *Result {
 		}
 	}
 	switch {
+	case m.exportsMadeBy(owner.ID) >= maxExportsEver:
+		return new(failure(base.Forbidden, "key %q has made the %d exports that a partner's key may ever make: ask for a new key", owner.Name, maxExportsEver))
 	case all >= c.MaxExports:
 		return new(failure(base.Busy, "the cluster is at its limit of %d active exports", c.MaxExports))
 	case owner.MaxExports > 0 && own >= owner.MaxExports:
@@ -134,6 +136,7 @@ func (m *Machine) createExport(c Claim, ts base.Timestamp, table base.TableID, n
 	e.Size.Bytes += int64(len(header))
 	e.Size.Checksum += schema.Checksum(header)
 	m.Catalog.Exports = append(m.Catalog.Exports, e)
+	m.countExport(spec.Owner)
 	return Result{Export: &e, Created: true}
 }
 

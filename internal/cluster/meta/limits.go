@@ -1,6 +1,8 @@
 package meta
 
 import (
+	"encoding/binary"
+
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
@@ -57,4 +59,24 @@ func (c *Catalog) RoomForPin() *Result {
 		return new(failure(base.Busy, "the lists of tables in the live exports and snapshots are at their limit of %d MiB", maxPinnedBytes>>20))
 	}
 	return nil
+}
+
+// maxExportsEver bounds the records that a partner can leave in the meta group. They are kept for good, and only an admin makes keys.
+const maxExportsEver = 1_000_000
+
+func exportCountKey(owner KeyID) string {
+	return string(binary.BigEndian.AppendUint64([]byte(exportCountSpace), uint64(owner)))
+}
+
+// exportsMadeBy returns how many exports have been counted against a key.
+func (m *Machine) exportsMadeBy(owner KeyID) uint64 {
+	count, _ := binary.Uvarint(m.store.Get(exportCountKey(owner))) // zero if there is no record
+	return count
+}
+
+// countExport counts a partner's export, unless an earlier release logged it. Such a log must replay as it did.
+func (m *Machine) countExport(owner KeyID) {
+	if m.KeepTables && m.key(owner).Role == Partner {
+		m.store.Set(exportCountKey(owner), binary.AppendUvarint(nil, m.exportsMadeBy(owner)+1))
+	}
 }

@@ -26,6 +26,7 @@ const (
 	doneSpace          = statemachine.MetaSpace + "d"
 	historySpace       = statemachine.MetaSpace + "h"
 	verdictSpace       = statemachine.MetaSpace + "j"
+	exportCountSpace   = statemachine.MetaSpace + "c"
 	sectionsSpace      = statemachine.MetaSpace + "s"
 )
 
