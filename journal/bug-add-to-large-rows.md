@@ -33,5 +33,11 @@ A limit of 16 MiB would have refused a delete of 10,000 rows of 1.7 KB, which is
 **What is left.** In a later run, the same flood of 16 MB puts followed the floods of adds, with the snapshot still held, and one node of five reached 554 MiB with a limit of 512. The floods of adds stayed under 440 MiB.
 The likely reason is that a leader counts a command only until it is answered, and a follower counts nothing, though both hold a prepared transaction's rows until its commit.
 
+A heap profile of a node at its peak showed that this is only a part. One node held a large transaction at every stage at once: its body, a leader's request, entries in frames and read back from the log, decoded commands, old rows, and batches.
+No stage had more than about a quarter. A command was decoded before it asked for its turn, so every worker that waited held a second copy. Its entry now counts first (`replica.TestAHugeEntryIsNotDecodedUntilItsTurn`).
+
+We weighed counting a prepare until its commit. At the least limit a leader has room for one large command, so a transaction with two ranges on one node would refuse itself, and one that a dead range left prepared would stop large writes to all tables.
+A true bound needs a transaction to reserve room on all of its replicas' nodes before it begins, which is a new protocol. We did not build it.
+
 **Cost.** A transaction that replaces over 32 MiB is refused, and must be sent in parts. One that adds to or deletes rows of over about 64 KiB takes one more Raft round for each doubling of its allowance, up to about nine.
 At 512 MiB a node coordinates one or two of those at a time. Commands have a new field. An entry of an earlier release that is too large is still replayed whole.

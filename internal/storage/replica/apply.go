@@ -175,6 +175,7 @@ func (r *Replica) reach(p raftlog.Position) {
 
 func (r *Replica) applyCommand(e *raftpb.Entry) {
 	r.store.index = e.Index
+	r.store.turn.count(len(e.Data)) // before the machine decodes a copy of it
 	out := r.machine.Apply(e.Term, e.Data[proposalIDLen:])
 	r.store.index = 0
 	r.saveBeforeScan = r.saveBeforeScan || out.SaveBeforeScan

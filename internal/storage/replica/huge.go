@@ -1,7 +1,7 @@
 package replica
 
 // Short entries can rewrite long rows, of which a replica holds several copies until they are saved. So a replica saves in the middle
-// of a batch once its buffer has hugeBytes, and a command that has read and written that much goes on only in one of the node's turns.
+// of a batch once its buffer has hugeBytes, and a command that has that much in its entry, its reads and its writes goes on only in one of the node's turns.
 const (
 	hugeBytes = 4 << 20
 	// hugeTurns shrinks with the node's memory.

@@ -34,6 +34,21 @@ func TestShortEntriesThatRewriteLongRowsDoNotFillTheBuffer(t *testing.T) {
 	})
 }
 
+func TestAHugeEntryIsNotDecodedUntilItsTurn(t *testing.T) {
+	withLogOf(t, 64<<20, 1, 1, func(t *testing.T, r *rig) {
+		leader, turns := r.leader("k", 1), r.host(1).hugeTurns
+		for range cap(turns) {
+			turns <- struct{}{}
+		}
+		done := submit(leader, "long "+strings.Repeat("x", hugeBytes))
+		synctest.Wait()
+		counted := leader.store.turn.bytes
+		<-turns
+		r.check(<-done)
+		must.Equal(t, "it waited with just its entry counted", counted, proposalIDLen+len("long ")+hugeBytes)
+	})
+}
+
 func TestOnlyHugeCommandsWaitForATurn(t *testing.T) {
 	withLogOf(t, 64<<20, 1, 1, func(t *testing.T, r *rig) {
 		leader, turns := r.leader("k", 1), r.host(1).hugeTurns
