@@ -25,17 +25,19 @@ const (
 type kind uint8
 
 const (
-	plain       kind = iota // for Raft
-	sleepNotice             // a heartbeat, after which the leader sends no more
-	wakeUp                  // asks a sleeping leader for a heartbeat
-	noReplica               // the addressee of the last message is not on this node
-	lagging                 // the answer to a heartbeat, from a follower that would be slow to lead, or is stopping
-	hints                   // records that the leader has read, in place of entries; Raft never sees it
-	tail                    // an observer's last entry; or, in answer, the entries that follow and the last that is applied
-	tooOld                  // in answer to that: the log no longer has the entries that follow
-	seed                    // asks for a snapshot for an observer
-	tile                    // asks for some records of a still; or, in answer, has them
-	dropStill               // says that a still is no longer needed
+	plain          kind = iota // for Raft
+	sleepNotice                // a heartbeat, after which the leader sends no more
+	wakeUp                     // asks a sleeping leader for a heartbeat
+	noReplica                  // the addressee of the last message is not on this node
+	lagging                    // the answer to a heartbeat, from a follower that would be slow to lead, or is stopping
+	hints                      // records that the leader has read, in place of entries; Raft never sees it
+	tail                       // an observer's last entry; or, in answer, the entries that follow and the last that is applied
+	tooOld                     // in answer to that: the log no longer has the entries that follow
+	seed                       // asks for a snapshot for an observer
+	tile                       // asks for some records of a still; or, in answer, has them
+	dropStill                  // says that a still is no longer needed
+	pinched                    // the answer to a heartbeat, from a follower whose store has no room for history
+	pinchedLagging             // the same, from one that is lagging too
 )
 
 type message struct {

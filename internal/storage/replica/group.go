@@ -44,7 +44,8 @@ type group struct {
 	sleep         sleep
 	backlog       backlog
 	resend        resend
-	throttled     []throttled // oldest first
+	throttled     []throttled      // oldest first
+	pinched       []base.ReplicaID // the followers whose stores have no room for history
 	// ready says which followers could lead at once. One that has just restarted
 	// has the whole log well before it has applied it, and writes would wait for that.
 	ready      map[base.ReplicaID]bool
@@ -109,7 +110,8 @@ func (g *group) receive(m *message) {
 		return
 	case raftpb.MsgHeartbeatResp:
 		g.noteHeartbeatAnswer(m)
-		g.ready[base.ReplicaID(m.From)] = m.kind != lagging
+		g.ready[base.ReplicaID(m.From)] = m.kind != lagging && m.kind != pinchedLagging
+		g.notePinch(base.ReplicaID(m.From), m.kind == pinched || m.kind == pinchedLagging)
 	case raftpb.MsgAppResp:
 		g.probing = g.probing || m.Reject
 	}
@@ -259,11 +261,8 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 		}
 	case raftpb.MsgHeartbeatResp:
 		behind := g.backlog.long(g.hard.Commit, g.appliedIndex, g.stepper.now)
-		if behind || g.hard.Commit > g.appliedIndex+closeEnough || g.host.writer.stalled(g.stepper.now) || g.host.leaving.Load() {
-			g.stepper.out.add(g.rangeID, lagging, m)
-			return
-		}
-		fallthrough
+		lags := behind || g.hard.Commit > g.appliedIndex+closeEnough || g.host.writer.stalled(g.stepper.now) || g.host.leaving.Load()
+		g.stepper.out.add(g.rangeID, answerKind(lags, g.isPinched()), m)
 	default:
 		g.stepper.out.add(g.rangeID, plain, m)
 	}
@@ -281,6 +280,7 @@ func (g *group) noteLeader(rd *raft.Ready) {
 		g.confirmations = confirmations{termStart: first, structural: first, serial: g.confirmations.serial}
 		g.deposed = 0
 		clear(g.ready)
+		g.pinched = nil
 		clear(g.heavyUntil)
 		g.host.Changed()
 	}

@@ -49,20 +49,26 @@ func TestLargeCommandsWaitWhileNoMajorityAppliesPromptly(t *testing.T) {
 }
 
 func TestLargeCommandsWaitWhileHistoryHasNoRoom(t *testing.T) {
-	withRig(t, 3, 3, func(t *testing.T, r *rig) {
-		leader, db := r.leader("b", 1), r.host(1).Store
-		wait := func(command string) time.Duration {
-			began := time.Now()
-			r.check(propose(leader, command))
-			return time.Since(began).Truncate(time.Second)
-		}
-		db.SetHistoryLimit(1)
-		history := db.NewBuffer()
-		history.Set(statemachine.HistorySpace+"k", make([]byte, 8<<20))
-		must.Equal(t, "the history has room", history.Admit(), false)
-		large := "b " + strings.Repeat(".", bulkBytes)
-		must.Equal(t, "a small and a large command's waits", []time.Duration{wait("c 1"), wait(large)}, []time.Duration{0, throttleTime})
-		db.SetHistoryLimit(1 << 30)
-		must.Equal(t, "a large one's once there is room", wait(large), 0)
-	})
+	for name, node := range map[string]base.NodeID{"at the leader": 1, "at a follower": 2} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 3, 3, func(t *testing.T, r *rig) {
+				leader, db := r.leader("b", 1), r.host(node).Store
+				wait := func(command string) time.Duration {
+					began := time.Now()
+					r.check(propose(leader, command))
+					return time.Since(began).Truncate(time.Second)
+				}
+				db.SetHistoryLimit(1)
+				history := db.NewBuffer()
+				history.Set(statemachine.HistorySpace+"k", make([]byte, 8<<20))
+				must.Equal(t, "the history has room", history.Admit(), false)
+				must.Equal(t, "a small command's wait", wait("c 1"), 0)
+				time.Sleep(2 * tick)
+				large := "b " + strings.Repeat(".", bulkBytes)
+				must.Equal(t, "a large one's", wait(large), throttleTime)
+				db.SetHistoryLimit(1 << 30)
+				must.Equal(t, "a large one's once there is room", wait(large), 0)
+			})
+		})
+	}
 }
