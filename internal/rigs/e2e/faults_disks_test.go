@@ -34,8 +34,9 @@ func corruptFiles(pattern string) func(dir, backup string) error {
 func (r *rig) exportAlone(alone *localcluster.Node, want map[string]string) {
 	r.t.Helper()
 	paths := slices.Collect(maps.Keys(want))
+	unconfirmed := func(a answer) bool { return a.status == 503 && strings.Contains(a.body, "has not heard from the meta group") }
 	var answers []answer
-	for tries := 0; answers == nil || slices.ContainsFunc(answers, notYet); tries++ {
+	for tries := 0; answers == nil || slices.ContainsFunc(answers, unconfirmed); tries++ {
 		if tries == 5 {
 			r.t.Fatalf("node %d does not serve its own replicas' bytes", alone.Number)
 		}
@@ -64,8 +65,9 @@ func (r *rig) askAsOthersDie(alone *localcluster.Node, paths []string) []answer 
 	var asking sync.WaitGroup
 	for i, path := range paths {
 		asking.Go(func() {
-			if a, err := r.try(time.Minute, alone, http.MethodGet, path, ""); err == nil {
-				answers[i] = a
+			var err error
+			if answers[i], err = r.try(time.Minute, alone, http.MethodGet, path, "", "Accept", "application/json"); err != nil {
+				r.t.Errorf("node %d broke off a download of its own replicas' bytes: %v", alone.Number, err)
 			}
 		})
 	}
