@@ -1,5 +1,5 @@
 # Admitted exports expire when the cluster's pace falls
-Still open.
+Still open in part: some exports now finish, but no order of service can save all.
 
 **Found by** a run by hand, when [admission](admission.md) was built. The pace fell by 60% as other jobs loaded the machine, and two of three admitted exports expired.
 
@@ -16,10 +16,25 @@ Still open.
 
 So giving way would save most of a night, but no order of service saves all of it: the bytes no longer fit in the leases. More slack only moves the threshold, and refuses exports that would have finished.
 
-**Why giving way was not built.** The leader would choose its victims from 10 s of figures, and a dip that passes would then starve exports that were never in danger. Ending them breaks the promise that an export does not end early.
-Answering them 429 ends `pull` after `--retry-for`, and ends a plain curl at once. The sound way is a lower priority for the newest exports in every node's pace and link, which is a change to the governor that needs whole nights to judge.
-Until then an operator can do it by hand: the status page marks the exports that will miss their leases, and cancelling some saves the others.
+**Fix.** While the cluster is saturated, the meta leader names the exports that *yield* in its briefings (`control/yield.go`). A download of one gets a write every 8 s, so it is neither ended nor refused, and stays in use.
+An export yields only if another gains by that, and if it would expire even at the best rate that the leader has seen, or at 1.5 times the present one.
+
+On one node at its least pace, 12 downloads by curl all expired before the change. With it, 12 of 24 finished in one run, and 2 of 36 by `pull` in another.
+
+**What failed.**
+
+| Attempt | What went wrong |
+|---|---|
+| A pause for each MiB, and one for each piece | `pull` has many pieces under way, so at a low pace it lost no speed. |
+| Yielding as soon as the present rate dooms an export | This saved 5 of 8 at half the pace in the model, where the fix saves 2. But on three real nodes the partners were all waiting for the same rendering. Those that were spared gained nothing, the measured rate fell, and soon 15 of 16 were yielding. A dip that passed could thus have cost a night that would have succeeded. |
+| The same, but stopping whenever the total rate fell by a quarter | In the model of such a dip, 1 of 8 finished where equal shares finish all. |
+
+We did not try a lower weight in the governor, since it would not slow the rendering that is done for a download.
+
+**What is left.** Waiting until an export is beyond hope is safe, but late. Nothing is gained if all wait for the same rendering, and then 24 of 24 still expired on three starved nodes. An export node's full link does not count as saturation.
+
+**Cost.** An export that cannot finish gets almost nothing, even if its partner wanted only a part of the file. Briefings have one more field.
 
 **Hot keys.** The same report had writes of hot keys that waited 41 s, past the Go client's 30 s. That was on [starved cores](overload.md#hot-keys), and was not looked at again.
 
-**Test.** `control.TestAdmittedDownloadsFinishThoughThePaceFalls`, which is expected to fail.
+**Test.** `control.TestSomeAdmittedDownloadsFinishThoughThePaceFalls`, `control.TestWhichDownloadsYield` and `export.TestAnExportThatYieldsWaitsButIsNotIdle`. `control.TestAdmittedDownloadsFinishThoughThePaceFalls` asks that all finish, and is expected to fail.

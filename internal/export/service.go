@@ -82,6 +82,7 @@ type Service struct {
 
 	entitled       entitlements
 	activity       activity
+	yielding       atomic.Pointer[[]meta.ExportID]
 	downloads      sync.Map // has each *download that may be broken off
 	prefetcher     prefetcher
 	reading, ahead *piece.Pool
