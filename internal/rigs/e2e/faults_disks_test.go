@@ -34,7 +34,9 @@ func corruptFiles(pattern string) func(dir, backup string) error {
 func (r *rig) exportAlone(alone *localcluster.Node, want map[string]string) {
 	r.t.Helper()
 	paths := slices.Collect(maps.Keys(want))
-	unconfirmed := func(a answer) bool { return a.status == 503 && strings.Contains(a.body, "has not heard from the meta group") }
+	unconfirmed := func(a answer) bool {
+		return a.status == 503 && (strings.Contains(a.body, "has not heard from the meta group") || strings.Contains(a.body, "the meta group has no working leader"))
+	}
 	var answers []answer
 	for tries := 0; answers == nil || slices.ContainsFunc(answers, unconfirmed); tries++ {
 		if tries == 5 {
