@@ -18,8 +18,9 @@ const (
 
 // speed follows how fast one export is being downloaded, and what holds it back.
 type speed struct {
-	sent int64 // with what earlier leaders counted
-	rate int64 // in the last sample
+	sent  int64   // with what earlier leaders counted
+	rate  int64   // in the last sample
+	rates []int64 // of the last minute, from when the download began to move
 
 	samples     int // taken since the download last began to move
 	meanRate    float64
@@ -55,6 +56,9 @@ func (s *speed) sample(now, active time.Time) {
 		}
 	}
 	s.rate = int64(float64(s.sent-s.beganWith) / since.Seconds())
+	if s.rates = base.KeepLast(s.rates, int(time.Minute/sampleEvery), s.rate); slices.Max(s.rates) == 0 {
+		s.rates = nil
+	}
 	switch {
 	case s.stalled != nil || s.samples > 0 && now.Sub(active) < samplesAveraged*sampleEvery:
 		s.samples++
@@ -65,6 +69,14 @@ func (s *speed) sample(now, active time.Time) {
 		s.samples, s.meanRate, s.meanStalled = 0, 0, 0
 	}
 	s.began, s.beganWith, s.stalled = now, s.sent, nil
+}
+
+func (s *speed) minuteRate() int64 {
+	var sum int64
+	for _, rate := range s.rates {
+		sum += rate
+	}
+	return sum / int64(max(len(s.rates), 1))
 }
 
 // carryOn takes over the counts of the last leader. Without them, a download that confirms nothing would seem to have all of its file yet to fetch,

@@ -44,7 +44,7 @@ func (l *Leader) usage() *meta.Usage {
 	for _, e := range s.exports {
 		speed := &lookup(l.exports, e.ID).speed
 		u.Exports = append(u.Exports, meta.ExportUsage{
-			ID: e.ID, HeldBytes: held[e.ID].reported, SentBytes: speed.sent, Rate: speed.rate, LimitedBy: l.bottleneck(speed, s.storage),
+			ID: e.ID, HeldBytes: held[e.ID].reported, SentBytes: speed.sent, Rate: speed.rate, MinuteRate: speed.minuteRate(), LimitedBy: l.bottleneck(speed, s.storage),
 		})
 	}
 	return u

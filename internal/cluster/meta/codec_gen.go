@@ -3128,9 +3128,9 @@ func (z *ExportSpec) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "ID"
-	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = append(o, 0x86, 0xa2, 0x49, 0x44)
 	o = msgp.AppendString(o, string(z.ID))
 	// string "HeldBytes"
 	o = append(o, 0xa9, 0x48, 0x65, 0x6c, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
@@ -3141,6 +3141,9 @@ func (z *ExportUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Rate"
 	o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
 	o = msgp.AppendInt64(o, z.Rate)
+	// string "MinuteRate"
+	o = append(o, 0xaa, 0x4d, 0x69, 0x6e, 0x75, 0x74, 0x65, 0x52, 0x61, 0x74, 0x65)
+	o = msgp.AppendInt64(o, z.MinuteRate)
 	// string "LimitedBy"
 	o = append(o, 0xa9, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x65, 0x64, 0x42, 0x79)
 	o = msgp.AppendString(o, string(z.LimitedBy))
@@ -3193,6 +3196,12 @@ func (z *ExportUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Rate")
 				return
 			}
+		case "MinuteRate":
+			z.MinuteRate, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MinuteRate")
+				return
+			}
 		case "LimitedBy":
 			{
 				var zb0003 string
@@ -3217,7 +3226,7 @@ func (z *ExportUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportUsage) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 5 + msgp.Int64Size + 10 + msgp.StringPrefixSize + len(string(z.LimitedBy))
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 5 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.StringPrefixSize + len(string(z.LimitedBy))
 	return
 }
 

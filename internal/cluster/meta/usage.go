@@ -84,11 +84,12 @@ func (b Budget) Excess() int64 { return b.History - b.Limit/100*mostPercent }
 
 // ExportUsage describes one active export.
 type ExportUsage struct {
-	ID        ExportID
-	HeldBytes int64
-	SentBytes int64 // uncompressed, repeats included
-	Rate      int64 // of SentBytes, a second
-	LimitedBy Bottleneck
+	ID         ExportID
+	HeldBytes  int64
+	SentBytes  int64 // uncompressed, repeats included
+	Rate       int64 // of SentBytes, a second
+	MinuteRate int64 // the same over the last minute, since a slow partner takes its bytes in bursts
+	LimitedBy  Bottleneck
 }
 
 // Bottleneck is what holds an export back. It is empty for one that is not being downloaded.

@@ -105,11 +105,11 @@ func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
 }
 
 // lateExports counts the exports that will miss their leases. It leaves
-// out those that are not being downloaded, which the idle limit ends.
+// out those that have not moved for a minute, which the idle limit ends.
 func lateExports(view *meta.View, usage *meta.Usage) (late int64) {
 	for _, u := range usage.Exports {
-		if e := view.Export(u.ID); e != nil && u.Rate > 0 &&
-			float64(e.Size.Bytes-e.SentBytes(u))/float64(u.Rate) > e.Deadline.Sub(usage.Now).Seconds() {
+		if e := view.Export(u.ID); e != nil && u.MinuteRate > 0 &&
+			float64(e.Size.Bytes-e.SentBytes(u))/float64(u.MinuteRate) > e.Deadline.Sub(usage.Now).Seconds() {
 			late++
 		}
 	}
