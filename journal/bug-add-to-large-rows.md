@@ -35,6 +35,7 @@ The likely reason is that a leader counts a command only until it is answered, a
 
 A heap profile of a node at its peak showed that this is only a part. One node held a large transaction at every stage at once: its body, a leader's request, entries in frames and read back from the log, decoded commands, old rows, and batches.
 No stage had more than about a quarter. A command was decoded before it asked for its turn, so every worker that waited held a second copy. Its entry now counts first (`replica.TestAHugeEntryIsNotDecodedUntilItsTurn`).
+That is not enough: three runs on a busy machine then peaked at 432, 591 and 453 MiB.
 
 We weighed counting a prepare until its commit. At the least limit a leader has room for one large command, so a transaction with two ranges on one node would refuse itself, and one that a dead range left prepared would stop large writes to all tables.
 A true bound needs a transaction to reserve room on all of its replicas' nodes before it begins, which is a new protocol. We did not build it.
