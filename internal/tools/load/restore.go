@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const (
@@ -49,7 +50,7 @@ func (j *job) checkRestore(ctx context.Context) (hasRows bool, err error) {
 func (j *job) compareKeys(ctx context.Context) (hasRows bool, _ error) {
 	table := j.reading.def.Name
 	// An export whose answer is not heard cannot be ended, and the restore's next try could not delete its table. A count makes one too.
-	patient, cancel := outlasting(ctx)
+	patient, cancel := wait.Outlasting(ctx, releaseTimeout)
 	defer cancel()
 	// A count needs no place among the exports, so a restore into an empty table does not wait for partners.
 	rows, err := j.cluster.CountRows(patient, table)
@@ -69,13 +70,6 @@ func (j *job) compareKeys(ctx context.Context) (hasRows bool, _ error) {
 		_ = j.cluster.DeleteExport(ctx, export.ID) // otherwise it ends when idle
 	}()
 	return true, j.refuseOtherKeys(ctx, export)
-}
-
-// outlasting returns a context that ends a moment after ctx.
-func outlasting(ctx context.Context) (context.Context, context.CancelFunc) {
-	patient, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	stop := context.AfterFunc(ctx, func() { time.AfterFunc(releaseTimeout, cancel) })
-	return patient, func() { stop(); cancel() }
 }
 
 func (j *job) refuseMoreRows(rows int64) error {

@@ -9,10 +9,14 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/zstdfile"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // readerGrace is how long an interrupted stream waits for a reader that is not reading.
 const readerGrace = 2 * time.Second
+
+// answerGrace is how long an interrupted stream waits to learn of its export. It keeps no state, so no later run could delete that.
+const answerGrace = 5 * time.Second
 
 // A window of zstdWindowBytes compresses rows as well as the default one, which is eight times as long and slower.
 const zstdWindowBytes = 1 << 20
@@ -29,7 +33,9 @@ func (j Job) ToWriter(ctx context.Context, w io.Writer) (Result, error) {
 	var export client.Export
 	err := s.open(w)
 	if err == nil {
-		export, err = j.Client.CreateExport(ctx, j.Request)
+		patient, cancel := wait.Outlasting(ctx, answerGrace)
+		export, err = j.Client.CreateExport(patient, j.Request)
+		cancel()
 	}
 	done := make(chan error, 1)
 	go func() { done <- s.write(ctx, w, export, err) }()

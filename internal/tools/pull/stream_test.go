@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -201,6 +202,13 @@ func TestAFailedStreamEndsWithTheMarker(t *testing.T) {
 		"no export":   func(p *pullTest, _ func()) { p.job.Request.Table = "missing" },
 		"expired":     func(p *pullTest, _ func()) { p.atHalf(func() { p.cluster.Expire(base.EndLease) }) },
 		"interrupted": func(p *pullTest, interrupt func()) { p.atHalf(interrupt) },
+		"interrupted before the export's answer": func(p *pullTest, interrupt func()) {
+			p.cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+				if serve(w, r); r.URL.Path == "/v1/exports" {
+					interrupt() // the answer is still in the server's buffer
+				}
+			})
+		},
 	} {
 		for _, container := range []Container{Plain, Zstd} {
 			t.Run(name+"/"+string(container), func(t *testing.T) {
