@@ -48,6 +48,8 @@ That holds for any rule, also one for each range, because a vouch can only repea
 
 The witness saves its proof, never starts its replicas again, and repeats the proof to all members every second. They answer 503 with it, until 10 s after the witness is stopped. The operator can then keep that folder, which has the only copy of the writes.
 
+A witness that keeps running [is asked too, and checks the gaps at each connection](bug-running-witness-not-asked.md).
+
 **What was weighed.** Condemning B would leave a cluster that no operator could restart, since C has followed B and A has not. Neither history can be chosen for the operator, because both may hold acknowledged writes.
 
 **Test.** `TestAReturningWitnessStopsAClusterThatWentOnWithoutItsWrites`, `replica.TestAWitnessStopsWhenALeaderLacksItsCommittedEntries` and `folder.TestGapsHoldOnlyWhatWasSkippedLately`.
@@ -58,5 +60,5 @@ The case that showed the bug leaves `identity.json` alone, so B itself notices i
 **Cost.** A start has three more syncs. Each seq in the log takes 8 bytes where it took 2 or 3.
 A cluster that has stopped serving, and comes back with a storage node missing, does so 3 s later. A restart beside a serving peer, or with every node up, takes no longer.
 
-**What is left.** Between B's start and A's return the cluster answers without the writes, and no command merges them back. If B is down when A returns, or A was only cut off, A notices only entries
-that it knew to be committed, which may leave out a range's very last write.
+**What is left.** Between B's start and A's return the cluster answers without the writes, and no command merges them back. If B is down when A returns, A notices only entries
+that it knew to be committed. A range's very last write may leave no proof in any case. [A copy of a lone founder](bug-founder-old-copy.md) needs no second stale node.

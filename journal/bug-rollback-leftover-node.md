@@ -21,3 +21,4 @@ If a serving peer does not know it, it asks the meta leader, and sets its data a
 **Cost.** A heartbeat is about 30 bytes longer.
 
 **What is left.** Leftovers that are a majority of the members that they remember can start each other while the sound nodes are down. So the manual says to empty them.
+If they are half of those or more, they now [keep their data, and stop the nodes that went back](bug-founder-old-copy.md).

@@ -55,6 +55,6 @@ It does not if that peer has a copy of it, if the original serves, if two copies
 
 - If a storage node with replicas stays in place and vouches for the copies, they are single moves within one lineage. Their originals must stay stopped.
 - If two nodes move at once while the third is down or cut off, the two begin a lineage without it. It then needs a start with their addresses in `--join`.
-- If a moved node dies in the second in which it begins a lineage, and an unmoved node starts before any other has heard of that, the rest stay in the old lineage. The dead node may as well be a copy, so it stays apart, and is replaced like any lost node.
+- If a moved node dies in the second in which it begins a lineage, and an unmoved node starts before any other has heard of that, the rest stay in the old lineage. The dead node may as well be a copy, so it stays apart, and is replaced like any lost node. [Two such nodes are waited for](bug-killed-move-splits-lineage.md).
 - A copy and its original that never meet are two clusters with one id. Each is sound, and neither may be given the other's nodes.
 - A clone that keeps its original's address is caught only by the marks of its log.

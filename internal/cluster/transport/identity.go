@@ -13,6 +13,8 @@ type Identity struct {
 	Node    base.NodeID
 	Moves   uint32 // how often the node's address has changed
 	Lineage uint32 // the name that the cluster took when it last moved as a whole; each copy of a cluster has its own
+	// Gaps lists the stretches of Seqs that the node's log has skipped. A peer that saw one of them knows that the log went back.
+	Gaps [][2]uint64
 }
 
 // Directory knows where the members are.
@@ -58,6 +60,9 @@ func (t *Transport) helloTo(addr string) hello {
 
 // judge returns why a connection of some kind cannot be used, if it cannot. The other end logs the reason too.
 func (t *Transport) judge(kind connKind, ours, theirs hello) error {
+	if theirs.Cluster != "" && ours.Cluster == "" && t.called != nil {
+		t.called(theirs.Identity, theirs.from)
+	}
 	switch {
 	case kind == connOpen:
 		return nil

@@ -75,6 +75,8 @@ type Config struct {
 	Addr   string // the host:port at which peers reach this node
 	Secret []byte // shared by the cluster's nodes
 	Logger *slog.Logger
+	// Called, if it is set, is told of each member of a cluster that this node meets before it acts as one itself. It must not block.
+	Called func(id Identity, addr string)
 }
 
 // Stats counts live traffic since the start. Bulk traffic is not included.
@@ -96,6 +98,7 @@ type Transport struct {
 	incarnation uint64 // tells a restarted process from its predecessor
 	tls         *tls.Config
 	log         *slog.Logger
+	called      func(Identity, string)
 	started     time.Time
 
 	member      atomic.Pointer[membership] // nil until Identify
@@ -132,6 +135,7 @@ func New(cfg Config) (*Transport, error) {
 		incarnation: rand.Uint64(),
 		tls:         tlsConfig,
 		log:         cfg.Logger,
+		called:      cfg.Called,
 		started:     time.Now(),
 		writeBudget: float64(max(leastWrites, writesPerCore*runtime.GOMAXPROCS(0))),
 		peers:       make(map[target]*peer),

@@ -63,7 +63,11 @@ func (h hello) encode() []byte {
 	b = binary.LittleEndian.AppendUint32(b, uint32(h.Node))
 	b = binary.LittleEndian.AppendUint32(b, h.Moves)
 	b = binary.LittleEndian.AppendUint32(b, h.Lineage)
-	return appendText(appendText(appendText(b, h.Cluster), h.from), h.to)
+	b = append(appendText(appendText(appendText(b, h.Cluster), h.from), h.to), byte(len(h.Gaps)))
+	for _, gap := range h.Gaps {
+		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, gap[0]), gap[1])
+	}
+	return b
 }
 
 func readHello(r io.Reader) (h hello, err error) {
@@ -78,6 +82,15 @@ func readHello(r io.Reader) (h hello, err error) {
 		if *text, err = readText(r); err != nil {
 			return hello{}, err
 		}
+	}
+	if _, err := io.ReadFull(r, b[:1]); err != nil {
+		return hello{}, err
+	}
+	for range b[0] {
+		if _, err := io.ReadFull(r, b[:16]); err != nil {
+			return hello{}, err
+		}
+		h.Gaps = append(h.Gaps, [2]uint64{binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:])})
 	}
 	return h, nil
 }

@@ -48,6 +48,8 @@ type Identity struct {
 	// Genesis is the first state of the meta group, until its founder has stored that.
 	Genesis []byte `json:"genesis,omitempty"`
 
+	// LastNode is the highest id that Members has ever had. Ids are given out in order, so one up to it that Members lacks has left.
+	LastNode base.NodeID `json:"last_node,omitempty"`
 	// Empty lists the members that were down and held no replica. A start does not wait for them.
 	Empty []base.NodeID `json:"empty,omitempty"`
 
@@ -121,6 +123,11 @@ func (f *Folder) decode(text []byte) (Identity, error) {
 
 // write saves an identity. The caller holds f.mu.
 func (f *Folder) write(id Identity) error {
+	if id.Node != 0 && f.identity.Node != 0 {
+		for _, m := range f.identity.Members {
+			id.LastNode = max(id.LastNode, m.ID)
+		}
+	}
 	draft := f.Data(identityName + ".new")
 	var text []byte
 	for _, step := range []func() error{

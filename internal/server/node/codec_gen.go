@@ -81,9 +81,9 @@ func (z *guestRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 20
+	// map header, size 22
 	// string "Token"
-	o = append(o, 0xde, 0x0, 0x14, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = append(o, 0xde, 0x0, 0x16, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 	o = msgp.AppendString(o, z.Token)
 	// string "Cluster"
 	o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
@@ -182,6 +182,16 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Empty", za0007)
 			return
 		}
+	}
+	// string "Holds"
+	o = append(o, 0xa5, 0x48, 0x6f, 0x6c, 0x64, 0x73)
+	o = msgp.AppendBool(o, z.Holds)
+	// string "LastNode"
+	o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x4e, 0x6f, 0x64, 0x65)
+	o, err = z.LastNode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastNode")
+		return
 	}
 	return
 }
@@ -414,6 +424,18 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Holds":
+			z.Holds, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holds")
+				return
+			}
+		case "LastNode":
+			bts, err = z.LastNode.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastNode")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -444,15 +466,16 @@ func (z *peerInfo) Msgsize() (s int) {
 	for za0007 := range z.Empty {
 		s += z.Empty[za0007].Msgsize()
 	}
+	s += 6 + msgp.BoolSize + 9 + z.LastNode.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *vouchQuestion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Cluster"
-	o = append(o, 0x87, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0x88, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Cluster)
 	// string "Node"
 	o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
@@ -476,6 +499,9 @@ func (z *vouchQuestion) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Lineage"
 	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
 	o = msgp.AppendUint32(o, z.Lineage)
+	// string "Splinter"
+	o = append(o, 0xa8, 0x53, 0x70, 0x6c, 0x69, 0x6e, 0x74, 0x65, 0x72)
+	o = msgp.AppendBool(o, z.Splinter)
 	return
 }
 
@@ -539,6 +565,12 @@ func (z *vouchQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lineage")
 				return
 			}
+		case "Splinter":
+			z.Splinter, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Splinter")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -553,6 +585,6 @@ func (z *vouchQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *vouchQuestion) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Token) + 10 + msgp.StringPrefixSize + len(z.Objection) + 8 + msgp.Uint32Size
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Token) + 10 + msgp.StringPrefixSize + len(z.Objection) + 8 + msgp.Uint32Size + 9 + msgp.BoolSize
 	return
 }

@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -41,6 +43,11 @@ func (t peerInfo) hasRunWithout(seen uint64) bool {
 	return folder.Gaps(t.Gaps).Hold(seen) || t.Running && seen > t.Seq
 }
 
+// forkedBy is the proof that a peer has run without writes which this store saw it make.
+func forkedBy(t peerInfo, id folder.Identity) error {
+	return fmt.Errorf("%w: node %d has run on a disk that went back while node %d was down or cut off", replica.ErrForked, t.Node, id.Node)
+}
+
 // recordObjection keeps the proof of a fork, since the node that went back may be down at the next start.
 func (n *Node) recordObjection(proof error) error {
 	if n.folder.Identity().Objection != "" {
@@ -66,13 +73,16 @@ func (n *Node) object(ctx context.Context, proof error) error {
 
 // heed takes in the objection of a member that the cluster has not given up, if it has one.
 func (n *Node) heed(q vouchQuestion, id folder.Identity) {
-	if q.Objection == "" || q.Cluster != id.Cluster || !isMember(id.Members, q.Token) {
+	if q.Objection == "" || q.Cluster != id.Cluster || !q.Splinter && !isMember(id.Members, q.Token) {
 		return
 	}
 	if q.Lineage != id.Lineage && !q.Moved { // it speaks of a copy of this cluster, or of the original
 		return
 	}
 	err := base.Errorf(base.Unavailable, "%s. Node %d still has them, and keeps the cluster from serving until an operator stops that node", q.Objection, q.Node)
+	if q.Splinter {
+		err = base.Errorf(base.Unavailable, "%s. Keep this node stopped, or start it on an empty folder. If the cluster was rolled back on purpose, empty the node at %s instead", q.Objection, q.Addr)
+	}
 	n.Logger.Error("acknowledged writes are missing", "error", err)
 	n.objection.last.Store(&heededObjection{err, boottime.Now() + objectionTime})
 }

@@ -43,6 +43,28 @@ func sift(answers map[string]peerInfo, id folder.Identity, seq uint64, members [
 	return kept, doubter
 }
 
+// outgrows reports whether an earlier list of members has at most half of the storage nodes of a later one. A store that has gone back
+// to the earlier list is then a stray. If it had most of them, most of the cluster has gone back with it, which is taken to be on purpose.
+func outgrows(later, earlier []meta.Node) bool {
+	shared := map[base.NodeID]bool{}
+	for _, m := range later {
+		shared[m.ID] = isMember(earlier, m.Token)
+	}
+	return !areMost(later, shared)
+}
+
+// isSplinterOf reports whether a peer has run on a disk from before a store, and most of that store's cluster, joined.
+// It then takes itself for the whole cluster. seen is the store's mark of it.
+func (t peerInfo) isSplinterOf(id folder.Identity, seen uint64) bool {
+	return t.hasForsaken(id, seen) && !isMember(t.Members, id.Token) && outgrows(id.Members, t.Members)
+}
+
+// hasForsaken reports whether a peer is a member of a store's cluster, and has run without what that store saw of its log.
+func (t peerInfo) hasForsaken(id folder.Identity, seen uint64) bool {
+	return t.Cluster == id.Cluster && t.Lineage == id.Lineage && t.Node != id.Node && t.Role == meta.StorageNode &&
+		isMember(id.Members, t.Token) && t.hasRunWithout(seen)
+}
+
 func hasID(members []meta.Node, id base.NodeID) bool {
 	return slices.ContainsFunc(members, func(m meta.Node) bool { return m.ID == id })
 }

@@ -100,6 +100,8 @@ func (l lineage) next(fellows []peerInfo, members []meta.Node, empty []base.Node
 	}
 	n := count(append([]peerInfo{l.self()}, fellows...), members, empty)
 	switch {
+	case n.stayed > 0 && c.proposal != 0 && !n.serving && n.unheard > 1 && n.stayed < n.moved+n.unheard:
+		// The silent nodes may have acted on its proposal. One that stays apart can be replaced, but two may share a range.
 	case n.stayed > 0 || n.moved == 0:
 		// These are moves of single nodes, unless a proposal succeeds before its maker hears of those that stayed.
 		c.proposal, c.final = 0, vouched && (len(n.proposals) == 0 || n.serving || n.stayed >= n.moved+n.unheard)

@@ -50,6 +50,13 @@ func TestOnlyAMoveOfTheWholeClusterBeginsALineage(t *testing.T) {
 	must.Equal(t, "the choice of a store that is not vouched for", lineage{id: proposer}.next([]peerInfo{proposing}, oldPlaces, nil, false), choice{proposal: name})
 }
 
+func TestAProposalStandsWhileTwoSilentNodesMayHaveActedOnIt(t *testing.T) {
+	five, l := append(slices.Clone(oldPlaces), meta.Node{ID: 4}, meta.Node{ID: 5}), lineage{id: movingOne}
+	l.id.Proposal = 7
+	must.Equal(t, "the choice with two silent", l.next([]peerInfo{{Node: 4}, {Node: 5}}, five, nil, true), choice{proposal: 7})
+	must.Equal(t, "the choice with one silent", l.next([]peerInfo{{Node: 2, Moving: true, Proposal: 7}, {Node: 4}, {Node: 5}}, five, nil, true), choice{})
+}
+
 func TestAStoreTakesUpALaterLineageOnlyIfItBelongsThere(t *testing.T) {
 	later, withCopy, serving := at(2, "new2", 1, oldPlaces...), at(2, "new2", 1, meta.Node{ID: 1, Token: "a", Addr: "new1", Moves: 1}), at(3, "old3", 0)
 	later.Lineage, later.Running, later.Seq, withCopy.Lineage, serving.Serving = 1, true, 5, 1, true

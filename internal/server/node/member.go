@@ -82,6 +82,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	go n.heartbeatLoop(m)
 	go n.keepFolder(m)
 	go n.watchSeat()
+	go n.patrol()
 	m.keeper.Start()
 	return m, nil
 }

@@ -89,6 +89,8 @@ type Node struct {
 	seat      atomic.Pointer[governor.Seat]
 	callers   callers
 	objection objection
+	witnesses tray[struct{}] // members that have called this node, for its start to ask
+	suspects  tray[uint64]   // peers that were refused, with the Seq that each has forgotten
 
 	log       atomic.Pointer[raftlog.Log]
 	member    atomic.Pointer[member] // once it has joined
@@ -192,12 +194,13 @@ func within(limit time.Duration, f func(context.Context)) {
 
 // assemble makes the parts that work before the node is a member.
 func (n *Node) assemble() (err error) {
-	if n.transport, err = transport.New(transport.Config{Addr: n.Addr, Secret: n.Secret, Logger: n.Logger}); err != nil {
+	if n.transport, err = transport.New(transport.Config{Addr: n.Addr, Secret: n.Secret, Logger: n.Logger, Called: n.noteWitness}); err != nil {
 		return err
 	}
 	n.book = route.NewBook(n.transport)
 	n.meta = control.NewClient(n.transport, n.metaCandidates)
 	n.briefing.init()
+	n.suspects.filled = make(chan struct{}, 1)
 	n.governor = governor.Start(context.Background(), governor.Config{
 		Dedicated: n.folder.Role() == meta.ExportNode, Loopback: n.onLoopback(),
 	})

@@ -17,6 +17,7 @@ type vouchQuestion struct {
 	// Objection, if it is set, is the asker's proof that acknowledged writes are lost. It asks for nothing else.
 	Objection string
 	Lineage   uint32
+	Splinter  bool // the objection is to the node that is asked, which is from before most of the members joined
 }
 
 // guestRequest is a [control.Request] from a node that is no member, and the cluster that it is meant for.
@@ -48,8 +49,10 @@ type peerInfo struct {
 	Proposal  uint32
 
 	// These let the asker check what it has seen of this node's log.
-	Seq     uint64
-	Gaps    [][2]uint64
-	Running bool          // it has been vouched for
-	Empty   []base.NodeID // members that it knows to be down, with no replica
+	Seq      uint64
+	Gaps     [][2]uint64
+	Running  bool          // it has been vouched for
+	Empty    []base.NodeID // members that it knows to be down, with no replica
+	Holds    bool          // it runs, and has replicas
+	LastNode base.NodeID   // as in its identity
 }

@@ -2,8 +2,8 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -37,12 +38,17 @@ func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 	go func() {
 		id := n.folder.Identity()
 		n.heed(asker, id)
+		n.noteWitness(transport.Identity{Cluster: asker.Cluster, Lineage: asker.Lineage}, asker.Addr)
 		_, stale := n.View()
 		t := peerInfo{
 			Token: id.Token, Cluster: id.Cluster, Node: id.Node, Members: id.Members, Role: n.folder.Role(), Addr: n.Addr, Moves: id.Moves,
 			Serving: stale == nil, Seen: log.Witnessed(asker.Node), Callers: n.callers.note(asker, id.Cluster),
 			Seq: log.Seq(), Gaps: id.Gaps, Running: n.member.Load() != nil, Empty: id.Empty,
 			Moving: id.Moving, Lineage: id.Lineage, Ancestors: id.Ancestors, Proposal: id.Proposal, Occupant: n.transport.Occupant(asker.Addr),
+		}
+		t.LastNode = id.LastNode
+		if m := n.member.Load(); m != nil {
+			t.Holds = len(m.host.Replicas()) > 0
 		}
 		if id.Cluster == "" {
 			t.Join = n.Join
@@ -53,12 +59,20 @@ func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 
 // askPeers asks some addresses side by side, and returns the answers by address.
 func (n *Node) askPeers(ctx context.Context, addrs []string) map[string]peerInfo {
+	return n.putQuestion(ctx, addrs, n.question())
+}
+
+func (n *Node) question() vouchQuestion {
+	id := n.folder.Identity()
+	return vouchQuestion{Cluster: id.Cluster, Node: id.Node, Addr: n.Addr, Moved: hasMoved(id), Token: id.Token, Objection: id.Objection, Lineage: id.Lineage}
+}
+
+func (n *Node) putQuestion(ctx context.Context, addrs []string, q vouchQuestion) map[string]peerInfo {
 	ctx, cancel := context.WithTimeout(ctx, vouchTime)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	id, answers := n.folder.Identity(), map[string]peerInfo{}
-	question := statemachine.Encode(nil, &vouchQuestion{id.Cluster, id.Node, n.Addr, hasMoved(id), id.Token, id.Objection, id.Lineage})
+	question, answers := statemachine.Encode(nil, &q), map[string]peerInfo{}
 	for _, addr := range addrs {
 		asking.Go(func() {
 			var t peerInfo
@@ -89,11 +103,11 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 	var late stragglers
 	for round := 1; ; round++ {
 		line := lineage{id: n.folder.Identity(), join: n.Join, witnessed: n.log.Load().Witnessed, fresh: newLineageName()}
-		heard, serving, empty := map[base.NodeID]bool{id.Node: true}, false, slices.Clone(id.Empty)
-		answers := n.askPeers(ctx, n.addresses(meta.StorageNode.Among(s.members), s.leads()...))
+		heard, serving := map[base.NodeID]bool{id.Node: true}, false
+		answers, unasked := n.askWithWitnesses(ctx, n.addresses(meta.StorageNode.Among(s.members), s.leads()...))
 		related, apart := line.sort(answers)
 		relevant, doubter := sift(related, id, seq, s.members, n.log.Load().Witnessed)
-		if doubter != "" {
+		if splinters := n.objectToSplinters(ctx, related, n.log.Load().Witnessed); doubter != "" && splinters == 0 {
 			if _, err := n.askVia(ctx, doubter, id.Cluster, answers[doubter].Lineage, &control.Request{Member: id.Token}); base.CodeOf(err) == base.NotFound {
 				return errGivenUp
 			}
@@ -107,22 +121,34 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 				continue
 			}
 			if t.Seen > seq {
-				// Marked, because the witness may be down at the next start.
-				return errors.Join(fmt.Errorf("%w: node %d saw its log reach %d, and it ends at %d", replica.ErrWentBack, t.Node, t.Seen, seq), n.folder.MarkDamaged())
+				return n.condemn(t, seq)
 			}
 			if seen := n.log.Load().Witnessed(t.Node); id.Role == meta.StorageNode {
 				if t.hasRunWithout(seen) {
-					return fmt.Errorf("%w: node %d has run on a disk that went back while node %d was down", replica.ErrForked, t.Node, id.Node)
+					return forkedBy(t, id)
 				}
 				settled = settled && seen <= t.Seq // or else that node is about to hear that it went back
 			}
-			heard[t.Node], serving, empty = true, serving || t.Serving, append(empty, t.Empty...)
+			heard[t.Node], serving = true, serving || t.Serving
 		}
-		empty = append(empty, replacedPartner(s.members, answers)...)
-		witnesses := slices.DeleteFunc(slices.Clone(s.members), func(m meta.Node) bool { return !heard[m.ID] && slices.Contains(empty, m.ID) })
-		lacksWitness := id.Role == meta.StorageNode && !serving && !enoughWitnesses(witnesses, heard, true)
+		s.follow(unasked)
+		others := slices.AppendSeq(unasked, maps.Values(answers))
+		outgrown, err := n.heedWitnesses(others, seq)
+		if err != nil {
+			return err
+		}
+		empty := holdingNothing(id, fellows, s.members)
+		isExcused := func(m meta.Node) bool { return !heard[m.ID] && slices.Contains(empty, m.ID) }
+		witnesses := slices.DeleteFunc(slices.Clone(s.members), isExcused)
+		if !n.folder.IsCopy() || n.folder.CopyIsTrusted() { // the partner's disk may only be unmounted, and have what a copy lacks
+			empty = append(empty, replacedPartner(witnesses, answers)...)
+			witnesses = slices.DeleteFunc(witnesses, isExcused)
+		}
+		// A copy that knows no other storage node may be from before they joined.
+		loneCopy := n.folder.IsCopy() && len(meta.StorageNode.Among(s.members)) == 1
+		lacksWitness := id.Role == meta.StorageNode && !serving && (loneCopy || !enoughWitnesses(witnesses, heard, true))
 		if lacksWitness {
-			if err := n.consultExportNodes(ctx, s.members, seq); err != nil {
+			if err := n.consultExportNodes(ctx, s.members, others, seq); err != nil {
 				return err
 			}
 		}
@@ -130,10 +156,10 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		// Until all the nodes of a copied cluster are up, an original could pass for one that has not moved.
 		silent := slices.DeleteFunc(slices.Clone(n.Join), func(addr string) bool { _, answered := answers[addr]; return answered })
 		needsAll := isCopy && !n.folder.CopyIsTrusted()
-		mayMix := needsAll && hasMoved(id) && len(silent) > 0
+		mayMix := needsAll && (hasMoved(id) || loneCopy) && len(silent) > 0
 		holder := s.addressHolder(fellows)
 		enough := enoughWitnesses(witnesses, heard, needsAll) && !mayMix && (n.folder.IsMigrated() || areMost(witnesses, heard))
-		vouched := settled && related != nil && holder == 0 && (serving || enough)
+		vouched := settled && related != nil && holder == 0 && !outgrown && (serving || enough)
 		vouched = late.outwaited(vouched, time.Now()) || vouched && !lacksWitness
 		choice := line.next(fellows, s.members, empty, vouched)
 		if err := n.saveChoice(choice, s.members); err != nil {

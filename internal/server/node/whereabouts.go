@@ -40,7 +40,7 @@ func hasMoved(id folder.Identity) bool {
 func (n *Node) identify() {
 	id := n.folder.Identity()
 	n.book.Learn(append(slices.Clone(id.Members), n.self()))
-	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Node: id.Node, Moves: id.Moves, Lineage: id.Lineage}, n.book)
+	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Node: id.Node, Moves: id.Moves, Lineage: id.Lineage, Gaps: id.Gaps}, gate{n.book, n})
 }
 
 // clusterToJoin returns the address of a node whose cluster a new store should join, or "" if no answer names one.
@@ -96,6 +96,15 @@ func (s *search) leads() []string {
 		return append(slices.Clone(s.callers), s.members[i].Addr)
 	}
 	return s.callers
+}
+
+// follow takes the addresses of running members that have moved since this store last heard of them.
+func (s *search) follow(callers []peerInfo) {
+	for _, t := range callers {
+		if i := s.index(t.Node); i >= 0 && t.Running && t.Token == s.members[i].Token && t.Moves > s.members[i].Moves {
+			s.callers = append(s.callers, t.Addr)
+		}
+	}
 }
 
 func (s *search) index(id base.NodeID) int {

@@ -2,11 +2,16 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
 )
 
 // A serving peer has the meta leader's marks of every log. While none serves, a silent storage node may be the only one that
@@ -26,9 +31,59 @@ func (s *stragglers) outwaited(ready bool, now time.Time) bool {
 	return now.Sub(s.since) >= stragglerTime
 }
 
-// consultExportNodes has the store count as a copy if an export node saw its log come further than seq. That does not
-// condemn it, because export nodes are left as they are when all storage nodes are restored on purpose.
-func (n *Node) consultExportNodes(ctx context.Context, members []meta.Node, seq uint64) error {
+// noteWitness takes the address of a member that has called, which this store may not know: it may have joined or moved since.
+func (n *Node) noteWitness(caller transport.Identity, addr string) {
+	if id := n.folder.Identity(); caller.Cluster == id.Cluster && caller.Lineage == id.Lineage {
+		n.witnesses.put(addr, struct{}{})
+	}
+}
+
+// askWithWitnesses is [Node.askPeers], but also asks whoever else has called, for as long as it answers, and returns those answers apart.
+func (n *Node) askWithWitnesses(ctx context.Context, addrs []string) (answers map[string]peerInfo, unasked []peerInfo) {
+	more := slices.DeleteFunc(slices.Collect(maps.Keys(n.witnesses.take())), func(addr string) bool { return slices.Contains(addrs, addr) })
+	answers = n.askPeers(ctx, slices.Concat(addrs, more))
+	for _, addr := range more {
+		if t, answered := answers[addr]; answered {
+			unasked = append(unasked, t)
+			delete(answers, addr)
+			n.witnesses.put(addr, struct{}{})
+		}
+	}
+	return answers, unasked
+}
+
+// heedWitnesses condemns the store if a storage node saw its log come further than seq, and is either a member that it knows,
+// or one of a cluster that has outgrown it. It reports whether some other node of such a cluster says so, for which the store waits.
+func (n *Node) heedWitnesses(peers []peerInfo, seq uint64) (outgrown bool, err error) {
+	id := n.folder.Identity()
+	for _, t := range peers {
+		switch {
+		case !t.sawMoreOf(id, seq):
+		case t.Role == meta.StorageNode && isMember(id.Members, t.Token):
+			return false, n.condemn(t, seq)
+		case !outgrows(t.Members, id.Members):
+		// An earlier release may have run on the folder for long, and its Seq would not show that.
+		case t.Role == meta.StorageNode && (n.folder.IsCopy() || n.folder.IsMigrated()):
+			if err := n.folder.Update(func(id *folder.Identity) { id.Members = t.Members }); err != nil { // from which it is rebuilt
+				return false, err
+			}
+			return false, n.condemn(t, seq)
+		case !n.folder.CopyIsTrusted():
+			n.Logger.Error("this node's disk has gone back to before most of its cluster joined, so it waits for those nodes", "witness", t.Addr)
+			outgrown = true
+		}
+	}
+	return outgrown, nil
+}
+
+// condemn marks a store that has gone back, because the witness may be down at the next start.
+func (n *Node) condemn(witness peerInfo, seq uint64) error {
+	return errors.Join(fmt.Errorf("%w: node %d saw its log reach %d, and it ends at %d", replica.ErrWentBack, witness.Node, witness.Seen, seq), n.folder.MarkDamaged())
+}
+
+// consultExportNodes has the store count as a copy if an export node, or one of some others, saw its log come further than seq. That does not
+// condemn it, because export nodes, and nodes that joined later, may be left as they are when all storage nodes are restored on purpose.
+func (n *Node) consultExportNodes(ctx context.Context, members []meta.Node, others []peerInfo, seq uint64) error {
 	if n.folder.IsCopy() {
 		return nil
 	}
@@ -38,7 +93,7 @@ func (n *Node) consultExportNodes(ctx context.Context, members []meta.Node, seq 
 			addrs = append(addrs, m.Addr)
 		}
 	}
-	for _, t := range n.askPeers(ctx, addrs) {
+	for _, t := range slices.AppendSeq(slices.Clone(others), maps.Values(n.askPeers(ctx, addrs))) {
 		if t.sawMoreOf(n.folder.Identity(), seq) {
 			n.Logger.Error("this node's disk has gone back, so it waits for every storage node", "witness", t.Node, "seen", t.Seen, "has", seq)
 			return n.folder.TakeForCopy()

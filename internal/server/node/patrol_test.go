@@ -1,0 +1,27 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+)
+
+func TestAPeerThatHasForgottenARunIsRefusedAndExamined(t *testing.T) {
+	n, log := &Node{folder: must.Get(folder.Open(t.TempDir()))}, must.Get(raftlog.Open(vfs.Default, t.TempDir(), 1<<20))
+	defer n.folder.Close()
+	defer log.Close()
+	must.Do(n.folder.Load())
+	must.Do(n.folder.Update(func(id *folder.Identity) { id.Members = oldPlaces }))
+	n.log.Store(log)
+	log.Witness(2, 50)
+	g := gate{route.NewBook(nil), n}
+	must.Do(g.Admit(transport.Identity{Node: 2, Gaps: [][2]uint64{{50, 100}}}, "honest"))
+	must.Equal(t, "it is refused", g.Admit(transport.Identity{Node: 2, Gaps: [][2]uint64{{49, 100}}}, "forgetful") != nil, true)
+	must.Equal(t, "the suspects", n.suspects.take(), map[string]uint64{"forgetful": 50})
+}
