@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
@@ -72,6 +74,21 @@ func TestAStuckRangeHoldsUpNoExportOfAnotherTable(t *testing.T) {
 
 func TestTablesThatAreStuckTogetherStillGiveWay(t *testing.T) {
 	t.Parallel()
+	must.Equal(t, "what ended the attempt on the stuck table", endOfStuckAttempt(t, true), errGaveWay)
+}
+
+func TestATableThatGetsStuckBesideOthersGivesWay(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "two-stuck-tables-hold-pins", func() error {
+		if cause := endOfStuckAttempt(t, false); !errors.Is(cause, errGaveWay) {
+			return known.Broken("the attempt held up a healthy table until: %v", cause)
+		}
+		return nil
+	})
+}
+
+// endOfStuckAttempt returns what ends a pin that holds up a healthy table, once other stuck tables have given way to each other for a while.
+func endOfStuckAttempt(t *testing.T, failedBefore bool) error {
 	r := newLeaderRig(t)
 	tried := make(chan context.Context, 64)
 	r.Cluster = slowRanges{r.tables, func(ctx context.Context, c ranges.Command) error {
@@ -87,15 +104,15 @@ func TestTablesThatAreStuckTogetherStillGiveWay(t *testing.T) {
 	}}
 	r.addTable("stuck", 1)
 	r.addTable("live", 1)
-	r.pinner.stall = pinTime // as it is once stuck tables have given way to each other for a while
-	r.pinner.note([]base.TableID{1}, true)
+	r.pinner.stall = pinTime
+	r.pinner.note([]base.TableID{1}, failedBefore)
 	r.startPinning()
 	var asking sync.WaitGroup
 	asking.Go(func() { _, _ = r.claim(r.ctx, exportOf("a", "stuck", "")) })
 	t.Cleanup(asking.Wait)
 	first := <-tried
 	must.Equal(t, "the other table's export", codeOf(r.ask(exportOf("b", "live", ""))), "")
-	must.Equal(t, "what ended the attempt on the stuck table", context.Cause(first), errGaveWay)
+	return context.Cause(first)
 }
 
 func TestInASlowClusterPinsDoNotGiveWayToEachOtherForEver(t *testing.T) {
