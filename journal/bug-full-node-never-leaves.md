@@ -8,6 +8,9 @@
 
 **Fix.** A node no longer counts the replicas that it has begun to delete. It begins that only once it knows that their ranges have moved on.
 
-**Test.** `TestANodeWhoseDiskStaysFullCanBeRemoved`.
+**A second cause** stopped 2 of 12 runs earlier, with replicas left. Another voter of those ranges was full too, and took no entries while it was not needed. No newcomer may vote beside a voter that is behind, so the drain waited for good.
+After 5 s, the leaver is now swapped for the newcomer if every member is alive. The range is then as it was, with the newcomer in the leaver's place.
+
+**Test.** `TestANodeWhoseDiskStaysFullCanBeRemoved` and `replica.TestALeaverIsReplacedBesideAVoterThatIsUpAndNeverCatchesUp`.
 
 **Cost.** None.

@@ -30,6 +30,7 @@ var errChanged = errors.New("the range changed meanwhile")
 //
 // No quorum may need the newcomer, or one more failure of that machine would end the range. So a leaver that does not work
 // is swapped for it in a joint change, once it has its copy, and it stays a learner while too few of the others work.
+// One that is alive and only stays behind, as on a full disk, would catch up if it were needed, so it does not hold up a swap.
 // A lone voter's newcomer stays a learner too, and that is no error, until there is a second one.
 func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error {
 	for waited := time.Duration(0); ; {
@@ -64,7 +65,7 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 			}
 		case working > (voters+1)/2:
 			err = r.change(ctx, d, raftpb.ConfChangeAddNode, member.ID)
-		case working > voters/2 && toLeave && !leaving.Learner && !slices.Contains(caughtUp, leaving.ID):
+		case working > voters/2 && toLeave && !leaving.Learner && (!slices.Contains(caughtUp, leaving.ID) || waited >= changeTime && r.allAlive(d)):
 			err = r.beginJoint(ctx, d, promotion(member.ID), raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(leaving.ID)})
 		case waited < changeTime: // a voter that lags for a moment must not waste the copy
 			waited += pollEvery
@@ -76,6 +77,10 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 			return err
 		}
 	}
+}
+
+func (r *Replica) allAlive(d base.Descriptor) bool {
+	return !slices.ContainsFunc(d.Replicas, func(m base.Replica) bool { return m.ID != r.id && !r.host.Network.Alive(m.ID.Node()) })
 }
 
 // countWorking returns how many voters a range has besides one member, and how many of those have caught up.

@@ -142,3 +142,23 @@ func TestADamagedLeaderThatCannotSendItsCopyLetsAnotherDamagedVoterTry(t *testin
 		r.awaitValue(4, "k", "1..")
 	})
 }
+
+func TestALeaverIsReplacedBesideAVoterThatIsUpAndNeverCatchesUp(t *testing.T) {
+	for leaver := base.NodeID(1); leaver <= 2; leaver++ {
+		withRig(t, 4, 3, func(t *testing.T, r *rig) {
+			leader := r.leader("k", 1)
+			r.lose(func(_, to base.NodeID, m *message) bool { return to == 3 && m.Type == raftpb.MsgApp }) // as on a full disk
+			for range closeEnough + 1 {
+				r.check(propose(leader, "k ."))
+			}
+			r.await("the promotion", func() bool { return r.leader("k", 1, 2, 4).AddVoter(t.Context(), 4, leaver) == nil })
+			d := r.leader("k", 3-leaver, 4).Descriptor()
+			if _, present := d.On(leaver); present || len(d.Settled()) != 3 {
+				t.Fatalf("the members are %v", d.Replicas)
+			}
+			r.heal()
+			r.crash(leaver, 4)
+			r.check(propose(r.leader("k", 3-leaver, 3), "k ."))
+		})
+	}
+}
