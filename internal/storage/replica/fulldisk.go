@@ -33,19 +33,8 @@ func (h *Host) dispensable(d base.Descriptor) (byLive, byRoomy bool) {
 	if full == nil || d.ID == base.MetaRange {
 		return false, false
 	}
-	var voters, live, roomy int
-	for _, m := range d.Replicas {
-		if m.Learner {
-			continue
-		}
-		voters++
-		if node := m.ID.Node(); node != h.Node && h.Network.Alive(node) {
-			if live++; !slices.Contains(*full, node) {
-				roomy++
-			}
-		}
-	}
-	return live > voters/2, roomy > voters/2
+	live := func(node base.NodeID) bool { return node != h.Node && h.Network.Alive(node) }
+	return d.HasQuorum(live), d.HasQuorum(func(node base.NodeID) bool { return live(node) && !slices.Contains(*full, node) })
 }
 
 // sitsOut reports whether the range goes on taking writes that this node has no room for.

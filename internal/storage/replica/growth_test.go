@@ -131,3 +131,14 @@ func TestGrowthDoesNotWaitForALearnerThatIsBehind(t *testing.T) {
 		must.Equal(t, "the voters", leader.Descriptor().Voters(), 3)
 	})
 }
+
+func TestAFullFirstVoterTakesEntriesUntilItsJointChangeEnds(t *testing.T) {
+	withJointRig(t, func(r *rig, leader *Replica) {
+		r.host(1).SetFull([]base.NodeID{1})
+		r.check(leader.HandOver(r.t.Context(), 2))
+		next := r.leader("b", 2)
+		r.reads(next, "b", "12")
+		r.check(addVoter(next, 3))
+		must.Equal(r.t, "whether it is joint", next.Descriptor().IsJoint(), false)
+	})
+}

@@ -75,18 +75,13 @@ func (g *group) nextFor(follower base.ReplicaID) (next uint64) {
 
 // lacksMajorityWithout reports whether the range's writes have to wait for a follower.
 func (g *group) lacksMajorityWithout(follower base.ReplicaID) bool {
-	voters, working := 0, 0
-	for _, member := range g.Descriptor().Replicas {
-		if !member.Learner {
-			voters++
-		}
-	}
-	g.eachCaughtUp(func(id base.ReplicaID, p tracker.Progress) {
-		if id != follower && !p.IsLearner {
-			working++
+	var others []base.NodeID
+	g.eachCaughtUp(func(id base.ReplicaID, _ tracker.Progress) {
+		if id != follower {
+			others = append(others, id.Node())
 		}
 	})
-	return working <= voters/2
+	return !g.Descriptor().HasQuorum(func(node base.NodeID) bool { return slices.Contains(others, node) })
 }
 
 // readSlice runs on a goroutine of its own. The node's ranges take turns, except for those whose writes are waiting.

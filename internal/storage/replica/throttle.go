@@ -56,23 +56,20 @@ func answerKind(lags, isPinched bool) kind {
 
 // outrunsFollowers reports whether the group's majority includes a voter that is slow to apply.
 func (g *group) outrunsFollowers() bool {
-	var voters, prompt, slow int
-	for _, member := range g.Descriptor().Replicas {
-		if member.Learner {
-			continue
-		}
-		voters++
+	d, anySlow := g.Descriptor(), false
+	prompt := d.HasQuorum(func(node base.NodeID) bool {
+		member, _ := d.On(node)
 		switch ready, heard := g.ready[member.ID]; {
 		case member.ID == g.id:
-			prompt++
-		case !g.host.Network.Alive(member.ID.Node()) || g.isMissing(member.ID):
+		case !g.host.Network.Alive(node) || g.isMissing(member.ID):
+			return false
 		case heard && !ready:
-			slow++
-		default:
-			prompt++
+			anySlow = true
+			return false
 		}
-	}
-	return slow > 0 && prompt <= voters/2
+		return true
+	})
+	return anySlow && !prompt
 }
 
 // unthrottle submits the commands that need wait no longer.
