@@ -37,4 +37,11 @@ and each try of a paused node takes a second or more. With 20 to 40 s for the co
 **Why it is not fixed.** Holding the limit up is no fix. 50 millicores send 25 MB/s, which would swamp a link of 100 Mbit/s, and the pace must all but stop while writes are refused.
 A real fix would have peers report their own waits for a core, or undo a fall that did not help. Either changes how live reads are protected, which only long nights on quiet machines can check, and neither would remove the second cause.
 
+**An attempt that failed.** The queue at a full link lasts until the pace falls, and a stall ends by itself. So we had the governor learn for how many periods in a row each signal is often slow without background work, and lower the limit only for a longer stretch.
+In the governor's model that cured it: the pace had been under half of what is due for 7 of 20 seeds, and then was so for none. On real nodes, with seed 70108 as above, the five shares were still 3 to 8 millicores four minutes into the first fault, so we did not keep it.
+The model's stalls all have one length, and its work takes whatever it is given. The real nodes used only 0 to 5 millicores of those shares.
+
+**What is left to try.** The limit falls at any queue while there is some work, but grows only while 70% of it is used. Partners that ask for one part after another seldom use that much, so it may simply be a ratchet.
+Letting an unused limit grow back to its starting value would end that. The model needs such a partner first, and stalls of varied lengths.
+
 **Test.** `governor.TestWorkGoesOnWhenNothingIsIdleAndPeersAreOftenHeldUp` shows the first cause on the governor's model, with a pace of 16 millicores. It is marked as expected to fail.
