@@ -1,5 +1,5 @@
 # Admitted exports expire when the cluster's pace falls
-Still open in part: some exports now finish, but no order of service can save all.
+Still open. A fix was made, and undone.
 
 **Found by** a run by hand, when [admission](admission.md) was built. The pace fell by 60% as other jobs loaded the machine, and two of three admitted exports expired.
 
@@ -16,8 +16,8 @@ Still open in part: some exports now finish, but no order of service can save al
 
 So giving way would save most of a night, but no order of service saves all of it: the bytes no longer fit in the leases. More slack only moves the threshold, and refuses exports that would have finished.
 
-**Fix.** While the cluster is saturated, the meta leader names the exports that *yield* in its briefings (`control/yield.go`). A download of one gets a write every 8 s, so it is neither ended nor refused, and stays in use.
-An export yields only if another gains by that, and if it would expire even at the best rate that the leader has seen, or at 1.5 times the present one.
+**The fix that was undone.** While the cluster was saturated, the meta leader named the exports that should *yield*, and a download of one got a write every 8 s.
+An export yielded only if another gained by that, and if it would expire even at the best rate that the leader had seen, or at 1.5 times the present one.
 
 On one node at its least pace, 12 downloads by curl all expired before the change. With it, 12 of 24 finished in one run, and 2 of 36 by `pull` in another.
 
@@ -31,10 +31,13 @@ On one node at its least pace, 12 downloads by curl all expired before the chang
 
 We did not try a lower weight in the governor, since it would not slow the rendering that is done for a download.
 
-**What is left.** Waiting until an export is beyond hope is safe, but late. Nothing is gained if all wait for the same rendering, and then 24 of 24 still expired on three starved nodes. An export node's full link does not count as saturation.
+Nothing was gained if all waited for the same rendering: 24 of 24 still expired on three starved nodes.
 
-**Cost.** An export that cannot finish gets almost nothing, even if its partner wanted only a part of the file. Briefings have one more field.
+**Why it was undone.** A model-run test of the fix ran `pull` beside 16 plain downloads at a steady pace. With a lease of 90 s it had finished in 70 and 80 s. With the fix it was judged hopeless and expired, twice of two, and nobody gained.
+The forecast gives every export the mean rate of text, but compressed bytes went eight times faster. The model in our tests gave all bytes one cost, and so missed that. Ending an export that would have finished is worse than the old bug.
+
+**What is left to try.** The same rule with each export's own cost for a byte.
 
 **Hot keys.** The same report had writes of hot keys that waited 41 s, past the Go client's 30 s. That was on [starved cores](overload.md#hot-keys), and was not looked at again.
 
-**Test.** `control.TestSomeAdmittedDownloadsFinishThoughThePaceFalls`, `control.TestWhichDownloadsYield` and `export.TestAnExportThatYieldsWaitsButIsNotIdle`. `control.TestAdmittedDownloadsFinishThoughThePaceFalls` asks that all finish, and is expected to fail.
+**Test.** `control.TestAdmittedDownloadsFinishThoughThePaceFalls`, which is expected to fail.

@@ -23,3 +23,19 @@ Reads take twice as long, and the storage nodes use two fifths more CPU at this 
 A higher baseline also makes the gate of 1.5 times easier to pass, so the better verdicts are no gain. Writes, loading and the partners' wait did not change beyond the noise.
 
 This night does not show two other costs. [Transactions over several tables](bug-lost-range-tears-other-tables.md) take more rounds, and [an export node that shares cores](bug-read-latency.md) with a storage node is slower.
+
+## After the later fixes
+
+The same night ran again at `df964d0`, where [every read also waits for the meta leader](bug-frozen-clocks.md). We kept only the ratios of the latencies from these runs.
+
+| | `4dc95b4` | `df964d0` |
+|---|---|---|
+| Longest wait for a copy, s | 16.8, 12.9, 13.4 | 13.4, 14.5, 12.5 |
+| Read p99 over the night, against its baseline | **5.08**, 1.09, 1.09 | 1.12, 1.49, 1.05 |
+| The same in the worst 5 s | **5.97**, 1.15, 1.11 | 1.13, **1.57**, 1.05 |
+| Write p99 over the night, against its baseline | 1.55, 1.10, 1.07 | 1.09, 1.31, 1.02 |
+| The machine's busy time without exports, % | 27, 27, 27 | 38, 37, 38 |
+| Rows loaded a second, thousands | 251, 414, 397 | 329, 369, 422 |
+| Verdict | Failed, passed, passed | Passed, failed, passed |
+
+Every copy was right. The machine is two fifths busier, as it was at `0d7a06c`. The later build's failed night had up to 2.1% of its CPU stolen by the host.

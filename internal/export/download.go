@@ -68,9 +68,6 @@ func (f *File) send(ctx context.Context, client Client, start, end int64, compre
 	d := f.startDownload(ctx, client, start, end, compress)
 	defer d.close()
 	r, w := d.reader, d.watch
-	if err := d.yield(w.ctx); err != nil {
-		return err
-	}
 
 	switch {
 	case !compress:
@@ -178,11 +175,6 @@ func (d *download) advance(ctx context.Context) error {
 }
 
 func (d *download) write(ctx context.Context, slice []byte) error {
-	if d.begun {
-		if err := d.yield(ctx); err != nil {
-			return err
-		}
-	}
 	return d.file.service.pacer.Send(ctx, pace.ToClient, int64(len(slice)), func(from, to int64) error {
 		return d.onClientTime(ctx, func() error {
 			_, err := d.client.Write(slice[from:to])

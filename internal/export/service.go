@@ -82,7 +82,6 @@ type Service struct {
 
 	entitled       entitlements
 	activity       activity
-	yielding       atomic.Pointer[[]meta.ExportID]
 	downloads      sync.Map // has each *download that may be broken off
 	prefetcher     prefetcher
 	reading, ahead *piece.Pool

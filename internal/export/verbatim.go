@@ -14,19 +14,7 @@ import (
 
 // sendVerbatim sends a piece's frames, leaving out the bytes that the client already has. progress turns places in them into a count of the file's bytes.
 func (d *download) sendVerbatim(ctx context.Context, whole *cache.Opened, skip int64, progress func(int64) int64) error {
-	for ; d.yields() && whole.Len()-skip > sendBytes; skip += sendBytes {
-		if err := d.copyOut(ctx, whole, skip, sendBytes, progress); err != nil {
-			return err
-		}
-		if err := d.yield(ctx); err != nil {
-			return err
-		}
-	}
-	return d.copyOut(ctx, whole, skip, whole.Len()-skip, progress)
-}
-
-func (d *download) copyOut(ctx context.Context, whole *cache.Opened, skip, bytes int64, progress func(int64) int64) error {
-	return d.file.service.pacer.Send(ctx, pace.ToClient, bytes, func(from, to int64) error {
+	return d.file.service.pacer.Send(ctx, pace.ToClient, whole.Len()-skip, func(from, to int64) error {
 		from, to = skip+from, skip+to
 		err := d.onClientTime(ctx, func() error { return whole.Copy(ctx, d.client, from, to) })
 		if err == nil {

@@ -73,9 +73,8 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 
 // outlook is what the downloads that have been admitted can expect.
 type outlook struct {
-	all        forecast              // at the rate that the cluster is sending now
-	measured   map[int]meta.ExportID // by their places in all
-	unmeasured forecast              // those that have only just begun, at the rate that they have shown or that is assumed
+	all        forecast // at the rate that the cluster is sending now
+	unmeasured forecast // those that have only just begun, at the rate that they have shown or that is assumed
 	// saturated says that the cluster can do no more. Only then does its present rate show its capacity.
 	saturated bool
 	newcomer  download
@@ -104,18 +103,12 @@ func (l *Leader) assess(a application) (*base.Error, outlook) {
 		return base.Errorf(base.Busy, "live traffic leaves no room for another export"), o
 	}
 	// If the instant is being exported already, export nodes may have it cached, and then it costs the storage nodes nothing more.
-	exporters := l.exporters(a.members)
-	o.saturated = waiting && (l.most(exporters, saturated) || a.fresh && l.most(storage, saturated))
+	full := func(load meta.Load) bool { return load.Saturated }
+	exporters := meta.Exporters(slices.DeleteFunc(a.members, func(n meta.Node) bool { return !l.up(n) }))
+	o.saturated = waiting && (l.most(exporters, full) || a.fresh && l.most(storage, full))
 	assumed := assumedExportRate*float64(len(meta.ExportNode.Among(exporters))) + assumedStorageRate*float64(len(meta.StorageNode.Among(exporters)))
 	o.unmeasured.capacity = max(o.unmeasured.capacity, assumed)
 	return nil, o
-}
-
-func saturated(load meta.Load) bool { return load.Saturated }
-
-// exporters returns the members that serve partners now. The caller holds l.mu.
-func (l *Leader) exporters(members []meta.Node) []meta.Node {
-	return meta.Exporters(slices.DeleteFunc(slices.Clone(members), func(n meta.Node) bool { return !l.up(n) }))
 }
 
 // shortOfDisk says which node cannot hold another instant, if any cannot. The caller holds l.mu.
@@ -148,7 +141,6 @@ func (l *Leader) most(nodes []meta.Node, holds func(meta.Load) bool) bool {
 // forecast describes the exports that are being downloaded, and those that are too new for that to be known. It also reports
 // whether any of them has been waiting for the cluster for long enough that its speed can be trusted. The caller holds l.mu.
 func (l *Leader) forecast(a application) (o outlook, waiting bool) {
-	o.measured = map[int]meta.ExportID{}
 	for _, e := range a.active {
 		s := lookup(l.exports, e.ID).speed
 		d := download{bytes: float64(e.Size.Bytes - max(s.sent, e.Confirmed)), lease: e.Deadline.Sub(a.now).Seconds(), most: math.Inf(1)}
@@ -162,9 +154,6 @@ func (l *Leader) forecast(a application) (o outlook, waiting bool) {
 			waiting = true
 		default:
 			d.most = s.meanRate
-		}
-		if s.samples >= samplesAveraged {
-			o.measured[len(o.all.downloads)] = e.ID
 		}
 		o.all = o.all.with(d)
 		o.all.capacity += s.meanRate

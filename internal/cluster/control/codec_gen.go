@@ -12,16 +12,12 @@ import (
 func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Shared == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
-	}
-	if z.Yielding == nil {
-		zb0001Len--
-		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -131,18 +127,6 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Shared"
 			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64)
 			o = msgp.AppendUint32(o, z.Shared)
-		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
-			// string "Yielding"
-			o = append(o, 0xa8, 0x59, 0x69, 0x65, 0x6c, 0x64, 0x69, 0x6e, 0x67)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Yielding)))
-			for za0005 := range z.Yielding {
-				o, err = z.Yielding[za0005].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Yielding", za0005)
-					return
-				}
-			}
 		}
 	}
 	return
@@ -355,25 +339,6 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Shared")
 				return
 			}
-		case "Yielding":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Yielding")
-				return
-			}
-			if cap(z.Yielding) >= int(zb0007) {
-				z.Yielding = (z.Yielding)[:zb0007]
-			} else {
-				z.Yielding = make([]meta.ExportID, zb0007)
-			}
-			for za0005 := range z.Yielding {
-				bts, err = z.Yielding[za0005].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Yielding", za0005)
-					return
-				}
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -422,10 +387,7 @@ func (z *Briefing) Msgsize() (s int) {
 	for za0004 := range z.Marks {
 		s += 1 + z.Marks[za0004].Node.Msgsize() + msgp.Uint64Size
 	}
-	s += 7 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize
-	for za0005 := range z.Yielding {
-		s += z.Yielding[za0005].Msgsize()
-	}
+	s += 7 + msgp.Uint32Size
 	return
 }
 

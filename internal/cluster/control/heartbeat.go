@@ -117,7 +117,7 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	defer l.mu.Unlock()
 	l.record(hb)
 	l.news = append(l.news, news...)
-	b.Clock, b.Yielding = l.timeFor(hb, catalog, logged), l.yielders.ids
+	b.Clock = l.timeFor(hb, catalog, logged)
 	for _, n := range catalog.Nodes {
 		if n.ID == hb.Node && n.Role == meta.ExportNode {
 			b.Shared = uint32(l.sharedWith(hb.Seat, catalog.Nodes))

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,14 +62,19 @@ func TestAnExportIsNotIdleWhileItsPartnerAsksANewNodeInVain(t *testing.T) {
 }
 
 func TestAdmittedDownloadsFinishThoughThePaceFalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const admitted = 8
-		must.Equal(t, "downloads that finish at a steady pace", finishing(false, func(int) float64 { return 1 }), admitted)
-		known.Bug(t, "admitted-exports-expire", func() error {
-			if n := finishing(false, func(int) float64 { return 0.5 }); n < admitted {
-				return known.Broken("at half the pace, %d of %d admitted downloads expire", admitted-n, admitted)
-			}
-			return nil
-		})
+	f, newcomer := forecast{capacity: 1}, download{100, 1200, unlimited}
+	for f.waitFor(newcomer) == 0 {
+		f = f.with(newcomer)
+	}
+	expired := func() int {
+		return len(slices.DeleteFunc(f.finishes(), func(finish float64) bool { return !math.IsInf(finish, 1) }))
+	}
+	must.Equal(t, "downloads that expire at a steady pace", expired(), 0)
+	f.capacity /= 2
+	known.Bug(t, "admitted-exports-expire", func() error {
+		if n := expired(); n > 0 {
+			return known.Broken("at half the pace, %d of %d admitted downloads expire", n, len(f.downloads))
+		}
+		return nil
 	})
 }

@@ -71,7 +71,6 @@ type Leader struct {
 	nodes     map[base.NodeID]*nodeReport
 	ranges    map[base.RangeID]*rangeReport
 	exports   map[meta.ExportID]*exportReport
-	yielders  yielders
 	news      []meta.Range // not yet in the replicated map
 	calm      int          // how many plans in a row have had nothing to do
 	evicted   time.Time    // when a pin was last ended for want of disk

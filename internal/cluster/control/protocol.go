@@ -152,8 +152,6 @@ type Briefing struct {
 	Marks  []Mark
 	// Shared is the governor.Sharing of an export node.
 	Shared uint32 `msg:",omitempty"`
-	// Yielding are the exports that are slowed, so that others can finish within their leases.
-	Yielding []meta.ExportID `msg:",omitempty"`
 }
 
 // PartID is the hash of a part of an encoded catalog.

@@ -56,7 +56,6 @@ func (l *Leader) supervise() {
 			l.requestHeartbeats() // history grows until the ranges hear of it
 		}
 	}
-	l.chooseYielders(application{members: l.members(), active: active, now: l.now()})
 }
 
 func activeExports(m *meta.Machine) []meta.Export {

@@ -133,7 +133,6 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 	n.book.SetDown(b.Down)
 	n.briefing.full.Store(&b.Full)
 	m.keeper.NoteFull(b.Full)
-	n.exports.SetYielding(b.Yielding)
 	n.governor.Share(governor.Sharing(b.Shared))
 	for _, mark := range b.Marks {
 		m.host.Log.Witness(mark.Node, mark.Seq)
