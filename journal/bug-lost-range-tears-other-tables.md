@@ -31,3 +31,7 @@ The simulation has votes of both kinds overruled, and passed 1,200 seeds.
 On three nodes that shared three cores with their clients, in three alternating runs of 3 s, the difference was lost in the noise. 64 clients made 2,470 to 3,020 commits a second over two tables before, and 2,260 to 2,930 after.
 Over three tables they made 1,860 to 2,170 before, and 2,010 to 2,390 after.
 Each attempt that a fault interrupts leaves a verdict of about 60 bytes in the meta group for good, since a range that needs it may be down for any time. The new command and record are part of format 3.
+
+**A test that was wrong.** `TestARangeThatIsDownHoldsUpNoOtherTable` failed once, with 341 rows in the table that had been down and 345 in the two that were exported just after it.
+It compared three separate instants while abandoned transactions could still commit. It now exports all tables from one snapshot, in which a torn transaction would still show.
+The failed run's data was not kept, so that four such commits fell between its instants is an inference.

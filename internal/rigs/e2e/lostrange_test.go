@@ -74,13 +74,19 @@ func TestARangeThatIsDownHoldsUpNoOtherTable(t *testing.T) {
 	writing.Wait()
 
 	// An instant is complete only when no lock from before it is left.
+	// The tables share one, since a transaction that its client abandoned may still commit between two.
 	wantAlike := func(tables []string) {
+		instant := fmt.Sprint("of", len(tables))
+		await(t, "an instant of the tables", func() bool {
+			_, err := c.CreateSnapshot(t.Context(), client.SnapshotRequest{Name: instant, Tables: tables})
+			return err == nil
+		})
 		var checksums []string
 		for _, table := range tables {
 			var export client.Export
 			await(t, "an export of "+table, func() bool {
 				var err error
-				export, err = c.CreateExport(t.Context(), client.ExportRequest{Table: table})
+				export, err = c.CreateExport(t.Context(), client.ExportRequest{Table: table, Snapshot: instant})
 				return err == nil
 			})
 			must.Equal(t, table+" has the acknowledged rows", export.Rows >= acknowledged.Load(), true)
