@@ -94,6 +94,12 @@ func TestARangeThatIsDownHoldsUpNoOtherTable(t *testing.T) {
 		}
 		must.Equal(t, "the tables' checksums", slices.Compact(slices.Clone(checksums)), checksums[:1])
 	}
+	for _, table := range tables[1:] {
+		await(t, "a plain export of "+table, func() bool {
+			_, err := c.CreateExport(t.Context(), client.ExportRequest{Table: table})
+			return err == nil
+		})
+	}
 	wantAlike(tables[1:])
 	for _, n := range pair {
 		noError(t, n.Start())
