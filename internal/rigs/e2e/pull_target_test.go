@@ -57,14 +57,16 @@ func TestPullTreatsItsTargetAsCpWould(t *testing.T) {
 		mustRun(t, f.shell(t, dir, `chmod 755 .; cp "$(command -v tidemark)" .
 			mkdir -m 755 closed; mkdir -m 777 open home; mkdir -m 1777 sticky; mkdir -m 733 dropbox
 			for dir in closed open sticky; do echo old > $dir/file; chmod 666 $dir/file; done
-			echo old > open/readonly; chmod 444 open/readonly`))
+			echo old > open/readonly; chmod 444 open/readonly
+			echo old > open/writeonly; chmod 622 open/writeonly`))
 		pulls := f.shell(t, dir, `export XDG_CACHE_HOME=$PWD/home
 			for dir in closed open sticky dropbox; do ./tidemark pull ledger -o $dir/file; cmp $dir/file want; done
 			for dir in closed open sticky; do test ! -O $dir/file; done
+			./tidemark pull ledger -o open/writeonly
 			if ./tidemark pull ledger -o open/readonly; then exit 1; fi; grep -qx old open/readonly`)
 		pulls.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
 		mustRun(t, pulls)
-		mustRun(t, f.shell(t, dir, `! find . -name '*.part*' | grep .`))
+		mustRun(t, f.shell(t, dir, `cmp open/writeonly want; ! find . -name '*.part*' | grep .`))
 	})
 
 	// strace makes flock behave as it does on some shared mounts.

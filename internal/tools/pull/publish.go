@@ -58,7 +58,11 @@ func (f finished) publish(ctx context.Context, target, scratch string) error {
 	if err != nil {
 		return err
 	}
-	return f.mustBeAt(context.WithoutCancel(ctx), target)
+	// Of a target that may be written but not read, only the length can be checked.
+	if err := f.mustBeAt(context.WithoutCancel(ctx), target); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
 }
 
 // renameRefused tells a rename that is not allowed from a disk that fails, on which the old file is better left alone.

@@ -175,7 +175,8 @@ func (r *run) continueExport(ctx context.Context) (Result, error) {
 		return Result{}, base.Expired(base.EndReason(current.Reason))
 	}
 	if r.state.Finished != nil {
-		if delivered, err := r.state.Finished.matches(ctx, r.paths.target); err != nil {
+		// A target that may not be read is written again.
+		if delivered, err := r.state.Finished.matches(ctx, r.paths.target); err != nil && !errors.Is(err, os.ErrPermission) {
 			return Result{}, err
 		} else if delivered {
 			r.Notify(fmt.Sprintf("the last run was stopped after it had put %s in place, so this run only ends that export; run again for a newer copy", r.paths.target))
