@@ -107,6 +107,9 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	case catalog == nil || catalog.Cluster != hb.Cluster:
 		return nil, base.Errorf(base.Forbidden, "the node's data belongs to another cluster")
 	case !slices.ContainsFunc(catalog.Nodes, func(n meta.Node) bool { return n.ID == hb.Node && n.Token == hb.Token && !n.Lost }):
+		if l.disown(hb.Token) == errNeverHad {
+			return nil, errNeverHad
+		}
 		b = &Briefing{Stranger: true}
 		l.inspect(func(m *meta.Machine) { b.Removed = m.WasRemoved(hb.Node) })
 		return b, nil

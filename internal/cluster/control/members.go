@@ -13,13 +13,26 @@ import (
 
 // A member that is marked as lost never votes again. So none is, unless the cluster can spare it or an operator has given it up.
 
-var errStranger = base.Errorf(base.NotFound, "the store is no member of the cluster")
+// A store is told that it has been given up only by a catalog that has had its token. Any other may be from before the store joined.
 
+var (
+	errStranger = base.Errorf(base.NotFound, "the store is no member of the cluster")
+	errNeverHad = base.Errorf(base.Forbidden, "the cluster that answers has no record of this node, and may have gone back to before it joined, so the node's data stays in place. "+
+		"If the cluster was rolled back on purpose, start this node on an empty folder")
+)
+
+// disown returns nil if a store is a member, errStranger if it has been one, and errNeverHad otherwise.
 func (l *Leader) disown(token string) *base.Error {
 	if slices.ContainsFunc(l.members(), func(m meta.Node) bool { return m.Token == token && !m.Lost }) {
 		return nil
 	}
-	return errStranger
+	refusal := errNeverHad
+	l.inspect(func(m *meta.Machine) {
+		if m.HasHad(token) {
+			refusal = errStranger
+		}
+	})
+	return refusal
 }
 
 // join admits a store, or records a member's new address. A new store takes the place of any member at its address.
@@ -42,11 +55,11 @@ func (l *Leader) join(ctx context.Context, n *meta.Node) (meta.Result, error) {
 
 // retire marks a member as lost at its own request.
 func (l *Leader) retire(ctx context.Context, r Retirement) (result meta.Result, err error) {
+	if r.Node != 0 && l.disown(r.Token) == errNeverHad {
+		return meta.Result{Err: errNeverHad}, nil
+	}
 	members := l.members()
 	i := slices.IndexFunc(members, func(m meta.Node) bool { return m.ID == r.Node || r.Node == 0 && m.Addr == r.Addr && !m.Lost })
-	if i >= 0 && r.Node != 0 && members[i].Token != r.Token {
-		return result, nil // the id is another store's
-	}
 	if i >= 0 && !members[i].Lost {
 		m := members[i]
 		if itself := r.Running && r.Addr == m.Addr; !itself && l.Occupant(ctx, m.Addr) == m.Token {

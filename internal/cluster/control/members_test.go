@@ -183,20 +183,26 @@ func TestALeaverIsForgottenOnlyWhenItIsEmptyAndIsThenKeptOut(t *testing.T) {
 	r.apply(r.forgettings()[0])
 	must.Equal(t, "whether it is a member", slices.ContainsFunc(r.members(), func(n meta.Node) bool { return n.ID == 5 }), false)
 
-	for id, removed := range map[base.NodeID]bool{5: true, 77: false} {
-		b, _ := r.heartbeat(&Heartbeat{Cluster: "c", Node: id})
+	r.apply(meta.Command{Join: &meta.Node{Addr: "a6", Token: "t6"}})
+	r.apply(meta.Command{Lose: 6})
+	r.apply(r.forgettings()[0])
+	for id, removed := range map[base.NodeID]bool{5: true, 6: false} {
+		token := fmt.Sprint("t", id)
+		b, _ := r.heartbeat(&Heartbeat{Cluster: "c", Node: id, Token: token})
 		must.Equal(t, "the briefing", *b, Briefing{Stranger: true, Removed: removed})
-		must.Equal(t, "whether a damaged one was removed", r.grants(Request{Retire: &Retirement{Node: id}}).Removed, removed)
+		r.refuses(Request{Member: token}, "no member")
+		must.Equal(t, "whether a damaged one was removed", r.grants(Request{Retire: &Retirement{Node: id, Token: token}}).Removed, removed)
 	}
 }
 
-func TestAStoreWithAMembersIDAndAnotherTokenIsAStranger(t *testing.T) {
+func TestAStoreThatTheCatalogNeverHadIsNeitherAdmittedNorGivenUp(t *testing.T) {
 	r := newMembersRig(t)
 	r.occupants["a9"] = "leftover"
-	b, _ := r.heartbeat(&Heartbeat{Cluster: "c", Node: 5, Token: "leftover"})
-	must.Equal(t, "the briefing", *b, Briefing{Stranger: true})
-	r.refuses(Request{Member: "leftover"}, "no member")
-	r.refuses(Request{Command: &meta.Command{Join: &meta.Node{ID: 5, Addr: "a9", Token: "leftover"}}}, "no member")
-	must.Equal(t, "the node that it retires", r.grants(Request{Retire: &Retirement{Node: 5, Token: "leftover", Addr: "a9"}}).Node, 0)
+	for _, id := range []base.NodeID{5, 77} {
+		r.refuses(Request{Heartbeat: &Heartbeat{Cluster: "c", Node: id, Token: "leftover"}}, "no record of this node")
+		r.refuses(Request{Command: &meta.Command{Join: &meta.Node{ID: id, Addr: "a9", Token: "leftover"}}}, "no member")
+		r.refuses(Request{Retire: &Retirement{Node: id, Token: "leftover", Addr: "a9"}}, "no record of this node")
+	}
+	r.refuses(Request{Member: "leftover"}, "no record of this node")
 	r.grants(Request{Member: "t5"})
 }

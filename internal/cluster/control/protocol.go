@@ -22,7 +22,7 @@ type Request struct {
 	Retire     *Retirement   `msg:",omitempty"`
 	// Revocations asks for nothing but [Response.Revoked].
 	Revocations bool `msg:",omitempty"`
-	// Member is refused with [base.NotFound] unless it is the token of a member that is not lost.
+	// Member is a token. It is refused with [base.NotFound] if its store has been given up, and with [base.Forbidden] if that was never a member.
 	Member string `msg:",omitempty"`
 	// Spare is refused unless every range has a working majority without this node. Zero is a node whose id is unknown, and which may have held any range.
 	Spare *base.NodeID `msg:",omitempty"`
@@ -134,7 +134,7 @@ type Held struct {
 
 // Briefing answers a heartbeat.
 type Briefing struct {
-	// Stranger says that the node is not a member, or no longer, and Removed that an operator wanted it so. Nothing else is set.
+	// Stranger says that the node is no longer a member, and Removed that an operator wanted it so. Nothing else is set.
 	Stranger bool
 	Removed  bool
 	// Clock is zero until a new leader has worked out the time.

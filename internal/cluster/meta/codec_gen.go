@@ -6215,24 +6215,28 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Removed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.DoubtTerm == 0 {
+	if z.Former == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x80
 	}
-	if z.Sent == nil {
+	if z.DoubtTerm == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.KeepTables == false {
+	if z.Sent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.KeepTables == false {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -6292,27 +6296,35 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Former"
+			o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Former)))
+			for za0003 := range z.Former {
+				o = msgp.AppendString(o, z.Former[za0003])
+			}
+		}
 		// string "LastKey"
 		o = append(o, 0xa7, 0x4c, 0x61, 0x73, 0x74, 0x4b, 0x65, 0x79)
 		o = msgp.AppendUint64(o, uint64(z.LastKey))
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "DoubtTerm"
 			o = append(o, 0xa9, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x54, 0x65, 0x72, 0x6d)
 			o = msgp.AppendUint64(o, z.DoubtTerm)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Sent"
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
-			for za0003 := range z.Sent {
-				o, err = z.Sent[za0003].MarshalMsg(o)
+			for za0004 := range z.Sent {
+				o, err = z.Sent[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Sent", za0003)
+					err = msgp.WrapError(err, "Sent", za0004)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "KeepTables"
 			o = append(o, 0xaa, 0x4b, 0x65, 0x65, 0x70, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.KeepTables)
@@ -6411,15 +6423,34 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Former":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Former")
+				return
+			}
+			if cap(z.Former) >= int(zb0005) {
+				z.Former = (z.Former)[:zb0005]
+			} else {
+				z.Former = make([]string, zb0005)
+			}
+			for za0003 := range z.Former {
+				z.Former[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Former", za0003)
+					return
+				}
+			}
 		case "LastKey":
 			{
-				var zb0005 uint64
-				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LastKey")
 					return
 				}
-				z.LastKey = KeyID(zb0005)
+				z.LastKey = KeyID(zb0006)
 			}
 		case "DoubtTerm":
 			z.DoubtTerm, bts, err = msgp.ReadUint64Bytes(bts)
@@ -6428,21 +6459,21 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Sent":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Sent")
 				return
 			}
-			if cap(z.Sent) >= int(zb0006) {
-				z.Sent = (z.Sent)[:zb0006]
+			if cap(z.Sent) >= int(zb0007) {
+				z.Sent = (z.Sent)[:zb0007]
 			} else {
-				z.Sent = make([]Sent, zb0006)
+				z.Sent = make([]Sent, zb0007)
 			}
-			for za0003 := range z.Sent {
-				bts, err = z.Sent[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Sent {
+				bts, err = z.Sent[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Sent", za0003)
+					err = msgp.WrapError(err, "Sent", za0004)
 					return
 				}
 			}
@@ -6474,9 +6505,13 @@ func (z *State) Msgsize() (s int) {
 	for za0002 := range z.Removed {
 		s += z.Removed[za0002].Msgsize()
 	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0003 := range z.Former {
+		s += msgp.StringPrefixSize + len(z.Former[za0003])
+	}
 	s += 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
-	for za0003 := range z.Sent {
-		s += z.Sent[za0003].Msgsize()
+	for za0004 := range z.Sent {
+		s += z.Sent[za0004].Msgsize()
 	}
 	s += 11 + msgp.BoolSize
 	return

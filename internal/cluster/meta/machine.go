@@ -39,6 +39,7 @@ type State struct {
 	MapVersion MapVersion
 	LastNode   base.NodeID
 	Removed    []base.NodeID `msg:",omitempty"` // by an operator, and forgotten since
+	Former     []string      `msg:",omitempty"` // the tokens of all members that have been forgotten
 	LastKey    KeyID
 	DoubtTerm  uint64 `msg:",omitempty"` // of the last [Doubt]
 	Sent       []Sent `msg:",omitempty"` // the last leader's counts, for the next

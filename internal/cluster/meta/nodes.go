@@ -100,8 +100,18 @@ func (m *Machine) forget(id base.NodeID, keepOut bool) {
 	if keepOut && m.WasRemoved(id) && !slices.Contains(m.Removed, id) {
 		m.Removed = append(m.Removed, id)
 	}
-	m.Catalog.Nodes = slices.DeleteFunc(m.Catalog.Nodes, func(n Node) bool { return n.ID == id && !n.Staying() })
+	if i := slices.IndexFunc(m.Catalog.Nodes, func(n Node) bool { return n.ID == id && !n.Staying() }); i >= 0 {
+		if keepOut {
+			m.Former = append(m.Former, m.Catalog.Nodes[i].Token)
+		}
+		m.Catalog.Nodes = slices.Delete(m.Catalog.Nodes, i, i+1)
+	}
 	m.changed()
+}
+
+// HasHad reports whether the store with a token is a member, or is known to have been one.
+func (m *Machine) HasHad(token string) bool {
+	return slices.Contains(m.Former, token) || slices.ContainsFunc(m.Catalog.Nodes, func(n Node) bool { return n.Token == token })
 }
 
 // WasRemoved reports whether an operator has removed a node, which may still be draining.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -11,6 +12,7 @@ import (
 
 // When only the link between two nodes is cut, each still leads ranges that the other needs, and no election will change that.
 // So calls go through a third node until the link is back. One-way messages do not, because Raft can do without one follower.
+// The probe of such a route carries both ends' hellos, so that it never joins two nodes that would refuse each other's connection.
 
 const (
 	// relayMethod has the addressee pass a call on. With an empty body it only answers.
@@ -29,7 +31,7 @@ type detour struct {
 
 // relayed is the body of a request to pass a call on.
 type relayed struct {
-	to      string
+	to      string // empty if body is the hello of a node that probes a route to the addressee
 	method  Method
 	timeout time.Duration
 	body    []byte
@@ -109,12 +111,23 @@ func (t *Transport) relay(body []byte, reply func([]byte, error)) {
 		reply(nil, nil)
 	case !ok:
 		reply(nil, errors.New("the call to pass on is cut short"))
+	case r.to == "":
+		go func() { reply(t.helloTo("").encode(), t.judgeAfar(r.body)) }()
 	default:
 		done := func(body []byte, err error) { reply(packOutcome(body, err), nil) }
 		if _, _, err := t.requestDirect(r.to, r.method, r.body, r.timeout, done); err != nil {
 			done(nil, err)
 		}
 	}
+}
+
+// judgeAfar is [Transport.judge] for a hello that has come through a third node. It may block.
+func (t *Transport) judgeAfar(encoded []byte) error {
+	theirs, err := readHello(bytes.NewReader(encoded))
+	if err != nil {
+		return err
+	}
+	return t.judge(connLive, t.helloTo(theirs.from), theirs)
 }
 
 // requestVia sends a call through a relay, and gives that detour up if it has stopped working.
@@ -153,14 +166,24 @@ func (t *Transport) detourTo(addr string) (via string) {
 	t.mu.Unlock()
 
 	if len(candidates) > 0 {
-		candidate := candidates[rand.IntN(len(candidates))]
-		_, _, _ = t.requestVia(candidate, relayed{to: addr, method: relayMethod, timeout: probeTime}, func(_ []byte, err error) {
-			if err == nil && t.replaceDetour(addr, "", candidate) {
-				t.log.Warn("peer is reachable only through another", "addr", addr, "via", candidate)
-			}
-		})
+		t.probeDetour(addr, candidates[rand.IntN(len(candidates))])
 	}
 	return via
+}
+
+// probeDetour takes up a route to a peer if hellos pass by it, and both ends admit each other.
+func (t *Transport) probeDetour(addr, via string) {
+	probe := relayed{addr, relayMethod, probeTime, relayed{body: t.helloTo(addr).encode()}.encode()}
+	_, _, _ = t.requestVia(via, probe, func(theirs []byte, err error) {
+		if err != nil {
+			return
+		}
+		go func() {
+			if t.judgeAfar(theirs) == nil && t.replaceDetour(addr, "", via) {
+				t.log.Warn("peer is reachable only through another", "addr", addr, "via", via)
+			}
+		}()
+	})
 }
 
 // replaceDetour does nothing unless the peer is still down, and its relay still the old one.

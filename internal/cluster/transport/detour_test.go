@@ -48,6 +48,27 @@ func TestCallsGoRoundACutLink(t *testing.T) {
 	}
 }
 
+func TestNoCallGoesRoundARefusal(t *testing.T) {
+	t.Parallel()
+	a := startAs(t, Identity{Cluster: "ours", Node: 1}, judging(func(id Identity) error {
+		if id.Node == 2 {
+			return errors.New("it has gone back")
+		}
+		return nil
+	}))
+	b, c := startAs(t, Identity{Cluster: "ours", Node: 2}, admitAll), startAs(t, Identity{Cluster: "ours", Node: 3}, admitAll)
+	a.mustEcho(t, c.addr, "")
+	b.mustEcho(t, c.addr, "")
+	for range 10 {
+		for from, to := range map[*node]*node{a: b, b: a} {
+			if err := from.echo(to.addr, ""); !errors.Is(err, ErrNotSent) {
+				t.Fatalf("a call between nodes of which one refuses the other gave %v", err)
+			}
+		}
+		time.Sleep(probeEvery)
+	}
+}
+
 func TestARelayedCallIsStable(t *testing.T) {
 	const want = "\x00\xca\x9a\x3b\x00\x00\x00\x00\x02\x03\x00b:1body"
 	if got := (relayed{"b:1", 2, time.Second, []byte("body")}).encode(); string(got) != want {

@@ -15,6 +15,8 @@ type Identity struct {
 	Lineage uint32 // the name that the cluster took when it last moved as a whole; each copy of a cluster has its own
 	// Gaps lists the stretches of Seqs that the node's log has skipped. A peer that saw one of them knows that the log went back.
 	Gaps [][2]uint64
+	// Token names the store, since a cluster that has gone back gives its ids out again.
+	Token string
 }
 
 // Directory knows where the members are.

@@ -63,7 +63,10 @@ func (h hello) encode() []byte {
 	b = binary.LittleEndian.AppendUint32(b, uint32(h.Node))
 	b = binary.LittleEndian.AppendUint32(b, h.Moves)
 	b = binary.LittleEndian.AppendUint32(b, h.Lineage)
-	b = append(appendText(appendText(appendText(b, h.Cluster), h.from), h.to), byte(len(h.Gaps)))
+	for _, text := range []string{h.Cluster, h.Token, h.from, h.to} {
+		b = appendText(b, text)
+	}
+	b = append(b, byte(len(h.Gaps)))
 	for _, gap := range h.Gaps {
 		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, gap[0]), gap[1])
 	}
@@ -78,7 +81,7 @@ func readHello(r io.Reader) (h hello, err error) {
 	h.incarnation = binary.LittleEndian.Uint64(b[:])
 	h.Node, h.Moves = base.NodeID(binary.LittleEndian.Uint32(b[8:])), binary.LittleEndian.Uint32(b[12:])
 	h.Lineage = binary.LittleEndian.Uint32(b[16:])
-	for _, text := range []*string{&h.Cluster, &h.from, &h.to} {
+	for _, text := range []*string{&h.Cluster, &h.Token, &h.from, &h.to} {
 		if *text, err = readText(r); err != nil {
 			return hello{}, err
 		}

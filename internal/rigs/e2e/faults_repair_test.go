@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -295,7 +296,7 @@ func TestAnOperatorCanAnswerForACopyWhileANodeIsDead(t *testing.T) {
 	r.holdsBalances(1)
 }
 
-func TestNodesLeftOverFromARollbackJoinAsNewOnes(t *testing.T) {
+func TestNodesLeftOverFromARollbackKeepTheirDataUntilTheyAreEmptied(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()
 	r := newRig(t, 3)
@@ -316,12 +317,25 @@ func TestNodesLeftOverFromARollbackJoinAsNewOnes(t *testing.T) {
 	for _, n := range founders {
 		noError(t, faults.Restore(n.Dir, copyOf(n)))
 	}
-	for _, n := range r.Nodes() {
-		if n.Number != 4 { // so that the later one is given its id
-			noError(t, n.Start())
-		}
+	keeps, emptied := r.Nodes()[3], r.Nodes()[4]
+	startNodes(t, r.Nodes()...)
+	for _, n := range r.Nodes()[3:] {
+		r.awaitLogged(n, "this node's data stays in place")
+		r.refusesFor(2*time.Second, n)
 	}
-	await(t, "the later node to join", func() bool { return r.storeID(r.Nodes()[4]) == 4 })
+	emptied.Kill()
+	noError(t, faults.EmptyFolder(emptied.Dir))
+	startNodes(t, emptied)
+	await(t, "the later node to be given the other's id", func() bool { return r.storeID(emptied) == 4 })
+	for range 2 { // beside the node that keeps its old id
+		killNodes(r.Nodes()...)
+		startNodes(t, r.Nodes()...)
+		r.insist(emptied, http.MethodGet, firstRow, "").is(200).has("row.balance", "1")
+		r.refusesFor(2*time.Second, keeps)
+	}
+	must.Equal(t, "the folders that it has set aside", len(setAside(keeps)), 0)
+	keeps.Kill()
+	noError(t, faults.EmptyFolder(keeps.Dir))
 	r.revive()
 	killNodes(r.Nodes()...)
 	r.revive()

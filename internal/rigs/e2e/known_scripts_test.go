@@ -31,17 +31,6 @@ func scripted(t *testing.T, name string) func() error {
 	}
 }
 
-func TestSoundNodesKeepTheirDataBesideAnOldFounderThatKnowsAnExportNode(t *testing.T) {
-	t.Setenv("MODE", "export")
-	t.Setenv("THEN", "none")
-	known.Sometimes(t, "splinter-still-believed", scripted(t, "splinter-still-believed.py"))
-}
-
-func TestAnOldFounderDoesNotServeAfterItsClusterHasMoved(t *testing.T) {
-	t.Setenv("MODE", "moved")
-	known.Sometimes(t, "founder-copy-after-move", scripted(t, "founder-copy-after-move.py"))
-}
-
 func TestAMajorityStartsThoughMostOfItHasNewAddresses(t *testing.T) {
 	known.Sometimes(t, "proposal-waits-without-kill", scripted(t, "proposal-waits-without-kill.py"))
 }

@@ -76,15 +76,18 @@ func (n *Node) heed(q vouchQuestion, id folder.Identity) {
 	if q.Objection == "" || q.Cluster != id.Cluster || !q.Splinter && !isMember(id.Members, q.Token) {
 		return
 	}
-	if q.Lineage != id.Lineage && !q.Moved { // it speaks of a copy of this cluster, or of the original
+	if q.Lineage != id.Lineage && !q.Moved && !q.Splinter { // it speaks of a copy of this cluster, or of the original
 		return
 	}
 	err := base.Errorf(base.Unavailable, "%s. Node %d still has them, and keeps the cluster from serving until an operator stops that node", q.Objection, q.Node)
 	if q.Splinter {
 		err = base.Errorf(base.Unavailable, "%s. Keep this node stopped, or start it on an empty folder. If the cluster was rolled back on purpose, empty the node at %s instead", q.Objection, q.Addr)
+		if !n.folder.IsCopy() && !n.folder.CopyIsTrusted() {
+			_ = n.folder.TakeForCopy() // so that its next start waits for callers. If this fails, the next objection tries again.
+		}
 	}
 	n.Logger.Error("acknowledged writes are missing", "error", err)
-	n.objection.last.Store(&heededObjection{err, boottime.Now() + objectionTime})
+	n.objection.last.Store(&heededObjection{err, boottime.Now() + objectionTime, q.Splinter})
 }
 
 // objection is the last that this node has heard.
@@ -93,8 +96,9 @@ type objection struct {
 }
 
 type heededObjection struct {
-	err   error
-	until time.Duration // on [boottime.Now]
+	err      error
+	until    time.Duration // on [boottime.Now]
+	splinter bool
 }
 
 // standing returns why the node must not serve, or nil.
@@ -104,3 +108,6 @@ func (o *objection) standing() error {
 	}
 	return nil
 }
+
+// isToSplinter reports whether the node stands accused of being a splinter. Its meta group must then brief and admit nobody.
+func (o *objection) isToSplinter() bool { return o.standing() != nil && o.last.Load().splinter }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -30,6 +31,31 @@ func (n *Node) askVia(ctx context.Context, addr, cluster string, lineage uint32,
 	return resp, err
 }
 
+// isGivenUp reports whether one of some peers serves without this store, and its meta leader confirms that it had the store and gave it up.
+// Nothing less may end a store: a cluster that merely does not know it may be an earlier state of its own.
+func (n *Node) isGivenUp(ctx context.Context, peers map[string]peerInfo) bool {
+	id := n.folder.Identity()
+	for addr, t := range peers {
+		if t.mayDismiss(id, n.log.Load().Witnessed(t.Node)) {
+			_, err := n.askVia(ctx, addr, id.Cluster, t.Lineage, &control.Request{Member: id.Token})
+			if base.CodeOf(err) == base.NotFound {
+				return true
+			}
+			break
+		}
+	}
+	for addr, t := range peers {
+		if t.Cluster == id.Cluster && t.Serving && !isMember(t.Members, id.Token) {
+			n.Logger.Error(unknownAdvice, "peer", addr)
+			break
+		}
+	}
+	return false
+}
+
+const unknownAdvice = "a node serves without this one, and has not shown that it gave this one up, so this node's data stays in place. " +
+	"If the cluster was rolled back on purpose, or this node was removed or replaced, start it on an empty folder"
+
 func (n *Node) serveGuest(body []byte, reply func([]byte, error)) {
 	var guest guestRequest
 	var req control.Request
@@ -45,6 +71,8 @@ func (n *Node) serveGuest(body []byte, reply func([]byte, error)) {
 			reply(nil, errStarting)
 		case guest.Cluster != n.folder.Identity().Cluster || guest.Lineage != n.folder.Identity().Lineage:
 			reply(nil, errors.New("the node belongs to another cluster"))
+		case n.objection.isToSplinter():
+			reply(nil, errors.New("the node is from before most of its cluster joined"))
 		case !guestMay(&req):
 			reply(nil, errors.New("only a member may ask that"))
 		default:

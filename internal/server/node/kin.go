@@ -9,38 +9,51 @@ import (
 )
 
 // A cluster that is rolled back keeps its name, forgets the nodes that had joined since, and gives their ids out again.
-// Such a leftover remembers a future that the others gave up on purpose, so only tokens say who is a member.
+// So only tokens say who is a member. The nodes that it forgot keep their data, since the rollback may be a mistake.
 
 func isMember(members []meta.Node, token string) bool {
 	return slices.ContainsFunc(members, func(m meta.Node) bool { return m.Token == token && !m.Lost })
 }
 
-// sift returns the answers of the peers that share this store's history, as far as it can tell. It drops a peer if either of the two
-// does not know the other, and they also disagree: about who has an id, or about how far a log has come. Not knowing is
-// not enough, since one may have been down when the other joined. doubter is the address of a serving peer that does not know this store.
-func sift(answers map[string]peerInfo, id folder.Identity, seq uint64, members []meta.Node, witnessed func(base.NodeID) uint64) (kept map[string]peerInfo, doubter string) {
-	kept = map[string]peerInfo{}
-	for addr, t := range answers {
-		if t.Cluster != id.Cluster {
-			continue
-		}
-		if t.Token != id.Token {
-			known := slices.ContainsFunc(members, func(m meta.Node) bool { return m.Token == t.Token })
-			if !known && (t.Node == id.Node || hasID(members, t.Node) || t.Seen > seq || id.Gaps.Hold(t.Seen)) {
-				continue
-			}
-			if !isMember(t.Members, id.Token) {
-				if t.Serving {
-					doubter = addr
-				}
-				if hasID(t.Members, id.Node) || t.hasRunWithout(witnessed(t.Node)) {
-					continue
-				}
-			}
-		}
-		kept[addr] = t
+// isOutside reports whether a list of members shows that some store is none: its id has left, or is another store's.
+// last is the highest id that the list has ever had.
+func isOutside(members []meta.Node, last, node base.NodeID, token string) bool {
+	return !isMember(members, token) && node <= highestID(members, last)
+}
+
+func highestID(members []meta.Node, last base.NodeID) base.NodeID {
+	for _, m := range members {
+		last = max(last, m.ID)
 	}
-	return kept, doubter
+	return last
+}
+
+// sift returns the answers of the peers that share this store's history, as far as it can tell. It drops a peer that has left, and one
+// where either of the two does not know the other, and they also disagree: about who has an id, or about how far a log has come.
+// Not knowing is not enough, since one may have been down when the other joined.
+func sift(answers map[string]peerInfo, id folder.Identity, seq uint64, members []meta.Node, witnessed func(base.NodeID) uint64) map[string]peerInfo {
+	kept := map[string]peerInfo{}
+	for addr, t := range answers {
+		known := slices.ContainsFunc(members, func(m meta.Node) bool { return m.Token == t.Token })
+		switch {
+		case t.Cluster != id.Cluster:
+		case t.Token == id.Token:
+			kept[addr] = t
+		case isOutside(id.Members, id.LastNode, t.Node, t.Token):
+		case !known && (t.Node == id.Node || hasID(members, t.Node) || t.Seen > seq || id.Gaps.Hold(t.Seen)):
+		case !isMember(t.Members, id.Token) && (hasID(t.Members, id.Node) || t.hasRunWithout(witnessed(t.Node))):
+		default:
+			kept[addr] = t
+		}
+	}
+	return kept
+}
+
+// mayDismiss reports whether a store should ask a peer's meta leader if it has been given up. The peer serves without it,
+// and is a storage node of its own list, and neither of the two has forgotten a run that the other saw.
+func (t peerInfo) mayDismiss(id folder.Identity, seen uint64) bool {
+	return t.Cluster == id.Cluster && t.Serving && !isMember(t.Members, id.Token) &&
+		t.Role == meta.StorageNode && isMember(id.Members, t.Token) && !t.hasRunWithout(seen) && !id.Gaps.Hold(t.Seen)
 }
 
 // outgrows reports whether an earlier list of members has at most half of the storage nodes of a later one. A store that has gone back
@@ -53,10 +66,18 @@ func outgrows(later, earlier []meta.Node) bool {
 	return !areMost(later, shared)
 }
 
-// isSplinterOf reports whether a peer has run on a disk from before a store, and most of that store's cluster, joined.
-// It then takes itself for the whole cluster. seen is the store's mark of it.
+// isStrayFrom reports whether a peer's list of members lacks most of those in another list, other than by having seen them leave.
+func (t peerInfo) isStrayFrom(members []meta.Node) bool {
+	return outgrows(slices.DeleteFunc(slices.Clone(members), func(m meta.Node) bool { return t.sawLeave(m.ID) }), t.Members)
+}
+
+// isSplinterOf reports whether a peer runs on a disk from before most of a store's cluster joined. It then takes itself for the
+// whole cluster. One that has begun a lineage is a deliberate copy, unless it is at a member's address. seen is the store's mark of it.
 func (t peerInfo) isSplinterOf(id folder.Identity, seen uint64) bool {
-	return t.hasForsaken(id, seen) && !isMember(t.Members, id.Token) && outgrows(id.Members, t.Members)
+	inPlace := t.Lineage == id.Lineage || slices.ContainsFunc(id.Members, func(m meta.Node) bool { return m.Addr == t.Addr })
+	forked := id.Role == meta.StorageNode && isMember(t.Members, id.Token) // it may share ranges with the store
+	return t.Cluster == id.Cluster && t.Running && t.Role == meta.StorageNode && inPlace && !forked && t.isStrayFrom(id.Members) &&
+		(isOutside(id.Members, id.LastNode, t.Node, t.Token) || t.hasRunWithout(seen))
 }
 
 // hasForsaken reports whether a peer is a member of a store's cluster, and has run without what that store saw of its log.

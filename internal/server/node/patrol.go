@@ -28,13 +28,18 @@ type gate struct {
 	node *Node
 }
 
-// Admit also refuses a storage node that has forgotten a run, before any frame of its can raise the mark that proves it.
+// Admit also refuses a store that has left or has another's id, and a storage node that has forgotten a run,
+// before any frame of its can raise the mark that proves it.
 func (g gate) Admit(peer transport.Identity, addr string) error {
+	id, seen := g.node.folder.Identity(), g.node.log.Load().Witnessed(peer.Node)
+	if isOutside(id.Members, id.LastNode, peer.Node, peer.Token) {
+		g.node.suspects.put(addr, seen)
+		return fmt.Errorf("the store at %s is not the cluster's node %d, or is no longer", addr, peer.Node)
+	}
 	if err := g.Book.Admit(peer, addr); err != nil {
 		return err
 	}
-	seen := g.node.log.Load().Witnessed(peer.Node)
-	if !folder.Gaps(peer.Gaps).Hold(seen) || !hasID(meta.StorageNode.Among(g.node.folder.Identity().Members), peer.Node) {
+	if !folder.Gaps(peer.Gaps).Hold(seen) || !hasID(meta.StorageNode.Among(id.Members), peer.Node) {
 		return nil
 	}
 	g.node.suspects.put(addr, seen)
@@ -43,16 +48,44 @@ func (g gate) Admit(peer transport.Identity, addr string) error {
 
 // patrol runs for as long as the process.
 func (n *Node) patrol() {
-	for tick := time.Tick(patrolEvery); ; {
-		select {
-		case <-n.suspects.filled:
+	go func() {
+		for range n.suspects.filled {
 			n.examine(n.suspects.take())
-		case <-tick:
-			for _, m := range meta.StorageNode.Among(n.folder.Identity().Members) {
-				if addr := n.book.Addr(m.ID); addr != "" && slices.Contains(n.book.Down(), m.ID) {
-					n.transport.Probe(addr)
-				}
-			}
+		}
+	}()
+	go n.watchStanding()
+	for range time.Tick(patrolEvery) {
+		n.callAbsent()
+	}
+}
+
+// callAbsent calls the addresses of the storage nodes that are down, and objects if a splinter answers.
+func (n *Node) callAbsent() {
+	var addrs []string
+	marks := map[base.NodeID]uint64{} // as they were before the answers
+	for _, m := range meta.StorageNode.Among(n.folder.Identity().Members) {
+		marks[m.ID] = n.log.Load().Witnessed(m.ID)
+		if addr := n.book.Addr(m.ID); addr != "" && !n.book.Alive(m.ID) {
+			n.transport.Probe(addr)
+			addrs = append(addrs, addr)
+		}
+	}
+	ctx := context.Background()
+	n.objectToSplinters(ctx, n.askPeers(ctx, addrs), func(node base.NodeID) uint64 { return marks[node] })
+}
+
+// watchStanding asks, while no meta leader answers, whether this store has been given up. The members refuse its connections if so.
+func (n *Node) watchStanding() {
+	ctx := context.Background()
+	for range time.Tick(patrolEvery) {
+		if n.briefing.isCurrent() {
+			continue
+		}
+		id := n.folder.Identity()
+		peers := n.askPeers(ctx, sample(n.addresses(meta.StorageNode.Among(id.Members)), joinSample))
+		maps.DeleteFunc(peers, func(_ string, t peerInfo) bool { return t.Lineage != id.Lineage })
+		if n.isGivenUp(ctx, peers) {
+			n.fail(errGivenUp)
 		}
 	}
 }
@@ -64,19 +97,32 @@ func (n *Node) examine(suspects map[string]uint64) {
 		switch seen := suspects[addr]; {
 		case t.isSplinterOf(id, seen):
 			n.objectToSplinters(ctx, map[string]peerInfo{addr: t}, func(base.NodeID) uint64 { return seen })
-		case id.Role == meta.ExportNode: // it is left as it is when the storage nodes are restored on purpose
-			if t.hasForsaken(id, seen) {
-				n.log.Load().Witness(t.Node, t.Seq)
-			}
-		case t.hasForsaken(id, seen) && isMember(t.Members, id.Token):
+		case t.Cluster != id.Cluster || t.Lineage != id.Lineage || !isMember(t.Members, id.Token):
+		case id.Role == meta.ExportNode:
+			n.followRollback(t, seen)
+		case t.hasForsaken(id, seen):
 			n.fail(forkedBy(t, id))
 		}
 	}
 }
 
-// objectToSplinters keeps those of some peers that are splinters from serving for a while, and returns their number.
+// followRollback has an export node admit a peer that has gone back with most of the cluster, since export nodes are left as they are
+// when the storage nodes are restored on purpose.
+func (n *Node) followRollback(t peerInfo, seen uint64) {
+	if !t.hasRunWithout(seen) {
+		return
+	}
+	if id := n.folder.Identity(); t.Serving && !isMember(id.Members, t.Token) { // it left after the copies were made
+		_ = n.folder.Update(func(id *folder.Identity) { id.Members = t.Members }) // if this fails, the peer is examined again
+	}
+	if t.hasForsaken(n.folder.Identity(), seen) {
+		n.log.Load().Witness(t.Node, t.Seq)
+	}
+}
+
+// objectToSplinters keeps those of some peers that are splinters from serving for a while.
 // The rest of the cluster has lost nothing, so it goes on without them.
-func (n *Node) objectToSplinters(ctx context.Context, peers map[string]peerInfo, witnessed func(base.NodeID) uint64) int {
+func (n *Node) objectToSplinters(ctx context.Context, peers map[string]peerInfo, witnessed func(base.NodeID) uint64) {
 	var addrs []string
 	id := n.folder.Identity()
 	for addr, t := range peers {
@@ -88,7 +134,6 @@ func (n *Node) objectToSplinters(ctx context.Context, peers map[string]peerInfo,
 	q := n.question()
 	q.Splinter, q.Objection = true, "this node's folder is from before most of its cluster joined, and lacks acknowledged writes"
 	n.putQuestion(ctx, addrs, q)
-	return len(addrs)
 }
 
 // tray holds what handshakes have shown of some addresses, until a loop takes it.

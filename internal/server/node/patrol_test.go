@@ -21,7 +21,12 @@ func TestAPeerThatHasForgottenARunIsRefusedAndExamined(t *testing.T) {
 	n.log.Store(log)
 	log.Witness(2, 50)
 	g := gate{route.NewBook(nil), n}
-	must.Do(g.Admit(transport.Identity{Node: 2, Gaps: [][2]uint64{{50, 100}}}, "honest"))
-	must.Equal(t, "it is refused", g.Admit(transport.Identity{Node: 2, Gaps: [][2]uint64{{49, 100}}}, "forgetful") != nil, true)
+	must.Do(g.Admit(transport.Identity{Node: 2, Token: "b", Gaps: [][2]uint64{{50, 100}}}, "honest"))
+	must.Equal(t, "it is refused", g.Admit(transport.Identity{Node: 2, Token: "b", Gaps: [][2]uint64{{49, 100}}}, "forgetful") != nil, true)
 	must.Equal(t, "the suspects", n.suspects.take(), map[string]uint64{"forgetful": 50})
+
+	must.Do(n.folder.Update(func(id *folder.Identity) { id.Members = oldPlaces[1:] }))
+	must.Equal(t, "one that has left is refused", g.Admit(transport.Identity{Node: 1, Token: "a"}, "left") != nil, true)
+	must.Equal(t, "one with a member's id is refused", g.Admit(transport.Identity{Node: 3, Token: "x"}, "other") != nil, true)
+	must.Do(g.Admit(transport.Identity{Node: 4, Token: "d"}, "newcomer"))
 }

@@ -4,8 +4,10 @@ import (
 	"math/rand/v2"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
@@ -16,7 +18,13 @@ func (n *Node) handlePeers() {
 	t.Handle(route.MethodInit, n.serveInit)
 	t.Handle(route.MethodGuest, n.serveGuest)
 	t.Handle(route.MethodPoke, func([]byte, func([]byte, error)) { n.briefing.request() })
-	t.Handle(route.MethodMeta, func(body []byte, reply func([]byte, error)) { n.meta.Serve(body, reply, n.metaGuess) })
+	t.Handle(route.MethodMeta, func(body []byte, reply func([]byte, error)) {
+		if n.objection.isToSplinter() {
+			reply(statemachine.Encode(nil, &control.Response{Elsewhere: true}), nil)
+		} else {
+			n.meta.Serve(body, reply, n.metaGuess)
+		}
+	})
 	t.Handle(route.MethodRaft, func(frame []byte, _ func([]byte, error)) {
 		if m := n.member.Load(); m != nil {
 			m.host.Receive(frame)

@@ -32,12 +32,8 @@ func holdingNothing(id folder.Identity, fellows []peerInfo, members []meta.Node)
 
 // sawLeave reports whether a peer's list of members is from after a node was removed or given up.
 func (t peerInfo) sawLeave(node base.NodeID) bool {
-	last := t.LastNode
-	for _, m := range t.Members {
-		if m.ID == node {
-			return m.Lost
-		}
-		last = max(last, m.ID)
+	if i := slices.IndexFunc(t.Members, func(m meta.Node) bool { return m.ID == node }); i >= 0 {
+		return t.Members[i].Lost
 	}
-	return node <= last
+	return node <= highestID(t.Members, t.LastNode)
 }

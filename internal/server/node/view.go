@@ -34,6 +34,9 @@ func (b *briefing) init() {
 // request asks for a heartbeat now.
 func (b *briefing) request() { wait.Signal(b.wanted) }
 
+// isCurrent reports whether the view may be acted on.
+func (b *briefing) isCurrent() bool { return int64(boottime.Now()) < b.goodTo.Load() }
+
 var errCutOff = base.Errorf(base.Unavailable, "the node has not heard from the meta group lately")
 
 // View implements [api.Cluster].
@@ -41,7 +44,7 @@ func (n *Node) View() (*meta.View, error) {
 	if err := n.objection.standing(); err != nil {
 		return nil, err
 	}
-	if int64(boottime.Now()) < n.briefing.goodTo.Load() {
+	if n.briefing.isCurrent() {
 		return n.briefing.view.Load(), nil
 	}
 	if n.member.Load() == nil {

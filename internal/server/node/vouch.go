@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -9,7 +10,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
@@ -38,7 +38,7 @@ func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 	go func() {
 		id := n.folder.Identity()
 		n.heed(asker, id)
-		n.noteWitness(transport.Identity{Cluster: asker.Cluster, Lineage: asker.Lineage}, asker.Addr)
+		n.noteWitness(transport.Identity{Cluster: asker.Cluster}, asker.Addr)
 		_, stale := n.View()
 		t := peerInfo{
 			Token: id.Token, Cluster: id.Cluster, Node: id.Node, Members: id.Members, Role: n.folder.Role(), Addr: n.Addr, Moves: id.Moves,
@@ -101,18 +101,17 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 	}
 	s := &search{cluster: id.Cluster, self: n.self(), members: slices.Clone(id.Members)}
 	var late stragglers
+	outgrownBy := "" // it stays set though that witness falls silent
 	for round := 1; ; round++ {
 		line := lineage{id: n.folder.Identity(), join: n.Join, witnessed: n.log.Load().Witnessed, fresh: newLineageName()}
 		heard, serving := map[base.NodeID]bool{id.Node: true}, false
 		answers, unasked := n.askWithWitnesses(ctx, n.addresses(meta.StorageNode.Among(s.members), s.leads()...))
 		related, apart := line.sort(answers)
-		relevant, doubter := sift(related, id, seq, s.members, n.log.Load().Witnessed)
-		if splinters := n.objectToSplinters(ctx, related, n.log.Load().Witnessed); doubter != "" && splinters == 0 {
-			if _, err := n.askVia(ctx, doubter, id.Cluster, answers[doubter].Lineage, &control.Request{Member: id.Token}); base.CodeOf(err) == base.NotFound {
-				return errGivenUp
-			}
+		n.objectToSplinters(ctx, answers, n.log.Load().Witnessed)
+		if n.isGivenUp(ctx, related) {
+			return errGivenUp
 		}
-		fellows, settled, err := s.take(relevant)
+		fellows, settled, err := s.take(sift(related, id, seq, s.members, n.log.Load().Witnessed))
 		if err != nil {
 			return err
 		}
@@ -120,22 +119,25 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 			if t.Role != meta.StorageNode {
 				continue
 			}
-			if t.Seen > seq {
-				return n.condemn(t, seq)
-			}
 			if seen := n.log.Load().Witnessed(t.Node); id.Role == meta.StorageNode {
 				if t.hasRunWithout(seen) {
 					return forkedBy(t, id)
 				}
 				settled = settled && seen <= t.Seq // or else that node is about to hear that it went back
 			}
-			heard[t.Node], serving = true, serving || t.Serving
+			if t.Seen > seq {
+				return n.condemn(t, seq)
+			}
+			heard[t.Node], serving = true, serving || t.Serving && isMember(t.Members, id.Token)
 		}
-		s.follow(unasked)
+		s.follow(unasked, line.id.Lineage)
 		others := slices.AppendSeq(unasked, maps.Values(answers))
-		outgrown, err := n.heedWitnesses(others, seq)
+		witness, err := n.heedWitnesses(others, seq)
 		if err != nil {
 			return err
+		}
+		if outgrownBy = cmp.Or(witness, outgrownBy); n.folder.CopyIsTrusted() {
+			outgrownBy = ""
 		}
 		empty := holdingNothing(id, fellows, s.members)
 		isExcused := func(m meta.Node) bool { return !heard[m.ID] && slices.Contains(empty, m.ID) }
@@ -159,7 +161,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		mayMix := needsAll && (hasMoved(id) || loneCopy) && len(silent) > 0
 		holder := s.addressHolder(fellows)
 		enough := enoughWitnesses(witnesses, heard, needsAll) && !mayMix && (n.folder.IsMigrated() || areMost(witnesses, heard))
-		vouched := settled && related != nil && holder == 0 && !outgrown && (serving || enough)
+		vouched := settled && related != nil && holder == 0 && outgrownBy == "" && (serving || enough)
 		vouched = late.outwaited(vouched, time.Now()) || vouched && !lacksWitness
 		choice := line.next(fellows, s.members, empty, vouched)
 		if err := n.saveChoice(choice, s.members); err != nil {
@@ -172,6 +174,8 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 			return nil
 		}
 		switch {
+		case outgrownBy != "":
+			n.Logger.Error(outgrownAdvice, "witness", outgrownBy)
 		case round%50 != 0:
 		case holder != 0:
 			n.Logger.Error("another member is running at this node's --advertise, so give this node its own", "advertise", n.Addr, "member", holder)

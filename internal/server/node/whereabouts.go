@@ -40,11 +40,11 @@ func hasMoved(id folder.Identity) bool {
 func (n *Node) identify() {
 	id := n.folder.Identity()
 	n.book.Learn(append(slices.Clone(id.Members), n.self()))
-	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Node: id.Node, Moves: id.Moves, Lineage: id.Lineage, Gaps: id.Gaps}, gate{n.book, n})
+	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Node: id.Node, Moves: id.Moves, Lineage: id.Lineage, Gaps: id.Gaps, Token: id.Token}, gate{n.book, n})
 }
 
 // clusterToJoin returns the address of a node whose cluster a new store should join, or "" if no answer names one.
-// A store that replaces one that was set aside knows some members, and joins no cluster but theirs.
+// A store that replaces one that was set aside knows some members, and joins no cluster but theirs, nor a splinter of it.
 func clusterToJoin(answers map[string]peerInfo, known []meta.Node) (string, error) {
 	isKnown := func(m meta.Node) bool {
 		return slices.ContainsFunc(known, func(o meta.Node) bool { return o.Token == m.Token })
@@ -52,14 +52,22 @@ func clusterToJoin(answers map[string]peerInfo, known []meta.Node) (string, erro
 	chosen := ""
 	for addr, t := range answers {
 		switch {
-		case t.Cluster == "" || len(known) > 0 && !slices.ContainsFunc(t.Members, isKnown):
+		case t.Cluster == "" || len(known) > 0 && (!slices.ContainsFunc(t.Members, isKnown) || t.isStrayFrom(known)):
 		case chosen != "" && (answers[chosen].Cluster != t.Cluster || answers[chosen].Lineage != t.Lineage):
 			return "", fmt.Errorf("the nodes at %s and %s belong to different clusters, so take one of them out of --join", min(chosen, addr), max(chosen, addr))
-		case chosen == "" || t.Serving && !answers[chosen].Serving:
+		case chosen == "" || t.outranks(answers[chosen]):
 			chosen = addr
 		}
 	}
 	return chosen, nil
+}
+
+// outranks reports whether a peer is a better one to join by than another: it alone serves, or else it knows of later members.
+func (t peerInfo) outranks(o peerInfo) bool {
+	if t.Serving != o.Serving {
+		return t.Serving
+	}
+	return highestID(t.Members, t.LastNode) > highestID(o.Members, o.LastNode)
 }
 
 // callers holds the addresses from which members have asked to be vouched for.
@@ -99,9 +107,9 @@ func (s *search) leads() []string {
 }
 
 // follow takes the addresses of running members that have moved since this store last heard of them.
-func (s *search) follow(callers []peerInfo) {
+func (s *search) follow(callers []peerInfo, lineage uint32) {
 	for _, t := range callers {
-		if i := s.index(t.Node); i >= 0 && t.Running && t.Token == s.members[i].Token && t.Moves > s.members[i].Moves {
+		if i := s.index(t.Node); i >= 0 && t.Lineage == lineage && t.Running && t.Token == s.members[i].Token && t.Moves > s.members[i].Moves {
 			s.callers = append(s.callers, t.Addr)
 		}
 	}

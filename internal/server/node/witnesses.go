@@ -33,7 +33,7 @@ func (s *stragglers) outwaited(ready bool, now time.Time) bool {
 
 // noteWitness takes the address of a member that has called, which this store may not know: it may have joined or moved since.
 func (n *Node) noteWitness(caller transport.Identity, addr string) {
-	if id := n.folder.Identity(); caller.Cluster == id.Cluster && caller.Lineage == id.Lineage {
+	if caller.Cluster == n.folder.Identity().Cluster {
 		n.witnesses.put(addr, struct{}{})
 	}
 }
@@ -52,28 +52,38 @@ func (n *Node) askWithWitnesses(ctx context.Context, addrs []string) (answers ma
 	return answers, unasked
 }
 
-// heedWitnesses condemns the store if a storage node saw its log come further than seq, and is either a member that it knows,
-// or one of a cluster that has outgrown it. It reports whether some other node of such a cluster says so, for which the store waits.
-func (n *Node) heedWitnesses(peers []peerInfo, seq uint64) (outgrown bool, err error) {
+const outgrownAdvice = "this node's folder is from before most of its cluster joined, so it does not serve, and its data stays in place. " +
+	"Start the node on an empty folder. If the cluster was rolled back on purpose, empty the witness instead, and restart this node"
+
+// heedWitnesses condemns the store if a storage node of its lineage saw its log come further than seq, and is either a member that it knows,
+// or one of a cluster that has outgrown it. If such a cluster shows in some other way that it has gone on, it may not have all that
+// the store has. The store must then wait, and heedWitnesses returns the address of the witness.
+func (n *Node) heedWitnesses(peers []peerInfo, seq uint64) (outgrownBy string, err error) {
 	id := n.folder.Identity()
 	for _, t := range peers {
+		proves := t.Role == meta.StorageNode && t.sawMoreOf(id, seq) && !t.hasRunWithout(n.log.Load().Witnessed(t.Node))
 		switch {
-		case !t.sawMoreOf(id, seq):
-		case t.Role == meta.StorageNode && isMember(id.Members, t.Token):
-			return false, n.condemn(t, seq)
-		case !outgrows(t.Members, id.Members):
+		case proves && isMember(id.Members, t.Token):
+			return "", n.condemn(t, seq)
+		case !t.hasOutgrown(id, seq):
 		// An earlier release may have run on the folder for long, and its Seq would not show that.
-		case t.Role == meta.StorageNode && (n.folder.IsCopy() || n.folder.IsMigrated()):
+		case proves && (n.folder.IsCopy() || n.folder.IsMigrated()):
 			if err := n.folder.Update(func(id *folder.Identity) { id.Members = t.Members }); err != nil { // from which it is rebuilt
-				return false, err
+				return "", err
 			}
-			return false, n.condemn(t, seq)
-		case !n.folder.CopyIsTrusted():
-			n.Logger.Error("this node's disk has gone back to before most of its cluster joined, so it waits for those nodes", "witness", t.Addr)
-			outgrown = true
+			return "", n.condemn(t, seq)
+		default:
+			outgrownBy = t.Addr
 		}
 	}
-	return outgrown, nil
+	return outgrownBy, nil
+}
+
+// hasOutgrown reports whether most of a peer's cluster is unknown to a store, and has seen that store leave,
+// or seen a run of it that the store lacks. That holds in any lineage, since the store may be from before a move.
+func (t peerInfo) hasOutgrown(id folder.Identity, seq uint64) bool {
+	sawMore := isMember(t.Members, id.Token) && (t.Seen > seq || id.Gaps.Hold(t.Seen))
+	return t.Cluster == id.Cluster && outgrows(t.Members, id.Members) && (sawMore || t.sawLeave(id.Node))
 }
 
 // condemn marks a store that has gone back, because the witness may be down at the next start.
