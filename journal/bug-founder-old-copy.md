@@ -16,6 +16,8 @@ If the other two restarted, they took its word that they were no members, set th
 **What was weighed.** The sound nodes could stop, as the witness of [a fork](bug-old-disk.md) does. But they have lost nothing, and one stray folder would end a healthy cluster for good.
 The splinter could rebuild itself, but it may have acknowledged writes, and has their only copy.
 
+That left out [an export node and an id that has left](bug-splinter-still-believed.md), and [a change of address](bug-founder-copy-after-move.md).
+
 **Test.** `TestACopyOfTheFounderFromBeforeTheGrowthIsRebuilt` and `TestSoundNodesKeepTheirDataBesideAFounderThatRunsOnAnOldCopy`.
 
 **Cost.** A lone node's copied folder starts 3 s later. After a rollback on purpose to before the cluster doubled, the added nodes must be emptied, as the manual says: they no longer join again by themselves.

@@ -10,13 +10,13 @@ The other still had the id 4, and was accepted too. At the next clean restart it
 **Fix.** Tokens say who is a member. A heartbeat, a retirement, an objection and a change of address all need the token that the catalog has for that id.
 
 A starting node drops the answer of a peer when one of the two does not know the other, and they also disagree about an id or about how far a log has come (`node/kin.go`).
-If a serving peer does not know it, it asks the meta leader, and sets its data aside before it has sent one Raft message.
+A leftover sends no Raft message. It used to set its data aside, and now [waits with that in place](bug-splinter-still-believed.md).
 
 **What was weighed.** Believing only known peers is simpler. But a node that was down while two others joined may need just those two for its majority.
 
 **The fix for `old-disk` had made this worse.** A rollback is a fork that the operator wants, and the leftover is its witness. With an id that was in use again, it would have stopped the whole cluster.
 
-**Test.** `TestNodesLeftOverFromARollbackJoinAsNewOnes`, `node.TestOnlyAPeerWithTheSameHistoryIsBelieved` and `control.TestAStoreWithAMembersIDAndAnotherTokenIsAStranger`.
+**Test.** `TestNodesLeftOverFromARollbackKeepTheirDataUntilTheyAreEmptied`, `node.TestOnlyAPeerWithTheSameHistoryIsBelieved` and `control.TestAStoreThatTheCatalogNeverHadIsNeitherAdmittedNorGivenUp`.
 
 **Cost.** A heartbeat is about 30 bytes longer.
 

@@ -1,10 +1,8 @@
-# An old copy of the first node can still make sound nodes give up their data
-
-Still open.
+# An old copy of the first node could still make sound nodes give up their data
 
 **Found by** a model-run test of the fix for [an old copy of the first node](bug-founder-old-copy.md).
 
-**How it shows.** The first node is copied while it is the only storage node. The cluster grows to three, and that node is restored from the copy.
+**How it showed.** The first node is copied while it is the only storage node. The cluster grows to three, and that node is restored from the copy.
 
 | Case | What happens |
 |---|---|
@@ -13,9 +11,33 @@ Still open.
 
 A copy that was made after the growth is noticed and rebuilt.
 
-**Cause, from reading.** The export node is in the copy's list of members, so it admits the copy, and probably passes the sound nodes' heartbeats on to it. The checks for a forgotten run cover only present members, so they miss an id that has left.
-Both cases end with a node believing that it is a stranger, on the word of a meta leader whose catalog never had it.
+**Cause.** There were three, and the first did the harm.
 
-**What is left to try.** No fix has been tried yet. A node should not believe a leader whose id it saw leave, or whose list of members its own has outgrown, either at its start or at a heartbeat.
+- A meta leader said the same to a store that it had given up and to one that it had never had, and a node believed both.
+- The handshake checked marks only for present members, so it admitted a store whose id had left.
+- The sound nodes refused the copy's connections, but an export node had admitted it, and passed their calls on as it would round a cut link. A detour had no handshake.
 
-**Test.** `TestSoundNodesKeepTheirDataBesideAnOldFounderThatKnowsAnExportNode`, which is expected to fail. Its script has the other modes.
+**Fix.** The rule is that not being known proves nothing. Only a later state of a cluster can have given a store up, and that state has had the store's token.
+
+- The meta group keeps the token of each member that it forgets. A heartbeat, a retirement and the question at a start get "given up" only for such a token, or for a lost member's. Any other store keeps its data in place, and logs why.
+- A node asks only by way of a storage node in its own list, and only if neither has forgotten a run that the other saw. So a splinter that has taken writes keeps them too.
+- A hello has the store's token. A member refuses a store whose id has left or is another's. Ids are given out in order, so that needs no mark. A node that was given up while it ran is refused too, and so asks as a guest whenever no leader answers it.
+- The probe of a detour carries both ends' hellos, and each end judges the other.
+- An export node treats a splinter as the storage nodes do. A splinter that has been told so briefs and admits nobody, and its next start waits for callers. A store that replaces another does not join it.
+
+**What was weighed.**
+
+| Option | Against |
+|---|---|
+| Disbelieve a leader whose list of members is outgrown | It is one more count. Three nodes that are restored by mistake would still make two later ones delete the only copy of their writes. |
+| Compare versions of the catalog | A splinter that has run for a while passes any version. |
+| Ignore the wrong leader's answer to a heartbeat | A node would still take timestamps from it. The connection itself must not exist. |
+
+**Test.** `TestSoundNodesKeepTheirDataBesideAnOldFounderThatKnowsAnExportNode`, `TestSoundNodesKeepTheirDataBesideAnOldFounderWhoseIDHasLeft`, `transport.TestNoCallGoesRoundARefusal` and
+`control.TestAStoreThatTheCatalogNeverHadIsNeitherAdmittedNorGivenUp`. `TestANodeThatWasRemovedWhilePausedStops` shows that a refused node still hears of its removal.
+The test of leftovers from a rollback required them to give up their data, which is the bug. `TestNodesLeftOverFromARollbackKeepTheirDataUntilTheyAreEmptied` replaces it.
+
+**Cost.** After a rollback on purpose, nodes that were added since no longer join again by themselves. The manual already said to empty them. The same goes for a node that an earlier release forgot,
+and for one that was given up and knows no storage node that is left. The meta group keeps about 30 bytes for each node that has left, and a hello is 28 bytes longer.
+
+**What is left.** Until some node that knows better meets it, a splinter cannot be told from the restored backup of a lone node. That is part of [old-disk](bug-old-disk.md).
