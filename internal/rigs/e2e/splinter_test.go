@@ -82,13 +82,14 @@ func (r *rig) keepTheirData(nodes ...*localcluster.Node) {
 func TestSoundNodesKeepTheirDataBesideAnOldFounderThatKnowsAnExportNode(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
-	founder, exporter := r.Nodes()[0], must.Get(r.AddExportNode(t.Context()))
+	founder := r.Nodes()[0]
+	must.Get(r.AddExportNode(t.Context()))
 	time.Sleep(2 * time.Second) // for the members to be saved
 	backup := r.backUp(founder)
 	r.addNodes(2)
 	await(t, "full replication", func() bool { s := r.status(); return s.UnderReplicated == 0 && len(s.Nodes) == 4 })
 	r.raiseAndRestore(founder, backup)
-	others := append(r.Nodes()[1:], exporter)
+	others := r.AllNodes()[1:]
 	killNodes(others...)
 	startNodes(t, founder)
 	r.insist(founder, http.MethodGet, firstRow, "").is(200) // nothing that it has differs from a lone node's backup

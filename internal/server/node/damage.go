@@ -142,7 +142,7 @@ func (n *Node) retire(ctx context.Context, cause error) (meta.Result, error) {
 
 func (n *Node) askToRetire(ctx context.Context) (meta.Result, error) {
 	id := n.folder.Identity()
-	answers := n.askPeers(ctx, sample(n.addresses(id.Members), joinSample))
+	answers := n.askPeers(ctx, sample(n.addresses(id.Members)))
 	addr, err := clusterToJoin(withinLineage(answers, id, n.Join), id.Members)
 	if addr == "" {
 		return meta.Result{}, cmp.Or[error](err, base.Errorf(base.Unavailable, "no other node of the cluster answers"))

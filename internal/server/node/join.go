@@ -56,7 +56,7 @@ func (n *Node) join(ctx context.Context) error {
 	n.Logger.Info("waiting to join a cluster, or for the init command")
 	for {
 		known, pause := n.folder.Identity().Members, retryPause
-		answers := n.askPeers(ctx, sample(n.addresses(known), joinSample))
+		answers := n.askPeers(ctx, sample(n.addresses(known)))
 		if addr, err := clusterToJoin(withinLineage(answers, n.folder.Identity(), n.Join), known); err != nil {
 			n.Logger.Error("cannot tell which cluster to join", "error", err)
 		} else if t := answers[addr]; addr != "" {
@@ -87,10 +87,10 @@ func (n *Node) occupant(ctx context.Context, addr string) string {
 	return n.askPeers(ctx, []string{addr})[addr].Token
 }
 
-// sample shuffles some addresses, and returns up to count of them.
-func sample(addrs []string, count int) []string {
+// sample shuffles some addresses, and returns up to joinSample of them.
+func sample(addrs []string) []string {
 	mathrand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	return addrs[:min(count, len(addrs))]
+	return addrs[:min(joinSample, len(addrs))]
 }
 
 // found makes this store the first member of a new cluster. The meta group's first state goes into

@@ -110,7 +110,7 @@ func (n *Node) makeRoomToJoin(ctx context.Context) error {
 
 func (n *Node) canSpareAsGuest(ctx context.Context, node base.NodeID) bool {
 	id := n.folder.Identity()
-	answers := n.askPeers(ctx, sample(n.addresses(id.Members), joinSample))
+	answers := n.askPeers(ctx, sample(n.addresses(id.Members)))
 	addr, err := clusterToJoin(withinLineage(answers, id, n.Join), id.Members)
 	if addr == "" {
 		n.Logger.Warn(setAsideStays, "error", cmp.Or(err, errors.New("no other node of the cluster answers")))

@@ -82,7 +82,7 @@ func (n *Node) watchStanding() {
 			continue
 		}
 		id := n.folder.Identity()
-		peers := n.askPeers(ctx, sample(n.addresses(meta.StorageNode.Among(id.Members)), joinSample))
+		peers := n.askPeers(ctx, sample(n.addresses(meta.StorageNode.Among(id.Members))))
 		maps.DeleteFunc(peers, func(_ string, t peerInfo) bool { return t.Lineage != id.Lineage })
 		if n.isGivenUp(ctx, peers) {
 			n.fail(errGivenUp)
