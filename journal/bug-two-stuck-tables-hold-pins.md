@@ -1,16 +1,20 @@
 # Two stuck tables held up a healthy table's exports
-Still open in part: a table's first stuck attempt can take its whole time.
 
 **Found by** a model-run test of the fix that lets a stuck pin give way.
 
 **How it showed.** With two tables whose ranges did not answer, and a client asking for an export of each, an export of a healthy table took 13 s. With four it took 25 s, or got 504.
 
-**Cause.** The time for which a pin may stall doubles whenever one gives way, so that in a slow cluster some pin ends. The stuck tables gave way to each other until that time was longer than a whole attempt.
+**Cause.** There was one time for which any pin might stall. It doubled whenever one gave way, so that in a slow cluster some pin ends. The stuck tables gave way to each other until that time was longer than a whole attempt.
 
-**Fix.** The leader remembers which tables failed their last attempt. A pin of such a table gives way after the usual time if a request is waiting whose tables have not failed.
-A limit for each table would have been simpler to state, but in a slow cluster every table would then have had to fail once.
+**A first fix** had the leader remember which tables failed their last attempt, and gave those only the usual time. A table that had only just become stuck still got the doubled time, and so held up the others once, for up to 8 s.
+A healthy table also waited 1.5 s for each stuck one that was ahead of it. On real nodes with four stuck tables, it waited 10.3 s at first, and then 4.9 s.
 
-**Test.** `control.TestTablesThatAreStuckTogetherStillGiveWay`. `control.TestATableThatGetsStuckBesideOthersGivesWay` is expected to fail.
+**Fix.** We had asked how long the stalled pin deserves, which cannot be known, since a stuck table looks like a slow one. The question that has an answer is how long the waiting request is likely to need.
+The leader keeps that for each table: twice the longest stall of its last attempt. A pin gives way once it has stalled for longer than that, and for at least 1.5 s. Requests whose tables have not stalled then go first.
+A quick pin shows that the cluster is not slow, and brings every table's figure down to 1.5 s. This one rule replaced three.
 
-**Cost.** None. A healthy table still waits 1.5 s for each stuck one that is ahead of it, and longer for one that has only just become stuck, which cannot be told from a slow one.
-On real nodes the wait fell to 1.8 s with two stuck tables. With four it was 10.3 s at first, and then 4.9 s.
+**Test.** `control.TestATableThatGetsStuckBesideOthersGivesWay`, `control.TestTablesThatAreStuckTogetherStillGiveWay` and `control.TestATableThatHasRecoveredWaitsNoLongerThanOthers`.
+`control.TestInASlowClusterPinsDoNotGiveWayToEachOtherForEver` holds the other side.
+
+**Cost.** When a whole cluster becomes so slow that no range answers for 1.5 s, each table that is waiting gives way once, where only the first did. A request that has waited for 8 s by then gets 503, and its client asks again.
+A healthy table still waits 1.5 s for each table ahead of it that has only just become stuck.

@@ -31,14 +31,10 @@ const (
 // pinner is the queue of requests for a new instant.
 type pinner struct {
 	wake chan struct{}
-	// stall is how long the next attempt may stall, if that is over leastStall. It grows while attempts give
-	// way or are slow, so that in a slow cluster they do not all give way to each other. Only pinFor uses it.
-	stall time.Duration
-	took  time.Duration // the last attempt that succeeded; likewise
 
 	mu      sync.Mutex
 	waiting []*pinRequest
-	failed  map[base.TableID]bool // the tables whose last attempt failed
+	needs   map[base.TableID]time.Duration // how long a pin may need to stall, for each table whose last one did
 }
 
 type pinRequest struct {
@@ -230,12 +226,11 @@ func (l *Leader) pinFor(tables []base.TableID) {
 	defer cancel()
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	a, stall := &attempt{Cluster: l.Cluster, tables: tables, began: time.Now()}, max(l.pinner.stall, leastStall)
-	usual := max(l.pinner.took, leastStall)
+	a := &attempt{Cluster: l.Cluster, tables: tables, moved: time.Now()}
 	go every(ctx, outageEvery, func() {
 		if l.outageIn(tables) != nil {
 			cancel()
-		} else if stalled := a.stalledFor(); stalled > stall && l.pinner.isHeldUpBy(a) || stalled > usual && l.pinner.hasBetterThan(a) {
+		} else if l.pinner.mustGiveWay(a) {
 			giveUp(errGaveWay)
 		}
 	})
@@ -243,15 +238,15 @@ func (l *Leader) pinFor(tables []base.TableID) {
 	ts, err := l.arm(ctx, a)
 	// A request that arrives before the cut may share the instant, because the instant is later than every write that its client has seen.
 	pinRequests := l.pinner.take(tables)
-	a.shared.Store(slices.ContainsFunc(pinRequests, a.mayHoldUp))
+	a.takeOn(pinRequests)
 	var results []meta.Result
 	if err == nil {
 		results, err = l.complete(ctx, ts, a, pinRequests)
 	}
-	if l.pinner.note(tables, err != nil); err == nil {
-		l.pinner.stall, l.pinner.took = time.Since(a.began), time.Since(a.began)
-	} else if errors.Is(context.Cause(ctx), errGaveWay) {
-		l.pinner.stall, pinRequests, err = min(2*stall, pinTime), l.pinner.postpone(a, pinRequests), errGaveWay
+	if stalled, longest := a.stalls(); err == nil {
+		l.pinner.noteSuccess(tables, longest)
+	} else if l.pinner.noteStall(tables, max(stalled, longest)); errors.Is(context.Cause(ctx), errGaveWay) {
+		pinRequests, err = l.pinner.postpone(a, pinRequests), errGaveWay
 	}
 	if err != nil {
 		if !l.abandonPin() {

@@ -2,7 +2,7 @@ package control
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -10,7 +10,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
@@ -74,45 +73,67 @@ func TestAStuckRangeHoldsUpNoExportOfAnotherTable(t *testing.T) {
 
 func TestTablesThatAreStuckTogetherStillGiveWay(t *testing.T) {
 	t.Parallel()
-	must.Equal(t, "what ended the attempt on the stuck table", endOfStuckAttempt(t, true), errGaveWay)
+	r, tried := rigWithStuckTables(t, 2, func(r *leaderRig) { r.pinner.noteStall([]base.TableID{1, 2}, pinTime) })
+	wantOnlyWaitFor(<-tried, t, r, tried)
 }
 
 func TestATableThatGetsStuckBesideOthersGivesWay(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "two-stuck-tables-hold-pins", func() error {
-		if cause := endOfStuckAttempt(t, false); !errors.Is(cause, errGaveWay) {
-			return known.Broken("the attempt held up a healthy table until: %v", cause)
-		}
-		return nil
-	})
+	const stuck = 4 // enough for them to allow each other all of pinTime
+	r, tried := rigWithStuckTables(t, stuck, func(*leaderRig) {})
+	for range stuck - 1 {
+		<-tried
+	}
+	wantOnlyWaitFor(<-tried, t, r, tried)
 }
 
-// endOfStuckAttempt returns what ends a pin that holds up a healthy table, once other stuck tables have given way to each other for a while.
-func endOfStuckAttempt(t *testing.T, failedBefore bool) error {
-	r := newLeaderRig(t)
-	tried := make(chan context.Context, 64)
+// rigWithStuckTables has a table named live, and a request for each of some others that never answer.
+// The channel gets the context of each attempt on those, and nil for each command to the live table.
+func rigWithStuckTables(t *testing.T, stuck int, prepare func(*leaderRig)) (*leaderRig, chan context.Context) {
+	r, tried := newLeaderRig(t), make(chan context.Context, 64)
+	var seen sync.Map
 	r.Cluster = slowRanges{r.tables, func(ctx context.Context, c ranges.Command) error {
-		if c.Key.Table() != 1 {
+		if int(c.Key.Table()) > stuck {
+			tried <- nil
 			return nil
 		}
-		select {
-		case tried <- ctx:
-		default:
+		if _, again := seen.LoadOrStore(ctx, true); !again {
+			tried <- ctx
 		}
 		<-ctx.Done()
 		return ctx.Err()
 	}}
-	r.addTable("stuck", 1)
+	for i := range stuck {
+		r.addTable(fmt.Sprint("stuck", i), 1)
+	}
 	r.addTable("live", 1)
-	r.pinner.stall = pinTime
-	r.pinner.note([]base.TableID{1}, failedBefore)
+	prepare(r)
 	r.startPinning()
 	var asking sync.WaitGroup
-	asking.Go(func() { _, _ = r.claim(r.ctx, exportOf("a", "stuck", "")) })
 	t.Cleanup(asking.Wait)
-	first := <-tried
-	must.Equal(t, "the other table's export", codeOf(r.ask(exportOf("b", "live", ""))), "")
-	return context.Cause(first)
+	for i := range stuck {
+		name := fmt.Sprint("stuck", i)
+		asking.Go(func() { _, _ = r.claim(r.ctx, exportOf(meta.ExportID(name), name, "")) })
+	}
+	return r, tried
+}
+
+// wantOnlyWaitFor checks that an attempt gives way to an export of the live table, and that no other comes between them.
+func wantOnlyWaitFor(attempt context.Context, t *testing.T, r *leaderRig, tried chan context.Context) {
+	t.Helper()
+	must.Equal(t, "the live table's export", codeOf(r.ask(exportOf("b", "live", ""))), "")
+	must.Equal(t, "what ended the attempt on the stuck table", context.Cause(attempt), errGaveWay)
+	must.Equal(t, "the live table came next", <-tried == nil, true)
+}
+
+func TestATableThatHasRecoveredWaitsNoLongerThanOthers(t *testing.T) {
+	var p pinner
+	p.noteStall([]base.TableID{1}, pinTime)
+	p.waiting = []*pinRequest{{tables: []base.TableID{1}}}
+	stuck := &attempt{tables: []base.TableID{2}, moved: time.Now().Add(-leastStall - outageEvery)}
+	must.Equal(t, "an attempt gives way while the cluster may be slow", p.mustGiveWay(stuck), false)
+	p.noteSuccess([]base.TableID{3}, time.Millisecond)
+	must.Equal(t, "it does once a pin has been quick", p.mustGiveWay(stuck), true)
 }
 
 func TestInASlowClusterPinsDoNotGiveWayToEachOtherForEver(t *testing.T) {
