@@ -1,6 +1,8 @@
-# A bad block on every node of a range stopped its exports
+# Bad blocks on every node of a range stopped its exports, or ended it
 
 Fixed in part.
+
+## Exports
 
 **Found by** the author of the fix for [a bad bit on each of two nodes](bug-two-flipped-bits.md), as what that fix left open.
 
@@ -19,9 +21,34 @@ So the three are rebuilt in turn, and the download ends about 6 s after they sta
 
 **Two damaged logs** cannot be mended. An acknowledged write may have been in only those two, and a node that has lost part of its log cannot say what it lost. The manual lists that with the loss of two disks.
 
-**What is left.** A write needs the row that it replaces. If that is in a bad block, the replica is held in the middle of the command, and can keep no view. A range whose other copies are lost,
-or have a bad block in the same range, is then never rebuilt. `TestAWriteToBadBlocksDoesNotEndARangeThatHasNoSoundCopy` shows that, and is expected to fail.
-By reading, the same holds for [a lone voter](bug-voter-bad-block.md), which cannot apply the promotion of its learner while it is held.
+## Writes
 
-The held replica could ask a peer for the row. But it needs the row as of its own entry, which a peer that is ahead has overwritten. A peer that is behind has it only if nothing wrote the row in between,
-and the one record of that is the bad block. What is left to try is to have the leader refuse, before it logs them, the writes whose rows a damaged voter cannot read.
+**Found by** the same author, and for [a lone voter](bug-voter-bad-block.md) by reading.
+
+**How it showed.** A write needed a row in a bad block, and the range never took another. In a cluster of two, one flipped bit on the voter was enough, though the learner had a sound copy.
+
+**Cause.** The replica was held in the middle of the command, with its lock. So it could keep no view, apply no promotion and take no snapshot. The node's upkeep and the cutting of its log waited for that lock too.
+
+**Fix.** A failed read now unwinds the machine. The replica starts again from what it has saved, and stalls just before that entry. It then asks a member that has come at least as far for a view,
+and commits the differences in one batch (`replica/mend.go`, `patch.go`). That covers the bad block with a deletion, so it is not met again. If the range has split meanwhile, the batch has all of its parts.
+Where the peer has a bad block too, the replica keeps its own records. That is right if both are at the same entry, and for rows also if no entry in between names them, which the log shows.
+
+Two more places held a lock that others needed. A client's read kept one of the node's 64 slots for reads, and now gets 503. A compaction that frees deleted records kept Pebble's own lock, and now leaves that part alone.
+
+**What was weighed.**
+
+| Design | Why not |
+|---|---|
+| The leader refuses a write whose row it cannot read | A write can be the first to meet the block, also on replay. And a write that cuts a segment scans rows that it does not name. |
+| Ask a peer for the row | A peer that is ahead has overwritten it, and a learner is ahead as soon as a heartbeat brings the commit. |
+| An ordinary snapshot | It erases the replica first. A crash then would lose the only vote, or the only readable copy of the peer's bad block. |
+
+**A wrong guess.** The first test of a cluster of two passed without the fix, so its write was not the first to meet the block. It now kills the voter after the write, which is then replayed.
+
+**Test.** `TestAWriteToABadBlockOnTheOnlyVoterOfTwoLosesNothing`, `TestAWriteToBadBlocksDoesNotEndARangeThatHasNoSoundCopy`, `mend_test.go` in `replica` and `store.TestADamagedStoreOutlastsReclaimingABadBlock`.
+
+**Cost.** A sound node pays nothing. A stalled replica reads the whole range from its peer, unpaced, and holds the differences in memory, one range at a time. Peers have one more question.
+
+**What is left.** With the third copy lost, the peer may be ahead and have a bad block in the same range. The replica then stays stalled if that block is not of rows, if it is in a part that has split off,
+or if a row in it or next to it was written in between. `replica.TestARowThatChangedInTheBadBlockOfTheVoterAheadIsNotKept` shows the last, and is expected to fail. The peer's iterator gives nothing of a newer file
+while an older one fails beneath it, so that would need a reader of our own for Pebble's files.

@@ -14,6 +14,6 @@ If it is asked for one, it waits 15 s without a slot and hands the range on. The
 
 **Test.** `replica.TestASnapshotThatMeetsABadBlockGivesUpItsSlotAndIsNotRepeated`. In 30 of 31 runs of the original case, the cluster became whole, mostly in 60 to 100 s.
 
-**Cost.** Each bad range that a rebuild met took a slot for 15 s. A snapshot now [reads around a bad block](bug-next-block-stalls-rebuild.md), so that happens only if a write has met one.
+**Cost.** Each bad range that a rebuild met took a slot for 15 s. A snapshot now [reads around a bad block](bug-next-block-stalls-rebuild.md), so that no longer happens.
 
 **What is left.** In the other run, one range was still under-replicated after 150 s, and its logs were not kept. 28 further runs with logs did not repeat that, but a later test did, and found [a cause that fits both](bug-next-block-stalls-rebuild.md).

@@ -11,7 +11,7 @@
 hands every leadership to a sound replica, serves no scan, and is given no replicas. The sound node rebuilds the first victim, and the second is then given up in its turn.
 
 The store's callers cannot unwind from a failed read, and half a command must never be saved. So a goroutine of a damaged node that meets a bad block is held there until the process ends.
-Raft and the log run on other goroutines, and never read the store.
+Raft and the log run on other goroutines, and never read the store. Commands and clients' reads [are no longer held](bug-bad-block-on-every-replica.md).
 
 With a third bit, both sources of the rebuild are damaged, and neither would take over from the other. So a damaged leader whose snapshot stalls for 15 s hands that range to any voter.
 
@@ -28,6 +28,6 @@ With a third bit, both sources of the rebuild are damaged, and neither would tak
 
 **Test.** `TestABadBlockOnEachOfTwoNodesLosesNothing`, `control.TestDamagedNodesRetireOneAtATime` and `replica.TestADamagedLeaderThatCannotSendItsCopyLetsAnotherDamagedVoterTry`.
 
-**Cost.** Ranges that need the damaged node pause for its restart and up to 3 s more. While it waits, a held goroutine may keep it from applying a range, compacting or cutting its log.
+**Cost.** Ranges that need the damaged node pause for its restart and up to 3 s more. While it waits, it does not compact.
 
 **What is left.** See [a bad block on every replica](bug-bad-block-on-every-replica.md).

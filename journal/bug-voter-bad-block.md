@@ -12,4 +12,4 @@
 
 **Cost.** Such a cluster needs both nodes until it has a third.
 
-**What is left.** If a write is the first to meet the block, the voter is [held in that command](bug-bad-block-on-every-replica.md), and applies no promotion.
+If a write is the first to meet the block, the voter is first [mended from its learner](bug-bad-block-on-every-replica.md).

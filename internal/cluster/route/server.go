@@ -112,14 +112,18 @@ func confirmed(rep *replica.Replica) bool {
 // read is linearizable if the replica has been confirmed since the read came.
 func read(rep *replica.Replica, key base.Key) (ranges.Version, error) {
 	rep.Requests.Add(1)
-	version, sure := rep.Machine().(*ranges.Range).Latest(rep.Get, key)
+	var unreadable error
+	version, sure := rep.Machine().(*ranges.Range).Latest(func(key string) (value []byte) {
+		value, unreadable = rep.Get(key)
+		return value
+	}, key)
 	if !rep.Descriptor().Span.Contains(key) { // checked last, in case it split meanwhile
 		return ranges.Version{}, replica.ErrNotLeader
 	}
 	if !sure {
 		return ranges.Version{}, errInDoubt
 	}
-	return version, nil
+	return version, unreadable
 }
 
 func (r *Router) serveRead(rep *replica.Replica, key base.Key, done replica.Done) {

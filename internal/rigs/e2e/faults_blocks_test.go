@@ -62,9 +62,7 @@ func TestABadBlockOnEachOfTwoNodesLosesNothing(t *testing.T) {
 		r.awaitLogged(n, "setting this node's data aside")
 	}
 	r.awaitWhole()
-	for id, memo := range memos {
-		r.insist(victims[0], http.MethodGet, fmt.Sprint("/v1/tables/t/row?id=", id), "").is(200).has("row.memo", memo)
-	}
+	r.holdsMemos(victims[0], memos)
 }
 
 // flipIn changes one bit of a text, wherever a node's store has it.
@@ -110,9 +108,7 @@ func TestANewDiskIsLetInBesideTwoNodesWithBadBlocks(t *testing.T) {
 		r.awaitLogged(n, "setting this node's data aside")
 	}
 	r.awaitWhole()
-	for id, memo := range memos {
-		r.insist(emptied, http.MethodGet, fmt.Sprint("/v1/tables/t/row?id=", id), "").is(200).has("row.memo", memo)
-	}
+	r.holdsMemos(emptied, memos)
 }
 
 func TestABadBlockOnEachOfThreeNodesStopsNoExport(t *testing.T) {
@@ -144,4 +140,57 @@ func TestABadBlockOnEachOfThreeNodesStopsNoExport(t *testing.T) {
 		}
 	}
 	t.Fatalf("no download ends in %v, although every row has two sound copies", patience)
+}
+
+func TestAWriteToBadBlocksDoesNotEndARangeThatHasNoSoundCopy(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 3)
+	memos := r.putMemos(200)
+	r.damageAllBut(r.Nodes()[0], memos)
+	emptied, victim := r.Nodes()[0], r.Nodes()[1]
+	_, _ = r.try(3*time.Second, victim, http.MethodPost, "/v1/txn", txnBody(addOp("t", 50, 1), addOp("t", 150, 1)))
+	noError(t, faults.EmptyFolder(emptied.Dir))
+	noError(t, emptied.Start())
+	r.awaitWrite(victim)
+	for _, n := range r.Nodes()[1:] {
+		r.awaitLogged(n, "setting this node's data aside")
+	}
+	r.awaitWhole()
+	r.holdsMemos(emptied, memos)
+}
+
+func TestAWriteToABadBlockOnTheOnlyVoterOfTwoLosesNothing(t *testing.T) {
+	t.Parallel()
+	r := newPair(t)
+	memos, voter := r.putMemos(200), r.Nodes()[0]
+	noError(t, voter.Stop())
+	noError(t, voter.Start())
+	r.insist(voter, http.MethodPost, "/v1/txn", txnBody(addOp("t", 50, 1))).is(200)
+	voter.Kill() // so that the write is applied again, before anything else reads the store
+	flipIn(t, voter, memos[50][:16])
+	noError(t, voter.Start())
+	r.awaitLogged(voter, "keeping this node's data in place")
+	r.awaitWrite(voter)
+	r.holdsMemos(voter, memos)
+	r.insist(voter, http.MethodGet, "/v1/tables/t/row?id=50", "").is(200).has("row.balance", "3")
+}
+
+// awaitWrite requires that the first range takes a write soon.
+func (r *rig) awaitWrite(n *localcluster.Node) {
+	r.t.Helper()
+	const patience = 20 * time.Second
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if a, _ := r.try(time.Second, n, http.MethodPost, "/v1/txn", txnBody(addOp("t", 0, 1))); a.status == 200 {
+			return
+		}
+	}
+	r.t.Fatalf("the range takes no write in %v, although every row has a sound copy", patience)
+}
+
+func (r *rig) holdsMemos(n *localcluster.Node, memos []string) {
+	r.t.Helper()
+	for id, memo := range memos {
+		r.insist(n, http.MethodGet, fmt.Sprint("/v1/tables/t/row?id=", id), "").is(200).has("row.memo", memo)
+	}
 }

@@ -84,26 +84,6 @@ func TestAnUndatedTransactionThatAProxyHeldSparesTheNextTable(t *testing.T) {
 	})
 }
 
-func TestAWriteToBadBlocksDoesNotEndARangeThatHasNoSoundCopy(t *testing.T) {
-	needLongTests(t)
-	t.Parallel()
-	r := newRig(t, 3)
-	r.damageAllBut(r.Nodes()[0], r.putMemos(200))
-	emptied, victim := r.Nodes()[0], r.Nodes()[1]
-	_, _ = r.try(3*time.Second, victim, http.MethodPost, "/v1/txn", txnBody(addOp("t", 50, 1), addOp("t", 150, 1)))
-	noError(t, faults.EmptyFolder(emptied.Dir))
-	noError(t, emptied.Start())
-	known.Sometimes(t, "bad-block-on-every-replica", func() error {
-		const patience = 20 * time.Second
-		for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-			if a, _ := r.try(time.Second, victim, http.MethodPost, "/v1/txn", txnBody(addOp("t", 0, 1))); a.status == 200 {
-				return nil
-			}
-		}
-		return known.Broken("the range takes no write in %v, although every row has a sound copy", patience)
-	})
-}
-
 func TestFiveFloodedNodesKeepToTheLeastMemoryLimit(t *testing.T) {
 	needLongTests(t)
 	if runtime.GOOS != "linux" {

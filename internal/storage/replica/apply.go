@@ -74,20 +74,22 @@ func (r *Replica) applyInTurn(committed []raftpb.Message) (rest []raftpb.Message
 	return r.apply(committed)
 }
 
-// apply returns the entries that must wait. Those are a follower's, while the store has no room for their history.
+// apply returns the entries that must wait. Those are a follower's, while the store has no room for their history,
+// and those from the one at which the replica is stalled.
 func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.stopped {
 		return nil
 	}
+	defer r.stallAtBadBlock(true)
 	r.store.sharing = r.Leads() && len(r.Descriptor().Replicas) > 1
 	var changes []raftpb.ConfChangeI
 	var changed []func()
 	bytes := 0
 	for i := 0; i < len(committed) && rest == nil; i++ {
 		for j := range committed[i].Entries {
-			if r.rangeID != base.MetaRange && !r.Leads() && r.host.Store.Overdrawn() {
+			if r.stalled() || r.rangeID != base.MetaRange && !r.Leads() && r.host.Store.Overdrawn() {
 				committed, rest = cutBefore(committed, i, j)
 				break
 			}

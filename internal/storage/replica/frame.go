@@ -38,6 +38,7 @@ const (
 	dropStill                  // says that a still is no longer needed
 	pinched                    // the answer to a heartbeat, from a follower whose store has no room for history
 	pinchedLagging             // the same, from one that is lagging too
+	lendStill                  // asks for a still of the range that holds a key; or, in answer, describes it
 )
 
 type message struct {

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
@@ -41,6 +42,7 @@ func hintedValue(hint []byte, key string) (value []byte, ok bool) {
 // Hints only save work: all replicas have the same records before the same command.
 type hintedStore struct {
 	*store.Buffer
+	onBadBlock func(error) // if it returns, the machine finds no record there
 
 	// These are guarded by the replica's mu.
 	index     uint64 // of the command that is being applied; zero between commands
@@ -57,11 +59,29 @@ type hintedStore struct {
 // Get implements [statemachine.Store].
 func (s *hintedStore) Get(key string) []byte {
 	if s.index == 0 {
-		return s.Buffer.Get(key)
+		value, err := s.TryGet(key)
+		s.check(err)
+		return value
 	}
 	value := s.getForCommand(key)
 	s.turn.count(len(value))
 	return value
+}
+
+// Scan implements [statemachine.Store].
+func (s *hintedStore) Scan(start, end string, yield func(key, value []byte) bool) {
+	s.check(s.TryScan(start, end, yield))
+}
+
+// ScanEach implements [statemachine.MultiScanner].
+func (s *hintedStore) ScanEach(intervals []statemachine.Interval, yield func(i int, key, value []byte) bool) {
+	s.check(s.TryScanEach(intervals, yield))
+}
+
+func (s *hintedStore) check(err error) {
+	if err != nil {
+		s.onBadBlock(err)
+	}
 }
 
 // Set implements [statemachine.Store].
@@ -80,7 +100,8 @@ func (s *hintedStore) getForCommand(key string) []byte {
 	if hinted {
 		return hint
 	}
-	value := s.Load(key)
+	value, err := s.Load(key)
+	s.check(err)
 	if size := entryOverhead + len(key) + len(value); s.sharing && s.madeBytes+size <= maxHintBytes {
 		s.made, s.madeBytes = append(s.made, newHint(s.index, key, value)), s.madeBytes+size
 	}

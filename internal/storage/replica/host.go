@@ -103,6 +103,7 @@ type Host struct {
 	resendTurn   chan struct{}                 // held while reading old entries for a follower
 	backlogTurns chan struct{}                 // one is held while applying a follower's backlog
 	hugeTurns    chan struct{}                 // likewise, while applying a huge command
+	mendTurn     chan struct{}                 // held while a patch is in memory
 	receiving    atomic.Int32                  // snapshots
 	stateBytes   atomic.Uint64                 // saved since the start
 	seeding      sync.Mutex                    // held while sending an observer its snapshot
@@ -127,6 +128,7 @@ func Start(cfg Config) (*Host, error) {
 		sendSlots:    make(chan struct{}, snapshotSlots),
 		metaSlots:    make(chan struct{}, snapshotSlots),
 		resendTurn:   make(chan struct{}, 1),
+		mendTurn:     make(chan struct{}, 1),
 		backlogTurns: make(chan struct{}, backlogWorkers()), hugeTurns: make(chan struct{}, cfg.Memory.Count(hugeTurns)),
 		byID: map[base.RangeID]*Replica{},
 	}

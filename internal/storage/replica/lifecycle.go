@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"math"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
 // origin is where the log of a new range begins. It is not zero,
@@ -23,7 +25,7 @@ var origin = raftlog.Position{Index: 1, Term: 1}
 func (h *Host) load() error {
 	stored := map[base.RangeID]bool{}
 	// All are registered before any runs, or a split could land among replicas that are not there yet.
-	for id, rec := range h.records {
+	for id, rec := range h.records(0, math.MaxUint64) {
 		if !h.logReaches(id, rec) {
 			return fmt.Errorf("%w: the store of range %d is older than the start of its log", raftlog.ErrCorrupt, id)
 		}
@@ -42,13 +44,17 @@ func (h *Host) load() error {
 	return nil
 }
 
-// records yields the stored replicas one at a time. Each has its table's definition, so together they may not fit in memory.
-func (h *Host) records(yield func(base.RangeID, record) bool) {
+// records yields the stored replicas of some ranges one at a time. Each has its table's definition, so together they may not fit in memory.
+func (h *Host) records(from, before base.RangeID) iter.Seq2[base.RangeID, record] {
+	return func(yield func(base.RangeID, record) bool) { h.scanRecords(from, before, yield) }
+}
+
+func (h *Host) scanRecords(from, before base.RangeID, yield func(base.RangeID, record) bool) {
 	view := h.Store.View()
 	defer view.Close()
 	var id base.RangeID
 	var rec *record
-	view.Scan(rangeKey(statemachine.StateSpace, 0), rangeKey(statemachine.StateSpace, math.MaxUint64), func(key, value []byte) bool {
+	view.Scan(rangeKey(statemachine.StateSpace, from), rangeKey(statemachine.StateSpace, before), func(key, value []byte) bool {
 		next := base.RangeID(binary.BigEndian.Uint64(key[len(statemachine.StateSpace):]))
 		switch string(key) {
 		case releasedKey(next): // open reads it
@@ -94,9 +100,17 @@ func (h *Host) open(id base.RangeID, rec record) *Replica {
 	if at := r.buffer.Get(releasedKey(id)); at != nil {
 		r.releasedAt = binary.BigEndian.Uint64(at)
 	}
+	// A machine that has missed a record as it opened can still say what its range is, so the replica votes and logs.
+	r.store.onBadBlock = func(error) { r.stopAt = rec.applied.Index + 1 }
+	if r.Observes() {
+		r.store.onBadBlock = h.Fail
+	}
 	var err error
 	if r.machine, err = h.Open(id, rec.state, &r.store); err != nil {
 		h.Fail(err)
+	}
+	if !r.Observes() {
+		r.store.onBadBlock = unwind
 	}
 	r.leadership.Store(&Leadership{})
 	r.progress.Store(rec.applied.Index)
@@ -104,8 +118,9 @@ func (h *Host) open(id base.RangeID, rec record) *Replica {
 	return r
 }
 
-func (h *Host) add(id base.RangeID, rec record) *Replica {
-	r := h.open(id, rec)
+func (h *Host) add(id base.RangeID, rec record) *Replica { return h.enter(h.open(id, rec)) }
+
+func (h *Host) enter(r *Replica) *Replica {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.register(r)
@@ -151,6 +166,9 @@ func (r *Replica) start(heir base.NodeID) {
 		Replica: r, stepper: &h.raft, raft: node, appliedIndex: r.applied.Index,
 		hard: node.BasicStatus().HardState, ready: map[base.ReplicaID]bool{},
 		probedAt: map[base.ReplicaID]time.Duration{}, heavyUntil: map[base.ReplicaID]uint64{}, snapshots: map[base.ReplicaID]*shipment{},
+	}
+	if r.stopAt != 0 {
+		h.running.Go(r.mend)
 	}
 	h.steps.push(func() {
 		r.group, h.raft.groups[r.rangeID] = g, g
@@ -261,15 +279,24 @@ func (r *Replica) halt() error {
 // erase durably deletes a halted replica's records, but not its log.
 func (r *Replica) erase() {
 	intervals := r.machine.Intervals()
-	r.host.unregister(r)
-	// Readers check the span after reading, so this keeps them from seeing the rows vanish.
-	r.descriptor.Store(&base.Descriptor{ID: r.rangeID})
+	r.withdraw()
 	for _, in := range intervals {
 		r.buffer.DeleteRange(in.Start, in.End)
 	}
-	r.deleteParts(0)
-	r.buffer.Delete(settledKey(r.rangeID))
-	r.buffer.Delete(releasedKey(r.rangeID))
+	r.deleteRecord(r.buffer)
 	r.buffer.Commit()
 	r.host.Store.Flush()
+}
+
+// withdraw takes a halted replica out of its host.
+func (r *Replica) withdraw() {
+	r.host.unregister(r)
+	// Readers check the span after reading, so this keeps them from seeing the rows vanish.
+	r.descriptor.Store(&base.Descriptor{ID: r.rangeID})
+}
+
+func (r *Replica) deleteRecord(buffer *store.Buffer) {
+	r.deleteParts(buffer, 0)
+	buffer.Delete(settledKey(r.rangeID))
+	buffer.Delete(releasedKey(r.rangeID))
 }

@@ -33,7 +33,7 @@ var (
 	errNoStill    = errors.New("the replica has no view at that index")
 )
 
-// still is a replica's state at an empty command.
+// still is a replica's state at an empty command, or at the moment when a stalled member asked for it.
 type still struct {
 	snapshot
 	drop context.CancelFunc
@@ -48,20 +48,7 @@ func (r *Replica) takeStill(proposal uint64) {
 		return
 	}
 	outcome := errChanged
-	if state, view := r.capture(); view != nil {
-		life, drop := context.WithTimeout(r.host.ctx, stillLife)
-		s := &still{snapshot: state, drop: drop}
-		if old := r.still.Swap(s); old != nil {
-			old.drop()
-		}
-		r.host.running.Go(func() {
-			<-life.Done()
-			r.still.CompareAndSwap(s, nil)
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.closed = true
-			view.Close()
-		})
+	if r.keepStill(0) != nil {
 		outcome = nil
 	}
 	if done := r.claim(proposal); done != nil {
@@ -69,17 +56,46 @@ func (r *Replica) takeStill(proposal uint64) {
 	}
 }
 
-func (h *Host) stillAt(id base.RangeID, index uint64) *still {
+// keepStill replaces the still that is kept for a node. It returns nil unless the replica is whole. The caller holds r.mu.
+func (r *Replica) keepStill(owner base.NodeID) *still {
+	state, view := r.capture()
+	if view == nil {
+		return nil
+	}
+	life, drop := context.WithTimeout(r.host.ctx, stillLife)
+	s := &still{snapshot: state, drop: drop}
+	if old, had := r.stills.Swap(owner, s); had {
+		old.(*still).drop()
+	}
+	r.host.running.Go(func() {
+		<-life.Done()
+		r.stills.CompareAndDelete(owner, s)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.closed = true
+		view.Close()
+	})
+	return s
+}
+
+func (r *Replica) stillFor(owner base.NodeID) *still {
+	kept, _ := r.stills.Load(owner)
+	s, _ := kept.(*still)
+	return s
+}
+
+// stillIn returns the still that a question names, by its owner and its index.
+func (h *Host) stillIn(id base.RangeID, q *raftpb.Message) *still {
 	if r := h.Replica(id); r != nil {
-		if s := r.still.Load(); s != nil && s.record.applied.Index == index {
+		if s := r.stillFor(base.NodeID(q.From)); s != nil && s.record.applied.Index == q.Index {
 			return s
 		}
 	}
 	return nil
 }
 
-func (h *Host) dropStill(id base.RangeID, index uint64) {
-	if s := h.stillAt(id, index); s != nil {
+func (h *Host) dropStill(id base.RangeID, q *raftpb.Message) {
+	if s := h.stillIn(id, q); s != nil {
 		s.drop()
 	}
 }
@@ -87,9 +103,9 @@ func (h *Host) dropStill(id base.RangeID, index uint64) {
 // tile answers a question, whose two entries are the keys to start at and to end before. The answer's entries are keys
 // and values in turn, and its context is the key at which to go on. That is the start if a bad block is in the way.
 func (h *Host) tile(id base.RangeID, q *raftpb.Message) (answer raftpb.Message, _ error) {
-	s := h.stillAt(id, q.Index)
+	s := h.stillIn(id, q)
 	for waited := time.Duration(0); s == nil && waited < stillWait && wait.For(h.ctx, pollEvery) == nil; waited += pollEvery {
-		s = h.stillAt(id, q.Index)
+		s = h.stillIn(id, q)
 	}
 	if s == nil || len(q.Entries) != 2 {
 		return answer, errNoStill
@@ -118,7 +134,9 @@ func (h *Host) tile(id base.RangeID, q *raftpb.Message) (answer raftpb.Message, 
 
 // mosaic reads a range from the stills of some voters.
 type mosaic struct {
-	*Replica
+	host    *Host
+	rangeID base.RangeID
+	owner   base.NodeID // of the stills
 	index   uint64
 	sources []base.NodeID // in the order in which to ask them
 	lost    error         // why some are no longer among those
@@ -140,17 +158,17 @@ func (r *Replica) readMosaic(ctx context.Context, without base.NodeID, use func(
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	own := r.still.Load()
+	own := r.stillFor(0)
 	if own == nil {
 		return errNoStill
 	}
 	defer own.drop()
 
-	h, m := r.host, &mosaic{Replica: r, index: own.record.applied.Index}
+	h, m := r.host, &mosaic{host: r.host, rangeID: r.rangeID, index: own.record.applied.Index}
 	for _, member := range own.descriptor.Replicas {
 		node := member.ID.Node()
 		if node != h.Node {
-			defer h.running.Go(func() { _, _ = m.ask(node, dropStill, &raftpb.Message{Index: m.index}) }) // or else it ends by itself
+			defer m.release(node)
 		}
 		switch {
 		case node == without || member.Learner && !slices.Contains(r.CaughtUp(), member.ID):
@@ -163,6 +181,11 @@ func (r *Replica) readMosaic(ctx context.Context, without base.NodeID, use func(
 	s := own.snapshot
 	s.scan = m.scan
 	return use(s)
+}
+
+// release tells a node that its still is no longer needed. One that does not hear of that ends by itself.
+func (m *mosaic) release(node base.NodeID) {
+	m.host.running.Go(func() { _, _ = m.ask(node, dropStill, &raftpb.Message{From: uint64(m.owner), Index: m.index}) })
 }
 
 func (m *mosaic) scan(start, end string, yield func(key, value []byte) bool) error {
@@ -183,7 +206,7 @@ func (m *mosaic) scan(start, end string, yield func(key, value []byte) bool) err
 
 // next returns a tile from the first source that can read beyond start.
 func (m *mosaic) next(start, end string) (raftpb.Message, error) {
-	q := &raftpb.Message{Index: m.index, Entries: []raftpb.Entry{{Data: []byte(start)}, {Data: []byte(end)}}}
+	q := &raftpb.Message{From: uint64(m.owner), Index: m.index, Entries: []raftpb.Entry{{Data: []byte(start)}, {Data: []byte(end)}}}
 	for _, node := range slices.Clone(m.sources) {
 		switch t, err := m.tileFrom(node, q); {
 		case err != nil:

@@ -96,7 +96,7 @@ func TestARangeIsRebuiltFromTwoVotersThatEachHaveBadBlocks(t *testing.T) {
 				}
 				time.Sleep(time.Second)
 				for id := range rows {
-					must.Equal(t, "whether a view is left open", r.host(id).Holding("b").still.Load() != nil, false)
+					must.Equal(t, "whether a view is left open", r.host(id).Holding("b").stillFor(0) != nil, false)
 				}
 			})
 		})

@@ -44,7 +44,10 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 			m, err := h.tile(q.rangeID, &q.Message)
 			return appendMessage(answer, q.rangeID, tile, &m), err
 		case dropStill:
-			h.dropStill(q.rangeID, q.Index)
+			h.dropStill(q.rangeID, &q.Message)
+		case lendStill:
+			m, err := h.lendStill(q.rangeID, &q.Message)
+			return appendMessage(answer, q.rangeID, lendStill, &m), err
 		default:
 			return nil, fmt.Errorf("a question of kind %d", q.kind)
 		}

@@ -37,8 +37,10 @@ type Replica struct {
 	unwanted atomic.Bool
 	// heldSnapshots counts those that [Replica.read] has left behind.
 	heldSnapshots atomic.Int32
-	still         atomic.Pointer[still] // the latest, which may have been dropped
-	assembling    sync.Mutex            // held while reading a mosaic
+	stills        sync.Map   // the latest *still, by the base.NodeID that asked for it; zero for that of an empty command
+	assembling    sync.Mutex // held while reading a mosaic
+	// stopAt, unless it is zero, is an entry that the replica must not apply, since a bad block is in the way. It is set before the replica starts.
+	stopAt uint64
 
 	group *group // owned by the Raft goroutine; nil until started, and once stopped
 
@@ -98,14 +100,15 @@ func (r *Replica) Leads() bool { return r.Leadership().Node == r.host.Node }
 // Progress changes whenever the replica has applied something.
 func (r *Replica) Progress() uint64 { return r.progress.Load() }
 
-// Get reads a record as of the last applied command, without waiting for the next.
-func (r *Replica) Get(key string) []byte { return r.buffer.Get(key) }
+// Get reads a record as of the last applied command, without waiting for the next. It fails only at a bad block.
+func (r *Replica) Get(key string) ([]byte, error) { return r.buffer.TryGet(key) }
 
-// Inspect calls f between commands, unless the replica has been removed.
+// Inspect calls f between commands, unless the replica has been removed. If the machine meets a bad block, f does not run to its end.
 func (r *Replica) Inspect(f func(statemachine.Machine)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.stopped {
+		defer r.stallAtBadBlock(false)
 		f(r.machine)
 	}
 }

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"log/slog"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +20,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
@@ -32,9 +35,10 @@ const (
 // its own while it waits for the log, so a pause in the log's writer might never end.
 func init() { syncEvery = 0 }
 
-// notebook is a machine with five commands. "KEY TEXT" adds to a key's value, so that a command
+// notebook is a machine with seven commands. "KEY TEXT" adds to a key's value, so that a command
 // which is lost, or applied twice, shows. "split KEY" gives the keys from there on to secondRange.
 // "keep TEXT" replaces a text that is part of its state. "hold KEY TEXT" sets a record of history, and "release KEY" deletes it.
+// "count KEY" sets a key to the number of rows, and "erase KEY" deletes a row. After "keep row KEY" it reads that row whenever it is opened.
 type notebook struct {
 	kept            []byte
 	descriptor      base.Descriptor
@@ -46,6 +50,9 @@ func openNotebook(_ base.RangeID, state []byte, s statemachine.Store) (statemach
 	n := &notebook{store: s}
 	var err error
 	n.kept, err = n.descriptor.UnmarshalMsg(state)
+	if key, found := strings.CutPrefix(string(n.kept), "row "); found {
+		s.Get(statemachine.RowSpace + key)
+	}
 	return n, err
 }
 
@@ -71,6 +78,15 @@ func (n *notebook) Intervals() []statemachine.Interval {
 	return []statemachine.Interval{{Start: statemachine.RowSpace + string(span.Start), End: statemachine.RowSpace + string(span.End)}}
 }
 
+func (n *notebook) Spares(in statemachine.Interval, commands iter.Seq[[]byte]) bool {
+	for command := range commands {
+		if word, _, _ := strings.Cut(statemachine.RowSpace+string(command), " "); in.Start <= word && word < in.End {
+			return false
+		}
+	}
+	return true
+}
+
 func (n *notebook) Apply(_ uint64, command []byte) statemachine.Outcome {
 	out := statemachine.Outcome{Reply: &n.descriptor}
 	if word, rest, _ := strings.Cut(string(command), " "); word == "split" {
@@ -78,6 +94,12 @@ func (n *notebook) Apply(_ uint64, command []byte) statemachine.Outcome {
 		right := n.descriptor
 		right.ID, right.Span.Start, n.descriptor.Span.End = secondRange, base.Key(rest), base.Key(rest)
 		out.Child = &statemachine.Child{Descriptor: right, State: statemachine.Encode(nil, &right)}
+	} else if word == "count" {
+		rows := 0
+		n.store.Scan(n.Intervals()[0].Start, n.Intervals()[0].End, func(_, _ []byte) bool { rows++; return true })
+		n.store.Set(statemachine.RowSpace+rest, []byte(strconv.Itoa(rows)))
+	} else if word == "erase" {
+		n.store.Delete(statemachine.RowSpace + rest)
 	} else if word == "keep" {
 		n.kept = []byte(rest)
 	} else if key, text, _ := strings.Cut(statemachine.HistorySpace+rest, " "); word == "hold" {
@@ -250,7 +272,7 @@ func (r *rig) reads(rep *Replica, key base.Key, want string) {
 }
 
 func value(rep *Replica, key base.Key) string {
-	return string(rep.Get(statemachine.RowSpace + string(key)))
+	return string(must.Get(rep.Get(statemachine.RowSpace + string(key))))
 }
 
 func confirm(rep *Replica) error {

@@ -20,7 +20,7 @@ const (
 // save writes the buffer, the state and the applied index in one batch. The caller holds r.mu.
 func (r *Replica) save() {
 	state, settled := statemachine.Layers(r.machine)
-	r.deleteParts(partsOf(len(state)))
+	r.deleteParts(r.buffer, partsOf(len(state)))
 	setRecord(r.buffer, r.rangeID, record{r.id, r.applied, state})
 	r.stateBytes = len(state)
 	if settled != nil {
@@ -58,9 +58,9 @@ func setRecord(buffer *store.Buffer, id base.RangeID, rec record) {
 }
 
 // deleteParts deletes the parts of the saved record, from one on.
-func (r *Replica) deleteParts(from int) {
+func (r *Replica) deleteParts(buffer *store.Buffer, from int) {
 	for part := from; part < partsOf(r.stateBytes); part++ {
-		r.buffer.Delete(partKey(r.rangeID, part))
+		buffer.Delete(partKey(r.rangeID, part))
 	}
 }
 

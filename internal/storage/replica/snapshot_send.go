@@ -193,7 +193,7 @@ func (r *Replica) TryCopy(without base.NodeID) error {
 
 // read gives use a snapshot, and returns its index. If that meets a bad block, it gives use a [mosaic].
 //
-// A damaged node holds a goroutine that applies a command to a bad block, with the replica's lock. So another one does the work,
+// A damaged node holds a goroutine that meets a bad block where it cannot do without it. So another one does the work,
 // and is left behind if it stalls. It may keep a view of the store, so the replica starts no further snapshot unless that one ends.
 func (r *Replica) read(without base.NodeID, pace func(context.Context, int) error, use func(context.Context, snapshot, func(io.Writer) io.Writer) error) (uint64, error) {
 	if r.heldSnapshots.Load() > 0 {

@@ -3,7 +3,11 @@
 // state and replies on every replica. It reads no clock and starts no goroutine.
 package statemachine
 
-import "github.com/quarrytide/tidemark/internal/base"
+import (
+	"iter"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
 
 // The first byte of a store key says what kind of record it is.
 const (
@@ -44,8 +48,8 @@ func ScanEach(s Scanner, intervals []Interval, yield func(i int, key, value []by
 }
 
 // Store is a machine's storage. Writes are visible to it at once, and reach the disk
-// together with the machine's state, or not at all. A store that cannot be read stops
-// the node, so there are no errors. Values are never empty, and never changed once set or got.
+// together with the machine's state, or not at all. A read that fails does not return, and the
+// machine is never used again, so there are no errors. Values are never empty, and never changed once set or got.
 type Store interface {
 	Scanner
 	Get(key string) []byte // nil if absent
@@ -84,6 +88,12 @@ type Previewer interface {
 	Preview(command []byte) (Outcome, bool)
 	// NewTerm is called where the log passes to another term, whose leader may be another replica.
 	NewTerm()
+}
+
+// Forecaster is a [Machine] that can tell, without applying commands, that they leave some records as they are.
+type Forecaster interface {
+	// Spares reports whether it is sure that the next commands change no record of an interval. It reads nothing from the Store.
+	Spares(in Interval, commands iter.Seq[[]byte]) bool
 }
 
 // Layers returns what to save of any machine.

@@ -14,7 +14,8 @@ import (
 // Buffer is one replica's [statemachine.Store]. It holds writes in memory until Commit, so that a hot
 // row, or a counter, costs the database one write however often it has changed.
 //
-// Get, Cached and Load may be called from any goroutine; the other methods belong to one at a time.
+// Get, TryGet, Cached and Load may be called from any goroutine; the other methods belong to one at a time.
+// Those that return an error do so only for a bad block of a store that is known to be damaged.
 type Buffer struct {
 	store  *Store
 	cursor cursor
@@ -44,26 +45,37 @@ func (s *Store) NewBuffer() *Buffer {
 
 // Get implements [statemachine.Store].
 func (b *Buffer) Get(key string) []byte {
+	value, err := b.TryGet(key)
+	b.store.check(err)
+	return value
+}
+
+// TryGet is [Buffer.Get] for a caller that can do without a record in a bad block.
+func (b *Buffer) TryGet(key string) (value []byte, err error) {
 	if value, known := b.Cached(key); known {
-		return value
+		return value, nil
 	}
-	if key[:1] == statemachine.RowSpace {
-		return b.store.rows.fill(key, b.Load)
+	if key[:1] != statemachine.RowSpace {
+		return b.Load(key)
 	}
-	return b.Load(key)
+	value = b.store.rows.fill(key, func(key string) (loaded []byte) {
+		loaded, err = b.Load(key)
+		return loaded
+	})
+	return value, err
 }
 
 // Load reads from the database a record that Cached does not know. It caches nothing,
 // so it suits a row that is about to be replaced.
-func (b *Buffer) Load(key string) []byte {
-	if key[:1] == statemachine.RowSpace {
-		value := b.cursor.load(key)
-		if value != nil {
-			b.store.preloader.noteMiss()
-		}
-		return value
+func (b *Buffer) Load(key string) ([]byte, error) {
+	if key[:1] != statemachine.RowSpace || b.store.cfg.Damaged { // a cursor does not outlast an error
+		return b.store.tryLoad(key)
 	}
-	return b.store.load(key)
+	value := b.cursor.load(key)
+	if value != nil {
+		b.store.preloader.noteMiss()
+	}
+	return value, nil
 }
 
 // Cached returns what Get would, if that is known without asking the database.
@@ -140,15 +152,25 @@ func (b *Buffer) sorted(keep func(key string) bool) []keyedWrite {
 
 // Scan implements [statemachine.Store].
 func (b *Buffer) Scan(start, end string, yield func(key, value []byte) bool) {
+	b.store.check(b.TryScan(start, end, yield))
+}
+
+// TryScan is [Buffer.Scan] for a caller that can stop at a bad block.
+func (b *Buffer) TryScan(start, end string, yield func(key, value []byte) bool) error {
 	view := b.store.View()
 	defer view.Close()
-	b.merge(view, b.sorted(func(key string) bool { return start <= key && key < end }), start, end, yield)
+	return b.merge(view, b.sorted(func(key string) bool { return start <= key && key < end }), start, end, yield)
 }
 
 // ScanEach implements [statemachine.MultiScanner].
 func (b *Buffer) ScanEach(intervals []statemachine.Interval, yield func(i int, key, value []byte) bool) {
+	b.store.check(b.TryScanEach(intervals, yield))
+}
+
+// TryScanEach is [Buffer.ScanEach] for a caller that can stop at a bad block.
+func (b *Buffer) TryScanEach(intervals []statemachine.Interval, yield func(i int, key, value []byte) bool) error {
 	if len(intervals) == 0 {
-		return
+		return nil
 	}
 	view := b.store.View()
 	defer view.Close()
@@ -157,12 +179,16 @@ func (b *Buffer) ScanEach(intervals []statemachine.Interval, yield func(i int, k
 		return sort.Search(len(writes), func(i int) bool { return writes[i].key >= key })
 	}
 	for i, in := range intervals {
-		b.merge(view, writes[from(in.Start):from(in.End)], in.Start, in.End, func(key, value []byte) bool { return yield(i, key, value) })
+		err := b.merge(view, writes[from(in.Start):from(in.End)], in.Start, in.End, func(key, value []byte) bool { return yield(i, key, value) })
+		if err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 // merge scans an interval of the store as the buffered writes in it leave it.
-func (b *Buffer) merge(view *View, writes []keyedWrite, start, end string, yield func(key, value []byte) bool) {
+func (b *Buffer) merge(view *View, writes []keyedWrite, start, end string, yield func(key, value []byte) bool) error {
 	more := true
 	yieldWrite := func() {
 		if w := writes[0]; w.value != nil {
@@ -170,7 +196,7 @@ func (b *Buffer) merge(view *View, writes []keyedWrite, start, end string, yield
 		}
 		writes = writes[1:]
 	}
-	view.Scan(start, end, func(key, value []byte) bool {
+	err := view.TryScan(start, end, func(key, value []byte) bool {
 		for more && len(writes) > 0 && writes[0].key < string(key) {
 			yieldWrite()
 		}
@@ -180,13 +206,21 @@ func (b *Buffer) merge(view *View, writes []keyedWrite, start, end string, yield
 		}
 		return more
 	})
-	for more && len(writes) > 0 {
+	for err == nil && more && len(writes) > 0 {
 		yieldWrite()
 	}
+	return err
 }
 
 // Bytes returns roughly how much is buffered.
 func (b *Buffer) Bytes() int { return b.bytes }
+
+// Discard gives up what the buffer counts for in the store. The buffer must not be written to or committed afterwards.
+func (b *Buffer) Discard() {
+	b.withdraw()
+	b.store.unflushed.bytes.Add(-b.history)
+	b.history = 0
+}
 
 // Commit writes the buffer to the store as one batch. It is durable after the next flush.
 func (b *Buffer) Commit() {

@@ -39,7 +39,7 @@ func TestACursorSeesEveryKindOfChange(t *testing.T) {
 		b.Commit()
 		for i := range 20 {
 			key := fmt.Sprint("c", 10+i)
-			must.Equal(t, fmt.Sprint(key, " at step ", step), string(b.Load(key)), want[key])
+			must.Equal(t, fmt.Sprint(key, " at step ", step), string(must.Get(b.Load(key))), want[key])
 			if s.fresh.needs(key) <= b.cursor.flushed {
 				fromFiles++
 			}

@@ -132,6 +132,27 @@ func TestADamagedStoreOpensAndTakesWritesThoughACompactionIsDue(t *testing.T) {
 	}
 }
 
+func TestADamagedStoreOutlastsReclaimingABadBlock(t *testing.T) {
+	t.Parallel()
+	fs, failures := breakable(errorfs.OpFileReadAt, syscall.EIO)
+	s := doomed{failures: make(chan error)}
+	s.Store = must.Get(Open(Config{
+		FS: fs, Dir: "store", CacheBytes: 1 << 20, Damaged: true, Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { s.failures <- err; select {} },
+	}))
+	flushRound(s.Store, 1)
+	flushRound(s.Store, 2)
+	failures.Store(1 << 60)
+	ended := make(chan error)
+	go func() { ended <- s.reclaimer.compact(t.Context(), spaceOf('c')) }()
+	select {
+	case err := <-s.failures:
+		t.Fatalf("the store failed, and holds the database's lock: %v", err)
+	case err := <-ended:
+		must.Do(err)
+	}
+	flushRound(s.Store, 3)
+}
+
 func TestADiskThatIsOutOfReachIsNotDamage(t *testing.T) {
 	var gone atomic.Bool
 	s := openDoomed(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {

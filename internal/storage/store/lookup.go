@@ -23,13 +23,28 @@ func (s *Store) cached(key string) (value []byte, known bool) {
 }
 
 func (s *Store) load(key string) []byte {
+	value, err := s.tryLoad(key)
+	s.check(err)
+	return value
+}
+
+func (s *Store) tryLoad(key string) ([]byte, error) {
 	value, closer, err := s.db.Get([]byte(key))
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
+		return nil, nil
+	} else if err != nil {
+		return nil, s.onlyBadBlock(err)
 	}
-	s.check(err)
 	defer closer.Close()
-	return bytes.Clone(value)
+	return bytes.Clone(value), nil
+}
+
+// onlyBadBlock returns an error if it is the known damage. Any other fails the store.
+func (s *Store) onlyBadBlock(err error) error {
+	if !s.cfg.expects(err) {
+		s.check(err)
+	}
+	return err
 }
 
 // committed updates the row cache and the filter of outcomes with a batch that the database has taken.

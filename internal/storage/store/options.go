@@ -100,11 +100,14 @@ func (cfg Config) noteCorruption(info pebble.DataCorruptionInfo) {
 	}
 }
 
+// expects reports whether an error is from a bad block of a store that is known to have one.
+func (cfg Config) expects(err error) bool { return cfg.Damaged && IsCorrupt(err) }
+
 // checkJob takes the error of a flush or a compaction, which Pebble would repeat at once, and for ever.
 // Meanwhile the node would go on leading ranges whose writes it cannot store.
 func (cfg Config) checkJob(err error) {
 	// Pebble gives a flush that had nothing to write an error too, and does not export it.
-	if err != nil && !host.DiskIsFull(err) && !errors.Is(err, pebble.ErrCancelledCompaction) && err.Error() != "pebble: empty table" {
+	if err != nil && !host.DiskIsFull(err) && !cfg.expects(err) && !errors.Is(err, pebble.ErrCancelledCompaction) && err.Error() != "pebble: empty table" {
 		cfg.Fail(fmt.Errorf("flush or compact the store: %w", err))
 	}
 }
@@ -112,7 +115,7 @@ func (cfg Config) checkJob(err error) {
 // backgroundError takes what [Config.checkJob] lets pass, and the errors that Pebble survives: it could not measure the disk, or read a table's statistics.
 func (cfg Config) backgroundError(err error) {
 	switch {
-	case IsCorrupt(err):
+	case IsCorrupt(err) && !cfg.Damaged:
 		cfg.Fail(fmt.Errorf("read the store in %s: %w", cfg.Dir, err))
 	case host.DiskIsFull(err):
 		cfg.Logger.Error("the disk is full: the store will try again", "error", err)

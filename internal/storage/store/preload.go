@@ -63,14 +63,14 @@ func (p *preloader) run(ctx context.Context, s *Store) {
 	}
 }
 
-// preload caches the rows of an interval, until the cache is full. It takes rests as a compaction does.
+// preload caches the rows of an interval, until the cache is full or a bad block is in the way. It takes rests as a compaction does.
 func (s *Store) preload(ctx context.Context, in statemachine.Interval) {
 	turn := newTurn(&s.pacer)
 	for more := true; more && ctx.Err() == nil; {
 		keep, read := s.rows.filler(), 0
 		more = false
 		view := s.View()
-		view.Scan(in.Start, in.End, func(key, value []byte) bool {
+		_ = view.TryScan(in.Start, in.End, func(key, value []byte) bool {
 			if read >= preloadStepBytes {
 				in.Start, more = string(key), true
 				return false

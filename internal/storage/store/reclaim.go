@@ -204,6 +204,7 @@ func (r *reclaimer) boundGains() {
 }
 
 // compact rewrites an interval part by part. A compaction keeps its inputs until it ends, so one of a wide interval could fill the disk.
+// A part with a bad block is left as it is.
 func (r *reclaimer) compact(ctx context.Context, in statemachine.Interval) error {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
@@ -215,7 +216,7 @@ func (r *reclaimer) compact(ctx context.Context, in statemachine.Interval) error
 		}
 	}()
 	for _, part := range r.parts(in) {
-		if err := r.store.db.Compact(ctx, []byte(part.Start), []byte(part.End), false); err != nil {
+		if err := r.store.db.Compact(ctx, []byte(part.Start), []byte(part.End), false); err != nil && !r.store.cfg.expects(err) {
 			return err
 		}
 	}

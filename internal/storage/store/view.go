@@ -40,10 +40,7 @@ func (v *View) TryScan(start, end string, yield func(key, value []byte) bool) er
 	}
 	iter, err := v.iter.Clone(pebble.CloneOptions{})
 	v.store.check(err)
-	if err = errors.Join(scanWith(iter, start, end, yield), iter.Close()); !IsCorrupt(err) {
-		v.store.check(err)
-	}
-	return err
+	return v.store.onlyBadBlock(errors.Join(scanWith(iter, start, end, yield), iter.Close()))
 }
 
 func scanWith(iter *pebble.Iterator, start, end string, yield func(key, value []byte) bool) error {

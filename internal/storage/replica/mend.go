@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// A replica on a damaged store cannot apply a command that needs a record in a bad block, and half of a command must never be saved.
+// So it starts again from what it has saved, as after a crash, and stalls just before that entry. It goes on voting and logging.
+// It then mends itself: it takes over the state of a member that has come at least as far, by a [patch].
+const (
+	firstMendPause   = 50 * time.Millisecond
+	longestMendPause = 5 * time.Second
+)
+
+// badBlock is the panic that takes a machine out of a read that has failed.
+type badBlock struct{ error }
+
+func unwind(err error) { panic(badBlock{err}) }
+
+// stallAtBadBlock is deferred by whoever runs the machine, and holds r.mu.
+func (r *Replica) stallAtBadBlock(inCommand bool) {
+	if !r.host.Damaged {
+		return
+	}
+	switch cause := recover().(type) {
+	case nil:
+	case badBlock:
+		r.stopped = true
+		r.store.turn.end()
+		stopAt := r.applied.Index
+		if !inCommand {
+			stopAt++
+		}
+		r.host.Logger.Error("a replica has met a bad block, and waits to be mended from its peers", "range", r.rangeID, "entry", stopAt, "error", cause.error)
+		r.host.running.Go(func() { r.rewind(stopAt) })
+	default:
+		panic(cause)
+	}
+}
+
+// rewind replaces a stopped replica with one that starts from the saved record, and stalls before an entry.
+func (r *Replica) rewind(stopAt uint64) {
+	h := r.host
+	h.lifecycle.Lock()
+	defer h.lifecycle.Unlock()
+	if h.Replica(r.rangeID) != r || r.halt() != nil {
+		return
+	}
+	r.recordCommit() // so that it needs no leader to come back here
+	r.withdraw()
+	r.buffer.Discard()
+	for id, rec := range h.records(r.rangeID, r.rangeID+1) {
+		next := h.open(id, rec)
+		if next.stopAt == 0 {
+			next.stopAt = stopAt
+		}
+		h.enter(next).start(0)
+	}
+}
+
+// stalled reports whether the replica has come to the entry that it must not apply. The caller holds r.mu.
+func (r *Replica) stalled() bool { return r.stopAt == r.applied.Index+1 }
+
+// mend runs until a replica that is to stall has been replaced or removed.
+func (r *Replica) mend() {
+	h := r.host
+	for pause := firstMendPause; wait.For(h.ctx, pause) == nil && h.Replica(r.rangeID) == r; {
+		if r.Progress()+1 < r.stopAt {
+			continue
+		}
+		h.steps.push(r.passToAnyVoter)
+		err := r.mendFromAnyMember()
+		if err == nil {
+			h.Logger.Info("mended a replica from its peers", "range", r.rangeID)
+			return
+		}
+		if pause = min(2*pause, longestMendPause); pause == longestMendPause {
+			h.Logger.Error("cannot mend a replica yet", "range", r.rangeID, "error", err)
+		}
+	}
+}
+
+func (r *Replica) mendFromAnyMember() error {
+	h := r.host
+	select {
+	case h.mendTurn <- struct{}{}:
+		defer func() { <-h.mendTurn }()
+	case <-h.ctx.Done():
+		return h.ctx.Err()
+	}
+	failures := []error{errors.New("no other member can supply what it lacks")}
+	for _, member := range r.Descriptor().Replicas {
+		if node := member.ID.Node(); node != h.Node {
+			err := r.patchFrom(node)
+			if err == nil {
+				return nil
+			}
+			failures = append(failures, fmt.Errorf("node %d: %w", node, err))
+		}
+	}
+	return errors.Join(failures...)
+}

@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// withLoneVoter gives a voter and its learner some wide rows. The voter then applies some commands, crashes,
+// and starts again with a bad block in row 50.
+func withLoneVoter(t *testing.T, commands []string, test func(*rig)) {
+	withLogOf(t, 64<<20, 2, 1, func(_ *testing.T, r *rig) {
+		leader := r.leader("b", 1)
+		r.check(addVoter(leader, 2))
+		for i := range wideRows + 1 {
+			key, value := wideRow(i)
+			r.check(propose(leader, string(key)+" "+value))
+		}
+		r.check(propose(leader, "gone soon"))
+		r.host(1).Checkpoint()
+		for _, command := range commands {
+			r.check(propose(leader, command))
+		}
+		time.Sleep(time.Second)
+		r.crash(1)
+		_, value := wideRow(50)
+		flip(r.t, r.disks[1], value[1000:1016])
+		r.damaged = []base.NodeID{1}
+		r.start(1)
+		test(r)
+	})
+}
+
+// awaitRows waits until a node has every wide row, of which some have had a text added.
+func (r *rig) awaitRows(id base.NodeID, added map[int]string) {
+	r.t.Helper()
+	for i := range wideRows + 1 {
+		key, want := wideRow(i)
+		r.await(fmt.Sprint("row ", i), func() bool {
+			rep := r.host(id).Holding(key)
+			if rep == nil {
+				return false
+			}
+			got, _ := rep.Get(statemachine.RowSpace + string(key))
+			return string(got) == want+added[i]
+		})
+	}
+}
+
+func TestALoneVoterIsMendedFromItsLearner(t *testing.T) {
+	for name, commands := range map[string][]string{
+		"a write":          {"b050 !", "b051 ?", "c new", "erase gone"},
+		"a scan":           {"count n", "b050 !", "b051 ?", "c new", "erase gone"},
+		"and then a split": {"b050 !", "b051 ?", "split b200"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLoneVoter(t, commands, func(r *rig) {
+				for range 2 {
+					r.awaitRows(1, map[int]string{50: "!", 51: "?"})
+					for _, key := range []base.Key{"a", "y"} { // which shows a row too many or too few
+						r.check(propose(r.leader(key, 1), "count "+string(key)))
+						r.awaitValue(2, key, value(r.host(1).Holding(key), key))
+					}
+					r.crash(1)
+					r.start(1)
+				}
+				_ = addVoter(r.leader("b", 1), 2) // it may hand over before it hears that this is done
+				r.check(propose(r.leader("b", 2), "b050 ."))
+			})
+		})
+	}
+}
+
+func TestAStalledVoterWaitsForItsLearnerAndKeepsItsRows(t *testing.T) {
+	withLoneVoter(t, nil, func(r *rig) {
+		r.crash(2)
+		if err := propose(r.leader("b", 1), "b050 !"); err == nil {
+			t.Fatal("a write was applied without the row that it replaces")
+		}
+		time.Sleep(time.Minute)
+		r.crash(1)
+		r.start(1)
+		r.start(2)
+		r.awaitRows(1, map[int]string{50: "!"})
+		r.awaitRows(2, map[int]string{50: "!"})
+	})
+}
+
+func TestAMachineThatMeetsABadBlockAsItOpensIsMended(t *testing.T) {
+	withLoneVoter(t, nil, func(r *rig) {
+		r.check(propose(r.leader("b", 1), "keep row b050"))
+		r.host(1).Checkpoint()
+		r.crash(1)
+		r.start(1)
+		r.awaitRows(1, nil)
+		r.check(propose(r.leader("b", 1), "b050 !"))
+	})
+}
+
+func TestAMachineThatMeetsABadBlockBetweenCommandsIsMended(t *testing.T) {
+	withLoneVoter(t, nil, func(r *rig) {
+		r.leader("b", 1).Inspect(func(m statemachine.Machine) {
+			m.(*notebook).store.Get(statemachine.RowSpace + "b050")
+			t.Error("the machine went on without the row")
+		})
+		r.awaitRows(1, nil)
+		r.check(propose(r.leader("b", 1), "b050 !"))
+	})
+}
+
+func TestTwoVotersThatStallAtOneEntryMendEachOther(t *testing.T) {
+	withBadBlocks(t, map[base.NodeID][]int{1: {0, 50, 299}, 2: {2, 150}}, func(r *rig, leader *Replica) {
+		_ = propose(leader, "count a")
+		for id := base.NodeID(1); id <= 2; id++ {
+			r.awaitValue(id, "a", fmt.Sprint(wideRows))
+			r.awaitRows(id, nil)
+		}
+		r.await("a write", func() bool { return propose(r.leader("b", 1, 2), "erase a") == nil })
+	})
+}
+
+// withVoterAhead has node 2 apply some commands, of which node 1 needs its bad block for the first. Node 2 has one in row 150.
+func withVoterAhead(t *testing.T, commands []string, test func(*rig)) {
+	withBadBlocks(t, map[base.NodeID][]int{1: {50}, 2: {150}}, func(r *rig, _ *Replica) {
+		r.lose(func(_, _ base.NodeID, m *message) bool { return m.kind == hints || m.kind == lendStill })
+		if one := r.host(1).Holding("b"); one.Leads() {
+			r.host(1).steps.push(one.passToAnyVoter)
+		}
+		for _, command := range commands {
+			r.check(propose(r.leader("b", 2), command))
+		}
+		r.heal()
+		test(r)
+	})
+}
+
+func TestAVoterIsMendedFromOneThatIsAheadAndHasABadBlock(t *testing.T) {
+	withVoterAhead(t, []string{"b050 !", "b100 ?"}, func(r *rig) {
+		r.awaitRows(1, map[int]string{50: "!", 100: "?"})
+		r.lose(func(_, _ base.NodeID, m *message) bool { return m.kind == hints })
+		_ = propose(r.leader("b", 1, 2), "b150 .")
+		r.awaitRows(2, map[int]string{50: "!", 100: "?", 150: "."})
+	})
+}
+
+// Node 2 adds a row without reading its bad block, and then cannot scan to that row. So node 1 must not keep what it has there.
+func TestARowThatChangedInTheBadBlockOfTheVoterAheadIsNotKept(t *testing.T) {
+	withVoterAhead(t, []string{"b050 !", "b149+ new"}, func(r *rig) {
+		time.Sleep(time.Minute)
+		if mended := r.host(1).Holding("b"); mended.stopAt == 0 {
+			must.Equal(t, "the new row", value(mended, "b149+"), "new")
+		}
+		known.Bug(t, "bad-block-on-every-replica", func() error {
+			if r.host(1).Holding("b").stopAt != 0 {
+				return known.Broken("the replica is not mended, although every row has a sound copy")
+			}
+			return nil
+		})
+	})
+}
+
+func TestIntervalsWithoutOthers(t *testing.T) {
+	intervals := func(ends ...string) (all []statemachine.Interval) {
+		for i := 0; i < len(ends); i += 2 {
+			all = append(all, statemachine.Interval{Start: ends[i], End: ends[i+1]})
+		}
+		return all
+	}
+	got := without(intervals("b", "k", "m", "p", "x", "z"), intervals("m", "p", "e", "g", "a", "c", "j", "l"))
+	must.Equal(t, "what is left", got, intervals("c", "e", "g", "j", "x", "z"))
+}

@@ -1,0 +1,287 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
+)
+
+var errBehind = errors.New("its replica has not come as far")
+
+// patch turns a stalled replica's records into a peer's. It holds only what differs, and is committed as one batch.
+// An ordinary snapshot would first erase the replica, which may have the only readable copy of some rows, or the only vote.
+//
+// If the range has split since, the patch brings all of its parts. Where the peer has a bad block too,
+// the replica's own records stay, provided that they are sure to be the same.
+type patch struct {
+	*Replica
+	peer    base.NodeID
+	own     *store.View
+	changes *store.Buffer
+}
+
+// patchFrom replaces a stalled replica with the ranges that hold its keys on a peer.
+func (r *Replica) patchFrom(peer base.NodeID) error {
+	p := &patch{Replica: r, peer: peer, changes: r.host.Store.NewBuffer()}
+	defer p.changes.Discard()
+	var span base.Span
+	var old []statemachine.Interval
+	r.Inspect(func(m statemachine.Machine) {
+		r.save()
+		p.own, span, old = r.host.Store.View(), m.Descriptor().Span, m.Intervals()
+	})
+	if p.own == nil {
+		return errChanged
+	}
+	defer p.own.Close()
+
+	var parts []snapshot
+	for key := span.Start; parts == nil || key < span.End; key = parts[len(parts)-1].descriptor.Span.End {
+		part, err := p.takePart(key, parts == nil)
+		if err != nil {
+			return err
+		}
+		parts, old = append(parts, part), without(old, part.intervals)
+	}
+	for _, in := range old {
+		p.changes.DeleteRange(in.Start, in.End)
+	}
+	return p.commit(slices.DeleteFunc(parts, func(part snapshot) bool { return !r.isIn(part.descriptor) }))
+}
+
+func (r *Replica) isIn(d base.Descriptor) bool {
+	member, _ := d.On(r.host.Node)
+	return member.ID == r.id
+}
+
+// lendStill answers a stalled member, whose question has a key as its context. The answer's entries
+// are the descriptor, the record, and the two ends of each interval.
+func (h *Host) lendStill(id base.RangeID, q *raftpb.Message) (answer raftpb.Message, _ error) {
+	r := h.Replica(id)
+	if id != base.MetaRange {
+		r = h.Holding(base.Key(q.Context))
+	}
+	var s *still
+	if r != nil {
+		r.Inspect(func(statemachine.Machine) { s = r.keepStill(base.NodeID(q.From)) })
+	}
+	if s == nil {
+		return answer, errNoStill
+	}
+	answer.Entries = []raftpb.Entry{{Data: statemachine.Encode(nil, &s.descriptor)}, {Data: s.record.encode()}}
+	for _, in := range s.intervals {
+		answer.Entries = append(answer.Entries, raftpb.Entry{Data: []byte(in.Start)}, raftpb.Entry{Data: []byte(in.End)})
+	}
+	return answer, nil
+}
+
+// borrow has the peer keep a still of the range that holds a key, and returns its description.
+func (p *patch) borrow(key base.Key) (s snapshot, _ error) {
+	h := p.host
+	q := &raftpb.Message{From: uint64(h.Node), Context: []byte(key)}
+	answers, err := h.ask(p.peer, appendMessage(h.newFrame(nil), p.rangeID, lendStill, q), tileTime)
+	if err != nil {
+		return s, err
+	}
+	if len(answers) != 1 || len(answers[0].Entries) < 2 {
+		return s, errNoStill
+	}
+	fields := answers[0].Entries
+	for ends := range slices.Chunk(fields[2:], 2) {
+		s.intervals = append(s.intervals, statemachine.Interval{Start: string(ends[0].Data), End: string(ends[1].Data)})
+	}
+	s.record = decodeRecord(fields[1].Data)
+	s.record.id = p.id
+	_, err = s.descriptor.UnmarshalMsg(fields[0].Data)
+	return s, err
+}
+
+// takePart adds the records of the peer's range that starts at a key. It adds none, and returns no intervals, if that has left this node.
+func (p *patch) takePart(key base.Key, first bool) (snapshot, error) {
+	part, err := p.borrow(key)
+	if err != nil {
+		return part, err
+	}
+	d, at := part.descriptor, part.record.applied
+	m := &mosaic{host: p.host, rangeID: d.ID, owner: p.host.Node, index: at.Index, sources: []base.NodeID{p.peer}}
+	defer m.release(p.peer)
+	switch {
+	case d.Span.Start != key || first != (d.ID == p.rangeID) || first && at.Index < p.Progress():
+		return part, errBehind
+	case !p.isIn(d) && first:
+		return part, errChanged
+	case !p.isIn(d):
+		return snapshot{descriptor: d}, nil
+	}
+	for _, in := range part.intervals {
+		for in.Start < in.End {
+			if in.Start, err = p.copy(m, in); errors.Is(err, errUnreadable) && first {
+				in.Start, err = p.keep(m, in, at)
+			}
+			if err != nil {
+				return part, err
+			}
+		}
+	}
+	return part, nil
+}
+
+// copy takes the peer's records of an interval until it cannot read on, and returns the key at which it stopped.
+func (p *patch) copy(m *mosaic, in statemachine.Interval) (string, error) {
+	// What cannot be read here is covered by one deletion, since a scan would go into the bad block between two.
+	var overBadBlock []raftpb.Entry
+	badFrom, at := in.Start, in.Start
+	cover := func() {
+		if badFrom < at {
+			p.changes.DeleteRange(badFrom, at)
+		}
+		for pair := range slices.Chunk(overBadBlock, 2) {
+			p.changes.Set(string(pair[0].Data), pair[1].Data)
+		}
+	}
+	defer cover()
+	for at < in.End {
+		t, err := m.next(at, in.End)
+		if err != nil {
+			return at, err
+		}
+		if next := string(t.Context); p.compare(t.Entries, at, next, in.End) {
+			cover()
+			overBadBlock, badFrom, at = nil, next, next
+		} else {
+			overBadBlock, at = append(overBadBlock, t.Entries...), next
+		}
+	}
+	return at, nil
+}
+
+// compare adds the differences from the peer's records between start and next. It reports false if it met a bad block, up to the record after those.
+func (p *patch) compare(theirs []raftpb.Entry, start, next, end string) bool {
+	take := func() {
+		p.changes.Set(string(theirs[0].Data), theirs[1].Data)
+		theirs = theirs[2:]
+	}
+	err := p.own.TryScan(start, end, func(key, value []byte) bool {
+		if string(key) >= next {
+			return false
+		}
+		for len(theirs) > 0 && bytes.Compare(theirs[0].Data, key) < 0 {
+			take()
+		}
+		switch {
+		case len(theirs) == 0 || !bytes.Equal(theirs[0].Data, key):
+			p.changes.Delete(string(key))
+		case bytes.Equal(theirs[1].Data, value):
+			theirs = theirs[2:]
+		default:
+			take()
+		}
+		return true
+	})
+	for err == nil && len(theirs) > 0 {
+		take()
+	}
+	return err == nil
+}
+
+// keep passes over the peer's bad block at the start of an interval, by the keys that the replica has there. It returns the key at which to go on.
+func (p *patch) keep(m *mosaic, in statemachine.Interval, theirs raftlog.Position) (string, error) {
+	kept := statemachine.Interval{Start: in.Start, End: in.Start}
+	for blocked := true; blocked && kept.End < in.End; {
+		next := in.End
+		if p.own.TryScan(kept.End, in.End, func(key, _ []byte) bool { next = string(key) + "\x00"; return false }) != nil {
+			return "", errUnreadable
+		}
+		kept.End = next
+		_, err := m.next(next, in.End)
+		if blocked = errors.Is(err, errUnreadable); !blocked && err != nil {
+			return "", err
+		}
+	}
+	if !p.unchangedUntil(theirs, kept) {
+		return "", errUnreadable
+	}
+	return kept.End, nil
+}
+
+// unchangedUntil reports whether it is sure that the entries up to a committed one leave an interval as the replica has it.
+func (r *Replica) unchangedUntil(last raftlog.Position, in statemachine.Interval) (sure bool) {
+	r.Inspect(func(m statemachine.Machine) {
+		next := r.applied.Index + 1
+		forecaster, can := m.(statemachine.Forecaster)
+		if term, err := r.log.Term(last.Index); err != nil || term != last.Term || !r.whole() || next <= last.Index && !can {
+			return
+		}
+		commands := func(yield func([]byte) bool) {
+			for next <= last.Index {
+				entries, _ := r.entries(r.log, next, min(next+sliceEntries, last.Index+1), sliceBytes)
+				if len(entries) == 0 {
+					return
+				}
+				for _, e := range entries {
+					if next++; e.Type == raftpb.EntryNormal && len(e.Data) > proposalIDLen && !yield(e.Data[proposalIDLen:]) {
+						return
+					}
+				}
+			}
+		}
+		sure = next > last.Index || forecaster.Spares(in, commands) && next > last.Index
+	})
+	return sure
+}
+
+// commit puts the parts in the replica's place.
+func (p *patch) commit(parts []snapshot) error {
+	h := p.host
+	h.lifecycle.Lock()
+	defer h.lifecycle.Unlock()
+	if h.Replica(p.rangeID) != p.Replica {
+		return errChanged
+	}
+	if err := p.halt(); err != nil {
+		return err
+	}
+	p.withdraw()
+	p.deleteRecord(p.changes)
+	for _, part := range parts {
+		setRecord(p.changes, part.descriptor.ID, part.record)
+	}
+	p.changes.Commit()
+	h.Store.Flush() // before a log is made to go on from there
+	var replicas []*Replica
+	for _, part := range parts { // all before any runs, and may split
+		replicas = append(replicas, h.add(part.descriptor.ID, part.record))
+	}
+	for _, r := range replicas {
+		r.start(0)
+	}
+	return nil
+}
+
+// without returns the parts of some intervals that lie in none of some others.
+func without(intervals, others []statemachine.Interval) (rest []statemachine.Interval) {
+	others = slices.SortedFunc(slices.Values(others), func(a, b statemachine.Interval) int { return strings.Compare(a.Start, b.Start) })
+	for _, in := range intervals {
+		for _, other := range others {
+			if other.End <= in.Start || in.End <= other.Start {
+				continue
+			}
+			if in.Start < other.Start {
+				rest = append(rest, statemachine.Interval{Start: in.Start, End: other.Start})
+			}
+			in.Start = other.End
+		}
+		if in.Start < in.End {
+			rest = append(rest, in)
+		}
+	}
+	return rest
+}
