@@ -202,3 +202,20 @@ func TestANodeMovesWhileAnotherIsDown(t *testing.T) {
 	noError(t, down.Start())
 	r.insist(down, http.MethodGet, firstRow, "").is(200).has("row.balance", "1")
 }
+
+func TestAMajorityStartsThoughMostOfItHasNewAddresses(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 7)
+	time.Sleep(2 * time.Second) // for the members to be saved
+	killNodes(r.Nodes()...)
+	moved, unmoved := r.Nodes()[:4], r.Nodes()[4]
+	readdress(moved...)
+	setJoin(unmoved, moved...)
+	startNodes(t, moved...)
+	time.Sleep(1500 * time.Millisecond) // in which they propose a lineage
+	startNodes(t, unmoved)
+	for _, n := range r.Nodes()[:5] {
+		await(t, "the node to start again", func() bool { return strings.Count(readText(t, n.Log), `"msg":"started"`) == 2 })
+		r.insist(n, http.MethodGet, "/v1/tables", "").is(200)
+	}
+}

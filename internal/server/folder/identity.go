@@ -38,8 +38,9 @@ type Identity struct {
 	// cluster from its original, and from any other copy. Ancestors lists its earlier names.
 	Lineage   uint32   `json:"lineage,omitempty"`
 	Ancestors []uint32 `json:"ancestors,omitempty"`
-	// Proposal is the name that a moving store wants for the next lineage, or zero.
+	// Proposal is the name that a moving store wants for the next lineage, or zero. Once it is Firm, others may act on it.
 	Proposal uint32 `json:"proposal,omitempty"`
+	Firm     bool   `json:"firm,omitempty"`
 	// Epoch is when the cluster's clock began, by this machine's wall clock.
 	Epoch time.Time `json:"epoch,omitzero"`
 	// Boot ties the cluster's clock to one that nobody can set, until the machine starts again.

@@ -81,9 +81,9 @@ func (z *guestRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 22
+	// map header, size 23
 	// string "Token"
-	o = append(o, 0xde, 0x0, 0x16, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = append(o, 0xde, 0x0, 0x17, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 	o = msgp.AppendString(o, z.Token)
 	// string "Cluster"
 	o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
@@ -158,6 +158,9 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Proposal"
 	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x70, 0x6f, 0x73, 0x61, 0x6c)
 	o = msgp.AppendUint32(o, z.Proposal)
+	// string "Firm"
+	o = append(o, 0xa4, 0x46, 0x69, 0x72, 0x6d)
+	o = msgp.AppendBool(o, z.Firm)
 	// string "Seq"
 	o = append(o, 0xa3, 0x53, 0x65, 0x71)
 	o = msgp.AppendUint64(o, z.Seq)
@@ -362,6 +365,12 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Proposal")
 				return
 			}
+		case "Firm":
+			z.Firm, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Firm")
+				return
+			}
 		case "Seq":
 			z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -462,7 +471,7 @@ func (z *peerInfo) Msgsize() (s int) {
 	for za0003 := range z.Callers {
 		s += msgp.StringPrefixSize + len(z.Callers[za0003])
 	}
-	s += 8 + msgp.Uint32Size + 10 + msgp.ArrayHeaderSize + (len(z.Ancestors) * (msgp.Uint32Size)) + 9 + msgp.Uint32Size + 4 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (len(z.Gaps) * (2 * (msgp.Uint64Size))) + 8 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
+	s += 8 + msgp.Uint32Size + 10 + msgp.ArrayHeaderSize + (len(z.Ancestors) * (msgp.Uint32Size)) + 9 + msgp.Uint32Size + 5 + msgp.BoolSize + 4 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (len(z.Gaps) * (2 * (msgp.Uint64Size))) + 8 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
 	for za0007 := range z.Empty {
 		s += z.Empty[za0007].Msgsize()
 	}

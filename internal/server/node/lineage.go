@@ -15,8 +15,9 @@ import (
 // and nodes of different lineages refuse each other. A member that was not moved with it takes up that lineage only at its own start,
 // by its own --join.
 //
-// The moved nodes agree on the name by proposals. A node saves its proposal before a round of questions, and acts on it only if every
-// moved node in that round shows the same. A node stays in the old lineage only after a round in which nobody, itself included, had one.
+// The moved nodes agree on the name by proposals. A node saves its proposal before a round of questions. It makes that firm after a round in
+// which a majority had moved and all of those showed it, and acts on it after one in which they all showed it firm. Only a firm proposal
+// binds a node. A node stays in the old lineage only after a round in which nobody, itself included, had a proposal.
 // Of two nodes that hear each other, the one that decides later has therefore seen what the other decided, or was about to.
 
 // lineage decides, for one round of a starting member's questions, whose answers count and in which lineage it will run.
@@ -69,7 +70,7 @@ func (l lineage) latest(peers []peerInfo) peerInfo {
 
 func (l lineage) self() peerInfo {
 	id := l.id
-	return peerInfo{Node: id.Node, Role: id.Role, Moving: id.Moving, Lineage: id.Lineage, Ancestors: id.Ancestors, Proposal: id.Proposal}
+	return peerInfo{Node: id.Node, Role: id.Role, Moving: id.Moving, Lineage: id.Lineage, Ancestors: id.Ancestors, Proposal: id.Proposal, Firm: id.Firm}
 }
 
 // isAwaitedBy reports whether a peer has this store for a member, and not a copy of it.
@@ -84,12 +85,13 @@ type choice struct {
 	lineage   uint32
 	ancestors []uint32
 	proposal  uint32
+	firm      bool
 	final     bool // it may run in that lineage
 }
 
 // next makes the choice that follows the answers of some fellows. Until the store has been vouched for, only its proposal can change.
 func (l lineage) next(fellows []peerInfo, members []meta.Node, empty []base.NodeID, vouched bool) choice {
-	c := choice{lineage: l.id.Lineage, ancestors: l.id.Ancestors, proposal: l.id.Proposal}
+	c := choice{lineage: l.id.Lineage, ancestors: l.id.Ancestors, proposal: l.id.Proposal, firm: l.id.Firm}
 	if latest := l.latest(fellows); latest.Lineage != c.lineage {
 		if !vouched {
 			return c
@@ -99,20 +101,28 @@ func (l lineage) next(fellows []peerInfo, members []meta.Node, empty []base.Node
 		return choice{lineage: latest.Lineage, ancestors: latest.Ancestors, final: !passing}
 	}
 	n := count(append([]peerInfo{l.self()}, fellows...), members, empty)
+	// Silent nodes may have acted on a firm proposal. One that stays apart can be replaced, but two may share a range.
+	binding := len(n.firm) > 0 && n.unheard > 1
+	if binding && !n.serving && n.stayed < n.moved+n.unheard { // so it is too late for those that stayed, which follow as if they had been silent
+		n.stayed, n.unheard = 0, n.stayed+n.unheard
+	}
 	switch {
-	case n.stayed > 0 && c.proposal != 0 && !n.serving && n.unheard > 1 && n.stayed < n.moved+n.unheard:
-		// The silent nodes may have acted on its proposal. One that stays apart can be replaced, but two may share a range.
+	case l.id.Role != meta.StorageNode && n.moved > 0 && !n.serving: // nobody waits to hear what it decides, so it decides last
 	case n.stayed > 0 || n.moved == 0:
 		// These are moves of single nodes, unless a proposal succeeds before its maker hears of those that stayed.
-		c.proposal, c.final = 0, vouched && (len(n.proposals) == 0 || n.serving || n.stayed >= n.moved+n.unheard)
+		c.proposal, c.firm, c.final = 0, false, vouched && (len(n.proposals) == 0 || n.serving || n.stayed >= n.moved+n.unheard)
 	case !l.id.Moving || l.id.Role != meta.StorageNode: // it waits for what the moved nodes decide
 	case n.moved <= n.unheard: // too few to tell yet
 	case len(n.proposals) == 0:
 		c.proposal = l.fresh
-	case vouched && len(n.proposals) == n.moved && slices.Min(n.proposals) == slices.Max(n.proposals):
+	case len(n.proposals) < n.moved || slices.Min(n.proposals) != slices.Max(n.proposals):
+		if best := n.best(); best != c.proposal && (!c.firm || !binding) {
+			c.proposal, c.firm = best, false
+		}
+	case vouched && len(n.firm) == n.moved:
 		return choice{lineage: c.proposal, ancestors: append(slices.Clone(c.ancestors), c.lineage), final: true}
-	default:
-		c.proposal = slices.Min(n.proposals)
+	case vouched:
+		c.firm = true
 	}
 	return c
 }
@@ -121,7 +131,15 @@ func (l lineage) next(fellows []peerInfo, members []meta.Node, empty []base.Node
 type census struct {
 	moved, stayed, unheard int
 	serving                bool
-	proposals              []uint32
+	proposals, firm        []uint32
+}
+
+// best returns the proposal that the moved nodes gather round.
+func (n census) best() uint32 {
+	if len(n.firm) > 0 {
+		return slices.Min(n.firm)
+	}
+	return slices.Min(n.proposals)
 }
 
 func count(heard []peerInfo, members []meta.Node, empty []base.NodeID) (n census) {
@@ -131,6 +149,9 @@ func count(heard []peerInfo, members []meta.Node, empty []base.NodeID) (n census
 		case t.Moving:
 			if n.moved++; t.Proposal != 0 {
 				n.proposals = append(n.proposals, t.Proposal)
+			}
+			if t.Firm {
+				n.firm = append(n.firm, t.Proposal)
 			}
 		case t.Serving || !slices.Contains(empty, t.Node):
 			n.stayed, n.serving = n.stayed+1, n.serving || t.Serving
@@ -146,8 +167,8 @@ func count(heard []peerInfo, members []meta.Node, empty []base.NodeID) (n census
 
 // applyTo reports whether the choice changes an identity. members are saved with a final one.
 func (c choice) applyTo(id *folder.Identity, members []meta.Node) (changed bool) {
-	changed = id.Lineage != c.lineage || id.Proposal != c.proposal || c.final && (id.Moving || !slices.Equal(members, id.Members))
-	if id.Lineage, id.Ancestors, id.Proposal = c.lineage, c.ancestors, c.proposal; c.final {
+	changed = id.Lineage != c.lineage || id.Proposal != c.proposal || id.Firm != c.firm || c.final && (id.Moving || !slices.Equal(members, id.Members))
+	if id.Lineage, id.Ancestors, id.Proposal, id.Firm = c.lineage, c.ancestors, c.proposal, c.firm; c.final {
 		id.Moving, id.Members = false, members
 	}
 	return changed

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -23,6 +24,8 @@ func TestOnlyAMoveOfTheWholeClusterBeginsALineage(t *testing.T) {
 	moving, proposing := peerInfo{Node: 2, Moving: true}, peerInfo{Node: 2, Moving: true, Proposal: name}
 	exporter, proposer := unmovedOne, movingOne
 	exporter.Node, exporter.Role, proposer.Proposal = 4, meta.ExportNode, name
+	firmly, firm := proposing, proposer
+	firmly.Firm, firm.Firm = true, true
 	stays, begins := choice{final: true}, choice{lineage: name, ancestors: []uint32{0}, final: true}
 	for what, c := range map[string]struct {
 		id      folder.Identity
@@ -30,20 +33,22 @@ func TestOnlyAMoveOfTheWholeClusterBeginsALineage(t *testing.T) {
 		empty   []base.NodeID
 		want    choice
 	}{
-		"a restart":                     {unmovedOne, []peerInfo{{Node: 2}}, nil, stays},
-		"one move while a node is down": {movingOne, []peerInfo{{Node: 2}}, nil, stays},
-		"another node's move":           {unmovedOne, []peerInfo{moving}, nil, stays},
-		"another node's proposal":       {unmovedOne, []peerInfo{proposing}, nil, choice{}},
-		"a proposal that cannot win":    {unmovedOne, []peerInfo{proposing, {Node: 3}}, nil, stays},
-		"two moves beside a third node": {movingOne, []peerInfo{moving, {Node: 3}}, nil, stays},
-		"a third node after a proposal": {proposer, []peerInfo{proposing, {Node: 3}}, nil, choice{}},
-		"a majority's move":             {movingOne, []peerInfo{moving}, nil, choice{proposal: 9}},
-		"a move beside a proposal":      {movingOne, []peerInfo{proposing}, nil, choice{proposal: name}},
-		"a proposal that one lacks":     {proposer, []peerInfo{proposing, {Node: 3, Moving: true}}, nil, choice{proposal: name}},
-		"a majority's proposal":         {proposer, []peerInfo{proposing}, nil, begins},
-		"only an empty node stays":      {proposer, []peerInfo{proposing, {Node: 3}}, []base.NodeID{3}, begins},
-		"a minority's move":             {movingOne, []peerInfo{{Node: 3}}, []base.NodeID{3}, choice{}},
-		"an export node of a move":      {exporter, []peerInfo{proposing, {Node: 3, Moving: true, Proposal: name}}, nil, choice{}},
+		"a restart":                           {unmovedOne, []peerInfo{{Node: 2}}, nil, stays},
+		"one move while a node is down":       {movingOne, []peerInfo{{Node: 2}}, nil, stays},
+		"another node's move":                 {unmovedOne, []peerInfo{moving}, nil, stays},
+		"another node's proposal":             {unmovedOne, []peerInfo{proposing}, nil, choice{}},
+		"a proposal that cannot win":          {unmovedOne, []peerInfo{proposing, {Node: 3}}, nil, stays},
+		"two moves beside a third node":       {movingOne, []peerInfo{moving, {Node: 3}}, nil, stays},
+		"a third node after a proposal":       {proposer, []peerInfo{proposing, {Node: 3}}, nil, choice{}},
+		"a majority's move":                   {movingOne, []peerInfo{moving}, nil, choice{proposal: 9}},
+		"a move beside a proposal":            {movingOne, []peerInfo{proposing}, nil, choice{proposal: name}},
+		"a proposal that one lacks":           {proposer, []peerInfo{proposing, {Node: 3, Moving: true}}, nil, choice{proposal: name}},
+		"a majority's proposal":               {proposer, []peerInfo{proposing}, nil, choice{proposal: name, firm: true}},
+		"a proposal that only one holds firm": {firm, []peerInfo{proposing}, nil, choice{proposal: name, firm: true}},
+		"a majority's firm proposal":          {firm, []peerInfo{firmly}, nil, begins},
+		"only an empty node stays":            {firm, []peerInfo{firmly, {Node: 3}}, []base.NodeID{3}, begins},
+		"a minority's move":                   {movingOne, []peerInfo{{Node: 3}}, []base.NodeID{3}, choice{}},
+		"an export node of a move":            {exporter, []peerInfo{proposing, {Node: 3, Moving: true, Proposal: name}}, nil, choice{}},
 	} {
 		must.Equal(t, "the choice after "+what, lineage{id: c.id, fresh: 9}.next(c.fellows, oldPlaces, c.empty, true), c.want)
 	}
@@ -53,7 +58,11 @@ func TestOnlyAMoveOfTheWholeClusterBeginsALineage(t *testing.T) {
 func TestAProposalStandsWhileTwoSilentNodesMayHaveActedOnIt(t *testing.T) {
 	five, l := append(slices.Clone(oldPlaces), meta.Node{ID: 4}, meta.Node{ID: 5}), lineage{id: movingOne}
 	l.id.Proposal = 7
-	must.Equal(t, "the choice with two silent", l.next([]peerInfo{{Node: 4}, {Node: 5}}, five, nil, true), choice{proposal: 7})
+	stayed, rivals := []peerInfo{{Node: 4}, {Node: 5}}, []peerInfo{{Node: 4, Moving: true, Proposal: 6}, {Node: 5, Moving: true, Proposal: 6}}
+	must.Equal(t, "the choice if nobody can have acted on it", l.next(stayed, five, nil, true), choice{})
+	l.id.Firm = true
+	must.Equal(t, "the choice with two silent", l.next(stayed, five, nil, true), choice{proposal: 7, firm: true})
+	must.Equal(t, "the choice beside a lesser name", l.next(rivals, five, nil, true), choice{proposal: 7, firm: true})
 	must.Equal(t, "the choice with one silent", l.next([]peerInfo{{Node: 2, Moving: true, Proposal: 7}, {Node: 4}, {Node: 5}}, five, nil, true), choice{})
 }
 
@@ -107,10 +116,11 @@ type starter struct {
 	running bool
 }
 
-// startTogether interleaves the questions and the choices of some starting nodes at random, and returns the lineages in which they
-// end. Every --join names them all. Each letter is a node: one that has moved, one that has stayed, or an export node.
-// In upper case, it has missed the cluster's last move.
-func startTogether(t *testing.T, random *rand.Rand, kinds string) (lineages []uint32) {
+// startTogether interleaves the questions and the choices of some starting nodes at random, and returns the lineages of those
+// that start. Every --join names them all. Each letter is a node: one that has moved, one that has stayed, or an export node.
+// In upper case, it has missed the cluster's last move. A dash is a node that is dead.
+// Each power cut stops all nodes as soon as one has saved some choice, and they come back at random times.
+func startTogether(random *rand.Rand, kinds string, powerCuts int) (lineages []uint32) {
 	var nodes []*starter
 	var members []meta.Node
 	var join []string
@@ -126,12 +136,11 @@ func startTogether(t *testing.T, random *rand.Rand, kinds string) (lineages []ui
 		if kind >= 'a' {
 			id.Lineage, id.Ancestors = 1, []uint32{0}
 		}
-		nodes, members, join = append(nodes, &starter{id: id, upAt: random.IntN(30 * len(kinds))}), append(members, m), append(join, id.Addr)
-	}
-	for step := 0; slices.ContainsFunc(nodes, func(n *starter) bool { return !n.running }); step++ {
-		if step > 100_000 {
-			t.Fatalf("the nodes %s do not all start", kinds)
+		if members, join = append(members, m), append(join, id.Addr); kind != '-' {
+			nodes = append(nodes, &starter{id: id, upAt: random.IntN(30 * len(kinds))})
 		}
+	}
+	for step := 0; step < 100_000 && slices.ContainsFunc(nodes, func(n *starter) bool { return !n.running }); step++ {
 		switch n := nodes[random.IntN(len(nodes))]; {
 		case n.running || step < n.upAt:
 		case n.answers == nil:
@@ -151,12 +160,19 @@ func startTogether(t *testing.T, random *rand.Rand, kinds string) (lineages []ui
 				heard[answer.Node] = true
 			}
 			c := l.next(slices.Collect(maps.Values(kept)), members, nil, kept != nil && enoughWitnesses(members, heard, false))
-			c.applyTo(&n.id, members)
-			n.running, n.answers = c.final, nil
+			changed := c.applyTo(&n.id, members)
+			if n.running, n.answers = c.final, nil; changed && powerCuts > 0 && random.IntN(3) == 0 {
+				powerCuts--
+				for _, n := range nodes {
+					*n = starter{id: n.id, upAt: step + random.IntN(2)*2000 + random.IntN(30*len(kinds))}
+				}
+			}
 		}
 	}
 	for _, n := range nodes {
-		lineages = append(lineages, n.id.Lineage)
+		if n.running {
+			lineages = append(lineages, n.id.Lineage)
+		}
 	}
 	return lineages
 }
@@ -164,7 +180,7 @@ func startTogether(t *testing.T, random *rand.Rand, kinds string) (lineages []ui
 func TestTwoMovesOfOneClusterEndInDifferentLineages(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, kinds := range []string{"m", "mmm", "mmmmm"} {
-		if copied, moved := startTogether(t, random, kinds)[0], startTogether(t, random, kinds)[0]; copied == moved || copied == 1 || moved == 1 {
+		if copied, moved := startTogether(random, kinds, 0)[0], startTogether(random, kinds, 0)[0]; copied == moved || copied == 1 || moved == 1 {
 			t.Errorf("a copy of %s is in lineage %d, and its moved original in %d", kinds, copied, moved)
 		}
 	}
@@ -172,6 +188,27 @@ func TestTwoMovesOfOneClusterEndInDifferentLineages(t *testing.T) {
 
 func TestNodesThatMoveTogetherAgreeOnTheirLineage(t *testing.T) {
 	agreeOnALineage(t, "mm", "mmm", "mms", "mss", "mmse", "mmmm", "mmms", "mmss", "mmmmm", "mmmms", "mmmss", "mmsss", "mmM", "mmmmM")
+}
+
+func TestAMajorityAgreesOnALineageWithoutTheDead(t *testing.T) {
+	agreeOnALineage(t, "mm-", "mmm--", "mms--", "mmmms--", "mmmmm--", "mmmss--", "mmmm---")
+}
+
+// No node can pass from one new lineage to another, and two that are apart might share a range.
+func TestPowerCutsDuringAMoveLeaveAtMostOneNodeApart(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, kinds := range []string{"mmm", "mmmm", "mmmmm"} {
+		for range 1000 {
+			got, most, in := startTogether(random, kinds, 3), 0, map[uint32]int{}
+			for _, lineage := range got {
+				in[lineage]++
+				most = max(most, in[lineage])
+			}
+			if most < len(kinds)-1 {
+				t.Fatalf("the nodes %s ended in the lineages %v", kinds, got)
+			}
+		}
+	}
 }
 
 func TestAStoreTakesUpNoLineageThatItsClusterIsLeaving(t *testing.T) {
@@ -182,7 +219,7 @@ func agreeOnALineage(t *testing.T, clusters ...string) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, kinds := range clusters {
 		for range 1000 {
-			if got := startTogether(t, random, kinds); slices.Min(got) != slices.Max(got) {
+			if got := startTogether(random, kinds, 0); len(got) != len(kinds)-strings.Count(kinds, "-") || slices.Min(got) != slices.Max(got) {
 				t.Fatalf("the nodes %s ended in the lineages %v", kinds, got)
 			}
 		}

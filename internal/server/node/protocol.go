@@ -47,6 +47,7 @@ type peerInfo struct {
 	Lineage   uint32
 	Ancestors []uint32
 	Proposal  uint32
+	Firm      bool
 
 	// These let the asker check what it has seen of this node's log.
 	Seq      uint64

@@ -44,7 +44,7 @@ func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 			Token: id.Token, Cluster: id.Cluster, Node: id.Node, Members: id.Members, Role: n.folder.Role(), Addr: n.Addr, Moves: id.Moves,
 			Serving: stale == nil, Seen: log.Witnessed(asker.Node), Callers: n.callers.note(asker, id.Cluster),
 			Seq: log.Seq(), Gaps: id.Gaps, Running: n.member.Load() != nil, Empty: id.Empty,
-			Moving: id.Moving, Lineage: id.Lineage, Ancestors: id.Ancestors, Proposal: id.Proposal, Occupant: n.transport.Occupant(asker.Addr),
+			Moving: id.Moving, Lineage: id.Lineage, Ancestors: id.Ancestors, Proposal: id.Proposal, Firm: id.Firm, Occupant: n.transport.Occupant(asker.Addr),
 		}
 		t.LastNode = id.LastNode
 		if m := n.member.Load(); m != nil {

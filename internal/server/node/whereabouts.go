@@ -26,7 +26,7 @@ func (n *Node) countMove() error {
 	stayed := id.Addr == "" && slices.ContainsFunc(id.Members, func(m meta.Node) bool { return m.ID == id.Node && m.Addr == n.Addr })
 	return n.folder.Update(func(id *folder.Identity) {
 		if id.Addr = n.Addr; id.Node != 0 && !stayed {
-			id.Moves, id.Moving, id.Proposal = id.Moves+1, true, 0
+			id.Moves, id.Moving, id.Proposal, id.Firm = id.Moves+1, true, 0, false
 		}
 	})
 }
