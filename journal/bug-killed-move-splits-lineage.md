@@ -6,7 +6,7 @@
 
 **Cause.** The third node withdrew its saved proposal as soon as it heard an unmoved node, although the silent nodes had acted on it.
 
-**Fix.** A proposal stands while two or more storage nodes are silent, it could have won, and no peer serves. The unmoved nodes wait for it, as they did before.
+**Fix.** A proposal stands while two or more storage nodes are silent, it could have won, and no peer serves. The unmoved nodes wait for it, as they did before. That now holds only for [a firm proposal](bug-proposal-waits-without-kill.md).
 
 **What was weighed.** Waiting for even one silent node would let one dead node stop a move. One node that stays apart shares no range with another, and can be replaced.
 

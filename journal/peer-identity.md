@@ -49,7 +49,7 @@ It does not if that peer has a copy of it, if the original serves, if two copies
 | A running node takes up the lineage of a peer that it knows at the same address | Of two export nodes that were left behind, one that was brought along would pull the other after it. |
 | A count, which each moved node works out alone | Two copies of one original have the same count. It was the first design, and [lost writes](bug-two-moves-share-lineage.md). |
 | A name that the moved node with the lowest id chooses | Nodes start at different times, so two can each take themselves for the lowest. |
-| **A random name, which the moved nodes propose and copy until all show the same** | A move takes two more rounds of questions. |
+| **A random name, which the moved nodes propose and copy until all show the same** | A move takes three more rounds of questions. |
 
 ## What cannot be told apart
 
