@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"os"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -35,5 +36,24 @@ func TestTheSystemdUnitRestartsANodeThatCrashed(t *testing.T) {
 		if slices.Contains(strings.Fields(line[1]), strconv.Itoa(exit.ExitCode())) {
 			t.Errorf("a crash gives the status %d, and the unit has %s", exit.ExitCode(), line[0])
 		}
+	}
+}
+
+// systemd takes SIGPIPE for a clean exit.
+func TestTheUnitRestartsANodeWhoseLogStreamHasClosed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	n := c.Nodes()[0]
+	n.Kill()
+	reader, writer, err := os.Pipe()
+	noError(t, errors.Join(err, reader.Close()))
+	defer writer.Close()
+	cmd := exec.CommandContext(t.Context(), n.Command[0], n.Command[1:]...)
+	cmd.Stderr = writer
+	if err := cmd.Run(); err == nil || cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGPIPE {
+		t.Fatalf("the node ended with %v", err)
+	}
+	if !strings.Contains(readText(t, "../../../deploy/tidemark.service"), "\nRestartForceExitStatus=SIGPIPE\n") {
+		t.Error("the unit does not restart it")
 	}
 }
