@@ -10,7 +10,7 @@ If the other two restarted, they took its word that they were no members, set th
 **Fix.** The two cases differ only in numbers. A cluster has *outgrown* a list of members if that list has at most half of its storage nodes (`node/kin.go`). A rollback to such a list is taken for a mistake.
 
 - A copy that knows no other storage node waits 3 s, and for every address in its `--join`. Running members keep calling the storage nodes that are down, and a starting node asks whoever calls.
-  If a storage node of a cluster that has outgrown it saw more of its log, it takes that cluster's members and is rebuilt. On an export node's word it only waits.
+  If a serving storage node of a cluster that has outgrown it saw more of its log, it takes that cluster's members and is rebuilt. On an export node's word it only waits.
 - If nobody called, the copy runs, and is a *splinter*. The others refuse its connections, do not believe that they are strangers, and go on if they are a majority. They tell it why, and it answers 503 until an operator empties it.
 
 **What was weighed.** The sound nodes could stop, as the witness of [a fork](bug-old-disk.md) does. But they have lost nothing, and one stray folder would end a healthy cluster for good.

@@ -98,6 +98,7 @@ type upgrade struct {
 	*rig
 	from       release
 	old, today string // the two executables
+	addsToday  bool   // storage nodes that are added run today's executable
 	program    string // "transfers"
 	admin      *client.Client
 	memos      []string
@@ -116,7 +117,7 @@ func startRelease(t *testing.T, from release) *upgrade {
 	programs := from.programs(t)
 	u := &upgrade{from: from, old: filepath.Join(programs, "tidemark"), today: binary(t), program: filepath.Join(programs, "transfers")}
 	u.rig = &rig{Cluster: startWatched(t, localcluster.Config{Binary: u.old, Nodes: 3, OnNew: func(n *localcluster.Node) error {
-		if n.Export {
+		if n.Export || u.addsToday {
 			n.Command[0] = u.today
 		}
 		return nil

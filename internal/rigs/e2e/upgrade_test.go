@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/faults"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -237,6 +238,42 @@ func testUpgradeIsUndoneFromCopiesOfAllFolders(t *testing.T, u *upgrade) {
 	u.transfers = before
 	write()
 	u.pulls(u.old, latest)
+}
+
+// The nodes that were added after the first upgrade are left running by mistake.
+func TestUpgradeAfterARollbackKeepsWhatWasWrittenSince(t *testing.T) {
+	fromEachRelease(t, func(t *testing.T, u *upgrade) {
+		founders, copies := u.Nodes(), map[*localcluster.Node]string{}
+		killNodes(founders...)
+		for _, n := range founders {
+			copies[n] = t.TempDir()
+			noError(t, faults.CopyFolder(copies[n], n.Dir))
+		}
+		u.install(u.today, founders...)
+		u.awaitOwnData()
+		u.addsToday = true
+		u.addNodes(3)
+		u.awaitWhole()
+		time.Sleep(2 * time.Second) // for the members and the marks to be saved
+		killNodes(founders...)
+		for _, n := range founders {
+			noError(t, faults.Restore(n.Dir, copies[n]))
+		}
+		u.install(u.old, founders...)
+		u.insist(founders[0], http.MethodPost, "/v1/tables", accountsTable("since")).is(201)
+
+		killNodes(founders...)
+		for _, n := range founders {
+			u.install(u.today, n)
+			u.awaitLogged(n, beforeMostJoined)
+			time.Sleep(time.Second) // for more rounds of questions
+		}
+		killNodes(u.Nodes()[3:]...)
+		u.install(u.today, founders...)
+		for _, n := range founders {
+			u.insist(n, http.MethodGet, "/v1/tables/since", "").is(200)
+		}
+	})
 }
 
 func TestUpgradeOfHalfTheNodesCanBeTakenBack(t *testing.T) {

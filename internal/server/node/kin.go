@@ -41,7 +41,7 @@ func sift(answers map[string]peerInfo, id folder.Identity, seq uint64, members [
 			kept[addr] = t
 		case isOutside(id.Members, id.LastNode, t.Node, t.Token):
 		case !known && (t.Node == id.Node || hasID(members, t.Node) || t.Seen > seq || id.Gaps.Hold(t.Seen)):
-		case !isMember(t.Members, id.Token) && (hasID(t.Members, id.Node) || t.hasRunWithout(witnessed(t.Node))):
+		case !isMember(t.Members, id.Token) && (hasID(t.Members, id.Node) || t.Seq < witnessed(t.Node) || t.hasRunWithout(witnessed(t.Node))):
 		default:
 			kept[addr] = t
 		}

@@ -25,9 +25,10 @@ func TestOnlyAPeerWithTheSameHistoryIsBelieved(t *testing.T) {
 		"a leftover that saw another run": {peerInfo{Node: 3, Token: "old", Members: both, Seen: 50}, false, false},
 		"a leftover with a member's id":   {peerInfo{Node: 2, Token: "old", Members: both}, false, false},
 		"one that missed this one's join": {peerInfo{Node: 2, Token: "two", Members: both[1:], Seq: 5}, true, false},
-		"one that serves without it":      {peerInfo{Node: 2, Token: "two", Members: both[1:], Serving: true}, true, true},
-		"one that saw a forgotten run":    {peerInfo{Node: 2, Token: "two", Members: both[1:], Serving: true, Seen: 50}, true, false},
-		"a stranger that serves":          {peerInfo{Node: 3, Token: "new", Members: both[1:], Serving: true}, true, false},
+		"one that serves without it":      {peerInfo{Node: 2, Token: "two", Members: both[1:], Seq: 5, Serving: true}, true, true},
+		"one that saw a forgotten run":    {peerInfo{Node: 2, Token: "two", Members: both[1:], Seq: 5, Serving: true, Seen: 50}, true, false},
+		"a stranger that serves":          {peerInfo{Node: 3, Token: "new", Members: both[1:], Seq: 5, Serving: true}, true, false},
+		"one that waits on an old folder": {peerInfo{Node: 2, Token: "two", Members: both[1:], Seq: 4}, false, false},
 		"one that was rolled back":        {peerInfo{Node: 2, Token: "two", Members: both[1:], Gaps: [][2]uint64{{1, 9}}, Serving: true}, false, false},
 		"one that gave this id out again": {peerInfo{Node: 2, Token: "two", Members: []meta.Node{{ID: 1, Token: "heir"}}}, false, false},
 	} {

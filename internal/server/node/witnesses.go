@@ -56,7 +56,7 @@ const outgrownAdvice = "this node's folder is from before most of its cluster jo
 	"Start the node on an empty folder. If the cluster was rolled back on purpose, empty the witness instead, and restart this node"
 
 // heedWitnesses condemns the store if a storage node of its lineage saw its log come further than seq, and is either a member that it knows,
-// or one of a cluster that has outgrown it. If such a cluster shows in some other way that it has gone on, it may not have all that
+// or one of a serving cluster that has outgrown it. If such a cluster shows in some other way that it has gone on, it may not have all that
 // the store has. The store must then wait, and heedWitnesses returns the address of the witness.
 func (n *Node) heedWitnesses(peers []peerInfo, seq uint64) (outgrownBy string, err error) {
 	id := n.folder.Identity()
@@ -67,7 +67,7 @@ func (n *Node) heedWitnesses(peers []peerInfo, seq uint64) (outgrownBy string, e
 			return "", n.condemn(t, seq)
 		case !t.hasOutgrown(id, seq):
 		// An earlier release may have run on the folder for long, and its Seq would not show that.
-		case proves && (n.folder.IsCopy() || n.folder.IsMigrated()):
+		case proves && t.Serving && n.folder.IsMigrated() && !n.folder.CopyIsTrusted():
 			if err := n.folder.Update(func(id *folder.Identity) { id.Members = t.Members }); err != nil { // from which it is rebuilt
 				return "", err
 			}
