@@ -13,4 +13,4 @@ Once the disks have room, the ring takes over again. In the original case, two a
 
 **Test.** `placement.TestAddedNodesRelieveFullOnes` and `placement.TestAFullNodeWithItsUsualShareKeepsIt`.
 
-**Cost.** Such a range may be copied a second time, to get back onto the ring. The planner counts replicas and not bytes, so a node that is full only because its disk is smaller is not relieved.
+**Cost.** Such a range may be copied a second time, to get back onto the ring. The planner counts replicas and not bytes, so a node that is full only because its disk is smaller is relieved only [once its ranges refuse writes](bug-full-ranges-stay.md).

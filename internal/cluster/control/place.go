@@ -102,7 +102,7 @@ func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
 		r := l.nodes[n.ID]
 		nodes = append(nodes, placement.Node{
 			ID: n.ID, Up: r != nil && l.up(n), Leaving: l.leaving(n), Full: r != nil && (PressureOf(r.load) >= NoNewPins || r.load.Damaged),
-			Damaged: r != nil && r.load.Damaged,
+			Damaged: r != nil && r.load.Damaged, Choked: r != nil && PressureOf(r.load) == NoWrites,
 		})
 	}
 	return nodes

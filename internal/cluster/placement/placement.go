@@ -18,6 +18,7 @@ type Node struct {
 	Leaving bool // draining, lost, or down for too long: its replicas must be rebuilt elsewhere
 	Full    bool // too short of disk to take more, or damaged
 	Damaged bool
+	Choked  bool // so full that it takes no writes
 }
 
 // takes reports whether the node may be given more.
@@ -114,7 +115,9 @@ func Plan(nodes []Node, ranges []Range) []Move {
 		if !steady[n] {
 			continue
 		}
-		if m, ok := p.relieve(r); ok && !repairing {
+		if m, ok := p.rescue(r); ok {
+			start(r, m)
+		} else if m, ok := p.relieve(r); ok && !repairing {
 			start(r, m)
 		} else if m, ok := p.spread(r, n); ok && !repairing {
 			start(r, m)
@@ -177,11 +180,11 @@ func (p *planner) isSteady(r Range) bool {
 // shiftLeader hands a range over if that clearly narrows the gap between two nodes' loads.
 // The margin keeps noise in the loads from moving leaders back and forth.
 //
-// A node that is catching up on any range is given none, since that work takes all of its cores.
+// A node that is catching up on any range is given none, since that work takes all of its cores. Nor is one that takes no entries.
 func (p *planner) shiftLeader(r Range) (Move, bool) {
 	to := r.Leader
 	for _, member := range r.Descriptor.Replicas {
-		if node := member.ID.Node(); !p.behind[node] && p.led[node] < p.led[to] {
+		if node := member.ID.Node(); !p.behind[node] && !p.nodes[node].Choked && p.led[node] < p.led[to] {
 			to = node
 		}
 	}

@@ -3,6 +3,8 @@ package placement
 import (
 	"slices"
 	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 func TestAddedNodesRelieveFullOnes(t *testing.T) {
@@ -29,6 +31,23 @@ func TestAFullNodeWithItsUsualShareKeepsIt(t *testing.T) {
 	for i := range c.nodes {
 		if c.nodes[i].Full = true; c.settle() > 0 {
 			t.Fatalf("replicas moved once %d nodes were full", i+1)
+		}
+	}
+}
+
+func TestARangeThatRefusesWritesGetsAMajorityWithRoom(t *testing.T) {
+	for _, tables := range [][]int{{4}, {24}, slices.Repeat([]int{1}, 24)} {
+		for nodes := 5; nodes <= 7; nodes++ {
+			c := newCluster(t, nodes, tables...)
+			for i := range 3 {
+				c.nodes[i].Full, c.nodes[i].Choked = true, true
+			}
+			c.settle()
+			for _, r := range c.ranges {
+				if !r.Descriptor.HasQuorum(func(node base.NodeID) bool { return node > c.nodes[2].ID }) {
+					t.Fatalf("of %d nodes, a range is left on %v", nodes, r.Descriptor.Replicas)
+				}
+			}
 		}
 	}
 }

@@ -3,12 +3,15 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -66,4 +69,45 @@ func TestANodeWhoseDiskStaysFullCanBeRemoved(t *testing.T) {
 	await(t, "the cluster to forget the node", func() bool { return r.storeID(leaver) == 0 })
 	leaver.Kill()
 	r.holdsBalances(1)
+}
+
+func TestAddedNodesTakeOverTheRangesOfDisksThatStayFull(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	for number := 1; number <= 3; number++ {
+		disk := filepath.Join(dir, fmt.Sprint(number))
+		noError(t, os.Mkdir(disk, 0o700))
+		mountSmallDisk(t, disk)
+	}
+	r := rigOn(t, startWatched(t, localcluster.Config{Dir: dir, Nodes: 3}))
+	// Each disk is left with too little for writes, also when its node gives some back.
+	leaveTooLittle := func() {
+		for _, n := range r.Nodes()[:3] {
+			if spare := int64(must.Get(vfs.Default.GetDiskUsage(n.Dir)).AvailBytes) - smallReserve/32; spare > 0 {
+				junk := must.Get(os.CreateTemp(n.Dir, "junk"))
+				_, _ = junk.Write(make([]byte, spare)) // the node may have taken some meanwhile
+				noError(t, junk.Close())
+			}
+		}
+	}
+	write := func() answer {
+		leaveTooLittle()
+		a, _ := r.try(5*time.Second, r.Nodes()[0], http.MethodPost, "/v1/txn", addToAll(), "Idempotency-Key", "1")
+		return a
+	}
+	await(t, "the disks to count as full", func() bool {
+		leaveTooLittle()
+		a, _ := r.try(5*time.Second, r.Nodes()[0], http.MethodPost, "/v1/txn", txnBody(addOp("t", 0, 0)))
+		return strings.Contains(a.body, "the disk is full on nodes [1 2 3]")
+	})
+	for range 2 {
+		must.Get(r.AddNode(t.Context()))
+	}
+	// A move waits 5 s for a voter that is behind, and each range needs two.
+	for deadline := time.Now().Add(90 * time.Second); write().status != 200; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("some range still refuses writes, although two nodes have room for all")
+		}
+	}
+	r.insist(r.Nodes()[3], http.MethodGet, firstRow, "").is(200).has("row.balance", "2")
 }
