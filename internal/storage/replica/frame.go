@@ -39,6 +39,7 @@ const (
 	pinched                    // the answer to a heartbeat, from a follower whose store has no room for history
 	pinchedLagging             // the same, from one that is lagging too
 	lendStill                  // asks for a still of the range that holds a key; or, in answer, describes it
+	renewStill                 // says that a still is needed for longer
 )
 
 type message struct {

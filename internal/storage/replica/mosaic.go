@@ -24,8 +24,9 @@ const (
 	// stillWait is how long a member that is asked for a tile waits to apply the command that makes its still.
 	stillWait = 2 * time.Second
 	tileTime  = snapshotStall / 2
-	// stillLife ends a still that the leader has failed to drop. It allows for copying a range over a slow link.
-	stillLife = 10 * time.Minute
+	// A still keeps the store from deleting any of its files, so it ends after stillLife unless its reader renews it.
+	// That reader may have gone, its word may be lost, and a replica that replays its log makes stills that nobody wants.
+	stillLife, renewEvery = 2 * snapshotStall, 3 * time.Second
 )
 
 var (
@@ -36,7 +37,8 @@ var (
 // still is a replica's state at an empty command, or at the moment when a stalled member asked for it.
 type still struct {
 	snapshot
-	drop context.CancelFunc
+	drop   context.CancelFunc
+	expiry *time.Timer
 
 	mu     sync.Mutex // held while scanning
 	closed bool
@@ -62,13 +64,14 @@ func (r *Replica) keepStill(owner base.NodeID) *still {
 	if view == nil {
 		return nil
 	}
-	life, drop := context.WithTimeout(r.host.ctx, stillLife)
-	s := &still{snapshot: state, drop: drop}
+	life, drop := context.WithCancel(r.host.ctx)
+	s := &still{snapshot: state, drop: drop, expiry: time.AfterFunc(stillLife, drop)}
 	if old, had := r.stills.Swap(owner, s); had {
 		old.(*still).drop()
 	}
 	r.host.running.Go(func() {
 		<-life.Done()
+		s.expiry.Stop()
 		r.stills.CompareAndDelete(owner, s)
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -84,18 +87,20 @@ func (r *Replica) stillFor(owner base.NodeID) *still {
 	return s
 }
 
-// stillIn returns the still that a question names, by its owner and its index.
+// stillIn returns the still that a question names, by its owner and its index, and renews it.
 func (h *Host) stillIn(id base.RangeID, q *raftpb.Message) *still {
 	if r := h.Replica(id); r != nil {
 		if s := r.stillFor(base.NodeID(q.From)); s != nil && s.record.applied.Index == q.Index {
+			s.expiry.Reset(stillLife)
 			return s
 		}
 	}
 	return nil
 }
 
-func (h *Host) dropStill(id base.RangeID, q *raftpb.Message) {
-	if s := h.stillIn(id, q); s != nil {
+// tendStill renews a still, or drops it.
+func (h *Host) tendStill(id base.RangeID, k kind, q *raftpb.Message) {
+	if s := h.stillIn(id, q); s != nil && k == dropStill {
 		s.drop()
 	}
 }
@@ -162,14 +167,11 @@ func (r *Replica) readMosaic(ctx context.Context, without base.NodeID, use func(
 	if own == nil {
 		return errNoStill
 	}
-	defer own.drop()
 
 	h, m := r.host, &mosaic{host: r.host, rangeID: r.rangeID, index: own.record.applied.Index}
 	for _, member := range own.descriptor.Replicas {
 		node := member.ID.Node()
-		if node != h.Node {
-			defer m.release(node)
-		}
+		defer m.hold(node)()
 		switch {
 		case node == without || member.Learner && !slices.Contains(r.CaughtUp(), member.ID):
 		case node == h.Node:
@@ -183,9 +185,24 @@ func (r *Replica) readMosaic(ctx context.Context, without base.NodeID, use func(
 	return use(s)
 }
 
-// release tells a node that its still is no longer needed. One that does not hear of that ends by itself.
-func (m *mosaic) release(node base.NodeID) {
-	m.host.running.Go(func() { _, _ = m.ask(node, dropStill, &raftpb.Message{From: uint64(m.owner), Index: m.index}) })
+// hold keeps renewing a node's still, and drops it on release. A question that is lost needs no repeat.
+func (m *mosaic) hold(node base.NodeID) (release func()) {
+	ctx, release := context.WithCancel(m.host.ctx)
+	tell := func(k kind) {
+		q := &raftpb.Message{From: uint64(m.owner), Index: m.index}
+		if node == m.host.Node {
+			m.host.tendStill(m.rangeID, k, q)
+		} else {
+			_, _ = m.ask(node, k, q)
+		}
+	}
+	m.host.running.Go(func() {
+		for wait.For(ctx, renewEvery) == nil {
+			tell(renewStill)
+		}
+		tell(dropStill)
+	})
+	return release
 }
 
 func (m *mosaic) scan(start, end string, yield func(key, value []byte) bool) error {

@@ -103,6 +103,31 @@ func TestARangeIsRebuiltFromTwoVotersThatEachHaveBadBlocks(t *testing.T) {
 	}
 }
 
+func TestAStillThatNobodyDropsEndsInTimeForCleanup(t *testing.T) {
+	withBadBlocks(t, map[base.NodeID][]int{1: {50}, 2: {150}, 3: {250}}, func(r *rig, leader *Replica) {
+		r.lose(func(_, _ base.NodeID, m *message) bool { return m.kind == dropStill })
+		r.check(leader.TryCopy(4))
+		time.Sleep(45 * time.Second)
+		for id := base.NodeID(1); id <= 3; id++ {
+			must.Equal(r.t, "whether a view is left open", r.host(id).Holding("b").stillFor(0) != nil, false)
+		}
+	})
+}
+
+func TestStillsLastThroughASlowCopy(t *testing.T) {
+	withBadBlocks(t, map[base.NodeID][]int{1: {50}, 2: {150}, 3: {250}}, func(r *rig, leader *Replica) {
+		r.check(leader.readMosaic(r.t.Context(), 0, func(s snapshot) error {
+			time.Sleep(3 * stillLife)
+			rows := 0
+			for _, in := range s.intervals {
+				r.check(s.scan(in.Start, in.End, func(_, _ []byte) bool { rows++; return true }))
+			}
+			must.Equal(r.t, "the rows", rows, wideRows)
+			return nil
+		}))
+	})
+}
+
 func TestARowThatOnlyOneVoterCanReadNeedsThatVoter(t *testing.T) {
 	withBadBlocks(t, map[base.NodeID][]int{1: {50}, 2: {50}, 3: {150}}, func(r *rig, leader *Replica) {
 		r.check(errors.Join(leader.TryCopy(1), leader.TryCopy(2)))

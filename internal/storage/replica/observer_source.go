@@ -43,8 +43,8 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 		case tile:
 			m, err := h.tile(q.rangeID, &q.Message)
 			return appendMessage(answer, q.rangeID, tile, &m), err
-		case dropStill:
-			h.dropStill(q.rangeID, &q.Message)
+		case renewStill, dropStill:
+			h.tendStill(q.rangeID, q.kind, &q.Message)
 		case lendStill:
 			m, err := h.lendStill(q.rangeID, &q.Message)
 			return appendMessage(answer, q.rangeID, lendStill, &m), err

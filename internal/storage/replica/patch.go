@@ -112,7 +112,7 @@ func (p *patch) takePart(key base.Key, first bool) (snapshot, error) {
 	}
 	d, at := part.descriptor, part.record.applied
 	m := &mosaic{host: p.host, rangeID: d.ID, owner: p.host.Node, index: at.Index, sources: []base.NodeID{p.peer}}
-	defer m.release(p.peer)
+	defer m.hold(p.peer)()
 	switch {
 	case d.Span.Start != key || first != (d.ID == p.rangeID) || first && at.Index < p.Progress():
 		return part, errBehind
