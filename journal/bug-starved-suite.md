@@ -1,47 +1,47 @@
 # With wide rows on starved cores, downloads outlast the fault suite's limit
-Still open
+Still open in part. Exports now get their pace, but at that pace the suite's plain partner can still need over 90 s.
 
-**Found by** the fault suite, in [runs with a memory limit](memory-limit.md#wide-rows-under-faults). We had guessed that the storage nodes were at their lowest pace, and had not confirmed it.
+**Found by** the fault suite, in [runs with a memory limit](memory-limit.md#wide-rows-under-faults).
 
-**How it shows.** While export nodes are struck, the suite wants a commit, a pin and two downloads of 17 MB within 90 s. No answer is wrong, and nothing is lost.
-We ran the seeds again after [forty-partners-collapse](bug-forty-partners-collapse.md) was fixed. Seven nodes, the clients and two busy loops shared four cores of a machine that had other heavy work.
+**How it showed.** While export nodes are struck, the suite wants a commit, a pin and two downloads of 17 MB within 90 s. No answer was wrong, and nothing was lost.
+Seven nodes, the clients and two busy loops shared four cores of a machine that had other heavy work.
 
     faults --seed 70108 --duration 0 --wait-limit 0 --wide --faults export-pause,export-isolate \
         --node-flags "--split-bytes 16MiB --memory-limit 512MiB"
 
-The earlier runs did not all record their faults, so we chose them. We left out `--export-disk-bytes`, which the check does not model.
+A node with no idle time is meant to give exports 50 millicores. The five storage nodes allowed 3 to 10 each, and used 0 to 5. In some runs the export nodes still lacked observers after two minutes.
 
-| Seed | Faults | Result |
-|---|---|---|
-| 70108 | Both export nodes cut off, and then paused | **Over 90 s in both.** |
-| 5501, with `GOMAXPROCS=16` | A storage node killed, and then one export node | **Over 90 s in the second.** The export nodes had their observers within a minute. |
-| 80204 | One export node paused | **Over 90 s.** |
-| 90316 | Four faults of storage nodes | Every promise held. |
-| 714, with narrow rows, and five nodes and the clients on one core | A storage node killed | Every promise held, and the cluster was whole within 30 s. |
+**Causes.** A trace of every period of the governors, on real nodes, showed three.
 
-**The first cause** is the governor. A node with no idle time is meant to give exports 50 millicores, and the five storage nodes gave 3 to 10 each. Only the limit for the link and the disk goes so low.
-That limit falls when reads, round trips or syncs are slow in two periods in a row, unless this node's own waits for a core explain it. It does not allow for the waits of the node at the other end.
-On starved cores those come all the time, so the limit falls faster than it grows, though the work that it holds back is a hundredth of a core.
+1. **Work gave its core away.** Rendering calls `sched_yield` every 100 µs, and flushes and compactions every 200 µs, so that a request which is queued behind them can run. A busy thread takes that offer too, and keeps the core for a whole time slice.
+   A loop that yields in that way got 4.5% of a core beside one busy process, and 1.2% beside four, where 50% and 20% are fair. So work could not use even a low limit, and the limit grows only while it is used.
+   Flushes fell behind as well, and each node logged about 30 times in two minutes that live writes were waiting for the store.
+2. **The I/O limit was a ratchet.** Any queue lowered it while there was any work at all, but light work never raised it. One node's went from 50 to 6 millicores in 100 s, while it used 2.
+3. **False alarms were believed.** On full cores a round trip takes 20 to 130 ms, by chance. Each slow stretch was taken for the pace that fills the link, near which the limit grows by only 2% a second.
 
-To confirm that, we built nodes whose limit stops at 50 millicores, and that log each fall. Of 148 falls, 120 came with slow reads or round trips alone, 24 with slow syncs, and none with refused writes.
+**Fix.**
 
-| Seed 70108, for 17 MB | As it is | With the limit held up |
-|---|---|---|
-| The Go client, with the export nodes cut off | 52 and 63 s | 11 and 12 s |
-| The Go client, with them paused | 87 and 112 s | 19 and 21 s |
-| The whole fault that cuts them off | 284 s | 152 s |
+1. After a yield, work keeps its core for a quarter of the time that the yield took, up to 10 ms. A request that takes the core for up to 400 µs changes nothing. The same loop now gets 22% and 15%.
+2. A limit that is not used grows back to its first value of 20 millicores, unless there is a queue.
+3. A queue still lowers the limit at once. But if the machine has no idle time, and such a queue has also appeared in the last 30 s without background work, the limit grows back at its quick rate.
 
-**The second cause** is why that build failed too. The suite's plain partner takes the file in about 140 requests, one after another, each from a random node. On those cores a request took 0.4 s,
-and each try of a paused node takes a second or more. With 20 to 40 s for the commit and the pin, that is over 90 s at the pace that is meant.
+| Seed 70108 | Before | With the first fix | With all three, in two runs | With no pace and no yields |
+|---|---|---|---|---|
+| Millicores that a node may use, in means of 20 s | 3 to 10, in the end | 4 to 50 | 16 to 50 | |
+| Millicores that it uses while the export nodes are away | 0 to 5 | 12 to 27 | 7 to 27 | |
+| The Go client, for 17 MB | 52 to 112 s | 7 to 18 s, but 56 s once the limit had fallen | 6 to 25 s, and once 40 s | 1 to 5 s |
+| Both export nodes are cut off | Over 90 s | Within the limit | Within it once, and once not | Within it |
+| Both are paused | Over 90 s | Over 90 s | Over 90 s in the run that got so far | Within it, by a few seconds |
 
-**Why it is not fixed.** Holding the limit up is no fix. 50 millicores send 25 MB/s, which would swamp a link of 100 Mbit/s, and the pace must all but stop while writes are refused.
-A real fix would have peers report their own waits for a core, or undo a fall that did not help. Either changes how live reads are protected, which only long nights on quiet machines can check, and neither would remove the second cause.
+**An attempt that failed.** We had the governor learn for how many periods in a row each signal is often slow, and lower the limit only for a longer stretch. That cured the governor's model, and did nothing on real nodes.
+The model's work takes whatever it is given, so it had neither of the first two causes. Holding the limit at 50 millicores is no fix either, since that would swamp a link of 100 Mbit/s.
 
-**An attempt that failed.** The queue at a full link lasts until the pace falls, and a stall ends by itself. So we had the governor learn for how many periods in a row each signal is often slow without background work, and lower the limit only for a longer stretch.
-In the governor's model that cured it: the pace had been under half of what is due for 7 of 20 seeds, and then was so for none. On real nodes, with seed 70108 as above, the five shares were still 3 to 8 millicores four minutes into the first fault, so we did not keep it.
-The model's stalls all have one length, and its work takes whatever it is given. The real nodes used only 0 to 5 millicores of those shares.
+**What is left.** The suite's plain partner takes the file in about 140 requests, one after another, each from a random node. It spends 45 to 65 s of its 90 waiting for the paused nodes to time out, and a pin takes up to 10 s.
+That leaves about 0.15 s for a request, on cores where the slower point reads take 0.2 s. With no pace at all a request took 0.14 s, and at the intended pace it takes 0.35 s.
+So this run passes only if exports do not make way for live traffic. We did not change the suite's limit or its partner.
 
-**What is left to try.** The limit falls at any queue while there is some work, but grows only while 70% of it is used. Partners that ask for one part after another seldom use that much, so it may simply be a ratchet.
-Letting an unused limit grow back to its starting value would end that. The model needs such a partner first, and stalls of varied lengths.
+**Test.** `wait.TestWorkThatYieldsToBusyThreadsKeepsAFifthOfTheTime`, `governor.TestFalseAlarmsDuringLightWorkDoNotLowerTheLimitForGood` and `governor.TestWorkGoesOnWhenNothingIsIdleAndPeersAreOftenHeldUp`.
+`TestPromisesHoldWithWideRowsOnFullCores` is the run above, and is expected to fail.
 
-**Test.** `governor.TestWorkGoesOnWhenNothingIsIdleAndPeersAreOftenHeldUp` shows the first cause on the governor's model, with a pace of 16 millicores. It is marked as expected to fail.
+**Cost.** On crowded cores, background work now takes the share that it was meant to have, and can keep a core for a quarter as long as it last had to wait for one.
+On a link of under 80 Mbit/s, work that begins after a long rest has to find the link's limit again, as it does after a restart.

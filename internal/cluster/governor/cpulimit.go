@@ -29,6 +29,7 @@ type cpuLimit struct {
 	used    float64   // since the last reading, in cores
 	rested  int       // readings in a row without background work
 	minimal int       // readings in a row at minCPULimit
+	full    bool      // the usual idle time allows less than minCPULimit
 }
 
 func newCPULimit() cpuLimit { return cpuLimit{limit: minCPULimit} }
@@ -62,6 +63,7 @@ func (c *cpuLimit) note(o observation) {
 	}
 	usual := base.Quantile(c.usual, 0.5)
 	allowed := max(allowance(usual, o.cores), minCPULimit)
+	c.full = allowed == minCPULimit
 	switch spare := (o.idle - (usual - allowed)) / allowed; {
 	case first || c.rested > relearnAfter || c.rested >= len(c.usual):
 		c.limit = allowed / 2 // the next work may cost more than the last

@@ -46,7 +46,26 @@ type ioLimit struct {
 	refusals int  // periods in a row in which writes were refused
 	falling  bool // no period has been free of a queue since the limit was lowered
 	atDisk   bool // the last queue showed in syncs of the log
+
+	unprovoked alarms // in periods with next to no background work
 }
+
+// alarms remembers whether the last usualPeriods that it was given had a queue that would lower the limit.
+type alarms struct {
+	inARow int
+	left   int // periods until the last one is forgotten
+}
+
+func (a *alarms) note(slow bool) {
+	if a.inARow++; !slow {
+		a.inARow = 0
+	}
+	if a.left = max(a.left-1, 0); a.inARow >= queuePeriods {
+		a.left = usualPeriods
+	}
+}
+
+func (a *alarms) isRecent() bool { return a.left > 0 }
 
 func newIOLimit(loopback bool) ioLimit {
 	if loopback {
@@ -60,12 +79,17 @@ func (l *ioLimit) knowsUsual() bool { return len(l.usual[Wake]) >= learnPeriods 
 // starves reports whether the limit holds work near the lowest pace.
 func (l *ioLimit) starves(used float64) bool { return l.limit <= 2*minPace && used >= fullUse*l.limit }
 
-func (l *ioLimit) note(o observation) {
+// note takes a period. coresFull says that the machine has next to no idle time even without background work.
+func (l *ioLimit) note(o observation, coresFull bool) {
 	l.used += (o.used - l.used) / 3
 	if l.refusals++; !o.refusing {
 		l.refusals = 0
 	}
-	queue := o.used > 0 && (l.refusals >= refusalPeriods || l.knowsUsual() && l.showsQueue(o))
+	slow := l.knowsUsual() && l.showsQueue(o)
+	harm := slow || l.refusals >= refusalPeriods
+	if max(o.used, l.used) <= quietUse {
+		l.unprovoked.note(slow)
+	}
 	for i, latency := range o.latency {
 		if latency > 0 && o.used <= quietUse {
 			l.usual[i] = base.KeepLast(l.usual[i], usualPeriods, latency)
@@ -74,15 +98,19 @@ func (l *ioLimit) note(o observation) {
 	switch {
 	case l.queued < 0:
 		l.queued++
-	case queue:
+	case harm && o.used > 0:
 		if l.queued++; l.queued >= queuePeriods {
 			l.lower()
 			l.atDisk = l.slowed(Sync, o)
 		}
 	default:
 		l.queued, l.falling = 0, false
-		if l.used >= fullUse*l.limit {
-			l.limit *= math.Pow(l.growth(), period.Seconds())
+		// A limit that is not used returns to its first value, or else each false alarm during light work would lower it for good.
+		switch grown := l.limit * math.Pow(l.growth(coresFull), period.Seconds()); {
+		case l.used >= fullUse*l.limit:
+			l.limit = grown
+		case !harm:
+			l.limit = max(l.limit, min(grown, firstIOLimit))
 		}
 	}
 }
@@ -112,7 +140,12 @@ func (l *ioLimit) lower() {
 	l.limit, l.queued, l.falling = max(backOff*pace, minPace), -drainPeriods, true
 }
 
-func (l *ioLimit) growth() float64 {
+func (l *ioLimit) growth(coresFull bool) float64 {
+	// On full cores, every step of a request waits for one, here and at the peers. If that looks like a queue
+	// even without work, then a queue says nothing of the pace that fills the link.
+	if coresFull && l.unprovoked.isRecent() {
+		return quickGrowth
+	}
 	if l.limit > max(nearBelow*l.fullAt, l.doubted) && l.limit < nearAbove*l.fullAt {
 		return slowGrowth
 	}

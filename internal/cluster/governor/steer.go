@@ -76,10 +76,10 @@ func (s *steering) step(o observation) float64 {
 		return unlimited
 	}
 	s.cpu.note(o)
-	s.io.note(o)
+	s.io.note(o, s.cpu.full)
 	sending := o
 	sending.used = o.sent
-	s.link.note(sending)
+	s.link.note(sending, s.cpu.full)
 	if s.starved++; !s.io.starves(o.used) && !s.link.starves(o.sent) {
 		s.starved = 0
 	}

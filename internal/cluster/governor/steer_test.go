@@ -204,7 +204,10 @@ func TestLightWorkAfterHarmIsNotCrowding(t *testing.T) {
 	m.refusing = true
 	m.run(5 * time.Second)
 	m.refusing, m.wanted = false, minPace/10
-	m.run(time.Minute)
+	for range time.Minute / period {
+		m.io.limit, m.link.limit = minPace, minPace // or they would grow back
+		m.run(period)
+	}
 	must.Equal(t, "the pace is still near its lowest", m.pace < 2*minPace, true)
 	must.Equal(t, "crowded", m.crowded(), false)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
 	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
 func TestPromisesHoldUnderAFewFaults(t *testing.T) {
@@ -43,6 +44,35 @@ func TestPromisesHoldWithLargePieces(t *testing.T) {
 	needLongTests(t)
 	runSuite(t, faults.Config{Seed: 5, Command: binary(t)},
 		faults.Local{Binary: binary(t), ExportNodes: 2, Kinds: []string{"kill", "export-kill"}, NodeFlags: []string{"--split-bytes", "4MiB"}})
+}
+
+func TestPromisesHoldWithWideRowsOnFullCores(t *testing.T) {
+	const variable = "TIDEMARK_STARVED_TEST"
+	if os.Getenv(variable) == "" || runtime.GOOS != "linux" {
+		t.Skipf("set %s=1 to run this, on four cores under Linux, for about seven minutes", variable)
+	}
+	for range 2 {
+		go func() {
+			for t.Context().Err() == nil {
+				continue
+			}
+		}()
+	}
+	verdict, err := faults.Inject(t.Context(), faults.Config{Dir: t.ArtifactDir(), Seed: 70108, Rate: 500, Wide: true, Command: binary(t), Log: t.Output()}, faults.Local{
+		Binary: binary(t), Nodes: 5, ExportNodes: 2, Kinds: []string{"export-pause", "export-isolate"}, NodeFlags: []string{"--split-bytes", "16MiB", "--memory-limit", "512MiB"},
+	})
+	noError(t, err)
+	faults.Report(t.Output(), verdict)
+	late := verdict.Broken[history.Unharmed]
+	if delete(verdict.Broken, history.Unharmed); len(verdict.Broken) > 0 {
+		t.Error("another promise was broken")
+	}
+	known.Sometimes(t, "starved-suite", func() error {
+		if len(late) > 0 {
+			return known.Broken("%s", late[0])
+		}
+		return nil
+	})
 }
 
 // runFaults injects each kind of fault once.

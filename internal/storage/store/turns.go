@@ -1,7 +1,6 @@
 package store
 
 import (
-	"runtime"
 	"slices"
 	"time"
 
@@ -41,8 +40,7 @@ func (t *turn) endIfDue() {
 	if rest := t.pacer.restNow(t.awaited); rest > 0 {
 		time.Sleep(rest * min(took/turnLength, mostStretch))
 	} else if !t.pacer.pressing(t.awaited) {
-		runtime.Gosched()
-		wait.YieldThread()
+		wait.Yield()
 	}
 	t.began = time.Now()
 }

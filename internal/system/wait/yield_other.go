@@ -2,5 +2,5 @@
 
 package wait
 
-// YieldThread does nothing on this system.
-func YieldThread() {}
+// yieldThread does nothing on this system.
+func yieldThread() {}

@@ -1,0 +1,47 @@
+package wait
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// After a yield, work keeps its core for this part of the time that the yield took.
+	keptPart = 4
+	// longestKept is about as long as Go lets a goroutine run. It bounds what a pause of the whole process can earn.
+	longestKept = 10 * time.Millisecond
+)
+
+var (
+	processStart = time.Now()
+	threads, all courtesy
+)
+
+// YieldThread lets the kernel run a thread that it has queued behind this one, although other cores were idle.
+// Long work can call it as often as it likes, and still has about a fifth of the time on cores that are never idle.
+func YieldThread() { threads.offer(processStart, yieldThread) }
+
+// Yield is [YieldThread], and lets the goroutines that are ready go first as well.
+func Yield() {
+	all.offer(processStart, func() {
+		runtime.Gosched()
+		yieldThread()
+	})
+}
+
+// courtesy bounds the time that work loses by yielding. A request needs the core only briefly, but a busy thread keeps
+// it for a whole time slice, so work that yielded to those after every 100 µs would have about a hundredth of a core.
+type courtesy struct {
+	keptUntil atomic.Int64 // a duration since the epoch
+}
+
+func (c *courtesy) offer(epoch time.Time, yield func()) {
+	began := time.Since(epoch)
+	if began < time.Duration(c.keptUntil.Load()) {
+		return
+	}
+	yield()
+	now := time.Since(epoch)
+	c.keptUntil.Store(int64(now + min((now-began)/keptPart, longestKept)))
+}
