@@ -30,15 +30,29 @@ The first save within a batch was in the voters' loop, which observers do not us
 
 A limit of 16 MiB would have refused a delete of 10,000 rows of 1.7 KB, which is an ordinary request. Dropping long rows from their locks, and reading them again at the commit, would have needed a change to previews, and bounds no time.
 
-**What is left.** In a later run, the same flood of 16 MB puts followed the floods of adds, with the snapshot still held, and one node of five reached 554 MiB with a limit of 512. The floods of adds stayed under 440 MiB.
-The likely reason is that a leader counts a command only until it is answered, and a follower counts nothing, though both hold a prepared transaction's rows until its commit.
-
-A heap profile of a node at its peak showed that this is only a part. One node held a large transaction at every stage at once: its body, a leader's request, entries in frames and read back from the log, decoded commands, old rows, and batches.
-No stage had more than about a quarter. A command was decoded before it asked for its turn, so every worker that waited held a second copy. Its entry now counts first (`replica.TestAHugeEntryIsNotDecodedUntilItsTurn`).
-That is not enough: three runs on a busy machine then peaked at 432, 591 and 453 MiB.
-
-We weighed counting a prepare until its commit. At the least limit a leader has room for one large command, so a transaction with two ranges on one node would refuse itself, and one that a dead range left prepared would stop large writes to all tables.
-A true bound needs a transaction to reserve room on all of its replicas' nodes before it begins, which is a new protocol. We did not build it.
-
 **Cost.** A transaction that replaces over 32 MiB is refused, and must be sent in parts. One that adds to or deletes rows of over about 64 KiB takes one more Raft round for each doubling of its allowance, up to about nine.
 At 512 MiB a node coordinates one or two of those at a time. Commands have a new field. An entry of an earlier release that is too large is still replayed whole.
+
+## When every node is flooded
+
+With five nodes at the least limit, all flooded with 16 MB transactions, one still reached 500 to 590 MiB. Heap profiles at the peaks showed a large transaction at every stage at once, and no stage had more than a quarter.
+Each of a node's roles had its own bound, but nothing bounded their sum. A harder flood showed more: three nodes with full row caches, 32 ranges, a held snapshot, adds to 33 rows of 1 MB, and a node that was paused or killed.
+
+| Found | Change | Test |
+|---|---|---|
+| A node coordinated one transaction, led a second, and followed several more. | A transaction of 3 MiB or more reserves room on all of its nodes before it sends a row (`route/reserve.go`). | `route.TestTwoOfTheLargestTransactionsDoNotMeetOnAFollower`, `route.TestANodeThatIsGoneKeepsNoRoomAndHoldsNobodyUp` |
+| A follower that was behind held one committed entry for each range. | It leaves a large entry in its log until it applies it. | `replica.TestAFollowerLeavesAHugeEntryInItsLogUntilItsTurn` |
+| The store's batches came to 237 MB. Pebble keeps a large one on the heap until it is flushed, and each open cursor kept it for a second more. | A large batch waits for the earlier ones, and cursors close once a memtable's worth has been written. | `store.TestLargeBatchesDoNotPileUpInMemory` |
+| Sixteen compactions that stood still held 130 MB of blocks with long rows. | A small node begins four. | |
+| A request and its rows were copied as they were decoded, and the log wrote up to 32 MB at once. | They share the memory that they came in, and a write stays within 16 MiB unless one job has more. | |
+| A collector that was out of room still allowed a quarter of the live heap as garbage. | It allows an eighth. | `memory.TestTheRuntimeGetsWhatTheRestOfTheProcessLeaves` |
+| A leader with no room refused a command whose bytes it had already received. | Commands wait in a bounded line for a second. | `route.TestALeadersRoomForLargeCommands` |
+
+`TestFiveFloodedNodesKeepToTheLeastMemoryLimit` runs the first flood. In single runs of longer floods on three cores, five nodes now peaked at 421 MiB, against 535, and the harder flood at 458 MiB.
+Small nodes also commit more: 44 and 48 transactions of 16 MB in 12 s, against 26 to 33, since bytes are no longer sent only to be refused.
+
+**What failed.** We first weighed counting a prepare at its leader until its commit. A transaction with two ranges on one node would have refused itself, and followers would still have counted nothing.
+Reservations alone passed the first flood, and we took the bug for fixed. The harder flood then reached 543 MiB, nearly all of it in the store. With 4 MiB as the least size that reserves, a flood of transactions just under that reached 471 MiB.
+
+**Cost.** A transaction that reserves makes one round trip to each of its nodes, one after another, and again whenever its allowance grows. The batches of `load` are too small to reserve.
+At 512 MiB, a large transaction that waits for a lock or a failover keeps other large ones off its nodes for up to 5 s, and they get 429. A reservation is only advice, so the bound is not a proof: a node that is silent is left out.

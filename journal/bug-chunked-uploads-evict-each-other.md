@@ -11,3 +11,6 @@
 **Test.** New cases of `admission.TestABodyLosesItsRoomOnlyIfItLagsWhileAnotherWaits`.
 
 **Cost.** A chunked upload at 22 KB/s can keep 16 MiB of room for the minute that a request has.
+
+**On a small node.** At 512 MiB the room was two bytes short of two such bodies, so one slow upload gave all others 429. It now holds two, and a body of unknown length takes only what it needs, from the room for modest bodies, until it passes 2 MiB.
+`admission.TestASmallNodeTakesSeveralBodiesOfUnknownLengthAtOnce` shows that.

@@ -3,6 +3,8 @@ package route
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
@@ -28,10 +30,23 @@ func TestOnlyLargeCommandsThatBeginATransactionCanBeRefused(t *testing.T) {
 }
 
 func TestALeadersRoomForLargeCommands(t *testing.T) {
-	var room bulkRoom
-	alone := room.take(200, 100)
-	must.Equal(t, "a command beside one that is over the limit is refused", room.take(1, 100) == nil, true)
-	alone()
-	alone()
-	must.Equal(t, "which of three are taken", []bool{room.take(60, 100) != nil, room.take(60, 100) != nil, room.take(40, 100) != nil}, []bool{true, false, true})
+	synctest.Test(t, func(t *testing.T) {
+		room := bulkRoom{newRoom(100), newRoom(100)}
+		ask := func(weight int64) chan func() {
+			answer := make(chan func(), 1)
+			room.admit(weight, func(give func()) { answer <- give })
+			synctest.Wait()
+			return answer
+		}
+		alone := <-ask(200)
+		second, third, fourth := ask(60), ask(40), ask(1)
+		must.Equal(t, "answers beside one that is over the limit", len(second)+len(third), 0)
+		must.Equal(t, "one for which the line has no place is refused", <-fourth == nil, true)
+		alone()
+		alone()
+		must.Equal(t, "the two in line are taken", <-second != nil && <-third != nil, true)
+		began := time.Now()
+		must.Equal(t, "one that waits in vain is refused", <-ask(1) == nil, true)
+		must.Equal(t, "its wait", time.Since(began), bulkWait)
+	})
 }

@@ -23,6 +23,7 @@ const (
 
 	MethodMeta    = transport.Prompt | 1 // a request to the meta group's leader
 	MethodRunning = transport.Prompt | 2 // which of these attempts is the coordinator still running?
+	MethodReserve = transport.Prompt | 3 // keep room for a large transaction
 
 	MethodVouch = transport.Open | 1 // who are you, and what do you remember of me?
 	MethodInit  = transport.Open | 2 // create the cluster

@@ -5,12 +5,15 @@
 package route
 
 import (
+	"time"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple request response Members pieces
+//msgp:ignore verdict
+//msgp:vartuple request response Members pieces claim
 
 type action uint8
 
@@ -30,8 +33,8 @@ type request struct {
 	Key    base.Key // empty for the meta group
 	// Generation is that of the sender's entry for the range, or zero if it is unsure of the leader.
 	Generation uint32
-	Body       []byte
-	Weight     int64 // of an actBulk
+	Body       []byte `msg:",zerocopy"`
+	Weight     int64  // of an actBulk
 }
 
 type status uint8
@@ -68,3 +71,19 @@ type pieces struct {
 	End     base.Key
 	Extents []base.Extent
 }
+
+// claim asks a node to reserve room for a transaction. One with no Bytes gives back the room of the same ID.
+type claim struct {
+	ID    uint64
+	From  base.NodeID
+	Bytes int64
+	Wait  time.Duration // for the room, at most
+}
+
+// verdict is the one byte that answers a claim.
+type verdict uint8
+
+const (
+	granted verdict = iota
+	refused
+)

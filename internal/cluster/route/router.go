@@ -30,8 +30,9 @@ type Router struct {
 	// OnRound, if set, is told how long a leader took to answer a transaction's first command, which waits for Raft and for no other transaction.
 	OnRound func(leader base.NodeID, took time.Duration)
 
-	host *replica.Host
-	book *Book
+	reserver *reserver
+	host     *replica.Host
+	book     *Book
 
 	reading   *semaphore.Weighted
 	forwarder forwarder
@@ -42,7 +43,7 @@ type Router struct {
 // New returns a router.
 func New(ranges *Map, host *replica.Host, book *Book) *Router {
 	return &Router{
-		Map: ranges, host: host, book: book,
+		Map: ranges, host: host, book: book, bulk: newBulkRoom(host.Memory), reserver: newReserver(host.Node, ranges, book, host.Memory),
 		reading: semaphore.NewWeighted(readSlots), forwarder: forwarder{lanes: map[base.RangeID]*lane{}},
 	}
 }

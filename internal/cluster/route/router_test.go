@@ -16,7 +16,7 @@ func TestACallTriesTheLeaderAndEveryReplica(t *testing.T) {
 	for _, node := range []base.NodeID{1, 2, 3} {
 		entry.Descriptor.Replicas = append(entry.Descriptor.Replicas, base.Replica{ID: base.NewReplicaID(1, node)})
 	}
-	r := New(&Map{}, nil, nil)
+	r := &Router{Map: &Map{}}
 	c := newReadCall(actRead, base.RowKey(1, []byte("k")), nil)
 	if node := r.pick(c); node != 0 {
 		t.Fatalf("with an empty map, it asks node %d", node)
@@ -59,7 +59,7 @@ func TestACommandThatMayHaveRunIsNotSentAgain(t *testing.T) {
 }
 
 func TestCallsForAPurgedTableAreNotTried(t *testing.T) {
-	r := New(&Map{}, nil, nil) // a try would find no host
+	r := &Router{Map: &Map{}} // a try would find no host
 	r.Map.Prune(&meta.Catalog{LastTable: 1})
 	_, err := r.do(t.Context(), newReadCall(actRead, base.RowKey(1, []byte("k")), nil), time.Hour)
 	if purged, is := errors.AsType[*txn.PurgedError](err); !is || purged.Table != 1 || !errors.Is(err, txn.ErrNotApplied) {

@@ -18,8 +18,8 @@ const (
 	// until there is room for all of it. Otherwise many bodies would each get a part of the room, and none could finish.
 	ShortBody        = 128 << 10
 	MaxLongBodyBytes = 96 << 20
-	// leastLongBodyBytes is two of the longest, so that one slow upload does not stop all others.
-	leastLongBodyBytes = 32 << 20
+	// leastLongBodyBytes is two of the longest, so that one slow upload does not stop all others. Each has room for one byte more, to see its end.
+	leastLongBodyBytes = 2 * (16<<20 + 1)
 	// Long bodies of up to modestBody also have maxModestBytes to themselves, so that they need not wait for the longest.
 	modestBody, maxModestBytes = 2 << 20, 32 << 20
 
@@ -122,7 +122,7 @@ type BodyRoom struct {
 // interrupt must make the reading of the body fail, and must not block. It is called if the body lags while others wait.
 func (r *BodyRoom) Grow(ctx context.Context, size, whole int64, interrupt func()) bool {
 	switch {
-	case r.long > 0:
+	case size <= r.long:
 		return true
 	case size <= ShortBody:
 		if !r.all.short.Take(size - r.short) {
@@ -131,12 +131,15 @@ func (r *BodyRoom) Grow(ctx context.Context, size, whole int64, interrupt func()
 		r.short = size
 		return true
 	}
-	from := r.all.takeLong(ctx, whole)
-	if from == nil {
-		return false
+	from, bytes := r.all.modest, size
+	// One of unknown length is probably modest. It holds none of the room for the longest until it needs that.
+	if !r.Unsized || size > modestBody || !from.TryAcquire(size) {
+		if from, bytes = r.all.takeLong(ctx, whole), whole; from == nil {
+			return false
+		}
 	}
 	r.Free()
-	r.long, r.from = whole, from
+	r.long, r.from = bytes, from
 	r.upload = &upload{interrupt: interrupt, stepped: time.Now(), step: max(leastStep, whole/steps)}
 	if r.Unsized {
 		r.upload.step = leastStep

@@ -49,3 +49,18 @@ func TestABodyLosesItsRoomOnlyIfItLagsWhileAnotherWaits(t *testing.T) {
 		})
 	}
 }
+
+func TestASmallNodeTakesSeveralBodiesOfUnknownLengthAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const whole = 16<<20 + 1
+		bodies := NewBodies(&Quota{}, must.Get(memory.NewPlan(memory.LeastLimit, memory.LeastLimit, 0)).Scale)
+		for _, sizes := range [][]int64{{modestBody, whole}, {modestBody, whole}, {modestBody / 4, modestBody}, {modestBody / 4}, {modestBody / 4}} {
+			room := bodies.Room()
+			room.Unsized = true
+			defer room.Free()
+			for _, size := range sizes {
+				must.Equal(t, "there is room", room.Grow(t.Context(), size, whole, func() { t.Error("a body was broken off") }), true)
+			}
+		}
+	})
+}

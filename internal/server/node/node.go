@@ -300,7 +300,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	if err == nil {
 		n.beginRun()
 		db, err = store.Open(store.Config{
-			FS: vfs.Default, Dir: n.folder.Data("store"), MustExist: id.Node != 0, CacheBytes: n.Memory.Rows,
+			FS: vfs.Default, Dir: n.folder.Data("store"), MustExist: id.Node != 0, CacheBytes: n.Memory.Rows, Memory: n.Memory.Scale,
 			HistoryBytes: upkeep.UsableBytes(n.ExportDiskBytes), Damaged: n.damaged.Load(), Logger: n.Logger, Fail: n.fail,
 		})
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
@@ -91,9 +92,14 @@ func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, 
 		}
 		return 0, err
 	}
-	if !allowed() {
+	release, err := n.reserve(&req)
+	defer release()
+	if err == nil && !allowed() {
+		err = base.Errorf(base.Unauthorized, "the API key has been deleted")
+	}
+	if err != nil {
 		turn.Leave(false)
-		return 0, base.Errorf(base.Unauthorized, "the API key has been deleted")
+		return 0, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), commitTime)
 	defer cancel()
@@ -107,6 +113,25 @@ func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, 
 		err = cmp.Or(n.recheck(ctx, req), err)
 	}
 	return ts, err
+}
+
+// reserve gets a transaction room on the nodes that will hold its rows, and has it get more if those turn out to be long.
+// The caller must call release, even after an error.
+func (n *Node) reserve(req *txn.Request) (release func(), _ error) {
+	router, ops, makeRoom := n.member.Load().router, req.Ops, req.MakeRoom
+	var held route.Reservation
+	take := func(rowBytes int64) (err error) {
+		held, err = router.Reserve(ops, rowBytes, n.Stranded)
+		return err
+	}
+	req.MakeRoom = func(rowBytes int64) error {
+		held.Release() // nothing may wait at its own node while it has room at others
+		if err := makeRoom(rowBytes); err != nil {
+			return err
+		}
+		return take(rowBytes)
+	}
+	return func() { held.Release() }, take(0)
 }
 
 // recheck returns an error if a transaction's key or one of its tables has been deleted.

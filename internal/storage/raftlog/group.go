@@ -151,6 +151,16 @@ func (l *Log) readEntries(locs []location, visit func(i int, encoded []byte) err
 	return nil
 }
 
+// EntryBytes returns the size of an entry, or zero if the log does not have it. It reads no file.
+func (g *Group) EntryBytes(index uint64) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if index <= g.compacted.Index || index > g.last() {
+		return 0
+	}
+	return int(g.index[g.slot(index)].size)
+}
+
 // BytesAfter returns the size of the entries that follow an index.
 func (g *Group) BytesAfter(index uint64) (bytes int64) {
 	g.mu.Lock()

@@ -3836,7 +3836,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Row, bts, err = msgp.ReadBytesBytes(bts, z.Row)
+		z.Row, bts, err = msgp.ReadBytesZC(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Row")
 			return

@@ -146,7 +146,7 @@ type Write struct {
 	IfVersion *base.Timestamp
 	Adds      []Add
 	Replace   bool
-	Row       []byte // with Replace; empty deletes the row
+	Row       []byte `msg:",zerocopy"` // with Replace; empty deletes the row
 }
 
 // Add adds to one column.

@@ -14,6 +14,7 @@ import (
 func goldenCommands() map[string]Command {
 	id := TxnID{Coordinator: 3, Serial: 4, Began: 5}
 	writes := []Write{ifVersion(6, put(1, 7)), del(2), add(3, -8)}
+	writes[1].Row, writes[2].Row = []byte{}, []byte{} // a decoded row is a slice of its command, even if it is empty
 	return map[string]Command{
 		"one phase": {Key: key(1), Now: 9, OnePhase: &OnePhase{TS: 10, Age: 11, Repeat: "r", Writes: writes}},
 		"prepare":   {Key: key(1), Prepare: &Prepare{Txn: id, Age: 11, Anchor: key(2), Writes: writes}},

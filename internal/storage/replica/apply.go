@@ -93,8 +93,9 @@ func (r *Replica) apply(committed []raftpb.Message) (rest []raftpb.Message) {
 				committed, rest = cutBefore(committed, i, j)
 				break
 			}
-			bytes += entryOverhead + len(committed[i].Entries[j].Data)
-			if change, announce := r.applyEntry(&committed[i].Entries[j]); announce != nil {
+			entry := r.inFull(&committed[i].Entries[j])
+			bytes += entryOverhead + len(entry.Data)
+			if change, announce := r.applyEntry(entry); announce != nil {
 				changes, changed = append(changes, change), append(changed, announce)
 			}
 		}
@@ -177,7 +178,7 @@ func (r *Replica) reach(p raftlog.Position) {
 
 func (r *Replica) applyCommand(e *raftpb.Entry) {
 	r.store.index = e.Index
-	r.store.turn.count(len(e.Data)) // before the machine decodes a copy of it
+	r.store.turn.count(len(e.Data))
 	out := r.machine.Apply(e.Term, e.Data[proposalIDLen:])
 	r.store.index = 0
 	r.saveBeforeScan = r.saveBeforeScan || out.SaveBeforeScan

@@ -16,7 +16,13 @@ type hugeTurn struct {
 }
 
 func (t *hugeTurn) count(bytes int) {
-	if t.bytes += bytes; t.bytes >= hugeBytes && !t.held && t.turns != nil {
+	t.bytes += bytes
+	t.takeFor(t.bytes)
+}
+
+// takeFor waits for a turn, if a command of so many bytes needs one.
+func (t *hugeTurn) takeFor(bytes int) {
+	if bytes >= hugeBytes && !t.held && t.turns != nil {
 		t.turns <- struct{}{}
 		t.held = true
 	}

@@ -21,7 +21,7 @@ const (
 	// After hangTime in one call, the disk is taken to have stopped.
 	hangTime      = 5 * time.Second
 	diskFullPause = 200 * time.Millisecond
-	maxWriteBytes = 16 << 20
+	maxWriteBytes = 16 << 20 // unless one job has more
 	// A sync costs much the same CPU however little it carries, and on a fast disk they would
 	// follow one another without a break. So once busyJobs share one, the next waits for syncEvery.
 	busyJobs = 3
@@ -131,7 +131,7 @@ func (w *logWriter) runSome(jobs []logJob) int {
 		return 1
 	}
 	n, bytes, unwitnessed := 0, int64(0), false
-	for ; n < len(jobs) && jobs[n].alone == nil && bytes < maxWriteBytes; n++ {
+	for ; n < len(jobs) && jobs[n].alone == nil && (bytes == 0 || bytes+dataBytes(jobs[n].entries) <= maxWriteBytes); n++ {
 		if job := &jobs[n]; job.write {
 			w.writes = append(w.writes, raftlog.Write{
 				Range: job.group.rangeID, Replica: job.group.id, HardState: job.hard, Entries: job.entries,

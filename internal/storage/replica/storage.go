@@ -50,7 +50,7 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
 	case g.readsForProbe:
 		maxSize = min(maxSize, probeBytes)
 	case g.readsToApply:
-		entries, err := s.replica.entries(s.Group, lo, min(hi, lo+applyBatchEntries), min(maxSize, g.stepper.applyShare()))
+		entries, err := g.readToApply(lo, hi, maxSize)
 		g.moreToApply = uint64(len(entries)) < hi-lo
 		return entries, err
 	}

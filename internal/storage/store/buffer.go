@@ -225,6 +225,7 @@ func (b *Buffer) Discard() {
 // Commit writes the buffer to the store as one batch. It is durable after the next flush.
 func (b *Buffer) Commit() {
 	s := b.store
+	s.makeWayFor(b.bytes)
 	batch := s.db.NewBatchWithSize(b.bytes + 8*len(b.writes) + 1024)
 	defer batch.Close()
 	if !s.cfg.Damaged {

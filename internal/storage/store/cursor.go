@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // cursorLife bounds how long a cursor keeps the files that compactions have replaced.
@@ -54,8 +52,13 @@ func (c *cursor) open() {
 	var err error
 	c.iter, err = s.db.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
 	s.check(err)
+	turned := s.turnover.done()
 	s.background.Go(func() {
-		_ = wait.For(s.running, cursorLife) // either way it is time to close
+		select {
+		case <-time.After(cursorLife):
+		case <-turned:
+		case <-s.running.Done():
+		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		s.check(c.iter.Close())

@@ -9,10 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 const (
 	// mostBegun is how many compactions Pebble may begin while one is asked for.
+	// Each holds several copies of the longest row, so a node with little memory begins fewer, down to a quarter.
 	mostBegun = 16
 	// Each compaction that has begun needs this many units of free disk. Until it ends, it keeps
 	// every file that the store had when it began, even those that other compactions have replaced.
@@ -24,6 +26,8 @@ const (
 // Pebble begins a compaction that is asked for only when it has none of its own left to begin, and with rests those take
 // minutes. So while the reclaimer waits, Pebble may begin them all, and those that free what the reclaimer wants go first.
 type lineup struct {
+	memory memory.Scale
+
 	mu      sync.Mutex
 	jobs    []job // the wanted ones, and then the others; each kind in the order in which they began
 	desired []statemachine.Interval
@@ -49,7 +53,7 @@ func (l *lineup) concurrency() (lower, upper int) {
 	defer l.mu.Unlock()
 	lower = 1
 	if len(l.desired) > 0 {
-		lower = cmp.Or(l.room, mostBegun)
+		lower = min(cmp.Or(l.room, mostBegun), l.memory.Count(2*mostBegun))
 	}
 	return lower, max(lower, width())
 }

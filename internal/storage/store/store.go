@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // Config says where a store lives.
@@ -30,6 +31,8 @@ type Config struct {
 	Dir        string
 	MustExist  bool  // an empty folder is damage, and not a new store
 	CacheBytes int64 // for memtables, blocks and rows together
+	// Memory bounds the compactions that are under way.
+	Memory memory.Scale
 	// HistoryBytes, unless it is zero, is how much history the files should hold at most. See [Buffer.Admit] and [Store.Overdrawn].
 	HistoryBytes int64
 	// Damaged says that the store has a bad block, and must serve until it is rebuilt. It then starts no compaction by itself,
@@ -53,6 +56,7 @@ type Store struct {
 	pacer     pacer
 	watch     watch
 	written   atomic.Int64
+	turnover  turnover
 	unflushed unflushed
 	overdraft overdraft
 	quota     quota
@@ -82,6 +86,7 @@ func markIncomplete(err error) error {
 func Open(cfg Config) (*Store, error) {
 	unit := unitBytes(cfg)
 	s := &Store{cfg: cfg, repeats: newRepeatFilter(), preloader: newPreloader()}
+	s.pacer.lineup.memory = cfg.Memory
 	s.options = options(cfg, unit, &s.pacer)
 	s.reclaimer = newReclaimer(s, unit)
 	s.quota.limit.Store(cfg.HistoryBytes)

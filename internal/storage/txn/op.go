@@ -28,6 +28,9 @@ type Op struct {
 	IfVersion *base.Timestamp
 }
 
+// Weight estimates the bytes that an operation holds on each of its replicas. Its row's first allowance is twice that.
+func (o *Op) Weight() int64 { return freeBytesPerWrite/2 + int64(len(o.Row)) }
+
 // Request is a transaction.
 type Request struct {
 	Ops []Op // at least one

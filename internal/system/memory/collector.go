@@ -80,7 +80,7 @@ func (p Plan) runtimeLimit(u usage) int64 {
 		outside = max(outside, p.Rows)
 	}
 	// A limit close to what is alive would have the collector run without a break.
-	return max(p.Limit-max(p.Limit/marginPart, leastMargin)-max(outside, 0), u.live+u.live/4+u.overhead)
+	return max(p.Limit-max(p.Limit/marginPart, leastMargin)-max(outside, 0), u.live+u.live/8+u.overhead)
 }
 
 func measure() (u usage) {

@@ -36,7 +36,7 @@ func TestTheRuntimeGetsWhatTheRestOfTheProcessLeaves(t *testing.T) {
 	p := Plan{Limit: 8 * gib, Rows: 2 * gib}
 	must.Equal(t, "before the rows have filled", p.runtimeLimit(usage{resident: 1000 * mib, runtime: 700 * mib}), 5*gib)
 	must.Equal(t, "with more outside the heap", p.runtimeLimit(usage{resident: 6 * gib, runtime: 3 * gib, live: gib}), 4*gib)
-	must.Equal(t, "with too much alive", p.runtimeLimit(usage{resident: 7 * gib, runtime: 4 * gib, live: 3600 * mib, overhead: 200 * mib}), 4700*mib)
+	must.Equal(t, "with too much alive", p.runtimeLimit(usage{resident: 7 * gib, runtime: 4 * gib, live: 3600 * mib, overhead: 200 * mib}), 4250*mib)
 	p = Plan{Limit: LeastLimit, Rows: 128 * mib}
 	must.Equal(t, "on a small node", p.runtimeLimit(usage{resident: 300 * mib, runtime: 200 * mib, live: 50 * mib}), 284*mib)
 }

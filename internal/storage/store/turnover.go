@@ -1,0 +1,57 @@
+package store
+
+import (
+	"sync"
+	"time"
+)
+
+// turnover tells when the store has taken another memtable's worth of writes. An iterator keeps the memtables and the
+// large batches that there were when it was opened, so under heavy writes, one that is kept open must be closed then.
+type turnover struct {
+	mu    sync.Mutex
+	bytes uint64 // since the last turn
+	next  chan struct{}
+}
+
+// done returns a channel that is closed at the next turn.
+func (t *turnover) done() <-chan struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.next == nil {
+		t.next = make(chan struct{})
+	}
+	return t.next
+}
+
+func (t *turnover) note(bytes int, memTable uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.bytes += uint64(bytes); t.bytes < memTable {
+		return
+	}
+	if t.next != nil {
+		close(t.next)
+	}
+	t.bytes, t.next = 0, nil
+}
+
+// longestWay bounds the wait of a large batch for a flush, which on a full disk does not end.
+const longestWay = time.Second
+
+// makeWayFor is called before a batch is built. Pebble keeps a large batch on the heap until it is flushed, and so does any view that was opened
+// meanwhile. It would wait only once it was over its limit on memtables. So a batch that is large for this store waits for the earlier ones first.
+func (s *Store) makeWayFor(bytes int) {
+	memTable := s.options.MemTableSize
+	s.turnover.note(bytes, memTable)
+	if int64(bytes) < max(int64(memTable/2), s.cfg.CacheBytes/16) || s.MemTableBytes()+int64(bytes) <= int64((mostMemTables-1)*memTable) {
+		return
+	}
+	s.pacer.hurrying(func() {
+		flushed, err := s.db.AsyncFlush()
+		s.check(err)
+		select {
+		case <-flushed:
+		case <-time.After(longestWay):
+		}
+	})
+}
