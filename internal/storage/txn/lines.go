@@ -90,7 +90,9 @@ func (t *transaction) awaitTurn(ctx context.Context, pause time.Duration) bool {
 		}
 		pause = stalledPause
 	}
-	if t.clash.Key != "" && (t.place == nil || t.place.Clash != t.clash) {
+	if t.troubled != "" && t.troubled != t.clash.Key { // it waits for a range, and must not keep others from a key that may be free
+		t.leaveLine()
+	} else if t.clash.Key != "" && (t.place == nil || t.place.Clash != t.clash) {
 		t.leaveLine()
 		p := &place{t.clash, t.age}
 		if !t.lines.join(p) {

@@ -71,3 +71,29 @@ func TestATransactionInDoubtIsNotRefused(t *testing.T) {
 	must.Equal(t, "code", base.CodeOf(err), base.OutcomeUnknown)
 	must.Equal(t, "it tried until its deadline", c.now > c.deadline, true)
 }
+
+func TestATransactionThatWaitsForARangeKeepsNoPlaceInALine(t *testing.T) {
+	hot := ranges.Clash{Key: key(anchor), Mode: ranges.Exclusive}
+	for _, downFrom := range []int{1, 2} { // the try at which the other range first fails
+		c, tries, places := newCluster(t), 0, 0
+		c.network = func(command ranges.Command) Reply {
+			switch {
+			case command.Prepare == nil:
+			case command.Key == hot.Key && tries == 0:
+				return clash(ranges.Die, hot)
+			case command.Key != hot.Key:
+				if tries++; tries > downFrom {
+					places += len(c.lines.byKey[hot.Key])
+				}
+				if tries >= downFrom {
+					return Reply{Err: ErrNotApplied}
+				}
+			}
+			return c.apply(command)
+		}
+		c.deadline = c.now.Add(time.Second)
+		_, err := c.Commit(t.Context(), Request{Ops: transfer, LockWait: 3 * time.Second})
+		must.Equal(t, "code", base.CodeOf(err), base.Unavailable)
+		must.Equal(t, "tries that kept a place at the healthy row", places, 0)
+	}
+}
