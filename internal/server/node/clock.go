@@ -6,7 +6,9 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
@@ -14,7 +16,8 @@ import (
 type clock struct {
 	offset  atomic.Int64
 	known   atomic.Bool
-	counted atomic.Bool // it has been told the time since the process started
+	counted atomic.Bool  // it has been told the time since the process started
+	leapt   atomic.Int64 // the time that it was told when it last passed over some that it had not counted
 }
 
 func (c *clock) now() base.Time { return base.Time(c.offset.Load()).Add(boottime.Now()) }
@@ -30,8 +33,24 @@ func (c *clock) hear(told base.Time, roundTrip time.Duration) {
 	if c.counted.Load() {
 		told = min(max(c.now(), told), told.Add(roundTrip))
 	}
+	if !c.counted.Load() || told.Sub(c.now()) > meta.Agreement {
+		c.leapt.Store(int64(told)) // first, so that nobody has the new time without this
+	}
 	c.set(told)
 	c.counted.Store(true)
+}
+
+// stamp returns the time to send some commands with, and tells them if it has leapt lately.
+func (c *clock) stamp(commands []ranges.Command) base.Time {
+	counted, now := c.counted.Load(), c.now()
+	leapt := now
+	if counted {
+		leapt = base.Time(c.leapt.Load())
+	}
+	for i := range commands {
+		commands[i].KeepUntil = ranges.KeepUntil(now, leapt)
+	}
+	return now
 }
 
 func (c *clock) reckoning() control.Reckoning {

@@ -8,6 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
 func TestASlowAnswerDoesNotSetTheClockBack(t *testing.T) {
@@ -41,4 +42,23 @@ func TestUptimeIsTheLeastTimeThatARestartCanHaveTaken(t *testing.T) {
 	must.Equal(t, "with a wall clock that is behind", guess(5*day, same), 10)
 	must.Equal(t, "after a freeze that only the wall clock shows", guess(20*day, same), 20)
 	must.Equal(t, "on a machine that has started again", guess(5*day, other), 5)
+}
+
+func TestCommandsKeepOutcomesForAWhileAfterTheClockLeaps(t *testing.T) {
+	const hour = base.Time(time.Hour)
+	var c clock
+	keeps := func() time.Duration {
+		commands := make([]ranges.Command, 1)
+		now := c.stamp(commands)
+		return max(commands[0].KeepUntil.Sub(now), 0).Round(time.Minute)
+	}
+	c.resume(time.Now().Add(-time.Hour), folder.Boot{})
+	must.Equal(t, "by a guess", keeps(), 12*time.Minute)
+	c.hear(hour, 0)
+	must.Equal(t, "once the guess is the cluster's time", keeps(), 12*time.Minute)
+	c.set(2 * hour) // as if it had counted
+	c.hear(2*hour, time.Second)
+	must.Equal(t, "an hour later", keeps(), 0)
+	c.hear(3*hour, 0)
+	must.Equal(t, "after a leap that other nodes made", keeps(), 12*time.Minute)
 }

@@ -213,7 +213,7 @@ func (k *Keeper) unpinOrSplit(view *meta.View, r *replica.Replica, d base.Descri
 		w.load = 0
 	}
 	// The command goes to this replica and no other, because another range may still need a pin that this one does not.
-	command.Now = k.Now()
+	// It carries no time, since only a coordinator's commands say whether that has leapt.
 	k.startTask(r, func(ctx context.Context) {
 		if command.Unpin != nil && k.unpins.Wait(ctx) != nil {
 			return // a later round tries again

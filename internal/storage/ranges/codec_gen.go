@@ -387,8 +387,8 @@ func (z *Clash) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -508,6 +508,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Vote")
 			return
 		}
+	}
+	o, err = z.KeepUntil.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "KeepUntil")
+		return
 	}
 	return
 }
@@ -838,6 +843,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.KeepUntil.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepUntil")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -852,7 +865,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Command) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.Now.Msgsize()
+	s = 3 + z.Key.Msgsize() + z.Now.Msgsize()
 	if z.OnePhase == nil {
 		s += msgp.NilSize
 	} else {
@@ -897,6 +910,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Vote.Msgsize()
 	}
+	s += z.KeepUntil.Msgsize()
 	return
 }
 
@@ -2964,8 +2978,8 @@ func (z *Split) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.Lasting == nil {
 		zb0001Len--
@@ -2977,7 +2991,7 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Layered == false {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3110,6 +3124,13 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xac, 0x4c, 0x61, 0x73, 0x74, 0x69, 0x6e, 0x67, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			o = msgp.AppendInt(o, z.LastingCount)
 		}
+		// string "KeepUntil"
+		o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x55, 0x6e, 0x74, 0x69, 0x6c)
+		o, err = z.KeepUntil.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepUntil")
+			return
+		}
 		// string "Pins"
 		o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
@@ -3147,7 +3168,7 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "LastSeal")
 			return
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Layered"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x79, 0x65, 0x72, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Layered)
@@ -3401,6 +3422,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastingCount")
 				return
 			}
+		case "KeepUntil":
+			bts, err = z.KeepUntil.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeepUntil")
+				return
+			}
 		case "Pins":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -3497,7 +3524,7 @@ func (z *State) Msgsize() (s int) {
 	for za0004 := range z.Claims {
 		s += z.Claims[za0004].Msgsize()
 	}
-	s += 5 + z.Veto.Msgsize() + 7 + msgp.ArrayHeaderSize + (len(z.Epochs) * (msgp.Uint32Size)) + 7 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize + (len(z.Lasting) * (msgp.Uint32Size)) + 13 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
+	s += 5 + z.Veto.Msgsize() + 7 + msgp.ArrayHeaderSize + (len(z.Epochs) * (msgp.Uint32Size)) + 7 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize + (len(z.Lasting) * (msgp.Uint32Size)) + 13 + msgp.IntSize + 10 + z.KeepUntil.Msgsize() + 5 + msgp.ArrayHeaderSize
 	for za0007 := range z.Pins {
 		s += z.Pins[za0007].Msgsize()
 	}

@@ -33,6 +33,9 @@ type Command struct {
 
 	Vote *Vote
 
+	// KeepUntil goes with Now: see [KeepUntil]. Entries of disk formats 1 and 2 lack it.
+	KeepUntil base.Time
+
 	// Unhurried lets the leader hold the command back, to share a Raft round with the next. It is not logged.
 	Unhurried bool `msg:"-"`
 }

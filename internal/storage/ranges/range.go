@@ -120,7 +120,7 @@ func (r *Range) Apply(_ uint64, encoded []byte) statemachine.Outcome {
 		panic(fmt.Sprintf("range %d: undecodable command in the log: %v", r.state.Descriptor.ID, err))
 	}
 	r.save, r.saveBeforeScan = false, false
-	r.advance(c.Now)
+	r.advance(c.Now, c.KeepUntil)
 	out := r.dispatch(&c)
 	out.Save, out.SaveBeforeScan = r.save, r.saveBeforeScan
 	return out
@@ -188,9 +188,11 @@ func (r *Range) await(key base.Key, done func() (Result, bool)) statemachine.Out
 }
 
 // advance moves the range's clock, and drops what that has made obsolete.
-func (r *Range) advance(now base.Time) {
-	r.state.Now = max(r.state.Now, now)
-	r.dropOldEpochs()
+func (r *Range) advance(now, keepUntil base.Time) {
+	r.state.Now, r.state.KeepUntil = max(r.state.Now, now), max(r.state.KeepUntil, keepUntil)
+	if r.state.Now >= r.state.KeepUntil {
+		r.dropOldEpochs()
+	}
 	r.sweepClaims()
 }
 

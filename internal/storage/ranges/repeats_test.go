@@ -60,3 +60,23 @@ func TestAnAttemptThatWasHeldUpDoesNotCommit(t *testing.T) {
 	held.OnePhase.Began = r.now
 	r.expect(OK, held)
 }
+
+func TestOutcomesOutlastALeapOfTheClock(t *testing.T) {
+	r := newRig(t)
+	dated := undated(1, "dated")
+	dated.OnePhase.Undated = false
+	r.expect(OK, dated)
+	r.expect(OK, undated(2, "undated"))
+
+	r.now = r.now.Add(72 * time.Hour)
+	leapt := r.now
+	r.expect(OK, Command{KeepUntil: KeepUntil(r.now, leapt)})
+	r.buffer.Commit()
+	right := r.splitAt(3)
+	right.now = leapt.Add(epochLength - 1)
+	right.expect(Repeated, dated)
+	right.expect(Repeated, undated(3, "undated"))
+	right.now++
+	right.expect(OK, Command{KeepUntil: KeepUntil(right.now, leapt)})
+	must.Equal(t, "outcomes", right.stored(statemachine.RepeatSpace), 0)
+}

@@ -34,6 +34,8 @@ type State struct {
 	Lasting      []Epoch `msg:",omitempty"` // like Epochs, for undated transactions
 	LastingCount int     `msg:",omitempty"` // of the outcomes in the last of those
 
+	KeepUntil base.Time `msg:",omitempty"` // the latest that any command has carried; no outcome is dropped before it
+
 	Pins      []Pin // oldest first
 	Buckets   []Bucket
 	Splits    uint32 // with the range's id, it ends each [Shelf] that the range owns
