@@ -67,6 +67,12 @@ func TestANodeWhoseDiskStaysFullCanBeRemoved(t *testing.T) {
 	noError(t, err)
 	tidemark(t, r.Cluster, "nodes", "remove", "--no-wait", fmt.Sprint(r.storeID(leaver)))
 	await(t, "the cluster to forget the node", func() bool { return r.storeID(leaver) == 0 })
+	await(t, "the node to exit", func() bool { return leaver.PID() == 0 })
+	must.Equal(t, "whether it failed", strings.Contains(readText(t, leaver.Log), "the node cannot go on"), false)
+	stop()
+	noError(t, os.Truncate(junk.Name(), 0))
+	noError(t, leaver.Start())
+	r.awaitLogged(leaver, "this node was removed from its cluster")
 	leaver.Kill()
 	r.holdsBalances(1)
 }

@@ -24,6 +24,14 @@ func (f *Folder) MarkBadBlock() error { return f.mark("bad-block") }
 // HasBadBlock reports whether [Folder.MarkBadBlock] was called for this data.
 func (f *Folder) HasBadBlock() bool { return exists(f.Data("bad-block")) }
 
+// MarkRemoved records that an operator has removed the node. On a full disk, where no new identity fits, an empty file says so.
+func (f *Folder) MarkRemoved() error {
+	if f.Update(func(id *Identity) { id.Removed = true }) == nil {
+		return nil
+	}
+	return f.mark("removed")
+}
+
 func (f *Folder) mark(name string) error {
 	return errors.Join(os.WriteFile(f.Data(name), nil, 0o600), syncPath(f.Data()))
 }

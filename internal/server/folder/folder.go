@@ -107,6 +107,7 @@ func (f *Folder) Load() error {
 	case err != nil:
 		return err
 	}
+	f.identity.Removed = f.identity.Removed || exists(f.Data("removed"))
 	if f.copied, err = f.detectCopy(); err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func (n *Node) errRemoved() error {
 func (n *Node) quitRemoved() {
 	n.Logger.Info("this node has been drained and removed")
 	if n.folder.Identity().Node != 0 { // an identity that cannot be read stays as it is
-		if err := n.folder.Update(func(id *folder.Identity) { id.Removed = true }); err != nil {
+		if err := n.folder.MarkRemoved(); err != nil {
 			n.fail(err)
 		}
 	}
