@@ -1,11 +1,16 @@
-# A cluster of two that replaces a node under a new name becomes a cluster of three
+# A cluster of two that replaced a node under a new name became a cluster of three
 
-**Found by** a model-run test of the operator's tools. **It is open.**
+**Found by** a model-run test of the operator's tools.
 
-**How it shows.** One node of two is gone, and another is added under a new name. `nodes remove` then refuses the old id, and every range counts as under-replicated until a third machine is added. The cluster serves, and loses nothing.
+**How it showed.** One node of two was gone, and another was added under a new name. `nodes remove` then refused the old id, and every range counted as under-replicated until a third machine was added. The cluster served, and lost nothing.
 
-**Cause.** A join raises the number of replicas to the number of storage nodes, dead ones included, and nothing lowers it. A join cannot know whether a silent node will return.
+**Cause.** A join raises the number of replicas to the number of storage nodes, dead ones included, and nothing lowered it. A join cannot know whether a silent node will return.
 
-**What is left to try.** A removal could lower the number if the node holds nothing, which is never so in a cluster that has had three replicas. Older logs must still replay to a refusal, so that needs a new field in the command.
+**Fix.** Removing one of three nodes lowers the number to two if the meta group still has a lone voter, and the node votes in no range. A cluster that has had three voters never passes that check.
+The node must also hold nothing, or another must have a copy of the meta group, so that a pair does not give up its only second copy. An older log still replays to a refusal, since its commands lack this release's mark.
 
-**Test.** `TestADeadNodeOfTwoIsRemovedOnceAnotherIsAdded` is expected to fail.
+**What was weighed.** Asking only that the node holds nothing would refuse the removal until `--dead-after` had passed.
+
+**Test.** `TestADeadNodeOfTwoIsRemovedOnceAnotherIsAdded` and `meta.TestOnlyAClusterThatNeverHadThreeVotersGoesBackToTwoNodes`.
+
+**Cost.** None. The ranges count as under-replicated until the old id is removed.

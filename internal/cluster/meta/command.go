@@ -12,7 +12,7 @@ import (
 type Command struct {
 	Now   base.Time
 	Doubt *Doubt `msg:",omitempty"` // goes with Now
-	// KeepTables has the tables of every snapshot that ends from now on recorded, and partners' exports counted, which older logs do not expect.
+	// KeepTables has the tables of every snapshot that ends from now on recorded, partners' exports counted, and a third node of a pair removed, which older logs do not expect.
 	KeepTables bool `msg:",omitempty"`
 	// Origin goes with an admin's change. Older logs have none.
 	Origin *Origin `msg:",omitempty"`

@@ -1,16 +1,19 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -117,10 +120,8 @@ func TestTheVoterOfTwoStartsBesideAnEmptyPartnerAndADeadOne(t *testing.T) {
 	r := newPair(t, "--dead-after", "3s")
 	voter := r.Nodes()[0]
 	r.Nodes()[1].Kill()
-	time.Sleep(6 * time.Second) // until it is taken for dead
 	heir := must.Get(r.AddNode(t.Context()))
-	r.awaitEmptyNode(voter)
-	time.Sleep(2 * time.Second) // for the members to be saved
+	r.awaitEmptyNode(voter, 2)
 	killNodes(voter, heir)
 	noError(t, faults.EmptyFolder(heir.Dir))
 	noError(t, heir.Start())
@@ -130,26 +131,34 @@ func TestTheVoterOfTwoStartsBesideAnEmptyPartnerAndADeadOne(t *testing.T) {
 
 func TestADeadNodeOfTwoIsRemovedOnceAnotherIsAdded(t *testing.T) {
 	t.Parallel()
-	r := newPair(t, "--dead-after", "3s")
-	voter, dead := r.Nodes()[0], r.Nodes()[1]
-	id := r.storeID(dead)
-	dead.Kill()
-	time.Sleep(6 * time.Second) // until it is taken for dead
-	must.Get(r.AddNode(t.Context()))
-	r.awaitEmptyNode(voter)
-	known.Bug(t, "two-nodes-new-name", func() error {
-		a, err := r.try(10*time.Second, voter, http.MethodDelete, fmt.Sprint("/v1/nodes/", id), "")
-		if err == nil && strings.Contains(a.body, "add a node before removing this one") {
-			return known.Broken("the removal got %d %s", a.status, a.body)
-		}
-		return err
-	})
+	for _, deadAfter := range []string{"3s", "1h"} {
+		t.Run("dead after "+deadAfter, func(t *testing.T) {
+			t.Parallel()
+			r := newPair(t, "--dead-after", deadAfter)
+			voter, dead := r.Nodes()[0], r.Nodes()[1]
+			id := r.storeID(dead)
+			dead.Kill()
+			heir := must.Get(r.AddNode(t.Context()))
+			await(t, "the new node to have every range", func() bool {
+				nodes := r.status().Nodes
+				return len(nodes) == 3 && nodes[2].Replicas == nodes[0].Replicas
+			})
+			r.insist(voter, http.MethodDelete, fmt.Sprint("/v1/nodes/", id), "").is(204)
+			r.awaitWhole()
+			heir.Kill()
+			r.raiseBalances()
+		})
+	}
 }
 
-// awaitEmptyNode waits until a node has saved that some dead node holds nothing.
-func (r *rig) awaitEmptyNode(n *localcluster.Node) {
+// awaitEmptyNode waits until a node has saved that a dead node holds nothing. A newcomer is listed there for a moment too.
+func (r *rig) awaitEmptyNode(n *localcluster.Node, dead base.NodeID) {
 	r.t.Helper()
-	await(r.t, "the dead node to hold nothing", func() bool { return strings.Contains(readText(r.t, n.Dir+"/data/identity.json"), `"empty"`) })
+	await(r.t, "the dead node to hold nothing", func() bool {
+		var saved folder.Identity
+		noError(r.t, json.Unmarshal([]byte(readText(r.t, n.Dir+"/data/identity.json")), &saved))
+		return slices.Contains(saved.Empty, dead)
+	})
 }
 
 func TestAWitnessThatJoinedAfterAnImageIsAsked(t *testing.T) {
