@@ -40,6 +40,8 @@ const (
 	pinchedLagging             // the same, from one that is lagging too
 	lendStill                  // asks for a still of the range that holds a key; or, in answer, describes it
 	renewStill                 // says that a still is needed for longer
+	choked                     // like pinched, from one whose store is about to pass its limit
+	chokedLagging              // the same, from one that is lagging too
 )
 
 type message struct {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
 // group is the Raft side of a replica. All of it belongs to the stepper.
@@ -44,8 +45,8 @@ type group struct {
 	sleep         sleep
 	backlog       backlog
 	resend        resend
-	throttled     []throttled      // oldest first
-	pinched       []base.ReplicaID // the followers whose stores have no room for history
+	throttled     []throttled                    // oldest first
+	pinched       map[base.ReplicaID]store.Pinch // the followers whose stores have no room for history
 	// ready says which followers could lead at once. One that has just restarted
 	// has the whole log well before it has applied it, and writes would wait for that.
 	ready      map[base.ReplicaID]bool
@@ -110,8 +111,7 @@ func (g *group) receive(m *message) {
 		return
 	case raftpb.MsgHeartbeatResp:
 		g.noteHeartbeatAnswer(m)
-		g.ready[base.ReplicaID(m.From)] = m.kind != lagging && m.kind != pinchedLagging
-		g.notePinch(base.ReplicaID(m.From), m.kind == pinched || m.kind == pinchedLagging)
+		g.noteCondition(base.ReplicaID(m.From), m.kind)
 	case raftpb.MsgAppResp:
 		g.probing = g.probing || m.Reject
 	}
@@ -262,7 +262,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 	case raftpb.MsgHeartbeatResp:
 		behind := g.backlog.long(g.hard.Commit, g.appliedIndex, g.stepper.now)
 		lags := behind || g.hard.Commit > g.appliedIndex+closeEnough || g.host.writer.stalled(g.stepper.now) || g.host.leaving.Load()
-		g.stepper.out.add(g.rangeID, answerKind(lags, g.isPinched()), m)
+		g.stepper.out.add(g.rangeID, answerKind(lags, g.pinch()), m)
 	default:
 		g.stepper.out.add(g.rangeID, plain, m)
 	}

@@ -124,13 +124,12 @@ func (r *Replica) Propose(command []byte, structural bool, done Done) {
 	}
 	id, data := r.withID(command)
 	r.host.steps.push(func() {
-		g := r.group
-		switch {
-		case g != nil && len(data) < bulkBytes && !structural:
-			g.gather(data, done)
-		case g != nil && len(data) >= bulkBytes && g.throttles():
+		switch g, large := r.group, len(data) >= bulkBytes; {
+		case g != nil && (large || !structural) && g.throttles(large):
 			g.wake()
-			g.throttled = append(g.throttled, throttled{g.stepper.now, func() { r.submit(id, structural, done, proposing(data)) }})
+			g.throttled = append(g.throttled, throttled{g.stepper.now, large, func() { r.submit(id, structural, done, proposing(data)) }})
+		case g != nil && !large && !structural:
+			g.gather(data, done)
 		default:
 			r.submit(id, structural, done, proposing(data))
 		}

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
 // A commit waits for the followers' logs, not for them to apply, so in a bulk load they can fall half a minute behind.
 // A range that then splits has no majority, and takes no writes, until they come to the split. So while no majority
 // applies promptly, a leader keeps each command of bulkBytes or more waiting, for throttleTime at most.
 // It does the same while its own store or a follower's has no room for history, since such commands can outrun the ending of an instant.
+// A flood of small commands can too, so they wait while a store is choked, unless they are structural, as the end of an instant is.
 const (
 	bulkBytes    = 64 << 10
 	throttleTime = 2 * time.Second
@@ -19,15 +21,30 @@ const (
 // throttled is a command that waits.
 type throttled struct {
 	since  time.Duration
+	large  bool
 	submit func() // proposes it, or fails it if the replica no longer leads
 }
 
-// throttles reports whether large commands must wait.
-func (g *group) throttles() bool {
-	return g.leading && (g.outrunsFollowers() || g.isPinched() || slices.ContainsFunc(g.pinched, g.follows))
+// throttles reports whether large commands must wait, or else whether small ones must.
+func (g *group) throttles(large bool) bool {
+	if !g.leading {
+		return false
+	}
+	worst := g.pinch()
+	for id, pinch := range g.pinched {
+		if pinch > worst && g.follows(id) {
+			worst = pinch
+		}
+	}
+	return worst == store.Choked || large && (worst == store.Pinched || g.outrunsFollowers())
 }
 
-func (g *group) isPinched() bool { return g.rangeID != base.MetaRange && g.host.Store.Pinched() }
+func (g *group) pinch() store.Pinch {
+	if g.rangeID == base.MetaRange {
+		return store.Easy
+	}
+	return g.host.Store.Pinch()
+}
 
 // follows reports whether a replica is still a member, and on a node that answers.
 func (g *group) follows(id base.ReplicaID) bool {
@@ -35,23 +52,29 @@ func (g *group) follows(id base.ReplicaID) bool {
 		slices.ContainsFunc(g.Descriptor().Replicas, func(member base.Replica) bool { return member.ID == id })
 }
 
-func (g *group) notePinch(id base.ReplicaID, is bool) {
-	if g.pinched = slices.DeleteFunc(g.pinched, func(other base.ReplicaID) bool { return other == id }); is {
-		g.pinched = append(g.pinched, id)
+// The kinds of a follower's answer to a heartbeat, by its store's pinch.
+var (
+	promptAnswers  = []kind{store.Easy: plain, store.Pinched: pinched, store.Choked: choked}
+	laggingAnswers = []kind{store.Easy: lagging, store.Pinched: pinchedLagging, store.Choked: chokedLagging}
+)
+
+func answerKind(lags bool, pinch store.Pinch) kind {
+	if lags {
+		return laggingAnswers[pinch]
 	}
+	return promptAnswers[pinch]
 }
 
-// answerKind returns the kind of a follower's answer to a heartbeat.
-func answerKind(lags, isPinched bool) kind {
-	switch {
-	case lags && isPinched:
-		return pinchedLagging
-	case lags:
-		return lagging
-	case isPinched:
-		return pinched
+// noteCondition takes the kind of a follower's answer to a heartbeat.
+func (g *group) noteCondition(id base.ReplicaID, k kind) {
+	g.ready[id] = !slices.Contains(laggingAnswers, k)
+	if pinch := max(slices.Index(promptAnswers, k), slices.Index(laggingAnswers, k)); pinch <= int(store.Easy) {
+		delete(g.pinched, id)
+	} else if g.pinched == nil {
+		g.pinched = map[base.ReplicaID]store.Pinch{id: store.Pinch(pinch)}
+	} else {
+		g.pinched[id] = store.Pinch(pinch)
 	}
-	return plain
 }
 
 // outrunsFollowers reports whether the group's majority includes a voter that is slow to apply.
@@ -74,9 +97,16 @@ func (g *group) outrunsFollowers() bool {
 
 // unthrottle submits the commands that need wait no longer.
 func (g *group) unthrottle() {
-	for len(g.throttled) > 0 && (g.halted() || g.stepper.now-g.throttled[0].since >= throttleTime || !g.throttles()) {
-		next := g.throttled[0]
-		g.throttled[0], g.throttled = throttled{}, g.throttled[1:]
-		next.submit()
+	if len(g.throttled) == 0 {
+		return
+	}
+	all, largeWait, smallWait := g.throttled, g.throttles(true), g.throttles(false)
+	g.throttled = nil
+	for _, c := range all {
+		if !g.halted() && g.stepper.now-c.since < throttleTime && (smallWait || c.large && largeWait) {
+			g.throttled = append(g.throttled, c)
+		} else {
+			c.submit()
+		}
 	}
 }

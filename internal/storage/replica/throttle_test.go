@@ -72,3 +72,38 @@ func TestLargeCommandsWaitWhileHistoryHasNoRoom(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallCommandsWaitBrieflyBeforeTheLimitOnHistoryGivesWay(t *testing.T) {
+	for name, node := range map[string]base.NodeID{"at the leader": 1, "at a follower": 2} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 3, 3, func(t *testing.T, r *rig) {
+				leader, db := r.leader("b", 1), r.host(node).Store
+				wait := func(structural bool) time.Duration {
+					began, answer := time.Now(), make(chan error, 1)
+					leader.Propose([]byte("c 1"), structural, func(_ []byte, err error) { answer <- err })
+					r.check(<-answer)
+					return time.Since(began).Truncate(time.Second)
+				}
+				history := db.NewBuffer()
+				history.Set(statemachine.HistorySpace+"k", make([]byte, 20<<20))
+				choke := func() {
+					wait(false) // the range is awake
+					db.SetHistoryLimit(1)
+					must.Equal(t, "the history has room", history.Admit(), false)
+					time.Sleep(2 * tick)
+				}
+				choke()
+				must.Equal(t, "the wait of a command that may end an instant", wait(true), 0)
+				must.Equal(t, "another's", wait(false), throttleTime)
+				time.Sleep(3 * time.Second)
+				choke()
+				must.Equal(t, "its wait if no room has come after 5 s", wait(false), 0)
+
+				db.SetHistoryLimit(1 << 30)
+				choke()
+				time.AfterFunc(time.Second, func() { db.SetHistoryLimit(1 << 30) })
+				must.Equal(t, "its wait in the next flood, if room comes after a second", wait(false), time.Second)
+			})
+		})
+	}
+}

@@ -18,18 +18,31 @@ const (
 	waitingPart = 4
 	// They may always have leastWaitingBytes, which holds the rows and the history of the largest transaction.
 	leastWaitingBytes = 32 << 20
-	// The store is pinched once they have this part of what they may.
-	pinchedPart = 8
+	// The store is [Pinched], and then [Choked], once they have these parts of what they may.
+	pinchedPart, chokedPart = 8, 2
+	// longestChoke is time enough to end an instant. If that cannot be done, live writes come before the limit.
+	longestChoke = 5 * time.Second
 	// filesAge is how long a measurement of history's files stands, unless a flush has added to them.
 	filesAge = 10 * time.Millisecond
 	// sampleBytes of a buffer's history are compressed, to tell how much room all of it needs.
 	sampleBytes = 8 * blockBytes
 )
 
+// Pinch says how near a burst of writes has come to making the limit on history give way.
+type Pinch uint8
+
+// The degrees of pinch.
+const (
+	Easy    Pinch = iota
+	Pinched       // large writes should wait
+	Choked        // all writes should
+)
+
 // quota keeps history's files within a limit, by keeping buffers and imports waiting for which they have no room.
 type quota struct {
-	limit   atomic.Int64 // zero for none
-	pinched atomic.Bool
+	limit    atomic.Int64 // zero for none
+	pinched  atomic.Bool
+	chokedAt atomic.Pointer[time.Time] // nil unless this pinch has come so far
 
 	mu       sync.Mutex
 	waiting  claim // of all the buffers that have been refused
@@ -47,13 +60,23 @@ func (s *Store) SetHistoryLimit(bytes int64) {
 	if q.limit.Store(max(bytes, 1)); q.pinched.Load() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		q.pinched.Store(s.historyRoom() < q.waiting.fileBytes)
+		if s.historyRoom() >= q.waiting.fileBytes {
+			q.pinched.Store(false)
+			q.chokedAt.Store(nil)
+		}
 	}
 }
 
-// Pinched reports whether so much history lacks room that a burst of writes would soon make the limit give way.
-// That stands until [Store.SetHistoryLimit] finds room.
-func (s *Store) Pinched() bool { return s.quota.pinched.Load() }
+// Pinch is [Easy] unless much history lacks room. A pinch stands until [Store.SetHistoryLimit] finds room, and chokes only once.
+func (s *Store) Pinch() Pinch {
+	if !s.quota.pinched.Load() {
+		return Easy
+	}
+	if at := s.quota.chokedAt.Load(); at != nil && time.Since(*at) < longestChoke {
+		return Choked
+	}
+	return Pinched
+}
 
 // WaitingHistoryBytes estimates how much the history that waits for room would take in files.
 func (s *Store) WaitingHistoryBytes() int64 {
@@ -130,7 +153,9 @@ func (b *Buffer) Admit() bool {
 		need := claim{int64(b.bytes), b.packedHistory()}
 		wanted, most := q.waiting.memory+need.memory, s.mostWaitingBytes()
 		if need.fileBytes > room && wanted > most/pinchedPart {
-			q.pinched.Store(true)
+			if q.pinched.Store(true); wanted > most/chokedPart && q.chokedAt.Load() == nil {
+				q.chokedAt.Store(new(time.Now()))
+			}
 		}
 		if need.fileBytes > room && wanted <= most {
 			b.restate(need)

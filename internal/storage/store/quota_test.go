@@ -123,13 +123,32 @@ func TestTheStoreIsPinchedWellBeforeTheLimitGivesWay(t *testing.T) {
 	s := open(t, vfs.NewMem())
 	s.SetHistoryLimit(1)
 	b := s.NewBuffer()
-	for i := 0; !s.Pinched(); i++ {
+	for i := 0; s.Pinch() == Easy; i++ {
 		b.Set(recordKey(i), make([]byte, recordBytes))
 		must.Equal(t, "the limit gives way", b.Admit(), false)
 	}
 	must.Equal(t, "records that wait", b.Bytes()/recordBytes > 1, true)
 	s.SetHistoryLimit(1)
-	must.Equal(t, "pinched while there is no room", s.Pinched(), true)
+	must.Equal(t, "pinched while there is no room", s.Pinch(), Pinched)
 	s.SetHistoryLimit(1 << 30)
-	must.Equal(t, "pinched once there is", s.Pinched(), false)
+	must.Equal(t, "pinched once there is", s.Pinch(), Easy)
+}
+
+func TestSmallWritesKeepHistoryWithinItsLimit(t *testing.T) {
+	t.Parallel()
+	const limit = 1 << 20
+	s := open(t, vfs.NewMem())
+	s.SetHistoryLimit(limit)
+	b, random := s.NewBuffer(), rand.NewChaCha8([32]byte{})
+	// Small commands wait while the store is choked. Some are on their way by then.
+	for i, onTheirWay := 0, 8<<20; onTheirWay > 0; i++ {
+		value := make([]byte, recordBytes)
+		must.Get(random.Read(value)) // zeros would fit, once compressed
+		if b.Set(recordKey(i), value); b.Bytes() > 2*limit && b.Admit() {
+			t.Fatalf("%d bytes of history are admitted to a disk that has room for %d", b.Bytes(), limit)
+		}
+		if s.quota.chokedAt.Load() != nil {
+			onTheirWay -= recordBytes
+		}
+	}
 }
