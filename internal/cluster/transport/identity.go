@@ -17,6 +17,8 @@ type Identity struct {
 	Gaps [][2]uint64
 	// Token names the store, since a cluster that has gone back gives its ids out again.
 	Token string
+	// Hearsay lists the latest gaps of other nodes.
+	Hearsay []base.Gap
 }
 
 // Directory knows where the members are.
@@ -35,6 +37,7 @@ type membership struct {
 var errNoMember = errors.New("this node is not acting as a member of a cluster yet")
 
 // Identify makes this node a member of a cluster. Until then it can use, and be asked, only the [Open] methods.
+// A later call changes what later handshakes say.
 func (t *Transport) Identify(self Identity, members Directory) {
 	t.member.Store(&membership{self, members})
 }

@@ -29,14 +29,14 @@ func TestOnlyOpenMethodsPassBetweenNodesThatAreNotFellowMembers(t *testing.T) {
 		id    Identity
 		admit judging
 	}{
-		"belong to different clusters": {Identity{"theirs", 2, 0, 0, nil, ""}, admitAll},
+		"belong to different clusters": {Identity{"theirs", 2, 0, 0, nil, "", nil}, admitAll},
 		"not acting as a member":       {},
-		"was moved or copied":          {Identity{"ours", 2, 1, 1, nil, ""}, admitAll},
-		"both claim to be node 1":      {Identity{"ours", 1, 1, 0, nil, ""}, admitAll},
-		"node 1 is elsewhere":          {Identity{"ours", 2, 0, 0, nil, ""}, func(id Identity) error { return fmt.Errorf("node %d is elsewhere", id.Node) }},
+		"was moved or copied":          {Identity{"ours", 2, 1, 1, nil, "", nil}, admitAll},
+		"both claim to be node 1":      {Identity{"ours", 1, 1, 0, nil, "", nil}, admitAll},
+		"node 1 is elsewhere":          {Identity{"ours", 2, 0, 0, nil, "", nil}, func(id Identity) error { return fmt.Errorf("node %d is elsewhere", id.Node) }},
 	} {
 		t.Run(want, func(t *testing.T) {
-			a, b := startAs(t, Identity{"ours", 1, 0, 0, nil, ""}, admitAll), startAs(t, c.id, c.admit)
+			a, b := startAs(t, Identity{"ours", 1, 0, 0, nil, "", nil}, admitAll), startAs(t, c.id, c.admit)
 			for from, to := range map[*node]*node{a: b, b: a} {
 				if reply, err := from.Call(t.Context(), to.addr, methodGreet, []byte("hi")); string(reply) != "hi" {
 					t.Errorf("an open call gave %q, %v", reply, err)
@@ -55,7 +55,7 @@ func TestOnlyOpenMethodsPassBetweenNodesThatAreNotFellowMembers(t *testing.T) {
 }
 
 func TestAnOpenConnectionCarriesNothingElse(t *testing.T) {
-	a, b := startAs(t, Identity{}, nil), startAs(t, Identity{"ours", 1, 0, 0, nil, ""}, admitAll)
+	a, b := startAs(t, Identity{}, nil), startAs(t, Identity{"ours", 1, 0, 0, nil, "", nil}, admitAll)
 	done := make(chan error, 1)
 	must.Get(must.Get(a.linkTo(methodGreet.at(b.addr))).request(methodEcho, nil, 0, func(_ []byte, err error) { done <- err }))
 	if err := await(t, done); err == nil || !strings.Contains(err.Error(), "no handler") {
@@ -64,11 +64,11 @@ func TestAnOpenConnectionCarriesNothingElse(t *testing.T) {
 }
 
 func TestANodeIsReachedOnceItIsAMember(t *testing.T) {
-	a, b := startAs(t, Identity{"ours", 1, 0, 0, nil, ""}, admitAll), startAs(t, Identity{}, nil)
+	a, b := startAs(t, Identity{"ours", 1, 0, 0, nil, "", nil}, admitAll), startAs(t, Identity{}, nil)
 	if err := a.echo(b.addr, ""); err == nil || a.Occupant(b.addr) != 0 {
 		t.Fatalf("before that, a call gave %v", err)
 	}
-	b.Identify(Identity{"ours", 2, 0, 0, nil, ""}, admitAll)
+	b.Identify(Identity{"ours", 2, 0, 0, nil, "", nil}, admitAll)
 	eventually(t, "calls work", func() bool { return a.echo(b.addr, "") == nil })
 	must.Equal(t, "the occupant", a.Occupant(b.addr), 2)
 	must.Equal(t, "a bulk answer", must.Get(get(a.BulkClient(), "http://"+b.addr)), "bulk")

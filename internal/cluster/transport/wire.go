@@ -70,6 +70,11 @@ func (h hello) encode() []byte {
 	for _, gap := range h.Gaps {
 		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, gap[0]), gap[1])
 	}
+	b = append(b, byte(len(h.Hearsay)))
+	for _, gap := range h.Hearsay {
+		b = binary.LittleEndian.AppendUint32(b, uint32(gap.Node))
+		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, gap.Before), gap.After)
+	}
 	return b
 }
 
@@ -94,6 +99,16 @@ func readHello(r io.Reader) (h hello, err error) {
 			return hello{}, err
 		}
 		h.Gaps = append(h.Gaps, [2]uint64{binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:])})
+	}
+	if _, err := io.ReadFull(r, b[:1]); err != nil {
+		return hello{}, err
+	}
+	for range b[0] {
+		if _, err := io.ReadFull(r, b[:]); err != nil {
+			return hello{}, err
+		}
+		node := base.NodeID(binary.LittleEndian.Uint32(b[:]))
+		h.Hearsay = append(h.Hearsay, base.Gap{Node: node, Before: binary.LittleEndian.Uint64(b[4:]), After: binary.LittleEndian.Uint64(b[12:])})
 	}
 	return h, nil
 }

@@ -4,12 +4,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
@@ -124,4 +126,68 @@ func TestARestartDoesNotInflateTheCountOfSyncs(t *testing.T) {
 	if syncs := must.Get(metricOf(t.Context(), r.Cluster, n, "tidemark_log_syncs_total")); syncs < 1 || syncs > 1e6 {
 		t.Errorf("the node counts %g syncs", syncs)
 	}
+}
+
+// forgetLastWrites images one of two running storage nodes, writes once to each of some ranges, kills both, and starts the image with the third node.
+func (r *rig) forgetLastWrites(ranges int) (witness, forgetful, absent *localcluster.Node) {
+	witness, forgetful, absent = r.Nodes()[0], r.Nodes()[1], r.Nodes()[2]
+	image := r.t.TempDir()
+	absent.Kill()
+	r.raiseBalances()
+	time.Sleep(time.Second) // for both logs to come to rest
+	noError(r.t, forgetful.Pause())
+	noError(r.t, faults.CopyFolder(image, forgetful.Dir))
+	noError(r.t, forgetful.Resume())
+	for quarter := range ranges {
+		r.insist(witness, http.MethodPost, "/v1/txn", txnBody(addOp("t", quarter*accountRows/4, 1))).is(200)
+	}
+	killNodes(witness, forgetful)
+	noError(r.t, faults.RollBack(forgetful.Dir, image))
+	startNodes(r.t, forgetful, absent)
+	r.insist(absent, http.MethodPost, "/v1/txn", addToAll()).is(200)
+	return witness, forgetful, absent
+}
+
+const wentOnWithoutWrites = "gone on without writes that it had acknowledged"
+
+// The witness has yet to hear that the writes are committed, so only its marks show that they are lost.
+func TestAWitnessOfTheLastWritesStopsTheFollowerOfADiskThatIsDown(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	witness, forgetful, absent := r.forgetLastWrites(4)
+	killNodes(forgetful, absent)
+	startNodes(t, absent, witness)
+	r.awaitObjection(absent, wentOnWithoutWrites)
+}
+
+func TestAWitnessOfOneLastWriteStopsTheCluster(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 3)
+	witness, _, _ := r.forgetLastWrites(1)
+	startNodes(t, witness)
+	known.Sometimes(t, "old-disk", func() (err error) {
+		await(t, "the witness to object, or to serve", func() bool {
+			a, _ := r.try(5*time.Second, witness, http.MethodGet, firstRow, "")
+			if a.status == 200 {
+				err = known.Broken("the witness has dropped the write, and answers %.40s", a.body)
+			}
+			return err != nil || strings.Contains(a.body, wentOnWithoutWrites)
+		})
+		return err
+	})
+}
+
+func TestAnImageOfALoneFounderHearsTheNodesThatJoinedSince(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	founder := r.Nodes()[0]
+	image := r.backUp(founder)
+	r.addNodes(2)
+	r.awaitWhole()
+	r.raiseAndRestore(founder, image)
+	noError(t, faults.RollBack(founder.Dir, image))
+	r.holdsBalances(2)
+	startNodes(t, founder)
+	r.insist(founder, http.MethodGet, firstRow, "").is(200).has("row.balance", "2")
 }

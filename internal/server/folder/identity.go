@@ -57,6 +57,8 @@ type Identity struct {
 	// Reached is a Seq that the log has reached, so that a log which goes back by itself is noticed.
 	Reached uint64 `json:"reached,omitempty"`
 	Gaps    Gaps   `json:"gaps,omitempty"`
+	// Hearsay lists the latest gaps of the other storage nodes.
+	Hearsay []base.Gap `json:"hearsay,omitempty"`
 	// Objection, if it is set, is this store's proof that the cluster has gone on without acknowledged writes.
 	Objection string `json:"objection,omitempty"`
 
@@ -79,7 +81,7 @@ type Gaps [][2]uint64
 
 // Hold reports whether a Seq was skipped.
 func (g Gaps) Hold(seq uint64) bool {
-	return slices.ContainsFunc(g, func(gap [2]uint64) bool { return gap[0] < seq && seq < gap[1] })
+	return slices.ContainsFunc(g, func(gap [2]uint64) bool { return base.Gap{Before: gap[0], After: gap[1]}.Holds(seq) })
 }
 
 // With returns a new list that ends with one more gap.

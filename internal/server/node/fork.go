@@ -44,8 +44,8 @@ func (t peerInfo) hasRunWithout(seen uint64) bool {
 }
 
 // forkedBy is the proof that a peer has run without writes which this store saw it make.
-func forkedBy(t peerInfo, id folder.Identity) error {
-	return fmt.Errorf("%w: node %d has run on a disk that went back while node %d was down or cut off", replica.ErrForked, t.Node, id.Node)
+func forkedBy(peer base.NodeID, id folder.Identity) error {
+	return fmt.Errorf("%w: node %d has run on a disk that went back while node %d was down or cut off", replica.ErrForked, peer, id.Node)
 }
 
 // recordObjection keeps the proof of a fork, since the node that went back may be down at the next start.

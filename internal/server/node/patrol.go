@@ -25,10 +25,11 @@ const patrolEvery = time.Second
 // gate is the [transport.Directory] of a member.
 type gate struct {
 	*route.Book
-	node *Node
+	node    *Node
+	hearsay *hearsay
 }
 
-// Admit also refuses a store that has left or has another's id, and a storage node that has forgotten a run,
+// Admit also refuses a store that has left or has another's id, and a storage node that has forgotten a run or has run with one that has,
 // before any frame of its can raise the mark that proves it.
 func (g gate) Admit(peer transport.Identity, addr string) error {
 	id, seen := g.node.folder.Identity(), g.node.log.Load().Witnessed(peer.Node)
@@ -39,11 +40,15 @@ func (g gate) Admit(peer transport.Identity, addr string) error {
 	if err := g.Book.Admit(peer, addr); err != nil {
 		return err
 	}
-	if !folder.Gaps(peer.Gaps).Hold(seen) || !hasID(meta.StorageNode.Among(id.Members), peer.Node) {
-		return nil
+	if folder.Gaps(peer.Gaps).Hold(seen) && hasID(meta.StorageNode.Among(id.Members), peer.Node) {
+		g.node.suspects.put(addr, seen)
+		return fmt.Errorf("node %d has run on a disk that went back", peer.Node)
 	}
-	g.node.suspects.put(addr, seen)
-	return fmt.Errorf("node %d has run on a disk that went back", peer.Node)
+	if node := g.hearsay.forgetful(id, peer); node != 0 {
+		g.hearsay.tellers.put(addr, node)
+		return fmt.Errorf("node %d has run with node %d, whose disk went back", peer.Node, node)
+	}
+	return nil
 }
 
 // patrol runs for as long as the process.
@@ -101,7 +106,7 @@ func (n *Node) examine(suspects map[string]uint64) {
 		case id.Role == meta.ExportNode:
 			n.followRollback(t, seen)
 		case t.hasForsaken(id, seen):
-			n.fail(forkedBy(t, id))
+			n.fail(forkedBy(t.Node, id))
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -20,10 +21,16 @@ func TestAPeerThatHasForgottenARunIsRefusedAndExamined(t *testing.T) {
 	must.Do(n.folder.Update(func(id *folder.Identity) { id.Members = oldPlaces }))
 	n.log.Store(log)
 	log.Witness(2, 50)
-	g := gate{route.NewBook(nil), n}
+	g := gate{route.NewBook(nil), n, &hearsay{node: n}}
 	must.Do(g.Admit(transport.Identity{Node: 2, Token: "b", Gaps: [][2]uint64{{50, 100}}}, "honest"))
 	must.Equal(t, "it is refused", g.Admit(transport.Identity{Node: 2, Token: "b", Gaps: [][2]uint64{{49, 100}}}, "forgetful") != nil, true)
 	must.Equal(t, "the suspects", n.suspects.take(), map[string]uint64{"forgetful": 50})
+
+	follower := transport.Identity{Node: 3, Token: "c", Hearsay: []base.Gap{{Node: 2, Before: 50, After: 100}}}
+	must.Do(g.Admit(follower, "honest"))
+	follower.Hearsay[0].Before--
+	must.Equal(t, "its follower is refused", g.Admit(follower, "follower") != nil, true)
+	must.Equal(t, "those that told of it", g.hearsay.tellers.take(), map[string]base.NodeID{"follower": 2})
 
 	must.Do(n.folder.Update(func(id *folder.Identity) { id.Members = oldPlaces[1:] }))
 	must.Equal(t, "one that has left is refused", g.Admit(transport.Identity{Node: 1, Token: "a"}, "left") != nil, true)

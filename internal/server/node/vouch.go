@@ -121,7 +121,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 			}
 			if seen := n.log.Load().Witnessed(t.Node); id.Role == meta.StorageNode {
 				if t.hasRunWithout(seen) {
-					return forkedBy(t, id)
+					return forkedBy(t.Node, id)
 				}
 				settled = settled && seen <= t.Seq // or else that node is about to hear that it went back
 			}
@@ -147,7 +147,8 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 			witnesses = slices.DeleteFunc(witnesses, isExcused)
 		}
 		// A copy that knows no other storage node may be from before they joined.
-		loneCopy := n.folder.IsCopy() && len(meta.StorageNode.Among(s.members)) == 1
+		lone := id.Role == meta.StorageNode && len(meta.StorageNode.Among(s.members)) == 1
+		loneCopy := lone && n.folder.IsCopy()
 		lacksWitness := id.Role == meta.StorageNode && !serving && (loneCopy || !enoughWitnesses(witnesses, heard, true))
 		if lacksWitness {
 			if err := n.consultExportNodes(ctx, s.members, others, seq); err != nil {
@@ -162,7 +163,8 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		holder := s.addressHolder(fellows)
 		enough := enoughWitnesses(witnesses, heard, needsAll) && !mayMix && (n.folder.IsMigrated() || areMost(witnesses, heard))
 		vouched := settled && related != nil && holder == 0 && outgrownBy == "" && (serving || enough)
-		vouched = late.outwaited(vouched, time.Now()) || vouched && !lacksWitness
+		waited := late.waited(vouched, time.Now())
+		vouched = vouched && (!lacksWitness || waited >= stragglerTime) && (!lone || waited >= loneTime)
 		choice := line.next(fellows, s.members, empty, vouched)
 		if err := n.saveChoice(choice, s.members); err != nil {
 			return err

@@ -40,7 +40,10 @@ func hasMoved(id folder.Identity) bool {
 func (n *Node) identify() {
 	id := n.folder.Identity()
 	n.book.Learn(append(slices.Clone(id.Members), n.self()))
-	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Node: id.Node, Moves: id.Moves, Lineage: id.Lineage, Gaps: id.Gaps, Token: id.Token}, gate{n.book, n})
+	h := &hearsay{node: n, unsaved: make(chan struct{}, 1), tellers: tray[base.NodeID]{filled: make(chan struct{}, 1)}}
+	h.self = transport.Identity{Cluster: id.Cluster, Node: id.Node, Moves: id.Moves, Lineage: id.Lineage, Gaps: id.Gaps, Token: id.Token, Hearsay: id.Hearsay}
+	n.transport.Identify(h.self, gate{n.book, n, h})
+	go h.run()
 }
 
 // clusterToJoin returns the address of a node whose cluster a new store should join, or "" if no answer names one.

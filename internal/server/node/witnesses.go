@@ -20,15 +20,19 @@ import (
 // stragglerTime is how long a majority waits for a silent storage node, so that nodes which are started together all hear each other.
 const stragglerTime = 3 * time.Second
 
+// loneTime is how long the only storage node of its list waits for a call. Its disk may be an image from before others joined,
+// and if those run, they dial it more often than that.
+const loneTime = 1500 * time.Millisecond
+
 // stragglers times the wait for silent storage nodes.
 type stragglers struct{ since time.Time }
 
-// outwaited reports whether a store has been ready to start for stragglerTime, without a break.
-func (s *stragglers) outwaited(ready bool, now time.Time) bool {
+// waited returns for how long a store has been ready to start, without a break.
+func (s *stragglers) waited(ready bool, now time.Time) time.Duration {
 	if !ready || s.since.IsZero() {
 		s.since = now
 	}
-	return now.Sub(s.since) >= stragglerTime
+	return now.Sub(s.since)
 }
 
 // noteWitness takes the address of a member that has called, which this store may not know: it may have joined or moved since.
