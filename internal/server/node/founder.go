@@ -1,23 +1,61 @@
 package node
 
 import (
+	"context"
+	"maps"
 	"slices"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
-// chooseFounder returns the address of the storage node that should found a cluster, or "" if there is none. The others
-// find it only through their --join, so it is one that most of them name. Among those it has the lowest token.
+// survey asks the nodes that this one's --join names, those that theirs name, and so on. All of them must answer, and have no cluster.
+func (n *Node) survey(ctx context.Context) (map[string]peerInfo, error) {
+	all := map[string]peerInfo{}
+	for addrs := n.addresses(nil); len(addrs) > 0; {
+		answers, next := n.askPeers(ctx, addrs), map[string]bool{}
+		maps.Copy(all, answers)
+		for _, t := range answers {
+			if t.Cluster != "" || len(t.Members) > 0 {
+				return nil, errExists
+			}
+			for _, named := range t.Join {
+				if _, asked := all[named]; !asked {
+					next[named] = true
+				}
+			}
+		}
+		for _, addr := range addrs {
+			if _, ok := answers[addr]; !ok {
+				return nil, base.Errorf(base.Unavailable, "the node at %s does not answer; it must be running, with the same secret", addr)
+			}
+		}
+		addrs = slices.Collect(maps.Keys(next))
+	}
+	return all, nil
+}
+
+// chooseFounder returns the address of the storage node that should found a cluster, or "" if there is none. The others find it only through
+// their --join, or that of a node which they name, so it is one that most of them lead to. Among those it has the lowest token.
+// If all lead to some nodes, so does every survey, and each chooses the same.
 func chooseFounder(answers map[string]peerInfo) (founder string) {
+	namers := map[string][]string{} // by token, since a node may answer under several addresses
+	for _, t := range answers {
+		for _, named := range t.Join {
+			namers[answers[named].Token] = append(namers[answers[named].Token], t.Token)
+		}
+	}
 	best := 0
 	for addr, t := range answers {
 		if t.Role != meta.StorageNode {
 			continue
 		}
-		finders := map[string]bool{t.Token: true} // by token, since a node may answer under several addresses
-		for _, other := range answers {
-			if slices.ContainsFunc(other.Join, func(named string) bool { return named == t.Addr || answers[named].Token == t.Token }) {
-				finders[other.Token] = true
+		finders := map[string]bool{t.Token: true}
+		for queue := []string{t.Token}; len(queue) > 0; queue = queue[1:] {
+			for _, namer := range namers[queue[0]] {
+				if !finders[namer] {
+					finders[namer], queue = true, append(queue, namer)
+				}
 			}
 		}
 		if len(finders) > best || len(finders) == best && t.Token < answers[founder].Token {

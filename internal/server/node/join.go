@@ -119,7 +119,7 @@ func (n *Node) bootstrapMeta(m *member) error {
 	return n.folder.Update(func(id *folder.Identity) { id.Genesis = nil })
 }
 
-// Init implements [api.Cluster]. Every node named at start must be there and have no cluster, and
+// Init implements [api.Cluster]. Every node that --join leads to must be there and have no cluster, and
 // each of them would choose the same founder. So two inits at once cannot make two clusters.
 func (n *Node) Init(ctx context.Context, admin meta.Key) error {
 	if n.folder.Identity().Cluster != "" {
@@ -127,20 +127,14 @@ func (n *Node) Init(ctx context.Context, admin meta.Key) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, initTime)
 	defer cancel()
-	addrs := n.addresses(nil)
-	answers := n.askPeers(ctx, addrs)
+	answers, err := n.survey(ctx)
+	if err != nil {
+		return err
+	}
 	tokens, founder := map[string]bool{}, chooseFounder(answers)
 	for _, t := range answers {
-		if t.Cluster != "" || len(t.Members) > 0 {
-			return errExists
-		}
 		if t.Role == meta.StorageNode {
 			tokens[t.Token] = true
-		}
-	}
-	for _, addr := range addrs {
-		if _, ok := answers[addr]; !ok {
-			return base.Errorf(base.Unavailable, "the node at %s does not answer; it must be running, with the same secret", addr)
 		}
 	}
 	if founder == "" {
