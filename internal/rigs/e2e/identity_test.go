@@ -7,9 +7,13 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -218,4 +222,51 @@ func TestAMajorityStartsThoughMostOfItHasNewAddresses(t *testing.T) {
 		await(t, "the node to start again", func() bool { return strings.Count(readText(t, n.Log), `"msg":"started"`) == 2 })
 		r.insist(n, http.MethodGet, "/v1/tables", "").is(200)
 	}
+}
+
+func TestAPausedNodeStopsIfItsCopyHasTakenItsPlace(t *testing.T) {
+	t.Parallel()
+	r := newRigWithExits(t, 3)
+	original := r.Nodes()[2]
+	noError(t, original.Pause())
+	twin := &localcluster.Node{Addr: original.Addr, Dir: t.TempDir(), Log: original.Log + ".twin", Command: slices.Clone(original.Command)}
+	noError(t, faults.CopyFolder(twin.Dir, original.Dir))
+	readdress(twin)
+	setFlag(twin, "--dir", twin.Dir)
+	startNodes(t, twin)
+	t.Cleanup(twin.Kill)
+	r.insist(twin, http.MethodPost, "/v1/txn", addToAll()).is(200)
+	noError(t, original.Resume())
+	r.awaitLogged(original, "has moved to "+twin.Addr)
+	await(t, "the original to stop", func() bool { return original.PID() == 0 })
+	r.insist(twin, http.MethodGet, firstRow, "").is(200).has("row.balance", "2")
+}
+
+func TestInitsAtEachNodeOfARingMakeOneCluster(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	nodes := r.Nodes()
+	killNodes(nodes...)
+	for i, n := range nodes {
+		noError(t, faults.EmptyFolder(n.Dir))
+		setJoin(n, nodes[(i+1)%len(nodes)])
+	}
+	startNodes(t, nodes...)
+	for _, n := range nodes {
+		await(t, "the node to wait for init", func() bool { return strings.Count(readText(t, n.Log), "waiting to join a cluster") == 2 })
+	}
+	var keys atomic.Int32
+	var inits sync.WaitGroup
+	began := time.Now()
+	for _, n := range nodes {
+		inits.Go(func() {
+			for a := (answer{}); notYet(a) && time.Since(began) < time.Minute; {
+				if a, _ = r.try(30*time.Second, n, http.MethodPost, "/v1/init", "", "Authorization", ""); a.status/100 == 2 {
+					keys.Add(1)
+				}
+			}
+		})
+	}
+	inits.Wait()
+	must.Equal(t, "the clusters that were made", keys.Load(), 1)
 }

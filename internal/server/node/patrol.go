@@ -79,7 +79,7 @@ func (n *Node) callAbsent() {
 	n.objectToSplinters(ctx, n.askPeers(ctx, addrs), func(node base.NodeID) uint64 { return marks[node] })
 }
 
-// watchStanding asks, while no meta leader answers, whether this store has been given up. The members refuse its connections if so.
+// watchStanding asks, while no meta leader answers, whether this store has been given up, or a copy has taken its place. The members refuse its connections if so.
 func (n *Node) watchStanding() {
 	ctx := context.Background()
 	for range time.Tick(patrolEvery) {
@@ -91,6 +91,11 @@ func (n *Node) watchStanding() {
 		maps.DeleteFunc(peers, func(_ string, t peerInfo) bool { return t.Lineage != id.Lineage })
 		if n.isGivenUp(ctx, peers) {
 			n.fail(errGivenUp)
+		}
+		for _, t := range peers {
+			if isMember(meta.StorageNode.Among(id.Members), t.Token) {
+				n.stopIfLeftBehind(t.Members)
+			}
 		}
 	}
 }

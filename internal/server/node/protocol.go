@@ -41,7 +41,7 @@ type peerInfo struct {
 	Moving   bool        // it has a new address, and has not been vouched for there
 	Occupant base.NodeID // the member to which it is connected at the asker's address, if any
 	Join     []string    // its --join, while it has no cluster
-	Callers  []string    // where members that have moved have asked from, if the asker has moved too
+	Callers  []string    // where members that have moved have asked from: all if the asker has moved too, or else its own copy
 
 	// These are as in its identity.
 	Lineage   uint32

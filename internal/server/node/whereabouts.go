@@ -79,13 +79,19 @@ type callers struct {
 	addrs map[base.NodeID]string
 }
 
-// note records a member that has moved, and returns the addresses of all such.
+// note records a member that has moved, and returns the addresses of all such. One that has not moved is told only of a copy of itself.
 func (c *callers) note(q vouchQuestion, cluster string) []string {
-	if !q.Moved || q.Cluster != cluster {
+	if q.Cluster != cluster {
 		return nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !q.Moved {
+		if twin, called := c.addrs[q.Node]; called {
+			return []string{twin}
+		}
+		return nil
+	}
 	if c.addrs == nil {
 		c.addrs = map[base.NodeID]string{}
 	}
@@ -130,6 +136,8 @@ func (s *search) take(answers map[string]peerInfo) (fellows []peerInfo, settled 
 	for _, t := range answers {
 		switch other, seen := byID[t.Node]; {
 		case t.Cluster != s.cluster:
+		case t.Node == s.self.ID && t.Moves > s.self.Moves && !t.Running: // that copy is about to hear of this store, and stop, or else to run
+			settled = false
 		case t.Node == s.self.ID && t.Addr != s.self.Addr:
 			return nil, false, fmt.Errorf("node %d is running at %s too, so one of the two folders is a copy: run only one of them", t.Node, t.Addr)
 		case seen && other.Addr != t.Addr:
@@ -178,12 +186,26 @@ func (s *search) addressHolder(fellows []peerInfo) base.NodeID {
 	return 0
 }
 
+func errLeftBehind(moved meta.Node) error {
+	return fmt.Errorf("node %d has moved to %s, and this folder is from before that: start the folder that was moved, and keep this one stopped", moved.ID, moved.Addr)
+}
+
+// stopIfLeftBehind ends a running node if a list of members shows that a copy of its folder has taken its place.
+func (n *Node) stopIfLeftBehind(members []meta.Node) {
+	id := n.folder.Identity()
+	for _, m := range members {
+		if m.Token == id.Token && m.Moves > id.Moves && m.Addr != n.Addr {
+			n.fail(errLeftBehind(m))
+		}
+	}
+}
+
 // learn takes in another member's report of a node.
 func (s *search) learn(m meta.Node) error {
 	i := s.index(m.ID)
 	switch mine := m.ID == s.self.ID; {
 	case mine && m.Moves > 0 && m.Moves >= s.self.Moves && m.Addr != s.self.Addr:
-		return fmt.Errorf("node %d has moved to %s, and this folder is from before that: start the folder that was moved, and keep this one stopped", m.ID, m.Addr)
+		return errLeftBehind(m)
 	case mine && m.Moves > s.self.Moves:
 		return fmt.Errorf("%w: it has forgotten a change of its address", replica.ErrWentBack)
 	case i < 0:

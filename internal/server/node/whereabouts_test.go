@@ -90,3 +90,21 @@ func TestAMovedNodeAsksThoseThatHaveAskedIt(t *testing.T) {
 	must.Do(err)
 	must.Equal(t, "the leads", s.leads(), []string{"new2", "new3", "old1"})
 }
+
+func TestAnOriginalHearsOfACopyThatIsAboutToTakeItsPlace(t *testing.T) {
+	var peer callers
+	peer.note(vouchQuestion{Cluster: "ours", Node: 1, Addr: "new1", Moved: true}, "ours")
+	must.Equal(t, "what another node is told", len(peer.note(vouchQuestion{Cluster: "ours", Node: 3, Addr: "old3"}, "ours")), 0)
+	s, two, twin := searchFrom("old1", 0), at(2, "old2", 0, oldPlaces...), at(1, "new1", 1)
+	two.Callers = peer.note(vouchQuestion{Cluster: "ours", Node: 1, Addr: "old1"}, "ours")
+	for _, answers := range []map[string]peerInfo{byAddr(two), byAddr(two, twin)} {
+		_, settled, err := s.take(answers)
+		must.Do(err)
+		must.Equal(t, "it is settled", settled, false)
+	}
+	must.Equal(t, "the leads", s.leads(), []string{"new1", "old1"})
+	twin.Running = true
+	if _, _, err := s.take(byAddr(two, twin)); err == nil {
+		t.Error("it starts beside its copy")
+	}
+}
