@@ -22,4 +22,4 @@ That left out [an export node and an id that has left](bug-splinter-still-believ
 
 **Cost.** A lone node's copied folder starts 3 s later. After a rollback on purpose to before the cluster doubled, the added nodes must be emptied, as the manual says: they no longer join again by themselves.
 
-**What is left.** Until another node calls, a splinter cannot be told from the restored backup of a lone node. An image of the whole disk does not even wait the 3 s. That is part of [old-disk](bug-old-disk.md).
+**What is left.** Until another node calls, a splinter cannot be told from the restored backup of a lone node. An image of the whole disk waits only 1.5 s. That is part of [old-disk](bug-old-disk.md).

@@ -50,15 +50,34 @@ The witness saves its proof, never starts its replicas again, and repeats the pr
 
 A witness that keeps running [is asked too, and checks the gaps at each connection](bug-running-witness-not-asked.md).
 
+**Fix, for the last writes.** We measured what the witness misses, with an image of a running B, some writes, and a power cut after a delay. Each case ran twice.
+
+| Writes, and the delay | B is up when A returns | B is down |
+|---|---|---|
+| One, and 1 s or more | noticed | noticed |
+| One and 0.3 s, or four in different ranges and none | noticed | not noticed |
+| One, and none | noticed once | not noticed |
+
+A's marks had the proof in the middle row, but A checked them only against B itself. Storage nodes now keep the latest 64 gaps that they have heard of, and pass them on in each hello (`node/hearsay.go`).
+A refuses C before any of its frames, and objects if C counts it as a member. That also covers a C that would have sent A a snapshot, which no append betrays.
+
+An image of a lone node did not wait for anybody, so it served although the nodes that had joined since were dialling it. A lone storage node now waits 1.5 s at each restart.
+
+**Why one last write cannot be told.** A leader sends an entry while it syncs it. So when the client is answered, A's disk has the entry, and a mark of B from before B's sync. It would hold just the same if B had lost power
+before that sync. The write was then never acknowledged, and A must drop it. The two differ only if A syncs once more, after it has heard of B's sync and before the client is answered. That is a second round of Raft for each write which the third replica lacks.
+It would save no write, since the cluster has served without it by then, and would double a write's time whenever a node is down. Such an image is also just what a disk leaves that lied about one sync.
+
 **What was weighed.** Condemning B would leave a cluster that no operator could restart, since C has followed B and A has not. Neither history can be chosen for the operator, because both may hold acknowledged writes.
 
 **Test.** `TestAReturningWitnessStopsAClusterThatWentOnWithoutItsWrites`, `replica.TestAWitnessStopsWhenALeaderLacksItsCommittedEntries` and `folder.TestGapsHoldOnlyWhatWasSkippedLately`.
 The case that showed the bug leaves `identity.json` alone, so B itself notices it. The first test rolls that file back too.
 `TestAWitnessThatStartsAMomentLateIsHeard` and `TestAnExportNodeKeepsARolledBackDiskFromMakingAMajority` show the two later cases, and `TestAnExportNodeHoldsUpNoHonestRestart` the honest history.
-`TestARolledBackDiskLosesNoWriteWhileItsWitnessIsDown` shows what is left, and is expected to fail.
+`TestAWitnessOfTheLastWritesStopsTheFollowerOfADiskThatIsDown` and `TestAnImageOfALoneFounderHearsTheNodesThatJoinedSince` show the last two fixes.
+`TestARolledBackDiskLosesNoWriteWhileItsWitnessIsDown` and `TestAWitnessOfOneLastWriteStopsTheCluster` show what is left, and are expected to fail.
 
 **Cost.** A start has three more syncs. Each seq in the log takes 8 bytes where it took 2 or 3.
 A cluster that has stopped serving, and comes back with a storage node missing, does so 3 s later. A restart beside a serving peer, or with every node up, takes no longer.
+A lone storage node restarts 1.5 s later. A hello is up to 1.3 KB longer, and a storage node saves its identity once more when it hears of a peer's start.
 
-**What is left.** Between B's start and A's return the cluster answers without the writes, and no command merges them back. If B is down when A returns, A notices only entries
-that it knew to be committed. A range's very last write may leave no proof in any case. [A copy of a lone founder](bug-founder-old-copy.md) needs no second stale node.
+**What is left.** Between B's start and A's return the cluster answers without the writes, and no command merges them back. One last write may leave no proof,
+and if B is down, its gap is forgotten after 64 later starts of storage nodes. [A copy of a lone founder](bug-founder-old-copy.md) needs no second stale node.
