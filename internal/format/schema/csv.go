@@ -18,27 +18,27 @@ type Field struct {
 // field is text.
 type Dialect struct {
 	Delimiter byte
-	Newline   byte
+	LineEnds  LineEnds
 	Padded    bool // a space follows each delimiter
 	Literal   bool // every quote is text
 }
 
-var exportDialect = Dialect{Delimiter: ',', Newline: '\n'}
+var exportDialect = Dialect{Delimiter: ','}
 
 var (
 	errOpenQuote  = errors.New("a quoted field has no closing quote")
 	errAfterQuote = errors.New(`text follows a closing quote (inside quotes, write a quote as "")`)
 )
 
-// RecordLen returns the length of the first record in data with its newline, or 0 if it has no end.
+// RecordLen returns the length of the first record in data with its line end, or 0 if it has no end.
 func (d Dialect) RecordLen(data []byte) int {
 	for n, end := 0, 0; ; {
 		if n >= end {
-			i := bytes.IndexByte(data[n:], d.Newline)
-			if i < 0 {
+			length := d.LineEnds.FirstLen(data[n:])
+			if length == 0 {
 				return 0
 			}
-			end = n + i + 1
+			end = n + length
 		}
 		i := bytes.IndexByte(data[n:end], '"')
 		if i < 0 || d.Literal {

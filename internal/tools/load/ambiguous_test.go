@@ -202,3 +202,67 @@ func TestMissingColumnsAreNotSpeltOut(t *testing.T) {
 	}
 	must.Equal(t, "rows", must.Get(Load(t.Context(), c, "t", file(t, "id,attribute_7\n1,x\n"), Options{})).Rows, 1)
 }
+
+func TestNoLineEndBecomesPartOfAValue(t *testing.T) {
+	bySKU := Options{CreateKey: []string{"sku"}}
+	for _, text := range []string{
+		"sku,\"unit\rprice\"\r\nA1,3\r\nA2,4\r\n",
+		"sku;\"unit\rprice\"\nA1;3\nA2;4\n",
+		"sku,\"unit\nprice\"\rA1,3\rA2,4\r",
+		"sku,unit price\rA1,3\r\nA2,4\r\n",
+		"sku,unit price\rA1,3\n\"A2\",4\r",
+		"sku,unit price\r\r\nA1,3\r\r\nA2,4\r\r\n",
+	} {
+		wantTable(t, new(fakeCluster), text, bySKU, "sku,unit price\nA1,3\nA2,4\n")
+	}
+	memos := func() *fakeCluster { return newCluster("*sku string", "memo string") }
+	wantTable(t, memos(), "A1,\"x\ry\"\r\nA2,z\r\n", Options{NoHeader: true}, "sku,memo\nA1,\"x\ry\"\nA2,z\n")
+	wantTable(t, memos(), "sku\tmemo\nA1\tx\ry\n", Options{}, "sku,memo\nA1,\"x\ry\"\n")
+	wantRefusal(t, memos(), "sku,memo\rA1,x\r\nA2,y\nA3\r", Options{}, "line 4")
+}
+
+func TestCreateStopsAtPointsBesideDecimalCommas(t *testing.T) {
+	const sheet = "id\tcount\tprice\n1\t1.200\t1.019,99\n2\t30\t5,00\n"
+	wantRefusal(t, new(fakeCluster), sheet, byID, `"count"`, "--decimal-mark")
+	wantRefusal(t, new(fakeCluster), "id,count,price\n1,1.200,\"0,5\"\n", byID, `"count"`, "--decimal-mark")
+	wantTable(t, new(fakeCluster), sheet, byIDWith(func(o *Options) { o.DecimalMark = ',' }), "id,count,price\n1,1200,1019.99\n2,30,5.00\n")
+	wantTable(t, new(fakeCluster), sheet, verbatim, "id,count,price\n1,1.200,\"1.019,99\"\n2,30,\"5,00\"\n")
+	wantTable(t, new(fakeCluster), "id\trate\tfee\tdays\n1\t1.085\t0.5\t3,7\n", byID, "id,rate,fee,days\n1,1.085,0.5,\"3,7\"\n")
+}
+
+func TestCreateTakesNoTitleForTheHeader(t *testing.T) {
+	const rows = "id,city,n\nA1,Bonn,3\nA2,Ulm,4\n"
+	wantTable(t, new(fakeCluster), "id,,\n"+rows, byID, rows)
+	for _, title := range []string{"id,ACME Ltd,Bonn\n\n", "Sorted by,id\n\n", "ID,ACME Ltd\nPeriod,January\n"} {
+		wantRefusal(t, new(fakeCluster), title+rows, byID, "line 3: both this line and line 1", "--skip-lines 2")
+		wantTable(t, new(fakeCluster), title+rows, byIDWith(func(o *Options) { o.SkipLines = 2 }), rows)
+	}
+	const languages, states, users = "id,language\nde,German\nid,Indonesian\n", "id,state\nHI,Hawaii\nID,Idaho\n", "id,language\nann,de\nbob,id\n"
+	wantTable(t, new(fakeCluster), languages, verbatim, languages)
+	wantTable(t, new(fakeCluster), states, byID, states)
+	wantTable(t, new(fakeCluster), users, byID, users)
+}
+
+func TestAnExactNameWinsOverOneThatResemblesIt(t *testing.T) {
+	memos := func() *fakeCluster { return newCluster("*id int64", "memo string") }
+	for _, text := range []string{
+		"_id,id,memo\n65f1,1,a\n65f2,2,b\n",
+		`{"_id":{"$oid":"65f1"},"id":1,"memo":"a"}` + "\n" + `{"_id":2,"memo":"b"}` + "\n",
+		`{"_id":1,"memo":"a"}` + "\n" + `{"_id":7,"memo":"b","id":2}` + "\n",
+	} {
+		wantTable(t, memos(), text, Options{SkipUnknown: true}, "id,memo\n1,a\n2,b\n")
+		wantRefusal(t, memos(), text, Options{}, `"_id" is not in table`, "--skip-unknown")
+	}
+	wantRefusal(t, memos(), "_id,ID,memo\n1,1,a\n", Options{SkipUnknown: true}, `"id" twice`)
+}
+
+func TestEscapesStopATextDumpWithAnyDelimiter(t *testing.T) {
+	memos := func() *fakeCluster { return newCluster("*id int64", "memo string?") }
+	dump := Options{NoHeader: true, Null: `\N`}
+	for _, text := range []string{`1|a\nb`, `1,C:\\x`, `1,"C:\\x"`} {
+		wantRefusal(t, memos(), text+"\n", dump, "line 1", "escapes", "--verbatim")
+	}
+	wantTable(t, memos(), `1,\N`+"\n"+`2,"\N"`+"\n"+`3,C:\Users`+"\n"+`4,""`+"\n", dump, "id,memo\n1,\n"+`2,\N`+"\n"+`3,C:\Users`+"\n"+`4,""`+"\n")
+	dump.Verbatim = true
+	wantTable(t, memos(), `1|a\nb`+"\n"+`2|\N`+"\n", dump, "id,memo\n"+`1,a\nb`+"\n2,\n")
+}

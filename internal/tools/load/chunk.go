@@ -1,7 +1,6 @@
 package load
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -130,7 +129,7 @@ func (in *input) headChunk(l *layout) chunk {
 
 func (l *layout) wholeRecords(text []byte) (n int) {
 	if l.csv == nil {
-		return bytes.LastIndexByte(text, l.newline) + 1
+		return l.ends.WholeLen(text)
 	}
 	for {
 		length := l.recordLen(text[n:])
@@ -141,7 +140,7 @@ func (l *layout) wholeRecords(text []byte) (n int) {
 	}
 }
 
-func (l *layout) countLines(text []byte) int64 { return int64(bytes.Count(text, []byte{l.newline})) }
+func (l *layout) countLines(text []byte) int64 { return int64(l.ends.Count(text)) }
 
 // lineOf returns the line on which a record starts. The record must be a slice of the chunk's text.
 func (l *layout) lineOf(c chunk, record []byte) int64 {

@@ -37,11 +37,11 @@ func (r *reading) learnConventions(in *input) []conventions {
 	for i := range own {
 		own[i] = newEvidence()
 	}
-	s := r.layout.newSplitter(r.opts)
+	s, named := r.layout.newSplitter(r.opts), finder{known: r.names}
 	_ = r.layout.eachRecord(in.headChunk(r.layout), func(record []byte) error {
 		fields, _ := s.split(record) // a bad record is reported when its turn comes
-		for _, f := range fields {
-			i := r.names.find(f.name)
+		for n, i := range named.columnsOf(fields) {
+			f := fields[n]
 			if i == noColumn || f.form != csvText && f.form != jsonString {
 				continue
 			}

@@ -103,6 +103,7 @@ func (r *reading) blame(text chunk, i int, err error) error {
 // the two agree wherever both succeed.
 type converter struct {
 	*reading
+	finder
 	splitter *splitter
 	builder  *schema.Builder
 	row      schema.Row
@@ -113,15 +114,14 @@ type converter struct {
 	rows     int          // so far
 
 	exactJSON bool
-	exact     []bool   // by column
-	textKey   []bool   // by column: it is a string in the key
-	lastNames [][]byte // by field, with the columns that they meant
-	lastFound []int
+	exact     []bool // by column
+	textKey   []bool // by column: it is a string in the key
 }
 
 func (r *reading) newConverter() *converter {
 	c := &converter{
 		reading:   r,
+		finder:    finder{known: r.names},
 		splitter:  r.layout.newSplitter(r.opts),
 		builder:   r.table.NewBuilder(),
 		exactJSON: r.layout.csv == nil,
@@ -149,8 +149,8 @@ func (c *converter) parse(record []byte) (asItIs bool, err error) {
 	}
 	c.builder.Reset()
 	clear(c.amounts)
-	for i, f := range fields {
-		if column := c.find(i, f.name); column != noColumn {
+	for i, column := range c.columnsOf(fields) {
+		if f := fields[i]; column != noColumn {
 			err = c.set(column, f)
 		} else if !c.opts.SkipUnknown && (!blank(f.name) || !blank(f.text)) {
 			err = c.unknownColumn(f.name)
@@ -177,14 +177,6 @@ func (c *converter) checkTimes(record []byte) error {
 // isExported reports whether record is just how an export writes c.row.
 func (c *converter) isExported(record []byte, f base.Format) bool {
 	return bytes.Equal(trimLineEnd(c.table.AppendLine(nil, f, c.row)), record)
-}
-
-// find returns the column for the name of field i, which is mostly what it was in the last record.
-func (c *converter) find(i int, name []byte) int {
-	if i >= len(c.lastNames) || !bytes.Equal(c.lastNames[i], name) {
-		c.lastNames, c.lastFound = append(c.lastNames[:i], name), append(c.lastFound[:i], c.names.find(name))
-	}
-	return c.lastFound[i]
 }
 
 func (c *converter) set(i int, f field) error {

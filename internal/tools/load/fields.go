@@ -24,8 +24,12 @@ const (
 	jsonNested
 )
 
-// quotedNothing is the one spelling of null that has quotes.
-const quotedNothing = `""`
+const (
+	// quotedNothing is the one spelling of null that has quotes.
+	quotedNothing = `""`
+	// textFormatNull is null in the text format of PostgreSQL and MySQL.
+	textFormatNull = `\N`
+)
 
 // field is a named value in a record of either format.
 type field struct {
@@ -65,7 +69,7 @@ func (l *layout) newSplitter(opts Options) *splitter {
 	if l.csv != nil && !opts.Verbatim {
 		// An export writes the string \N as it is, and must load back.
 		mayBeExport := l.csv.Delimiter == ',' && l.headerLine != nil && !opts.creating()
-		s.doubtNull, s.doubtEscapes = !mayBeExport, l.csv.Delimiter == '\t'
+		s.doubtNull, s.doubtEscapes = !mayBeExport, l.csv.Delimiter == '\t' || opts.Null == textFormatNull
 	}
 	return s
 }
@@ -110,12 +114,12 @@ func (s *splitter) splitCSV(record []byte) (err error) {
 		switch {
 		case f.Quoted && len(f.Text) == 0 && s.null == quotedNothing:
 			kind = null
-		case f.Quoted:
-		case len(f.Text) == 0:
+		case f.Quoted && s.null != textFormatNull: // MySQL can put quotes around its escapes
+		case !f.Quoted && len(f.Text) == 0:
 			kind = csvNothing
-		case string(f.Text) == s.null:
+		case !f.Quoted && string(f.Text) == s.null:
 			kind = null
-		case s.doubtNull && string(f.Text) == `\N`:
+		case !f.Quoted && s.doubtNull && string(f.Text) == textFormatNull:
 			return fmt.Errorf("column %s: %w", schema.Excerpt(s.header[i]), errNullOrText)
 		case s.doubtEscapes && bytes.IndexByte(f.Text, '\\') >= 0 && onlyEscapes.Match(f.Text):
 			return fmt.Errorf("column %s: %s %w", schema.Excerpt(s.header[i]), schema.Excerpt(f.Text), errEscapeOrText)

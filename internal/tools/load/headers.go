@@ -50,9 +50,10 @@ func (c *converter) resemblesHeader(fields []field) bool {
 		return false
 	}
 	var texts [][]byte
+	columns := c.columnsOf(fields)
 	for i, f := range fields {
 		// Under a name that the table lacks, a header may have anything.
-		if c.find(i, f.name) != noColumn || c.names.find(f.text) != noColumn {
+		if columns[i] != noColumn || c.names.find(f.text) != noColumn {
 			texts = append(texts, f.text[:min(len(f.text), longestName)])
 		}
 	}
@@ -71,9 +72,10 @@ func (c *converter) resemblesOtherHeader(fields []field) bool {
 	}
 	var texts [][]byte
 	var moved bool
+	columns := c.columnsOf(fields)
 	for i, f := range fields {
 		if named := c.names.find(f.text); named != noColumn {
-			texts, moved = append(texts, f.text), moved || named != c.find(i, f.name)
+			texts, moved = append(texts, f.text), moved || named != columns[i]
 		}
 	}
 	named := c.names.count(texts)

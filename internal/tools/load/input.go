@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // headBytes is how much text is studied to learn how a file is written. It holds the longest header.
@@ -14,10 +16,10 @@ const headBytes = 1 << 20
 
 // input is text that is being loaded.
 type input struct {
-	head    []byte // the start of the text
-	whole   bool   // head is all of it
-	newline byte
-	top     position // the first line that the user wants read
+	head  []byte // the start of the text
+	whole bool   // head is all of it
+	ends  schema.LineEnds
+	top   position // the first line that the user wants read
 
 	file  *io.SectionReader // nil if the source cannot be read again
 	plain bool              // file holds the text byte for byte
@@ -32,8 +34,8 @@ type position struct {
 	line   int64
 }
 
-func open(r io.Reader, skipLines int) (*input, error) {
-	in := &input{file: regularFile(r), newline: '\n', top: position{line: 1}}
+func open(r io.Reader, opts Options) (*input, error) {
+	in := &input{file: regularFile(r), top: position{line: 1}}
 	var err error
 	if in.unchanged = func() error { return nil }; in.file != nil {
 		in.unchanged = watchFile(r.(*os.File))
@@ -53,10 +55,8 @@ func open(r io.Reader, skipLines int) (*input, error) {
 		n, _ := in.file.ReadAt(raw, 0)
 		in.plain = n > 0 && bytes.Equal(raw[:n], in.head)
 	}
-	if first, _, _ := bytes.Cut(in.head, []byte("\n")); bytes.IndexByte(bytes.TrimRight(first, "\r"), '\r') >= 0 {
-		in.newline = '\r'
-	}
-	for range skipLines {
+	in.ends = lineEndsOf(in.head, opts)
+	for range opts.SkipLines {
 		if in.top, err = in.nextLine(in.top); err != nil {
 			return nil, err
 		}
@@ -64,13 +64,25 @@ func open(r io.Reader, skipLines int) (*input, error) {
 	return in, nil
 }
 
+// lineEndsOf takes a lone carriage return for a line end only if one ends the first record. One inside quotes shows nothing.
+// The delimiter is not known yet, and the right one finds the most in quotes.
+func lineEndsOf(text []byte, opts Options) schema.LineEnds {
+	var n int
+	for _, delimiter := range opts.delimiters() {
+		d := opts.dialect(delimiter, schema.CROrLF)
+		d.Padded = true
+		n = max(n, d.RecordLen(text))
+	}
+	if n == 0 || text[n-1] == '\n' || bytes.HasPrefix(bytes.TrimLeft(text[n:], "\r"), []byte("\n")) {
+		return schema.LF
+	}
+	return schema.CROrLF
+}
+
 // line returns the line of head that starts at p, with its end if it has one.
 func (in *input) line(p position) []byte {
 	text := in.head[p.offset:]
-	if end := bytes.IndexByte(text, in.newline); end >= 0 {
-		return text[:end+1]
-	}
-	return text
+	return text[:cmp.Or(in.ends.FirstLen(text), len(text))]
 }
 
 func (in *input) nextLine(p position) (position, error) {

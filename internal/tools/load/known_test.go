@@ -31,6 +31,22 @@ func TestASmallSubtotalWithoutALabelIsNoRow(t *testing.T) {
 	}
 }
 
+func TestASmallTotalWithoutALabelIsNoRowWhereverItStands(t *testing.T) {
+	for line, load := range map[string]struct {
+		into *fakeCluster
+		text string
+		opts Options
+	}{
+		"Europe,137.35":  {newAmounts(), "id,amount\nEurope,137.35\na,100.25\nb,30.10\nc,7\n", Options{}},
+		"Oslo,1307.35":   {newAmounts(), "id;amount\na;1.000,25\nb;300,10\nc;7,00\nOslo;1.307,35\nd;1\n", Options{}},
+		"Kaikki,1300.50": {new(fakeCluster), "id;n\nKaikki;1.300,50\na;1.000,25\nb;300,00\nc;0,25\n", byID},
+	} {
+		t.Run(line, func(t *testing.T) {
+			known.Bug(t, "total-becomes-row", func() error { return storesNo(t, line, load.into, load.text, load.opts) })
+		})
+	}
+}
+
 // The file has the very bytes of an export, which has to load back.
 func TestATotalInASortedFileIsNoRow(t *testing.T) {
 	known.Bug(t, "total-becomes-row", func() error {
@@ -40,13 +56,20 @@ func TestATotalInASortedFileIsNoRow(t *testing.T) {
 
 // Each of these lines has the form of a row such as email,Em,Ail.
 func TestASecondHeaderThatSharesFewNamesIsNoRow(t *testing.T) {
-	for _, header := range []string{"login,surname,forename", "user,surname,forename", "login,last,given name", "login,first,last", "User Name,Last Name,First Name"} {
+	for _, header := range []string{"login,surname,forename", "user,surname,forename", "login,last,given name", "login,first,last", "User Name,Last Name,First Name", "surname,forename,User"} {
 		t.Run(header, func(t *testing.T) {
 			known.Bug(t, "joined-files-swapped-columns", func() error {
 				return storesNo(t, header, newCluster("*user string", "first string", "last string"), "user,first,last\nann,Ann,Smith\n"+header+"\nbob,Jones,Bob\n", Options{})
 			})
 		})
 	}
+}
+
+// The line has the form of a row in which two numbers are missing.
+func TestASecondHeaderThatSharesNoNameIsNoRow(t *testing.T) {
+	known.Bug(t, "joined-files-swapped-columns", func() error {
+		return storesNo(t, "who,postcode,years", new(fakeCluster), "id,age,zip\nann,30,1000\nwho,postcode,years\nbob,2000,40\n", byID)
+	})
 }
 
 // The file does not name its table, and the cluster no longer lists its export.

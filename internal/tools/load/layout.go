@@ -27,8 +27,8 @@ var (
 
 // layout says where the records of a text are, and how they divide into fields.
 type layout struct {
-	start   position // of the first record
-	newline byte
+	start position // of the first record
+	ends  schema.LineEnds
 
 	csv      *schema.Dialect // nil for NDJSON
 	header   [][]byte        // a name for each CSV field
@@ -51,7 +51,7 @@ func (l *layout) recordLen(text []byte) int {
 	if l.csv != nil {
 		return l.csv.RecordLen(text)
 	}
-	return bytes.IndexByte(text, l.newline) + 1
+	return l.ends.FirstLen(text)
 }
 
 // findLayout studies the head of the input. A CSV header is the line that has most of the given names.
@@ -64,7 +64,7 @@ func findLayout(in *input, known *names, opts Options) (*layout, error) {
 }
 
 func findHeader(in *input, known *names, opts Options) (*layout, error) {
-	l := &layout{start: in.top, newline: in.newline, headerAt: in.top}
+	l := &layout{start: in.top, ends: in.ends, headerAt: in.top}
 	text := in.head[in.top.offset:]
 	switch {
 	case opts.Format != "csv" && jsonArrayStart.Match(text):
@@ -78,13 +78,15 @@ func findHeader(in *input, known *names, opts Options) (*layout, error) {
 	}
 
 	best := 0
+	var rival *LineError
+	var afterGap bool
 	for at := in.top; at.line < in.top.line+headerSearchLines && at.offset < int64(len(in.head)); {
 		next, err := in.nextLine(at)
 		if err != nil {
 			break
 		}
 		for _, delimiter := range opts.delimiters() {
-			dialect := opts.dialect(delimiter, in.newline)
+			dialect := opts.dialect(delimiter, in.ends)
 			record := firstRecord(in.head[at.offset:], dialect) // a name may have a line break in it
 			if len(record) == len(in.head[at.offset:]) && !in.whole {
 				continue
@@ -92,13 +94,22 @@ func findHeader(in *input, known *names, opts Options) (*layout, error) {
 			line := trimLineEnd(record)
 			dialect, header := splitHeader(line, dialect, known)
 			// A title such as "Account" names as many known columns as the header below it, if only the key is known.
-			belowTitle := opts.creating() && len(l.header) == 1 && len(header) > 1
-			if score := known.count(header); score > best || score == best && belowTitle {
+			score := known.count(header)
+			tied := opts.creating() && best > 0 && score == best && countValues(header) > 1
+			switch {
+			case score > best, tied && countValues(l.header) == 1:
+				rival = nil
 				best, l.csv, l.start = score, &dialect, position{at.offset + int64(len(record)), at.line + l.countLines(record)}
 				l.header, l.headerAt, l.headerLine = header, at, line
+			case tied && rival == nil && !opts.Verbatim && at.offset >= l.start.offset && l.hasRival(header, known, afterGap):
+				rival = &LineError{at.line, fmt.Errorf("both this line and line %d name the key, and could be the header: "+
+					"pass --skip-lines %d if this one is, or --verbatim to load it as a row", l.headerAt.line, at.line-1)}
 			}
 		}
-		at = next
+		at, afterGap = next, len(bytes.Trim(in.line(at), " \r\n"+string(opts.delimiters()))) == 0
+	}
+	if rival != nil {
+		return nil, rival
 	}
 	if best > 0 {
 		return l, nil
@@ -114,6 +125,27 @@ func findHeader(in *input, known *names, opts Options) (*layout, error) {
 	return nil, &LineError{in.top.line, fmt.Errorf("%s is neither a JSON object nor a CSV header with the table's columns: %s", schema.Excerpt(first), advice)}
 }
 
+func countValues(fields [][]byte) int { return len(slices.DeleteFunc(slices.Clone(fields), blank)) }
+
+// hasRival reports whether a later line that names the key could be the header, and l's own a title such as "Customer,ACME".
+// It has no number, is not that header again, and spells the key as the user or that header does: under that name, or after a blank line.
+func (l *layout) hasRival(later [][]byte, key *names, afterGap bool) bool {
+	var own []string
+	for _, name := range l.header {
+		own = append(own, string(name))
+	}
+	header, spellsKey := newNames(own), false
+	for i, text := range later {
+		if _, isNumber := readNumeral(string(text), '.'); isNumber {
+			return false
+		}
+		column := key.find(text)
+		inPlace := i < len(l.header) && key.find(l.header[i]) == column
+		spellsKey = spellsKey || column != noColumn && (key.has(text) || header.has(text)) && (inPlace || afterGap)
+	}
+	return spellsKey && 2*header.count(later) <= len(later)
+}
+
 // delimiters returns those that the file may have.
 func (o *Options) delimiters() []byte {
 	if o.Delimiter != 0 {
@@ -122,8 +154,8 @@ func (o *Options) delimiters() []byte {
 	return []byte{',', ';', '\t', '|'}
 }
 
-func (o *Options) dialect(delimiter, newline byte) schema.Dialect {
-	return schema.Dialect{Delimiter: delimiter, Newline: newline, Literal: o.Quoting == NoQuoting}
+func (o *Options) dialect(delimiter byte, ends schema.LineEnds) schema.Dialect {
+	return schema.Dialect{Delimiter: delimiter, LineEnds: ends, Literal: o.Quoting == NoQuoting}
 }
 
 // firstRecord returns text up to the end of its first record, or all of it.
@@ -173,7 +205,7 @@ func (l *layout) assumeHeader(text []byte, known *names, opts Options) error {
 	}
 	rows := bytes.TrimLeft(text, "\r\n")
 	for _, delimiter := range opts.delimiters() {
-		d := opts.dialect(delimiter, l.newline)
+		d := opts.dialect(delimiter, l.ends)
 		fields, err := d.Split(nil, trimLineEnd(firstRecord(rows, d)))
 		switch {
 		case err != nil || len(fields) != len(l.header):
@@ -185,7 +217,7 @@ func (l *layout) assumeHeader(text []byte, known *names, opts Options) error {
 		}
 	}
 	if l.csv == nil { // the first row will say what is wrong
-		l.csv = new(opts.dialect(opts.delimiters()[0], l.newline))
+		l.csv = new(opts.dialect(opts.delimiters()[0], l.ends))
 	}
 	return nil
 }

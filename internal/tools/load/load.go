@@ -162,7 +162,7 @@ func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 		return err
 	}
 	defer done()
-	if j.input, err = open(r, j.opts.SkipLines); err != nil {
+	if j.input, err = open(r, j.opts); err != nil {
 		return err
 	}
 	if !j.report.Proposed && j.opts.creating() && !slices.EqualFunc(j.opts.CreateKey, def.PrimaryKey, sameName) {
@@ -177,11 +177,11 @@ func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 			found, err = j.prepare(ctx, table, def)
 		}
 	}
-	if err != nil || j.opts.DryRun {
+	if err != nil {
 		return err
 	}
 	countAfter, err := j.checkRestore(ctx)
-	if err != nil {
+	if err != nil || j.opts.DryRun {
 		return err
 	}
 	if j.report.Proposed {

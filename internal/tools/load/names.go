@@ -1,6 +1,8 @@
 package load
 
 import (
+	"bytes"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -56,6 +58,41 @@ func (n *names) find(name []byte) int {
 		return i
 	}
 	return noColumn
+}
+
+// findEach returns the column that each name of a header or an object means, or noColumn.
+// A name that only resembles a column does not mean it if another is exactly that column's, as with _id beside id.
+func (n *names) findEach(given [][]byte) []int {
+	columns, taken := make([]int, len(given)), make([]bool, len(n.list))
+	for i, name := range given {
+		if columns[i] = n.find(name); n.has(name) {
+			taken[columns[i]] = true
+		}
+	}
+	for i, name := range given {
+		if columns[i] != noColumn && taken[columns[i]] && !n.has(name) {
+			columns[i] = noColumn
+		}
+	}
+	return columns
+}
+
+// finder finds the columns of one record after another. Most have the names of the one before.
+type finder struct {
+	known   *names
+	last    [][]byte
+	columns []int
+}
+
+func (f *finder) columnsOf(fields []field) []int {
+	if !slices.EqualFunc(fields, f.last, func(a field, name []byte) bool { return bytes.Equal(a.name, name) }) {
+		f.last = f.last[:0]
+		for _, a := range fields {
+			f.last = append(f.last, a.name)
+		}
+		f.columns = f.known.findEach(f.last)
+	}
+	return f.columns
 }
 
 // count returns how many different columns a header names.

@@ -22,8 +22,14 @@ func (in *input) fileHead() zstdfile.Head {
 	}
 	start := make([]byte, zstdfile.MaxHeadBytes)
 	n, _ := in.file.ReadAt(start, 0) // these bytes have been read before
-	head, _ := zstdfile.ParseHead(start[:n])
-	return head
+	if head, length := zstdfile.ParseHead(start[:n]); length > 0 || !isZstd(start[:4]) {
+		return head
+	}
+	end := start[:n]
+	if _, err := in.file.ReadAt(end, in.file.Size()-int64(n)); err != nil {
+		return zstdfile.Head{} // the load fails when it comes to these bytes
+	}
+	return zstdfile.ParseTail(end)
 }
 
 // isExport reports whether the input is known to be one export, with nothing joined to it.

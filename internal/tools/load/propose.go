@@ -33,9 +33,11 @@ func propose(ctx context.Context, in *input, table string, opts Options) (def sc
 		}
 	}
 	quotesAll := l.csv != nil && l.quotesAll(in)
+	// With semicolons, a column with decimal commas becomes numbers, and then speaks for the others when they are read.
+	doubtPoint := l.csv != nil && !l.semicolons() && all.showOnlyCommas()
 	for _, p := range all.columns {
 		inKey := slices.Contains(def.PrimaryKey, p.name)
-		c, err := p.column(inKey, quotesAll, l, opts)
+		c, err := p.column(inKey, quotesAll, doubtPoint, l, opts)
 		if err != nil {
 			return def, nil, fmt.Errorf("column %q %w", p.name, err)
 		}
@@ -118,15 +120,16 @@ func (ps *profiles) findKey(wanted []string) (key []string, err error) {
 }
 
 var (
-	errNested      = errors.New("holds a JSON object or array, which no type takes: make it a string, as jq's tojson does")
-	errMixedJSON   = errors.New("has JSON strings beside numbers or booleans, and no type keeps 1 apart from \"1\": make them alike, or create the table first")
-	errNoJSONType  = errors.New("has JSON numbers or booleans that no one type keeps exactly: make them strings, or create the table first")
-	errJSONKey     = errors.New("is in the key, so its JSON values must be strings, or integers that fit in an int64")
-	errCommaOrList = errors.New("has values such as 3,7 that could be numbers or lists: pass --decimal-mark ',' for numbers, or --verbatim for text")
+	errNested       = errors.New("holds a JSON object or array, which no type takes: make it a string, as jq's tojson does")
+	errMixedJSON    = errors.New("has JSON strings beside numbers or booleans, and no type keeps 1 apart from \"1\": make them alike, or create the table first")
+	errNoJSONType   = errors.New("has JSON numbers or booleans that no one type keeps exactly: make them strings, or create the table first")
+	errJSONKey      = errors.New("is in the key, so its JSON values must be strings, or integers that fit in an int64")
+	errPointOrGroup = errors.New("has values such as 1.200 that could be thousands, since another column seems to have decimal commas: pass --decimal-mark '.' or --decimal-mark ','")
+	errCommaOrList  = errors.New("has values such as 3,7 that could be numbers or lists: pass --decimal-mark ',' for numbers, or --verbatim for text")
 )
 
 // column picks the column's type. It is a string if no other will do, or an error for JSON that is not strings.
-func (p *profile) column(inKey, quotesAll bool, l *layout, opts Options) (schema.Column, error) {
+func (p *profile) column(inKey, quotesAll, doubtPoint bool, l *layout, opts Options) (schema.Column, error) {
 	c := schema.Column{Name: p.name, Type: schema.String}
 	literals := p.forms.hasAll(jsonLiteral)
 	switch {
@@ -144,7 +147,7 @@ func (p *profile) column(inKey, quotesAll bool, l *layout, opts Options) (schema
 		c.Type = schema.Bool
 		return c, nil
 	}
-	n, err := p.numbers(l, opts)
+	n, err := p.numbers(doubtPoint, l, opts)
 	if err != nil && !inKey {
 		return c, err
 	}
@@ -162,14 +165,26 @@ func (p *profile) column(inKey, quotesAll bool, l *layout, opts Options) (schema
 	return c, errNoJSONType
 }
 
+// showOnlyCommas reports whether some column is numbers only with a decimal comma, and none only with a decimal point.
+func (ps *profiles) showOnlyCommas() bool {
+	return slices.ContainsFunc(ps.columns, func(p *profile) bool { return p.comma.hasFractions() && p.point.ruledOut }) &&
+		!slices.ContainsFunc(ps.columns, func(p *profile) bool { return p.point.hasFractions() && p.comma.ruledOut })
+}
+
+func (ns *numbers) hasFractions() bool { return !ns.ruledOut && ns.scale > 0 }
+
 // numbers returns the reading by which the column holds numbers, or nil.
-func (p *profile) numbers(l *layout, opts Options) (*numbers, error) {
+func (p *profile) numbers(doubtPoint bool, l *layout, opts Options) (*numbers, error) {
 	point, comma := &p.point, &p.comma
 	switch {
 	case p.forms.hasAll(jsonLiteral), opts.DecimalMark == '.':
 		return point, nil
 	case opts.DecimalMark == ',':
 		return comma, nil
+	case doubtPoint && point.hasFractions() && !comma.ruledOut && opts.Verbatim:
+		return nil, nil
+	case doubtPoint && point.hasFractions() && !comma.ruledOut:
+		return nil, errPointOrGroup
 	// Without a fraction, 100,200,300 is as likely a list, and 192.168.100.200 an address.
 	case !point.ruledOut && !point.groupedWhole:
 		return point, nil
@@ -219,7 +234,7 @@ func (p *profile) whyText() string {
 	if p.blanks > p.spaces {
 		advice = `if "" means null, pass --null '""'`
 	}
-	if !p.comma.ruledOut && p.comma.scale > 0 {
+	if p.comma.hasFractions() {
 		advice = "if its commas are decimal marks, pass --decimal-mark ','"
 	}
 	return fmt.Sprintf("column %q is text, since no other type is sure to keep its values as they are meant (%s)", p.name, advice)

@@ -188,7 +188,7 @@ func keeps(kind schema.Type, wrote cell, got string) bool {
 
 func TestCreateKeepsWhatAFileMeansOrStops(t *testing.T) {
 	// Any other error would be the load refusing a type that it chose itself.
-	doubts := []error{errStray, errWhichMark, errWhichOrder, errCommaOrList, errMixedJSON, errNoJSONType}
+	doubts := []error{errStray, errWhichMark, errWhichOrder, errCommaOrList, errPointOrGroup, errMixedJSON, errNoJSONType}
 	const files = 2000
 	loaded := 0
 	for seed := range uint64(files) {

@@ -48,7 +48,7 @@ func TestCreateProposesTypesThatLoseNothing(t *testing.T) {
 		},
 		{"id,ok\n1,true\n\ufeffid,ok\n2,false\n", byID, "id int64, ok bool", "1,true\n2,false\n"},
 		{"ID\nid;memo\n1;a\n", byID, "id int64, memo string", "1,a\n"},
-		{"id,items,rate\n1,\"3,7\",1.085\n2,9,1.250\n", byID, "id int64, items string, rate decimal(3)", "1,\"3,7\",1.085\n2,9,1.250\n"},
+		{"id,items,rate\n1,\"3,7\",1.085\n2,9,0.250\n", byID, "id int64, items string, rate decimal(3)", "1,\"3,7\",1.085\n2,9,0.250\n"},
 		{"id;price;rate\n1.0;1,50;1,085\n1;1.000,25;1,250\n", byID, "id string, price decimal(2), rate decimal(3)", "1,1000.25,1.250\n1.0,1.50,1.085\n"},
 		{"id;n;m\n1;3,5;1.085\n2;4;7\n", byIDWith(func(o *Options) { o.DecimalMark = ',' }), "id int64, n decimal(1), m int64", "1,3.5,1085\n2,4.0,7\n"},
 		{"id,price\n1.0,\"1,234.50\"\n2.0,20\n", byID, "id int64, price decimal(2)", "1,1234.50\n2,20.00\n"},

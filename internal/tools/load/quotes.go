@@ -4,9 +4,9 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
@@ -50,7 +50,7 @@ func (l *layout) refuseQuotes(record []byte, fields []schema.Field, null string)
 		}
 		// Excel quotes a value with a comma or a semicolon whatever the delimiter.
 		needless := len(f.Text) > 0 && !bytes.ContainsAny(f.Text, "\",;\r\n"+string(rune(l.csv.Delimiter))) && len(bytes.TrimSpace(f.Text)) == len(f.Text)
-		if needless && l.bare[i] && string(f.Text) != null || bytes.IndexByte(f.Text, l.newline) >= 0 && l.linesAreRows(record) {
+		if needless && l.bare[i] && string(f.Text) != null || l.ends.FirstLen(f.Text) > 0 && l.linesAreRows(record) {
 			return fmt.Errorf("column %s has %s, and %w", schema.Excerpt(l.header[i]), schema.Excerpt(f.Text), errWhichQuoting)
 		}
 	}
@@ -58,7 +58,12 @@ func (l *layout) refuseQuotes(record []byte, fields []schema.Field, null string)
 }
 
 func (l *layout) linesAreRows(record []byte) bool {
-	return !slices.ContainsFunc(bytes.Split(record, []byte{l.newline}), func(line []byte) bool {
-		return len(trimLineEnd(line)) > 0 && bytes.Count(line, []byte{l.csv.Delimiter}) != len(l.header)-1
-	})
+	for len(record) > 0 {
+		n := cmp.Or(l.ends.FirstLen(record), len(record))
+		if line := trimLineEnd(record[:n]); len(line) > 0 && bytes.Count(line, []byte{l.csv.Delimiter}) != len(l.header)-1 {
+			return false
+		}
+		record = record[n:]
+	}
+	return true
 }

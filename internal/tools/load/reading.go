@@ -61,8 +61,8 @@ func newReading(in *input, def schema.Definition, opts Options) (_ *reading, not
 
 func (r *reading) checkHeader() (notes []string, err error) {
 	given := make([]bool, len(r.def.Columns))
-	for _, name := range r.layout.header {
-		switch i := r.names.find(name); {
+	for n, i := range r.names.findEach(r.layout.header) {
+		switch name := r.layout.header[n]; {
 		case i != noColumn && given[i]:
 			return nil, fmt.Errorf("the header has column %q twice", r.def.Columns[i].Name)
 		case i != noColumn:

@@ -59,7 +59,8 @@ func (j *job) compareKeys(ctx context.Context) (hasRows bool, _ error) {
 	}
 	export, err := j.cluster.CreateExport(patient, client.ExportRequest{Table: table, IdleSeconds: new(comparisonIdle.Seconds())})
 	if client.CodeOf(err) == client.Forbidden {
-		err = fmt.Errorf("table %q is not empty, and it takes an admin's key to see whether this backup of it has all of its keys: %w", table, errMixture)
+		err = fmt.Errorf("table %q is not empty, and it takes an admin's key to see whether this backup of it has all of its keys. "+
+			"If it has only rows of an interrupted try, pass --merge to finish that; otherwise, %w", table, errMixture)
 	}
 	if err != nil {
 		return true, err

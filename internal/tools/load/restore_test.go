@@ -30,6 +30,11 @@ func backupOf(table string, pieces ...string) string {
 	return string(file)
 }
 
+// streamOf returns the zstd stream that pull writes for a table.
+func streamOf(table, text string) string {
+	return string(zstd.EncodeTo(nil, []byte(text))) + string(zstdfile.Head{Table: table, TextBytes: int64(len(text))}.Tail())
+}
+
 func newBalances() *fakeCluster { return newCluster("*id int64", "n int64") }
 
 func TestACutOrDamagedBackupLoadsNothing(t *testing.T) {
@@ -85,10 +90,13 @@ func TestABackupDoesNotMixWithLaterRowsUnasked(t *testing.T) {
 	} {
 		for stored, c := range map[string]*fakeCluster{
 			backupOf("t", backup): balancesWith(t, later),
+			streamOf("t", backup): balancesWith(t, later),
 			backup:                balancesWith(t, later).listing("t", backup),
 			gzipped(backup):       balancesWith(t, later).listing("t", backup),
 		} {
-			_, err := Load(t.Context(), c, "t", file(t, stored), Options{})
+			_, err := Load(t.Context(), c, "t", file(t, stored), Options{DryRun: true})
+			wantError(t, err, why)
+			_, err = Load(t.Context(), c, "t", file(t, stored), Options{})
 			wantError(t, err, why, "delete it", "--merge", "Nothing was loaded.")
 			must.Equal(t, "the table", c.export(base.CSV), "id,n\n"+later)
 		}

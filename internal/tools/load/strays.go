@@ -41,8 +41,8 @@ func (c *converter) refuseStray(record []byte, fields []field) error {
 	case string(record) == `\.` || !slices.ContainsFunc(fields, func(f field) bool { return !blank(f.text) }) && string(record) != `""`:
 		return strayError("it has no values")
 	}
-	for i, f := range fields {
-		if column := c.find(i, f.name); column != noColumn && c.textKey[column] && strayKey.Match(f.text) {
+	for i, column := range c.columnsOf(fields) {
+		if f := fields[i]; column != noColumn && c.textKey[column] && strayKey.Match(f.text) {
 			return strayError("its key is " + schema.Excerpt(f.text))
 		}
 	}

@@ -30,7 +30,7 @@ func (r *reading) checkTitle(in *input) error {
 		}
 		var isHeader, full, caption bool
 		for _, delimiter := range r.opts.delimiters() {
-			dialect, fields := splitHeader(record, r.opts.dialect(delimiter, l.newline), r.names)
+			dialect, fields := splitHeader(record, r.opts.dialect(delimiter, l.ends), r.names)
 			if r.namesMost(fields) && len(fields) >= max(2, earlierHeader.fields) {
 				earlierHeader.dialect, earlierHeader.fields, isHeader = dialect, len(fields), true
 			}
@@ -65,7 +65,7 @@ func isCaption(fields [][]byte) bool {
 
 // isFull reports whether a line has as many fields as the header or more, and values in most of a row's worth of them.
 func (l *layout) isFull(fields [][]byte) bool {
-	values := len(slices.DeleteFunc(slices.Clone(fields), blank))
+	values := countValues(fields)
 	return len(fields) >= len(l.header) && values > 1 && 2*values > len(l.header)
 }
 
@@ -73,8 +73,9 @@ func (l *layout) isFull(fields [][]byte) bool {
 func (c *converter) fit(fields []schema.Field) (key, all bool) {
 	c.builder.Reset()
 	key, all = true, true
+	columns := c.names.findEach(c.layout.header)
 	for i, f := range fields[:min(len(fields), len(c.layout.header))] {
-		column := c.names.find(c.layout.header[i])
+		column := columns[i]
 		if column == noColumn {
 			continue
 		}

@@ -5,6 +5,7 @@ package load
 // the label of a total, or if the sum has too many terms and digits for chance.
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -91,7 +92,7 @@ type runningSums struct {
 	columns     []series
 	first, last entry
 	keys        keyOrder
-	// unlikeExport says that a line which looks like a total is not written as an export would write it.
+	// unlikeExport says that the text around a line which looks like a total is not written as an export would write it.
 	unlikeExport bool
 }
 
@@ -116,20 +117,34 @@ func (s *runningSums) suspect(e, other entry, values string) error {
 		if !sums.totals(amount, places) || !sums.beyondChance(amount) && (!s.isLabelled(e.record) || s.isLabelled(other.record)) {
 			continue
 		}
-		_, err := s.parse(e.record)
-		s.unlikeExport = s.unlikeExport || err != nil || !s.isExported(e.record, base.CSV)
+		s.unlikeExport = s.unlikeExport || !s.isExportedText(e.text) || !s.isExportedText(other.text)
 		why := fmt.Sprintf("%s has the sum of the %s column %q", schema.Excerpt(e.record), values, column.Name)
 		return &LineError{s.layout.lineOf(e.text, e.record), strayError(why)}
 	}
 	return nil
 }
 
+// isExportedText reports whether a chunk is just how an export writes its rows.
+func (s *runningSums) isExportedText(c chunk) bool {
+	var exported []byte
+	err := s.layout.eachRecord(c, func(record []byte) error {
+		_, err := s.parse(record)
+		if err == nil {
+			exported = s.table.AppendLine(exported, base.CSV, s.row)
+		}
+		return err
+	})
+	return err == nil && bytes.Equal(exported, c.text)
+}
+
 func (s *runningSums) isLabelled(record []byte) bool {
 	fields, _ := s.splitter.split(record) // it has been split before
-	return slices.ContainsFunc(fields, func(f field) bool {
-		column := s.names.find(f.name)
-		return column != noColumn && s.textKey[column] && totalLabel.Match(f.text)
-	})
+	for i, column := range s.columnsOf(fields) {
+		if column != noColumn && s.textKey[column] && totalLabel.Match(fields[i].text) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeExport reports whether the rows so far could be an export of the table. That may hold a total as a row, and has to load back.

@@ -102,3 +102,10 @@ func TestRowsThatAddUpByChanceLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestATotalIsNoRowOfASortedFileThatNoExportWrote(t *testing.T) {
+	for _, rows := range []string{"A-1,10\nA-2,25.00\n", "A-1,10.00\n\"A-2\",25.00\n", "A-1,10.00\nA-2,25.00\n\n", "A-1,10.00\r\nA-2,25.00\r\n"} {
+		wantRefusal(t, newAmounts(), "id,amount\n"+rows+"Total,35.00\n", Options{}, "has the sum")
+	}
+	wantRefusal(t, newAmounts(), "id,amount\nA-1,10.00\nA-2,25.00\nTotal,35.00", Options{}, "line 4", "has the sum")
+}

@@ -3,6 +3,7 @@ package load
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -25,6 +26,8 @@ const (
 	commitsPerLeader = 4
 	rangesMaxAge     = time.Second
 )
+
+var errNotSent = errors.New("an earlier transaction has failed")
 
 // Tally counts the rows that were sent.
 type Tally struct {
@@ -49,6 +52,7 @@ type writer struct {
 	queued    []*receipt
 	leaders   map[string]*semaphore.Weighted
 
+	window          *window
 	room            *semaphore.Weighted
 	rows, uncertain atomic.Int64
 	failure         atomic.Pointer[error] // the first
@@ -89,6 +93,7 @@ func newWriter(ctx context.Context, cluster Cluster, table string) (*writer, err
 	w := &writer{
 		ctx: ctx, cluster: cluster, table: table,
 		leaders: map[string]*semaphore.Weighted{},
+		window:  newWindow(commitsPerLeader),
 		room:    semaphore.NewWeighted(maxQueuedBytes),
 	}
 	if err := w.listRanges(); err != nil {
@@ -186,9 +191,6 @@ func (w *writer) commit(b batch, leader *semaphore.Weighted) error {
 		return err
 	}
 	defer leader.Release(1)
-	if err := w.err(); err != nil {
-		return err
-	}
 	ops, start := make([]client.Op, len(b.ends)), 0
 	for i, end := range b.ends {
 		ops[i], start = client.Put(w.table, b.json.Bytes()[start:end]), end
@@ -217,11 +219,21 @@ func (w *writer) commitInParts(ops []client.Op) error {
 func (w *writer) send(ops []client.Op) error {
 	for {
 		before := w.rows.Load()
-		_, err := w.cluster.Commit(w.ctx, ops...)
+		err := w.sendOnce(ops)
 		if client.CodeOf(err) != client.Busy || w.rows.Load() == before || w.err() != nil {
 			return err
 		}
 	}
+}
+
+func (w *writer) sendOnce(ops []client.Op) error {
+	w.window.enter()
+	defer func(began time.Time) { w.window.leave(time.Since(began)) }(time.Now())
+	if w.err() != nil {
+		return errNotSent
+	}
+	_, err := w.cluster.Commit(w.ctx, ops...)
+	return err
 }
 
 func (w *writer) fail(err error) { w.failure.CompareAndSwap(nil, &err) }
