@@ -40,10 +40,11 @@ func (c *clusterClock) date(call *call) string {
 	return last.time.Add(boottime.Now() - last.at).Header()
 }
 
-// readClock asks a node for the time, unless one has given it lately.
+// readClock asks a node for the time, unless one has given it lately. Any answer has it, but a proxy may answer /healthz by itself.
 func (c *Client) readClock(ctx context.Context) error {
 	if last := c.clock.last.Load(); last != nil && boottime.Now()-last.at < freshReading {
 		return nil
 	}
-	return c.Healthy(ctx)
+	_, err := c.Schedules(ctx) // a short list
+	return err
 }

@@ -55,3 +55,22 @@ func TestEveryCopyOfAChangeHasOneIDAndTheClustersTime(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAdminsChangePassesAProxyThatAnswersHealthChecksItself(t *testing.T) {
+	fake.Simulate(t, func(t *testing.T) {
+		cluster := fake.New(t, 1)
+		cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			switch {
+			case r.URL.Path == "/healthz":
+				_, _ = w.Write([]byte("fine"))
+			case r.Method == http.MethodDelete:
+				must.Equal(t, "whether the change is dated", r.Header.Get(base.SentHeader) != "", true)
+				w.WriteHeader(http.StatusNoContent)
+			default:
+				w.Header().Set(base.TimeHeader, base.Time(time.Hour).Header())
+				serve(w, r)
+			}
+		})
+		must.Do(cluster.Client(t, client.Config{}).DeleteTable(t.Context(), "x"))
+	})
+}

@@ -248,3 +248,27 @@ func TestNoStreamGoesThroughALoadBalancer(t *testing.T) {
 		t.Error("the client asked the load balancer for a stream")
 	}
 }
+
+// A node of the second release takes all of a frame's head for the key, so a repeat with a new date would apply again.
+func TestNoStreamGoesToANodeThatKnowsNoDates(t *testing.T) {
+	t.Parallel()
+	s := &streaming{Cluster: fake.New(t, 1)}
+	asked := make(chan string, 1)
+	s.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		if r.URL.Path != stream.Path {
+			serve(w, r)
+			return
+		}
+		select {
+		case asked <- r.Header.Get("Upgrade"):
+		default:
+		}
+		w.WriteHeader(http.StatusBadRequest)
+	})
+	s.client = s.Client(t, client.Config{})
+	until(t, "the client asks for a stream", func() bool { return !s.readsByStream(t) && len(asked) > 0 })
+	if protocol := <-asked; strings.Contains(protocol, "tidemark-stream/1") {
+		t.Errorf("it asks for %s, which such a node grants", protocol)
+	}
+	must.Do(s.commit(t.Context()))
+}

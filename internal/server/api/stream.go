@@ -70,7 +70,12 @@ func (s *server) CloseStreams(ctx context.Context) {
 
 // openStream upgrades a connection, and serves it until it ends.
 func (s *server) openStream(c *call) error {
-	if !httpguts.HeaderValuesContainsToken(c.r.Header["Upgrade"], stream.Protocol) || c.r.Method != http.MethodGet {
+	asksFor := func(protocol string) bool { return httpguts.HeaderValuesContainsToken(c.r.Header["Upgrade"], protocol) }
+	protocol := stream.Protocol
+	if !asksFor(protocol) {
+		protocol = stream.UndatedProtocol
+	}
+	if !asksFor(protocol) || c.r.Method != http.MethodGet {
 		return base.Errorf(base.BadRequest, "this call needs the header Upgrade: %s", stream.Protocol)
 	}
 	if !s.streams.open.Take(1) {
@@ -96,7 +101,7 @@ func (s *server) openStream(c *call) error {
 	}
 	sc.in = stream.NewReader(io.MultiReader(bytes.NewReader(early), conn), stream.MaxCallBytes)
 	sc.setDeadline(streamSilence)
-	const accepted = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + stream.Protocol + "\r\n\r\n"
+	accepted := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n"
 	if _, err := io.WriteString(conn, accepted); err == nil {
 		for frame := new(stream.Frame); sc.takeFrame(frame); {
 			continue

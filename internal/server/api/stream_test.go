@@ -248,3 +248,11 @@ func TestAnUnknownConnectionOptionIsIgnored(t *testing.T) {
 		conn.send("GET /v1/tables/ledger/row?id=1", n.key, "Connection: tidemark-reads\r\n").answer().want(200)
 	}
 }
+
+func TestAClientOfTheSecondReleaseGetsItsStream(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	const protocol = "tidemark-stream/1"
+	c := n.dialPlain().send("GET "+stream.Path, n.key, "Connection: Upgrade\r\nUpgrade: "+protocol+"\r\n")
+	c.answer().want(http.StatusSwitchingProtocols).wantHeader("Upgrade", protocol)
+}
