@@ -7,6 +7,9 @@
 //	head = an empty frame (9) | 0x184D2A5D (4) | the length of the rest (4) | the length of the text (8) | the table's name
 //
 // Numbers are little-endian. A head speaks for the frames up to the next head, so files can be joined.
+//
+// A stream is a single frame, which shows by itself that it is whole. Some readers stop after the first frame,
+// so there the skippable one comes last, as a tail.
 package zstdfile
 
 import (
@@ -21,10 +24,8 @@ import (
 )
 
 const (
-	// Opening is how every head starts. It is a frame's header, which blocks can follow.
-	Opening    = "\x28\xb5\x2f\xfd\x00\x05"
-	emptyFrame = Opening + "\x01\x00\x00"
-	headStart  = emptyFrame + "\x5d\x2a\x4d\x18"
+	emptyFrame     = "\x28\xb5\x2f\xfd\x00\x05\x01\x00\x00"
+	skippableMagic = "\x5d\x2a\x4d\x18"
 	// MaxHeadBytes is enough for a head with any table's name.
 	MaxHeadBytes = 256
 )
@@ -36,15 +37,37 @@ type Head struct {
 }
 
 // Bytes returns the first bytes of the file.
-func (h Head) Bytes() []byte {
+func (h Head) Bytes() []byte { return append([]byte(emptyFrame), h.Tail()...) }
+
+// Tail returns the last bytes of a stream.
+func (h Head) Tail() []byte {
 	rest := append(binary.LittleEndian.AppendUint64(nil, uint64(h.TextBytes)), h.Table...)
-	return append(binary.LittleEndian.AppendUint32([]byte(headStart), uint32(len(rest))), rest...)
+	return append(binary.LittleEndian.AppendUint32([]byte(skippableMagic), uint32(len(rest))), rest...)
 }
 
 // ParseHead returns the head that a file starts with, and its length. That is 0 if there is no whole head.
 func ParseHead(start []byte) (_ Head, length int) {
+	if rest, ok := bytes.CutPrefix(start, []byte(emptyFrame)); ok {
+		if head, length := parseSkippable(rest); length > 0 {
+			return head, len(emptyFrame) + length
+		}
+	}
+	return Head{}, 0
+}
+
+// ParseTail returns what the last bytes of a stream say of it, which is nothing if it has no tail.
+func ParseTail(end []byte) Head {
+	for at := range end {
+		if head, length := parseSkippable(end[at:]); at+length == len(end) {
+			return head
+		}
+	}
+	return Head{}
+}
+
+func parseSkippable(start []byte) (_ Head, length int) {
 	const lengthBytes, textLengthBytes = 4, 8
-	rest, ok := bytes.CutPrefix(start, []byte(headStart))
+	rest, ok := bytes.CutPrefix(start, []byte(skippableMagic))
 	if !ok || len(rest) < lengthBytes {
 		return Head{}, 0
 	}
@@ -52,7 +75,7 @@ func ParseHead(start []byte) (_ Head, length int) {
 	if size < textLengthBytes || size > int64(len(rest)) {
 		return Head{}, 0
 	}
-	return Head{string(rest[textLengthBytes:size]), int64(binary.LittleEndian.Uint64(rest))}, len(headStart) + lengthBytes + int(size)
+	return Head{string(rest[textLengthBytes:size]), int64(binary.LittleEndian.Uint64(rest))}, len(skippableMagic) + lengthBytes + int(size)
 }
 
 // NewReader returns the text of any zstd stream. It fails with [io.ErrUnexpectedEOF] where less text follows a head than that promises.

@@ -5,6 +5,7 @@ package pull
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"slices"
 
@@ -12,14 +13,13 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
-	"github.com/quarrytide/tidemark/internal/format/zstdfile"
 )
 
 const (
 	// atomicBytes is Linux's PIPE_BUF.
 	atomicBytes = 4096
-	// blockTextBytes leaves room for a file's head, a frame's header and a block's, beside text that does not compress.
-	blockTextBytes = atomicBytes - zstdfile.MaxHeadBytes - zstd.HeaderMaxSize - 3
+	// blockTextBytes leaves room for a block's header, beside text that does not compress.
+	blockTextBytes = atomicBytes - 3
 )
 
 // withholder takes whole rows, and holds back all but the first byte of the last one. Each of its writes has at most
@@ -69,17 +69,19 @@ func (h *withholder) flush() error {
 	return h.pass()
 }
 
-// blockWriter makes one zstd frame. It turns each write into whole blocks, and passes those on in one write.
+// frameHeader starts a zstd frame that has a checksum and a window of [zstdWindowBytes] (RFC 8878, 3.1.1.1).
+const frameHeader = "\x28\xb5\x2f\xfd\x04\x50"
+
+// blockWriter makes the zstd frame that follows [frameHeader]. It turns each write into whole blocks, and passes those on in one write.
 type blockWriter struct {
 	w       io.Writer
 	encoder *zstd.Encoder
 	stored  bytes.Buffer
+	begun   bool // the encoder's own header has been dropped
 }
 
-// newBlockWriter returns a writer whose first write starts with some bytes that come before the frame.
-func newBlockWriter(w io.Writer, before []byte) (_ *blockWriter, err error) {
+func newBlockWriter(w io.Writer) (_ *blockWriter, err error) {
 	b := &blockWriter{w: w}
-	b.stored.Write(before)
 	b.encoder, err = zstd.NewWriter(&b.stored, zstd.WithZeroFrames(true), zstd.WithWindowSize(zstdWindowBytes), zstd.WithEncoderConcurrency(1))
 	return b, err
 }
@@ -91,12 +93,23 @@ func (b *blockWriter) Write(text []byte) (int, error) {
 	return len(text), b.pass(b.encoder.Flush())
 }
 
-// Close ends the frame.
-func (b *blockWriter) Close() error { return b.pass(b.encoder.Close()) }
+// Close ends the frame, and adds some bytes after it.
+func (b *blockWriter) Close(after []byte) error {
+	err := b.encoder.Close()
+	b.stored.Write(after)
+	return b.pass(err)
+}
 
 func (b *blockWriter) pass(err error) error {
-	if err == nil {
-		_, err = b.stored.WriteTo(b.w)
+	if err != nil || b.stored.Len() == 0 {
+		return err
 	}
+	if !b.begun {
+		if header := b.stored.Next(len(frameHeader)); string(header) != frameHeader {
+			return fmt.Errorf("the compressor began its frame with %x, not %x", header, frameHeader)
+		}
+		b.begun = true
+	}
+	_, err = b.stored.WriteTo(b.w)
 	return err
 }

@@ -71,7 +71,7 @@ type stream struct {
 // open puts a zstd stream inside a frame, so that the guard's marker reaches the text's reader even if there is no export yet.
 func (s *stream) open(w io.Writer) (err error) {
 	if s.Container == Zstd {
-		_, err = io.WriteString(s.hashes.ofFile(w), zstdfile.Opening)
+		_, err = io.WriteString(s.hashes.ofFile(w), frameHeader)
 	}
 	return err
 }
@@ -116,16 +116,16 @@ func (s *stream) download(ctx context.Context, w io.Writer, export client.Export
 // compress writes one frame, so that a stream that is cut anywhere is not valid zstd. After a failure the frame
 // ends with the text's marker, for whatever reads the decompressor's output.
 func (s *stream) compress(w io.Writer, head zstdfile.Head, writeText func(w io.Writer, portion int) error) error {
-	blocks, err := newBlockWriter(w, head.Bytes()[len(zstdfile.Opening):])
+	blocks, err := newBlockWriter(w)
 	if err != nil {
 		return err
 	}
 	if err = writeText(blocks, blockTextBytes); err != nil {
 		_, _ = io.WriteString(blocks, s.marker.text)
-		_ = blocks.Close()
+		_ = blocks.Close(nil)
 		return err
 	}
-	return blocks.Close()
+	return blocks.Close(head.Tail())
 }
 
 // writeParquet leaves out the footer after a failure, and nothing takes such a file for a table.

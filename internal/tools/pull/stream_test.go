@@ -66,7 +66,8 @@ func TestAMarkerIsRefusedWhereverTheStreamWasCut(t *testing.T) {
 func TestAZstdMarkerBetweenBlocksReachesTheTextsReader(t *testing.T) {
 	for format, sample := range samples {
 		var stream, text bytes.Buffer
-		must.Get(must.Get(newBlockWriter(&stream, nil)).Write([]byte(sample)))
+		stream.WriteString(frameHeader)
+		must.Get(must.Get(newBlockWriter(&stream)).Write([]byte(sample)))
 		marker := Job{Request: client.ExportRequest{Format: format}, Container: Zstd}.markerFor(nil)
 		stream.WriteString(marker.stored)
 		if unpackZstd(&text, &stream) == nil {
@@ -188,13 +189,39 @@ func TestAWholeStream(t *testing.T) {
 			result := must.Get(p.job.ToWriter(t.Context(), &got))
 			wantMeasured(t, got.Bytes(), p.want)
 			must.Equal(t, "the stream's SHA-256", result.SHA256, sha256Of(got.Bytes()))
-			if head, _ := zstdfile.ParseHead(got.Bytes()); container == Zstd {
-				must.Equal(t, "the head", head, zstdfile.Head{Table: "ledger", TextBytes: int64(len(p.want))})
+			if container == Zstd {
+				must.Equal(t, "the tail", zstdfile.ParseTail(got.Bytes()), zstdfile.Head{Table: "ledger", TextBytes: int64(len(p.want))})
+				must.Equal(t, "whether the first frame has all of the text", bytes.Equal(must.Get(zstd.DecodeTo(nil, firstFrame(got.Bytes()))), p.want), true)
 			}
 			export := p.cluster.Exports()[0]
 			must.Equal(t, "the export", export.State+" "+export.SHA256, "released "+sha256Of(p.want))
 		})
 	}
+}
+
+// firstFrame returns all that some readers take of a stream.
+func firstFrame(stream []byte) []byte {
+	var header zstd.Header
+	must.Do(header.Decode(stream))
+	n := header.HeaderSize
+	for last := false; !last; {
+		block := int(stream[n]) | int(stream[n+1])<<8 | int(stream[n+2])<<16
+		size := block >> 3
+		if block>>1&3 == repeatedByteBlock {
+			size = 1
+		}
+		n, last = n+3+size, block&1 == 1
+	}
+	if header.HasCheckSum {
+		n += 4
+	}
+	return stream[:n]
+}
+
+func TestAZstdStreamWithoutTextIsWhole(t *testing.T) {
+	stream := bytes.NewBufferString(frameHeader)
+	must.Do(must.Get(newBlockWriter(stream)).Close(nil))
+	must.Equal(t, "the text", string(must.Get(zstd.DecodeTo(nil, stream.Bytes()))), "")
 }
 
 func TestAFailedStreamEndsWithTheMarker(t *testing.T) {
