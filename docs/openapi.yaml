@@ -182,7 +182,7 @@ paths:
       operationId: openStream
       summary: Upgrade the connection to one that carries many reads and transactions at once (admin, writer)
       parameters:
-        - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [tidemark-stream/1]}}
+        - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [tidemark-stream/2, tidemark-stream/1]}}
       responses:
         "101": {description: "Frames follow, as the section Streams of http.md describes."}
         default: {$ref: "#/components/responses/Error"}

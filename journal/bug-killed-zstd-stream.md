@@ -18,4 +18,6 @@ Of 40 streams that were killed at random, the marker had reached the text's read
 
 **Test.** `pull.TestAStreamThatIsKilledAfterAnyWriteFailsTheReaderOfItsText`, and the zstd streams of `e2e.TestAFailedStreamFailsItsReader`. `pull.TestAStreamOfOneColumnFailsItsReaderWithoutTheGuard` shows what is left.
 
+The first version put the file's head into the stream too, which [emptied it for some readers](bug-zstd-stream-reads-as-empty.md).
+
 **Cost.** For a million rows on two cores, a zstd stream was 3% longer as CSV and 9% as NDJSON, and took 2.9 s in place of 1.9 s. A plain one took up to a quarter longer. Files are written as before.

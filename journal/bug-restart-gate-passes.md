@@ -8,6 +8,9 @@
 
 **Fix.** The recipe uses `jq -en 'input | ...'`, which fails without input.
 
+**A second way.** A later test made `systemctl restart` fail. The recipe joined it to `sleep 5` with `&&`, so the loop asked at once, while the stopped node still counted as up: 4 of 11 runs passed the wait. The sleep is now a line of its own.
+Joining the loop with `&&` too was weighed, but `set -e` does not stop at such a list, so a script would have gone on to the next node.
+
 **Test.** `TestTheWaitInARollingRestartEndsOnlyOnAWholeCluster` runs the manual's own lines.
 
 **Cost.** None.

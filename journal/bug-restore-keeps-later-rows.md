@@ -14,6 +14,9 @@ A `writer` key may not export. It can now ask for a table's count, and restores 
 
 **What failed.** The first fix only compared counts. Later deletes then hid later inserts, and the mixture was reported after it had been made. A writer got only a note, and `pull -o - --zstd` did not name the table.
 
+A later test of the clients found that `--dry-run` approved a restore that would be refused, and that a writer's second try was told to delete a table, which a writer may not. A dry run now compares too, and the message names `--merge`.
+A test of the operator's tools found that a cluster of an earlier release cannot count, so a restore there stops and names `--merge`. That was left, since a way round would serve only old nodes.
+
 **What was weighed.** Making `tables create` fail on an existing table would break every script that makes sure of its tables at each start. Refusing any table that is not empty would stop the second try of an interrupted restore, which the manual calls safe.
 Refusing every writer would have needed no new call, but would stop a load into an empty table that the second release's manual shows.
 

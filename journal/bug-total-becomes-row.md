@@ -16,8 +16,9 @@ Sums miss totals whose amounts have a currency sign or brackets, are rounded, or
 **What is left, and why.** `ann,10`, `bob,25`, `Oslo,35` is byte for byte both three accounts and two with their subtotal. A rule that stops at the second stops at the first, and at every list that starts 1, 2, 3. A line of averages has no sum at all.
 So a total with no known label becomes a row if it has few terms or digits, or terms of both signs.
 
-An export may hold a total as a real row, and has to load back from any pipe. So without `--create`, such a line is loaded with a note if the input has the export's header, its keys ascend, and the line is written as an export writes it. A sorted report can have those very bytes.
+An export may hold a total as a real row, and has to load back from any pipe. So without `--create`, such a line is loaded with a note if the input has the export's header, its keys ascend, and the text around the line is written as an export writes it. A sorted report can have those very bytes.
+At first only the line itself was looked at, and a model-run test of that fix stored the total of a report whose other rows had dates such as `31/01/2027`. Checking every row would slow each restore, so the line's chunk and the first are checked.
 
-**Test.** `load.TestNoLineOfTotalsBecomesARow`, `TestRowsThatAddUpByChanceLoad`, `TestAnExportWithATotalLoadsBack` and cases of `TestCreateStopsAndNamesTheCause`. `TestASmallSubtotalWithoutALabelIsNoRow` and `TestATotalInASortedFileIsNoRow` show what is left.
+**Test.** `load.TestNoLineOfTotalsBecomesARow`, `TestRowsThatAddUpByChanceLoad`, `TestAnExportWithATotalLoadsBack`, `TestATotalIsNoRowOfASortedFileThatNoExportWrote` and cases of `TestCreateStopsAndNamesTheCause`. `TestASmallSubtotalWithoutALabelIsNoRow` and `TestATotalInASortedFileIsNoRow` show what is left.
 
 **Cost.** A real row that is such a sum needs `--verbatim`. With a key of text, each number in a CSV is parsed once more.

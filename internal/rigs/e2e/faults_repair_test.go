@@ -354,7 +354,9 @@ func TestTheWaitInARollingRestartEndsOnlyOnAWholeCluster(t *testing.T) {
 	for status, want := range map[string]string{
 		"": "waits", `{"under_replicated":0,"nodes":[{"state":"down"}]}`: "waits", `{"under_replicated":0,"nodes":[{"state":"up"}]}`: "ends",
 	} {
-		const stubs = `systemctl() { false; }; tidemark() { printf %s "$STATUS"; }; sleep() { echo waits; exit; }` + "\n"
+		// The restart fails, and the cluster takes a moment to notice that the node has stopped.
+		const stubs = `systemctl() { false; }; seen='{"under_replicated":0,"nodes":[{"state":"up"}]}'; tidemark() { printf %s "$seen"; }
+			sleep() { if [ "$noticed" ]; then echo waits; exit; fi; noticed=yes seen=$STATUS; }` + "\n"
 		cmd := exec.CommandContext(t.Context(), "sh", "-c", stubs+recipe+"echo ends")
 		cmd.Env = append(os.Environ(), "STATUS="+status)
 		if out, err := cmd.Output(); err != nil || !strings.HasSuffix(string(out), want+"\n") {

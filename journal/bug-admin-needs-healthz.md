@@ -1,0 +1,13 @@
+# An admin's change failed behind a proxy that answers `/healthz` itself
+
+**Found by** a model-run test of the clients.
+
+**How it showed.** `snapshots create` gave up behind such an nginx, where the second release's had worked.
+
+**Cause.** The client dates each change, and read the cluster's time from `/healthz`.
+
+**Fix.** It reads the time from a call under `/v1`, and so does the manual's `api` function.
+
+**Test.** `client.TestAnAdminsChangePassesAProxyThatAnswersHealthChecksItself`.
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# `--create` stored 1.200 as 1.2 beside decimal commas
+
+**Found by** a model-run test of the clients.
+
+**How it showed.** A German sheet with tabs had counts such as `1.200` and prices such as `1.019,99`. The counts became decimals with three places, a thousand times too small.
+
+**Cause.** Each column's type was chosen alone. The prices stayed text, since `3,7` may be a list, and only columns of numbers were then asked for the decimal mark.
+
+**Fix.** If some column is numbers only with a decimal comma, and none only with a point, a column that reads both ways stops the load and names `--decimal-mark`.
+
+**What was weighed.** An earlier test required lists such as `3,7` beside rates such as `1.085` to load unasked. Weights of `3,7` beside counts of `1.085` are the same bytes, so that file now stops too. A price with a currency sign is no number, and shows nothing.
+
+**Test.** `load.TestCreateStopsAtPointsBesideDecimalCommas`.
+
+**Cost.** Such a file needs an option.
