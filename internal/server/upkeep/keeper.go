@@ -142,7 +142,7 @@ func (k *Keeper) syncReplicas(view *meta.View) {
 		switch d := r.Descriptor(); {
 		case d.Generation == 0: // just removed
 		case k.unwanted(view, r, d):
-			k.startTask(r, func(context.Context) { k.Host.Remove(r) })
+			k.startTask(r, func(context.Context) { k.remove(view, r, d) })
 		case k.replicas[r] != nil:
 			replicas[r] = k.replicas[r]
 		default:
@@ -184,7 +184,7 @@ func firstRange(known *route.Map, table base.TableID) (base.Descriptor, bool) {
 
 // unwanted reports whether a replica's table is gone, or its range has moved on without it.
 func (k *Keeper) unwanted(view *meta.View, r *replica.Replica, d base.Descriptor) bool {
-	if d.ID != base.MetaRange && view.Purged(d.Span.Start.Table()) {
+	if isPurged(view, d) {
 		return true
 	}
 	known, ok := k.Ranges.Find(d.Span.Start)
@@ -195,6 +195,18 @@ func (k *Keeper) unwanted(view *meta.View, r *replica.Replica, d base.Descriptor
 		return known.Descriptor.Observer != k.Host.Node
 	}
 	return !slices.ContainsFunc(known.Descriptor.Replicas, func(m base.Replica) bool { return m.ID == r.ID() })
+}
+
+// remove deletes an unwanted replica, unless the members that stay may still need its vote. A later round then tries again.
+func (k *Keeper) remove(view *meta.View, r *replica.Replica, d base.Descriptor) {
+	known, _ := k.Ranges.Find(d.Span.Start)
+	if isPurged(view, d) || r.Observes() || known.Descriptor.ID == d.ID && k.Host.HaveReached(known.Descriptor) {
+		k.Host.Remove(r)
+	}
+}
+
+func isPurged(view *meta.View, d base.Descriptor) bool {
+	return d.ID != base.MetaRange && view.Purged(d.Span.Start.Table())
 }
 
 // unpinOrSplit has a range that this node leads drop the pins that have ended, or split.

@@ -55,13 +55,13 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 	return answer, nil
 }
 
-// tail says how far the replica here has applied and, if there is room, gives the entries after the observer's last.
+// tail says how far the replica here has applied, with its generation, and, if there is room, gives the entries after the observer's last.
 func (h *Host) tail(q *message, room bool) (kind, raftpb.Message) {
 	r := h.Replica(q.rangeID)
 	if r == nil || r.Observes() {
 		return noReplica, raftpb.Message{}
 	}
-	m := raftpb.Message{Commit: r.Progress()}
+	m := raftpb.Message{Commit: r.Progress(), Index: uint64(r.Descriptor().Generation)}
 	if m.Commit <= q.Index || !room {
 		return tail, m
 	}

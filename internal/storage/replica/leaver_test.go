@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// Node 4 takes the place of node 3. Only the leader learns that the last change is committed, and its disk is then lost.
+func TestALeaverIsKeptUntilTheOthersKnowThatItHasLeft(t *testing.T) {
+	for name, joint := range map[string]bool{"a joint change": true, "a removal": false} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 4, 3, func(t *testing.T, r *rig) {
+				leader, leaver := r.leader("k", 1), r.host(3).Holding("k")
+				last := func() error { return leader.RemoveMember(t.Context(), 3) }
+				if joint {
+					newcomer := base.NewReplicaID(base.FirstGeneration+1, 4)
+					r.check(leader.change(t.Context(), leader.Descriptor(), raftpb.ConfChangeAddLearnerNode, newcomer))
+					r.await("the copy", func() bool { return len(leader.CaughtUp()) == 4 })
+					removal := raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(leaver.ID())}
+					r.check(leader.beginJoint(t.Context(), leader.Descriptor(), promotion(newcomer), removal))
+					last = func() error { return leader.endJoint(t.Context(), leader.Descriptor()) }
+				} else {
+					r.check(addVoter(leader, 4))
+				}
+				r.check(propose(leader, "k 1"))
+				r.awaitValue(4, "k", "1")
+
+				before := leader.Progress()
+				r.lose(func(from, _ base.NodeID, m *message) bool { return from == 1 && m.Commit > before })
+				r.check(last())
+				removeIfSafe := func() {
+					if r.host(3).HaveReached(leader.Descriptor()) {
+						r.host(3).Remove(leaver)
+					}
+				}
+				removeIfSafe()
+				r.crash(1)
+				r.reads(r.leader("k", 2, 4), "k", "1")
+
+				time.Sleep(time.Second)
+				removeIfSafe()
+				must.Equal(t, "whether the leaver is kept in the end", r.host(3).Holding("k") != nil, false)
+				r.check(propose(r.leader("k", 2, 4), "k 2"))
+			})
+		})
+	}
+}
