@@ -276,6 +276,36 @@ func TestUpgradeAfterARollbackKeepsWhatWasWrittenSince(t *testing.T) {
 	})
 }
 
+func TestUpgradeBesideANodeThatMissedARollbackKeepsWhatWasWrittenSince(t *testing.T) {
+	fromEachRelease(t, func(t *testing.T, u *upgrade) {
+		rolledBack, missed := u.Nodes()[:2], u.Nodes()[2]
+		killNodes(u.Nodes()...)
+		for _, n := range rolledBack { // the copy is upgraded, so that the earlier release takes the folder that comes back for its own
+			noError(t, errors.Join(os.Rename(n.Dir, n.Dir+".old"), faults.CopyFolder(n.Dir, n.Dir+".old")))
+		}
+		u.install(u.today, u.Nodes()...)
+		u.awaitOwnData()
+		time.Sleep(2 * time.Second) // for the marks to be saved
+		killNodes(u.Nodes()...)
+		for _, n := range rolledBack {
+			noError(t, errors.Join(os.RemoveAll(n.Dir), os.Rename(n.Dir+".old", n.Dir)))
+		}
+		u.install(u.old, rolledBack...)
+		u.insist(rolledBack[0], http.MethodPost, "/v1/tables", accountsTable("since")).is(201)
+
+		u.install(u.today, u.Nodes()...)
+		for _, n := range rolledBack {
+			u.awaitLogged(n, "its data stays in place")
+		}
+		missed.Kill()
+		noError(t, faults.EmptyFolder(missed.Dir))
+		u.install(u.today, u.Nodes()...)
+		for _, n := range u.Nodes() {
+			u.insist(n, http.MethodGet, "/v1/tables/since", "").is(200)
+		}
+	})
+}
+
 func TestUpgradeOfHalfTheNodesCanBeTakenBack(t *testing.T) {
 	fromEachRelease(t, func(t *testing.T, u *upgrade) {
 		_, err := u.AddNode(t.Context())

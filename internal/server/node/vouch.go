@@ -101,7 +101,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 	}
 	s := &search{cluster: id.Cluster, self: n.self(), members: slices.Clone(id.Members)}
 	var late stragglers
-	outgrownBy := "" // it stays set though that witness falls silent
+	var doubted doubt // it stays set though its witness falls silent
 	for round := 1; ; round++ {
 		line := lineage{id: n.folder.Identity(), join: n.Join, witnessed: n.log.Load().Witnessed, fresh: newLineageName()}
 		heard, serving := map[base.NodeID]bool{id.Node: true}, false
@@ -119,25 +119,27 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 			if t.Role != meta.StorageNode {
 				continue
 			}
-			if seen := n.log.Load().Witnessed(t.Node); id.Role == meta.StorageNode {
-				if t.hasRunWithout(seen) {
-					return forkedBy(t.Node, id)
-				}
-				settled = settled && seen <= t.Seq // or else that node is about to hear that it went back
-			}
-			if t.Seen > seq {
+			seen := n.log.Load().Witnessed(t.Node)
+			switch {
+			case id.Role == meta.StorageNode && t.hasRunWithout(seen):
+				return forkedBy(t.Node, id)
+			case t.Seen > seq && n.predatesRunSeenBy(t):
+				doubted = doubt{unraisedAdvice, t.Addr}
+			case t.Seen > seq:
 				return n.condemn(t, seq)
 			}
-			heard[t.Node], serving = true, serving || t.Serving && isMember(t.Members, id.Token)
+			if id.Role != meta.StorageNode || seen <= t.Seq { // or else that node has gone back, and vouches for nothing
+				heard[t.Node], serving = true, serving || t.Serving && isMember(t.Members, id.Token)
+			}
 		}
 		s.follow(unasked, line.id.Lineage)
 		others := slices.AppendSeq(unasked, maps.Values(answers))
-		witness, err := n.heedWitnesses(others, seq)
+		latest, err := n.heedWitnesses(others, seq)
 		if err != nil {
 			return err
 		}
-		if outgrownBy = cmp.Or(witness, outgrownBy); n.folder.CopyIsTrusted() {
-			outgrownBy = ""
+		if doubted = cmp.Or(latest, doubted); n.folder.CopyIsTrusted() {
+			doubted = doubt{}
 		}
 		empty := holdingNothing(id, fellows, s.members)
 		isExcused := func(m meta.Node) bool { return !heard[m.ID] && slices.Contains(empty, m.ID) }
@@ -162,7 +164,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		mayMix := needsAll && (hasMoved(id) || loneCopy) && len(silent) > 0
 		holder := s.addressHolder(fellows)
 		enough := enoughWitnesses(witnesses, heard, needsAll) && !mayMix && (n.folder.IsMigrated() || areMost(witnesses, heard))
-		vouched := settled && related != nil && holder == 0 && outgrownBy == "" && (serving || enough)
+		vouched := settled && related != nil && holder == 0 && doubted == doubt{} && (serving || enough)
 		waited := late.waited(vouched, time.Now())
 		vouched = vouched && (!lacksWitness || waited >= stragglerTime) && (!lone || waited >= loneTime)
 		choice := line.next(fellows, s.members, empty, vouched)
@@ -176,8 +178,8 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 			return nil
 		}
 		switch {
-		case outgrownBy != "":
-			n.Logger.Error(outgrownAdvice, "witness", outgrownBy)
+		case doubted != doubt{}:
+			n.Logger.Error(doubted.advice, "witness", doubted.witness)
 		case round%50 != 0:
 		case holder != 0:
 			n.Logger.Error("another member is running at this node's --advertise, so give this node its own", "advertise", n.Addr, "member", holder)

@@ -56,31 +56,48 @@ func (n *Node) askWithWitnesses(ctx context.Context, addrs []string) (answers ma
 	return answers, unasked
 }
 
-const outgrownAdvice = "this node's folder is from before most of its cluster joined, so it does not serve, and its data stays in place. " +
-	"Start the node on an empty folder. If the cluster was rolled back on purpose, empty the witness instead, and restart this node"
+// doubt is why a store must neither run nor be given up: a witness has writes that the store lacks, and may lack some that it has.
+type doubt struct{ advice, witness string }
+
+const (
+	outgrownAdvice = "this node's folder is from before most of its cluster joined, so it does not serve, and its data stays in place. " + doubtRemedy
+	unraisedAdvice = "this node's folder is from before an upgrade that another node has seen it make, so it does not serve, and its data stays in place. " + doubtRemedy
+	doubtRemedy    = "Start the node on an empty folder. If the cluster was rolled back on purpose, empty the witness instead, and restart this node"
+
+	// leastRaisedSeq is below the time of day in microseconds, to which [Node.beginRun] raises a Seq, and above any Seq of an earlier release.
+	leastRaisedSeq = 1 << 48
+)
+
+// predatesRunSeenBy reports whether the folder has an earlier release's format, although a peer saw it run under this one.
+// That release may have run on it for long since, and its Seq would not show that.
+func (n *Node) predatesRunSeenBy(t peerInfo) bool {
+	return !n.folder.IsMigrated() && t.Seen >= leastRaisedSeq
+}
 
 // heedWitnesses condemns the store if a storage node of its lineage saw its log come further than seq, and is either a member that it knows,
 // or one of a serving cluster that has outgrown it. If such a cluster shows in some other way that it has gone on, it may not have all that
-// the store has. The store must then wait, and heedWitnesses returns the address of the witness.
-func (n *Node) heedWitnesses(peers []peerInfo, seq uint64) (outgrownBy string, err error) {
+// the store has. The store must then wait in doubt.
+func (n *Node) heedWitnesses(peers []peerInfo, seq uint64) (d doubt, err error) {
 	id := n.folder.Identity()
 	for _, t := range peers {
 		proves := t.Role == meta.StorageNode && t.sawMoreOf(id, seq) && !t.hasRunWithout(n.log.Load().Witnessed(t.Node))
 		switch {
+		case proves && isMember(id.Members, t.Token) && n.predatesRunSeenBy(t):
+			d = doubt{unraisedAdvice, t.Addr}
 		case proves && isMember(id.Members, t.Token):
-			return "", n.condemn(t, seq)
+			return d, n.condemn(t, seq)
 		case !t.hasOutgrown(id, seq):
 		// An earlier release may have run on the folder for long, and its Seq would not show that.
 		case proves && t.Serving && n.folder.IsMigrated() && !n.folder.CopyIsTrusted():
 			if err := n.folder.Update(func(id *folder.Identity) { id.Members = t.Members }); err != nil { // from which it is rebuilt
-				return "", err
+				return d, err
 			}
-			return "", n.condemn(t, seq)
+			return d, n.condemn(t, seq)
 		default:
-			outgrownBy = t.Addr
+			d = doubt{outgrownAdvice, t.Addr}
 		}
 	}
-	return outgrownBy, nil
+	return d, nil
 }
 
 // hasOutgrown reports whether most of a peer's cluster is unknown to a store, and has seen that store leave,
