@@ -42,8 +42,8 @@ func applicationOf(m *meta.Machine, c meta.Claim, tables []base.TableID, inLobby
 	}
 	a.newcomer = &applicant{id: c.Export.ID, table: tables[0], lease: m.LeaseOf(c.Export)}
 	a.admitted = slices.DeleteFunc(inLobby, func(other applicant) bool {
-		_, created := m.Export(other.id)
-		return created || other.id == c.Export.ID
+		_, created := m.Granted(other.id)
+		return created || other.id.Stem() == c.Export.ID.Stem()
 	})
 	return a
 }

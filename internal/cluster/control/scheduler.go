@@ -123,7 +123,7 @@ func (l *Leader) schedule(name string) (s *meta.Schedule) {
 // whether that has yet to be taken or has ended. Otherwise a partner could be given an earlier night without knowing it.
 func (l *Leader) snapshotFor(ctx context.Context, spec *meta.ExportSpec) (string, *base.Error) {
 	var repeated bool
-	l.inspect(func(m *meta.Machine) { _, repeated = m.Export(spec.ID) })
+	l.inspect(func(m *meta.Machine) { _, repeated = m.Granted(spec.ID) })
 	if repeated {
 		return spec.Snapshot, nil
 	}

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"encoding/hex"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -126,8 +127,20 @@ type Snapshot struct {
 	Doubt time.Duration `msg:",omitempty"` // how much sooner the lease may really end; see [Doubt]
 }
 
-// ExportID names an export.
+// ExportID names an export. It has a stem, which all repeats of a request share, and then a random ending.
+// So an id, with its URL and its tokens, never names other bytes, even once a cluster has been put back to an earlier copy of its folders.
+// The ids of earlier releases are only a stem.
 type ExportID string
+
+const stemBytes, endingBytes = 10, 5
+
+// NewExportID returns an id for the request that has a digest. It takes its ending from the start of random.
+func NewExportID(request, random []byte) ExportID {
+	return ExportID(hex.EncodeToString(request[:stemBytes]) + hex.EncodeToString(random[:endingBytes]))
+}
+
+// Stem returns the part that all repeats of a request share.
+func (id ExportID) Stem() string { return string(id[:min(len(id), 2*stemBytes)]) }
 
 // Export is one download of one table at one instant.
 type Export struct {
@@ -162,7 +175,7 @@ type Export struct {
 
 // ExportSpec asks for an export.
 type ExportSpec struct {
-	ID       ExportID // chosen by the node that takes the request, from Repeat if there is one
+	ID       ExportID // chosen by the node that takes the request; its stem comes from Repeat
 	Owner    KeyID
 	Table    string
 	Format   base.Format
@@ -171,7 +184,7 @@ type ExportSpec struct {
 	Idle     time.Duration
 	Budget   int64
 	Via      base.NodeID `msg:",omitempty"` // the node that took the request
-	Repeat   string      // optional: the same request with the same Repeat gets the same ID
+	Repeat   string      // optional: the same request with the same Repeat gets the same export
 	// CountOnly says that the export is ended at once and sends nothing, so it needs no place among the downloads.
 	CountOnly bool `msg:",omitempty"`
 }

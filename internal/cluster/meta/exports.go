@@ -16,11 +16,19 @@ const recentlyEnded = 64
 
 // Export finds any export that ever existed.
 func (m *Machine) Export(id ExportID) (Export, bool) {
-	if e := find(m.Catalog.Exports, func(e Export) bool { return e.ID == id }); e != nil {
+	if e, ok := m.Granted(id); ok && e.ID == id {
+		return e, true
+	}
+	return Export{}, false
+}
+
+// Granted finds the export that a request was given, by the id that any repeat of it proposes.
+func (m *Machine) Granted(proposed ExportID) (Export, bool) {
+	if e := find(m.Catalog.Exports, func(e Export) bool { return e.ID.Stem() == proposed.Stem() }); e != nil {
 		return *e, true
 	}
 	var e Export
-	value := m.store.Get(endedExportSpace + string(id))
+	value := m.store.Get(endedExportSpace + proposed.Stem())
 	if value == nil {
 		return e, false
 	}
@@ -37,7 +45,7 @@ func (m *Machine) Vet(c Claim) ([]base.TableID, *Result) {
 		return m.vetSnapshot(c.Snapshot)
 	}
 	spec := c.Export
-	if e, ok := m.Export(spec.ID); ok {
+	if e, ok := m.Granted(spec.ID); ok {
 		return nil, &Result{Export: &e}
 	}
 	tables, refusal := m.tableIDs(spec.Table)
@@ -203,7 +211,7 @@ func (m *Machine) endExports(reason base.EndReason, match func(Export) bool) {
 			continue
 		}
 		e.Ended = reason
-		m.store.Set(endedExportSpace+string(e.ID), statemachine.Encode(nil, &e))
+		m.store.Set(endedExportSpace+e.ID.Stem(), statemachine.Encode(nil, &e))
 		ended = append(ended, e)
 	}
 	m.Catalog.Exports = withoutLongEnded(append(rest, ended...))

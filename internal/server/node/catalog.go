@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"time"
 
@@ -55,7 +54,9 @@ func (n *Node) CreateExport(ctx context.Context, spec meta.ExportSpec) (meta.Exp
 		spec.Repeat = rand.Text()
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s %d %q %d %q %q", n.folder.Identity().Cluster, spec.Owner, spec.Table, spec.Format, spec.Snapshot, spec.Repeat))
-	spec.ID, spec.Via = meta.ExportID(hex.EncodeToString(digest[:10])), n.Self()
+	var random [8]byte
+	rand.Read(random[:])
+	spec.ID, spec.Via = meta.NewExportID(digest[:], random[:]), n.Self()
 	result, err := n.change(ctx, &control.Request{Claim: &meta.Claim{Export: &spec, WallTime: time.Now()}})
 	if err != nil {
 		return meta.Export{}, err
