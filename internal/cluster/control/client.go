@@ -26,6 +26,7 @@ type Client struct {
 	batchEvery atomic.Int64  // a duration
 	last       atomic.Uint64 // a timestamp
 	revoked    atomic.Uint64 // a version of the catalog, from the last batch
+	logged     atomic.Int64  // a time, likewise
 	patience   patience
 
 	mu       sync.Mutex

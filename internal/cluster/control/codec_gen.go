@@ -1670,8 +1670,8 @@ func (z *Request) Msgsize() (s int) {
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Elsewhere == false {
 		zb0001Len--
@@ -1687,15 +1687,15 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Lapsed == false {
 		zb0001Len--
-		zb0001Mask |= 0x10
+		zb0001Mask |= 0x20
 	}
 	if z.Briefing == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x80
 	}
 	if z.Usage == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1724,7 +1724,14 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Revoked")
 			return
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		// string "Logged"
+		o = append(o, 0xa6, 0x4c, 0x6f, 0x67, 0x67, 0x65, 0x64)
+		o, err = z.Logged.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Logged")
+			return
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "Lapsed"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x70, 0x73, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Lapsed)
@@ -1736,7 +1743,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Result")
 			return
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Briefing"
 			o = append(o, 0xa8, 0x42, 0x72, 0x69, 0x65, 0x66, 0x69, 0x6e, 0x67)
 			if z.Briefing == nil {
@@ -1756,7 +1763,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Sections")
 			return
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			if z.Usage == nil {
@@ -1813,6 +1820,12 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Revoked.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Revoked")
+				return
+			}
+		case "Logged":
+			bts, err = z.Logged.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Logged")
 				return
 			}
 		case "Lapsed":
@@ -1881,7 +1894,7 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Response) Msgsize() (s int) {
-	s = 1 + 10 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Leader) + 6 + msgp.BoolSize + 8 + z.Revoked.Msgsize() + 7 + msgp.BoolSize + 7 + z.Result.Msgsize() + 9
+	s = 1 + 10 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Leader) + 6 + msgp.BoolSize + 8 + z.Revoked.Msgsize() + 7 + z.Logged.Msgsize() + 7 + msgp.BoolSize + 7 + z.Result.Msgsize() + 9
 	if z.Briefing == nil {
 		s += msgp.NilSize
 	} else {

@@ -56,6 +56,8 @@ type Response struct {
 
 	// Revoked is a version of the catalog that lacks every key and table that was deleted before the request came.
 	Revoked meta.CatalogVersion `msg:",omitempty"`
+	// Logged is a time that the cluster had reached before the request came. It is seldom a second old.
+	Logged base.Time `msg:",omitempty"`
 	// Lapsed says that the lease of the export which was asked for may have run out.
 	Lapsed bool `msg:",omitempty"`
 

@@ -38,7 +38,7 @@ func (l *Leader) answer(ctx context.Context, req *Request) Response {
 	if err != nil || l.stopped.Load() {
 		return Response{Elsewhere: true, Begun: req.changes() && l.now() != 0}
 	}
-	resp.Revoked = l.machine.Revoked()
+	resp.Revoked, resp.Logged = l.machine.Revoked(), l.machine.Logged()
 	return resp
 }
 

@@ -53,6 +53,9 @@ func (c *Client) LastTimestamp() base.Timestamp { return base.Timestamp(c.last.L
 // Revoked returns the [Response.Revoked] of the last batch that was answered.
 func (c *Client) Revoked() meta.CatalogVersion { return meta.CatalogVersion(c.revoked.Load()) }
 
+// Logged returns the [Response.Logged] of the last batch that was answered.
+func (c *Client) Logged() base.Time { return base.Time(c.logged.Load()) }
+
 // AskTimestamp asks for a timestamp above all that were issued before the call. It does the work of [Client.AskRevocations] too.
 func (c *Client) AskTimestamp() txn.PendingTimestamp {
 	b, place := c.joinBatch(1)
@@ -110,6 +113,7 @@ func (c *Client) fetchTimestamps() {
 		cancel()
 		if b.first, b.err = resp.Result.TS, err; err == nil {
 			c.revoked.Store(uint64(resp.Revoked))
+			c.logged.Store(int64(resp.Logged))
 		}
 		if err == nil && b.size > 0 {
 			c.last.Store(uint64(b.first) + uint64(b.size) - 1)

@@ -46,12 +46,13 @@ type State struct {
 	KeepTables bool   `msg:",omitempty"` // see [Command]
 }
 
-// Machine is the state machine. Only [Machine.Window] and [Machine.Revoked] are safe for concurrent use.
+// Machine is the state machine. Only [Machine.Window], [Machine.Revoked] and [Machine.Logged] are safe for concurrent use.
 type Machine struct {
 	State
 	store    statemachine.Store
 	window   atomic.Pointer[Window]
 	revoked  atomic.Uint64            // a [CatalogVersion]
+	logged   atomic.Int64             // a copy of Now
 	sections map[sectionsKey]Sections // decoded from the store
 
 	confirmations confirmations
@@ -89,6 +90,9 @@ func Open(encoded []byte, store statemachine.Store) (*Machine, error) {
 // Revoked returns a version of the catalog that lacks every key and table that has been deleted.
 func (m *Machine) Revoked() CatalogVersion { return CatalogVersion(m.revoked.Load()) }
 
+// Logged returns the last time that a command has carried since the machine was opened.
+func (m *Machine) Logged() base.Time { return base.Time(m.logged.Load()) }
+
 func (m *Machine) noteRevocation() { m.revoked.Store(uint64(m.Catalog.Version)) }
 
 // Descriptor implements [statemachine.Machine].
@@ -115,6 +119,7 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 		panic(fmt.Sprintf("undecodable command in the meta group's log: %v", err))
 	}
 	m.Now, m.KeepTables = max(m.Now, c.Now), m.KeepTables || c.KeepTables
+	m.logged.Store(int64(m.Now))
 	m.expireLeases()
 	m.doubtLeases(term, c.Doubt)
 	apply := m.dispatch

@@ -40,11 +40,12 @@ func (c *clock) hear(told base.Time, roundTrip time.Duration) {
 	c.counted.Store(true)
 }
 
-// stamp returns the time to send some commands with, and tells them if it has leapt lately.
-func (c *clock) stamp(commands []ranges.Command) base.Time {
-	counted, now := c.counted.Load(), c.now()
+// stamp returns the time to send some commands with, and tells them if it has leapt lately. logged is a time that is known to have passed.
+func (c *clock) stamp(commands []ranges.Command, logged base.Time) base.Time {
+	counted, own := c.counted.Load(), c.now()
+	now := max(own, logged)
 	leapt := now
-	if counted {
+	if counted && now.Sub(own) <= meta.Agreement {
 		leapt = base.Time(c.leapt.Load())
 	}
 	for i := range commands {

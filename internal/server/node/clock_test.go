@@ -47,9 +47,10 @@ func TestUptimeIsTheLeastTimeThatARestartCanHaveTaken(t *testing.T) {
 func TestCommandsKeepOutcomesForAWhileAfterTheClockLeaps(t *testing.T) {
 	const hour = base.Time(time.Hour)
 	var c clock
+	var logged base.Time
 	keeps := func() time.Duration {
 		commands := make([]ranges.Command, 1)
-		now := c.stamp(commands)
+		now := c.stamp(commands, logged)
 		return max(commands[0].KeepUntil.Sub(now), 0).Round(time.Minute)
 	}
 	c.resume(time.Now().Add(-time.Hour), folder.Boot{})
@@ -59,6 +60,8 @@ func TestCommandsKeepOutcomesForAWhileAfterTheClockLeaps(t *testing.T) {
 	c.set(2 * hour) // as if it had counted
 	c.hear(2*hour, time.Second)
 	must.Equal(t, "an hour later", keeps(), 0)
+	logged = 3 * hour
+	must.Equal(t, "when only a batch of timestamps has brought a later time", keeps(), 12*time.Minute)
 	c.hear(3*hour, 0)
 	must.Equal(t, "after a leap that other nodes made", keeps(), 12*time.Minute)
 }

@@ -160,13 +160,13 @@ func (t *transaction) retry(obstacle error) (base.Timestamp, error) {
 func (t *transaction) expired() bool { return t.expires != 0 && t.cluster.Now() > t.expires }
 
 func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
-	began := t.cluster.Now()
-	if t.expired() {
-		return t.retry(errExpired)
-	}
 	ts, err := t.timestamp(ctx)
 	if err != nil {
 		return t.retry(err)
+	}
+	began := t.cluster.Now()
+	if t.expired() {
+		return t.retry(errExpired)
 	}
 	if err := t.refusal(); err != nil {
 		return 0, err
@@ -212,9 +212,15 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 		t.leaveLine()
 		ts, err = a.chooseTimestamp(ctx, early)
 	}
+	if err == nil && t.expired() { // only now is the clock known to be right
+		err = errExpired
+	}
 	switch {
 	case a.failure != nil:
 		a.abort()
+		if err := t.mayRecord(ctx, early); err != nil {
+			return t.retry(err)
+		}
 		return a.fail(ctx)
 	case a.earlier != nil:
 		a.abort()
@@ -231,6 +237,18 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 		return a.decideJointly(ctx, ts)
 	}
 	return a.decide(ctx, ts)
+}
+
+// mayRecord returns why a failure must not be recorded now, if it would be. Its outcome is kept by the time that it is filed under, so the clock must be right.
+func (t *transaction) mayRecord(ctx context.Context, early PendingTimestamp) error {
+	if t.repeat == "" {
+		return nil
+	}
+	_, err := t.receive(ctx, early)
+	if err == nil && t.expired() {
+		return errExpired
+	}
+	return err
 }
 
 // applyAt tells the participants that may not know of a commit, and then waits

@@ -52,6 +52,7 @@ type PendingTimestamp func(context.Context) (base.Timestamp, error)
 
 // Cluster is the world as a coordinator sees it.
 type Cluster interface {
+	// Now may be far behind on a machine that was frozen with its clocks, until a timestamp that was asked for since has come.
 	Now() base.Time
 	Random() uint64
 	Sleep(ctx context.Context, d time.Duration) error

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -43,5 +44,36 @@ func TestARangeWhoseClockIsAheadStillCommits(t *testing.T) {
 		c.apply(ranges.Command{Key: key(anchor), Now: base.Time(24 * time.Hour)})
 		must.Get(c.commit("r", ops...))
 		c.wantBalances(balances)
+	}
+}
+
+// thawed is a cluster as a node sees it whose clock has stood still, until a timestamp brings it the time.
+type thawed struct {
+	*cluster
+	truth base.Time
+}
+
+func (c thawed) AskTimestamp() PendingTimestamp {
+	pending := c.cluster.AskTimestamp()
+	return func(ctx context.Context) (base.Timestamp, error) {
+		c.now = max(c.now, c.truth)
+		return pending(ctx)
+	}
+}
+
+func TestANodeThatWasFrozenAppliesNoCopyAgain(t *testing.T) {
+	failing := []Op{add(anchor, -30), add(away+1, 30)}
+	for name, ops := range map[string][]Op{"in two phases": transfer, "in one": transfer[:1], "that fails": failing} {
+		c := newCluster(t)
+		truth := c.now.Add(time.Hour)
+		c.Coordinator = NewCoordinator(1, thawed{c, truth})
+		if name != "that fails" { // the ranges have dropped the first copy's outcome
+			c.apply(ranges.Command{Key: key(anchor), Now: truth})
+			c.apply(ranges.Command{Key: key(away), Now: truth})
+		}
+		c.deadline = truth.Add(time.Second)
+		_, err := c.Commit(t.Context(), Request{Ops: ops, Repeat: "r", Expires: c.now.Add(base.RequestLifetime)})
+		must.Equal(t, "the answer to one "+name, base.CodeOf(err), base.Conflict)
+		c.wantBalances("1,100 9,100")
 	}
 }
