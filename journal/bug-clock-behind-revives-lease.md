@@ -16,7 +16,7 @@ and the marked leases lose as much as two clocks say they have lost. The marks a
 
 **Test.** `control.TestANewLeaderSetsTheClock`, `meta.TestALeaseInDoubtIsNeitherServedNorEndedUntilAWitnessReturns` and `meta.TestAnExportInheritsTheDoubtOfItsSnapshot`. On real nodes, with one away and one clock two hours out, the export answered 503 and new exports worked. When the third returned, it answered 410 if the clock had been behind, and was served if it had been ahead.
 
-**Cost.** New fields in disk format 3. After a restart of all nodes, a cluster whose clocks disagree starts up to 2 s later. If the witness never returns, a doubted export answers 503 until its lease ends by the lower clock.
+**Cost.** New fields in disk format 3. After a restart of all nodes, a cluster whose clocks disagree starts up to 2 s later. If the witness never returns, a doubted export answers 503 until [two clocks agree](bug-doubt-never-settled.md#when-no-witness-is-left).
 
 ## One node, two nodes, and a frozen one
 
@@ -34,7 +34,7 @@ We first meant the uptime to replace the wall clock, which would also have saved
 
 **Tests.** `TestALoneNodesClockThatIsBehindRevivesNoLease`, `node.TestUptimeIsTheLeastTimeThatARestartCanHaveTaken`, `meta.TestOnlyANodeThatMissedEveryDoubtedOutageIsAWitness`, and new rows of `control.TestANewLeaderSetsTheClock`.
 
-**Cost.** One more field in `identity.json`. A doubt that has no witness is never settled, so its exports answer 503 until they are deleted, or their leases end by the lower clock. New exports work.
+**Cost.** One more field in `identity.json`. The exports of a doubt that has no witness answer 503 until the clocks are set right. New exports work.
 
 ## What no fix can reach
 
@@ -42,3 +42,6 @@ A lease is counted too short only if no clock that the deciding nodes have saw t
 The disk, the clocks and the requests are the same in both, so the node must answer alike. It has to serve in the first, since exports outlive a loss of power. The same holds when a majority of the meta group is frozen with its clocks, and wakes before it hears from the rest.
 Only an outside source of time could tell the runs apart, and Tidemark needs none. `control.TestALoneNodesWrongClockHidesNoOutage` shows the first case, and is expected to fail.
 A lone node whose clock is ahead likewise ends leases early. A cluster of three or more whose nodes are all up, and all disagree, has several wrong clocks, and takes the second highest.
+
+We looked again once the cluster [kept an epoch](bug-doubt-never-settled.md#when-no-witness-is-left). If the wrong clock is later set right, the epoch moves forward by the time that was lost, and that could be taken from the leases.
+But the export has been served by then, so the promise is broken all the same. And a clock that is set wrong moves the epoch in just the same way, so one such step would end every lease of a healthy cluster of one node. We left it.

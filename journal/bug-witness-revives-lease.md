@@ -13,4 +13,4 @@ We found two more ways while reading the code. Two clocks that were behind the l
 
 **Test.** `meta.TestAWitnessWhoseClockIsBehindRevivesNoLease`, `control.TestADoubtSaysWhetherASecondClockHasShownTheOutage`, and a new row of `control.TestANewLeaderSetsTheClock`.
 
-**Cost.** In both cases above the export answers 503, and not 410, until it is deleted or its lease ends by the cluster's time. The catalog keeps the whole doubt, and not just its witnesses.
+**Cost.** In both cases above the export answers 503, and not 410, until [the clocks are set right](bug-doubt-never-settled.md#when-no-witness-is-left). The catalog keeps the whole doubt, and not just its witnesses.

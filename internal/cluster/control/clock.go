@@ -174,7 +174,7 @@ func (l *Leader) timeFor(hb *Heartbeat, catalog *meta.Catalog, logged base.Time)
 		l.clock.standing = catalog.Doubt
 		voters := l.replica.Descriptor().Voters()
 		if l.clock.hear(hb.Node, hb.Clock, l.elapsed(), catalog.Nodes, voters); l.clock.doubt != nil {
-			l.Logger.Warn("the clocks do not show how long the cluster was down: exports whose leases may have run out get 503, unless an absent node settles that",
+			l.Logger.Warn("the clocks do not show how long the cluster was down: exports whose leases may have run out get 503, until the clocks are set right or an absent node returns",
 				"by", l.clock.doubt.By, "absent", l.clock.doubt.Absent)
 		}
 	}

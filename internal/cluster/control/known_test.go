@@ -30,23 +30,6 @@ func TestALoneNodesWrongClockHidesNoOutage(t *testing.T) {
 	})
 }
 
-// Node 1 has kept running, node 2 has restarted with its clock ahead, and node 3 has lost its disk.
-func TestAWrongClockCostsNoExportWhenTheOnlyWitnessIsGone(t *testing.T) {
-	var c clock
-	for _, when := range []time.Duration{time.Millisecond, 2 * time.Millisecond} {
-		members := []meta.Node{{ID: 1}, {ID: 2}, {ID: 3, Lost: true}}
-		c.hear(1, Reckoning{base.Time(when), true}, when, members, 3)
-		c.hear(2, Reckoning{base.Time(time.Hour + when), false}, when, members, 3)
-	}
-	must.Equal(t, "the clock is set", c.settled, true)
-	known.Bug(t, "doubt-never-settled", func() error {
-		if c.doubt != nil && len(c.doubt.Absent) == 0 {
-			return known.Broken("leases are in doubt by %v, and no node can settle that", c.doubt.By)
-		}
-		return nil
-	})
-}
-
 // The partner has moved from node 3 to storage node 2, which is then cut off, and answers it 503.
 func TestAnExportIsNotIdleWhileItsPartnerAsksANewNodeInVain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

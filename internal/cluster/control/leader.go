@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -106,7 +107,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 		l.nodes[id] = &nodeReport{}
 	}
 	// The new window starts above all that an earlier leader may have issued.
-	if _, err := l.propose(ctx, &meta.Command{RaiseCeiling: true}); err != nil {
+	if _, err := l.propose(ctx, &meta.Command{RaiseCeiling: true, Skip: meta.TermSkip(rand.Uint64())}); err != nil {
 		return
 	}
 	l.inspect(func(m *meta.Machine) {

@@ -47,7 +47,8 @@ func (l *Leader) supervise() {
 	var active []meta.Export
 	var sent []meta.Sent // the machine replaces it whole
 	l.inspect(func(m *meta.Machine) { active, sent = activeExports(m), m.Sent })
-	commands := slices.Concat(l.overdue(active, l.members()), []meta.Command{{Sent: l.countsToLog(active, sent)}}, l.forgettings())
+	members := l.members()
+	commands := slices.Concat(l.overdue(active, members), []meta.Command{{Sent: l.countsToLog(active, sent), Epoch: l.epoch(members)}}, l.forgettings())
 	for i := range commands {
 		if _, err := l.propose(l.ctx, &commands[i]); err != nil {
 			return

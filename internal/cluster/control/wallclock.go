@@ -13,13 +13,17 @@ func (l *Leader) wallClock() (time.Time, bool) {
 	members := l.members()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	var readings []time.Time
+	return agreedTime(l.wallClocks(members), len(meta.StorageNode.Among(members)))
+}
+
+// wallClocks returns the present time of day by each member that is up. The caller holds l.mu.
+func (l *Leader) wallClocks(members []meta.Node) (readings []time.Time) {
 	for _, n := range members {
 		if r := l.nodes[n.ID]; r != nil && l.up(n) && !r.wall.IsZero() {
 			readings = append(readings, r.wall.Add(time.Since(r.heard)))
 		}
 	}
-	return agreedTime(readings, len(meta.StorageNode.Among(members)))
+	return readings
 }
 
 // agreedTime returns the median of some clocks, or the earlier of the middle two. It needs at least two

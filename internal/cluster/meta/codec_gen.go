@@ -984,108 +984,112 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(32)
-	var zb0001Mask uint32 /* 32 bits */
+	zb0001Len := uint32(34)
+	var zb0001Mask uint64 /* 34 bits */
 	_ = zb0001Mask
 	if z.Doubt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.KeepTables == false {
+	if z.Epoch == (time.Time{}) {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.Origin == nil {
+	if z.KeepTables == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.RaiseCeiling == false {
+	if z.Origin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.BeginPin == nil {
+	if z.RaiseCeiling == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Sections == nil {
+	if z.BeginPin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.FinishPin == nil {
+	if z.Sections == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x200
 	}
-	if z.Witness == nil {
+	if z.FinishPin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Claim == nil {
-		zb0001Len--
-		zb0001Mask |= 0x800
-	}
-	if z.EndExport == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Confirm == nil {
+	if z.Claim == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Sent == nil {
+	if z.EndExport == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.DeleteSnapshot == "" {
+	if z.Confirm == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.CreateSchedule == nil {
+	if z.Sent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.DeleteSchedule == "" {
+	if z.DeleteSnapshot == "" {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.CreateTable == nil {
+	if z.CreateSchedule == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.DeleteTable == "" {
+	if z.DeleteSchedule == "" {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.CloseFirst == false {
+	if z.CreateTable == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.CreateKey == nil {
+	if z.DeleteTable == "" {
+		zb0001Len--
+		zb0001Mask |= 0x200000
+	}
+	if z.CloseFirst == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.DeleteKey == "" {
-		zb0001Len--
-		zb0001Mask |= 0x800000
-	}
-	if z.Answering == nil {
+	if z.CreateKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Verdict == nil {
+	if z.DeleteKey == "" {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Join == nil {
+	if z.Answering == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
+	if z.Verdict == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
+	}
+	if z.Join == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
+	}
 	if z.KeepOut == false {
 		zb0001Len--
-		zb0001Mask |= 0x20000000
+		zb0001Mask |= 0x80000000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000000
+		zb0001Mask |= 0x200000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1113,11 +1117,16 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Epoch"
+			o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+			o = msgp.AppendTime(o, z.Epoch)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "KeepTables"
 			o = append(o, 0xaa, 0x4b, 0x65, 0x65, 0x70, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.KeepTables)
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "Origin"
 			o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
 			if z.Origin == nil {
@@ -1130,12 +1139,19 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "RaiseCeiling"
 			o = append(o, 0xac, 0x52, 0x61, 0x69, 0x73, 0x65, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.RaiseCeiling)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		// string "Skip"
+		o = append(o, 0xa4, 0x53, 0x6b, 0x69, 0x70)
+		o, err = z.Skip.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Skip")
+			return
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "BeginPin"
 			o = append(o, 0xa8, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x50, 0x69, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.BeginPin)))
@@ -1154,7 +1170,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Cut")
 			return
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Sections"
 			o = append(o, 0xa8, 0x53, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			if z.Sections == nil {
@@ -1167,7 +1183,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "FinishPin"
 			o = append(o, 0xa9, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x50, 0x69, 0x6e)
 			if z.FinishPin == nil {
@@ -1187,7 +1203,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "EvictPin")
 			return
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -1206,7 +1222,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Witness.Ahead)
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Claim"
 			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
 			if z.Claim == nil {
@@ -1219,7 +1235,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "EndExport"
 			o = append(o, 0xa9, 0x45, 0x6e, 0x64, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 			if z.EndExport == nil {
@@ -1232,7 +1248,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Confirm"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d)
 			if z.Confirm == nil {
@@ -1247,7 +1263,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Confirm.Offset)
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Sent"
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
@@ -1259,12 +1275,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "DeleteSnapshot"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.DeleteSnapshot)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "CreateSchedule"
 			o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			if z.CreateSchedule == nil {
@@ -1277,12 +1293,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "DeleteSchedule"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteSchedule)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "CreateTable"
 			o = append(o, 0xab, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			if z.CreateTable == nil {
@@ -1295,12 +1311,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "DeleteTable"
 			o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteTable)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "CloseFirst"
 			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.CloseFirst)
@@ -1312,7 +1328,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PurgeTable")
 			return
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "CreateKey"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.CreateKey == nil {
@@ -1325,12 +1341,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "DeleteKey"
 			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -1343,7 +1359,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Verdict"
 			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
 			if z.Verdict == nil {
@@ -1369,7 +1385,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -1396,7 +1412,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -1408,7 +1424,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Lose")
 			return
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -1465,6 +1481,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Epoch":
+			z.Epoch, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
 		case "KeepTables":
 			z.KeepTables, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1492,6 +1514,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.RaiseCeiling, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RaiseCeiling")
+				return
+			}
+		case "Skip":
+			bts, err = z.Skip.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Skip")
 				return
 			}
 		case "BeginPin":
@@ -1944,13 +1972,13 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Doubt.Msgsize()
 	}
-	s += 11 + msgp.BoolSize + 7
+	s += 6 + msgp.TimeSize + 11 + msgp.BoolSize + 7
 	if z.Origin == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Origin.Msgsize()
 	}
-	s += 13 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
+	s += 13 + msgp.BoolSize + 5 + z.Skip.Msgsize() + 9 + msgp.ArrayHeaderSize
 	for za0001 := range z.BeginPin {
 		s += z.BeginPin[za0001].Msgsize()
 	}
@@ -6215,8 +6243,8 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Removed == nil {
 		zb0001Len--
@@ -6230,13 +6258,17 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Sent == nil {
+	if z.Epoch == (time.Time{}) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.KeepTables == false {
+	if z.Sent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.KeepTables == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -6313,6 +6345,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.DoubtTerm)
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Epoch"
+			o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+			o = msgp.AppendTime(o, z.Epoch)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Sent"
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
@@ -6324,7 +6361,7 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "KeepTables"
 			o = append(o, 0xaa, 0x4b, 0x65, 0x65, 0x70, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.KeepTables)
@@ -6458,6 +6495,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DoubtTerm")
 				return
 			}
+		case "Epoch":
+			z.Epoch, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
 		case "Sent":
 			var zb0007 uint32
 			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -6509,7 +6552,7 @@ func (z *State) Msgsize() (s int) {
 	for za0003 := range z.Former {
 		s += msgp.StringPrefixSize + len(z.Former[za0003])
 	}
-	s += 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
+	s += 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 6 + msgp.TimeSize + 5 + msgp.ArrayHeaderSize
 	for za0004 := range z.Sent {
 		s += z.Sent[za0004].Msgsize()
 	}

@@ -12,6 +12,8 @@ import (
 type Command struct {
 	Now   base.Time
 	Doubt *Doubt `msg:",omitempty"` // goes with Now
+	// Epoch, unless it is zero, is when the cluster's time began, by wall clocks that agree now.
+	Epoch time.Time `msg:",omitempty"`
 	// KeepTables has the tables of every snapshot that ends from now on recorded, partners' exports counted, and a third node of a pair removed, which older logs do not expect.
 	KeepTables bool `msg:",omitempty"`
 	// Origin goes with an admin's change. Older logs have none.
@@ -19,6 +21,7 @@ type Command struct {
 
 	// RaiseCeiling opens a new window of timestamps, and abandons any pin that is not ready.
 	RaiseCeiling bool           `msg:",omitempty"`
+	Skip         base.Timestamp `msg:",omitempty"` // goes with RaiseCeiling: see [TermSkip]
 	BeginPin     []base.TableID `msg:",omitempty"`
 	// Cut lets the oracle pass a pin that every range has armed.
 	Cut       base.Timestamp `msg:",omitempty"`

@@ -47,10 +47,8 @@ func (m *Machine) doubtLeases(term uint64, d *Doubt) {
 		return
 	}
 	m.DoubtTerm = term
-	var standing bool
-	m.eachLease(func(_ *base.Time, doubt *time.Duration) {
-		standing, *doubt = standing || *doubt > 0, min(*doubt+min(d.By, MostDoubt), MostDoubt)
-	})
+	standing := m.doubtsALease()
+	m.eachLease(func(_ *base.Time, doubt *time.Duration) { *doubt = min(*doubt+min(d.By, MostDoubt), MostDoubt) })
 	if earlier := m.Catalog.Doubt; standing && earlier != nil {
 		// A witness settles all doubt, so it must have been absent each time. Any other has been told a time that may be short.
 		d.Absent = slices.DeleteFunc(d.Absent, func(n base.NodeID) bool { return !earlier.Awaits(n) })
@@ -72,12 +70,38 @@ func (m *Machine) hearWitness(w *Witness) {
 	case d.Lone && ahead < d.By-Agreement:
 		d.Lone, d.Least = false, ahead
 	default:
-		m.Catalog.Doubt = nil
-		m.eachLease(func(deadline *base.Time, doubt *time.Duration) {
-			*deadline, *doubt = deadline.Add(-min(ahead, *doubt)), 0
-		})
-		m.expireLeases()
+		m.settleDoubt(ahead)
 	}
+}
+
+// noteEpoch keeps track of how the cluster's time stands to the time of day. If clocks agree again after an outage, the
+// change in that is the time that was lost. So a doubt needs no witness, once a wrong clock is set right or a new node joins.
+func (m *Machine) noteEpoch(epoch time.Time) {
+	if epoch.IsZero() {
+		return
+	}
+	if d := m.Catalog.Doubt; d != nil {
+		lost := epoch.Sub(m.Epoch)
+		if unknown := m.Epoch.IsZero() || lost < -Agreement; unknown && m.doubtsALease() { // clocks that have gone back show nothing
+			return
+		}
+		m.settleDoubt(max(lost, d.Least))
+	}
+	m.Epoch = epoch
+}
+
+func (m *Machine) doubtsALease() bool {
+	return slices.ContainsFunc(m.Catalog.Exports, func(e Export) bool { return e.Ended == "" && e.Doubt > 0 }) ||
+		slices.ContainsFunc(m.Catalog.Snapshots, func(s Snapshot) bool { return s.Doubt > 0 })
+}
+
+// settleDoubt takes the time that was lost from each lease, as far as that was in doubt.
+func (m *Machine) settleDoubt(lost time.Duration) {
+	m.Catalog.Doubt = nil
+	m.eachLease(func(deadline *base.Time, doubt *time.Duration) {
+		*deadline, *doubt = deadline.Add(-min(lost, *doubt)), 0
+	})
+	m.expireLeases()
 }
 
 func (m *Machine) eachLease(change func(deadline *base.Time, doubt *time.Duration)) {

@@ -94,3 +94,36 @@ func TestANodeServesNoExportLongPastALeaseWhoseEndIsNotLogged(t *testing.T) {
 	r.now = base.Time(time.Hour + lapseSlack)
 	must.Equal(t, "after it", r.refusal("e"), base.Unavailable)
 }
+
+func TestClocksThatAgreeAgainSettleADoubtThatHasNoWitness(t *testing.T) {
+	epoch := time.Unix(1_800_000_000, 0)
+	for name, c := range map[string]struct {
+		known bool
+		lost  time.Duration
+		want  base.Code
+	}{
+		"one clock was ahead":           {true, 0, ""},
+		"a node had been frozen":        {true, 2 * time.Hour, base.SnapshotExpired},
+		"they have both gone back":      {true, -5 * time.Second, base.Unavailable},
+		"they had never agreed earlier": {false, 0, base.Unavailable},
+	} {
+		r := newRig(t)
+		if c.known {
+			r.expect("", Command{Epoch: epoch})
+		}
+		r.pin(export("e", ""))
+		r.term++
+		doubt := &Doubt{By: 2 * time.Hour}
+		r.expect("", Command{Doubt: doubt})
+		r.pin(export("later", ""))
+		r.restart()
+		must.Equal(t, name+", at first", r.refusal("e"), base.Unavailable)
+		for range 2 {
+			r.expect("", Command{Doubt: doubt, Epoch: epoch.Add(c.lost)})
+			must.Equal(t, name, []base.Code{r.refusal("e"), r.refusal("later")}, []base.Code{c.want, ""})
+		}
+		r.expect("", end("e"))
+		r.expect("", Command{Epoch: epoch.Add(c.lost)})
+		must.Equal(t, name+", the epoch once no lease is in doubt", r.Epoch.Sub(epoch), c.lost)
+	}
+}

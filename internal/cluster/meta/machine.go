@@ -11,6 +11,7 @@ package meta
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -41,9 +42,10 @@ type State struct {
 	Removed    []base.NodeID `msg:",omitempty"` // by an operator, and forgotten since
 	Former     []string      `msg:",omitempty"` // the tokens of all members that have been forgotten
 	LastKey    KeyID
-	DoubtTerm  uint64 `msg:",omitempty"` // of the last [Doubt]
-	Sent       []Sent `msg:",omitempty"` // the last leader's counts, for the next
-	KeepTables bool   `msg:",omitempty"` // see [Command]
+	DoubtTerm  uint64    `msg:",omitempty"` // of the last [Doubt]
+	Epoch      time.Time `msg:",omitempty"` // the last [Command.Epoch] from before any doubt that stands
+	Sent       []Sent    `msg:",omitempty"` // the last leader's counts, for the next
+	KeepTables bool      `msg:",omitempty"` // see [Command]
 }
 
 // Machine is the state machine. Only [Machine.Window], [Machine.Revoked] and [Machine.Logged] are safe for concurrent use.
@@ -122,6 +124,7 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	m.logged.Store(int64(m.Now))
 	m.expireLeases()
 	m.doubtLeases(term, c.Doubt)
+	m.noteEpoch(c.Epoch)
 	apply := m.dispatch
 	if c.Origin != nil {
 		apply = m.administer
@@ -134,6 +137,7 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 	switch {
 	case c.RaiseCeiling:
 		m.abandonPins()
+		m.Catalog.Ceiling += c.Skip
 		m.raiseCeiling(term)
 	case c.BeginPin != nil:
 		return m.beginPin(term, c.BeginPin)

@@ -5,7 +5,7 @@ import "github.com/quarrytide/tidemark/internal/base"
 //msgp:ignore Window Oracle
 
 // windowSize is how many timestamps one entry in the log makes available. That lasts half an
-// hour at 150,000 a second. There are 2^36 windows, and each pin and each failover uses one.
+// hour at 150,000 a second. There are 2^36 windows, and each pin uses one, and each failover up to five.
 const windowSize = 1 << 28
 
 // FirstCeiling returns where a new cluster's timestamps begin, given a random number. A version that a client has read from
@@ -15,6 +15,10 @@ func FirstCeiling(random uint64) base.Timestamp {
 	const least, most = 1 << 44, 1 << 48
 	return base.Timestamp(least + random%(most-least))
 }
+
+// TermSkip returns how many timestamps a new leader passes over, given a random number. If the nodes are later put back
+// from copies of their folders, their timestamps then match no version that a client has read since the copies were made.
+func TermSkip(random uint64) base.Timestamp { return base.Timestamp(random % (4 * windowSize)) }
 
 // Window is the timestamps strictly between two ceilings. Only the leader
 // of the term that opened it may issue them, so no leader needs another's memory.

@@ -82,3 +82,21 @@ func TestALoneNodesClockThatIsBehindRevivesNoLease(t *testing.T) {
 	noError(t, n.Start())
 	r.insist(n, http.MethodGet, path, "").expired("lease")
 }
+
+// Node 2's clock was a day behind, and is set right while that node is down. Node 3 never returns.
+func TestADoubtWithNoWitnessIsSettledByClocksThatAgree(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	nodes, path := r.Nodes(), r.export(`,"lease_s":3600`)
+	time.Sleep(6 * time.Second) // for the meta leader to log what the clocks agree on
+	nodes[2].Kill()
+	nodes[1].Kill()
+	time.Sleep(3 * time.Second) // for the meta leader to step down
+	file := filepath.Join(nodes[1].Dir, "data", "identity.json")
+	var identity map[string]json.RawMessage
+	noError(t, json.Unmarshal([]byte(readText(t, file)), &identity))
+	identity["epoch"] = toJSON(t, time.Now().Add(-24*time.Hour))
+	noError(t, os.WriteFile(file, toJSON(t, identity), 0o600))
+	noError(t, nodes[1].Start())
+	r.insist(nodes[1], http.MethodGet, path, "").is(200)
+}

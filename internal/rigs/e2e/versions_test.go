@@ -1,6 +1,10 @@
 package e2e
 
 import (
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/quarrytide/tidemark/client"
@@ -21,4 +25,19 @@ func TestTwoClustersShareNoVersions(t *testing.T) {
 		t.Fatalf("a write with the other cluster's version got %v", err)
 	}
 	noError(t, addIfAsIn(second))
+}
+
+func TestAFolderThatIsPutBackRepeatsNoVersion(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	n, saved := r.Nodes()[0], filepath.Join(t.TempDir(), "copy")
+	noError(t, errors.Join(n.Stop(), os.CopyFS(saved, os.DirFS(n.Dir))))
+	firstWrite := func() string {
+		noError(t, errors.Join(os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(saved)), n.Start()))
+		defer n.Kill()
+		return r.insist(n, http.MethodPost, "/v1/txn", txnBody(addOp("t", 0, 1))).is(200).body
+	}
+	if first, second := firstWrite(), firstWrite(); first == second {
+		t.Errorf("two different writes both got %s", first)
+	}
 }
