@@ -1,28 +1,30 @@
 # Cleanup after instants that end out of order
-Still open for histories of many gigabytes. With up to 1.9 GB it was measured, and took under 60 s, so nothing was changed.
 
 **Found by** a review of the promises against the measurements. Cleanup with 40 instants that end in random order had not been measured, and one earlier run had taken 83 s.
 
-**Why it could be slow.** With more than eight instants, versions lie in the order of the newest instant that sees them. Instants that end in another order leave holes in files, which must be rewritten.
+**Why it is slower.** With more than eight instants, versions lie in the order of the newest instant that sees them. Instants that end in another order leave holes in files, which must be rewritten.
 
-**What was measured.** `BenchmarkCleanupOutOfOrder`, on one node with 24 ranges, rows of 1,667 bytes and a trickle of live writes. Each case ran once, on a machine with a load average of 170 to 390 on 32 cores.
-The time is until history's files last shrank, within a minute of the instants' end.
+**How it showed.** One real node held 40 instants of a table of 100 MB in 24 ranges, with rows of 1,667 bytes and one write for each row between instants. Under a trickle of reads and writes, 30 of them ended at once, chosen at random.
+That released 1.7 GB of 2.6. The time is until the files were within a tenth of what was still needed.
 
-| Table, and writes for each row between instants | Instants that end | Files before, MB | After | Needed | Seconds |
-|---|--:|--:|--:|--:|--:|
-| 800 MB, 0.05 | 1 | 1,476 | 1,476 | 1,474 | |
-| | 10 | 1,476 | 1,476 | 1,455 | |
-| | 10 | 1,484 | 1,350 | 1,283 | 3.0 |
-| | the last 19 | 1,350 | 0 | 0 | 8.7 |
-| 80 MB, 1 | 1 | 1,902 | 1,892 | 1,872 | 40.4 |
-| | 10 | 1,892 | 1,581 | 1,545 | 24.3 |
-| | 10 | 1,581 | 1,089 | 1,078 | 26.0 |
-| | the last 19 | 1,089 | 0 | 0 | 2.6 |
+| The node's cores | Build | Seconds |
+|---|---|--:|
+| Four, with only the client beside it | Before | 18 |
+| Two, shared with four busy loops | Before | **After 150 s, only 0.2 GB had gone.** |
+| The same | With bounded yields | Over 61, by when 1.5 GB had gone |
+| The same | And keeping its core when overdue | 49 and 37 |
 
-What stays above the need is in stretches of which under a quarter is released, and the store leaves those alone. The 40 s fit the 30 s for which a small release gathers under traffic.
+**Cause.** We had suspected the amount that is rewritten. It was the core: a compaction offered it to other threads every 200 µs, even once it had stopped resting, and each busy thread then kept it for a whole time slice.
+That also explains an earlier benchmark on a crowded machine, which freed only 13 to 19 MB a second, and in which one commit waited over 30 s for a flush.
 
-A first try at the second case failed while it was writing, before any instant ended: flushes fell behind, and one commit waited for over 30 s. The second try did not repeat that, and the cause was not found.
-Flushes yield their core every 200 µs, which on so crowded a machine may have left them almost none.
+**Fix.** The time that work loses by yielding is [now bounded](bug-starved-suite.md). A round of cleanup that has taken 15 s stops yielding altogether. Usual rounds end long before that.
 
-**What remains.** A release in the middle costs a rewrite of what lies around it, so its time grows with the history. At the rate of these runs, 13 to 19 MB released a second, about 1 GB released at once
-on one node would pass 60 s. A quiet machine should be quicker, but none was measured. Only files that each hold a single bucket would avoid the rewrite, and that is a new layout of the store.
+**A second cause,** found by reading. When a range is copied around bad blocks, each member keeps a view of its store, and no file that a view has can be deleted. A member that missed the word to drop its view kept it for ten minutes.
+So did one that applied the command late, or again after a restart. A view now ends after 30 s, unless its reader goes on renewing it.
+
+**Test.** `store.TestCleanupThatIsOverdueKeepsItsCore`, `replica.TestAStillThatNobodyDropsEndsInTimeForCleanup` and `replica.TestStillsLastThroughASlowCopy`. `BenchmarkCleanupOutOfOrder` measures the case.
+
+**Cost.** While a release takes over 15 s, a live request can wait a time slice for the core that the compaction has. A copy around bad blocks starts again if a member that it needs is cut off for 30 s.
+
+**The limit.** The rewrite still takes about 10 s for each GB that is released on a node, so about 6 GB at once would pass a minute. We measured no release above 1.7 GB.
+Only files that each hold a single bucket would avoid the rewrite, and that is a new layout of the store.

@@ -36,6 +36,7 @@ type pacer struct {
 	careful atomic.Bool  // with the disk
 	short   atomic.Bool  // the disk is
 	tight   atomic.Bool  // see [Store.SetTight]
+	overdue atomic.Bool  // giving back deleted records is
 	deep    atomic.Bool  // level 0 is, so commits wait
 	lineup  lineup
 
@@ -90,7 +91,7 @@ func (p *pacer) restNow(awaited bool) time.Duration {
 // pressing reports whether work should keep its core between turns. On a busy machine, work
 // that gives way gets so little of a core that the disk would fill before its room came back.
 func (p *pacer) pressing(awaited bool) bool {
-	return p != nil && (p.short.Load() || awaited && p.tight.Load() && p.waiters.Load() > 0)
+	return p != nil && (p.short.Load() || awaited && (p.tight.Load() || p.overdue.Load()) && p.waiters.Load() > 0)
 }
 
 // awaitPlace returns when a file may be written, and reports whether someone may be waiting for it.

@@ -26,6 +26,8 @@ const (
 	crampedPatience = 2 * time.Second
 	// hurryAfter is how long a round's compactions may take rests.
 	hurryAfter = 10 * time.Second
+	// After overdueAfter they also keep their cores, since history must be gone within a minute even if those are never idle.
+	overdueAfter = 15 * time.Second
 	// A stretch is compacted if that frees minGainBytes, and a byte for every rewriteRatio that it reads.
 	minGainBytes = 256 << 10
 	rewriteRatio = 4
@@ -150,6 +152,11 @@ func (r *reclaimer) round(ctx context.Context) {
 		patience = 0
 	}
 	defer time.AfterFunc(patience, func() { r.store.pacer.hurrying(func() { <-ended }) }).Stop()
+	defer time.AfterFunc(overdueAfter, func() {
+		r.store.pacer.overdue.Store(true)
+		<-ended
+		r.store.pacer.overdue.Store(false)
+	}).Stop()
 	if r.dropCoveredFiles(ctx) != nil {
 		return
 	}

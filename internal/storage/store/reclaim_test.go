@@ -3,7 +3,9 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -134,4 +136,38 @@ func TestAWideIntervalIsCompactedInBoundedParts(t *testing.T) {
 		}
 	}
 	must.Equal(t, "the end of the last part", next, whole.End)
+}
+
+// slowCompactionsFS has plenty of room, and takes a while to begin the next file of a compaction.
+type slowCompactionsFS struct {
+	vfs.FS
+	delay atomic.Int64 // a time.Duration
+}
+
+func (fs *slowCompactionsFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionWrites {
+		time.Sleep(time.Duration(fs.delay.Swap(0)))
+	}
+	return fs.FS.Create(name, category)
+}
+
+func (*slowCompactionsFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40}, nil
+}
+
+func TestCleanupThatIsOverdueKeepsItsCore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := &slowCompactionsFS{FS: vfs.NewMem()}
+		s := open(t, fs)
+		storeRecords(t, s)
+		fs.delay.Store(int64(30 * time.Second))
+		deleteMost(s)
+		time.Sleep(15 * time.Second)
+		must.Equal(t, "it keeps its core while there is time", s.pacer.pressing(true), false)
+		time.Sleep(10 * time.Second)
+		must.Equal(t, "it does later, and other work does", []bool{s.pacer.pressing(true), s.pacer.pressing(false)}, []bool{true, false})
+		awaitTenth(t, s, leftByDeleteMost)
+		time.Sleep(time.Second)
+		s.pacer.hurrying(func() { must.Equal(t, "a flush does afterwards", s.pacer.pressing(true), false) })
+	})
 }
