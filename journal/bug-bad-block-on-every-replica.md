@@ -52,3 +52,5 @@ Two more places held a lock that others needed. A client's read kept one of the 
 **What is left.** With the third copy lost, the peer may be ahead and have a bad block in the same range. The replica then stays stalled if that block is not of rows, if it is in a part that has split off,
 or if a row in it or next to it was written in between. `replica.TestARowThatChangedInTheBadBlockOfTheVoterAheadIsNotKept` shows the last, and is expected to fail. The peer's iterator gives nothing of a newer file
 while an older one fails beneath it, so that would need a reader of our own for Pebble's files.
+
+A replica whose own saved state is in a bad block cannot be opened at all, and its node waits to be given up. On the only voter of two, that is the same as the loss of its disk.

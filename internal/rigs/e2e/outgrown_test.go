@@ -129,6 +129,28 @@ func TestTheVoterOfTwoStartsBesideAnEmptyPartnerAndADeadOne(t *testing.T) {
 	r.insist(voter, http.MethodGet, firstRow, "").is(200)
 }
 
+func TestALoneVoterStartsOnceBothItsLearnersHaveEmptyDisks(t *testing.T) {
+	t.Parallel()
+	r := newPair(t, "--dead-after", "1h")
+	voter := r.Nodes()[0]
+	r.Nodes()[1].Kill()
+	heir := must.Get(r.AddNode(t.Context()))
+	r.awaitThirdCopy()
+	await(t, "both learners to be saved as holding replicas", func() bool {
+		saved := readText(t, voter.Dir+"/data/identity.json")
+		return strings.Contains(saved, heir.Addr) && !strings.Contains(saved, `"empty"`)
+	})
+	killNodes(voter, heir)
+	for _, n := range r.Nodes()[1:] {
+		noError(t, faults.EmptyFolder(n.Dir))
+		noError(t, n.Start())
+	}
+	noError(t, voter.Start())
+	r.insist(voter, http.MethodGet, firstRow, "").is(200)
+	r.awaitWhole()
+	r.holdsBalances(1)
+}
+
 func TestADeadNodeOfTwoIsRemovedOnceAnotherIsAdded(t *testing.T) {
 	t.Parallel()
 	for _, deadAfter := range []string{"3s", "1h"} {
@@ -139,16 +161,21 @@ func TestADeadNodeOfTwoIsRemovedOnceAnotherIsAdded(t *testing.T) {
 			id := r.storeID(dead)
 			dead.Kill()
 			heir := must.Get(r.AddNode(t.Context()))
-			await(t, "the new node to have every range", func() bool {
-				nodes := r.status().Nodes
-				return len(nodes) == 3 && nodes[2].Replicas == nodes[0].Replicas
-			})
+			r.awaitThirdCopy()
 			r.insist(voter, http.MethodDelete, fmt.Sprint("/v1/nodes/", id), "").is(204)
 			r.awaitWhole()
 			heir.Kill()
 			r.raiseBalances()
 		})
 	}
+}
+
+func (r *rig) awaitThirdCopy() {
+	r.t.Helper()
+	await(r.t, "the third node to have every range", func() bool {
+		nodes := r.status().Nodes
+		return len(nodes) == 3 && nodes[2].Replicas == nodes[0].Replicas
+	})
 }
 
 // awaitEmptyNode waits until a node has saved that a dead node holds nothing. A newcomer is listed there for a moment too.

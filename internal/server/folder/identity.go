@@ -53,6 +53,8 @@ type Identity struct {
 	LastNode base.NodeID `json:"last_node,omitempty"`
 	// Empty lists the members that were down and held no replica. A start does not wait for them.
 	Empty []base.NodeID `json:"empty,omitempty"`
+	// LoneVoter says that the node was the meta group's only voter, so that the cluster can run on no other.
+	LoneVoter bool `json:"lone_voter,omitempty"`
 
 	// Reached is a Seq that the log has reached, so that a log which goes back by itself is noticed.
 	Reached uint64 `json:"reached,omitempty"`

@@ -39,7 +39,7 @@ func (n *Node) keepFolder(m *member) {
 			continue
 		}
 		swept := n.folder.Sweep(func(node base.NodeID) bool { return n.isSpent(m, view, node) })
-		if err := errors.Join(swept, n.noteEmpty()); err != nil {
+		if err := errors.Join(swept, n.noteNeeds(m)); err != nil {
 			n.Logger.Warn("could not keep the node's folder up to date", "error", err)
 		}
 	}
@@ -51,12 +51,15 @@ func (n *Node) noteReached() {
 	}
 }
 
-func (n *Node) noteEmpty() error {
+// noteNeeds saves which members a start can do without.
+func (n *Node) noteNeeds(m *member) error {
 	empty := slices.DeleteFunc(slices.Clone(n.book.Down()), n.ranges.Holds)
-	if slices.Equal(empty, n.folder.Identity().Empty) {
+	group := m.host.Replica(base.MetaRange)
+	lone := group != nil && group.Descriptor().HasQuorum(func(node base.NodeID) bool { return node == m.host.Node })
+	if id := n.folder.Identity(); slices.Equal(empty, id.Empty) && lone == id.LoneVoter {
 		return nil
 	}
-	return n.folder.Update(func(id *folder.Identity) { id.Empty = empty })
+	return n.folder.Update(func(id *folder.Identity) { id.Empty, id.LoneVoter = empty, lone })
 }
 
 // isSpent reports whether the data that was set aside for a node may go. It stays until all that it held has been rebuilt,

@@ -145,7 +145,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		isExcused := func(m meta.Node) bool { return !heard[m.ID] && slices.Contains(empty, m.ID) }
 		witnesses := slices.DeleteFunc(slices.Clone(s.members), isExcused)
 		if !n.folder.IsCopy() || n.folder.CopyIsTrusted() { // the partner's disk may only be unmounted, and have what a copy lacks
-			empty = append(empty, replacedPartner(witnesses, answers)...)
+			empty = append(empty, replacedPartners(witnesses, answers, id.LoneVoter)...)
 			witnesses = slices.DeleteFunc(witnesses, isExcused)
 		}
 		// A copy that knows no other storage node may be from before they joined.
@@ -217,14 +217,17 @@ func countMissing(members []meta.Node, heard map[base.NodeID]bool) (all, missing
 	return all, missing
 }
 
-// replacedPartner returns the other storage node of a cluster of two, if a new store answers at its address. No witness
-// is then left to wait for, and the newcomer cannot join until this node runs.
-func replacedPartner(members []meta.Node, answers map[string]peerInfo) (gone []base.NodeID) {
-	pair := slices.DeleteFunc(meta.StorageNode.Among(members), func(m meta.Node) bool { return m.Lost })
-	for _, m := range pair {
-		if t, answered := answers[m.Addr]; len(pair) == 2 && answered && t.Cluster == "" {
+// replacedPartners returns the other storage nodes of a lone voter, or the other one of two, if a new store answers at the address of each.
+// No witness is then left to wait for, and the newcomers cannot join until this node runs.
+func replacedPartners(members []meta.Node, answers map[string]peerInfo, loneVoter bool) (gone []base.NodeID) {
+	storage := slices.DeleteFunc(meta.StorageNode.Among(members), func(m meta.Node) bool { return m.Lost })
+	for _, m := range storage {
+		if t, answered := answers[m.Addr]; answered && t.Cluster == "" {
 			gone = append(gone, m.ID)
 		}
+	}
+	if len(gone) != len(storage)-1 || len(storage) > 2 && !loneVoter {
+		return nil
 	}
 	return gone
 }
