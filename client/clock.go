@@ -45,6 +45,6 @@ func (c *Client) readClock(ctx context.Context) error {
 	if last := c.clock.last.Load(); last != nil && boottime.Now()-last.at < freshReading {
 		return nil
 	}
-	_, err := c.Schedules(ctx) // a short list
+	_, err := c.Keys(ctx) // every release has this list
 	return err
 }

@@ -8,6 +8,8 @@
 
 **Fix.** It reads the time from a call under `/v1`, and so does the manual's `api` function.
 
+**What failed.** The first choice was the list of schedules, which the first release lacks. The test of the upgrade caught that, and it is now the list of keys.
+
 **Test.** `client.TestAnAdminsChangePassesAProxyThatAnswersHealthChecksItself`.
 
 **Cost.** None.

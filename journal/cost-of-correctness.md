@@ -39,3 +39,20 @@ The same night ran again at `df964d0`, where [every read also waits for the meta
 | Verdict | Failed, passed, passed | Passed, failed, passed |
 
 Every copy was right. The machine is two fifths busier, as it was at `0d7a06c`. The later build's failed night had up to 2.1% of its CPU stolen by the host.
+
+## With no export nodes
+
+At `2496589`, background work [loses less of its core to yields](bug-starved-suite.md), and `load` [has a window](bug-load-slow-uplink.md). This night has no export nodes, so that the storage nodes render. They had cores 0 to 18, and all else is as above.
+
+| | `4dc95b4` | `2496589` |
+|---|---|---|
+| Longest wait for a copy, s | 61.2, 27.4, 28.6 | 62.7, 42.8, 36.0 |
+| Median read without exports, ms | 0.34, 0.34, 0.33 | 1.55, 1.64, 1.62 |
+| Read p99 without exports, ms | 0.92, 0.92, 0.87 | 2.99, 3.13, 3.12 |
+| Read p99 with them, ms | **1.88**, 1.02, 0.98 | 3.63, 3.81, 3.58 |
+| Write p99 without exports, ms | 10.0, 10.1, 10.8 | 10.1, 10.5, 10.4 |
+| Storage nodes' busy cores without exports | 7.4, 7.5, 7.1 | 11.3, 11.9, 11.7 |
+| Rows loaded a second, thousands | 323, 454, 454 | 501, 451, 495 |
+| Verdict | Failed, passed, passed | Passed three times |
+
+The median read now takes almost five times as long as in the second release, and twice as long as at `0d7a06c`, before reads waited for the meta leader. Partners wait about a third longer, probably because the pace is a share of the idle time.

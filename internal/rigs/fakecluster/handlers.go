@@ -39,7 +39,7 @@ func (c *Cluster) routes(node int) *http.ServeMux {
 	}
 	handle("GET /healthz", false, func(http.ResponseWriter, *http.Request) any { return map[string]string{"status": "ok"} })
 	handle("GET /v1/tables/ledger", true, func(http.ResponseWriter, *http.Request) any { return c.table })
-	handle("GET /v1/schedules", true, func(http.ResponseWriter, *http.Request) any { return map[string][]client.Schedule{"schedules": {}} })
+	handle("GET /v1/keys", true, func(http.ResponseWriter, *http.Request) any { return map[string][]client.Key{"keys": {}} })
 	handle("GET /v1/tables/ledger/ranges", true, c.ranges)
 	handle("GET /v1/tables/ledger/row", true, func(w http.ResponseWriter, r *http.Request) any {
 		id := number(r, "id")
