@@ -23,7 +23,7 @@ A copy that was made after the growth is noticed and rebuilt.
 - A node asks only by way of a storage node in its own list, and only if neither has forgotten a run that the other saw. So a splinter that has taken writes keeps them too.
 - A hello has the store's token. A member refuses a store whose id has left or is another's. Ids are given out in order, so that needs no mark. A node that was given up while it ran is refused too, and so asks as a guest whenever no leader answers it.
 - The probe of a detour carries both ends' hellos, and each end judges the other.
-- An export node treats a splinter as the storage nodes do. A splinter that has been told so briefs and admits nobody, and its next start waits for callers. A store that replaces another does not join it.
+- An export node treats a splinter as the storage nodes do. A splinter that has been told so briefs and admits nobody, and [remembers that](bug-splinter-forgets-objection.md). A store that replaces another does not join it.
 
 **What was weighed.**
 
@@ -32,6 +32,8 @@ A copy that was made after the growth is noticed and rebuilt.
 | Disbelieve a leader whose list of members is outgrown | It is one more count. Three nodes that are restored by mistake would still make two later ones delete the only copy of their writes. |
 | Compare versions of the catalog | A splinter that has run for a while passes any version. |
 | Ignore the wrong leader's answer to a heartbeat | A node would still take timestamps from it. The connection itself must not exist. |
+
+**What failed.** An export node that ran through a rollback on purpose refused a node that had left since the copies were made, and stayed out if that node led. It now takes the list of a serving peer that is no stray and knows it.
 
 **Test.** `TestSoundNodesKeepTheirDataBesideAnOldFounderThatKnowsAnExportNode`, `TestSoundNodesKeepTheirDataBesideAnOldFounderWhoseIDHasLeft`, `transport.TestNoCallGoesRoundARefusal` and
 `control.TestAStoreThatTheCatalogNeverHadIsNeitherAdmittedNorGivenUp`. `TestANodeThatWasRemovedWhilePausedStops` shows that a refused node still hears of its removal.

@@ -101,6 +101,24 @@ func TestACopiedClusterStartsAtNewAddressesAndKeepsApartFromItsOriginal(t *testi
 	}
 }
 
+func TestTheOriginalStartsBesideACopyThatHasJustGrown(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	added := r.startSibling().Nodes()
+	killNodes(added...)
+	copies := r.copyFounders()
+	for _, n := range added {
+		noError(t, faults.EmptyFolder(n.Dir))
+		setJoin(n, copies...)
+		noError(t, n.Restart(t.Context()))
+	}
+	time.Sleep(2 * time.Second) // for the members and the marks to be saved
+	startNodes(t, r.Nodes()[0])
+	time.Sleep(time.Second) // in which its copy dials it
+	r.revive()
+	r.holdsBalances(1)
+}
+
 // copyFounders stops a cluster, and starts copies of its first three folders elsewhere. Each copy's --join names only the first.
 func (r *rig) copyFounders() (copies []*localcluster.Node) {
 	copies = r.startSibling().Nodes()

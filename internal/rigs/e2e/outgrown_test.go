@@ -115,6 +115,20 @@ func TestACopyWaitsForThePartnerThatBootedWithoutItsDisk(t *testing.T) {
 	r.refusesFor(7*time.Second, copied)
 }
 
+func TestACopyWaitsForThePartnerThatWasDeadWhenItWasMade(t *testing.T) {
+	t.Parallel()
+	r := newPair(t, "--dead-after", "3s")
+	copied, partner := r.Nodes()[0], r.Nodes()[1]
+	partner.Kill()
+	r.awaitEmptyNode(copied, 2)
+	backup := r.backUp(copied)
+	r.revive()
+	r.raiseAndRestore(copied, backup)
+	partner.Kill()
+	startNodes(t, copied)
+	r.refusesFor(5*time.Second, copied)
+}
+
 func TestTheVoterOfTwoStartsBesideAnEmptyPartnerAndADeadOne(t *testing.T) {
 	t.Parallel()
 	r := newPair(t, "--dead-after", "3s")

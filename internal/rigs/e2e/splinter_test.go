@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -183,23 +185,30 @@ func TestAnOldFounderThatBeganALineageAtAMembersAddressStopsServing(t *testing.T
 	startNodes(t, sound...)
 	r.awaitObjection(founder, beforeMostJoined)
 	r.keepTheirData(sound...)
-	r.refusesFor(objectionLapses, founder)
 }
 
-// objectionLapses is longer than an objection that is not repeated lasts.
-const objectionLapses = 12 * time.Second
+// trustCopies says that some nodes' folders are their latest.
+func trustCopies(t *testing.T, nodes ...*localcluster.Node) {
+	for _, n := range nodes {
+		noError(t, os.WriteFile(filepath.Join(n.Dir, "data", "copy-is-current"), nil, 0o600))
+	}
+}
 
-func TestANodeThatWasRemovedWhilePausedStops(t *testing.T) {
+func TestASplinterThatWasToldSoServesAgainOnlyOnAnOperatorsWord(t *testing.T) {
 	t.Parallel()
-	r := rigOn(t, must.Get(localcluster.Start(t.Context(), localcluster.Config{Binary: binary(t), Dir: t.TempDir(), Nodes: 4, NodeFlags: []string{"--dead-after", "3s"}})))
-	t.Cleanup(r.Kill)
-	paused := r.Nodes()[3]
-	id := r.storeID(paused)
-	noError(t, paused.Pause())
-	r.insist(r.Nodes()[0], http.MethodDelete, fmt.Sprint("/v1/nodes/", id), "")
-	await(t, "the node to be forgotten", func() bool { return r.storeID(paused) == 0 })
-	time.Sleep(2 * time.Second) // for the members to be saved
-	noError(t, paused.Resume())
-	await(t, "the node to stop", func() bool { return paused.PID() == 0 })
-	r.awaitLogged(paused, "drained and removed")
+	r, founder := outgrowFounder(t, 2)
+	sound := r.Nodes()[1:]
+	killNodes(sound...)
+	startNodes(t, founder)
+	r.insist(founder, http.MethodGet, firstRow, "").is(200)
+	startNodes(t, sound...)
+	r.awaitObjection(founder, beforeMostJoined)
+	killNodes(sound...)
+	r.refusesFor(12*time.Second, founder) // in which any other objection lapses
+	founder.Kill()
+	startNodes(t, founder)
+	r.refusesFor(5*time.Second, founder)
+	trustCopies(t, founder)
+	r.insist(founder, http.MethodGet, firstRow, "").is(200).has("row.balance", "1")
+	noError(t, founder.Restart(t.Context()))
 }

@@ -268,7 +268,8 @@ func TestUpgradeAfterARollbackKeepsWhatWasWrittenSince(t *testing.T) {
 			u.awaitLogged(n, beforeMostJoined)
 			time.Sleep(time.Second) // for more rounds of questions
 		}
-		killNodes(u.Nodes()[3:]...)
+		killNodes(u.Nodes()...)
+		trustCopies(t, founders...)
 		u.install(u.today, founders...)
 		for _, n := range founders {
 			u.insist(n, http.MethodGet, "/v1/tables/since", "").is(200)
@@ -297,7 +298,8 @@ func TestUpgradeBesideANodeThatMissedARollbackKeepsWhatWasWrittenSince(t *testin
 		for _, n := range rolledBack {
 			u.awaitLogged(n, "its data stays in place")
 		}
-		missed.Kill()
+		killNodes(u.Nodes()...)
+		trustCopies(t, rolledBack...)
 		noError(t, faults.EmptyFolder(missed.Dir))
 		u.install(u.today, u.Nodes()...)
 		for _, n := range u.Nodes() {

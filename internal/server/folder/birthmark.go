@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -34,12 +35,12 @@ func (f *Folder) IsCopy() bool {
 	return f.copied
 }
 
-// TakeForCopy makes the data count as a copy until it is accepted, also at later starts.
-func (f *Folder) TakeForCopy() error {
+// TakeForCopy makes the data count as a copy until it is accepted, also at later starts. It keeps a doubt for as long, unless that is empty.
+func (f *Folder) TakeForCopy(doubt string) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	id := f.identity
-	f.copied, id.File, id.Birthmark = true, birthmark{}, 0
+	f.copied, id.File, id.Birthmark, id.Doubt = true, birthmark{}, 0, cmp.Or(doubt, id.Doubt)
 	return f.write(id)
 }
 
@@ -53,6 +54,7 @@ func (f *Folder) AcceptCopy() error {
 	if err := os.RemoveAll(f.Data(trustName)); err != nil { // first, so that it answers for no later copy
 		return err
 	}
-	f.copied = false
-	return f.write(f.identity)
+	id := f.identity
+	f.copied, id.Doubt = false, ""
+	return f.write(id)
 }

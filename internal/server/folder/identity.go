@@ -64,6 +64,9 @@ type Identity struct {
 	// Objection, if it is set, is this store's proof that the cluster has gone on without acknowledged writes.
 	Objection string `json:"objection,omitempty"`
 
+	// Doubt, if it is set, is why the store must not serve until an operator has answered for it.
+	Doubt string `json:"doubt,omitempty"`
+
 	// File is the file that this identity was saved in. Each save makes a new one, so one that was copied, or put back, names another.
 	File birthmark `json:"file,omitzero"`
 	// Birthmark did that job in formats 1 and 2. It is the change time of a file that is never written again.

@@ -76,33 +76,36 @@ func (n *Node) heed(q vouchQuestion, id folder.Identity) {
 	if q.Objection == "" || q.Cluster != id.Cluster || !q.Splinter && !isMember(id.Members, q.Token) {
 		return
 	}
-	if q.Lineage != id.Lineage && !q.Moved && !q.Splinter { // it speaks of a copy of this cluster, or of the original
+	if q.Splinter { // the witness has lost nothing, and may well not call again
+		err := base.Errorf(base.Unavailable, "%s", explainDoubt(q.Objection, q.Addr))
+		n.objection.splinter.Store(err)
+		n.Logger.Error("acknowledged writes are missing", "error", errors.Join(err, n.keepDoubt(q.Objection, q.Addr)))
+		return
+	}
+	if q.Lineage != id.Lineage && !q.Moved { // it speaks of a copy of this cluster, or of the original
 		return
 	}
 	err := base.Errorf(base.Unavailable, "%s. Node %d still has them, and keeps the cluster from serving until an operator stops that node", q.Objection, q.Node)
-	if q.Splinter {
-		err = base.Errorf(base.Unavailable, "%s. Keep this node stopped, or start it on an empty folder. If the cluster was rolled back on purpose, empty the node at %s instead", q.Objection, q.Addr)
-		if !n.folder.IsCopy() && !n.folder.CopyIsTrusted() {
-			_ = n.folder.TakeForCopy() // so that its next start waits for callers. If this fails, the next objection tries again.
-		}
-	}
 	n.Logger.Error("acknowledged writes are missing", "error", err)
-	n.objection.last.Store(&heededObjection{err, boottime.Now() + objectionTime, q.Splinter})
+	n.objection.last.Store(&heededObjection{err, boottime.Now() + objectionTime})
 }
 
 // objection is the last that this node has heard.
 type objection struct {
-	last atomic.Pointer[heededObjection]
+	last     atomic.Pointer[heededObjection]
+	splinter atomic.Pointer[base.Error] // it does not lapse
 }
 
 type heededObjection struct {
-	err      error
-	until    time.Duration // on [boottime.Now]
-	splinter bool
+	err   error
+	until time.Duration // on [boottime.Now]
 }
 
 // standing returns why the node must not serve, or nil.
 func (o *objection) standing() error {
+	if err := o.splinter.Load(); err != nil {
+		return err
+	}
 	if last := o.last.Load(); last != nil && boottime.Now() < last.until {
 		return last.err
 	}
@@ -110,4 +113,4 @@ func (o *objection) standing() error {
 }
 
 // isToSplinter reports whether the node stands accused of being a splinter. Its meta group must then brief and admit nobody.
-func (o *objection) isToSplinter() bool { return o.standing() != nil && o.last.Load().splinter }
+func (o *objection) isToSplinter() bool { return o.splinter.Load() != nil }

@@ -74,7 +74,7 @@ func (t peerInfo) isStrayFrom(members []meta.Node) bool {
 // isSplinterOf reports whether a peer runs on a disk from before most of a store's cluster joined. It then takes itself for the
 // whole cluster. One that has begun a lineage is a deliberate copy, unless it is at a member's address. seen is the store's mark of it.
 func (t peerInfo) isSplinterOf(id folder.Identity, seen uint64) bool {
-	inPlace := t.Lineage == id.Lineage || slices.ContainsFunc(id.Members, func(m meta.Node) bool { return m.Addr == t.Addr })
+	inPlace := t.Lineage == id.Lineage || hasAddr(id.Members, t.Addr)
 	forked := id.Role == meta.StorageNode && isMember(t.Members, id.Token) // it may share ranges with the store
 	return t.Cluster == id.Cluster && t.Running && t.Role == meta.StorageNode && inPlace && !forked && t.isStrayFrom(id.Members) &&
 		(isOutside(id.Members, id.LastNode, t.Node, t.Token) || t.hasRunWithout(seen))
@@ -88,4 +88,8 @@ func (t peerInfo) hasForsaken(id folder.Identity, seen uint64) bool {
 
 func hasID(members []meta.Node, id base.NodeID) bool {
 	return slices.ContainsFunc(members, func(m meta.Node) bool { return m.ID == id })
+}
+
+func hasAddr(members []meta.Node, addr string) bool {
+	return slices.ContainsFunc(members, func(m meta.Node) bool { return m.Addr == addr })
 }

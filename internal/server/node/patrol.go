@@ -119,10 +119,8 @@ func (n *Node) examine(suspects map[string]uint64) {
 // followRollback has an export node admit a peer that has gone back with most of the cluster, since export nodes are left as they are
 // when the storage nodes are restored on purpose.
 func (n *Node) followRollback(t peerInfo, seen uint64) {
-	if !t.hasRunWithout(seen) {
-		return
-	}
-	if id := n.folder.Identity(); t.Serving && !isMember(id.Members, t.Token) { // it left after the copies were made
+	id := n.folder.Identity()
+	if t.Serving && !isMember(id.Members, t.Token) && !t.isStrayFrom(id.Members) { // it left after the copies were made
 		_ = n.folder.Update(func(id *folder.Identity) { id.Members = t.Members }) // if this fails, the peer is examined again
 	}
 	if t.hasForsaken(n.folder.Identity(), seen) {
@@ -130,7 +128,7 @@ func (n *Node) followRollback(t peerInfo, seen uint64) {
 	}
 }
 
-// objectToSplinters keeps those of some peers that are splinters from serving for a while.
+// objectToSplinters keeps those of some peers that are splinters from serving.
 // The rest of the cluster has lost nothing, so it goes on without them.
 func (n *Node) objectToSplinters(ctx context.Context, peers map[string]peerInfo, witnessed func(base.NodeID) uint64) {
 	var addrs []string
@@ -142,7 +140,7 @@ func (n *Node) objectToSplinters(ctx context.Context, peers map[string]peerInfo,
 		}
 	}
 	q := n.question()
-	q.Splinter, q.Objection = true, "this node's folder is from before most of its cluster joined, and lacks acknowledged writes"
+	q.Splinter, q.Objection = true, outgrownDoubt
 	n.putQuestion(ctx, addrs, q)
 }
 

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -36,4 +38,18 @@ func TestAPeerThatHasForgottenARunIsRefusedAndExamined(t *testing.T) {
 	must.Equal(t, "one that has left is refused", g.Admit(transport.Identity{Node: 1, Token: "a"}, "left") != nil, true)
 	must.Equal(t, "one with a member's id is refused", g.Admit(transport.Identity{Node: 3, Token: "x"}, "other") != nil, true)
 	must.Do(g.Admit(transport.Identity{Node: 4, Token: "d"}, "newcomer"))
+}
+
+func TestAnExportNodeFollowsARollbackToBeforeAMemberLeft(t *testing.T) {
+	n, log := &Node{folder: must.Get(folder.Open(t.TempDir()))}, must.Get(raftlog.Open(vfs.Default, t.TempDir(), 1<<20))
+	defer n.folder.Close()
+	defer log.Close()
+	later := append(slices.Clone(oldPlaces[1:]), meta.Node{ID: 4, Token: "d"})
+	must.Do(n.folder.Load())
+	must.Do(n.folder.Update(func(id *folder.Identity) { id.Members = later }))
+	n.log.Store(log)
+	n.followRollback(peerInfo{Node: 1, Token: "a", Serving: true, Members: oldPlaces[:1]}, 0)
+	must.Equal(t, "the members beside a splinter", n.folder.Identity().Members, later)
+	n.followRollback(peerInfo{Node: 1, Token: "a", Serving: true, Members: oldPlaces}, 0)
+	must.Equal(t, "the members beside most of the cluster", n.folder.Identity().Members, oldPlaces)
 }

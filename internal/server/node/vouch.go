@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -101,7 +100,6 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 	}
 	s := &search{cluster: id.Cluster, self: n.self(), members: slices.Clone(id.Members)}
 	var late stragglers
-	var doubted doubt // it stays set though its witness falls silent
 	for round := 1; ; round++ {
 		line := lineage{id: n.folder.Identity(), join: n.Join, witnessed: n.log.Load().Witnessed, fresh: newLineageName()}
 		heard, serving := map[base.NodeID]bool{id.Node: true}, false
@@ -124,7 +122,9 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 			case id.Role == meta.StorageNode && t.hasRunWithout(seen):
 				return forkedBy(t.Node, id)
 			case t.Seen > seq && n.predatesRunSeenBy(t):
-				doubted = doubt{unraisedAdvice, t.Addr}
+				if err := n.keepDoubt(unraisedDoubt, t.Addr); err != nil {
+					return err
+				}
 			case t.Seen > seq:
 				return n.condemn(t, seq)
 			}
@@ -134,14 +134,15 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		}
 		s.follow(unasked, line.id.Lineage)
 		others := slices.AppendSeq(unasked, maps.Values(answers))
-		latest, err := n.heedWitnesses(others, seq)
-		if err != nil {
+		if err := n.heedWitnesses(others, seq); err != nil {
 			return err
 		}
-		if doubted = cmp.Or(latest, doubted); n.folder.CopyIsTrusted() {
-			doubted = doubt{}
-		}
+		doubt := n.folder.Identity().Doubt
+		inDoubt := doubt != "" && !n.folder.CopyIsTrusted()
 		empty := holdingNothing(id, fellows, s.members)
+		if id.Role == meta.StorageNode && len(heard) == 1 && n.folder.IsCopy() && !n.folder.CopyIsTrusted() {
+			empty = nil // a copy's own list may be of any age
+		}
 		isExcused := func(m meta.Node) bool { return !heard[m.ID] && slices.Contains(empty, m.ID) }
 		witnesses := slices.DeleteFunc(slices.Clone(s.members), isExcused)
 		if !n.folder.IsCopy() || n.folder.CopyIsTrusted() { // the partner's disk may only be unmounted, and have what a copy lacks
@@ -149,7 +150,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 			witnesses = slices.DeleteFunc(witnesses, isExcused)
 		}
 		// A copy that knows no other storage node may be from before they joined.
-		lone := id.Role == meta.StorageNode && len(meta.StorageNode.Among(s.members)) == 1
+		lone := id.Role == meta.StorageNode && countWitnesses(witnesses) == 1
 		loneCopy := lone && n.folder.IsCopy()
 		lacksWitness := id.Role == meta.StorageNode && !serving && (loneCopy || !enoughWitnesses(witnesses, heard, true))
 		if lacksWitness {
@@ -164,7 +165,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		mayMix := needsAll && (hasMoved(id) || loneCopy) && len(silent) > 0
 		holder := s.addressHolder(fellows)
 		enough := enoughWitnesses(witnesses, heard, needsAll) && !mayMix && (n.folder.IsMigrated() || areMost(witnesses, heard))
-		vouched := settled && related != nil && holder == 0 && doubted == doubt{} && (serving || enough)
+		vouched := settled && related != nil && holder == 0 && !inDoubt && (serving || enough)
 		waited := late.waited(vouched, time.Now())
 		vouched = vouched && (!lacksWitness || waited >= stragglerTime) && (!lone || waited >= loneTime)
 		choice := line.next(fellows, s.members, empty, vouched)
@@ -172,14 +173,14 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 			return err
 		}
 		if choice.final {
-			if isCopy {
+			if isCopy || n.folder.CopyIsTrusted() { // so that the operator's word answers for no later doubt
 				return n.folder.AcceptCopy()
 			}
 			return nil
 		}
 		switch {
-		case doubted != doubt{}:
-			n.Logger.Error(doubted.advice, "witness", doubted.witness)
+		case inDoubt:
+			n.Logger.Error("acknowledged writes are missing", "error", doubt)
 		case round%50 != 0:
 		case holder != 0:
 			n.Logger.Error("another member is running at this node's --advertise, so give this node its own", "advertise", n.Addr, "member", holder)
@@ -204,6 +205,12 @@ func enoughWitnesses(members []meta.Node, heard map[base.NodeID]bool, isCopy boo
 func areMost(members []meta.Node, heard map[base.NodeID]bool) bool {
 	all, missing := countMissing(members, heard)
 	return 2*missing < all || missing == 0
+}
+
+// countWitnesses returns the number of storage nodes that are not lost.
+func countWitnesses(members []meta.Node) int {
+	all, _ := countMissing(members, nil)
+	return all
 }
 
 func countMissing(members []meta.Node, heard map[base.NodeID]bool) (all, missing int) {

@@ -48,25 +48,40 @@ func (n *Node) askWithWitnesses(ctx context.Context, addrs []string) (answers ma
 	answers = n.askPeers(ctx, slices.Concat(addrs, more))
 	for _, addr := range more {
 		if t, answered := answers[addr]; answered {
-			unasked = append(unasked, t)
 			delete(answers, addr)
-			n.witnesses.put(addr, struct{}{})
+			// A deliberate copy goes on dialling its old address for a while, but has no member there.
+			if t.Lineage == n.folder.Identity().Lineage || hasAddr(t.Members, n.Addr) {
+				unasked = append(unasked, t)
+				n.witnesses.put(addr, struct{}{})
+			}
 		}
 	}
 	return answers, unasked
 }
 
-// doubt is why a store must neither run nor be given up: a witness has writes that the store lacks, and may lack some that it has.
-type doubt struct{ advice, witness string }
+// A store is in doubt if a witness has writes that it lacks, and may lack some that it has. It must then neither serve nor be given up.
 
 const (
-	outgrownAdvice = "this node's folder is from before most of its cluster joined, so it does not serve, and its data stays in place. " + doubtRemedy
-	unraisedAdvice = "this node's folder is from before an upgrade that another node has seen it make, so it does not serve, and its data stays in place. " + doubtRemedy
-	doubtRemedy    = "Start the node on an empty folder. If the cluster was rolled back on purpose, empty the witness instead, and restart this node"
+	outgrownDoubt = "this node's folder is from before most of its cluster joined"
+	unraisedDoubt = "this node's folder is from before an upgrade that another node has seen it make"
 
 	// leastRaisedSeq is below the time of day in microseconds, to which [Node.beginRun] raises a Seq, and above any Seq of an earlier release.
 	leastRaisedSeq = 1 << 48
 )
+
+// explainDoubt adds the witness and the remedy to a doubt.
+func explainDoubt(doubt, witness string) string {
+	return fmt.Sprintf("%s, so it does not serve, and its data stays in place. Start the node on an empty folder. "+
+		"If the cluster was rolled back on purpose, empty the node at %s instead, and restart this one with the file data/copy-is-current", doubt, witness)
+}
+
+// keepDoubt saves the store's first doubt, since the witness may be down at the next start.
+func (n *Node) keepDoubt(doubt, witness string) error {
+	if n.folder.Identity().Doubt != "" || n.folder.CopyIsTrusted() {
+		return nil
+	}
+	return n.folder.TakeForCopy(explainDoubt(doubt, witness))
+}
 
 // predatesRunSeenBy reports whether the folder has an earlier release's format, although a peer saw it run under this one.
 // That release may have run on it for long since, and its Seq would not show that.
@@ -76,28 +91,28 @@ func (n *Node) predatesRunSeenBy(t peerInfo) bool {
 
 // heedWitnesses condemns the store if a storage node of its lineage saw its log come further than seq, and is either a member that it knows,
 // or one of a serving cluster that has outgrown it. If such a cluster shows in some other way that it has gone on, it may not have all that
-// the store has. The store must then wait in doubt.
-func (n *Node) heedWitnesses(peers []peerInfo, seq uint64) (d doubt, err error) {
+// the store has. The store is then in doubt.
+func (n *Node) heedWitnesses(peers []peerInfo, seq uint64) (err error) {
 	id := n.folder.Identity()
 	for _, t := range peers {
 		proves := t.Role == meta.StorageNode && t.sawMoreOf(id, seq) && !t.hasRunWithout(n.log.Load().Witnessed(t.Node))
 		switch {
 		case proves && isMember(id.Members, t.Token) && n.predatesRunSeenBy(t):
-			d = doubt{unraisedAdvice, t.Addr}
+			err = errors.Join(err, n.keepDoubt(unraisedDoubt, t.Addr))
 		case proves && isMember(id.Members, t.Token):
-			return d, n.condemn(t, seq)
+			return n.condemn(t, seq)
 		case !t.hasOutgrown(id, seq):
 		// An earlier release may have run on the folder for long, and its Seq would not show that.
 		case proves && t.Serving && n.folder.IsMigrated() && !n.folder.CopyIsTrusted():
 			if err := n.folder.Update(func(id *folder.Identity) { id.Members = t.Members }); err != nil { // from which it is rebuilt
-				return d, err
+				return err
 			}
-			return d, n.condemn(t, seq)
+			return n.condemn(t, seq)
 		default:
-			d = doubt{outgrownAdvice, t.Addr}
+			err = errors.Join(err, n.keepDoubt(outgrownDoubt, t.Addr))
 		}
 	}
-	return d, nil
+	return err
 }
 
 // hasOutgrown reports whether most of a peer's cluster is unknown to a store, and has seen that store leave,
@@ -127,7 +142,7 @@ func (n *Node) consultExportNodes(ctx context.Context, members []meta.Node, othe
 	for _, t := range slices.AppendSeq(slices.Clone(others), maps.Values(n.askPeers(ctx, addrs))) {
 		if t.sawMoreOf(n.folder.Identity(), seq) {
 			n.Logger.Error("this node's disk has gone back, so it waits for every storage node", "witness", t.Node, "seen", t.Seen, "has", seq)
-			return n.folder.TakeForCopy()
+			return n.folder.TakeForCopy("")
 		}
 	}
 	return nil
