@@ -30,6 +30,7 @@ type network struct {
 	workers sync.WaitGroup
 	delay   atomic.Int64 // a [time.Duration] that each read takes to pass
 	links   sync.Map     // has each open *link as a key
+	census  census
 
 	mu    sync.Mutex
 	nodes []*localcluster.Node
@@ -62,15 +63,10 @@ func (n *network) partition(c cut) {
 	n.cut = c
 }
 
-// identify looks up who dialed each open connection. Otherwise the next partition does, and holds up every link for a second or so.
+// identify looks up who dialed each open connection. Otherwise the next partition does, and holds up every link meanwhile.
 func (n *network) identify() {
-	var open []*link
 	for l := range n.links.Range {
-		open = append(open, l.(*link))
-	}
-	owners := n.census()
-	for _, l := range open {
-		l.dialer(func() census { return owners })
+		n.dialer(l.(*link))
 	}
 }
 
@@ -116,10 +112,10 @@ func (n *network) relay(near net.Conn, to *localcluster.Node) {
 	ctx, hangUp := context.WithCancel(n.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { near.Close(); far.Close() })
-	l := &link{Conn: near}
+	l := &link{Conn: near, accepted: time.Now()}
 	n.links.Store(l, nil)
 	defer n.links.Delete(l)
-	from := func() int { return l.dialer(n.census) }
+	from := func() int { return n.dialer(l) }
 	n.workers.Go(func() {
 		defer hangUp()
 		n.pump(ctx, near, far, func(c cut) bool { return c(to.Number, from()) })
@@ -147,34 +143,54 @@ func (n *network) pump(ctx context.Context, dst, src net.Conn, held func(cut) bo
 // link is an accepted connection. It is encrypted, so only the kernel can tell which node dialed it.
 type link struct {
 	net.Conn
-	once sync.Once
-	from int
+	accepted time.Time
+	once     sync.Once
+	from     int
 }
 
-// dialer returns the number of the node at the far end, or 0 if it has gone. Only the first call looks through the nodes' sockets.
-func (l *link) dialer(take func() census) int {
+// dialer returns the number of the node at a link's far end, or 0 if it has gone.
+func (n *network) dialer(l *link) int {
 	l.once.Do(func() {
 		far := must.Get(host.FarSocket(l.LocalAddr().(*net.TCPAddr).AddrPort(), l.RemoteAddr().(*net.TCPAddr).AddrPort()))
 		if far.Inode != 0 {
-			l.from = take()[fmt.Sprintf("socket:[%d]", far.Inode)]
+			l.from = n.census.since(l.accepted, n.openFiles)[fmt.Sprintf("socket:[%d]", far.Inode)]
 		}
 	})
 	return l.from
 }
 
-// census has the number of the node that holds each open file.
-type census map[string]int
+// holders has the number of the node that holds each open file.
+type holders map[string]int
 
-func (n *network) census() census {
-	holders := census{}
+func (n *network) openFiles() holders {
+	found := holders{}
 	nodes, _ := n.state()
 	for _, node := range nodes {
 		if p, err := procfs.NewProc(node.PID()); err == nil {
 			files, _ := p.FileDescriptorTargets()
 			for _, file := range files {
-				holders[file] = node.Number
+				found[file] = node.Number
 			}
 		}
 	}
-	return holders
+	return found
+}
+
+// census lets links share a look through the nodes' files. On busy cores, a look for each new link would
+// outlast the nodes' handshakes. They would keep dialing again, and so any partition would cut every link.
+type census struct {
+	mu     sync.Mutex
+	began  time.Time
+	latest holders
+}
+
+// since returns the result of a look that began after some time.
+func (c *census) since(t time.Time, look func() holders) holders {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.began.After(t) {
+		c.began = time.Now()
+		c.latest = look()
+	}
+	return c.latest
 }
