@@ -15,8 +15,9 @@ It can still fail if something outside the tests starves the machine.
 
 **Cause.** The nodes and their client share that process. After a stop, the client finds a node silent, and so does one node the other. We had blamed only the client, and five of the nine had a node's retry.
 
-**Fix.** Each test's table watches for a gap of 250 ms in the process's running. Only after one are the nodes' retries left uncounted, and those of the client that its clock caused.
-A retry for wrong bytes or for an error still fails the test. A first version allowed only for silence, and one seed still failed. We took that for the client's other limit, on a node that is much slower than the rest.
+**Fix.** Each test's table watches for a gap of 250 ms in the process's running. Only in the 3 s after one are the nodes' retries left uncounted, and those of the client that its clock caused.
+At first one gap excused the nodes' retries for the whole test, which a second reading of the tests found too lenient.
+A retry for wrong bytes, or the client's for an error, always fails the test. A first version allowed only for silence, and one seed still failed. We took that for the client's other limit, on a node that is much slower than the rest.
 With both allowed for, the frozen run passed. A simulated clock would be exact, but these tests use real sockets between the nodes.
 
 ## The bench's descriptors

@@ -9,8 +9,12 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// holdUp is less than the shortest silence after which a client or a node rightly tries again.
-const holdUp = 250 * time.Millisecond
+const (
+	// holdUp is less than the shortest silence after which a client or a node rightly tries again.
+	holdUp = 250 * time.Millisecond
+	// aftermath is how long after a hold-up they may still be acting on it.
+	aftermath = 3 * time.Second
+)
 
 // outOfTime matches the failures that the client finds by its clock.
 var outOfTime = regexp.MustCompile("(no answer in time|much slower than other nodes)$")
@@ -18,7 +22,8 @@ var outOfTime = regexp.MustCompile("(no answer in time|much slower than other no
 // holdUps notices when the machine does not let this process run. The nodes are in it too, and so seem silent for that long.
 type holdUps struct {
 	began time.Time
-	woke  atomic.Int64 // since began; it stays at the start of the first hold-up
+	// These count from began.
+	woke, excusedUntil atomic.Int64
 }
 
 func watchHoldUps(ctx context.Context) *holdUps {
@@ -27,7 +32,7 @@ func watchHoldUps(ctx context.Context) *holdUps {
 		for wait.For(ctx, holdUp/10) == nil {
 			now := time.Since(h.began)
 			if now-time.Duration(h.woke.Load()) > holdUp {
-				return
+				h.excusedUntil.Store(int64(now + aftermath))
 			}
 			h.woke.Store(int64(now))
 		}
@@ -35,13 +40,17 @@ func watchHoldUps(ctx context.Context) *holdUps {
 	return h
 }
 
-func (h *holdUps) any() bool { return time.Since(h.began)-time.Duration(h.woke.Load()) > holdUp }
-
-// retries returns how often the nodes tried again, unless a hold-up may have made them give up on each other.
-func (l *liveTable) retries() int {
-	if l.holdUps.any() {
-		l.t.Log("the process was held up, so the nodes' second tries are not counted")
-		return 0
-	}
-	return l.counted("retries")
+// recent reports whether a hold-up may explain a second try now. The watcher need not have woken from it yet.
+func (h *holdUps) recent() bool {
+	now := time.Since(h.began)
+	return now-time.Duration(h.woke.Load()) > holdUp || now < time.Duration(h.excusedUntil.Load())
 }
+
+func (l *liveTable) noteRetry() {
+	if !l.holdUps.recent() {
+		l.retried.Add(1)
+	}
+}
+
+// retries returns how often the nodes tried again, except when a hold-up may have made them give up on each other.
+func (l *liveTable) retries() int { return int(l.retried.Load()) }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -45,6 +47,19 @@ func (s *Service) StopSweeping() {
 
 // FlushMetrics makes the metrics show all the work so far.
 func (s *Service) FlushMetrics() { s.pacer.Flush() }
+
+// OnRetry has a new service call note each time that a download tries again.
+func (s *Service) OnRetry(note func()) { s.metrics.Retries = notedCounter{s.metrics.Retries, note} }
+
+type notedCounter struct {
+	prometheus.Counter
+	note func()
+}
+
+func (c notedCounter) Inc() {
+	c.note()
+	c.Counter.Inc()
+}
 
 // Prepare puts the piece at an offset into the cache, as a download with some key would.
 func (f *File) Prepare(ctx context.Context, offset int64, key meta.KeyID, columns bool) error {

@@ -54,6 +54,7 @@ func narrowRows(rows int64) liveOptions {
 // HTTP interface. Both are homes of pieces, but only the first has the range.
 type liveTable struct {
 	holdUps *holdUps
+	retried atomic.Int64
 	t       testing.TB
 	ledger  *ledger.Ledger
 	schema  *schema.Table
@@ -101,6 +102,7 @@ func newLiveTable(t testing.TB, o liveOptions) *liveTable {
 		cfg := export.Config{Source: n, Governor: &n.governor, Peers: peers.Client(), Mux: mux, CacheDir: n.cacheDir, CacheBytes: o.cacheBytes, Logger: quiet, Metrics: n.metrics}
 		n.service = must.Get(export.New(cfg))
 		n.service.StopSweeping()
+		n.service.OnRetry(l.noteRetry)
 		web.Config = listener.NewServer(api.New(api.Config{Cluster: n, Exports: n.service, Governor: &n.governor, Secret: []byte("secret"), Logger: quiet, Metrics: n.metrics}), quiet, listener.ConnectionLimit(), memory.Scale{})
 		web.Start()
 		t.Cleanup(func() { web.Close(); peers.Close(); n.service.Close() })

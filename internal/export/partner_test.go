@@ -55,7 +55,7 @@ type partner struct {
 func (l *liveTable) newPartner() *partner {
 	p := &partner{table: l, key: l.newKey(meta.Partner, "ledger"), shown: map[uint64]bool{}}
 	onRetry := func(err error, _ time.Duration) {
-		if l.holdUps.any() && outOfTime.MatchString(err.Error()) {
+		if l.holdUps.recent() && outOfTime.MatchString(err.Error()) {
 			return
 		}
 		p.mu.Lock()
