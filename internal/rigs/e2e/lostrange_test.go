@@ -45,6 +45,58 @@ func withUnevenTables(t *testing.T, cluster *localcluster.Cluster, c *client.Cli
 	return nil, nil
 }
 
+// standingRows is how many rows putStanding writes. They are too few to split a range, and their ids are negative.
+const standingRows = 1000
+
+func putStanding(t *testing.T, c *client.Client, table string) {
+	var ops []client.Op
+	for i := range standingRows {
+		ops = append(ops, client.Put(table, fmt.Appendf(nil, `{"id":%d,"n":0}`, -1-i)))
+	}
+	_, err := c.Commit(t.Context(), ops...)
+	noError(t, err)
+}
+
+func awaitExport(t *testing.T, c *client.Client, req client.ExportRequest) (export client.Export) {
+	t.Helper()
+	await(t, fmt.Sprintf("an export of %s at the snapshot %q", req.Table, req.Snapshot), func() bool {
+		var err error
+		export, err = c.CreateExport(t.Context(), req)
+		return err == nil
+	})
+	return export
+}
+
+// wantHistoryReleased gives a table some history, and requires that to go once every export and the snapshots have.
+func wantHistoryReleased(t *testing.T, c *client.Client, table string, snapshots ...string) {
+	t.Helper()
+	history := func() int64 { return must.Get(c.Status(t.Context())).HistoryBytes }
+	awaitExport(t, c, client.ExportRequest{Table: table})
+	putStanding(t, c, table)
+	await(t, "some history", func() bool { return history() > 0 })
+	for _, export := range must.Get(c.Exports(t.Context())) {
+		noError(t, c.DeleteExport(t.Context(), export.ID))
+	}
+	for _, name := range snapshots {
+		noError(t, c.DeleteSnapshot(t.Context(), name))
+	}
+	awaitWithin(t, time.Minute, "the history to be released", func() bool { return history() == 0 })
+}
+
+// insertedBy counts the rows with the ids 1 to last that an export must have, if each was written at most once.
+func insertedBy(t *testing.T, c *client.Client, export client.Export, last int64) (count int64) {
+	for id := range last {
+		row, err := c.Get(t.Context(), export.Table, fmt.Appendf(nil, `{"id":%d}`, id+1))
+		if client.CodeOf(err) == client.RowNotFound {
+			continue
+		}
+		if noError(t, err); row.Version <= export.SnapshotTS {
+			count++
+		}
+	}
+	return count
+}
+
 func TestARangeThatIsDownHoldsUpNoOtherTable(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()
@@ -52,6 +104,11 @@ func TestARangeThatIsDownHoldsUpNoOtherTable(t *testing.T) {
 	cluster := startCluster(t, 5)
 	c := newClient(t, cluster, client.Config{})
 	pair, tables := withUnevenTables(t, cluster, c)
+	for _, table := range tables {
+		putStanding(t, c, table)
+	}
+	_, err := c.CreateSnapshot(t.Context(), client.SnapshotRequest{Name: "before", Tables: tables[:2]})
+	noError(t, err)
 
 	ctx, stop := context.WithCancel(t.Context())
 	var writing sync.WaitGroup
@@ -83,26 +140,28 @@ func TestARangeThatIsDownHoldsUpNoOtherTable(t *testing.T) {
 		})
 		var checksums []string
 		for _, table := range tables {
-			var export client.Export
-			await(t, "an export of "+table, func() bool {
-				var err error
-				export, err = c.CreateExport(t.Context(), client.ExportRequest{Table: table, Snapshot: instant})
-				return err == nil
-			})
-			must.Equal(t, table+" has the acknowledged rows", export.Rows >= acknowledged.Load(), true)
+			export := awaitExport(t, c, client.ExportRequest{Table: table, Snapshot: instant})
+			must.Equal(t, table+" has the acknowledged rows", export.Rows >= standingRows+acknowledged.Load(), true)
 			checksums = append(checksums, export.Checksum)
 		}
 		must.Equal(t, "the tables' checksums", slices.Compact(slices.Clone(checksums)), checksums[:1])
 	}
+	var plain []client.Export
 	for _, table := range tables[1:] {
-		await(t, "a plain export of "+table, func() bool {
-			_, err := c.CreateExport(t.Context(), client.ExportRequest{Table: table})
-			return err == nil
-		})
+		plain = append(plain, awaitExport(t, c, client.ExportRequest{Table: table}))
 	}
 	wantAlike(tables[1:])
+	wantHistoryReleased(t, c, tables[1], "of2", "before") // the range that is down still has the second
+	wantHistoryReleased(t, c, tables[1])
+
 	for _, n := range pair {
 		noError(t, n.Start())
 	}
+	for _, table := range tables {
+		plain = append(plain, awaitExport(t, c, client.ExportRequest{Table: table}))
+	}
 	wantAlike(tables)
+	for _, export := range plain {
+		must.Equal(t, fmt.Sprintf("the rows of %s at %d", export.Table, export.SnapshotTS), export.Rows, standingRows+insertedBy(t, c, export, next.Load()))
+	}
 }
