@@ -32,6 +32,7 @@ So the three are rebuilt in turn, and the download ends about 6 s after they sta
 **Fix.** A failed read now unwinds the machine. The replica starts again from what it has saved, and stalls just before that entry. It then asks a member that has come at least as far for a view,
 and commits the differences in one batch (`replica/mend.go`, `patch.go`). That covers the bad block with a deletion, so it is not met again. If the range has split meanwhile, the batch has all of its parts.
 Where the peer has a bad block too, the replica keeps its own records. That is right if both are at the same entry, and for rows also if no entry in between names them, which the log shows.
+Rows that are named are looked up on the peer one by one, since a lookup stops at the newest file that has the key.
 
 Two more places held a lock that others needed. A client's read kept one of the node's 64 slots for reads, and now gets 503. A compaction that frees deleted records kept Pebble's own lock, and now leaves that part alone.
 
@@ -49,8 +50,14 @@ Two more places held a lock that others needed. A client's read kept one of the 
 
 **Cost.** A sound node pays nothing. A stalled replica reads the whole range from its peer, unpaced, and holds the differences in memory, one range at a time. Peers have one more question.
 
-**What is left.** With the third copy lost, the peer may be ahead and have a bad block in the same range. The replica then stays stalled if that block is not of rows, if it is in a part that has split off,
-or if a row in it or next to it was written in between. `replica.TestARowThatChangedInTheBadBlockOfTheVoterAheadIsNotKept` shows the last, and is expected to fail. The peer's iterator gives nothing of a newer file
-while an older one fails beneath it, so that would need a reader of our own for Pebble's files.
+**What is left.** With the third copy lost, the peer may be ahead and have a bad block in the same range. A replica that was killed replays from its last flush, so the peer can be minutes ahead.
+The replica then stays stalled, with its data in place, in these cases:
+
+- A row has changed in between, and its new version is in the peer's bad block. This showed in four runs of four on real nodes that took 8 s of writes to 1,000 rows, when the peer had stopped cleanly and had bits flipped in its newest file.
+- A row of that block was deleted in between. Pebble's lookup reads on beneath a deletion.
+- The block is not of rows, or is in a part that has split off.
+
+`replica.TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept` shows the first two, and is expected to fail. The replica has such a row's old version and the entries. But what an entry does depends on all of its rows,
+and those in the replica's own bad block now exist only as they were afterwards. A replay with guesses for them could be checked against the segments' checksums, which do not cover versions or history. That was not tried.
 
 A replica whose own saved state is in a bad block cannot be opened at all, and its node waits to be given up. On the only voter of two, that is the same as the loss of its disk.

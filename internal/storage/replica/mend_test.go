@@ -125,6 +125,7 @@ func TestTwoVotersThatStallAtOneEntryMendEachOther(t *testing.T) {
 }
 
 // withVoterAhead has node 2 apply some commands, of which node 1 needs its bad block for the first. Node 2 has one in row 150.
+// Node 1 cannot mend itself until the network is healed.
 func withVoterAhead(t *testing.T, commands []string, test func(*rig)) {
 	withBadBlocks(t, map[base.NodeID][]int{1: {50}, 2: {150}}, func(r *rig, _ *Replica) {
 		r.lose(func(_, _ base.NodeID, m *message) bool { return m.kind == hints || m.kind == lendStill })
@@ -134,13 +135,14 @@ func withVoterAhead(t *testing.T, commands []string, test func(*rig)) {
 		for _, command := range commands {
 			r.check(propose(r.leader("b", 2), command))
 		}
-		r.heal()
+		r.await("node 1 to stall", func() bool { rep := r.host(1).Holding("b"); return rep != nil && rep.stopAt != 0 })
 		test(r)
 	})
 }
 
 func TestAVoterIsMendedFromOneThatIsAheadAndHasABadBlock(t *testing.T) {
 	withVoterAhead(t, []string{"b050 !", "b100 ?"}, func(r *rig) {
+		r.heal()
 		r.awaitRows(1, map[int]string{50: "!", 100: "?"})
 		r.lose(func(_, _ base.NodeID, m *message) bool { return m.kind == hints })
 		_ = propose(r.leader("b", 1, 2), "b150 .")
@@ -148,20 +150,37 @@ func TestAVoterIsMendedFromOneThatIsAheadAndHasABadBlock(t *testing.T) {
 	})
 }
 
-// Node 2 adds a row without reading its bad block, and then cannot scan to that row. So node 1 must not keep what it has there.
-func TestARowThatChangedInTheBadBlockOfTheVoterAheadIsNotKept(t *testing.T) {
+// Node 2 adds the row without reading its bad block, and then cannot scan to it.
+func TestARowThatWasWrittenOverTheBadBlockOfTheVoterAheadIsLookedUp(t *testing.T) {
 	withVoterAhead(t, []string{"b050 !", "b149+ new"}, func(r *rig) {
-		time.Sleep(time.Minute)
-		if mended := r.host(1).Holding("b"); mended.stopAt == 0 {
-			must.Equal(t, "the new row", value(mended, "b149+"), "new")
-		}
-		known.Bug(t, "bad-block-on-every-replica", func() error {
-			if r.host(1).Holding("b").stopAt != 0 {
-				return known.Broken("the replica is not mended, although every row has a sound copy")
-			}
-			return nil
-		})
+		r.heal()
+		r.awaitValue(1, "b149+", "new")
+		r.awaitRows(1, map[int]string{50: "!"})
 	})
+}
+
+// Node 1 must not keep what it has in such a place. It could be mended only by applying the entries in between.
+func TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept(t *testing.T) {
+	_, text := wideRow(wideRows + 1)
+	for _, c := range []struct{ command, key, want string }{{"erase b150", "b150", ""}, {"b010+ " + text, "b010+", text}} {
+		withVoterAhead(t, []string{"b050 !", c.command}, func(r *rig) {
+			if c.want != "" {
+				r.host(2).Checkpoint()
+				r.crash(2)
+				flip(r.t, r.disks[2], text[1000:1016])
+				r.start(2)
+			}
+			r.heal()
+			time.Sleep(2 * longestMendPause)
+			known.Bug(t, "bad-block-on-every-replica", func() error {
+				if r.host(1).Holding("b").stopAt != 0 {
+					return known.Broken("the replica is not mended, although its rows and its log are enough")
+				}
+				must.Equal(r.t, c.key, value(r.host(1).Holding("b"), base.Key(c.key)), c.want)
+				return nil
+			})
+		})
+	}
 }
 
 func TestIntervalsWithoutOthers(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -39,6 +40,7 @@ type still struct {
 	snapshot
 	drop   context.CancelFunc
 	expiry *time.Timer
+	frozen *store.Frozen // only if it is lent by a damaged node
 
 	mu     sync.Mutex // held while scanning
 	closed bool
@@ -66,6 +68,9 @@ func (r *Replica) keepStill(owner base.NodeID) *still {
 	}
 	life, drop := context.WithCancel(r.host.ctx)
 	s := &still{snapshot: state, drop: drop, expiry: time.AfterFunc(stillLife, drop)}
+	if owner != 0 && r.host.Damaged {
+		s.frozen = r.host.Store.Freeze()
+	}
 	if old, had := r.stills.Swap(owner, s); had {
 		old.(*still).drop()
 	}
@@ -77,6 +82,9 @@ func (r *Replica) keepStill(owner base.NodeID) *still {
 		defer s.mu.Unlock()
 		s.closed = true
 		view.Close()
+		if s.frozen != nil {
+			s.frozen.Close()
+		}
 	})
 	return s
 }
@@ -107,18 +115,22 @@ func (h *Host) tendStill(id base.RangeID, k kind, q *raftpb.Message) {
 
 // tile answers a question, whose two entries are the keys to start at and to end before. The answer's entries are keys
 // and values in turn, and its context is the key at which to go on. That is the start if a bad block is in the way.
+// A question with one entry asks for just that key's value, which is then the answer's context.
 func (h *Host) tile(id base.RangeID, q *raftpb.Message) (answer raftpb.Message, _ error) {
 	s := h.stillIn(id, q)
 	for waited := time.Duration(0); s == nil && waited < stillWait && wait.For(h.ctx, pollEvery) == nil; waited += pollEvery {
 		s = h.stillIn(id, q)
 	}
-	if s == nil || len(q.Entries) != 2 {
+	if s == nil || len(q.Entries) == 0 {
 		return answer, errNoStill
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {
 		return answer, errNoStill
+	}
+	if len(q.Entries) == 1 {
+		return s.lookUp(string(q.Entries[0].Data))
 	}
 	start, end, size := q.Entries[0].Data, q.Entries[1].Data, 0
 	err := s.scan(string(start), string(end), func(key, value []byte) bool {
@@ -135,6 +147,14 @@ func (h *Host) tile(id base.RangeID, q *raftpb.Message) (answer raftpb.Message, 
 		answer.Context = slices.Concat(answer.Entries[len(answer.Entries)-2].Data, []byte{0})
 	}
 	return answer, nil
+}
+
+func (s *still) lookUp(key string) (answer raftpb.Message, err error) {
+	if s.frozen == nil {
+		return answer, errNoStill
+	}
+	answer.Context, err = s.frozen.Get(key)
+	return answer, err
 }
 
 // mosaic reads a range from the stills of some voters.

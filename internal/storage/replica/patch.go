@@ -20,7 +20,7 @@ var errBehind = errors.New("its replica has not come as far")
 // An ordinary snapshot would first erase the replica, which may have the only readable copy of some rows, or the only vote.
 //
 // If the range has split since, the patch brings all of its parts. Where the peer has a bad block too,
-// the replica's own records stay, provided that they are sure to be the same.
+// the replica's own records stay, except that any which may have changed since is looked up on the peer.
 type patch struct {
 	*Replica
 	peer    base.NodeID
@@ -206,14 +206,27 @@ func (p *patch) keep(m *mosaic, in statemachine.Interval, theirs raftlog.Positio
 			return "", err
 		}
 	}
-	if !p.unchangedUntil(theirs, kept) {
+	changed, known := p.mayChangeUntil(theirs, kept)
+	if !known {
 		return "", errUnreadable
+	}
+	slices.Sort(changed)
+	for _, key := range slices.Compact(changed) {
+		found, err := m.tileFrom(p.peer, &raftpb.Message{From: uint64(m.owner), Index: m.index, Entries: []raftpb.Entry{{Data: []byte(key)}}})
+		switch {
+		case err != nil:
+			return "", err
+		case len(found.Context) == 0:
+			p.changes.Delete(key)
+		default:
+			p.changes.Set(key, found.Context)
+		}
 	}
 	return kept.End, nil
 }
 
-// unchangedUntil reports whether it is sure that the entries up to a committed one leave an interval as the replica has it.
-func (r *Replica) unchangedUntil(last raftlog.Position, in statemachine.Interval) (sure bool) {
+// mayChangeUntil returns the keys of an interval whose records the entries up to a committed one could change, if that is known.
+func (r *Replica) mayChangeUntil(last raftlog.Position, in statemachine.Interval) (keys []string, known bool) {
 	r.Inspect(func(m statemachine.Machine) {
 		next := r.applied.Index + 1
 		forecaster, can := m.(statemachine.Forecaster)
@@ -233,9 +246,12 @@ func (r *Replica) unchangedUntil(last raftlog.Position, in statemachine.Interval
 				}
 			}
 		}
-		sure = next > last.Index || forecaster.Spares(in, commands) && next > last.Index
+		if known = next > last.Index; !known {
+			keys, known = forecaster.MayChange(in, commands)
+			known = known && next > last.Index
+		}
 	})
-	return sure
+	return keys, known
 }
 
 // commit puts the parts in the replica's place.

@@ -78,13 +78,15 @@ func (n *notebook) Intervals() []statemachine.Interval {
 	return []statemachine.Interval{{Start: statemachine.RowSpace + string(span.Start), End: statemachine.RowSpace + string(span.End)}}
 }
 
-func (n *notebook) Spares(in statemachine.Interval, commands iter.Seq[[]byte]) bool {
+func (n *notebook) MayChange(in statemachine.Interval, commands iter.Seq[[]byte]) (keys []string, known bool) {
 	for command := range commands {
-		if word, _, _ := strings.Cut(statemachine.RowSpace+string(command), " "); in.Start <= word && word < in.End {
-			return false
+		for word := range strings.FieldsSeq(string(command)) {
+			if key := statemachine.RowSpace + word; in.Start <= key && key < in.End {
+				keys = append(keys, key)
+			}
 		}
 	}
-	return true
+	return keys, true
 }
 
 func (n *notebook) Apply(_ uint64, command []byte) statemachine.Outcome {

@@ -90,10 +90,11 @@ type Previewer interface {
 	NewTerm()
 }
 
-// Forecaster is a [Machine] that can tell, without applying commands, that they leave some records as they are.
+// Forecaster is a [Machine] that can tell, without applying commands, which records they may change.
 type Forecaster interface {
-	// Spares reports whether it is sure that the next commands change no record of an interval. It reads nothing from the Store.
-	Spares(in Interval, commands iter.Seq[[]byte]) bool
+	// MayChange returns, with repeats, every key of an interval whose record the next commands could change,
+	// or false if it cannot tell. It reads nothing from the Store.
+	MayChange(in Interval, commands iter.Seq[[]byte]) (keys []string, known bool)
 }
 
 // Layers returns what to save of any machine.

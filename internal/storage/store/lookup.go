@@ -28,8 +28,10 @@ func (s *Store) load(key string) []byte {
 	return value
 }
 
-func (s *Store) tryLoad(key string) ([]byte, error) {
-	value, closer, err := s.db.Get([]byte(key))
+func (s *Store) tryLoad(key string) ([]byte, error) { return s.tryLoadFrom(s.db, key) }
+
+func (s *Store) tryLoadFrom(db pebble.Reader, key string) ([]byte, error) {
+	value, closer, err := db.Get([]byte(key))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
