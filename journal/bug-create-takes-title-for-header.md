@@ -6,10 +6,10 @@
 
 **Cause.** With `--create` only the key's name is known, so both lines scored alike. The later one won only if the earlier had a single field.
 
-**Fix.** It wins if the earlier has a single value. Otherwise the load stops, and names both lines, if the later has no number and has the key's name under that name or after a blank line.
+**Fix.** It wins if the earlier has only its first value. Otherwise the load stops, and names both lines, if the later has no number and has the key's name after a blank line, or under that name on the next line or on one with more values.
 
-**What failed.** Stopping at the key's name in any field refused `user,role` with a row whose role is `user`. Ignoring case would refuse Idaho's `ID` under `id`.
+**What failed.** Stopping at the key's name in any field refused `user,role` with a row whose role is `user`. Ignoring case would refuse Idaho's `ID` under `id`. A test of the fix then found `id,Indonesian` refused among the languages, and the header `,id` of a data frame taken for a title. So a title of several lines, as wide as the header and with no blank line after it, cannot be told from a header and rows.
 
 **Test.** `load.TestCreateTakesNoTitleForTheHeader`.
 
-**Cost.** A row of words among the first 50 whose key is the key's own name needs `--verbatim`.
+**Cost.** A first row of words whose key is the key's own name needs `--verbatim`.

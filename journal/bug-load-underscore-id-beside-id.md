@@ -6,7 +6,9 @@
 
 **Cause.** Names match whatever their `_`, and each was looked up alone.
 
-**Fix.** A header's or an object's names are looked up together, and an exact one wins. The other is then a column that the table lacks.
+**Fix.** If the header, or an object in the first MiB, has the exact name too, the other is a column that the table lacks, for the whole file.
+
+**What failed.** The first fix decided for each object. A test of it loaded a sparse dump with `_type` beside an optional `type`, and objects without `type` got the other's value.
 
 **Test.** `load.TestAnExactNameWinsOverOneThatResemblesIt`.
 

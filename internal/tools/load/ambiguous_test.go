@@ -218,13 +218,16 @@ func TestNoLineEndBecomesPartOfAValue(t *testing.T) {
 	memos := func() *fakeCluster { return newCluster("*sku string", "memo string") }
 	wantTable(t, memos(), "A1,\"x\ry\"\r\nA2,z\r\n", Options{NoHeader: true}, "sku,memo\nA1,\"x\ry\"\nA2,z\n")
 	wantTable(t, memos(), "sku\tmemo\nA1\tx\ry\n", Options{}, "sku,memo\nA1,\"x\ry\"\n")
+	wantTable(t, memos(), "\"Title\rsku,memo\rA1,x\r", Options{SkipLines: 1}, "sku,memo\nA1,x\n")
 	wantRefusal(t, memos(), "sku,memo\rA1,x\r\nA2,y\nA3\r", Options{}, "line 4")
 }
 
 func TestCreateStopsAtPointsBesideDecimalCommas(t *testing.T) {
 	const sheet = "id\tcount\tprice\n1\t1.200\t1.019,99\n2\t30\t5,00\n"
 	wantRefusal(t, new(fakeCluster), sheet, byID, `"count"`, "--decimal-mark")
-	wantRefusal(t, new(fakeCluster), "id,count,price\n1,1.200,\"0,5\"\n", byID, `"count"`, "--decimal-mark")
+	for _, shows := range []string{"0,5", "5,00 €", "12,5%", "1.200.000"} {
+		wantRefusal(t, new(fakeCluster), "id\tcount\tprice\n1\t1.200\t-\n2\t30\t"+shows+"\n", byID, `"count"`, "--decimal-mark")
+	}
 	wantTable(t, new(fakeCluster), sheet, byIDWith(func(o *Options) { o.DecimalMark = ',' }), "id,count,price\n1,1200,1019.99\n2,30,5.00\n")
 	wantTable(t, new(fakeCluster), sheet, verbatim, "id,count,price\n1,1.200,\"1.019,99\"\n2,30,\"5,00\"\n")
 	wantTable(t, new(fakeCluster), "id\trate\tfee\tdays\n1\t1.085\t0.5\t3,7\n", byID, "id,rate,fee,days\n1,1.085,0.5,\"3,7\"\n")
@@ -238,7 +241,10 @@ func TestCreateTakesNoTitleForTheHeader(t *testing.T) {
 		wantTable(t, new(fakeCluster), title+rows, byIDWith(func(o *Options) { o.SkipLines = 2 }), rows)
 	}
 	const languages, states, users = "id,language\nde,German\nid,Indonesian\n", "id,state\nHI,Hawaii\nID,Idaho\n", "id,language\nann,de\nbob,id\n"
-	wantTable(t, new(fakeCluster), languages, verbatim, languages)
+	wantTable(t, new(fakeCluster), languages, byID, languages)
+	wantRefusal(t, new(fakeCluster), "id,ACME Ltd\nid,city\nA1,Bonn\n", byID, "line 2: both this line and line 1", "--verbatim")
+	wantTable(t, new(fakeCluster), "id,language\nid,Indonesian\n", verbatim, "id,language\nid,Indonesian\n")
+	wantRefusal(t, new(fakeCluster), ",id\n0,ID\n1,CA\n", byID, "line 2", "a column without a name")
 	wantTable(t, new(fakeCluster), states, byID, states)
 	wantTable(t, new(fakeCluster), users, byID, users)
 }
@@ -247,12 +253,15 @@ func TestAnExactNameWinsOverOneThatResemblesIt(t *testing.T) {
 	memos := func() *fakeCluster { return newCluster("*id int64", "memo string") }
 	for _, text := range []string{
 		"_id,id,memo\n65f1,1,a\n65f2,2,b\n",
-		`{"_id":{"$oid":"65f1"},"id":1,"memo":"a"}` + "\n" + `{"_id":2,"memo":"b"}` + "\n",
-		`{"_id":1,"memo":"a"}` + "\n" + `{"_id":7,"memo":"b","id":2}` + "\n",
+		`{"_id":{"$oid":"65f1"},"id":1,"memo":"a"}` + "\n" + `{"_id":7,"memo":"b","id":2}` + "\n",
 	} {
 		wantTable(t, memos(), text, Options{SkipUnknown: true}, "id,memo\n1,a\n2,b\n")
 		wantRefusal(t, memos(), text, Options{}, `"_id" is not in table`, "--skip-unknown")
 	}
+	sparse := func() *fakeCluster { return newCluster("*id int64", "type string?") }
+	const without, with = `{"id":1,"_type":"doc"}` + "\n", `{"id":2,"_type":"doc","type":"a"}` + "\n"
+	wantTable(t, sparse(), without+with, Options{SkipUnknown: true}, "id,type\n1,\n2,a\n")
+	wantRefusal(t, sparse(), strings.Repeat(without, headBytes/len(without)+1)+with, Options{SkipUnknown: true}, `"type" is given twice`)
 	wantRefusal(t, memos(), "_id,ID,memo\n1,1,a\n", Options{SkipUnknown: true}, `"id" twice`)
 }
 

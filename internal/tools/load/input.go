@@ -64,7 +64,7 @@ func open(r io.Reader, opts Options) (*input, error) {
 	return in, nil
 }
 
-// lineEndsOf takes a lone carriage return for a line end only if one ends the first record. One inside quotes shows nothing.
+// lineEndsOf takes a lone carriage return for a line end only if one ends the first record, or there is no line feed. One inside quotes shows nothing.
 // The delimiter is not known yet, and the right one finds the most in quotes.
 func lineEndsOf(text []byte, opts Options) schema.LineEnds {
 	var n int
@@ -73,10 +73,11 @@ func lineEndsOf(text []byte, opts Options) schema.LineEnds {
 		d.Padded = true
 		n = max(n, d.RecordLen(text))
 	}
-	if n == 0 || text[n-1] == '\n' || bytes.HasPrefix(bytes.TrimLeft(text[n:], "\r"), []byte("\n")) {
-		return schema.LF
+	loneCR := n > 0 && text[n-1] == '\r' && !bytes.HasPrefix(bytes.TrimLeft(text[n:], "\r"), []byte("\n"))
+	if loneCR || bytes.IndexByte(text, '\n') < 0 {
+		return schema.CROrLF
 	}
-	return schema.CROrLF
+	return schema.LF
 }
 
 // line returns the line of head that starts at p, with its end if it has one.

@@ -97,11 +97,11 @@ func findHeader(in *input, known *names, opts Options) (*layout, error) {
 			score := known.count(header)
 			tied := opts.creating() && best > 0 && score == best && countValues(header) > 1
 			switch {
-			case score > best, tied && countValues(l.header) == 1:
+			case score > best, tied && countValues(l.header) == 1 && !blank(l.header[0]):
 				rival = nil
 				best, l.csv, l.start = score, &dialect, position{at.offset + int64(len(record)), at.line + l.countLines(record)}
 				l.header, l.headerAt, l.headerLine = header, at, line
-			case tied && rival == nil && !opts.Verbatim && at.offset >= l.start.offset && l.hasRival(header, known, afterGap):
+			case tied && rival == nil && !opts.Verbatim && at.offset >= l.start.offset && l.hasRival(header, known, at == l.start, afterGap):
 				rival = &LineError{at.line, fmt.Errorf("both this line and line %d name the key, and could be the header: "+
 					"pass --skip-lines %d if this one is, or --verbatim to load it as a row", l.headerAt.line, at.line-1)}
 			}
@@ -128,8 +128,9 @@ func findHeader(in *input, known *names, opts Options) (*layout, error) {
 func countValues(fields [][]byte) int { return len(slices.DeleteFunc(slices.Clone(fields), blank)) }
 
 // hasRival reports whether a later line that names the key could be the header, and l's own a title such as "Customer,ACME".
-// It has no number, is not that header again, and spells the key as the user or that header does: under that name, or after a blank line.
-func (l *layout) hasRival(later [][]byte, key *names, afterGap bool) bool {
+// It has no number, is not that header again, and spells the key as the user or that header does.
+// It follows a blank line. Or else it has the key's name under that name, and comes next or has more values.
+func (l *layout) hasRival(later [][]byte, key *names, comesNext, afterGap bool) bool {
 	var own []string
 	for _, name := range l.header {
 		own = append(own, string(name))
@@ -140,7 +141,7 @@ func (l *layout) hasRival(later [][]byte, key *names, afterGap bool) bool {
 			return false
 		}
 		column := key.find(text)
-		inPlace := i < len(l.header) && key.find(l.header[i]) == column
+		inPlace := i < len(l.header) && key.find(l.header[i]) == column && (comesNext || countValues(later) > countValues(l.header))
 		spellsKey = spellsKey || column != noColumn && (key.has(text) || header.has(text)) && (inPlace || afterGap)
 	}
 	return spellsKey && 2*header.count(later) <= len(later)

@@ -14,13 +14,14 @@ const noColumn = -1
 
 // names finds columns by what a file calls them.
 type names struct {
-	list   []string
-	exact  map[string]int
-	folded map[string]int // noColumn where two columns fold alike
+	list    []string
+	exact   map[string]int
+	folded  map[string]int  // noColumn where two columns fold alike
+	outdone map[string]bool // see [names.preferExact]
 }
 
 func newNames(list []string) *names {
-	n := &names{list: list, exact: map[string]int{}, folded: map[string]int{"": noColumn}}
+	n := &names{list: list, exact: map[string]int{}, folded: map[string]int{"": noColumn}, outdone: map[string]bool{}}
 	for i, name := range list {
 		n.exact[name] = i
 		key := fold(name)
@@ -54,27 +55,23 @@ func (n *names) find(name []byte) int {
 	if i, ok := n.exact[string(name)]; ok {
 		return i
 	}
-	if i, ok := n.folded[fold(string(name))]; ok {
+	if i, ok := n.folded[fold(string(name))]; ok && !n.outdone[string(name)] {
 		return i
 	}
 	return noColumn
 }
 
-// findEach returns the column that each name of a header or an object means, or noColumn.
-// A name that only resembles a column does not mean it if another is exactly that column's, as with _id beside id.
-func (n *names) findEach(given [][]byte) []int {
-	columns, taken := make([]int, len(given)), make([]bool, len(n.list))
-	for i, name := range given {
-		if columns[i] = n.find(name); n.has(name) {
-			taken[columns[i]] = true
+// preferExact takes some names that stand side by side. One that only resembles a column
+// means none from now on, if another is exactly that column's, as with _id beside id.
+func (n *names) preferExact(given [][]byte) {
+	for _, name := range given {
+		if n.has(name) {
+			continue
+		}
+		if i := n.find(name); i != noColumn && slices.ContainsFunc(given, func(other []byte) bool { return string(other) == n.list[i] }) {
+			n.outdone[string(name)] = true
 		}
 	}
-	for i, name := range given {
-		if columns[i] != noColumn && taken[columns[i]] && !n.has(name) {
-			columns[i] = noColumn
-		}
-	}
-	return columns
 }
 
 // finder finds the columns of one record after another. Most have the names of the one before.
@@ -86,11 +83,10 @@ type finder struct {
 
 func (f *finder) columnsOf(fields []field) []int {
 	if !slices.EqualFunc(fields, f.last, func(a field, name []byte) bool { return bytes.Equal(a.name, name) }) {
-		f.last = f.last[:0]
+		f.last, f.columns = f.last[:0], f.columns[:0]
 		for _, a := range fields {
-			f.last = append(f.last, a.name)
+			f.last, f.columns = append(f.last, a.name), append(f.columns, f.known.find(a.name))
 		}
-		f.columns = f.known.findEach(f.last)
 	}
 	return f.columns
 }

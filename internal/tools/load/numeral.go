@@ -1,9 +1,11 @@
 package load
 
 import (
+	"bytes"
 	"errors"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 const (
@@ -98,6 +100,15 @@ func provenMark(text string) byte {
 	default:
 		return ','
 	}
+}
+
+// markOfAmount is [provenMark] for text that may have a currency's sign or a percent sign.
+func markOfAmount(text []byte) byte {
+	text = bytes.TrimFunc(text, func(r rune) bool { return r == '%' || unicode.IsSpace(r) || unicode.Is(unicode.Sc, r) })
+	if !bytes.ContainsAny(text, ".,") || bytes.ContainsFunc(text, unicode.IsLetter) {
+		return 0
+	}
+	return provenMark(string(text))
 }
 
 // numeral reads text by its column's conventions. In an integer column, 1.000 is always ambiguous. The other columns

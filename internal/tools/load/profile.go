@@ -162,6 +162,9 @@ type profile struct {
 	// blanks counts the CSV fields that are "" or have only spaces, and spaces the latter. They differ from a field with nothing in it.
 	blanks, spaces int64
 
+	// showsPoint and showsComma say that some CSV value is an amount with only that decimal mark, whatever the others are.
+	showsPoint, showsComma bool
+
 	point, comma numbers
 	bools, times notations
 	valueKinds
@@ -181,7 +184,10 @@ func (p *profile) add(f field, h conventions, verbatim bool) {
 	if f.form == null || f.form != jsonString && blank(f.text) {
 		return
 	}
-	p.values++
+	if p.values++; f.form == csvText && !p.showsPoint {
+		mark := markOfAmount(f.text)
+		p.showsPoint, p.showsComma = mark == '.', p.showsComma || mark == ','
+	}
 	if p.point.ruledOut && p.comma.ruledOut && p.bools.ruledOut && p.times.ruledOut {
 		return
 	}
@@ -241,6 +247,7 @@ func (p *profile) merge(o *profile) {
 	p.values += o.values
 	p.forms |= o.forms
 	p.blanks, p.spaces = p.blanks+o.blanks, p.spaces+o.spaces
+	p.showsPoint, p.showsComma = p.showsPoint || o.showsPoint, p.showsComma || o.showsComma
 	p.point.merge(o.point)
 	p.comma.merge(o.comma)
 	p.bools.merge(o.bools)

@@ -42,6 +42,7 @@ func newReading(in *input, def schema.Definition, opts Options) (_ *reading, not
 	if r.layout, err = findLayout(in, r.names, opts); err != nil {
 		return nil, nil, err
 	}
+	r.preferExactNames(in)
 	r.conventions = r.learnConventions(in)
 	if r.layout.csv == nil {
 		return r, nil, nil
@@ -59,10 +60,29 @@ func newReading(in *input, def schema.Definition, opts Options) (_ *reading, not
 	return r, notes, r.checkTitle(in)
 }
 
+// preferExactNames goes by the header, or by the objects in the head of the input. A later object that has two names for a column is an error.
+func (r *reading) preferExactNames(in *input) {
+	if r.layout.csv != nil {
+		r.names.preferExact(r.layout.header)
+		return
+	}
+	s := r.layout.newSplitter(r.opts)
+	var given [][]byte
+	_ = r.layout.eachRecord(in.headChunk(r.layout), func(record []byte) error {
+		fields, _ := s.split(record) // a bad record is reported when its turn comes
+		given = given[:0]
+		for _, f := range fields {
+			given = append(given, f.name)
+		}
+		r.names.preferExact(given)
+		return nil
+	})
+}
+
 func (r *reading) checkHeader() (notes []string, err error) {
 	given := make([]bool, len(r.def.Columns))
-	for n, i := range r.names.findEach(r.layout.header) {
-		switch name := r.layout.header[n]; {
+	for _, name := range r.layout.header {
+		switch i := r.names.find(name); {
 		case i != noColumn && given[i]:
 			return nil, fmt.Errorf("the header has column %q twice", r.def.Columns[i].Name)
 		case i != noColumn:

@@ -73,9 +73,8 @@ func (l *layout) isFull(fields [][]byte) bool {
 func (c *converter) fit(fields []schema.Field) (key, all bool) {
 	c.builder.Reset()
 	key, all = true, true
-	columns := c.names.findEach(c.layout.header)
 	for i, f := range fields[:min(len(fields), len(c.layout.header))] {
-		column := columns[i]
+		column := c.names.find(c.layout.header[i])
 		if column == noColumn {
 			continue
 		}
