@@ -15,6 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
@@ -314,6 +316,7 @@ func TestNodesLeftOverFromARollbackKeepTheirDataUntilTheyAreEmptied(t *testing.T
 	r.raiseBalances()
 	r.awaitWhole()
 	killNodes(r.Nodes()...)
+	keptToken := gjson.Get(readText(t, filepath.Join(r.Nodes()[3].Dir, "data", "identity.json")), "token").String()
 	for _, n := range founders {
 		noError(t, faults.Restore(n.Dir, copyOf(n)))
 	}
@@ -334,6 +337,11 @@ func TestNodesLeftOverFromARollbackKeepTheirDataUntilTheyAreEmptied(t *testing.T
 		r.refusesFor(2*time.Second, keeps)
 	}
 	must.Equal(t, "the folders that it has set aside", len(setAside(keeps)), 0)
+	identity := gjson.Parse(readText(t, filepath.Join(keeps.Dir, "data", "identity.json")))
+	must.Equal(t, "its id and token", identity.Get("node").String()+" "+identity.Get("token").String(), "4 "+keptToken)
+	if _, err := os.Stat(filepath.Join(keeps.Dir, "data", "condemned")); err == nil {
+		t.Error("it has marked its data as unfit for use")
+	}
 	keeps.Kill()
 	noError(t, faults.EmptyFolder(keeps.Dir))
 	r.revive()

@@ -37,7 +37,7 @@ func outgrowFounder(t *testing.T, added int) (r *rig, founder *localcluster.Node
 	return r, founder
 }
 
-// refusesFor checks that a node gives no answer for some time.
+// refusesFor checks that a node refuses reads for some time, and is still there to refuse one after that.
 func (r *rig) refusesFor(limit time.Duration, n *localcluster.Node) {
 	r.t.Helper()
 	for end := time.Now().Add(limit); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
@@ -45,6 +45,7 @@ func (r *rig) refusesFor(limit time.Duration, n *localcluster.Node) {
 			r.t.Fatalf("without the last write, node %d answers %d %s", n.Number, a.status, a.body)
 		}
 	}
+	r.awaitObjection(n, "")
 }
 
 // awaitObjection waits until a node refuses reads for a reason.
