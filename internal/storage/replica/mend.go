@@ -23,9 +23,6 @@ func unwind(err error) { panic(badBlock{err}) }
 
 // stallAtBadBlock is deferred by whoever runs the machine, and holds r.mu.
 func (r *Replica) stallAtBadBlock(inCommand bool) {
-	if !r.host.Damaged {
-		return
-	}
 	switch cause := recover().(type) {
 	case nil:
 	case badBlock:
