@@ -36,7 +36,14 @@ Nothing was gained if all waited for the same rendering: 24 of 24 still expired 
 **Why it was undone.** A model-run test of the fix ran `pull` beside 16 plain downloads at a steady pace. With a lease of 90 s it had finished in 70 and 80 s. With the fix it was judged hopeless and expired, twice of two, and nobody gained.
 The forecast gives every export the mean rate of text, but compressed bytes went eight times faster. The model in our tests gave all bytes one cost, and so missed that. Ending an export that would have finished is worse than the old bug.
 
-**What is left to try.** The same rule with each export's own cost for a byte.
+**Why no order of service is safe.** We then asked for a rule that can never cost an export that equal shares would finish. There is none, even if each export's cost for a byte is known.
+Take two downloads on a saturated cluster, and let the first have the earlier deadline. Under equal shares the first would expire with some bytes to go. To save it, a rule must send it those bytes out of the second's share, so at that deadline the second is behind by as much.
+The pace after that is not known, since it follows the live traffic. For some pace, equal shares finish the second just in time, and then it expires under the rule. Favouring the second instead loses the first if the pace recovers before its deadline.
+
+The one exception is downloads with the same deadline and the same cost, which lose nothing by going one after another. Real ones differ in both, and they wait for the same renderings, which serving them in turn would repeat.
+So any fix has to choose which exports to put at risk. We kept equal shares, and an operator who sees "will miss its lease" on the status page can make that choice by cancelling some.
+
+**One cause of a falling pace is gone.** Other jobs on the machine [used to take nearly all of the work's time](bug-starved-suite.md), far beyond their fair share. That may be what the first run met, but we did not repeat it.
 
 **Hot keys.** The same report had writes of hot keys that waited 41 s, past the Go client's 30 s. That was on [starved cores](overload.md#hot-keys), and was not looked at again.
 
