@@ -36,6 +36,18 @@ The CPU limit on a node with its own cores would have left most of them idle for
 
 Other work set those ratios as much as the exports did, so they show no gain. The waits show roughly what the pace costs.
 
+**A later search for a cause.** Three storage nodes, one export node and the load shared four cores, with 300,000 rows, 1,000 reads a second and 40 partners. The machine had other work, and baselines were 1.9 to 3.7 ms.
+
+| The partners' cores | Build | Nights | Read p99 over the night, ms | Against its baseline |
+|---|---|--:|--:|--:|
+| The nodes' | Yielding after every turn | 4 | 6.3 to 7.8 | 1.9 to 2.5 |
+| The nodes' | [Bounded yields](bug-starved-suite.md), as now | 5 | 5.7 to 6.8 | 1.8 to 2.9 |
+| The nodes' | The same, and a yield hands back Go's processor | 3 | 5.9 to 6.4 | 1.8 to 2.2 |
+| One of their own | As now | 2 | 2.7 and 3.9 | 1.44 and 1.55 |
+
+We had guessed that a thread which yields holds up the collector's pauses, since it keeps its processor. But a node collected only once or twice in a night, and handing the processor back changed nothing.
+Most of the miss on shared cores goes when the partners decode elsewhere, and no node can pace that work directly.
+
 **What was not.** A night on a quiet machine, with the change or with the other two. The miss with separate cores has no known cause, and neither have the misses with slow links or a killed export node.
 The fix cannot see two file systems on one disk, or two virtual machines on one host. Applying entries to observers has no pace, and nor have partners who run on the nodes' cores.
 
