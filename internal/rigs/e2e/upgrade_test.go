@@ -308,6 +308,28 @@ func TestUpgradeBesideANodeThatMissedARollbackKeepsWhatWasWrittenSince(t *testin
 	})
 }
 
+func TestAFolderFromBeforeTheUpgradeDoesNotStartBesideItsWitnesses(t *testing.T) {
+	fromEachRelease(t, func(t *testing.T, u *upgrade) {
+		restored, backup := u.Nodes()[0], t.TempDir()
+		killNodes(u.Nodes()...)
+		noError(t, faults.CopyFolder(backup, restored.Dir))
+		u.install(u.today, u.Nodes()...)
+		u.awaitOwnData()
+		u.insist(restored, http.MethodPost, "/v1/tables", accountsTable("since")).is(201)
+		time.Sleep(2 * time.Second) // for the marks to be saved
+		restored.Kill()
+		noError(t, faults.Restore(restored.Dir, backup))
+		trustCopies(t, restored)
+		startNodes(t, restored)
+		u.awaitLogged(restored, "from before an upgrade")
+		u.refusesFor(3*time.Second, restored)
+		for _, n := range u.Nodes()[1:] {
+			noError(t, n.Restart(t.Context()))
+			u.insist(n, http.MethodGet, "/v1/tables/since", "").is(200)
+		}
+	})
+}
+
 func TestUpgradeOfHalfTheNodesCanBeTakenBack(t *testing.T) {
 	fromEachRelease(t, func(t *testing.T, u *upgrade) {
 		_, err := u.AddNode(t.Context())

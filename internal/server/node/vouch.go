@@ -121,11 +121,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 			switch {
 			case id.Role == meta.StorageNode && t.hasRunWithout(seen):
 				return forkedBy(t.Node, id)
-			case t.Seen > seq && n.predatesRunSeenBy(t):
-				if err := n.keepDoubt(unraisedDoubt, t.Addr); err != nil {
-					return err
-				}
-			case t.Seen > seq:
+			case t.Seen > seq && !n.predatesRunSeenBy(t):
 				return n.condemn(t, seq)
 			}
 			if id.Role != meta.StorageNode || seen <= t.Seq { // or else that node has gone back, and vouches for nothing
@@ -137,8 +133,10 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		if err := n.heedWitnesses(others, seq); err != nil {
 			return err
 		}
-		doubt := n.folder.Identity().Doubt
-		inDoubt := doubt != "" && !n.folder.CopyIsTrusted()
+		doubt, err := n.standingDoubt(fellows, unasked, seq)
+		if err != nil {
+			return err
+		}
 		empty := holdingNothing(id, fellows, s.members)
 		if id.Role == meta.StorageNode && len(heard) == 1 && n.folder.IsCopy() && !n.folder.CopyIsTrusted() {
 			empty = nil // a copy's own list may be of any age
@@ -165,7 +163,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		mayMix := needsAll && (hasMoved(id) || loneCopy) && len(silent) > 0
 		holder := s.addressHolder(fellows)
 		enough := enoughWitnesses(witnesses, heard, needsAll) && !mayMix && (n.folder.IsMigrated() || areMost(witnesses, heard))
-		vouched := settled && related != nil && holder == 0 && !inDoubt && (serving || enough)
+		vouched := settled && related != nil && holder == 0 && doubt == "" && (serving || enough)
 		waited := late.waited(vouched, time.Now())
 		vouched = vouched && (!lacksWitness || waited >= stragglerTime) && (!lone || waited >= loneTime)
 		choice := line.next(fellows, s.members, empty, vouched)
@@ -179,7 +177,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 			return nil
 		}
 		switch {
-		case inDoubt:
+		case doubt != "":
 			n.Logger.Error("acknowledged writes are missing", "error", doubt)
 		case round%50 != 0:
 		case holder != 0:

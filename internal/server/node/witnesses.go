@@ -83,6 +83,22 @@ func (n *Node) keepDoubt(doubt, witness string) error {
 	return n.folder.TakeForCopy(explainDoubt(doubt, witness))
 }
 
+// standingDoubt returns why the store must not start, or "". An operator's word lifts a saved doubt, but not that of a member which
+// is answering: such a member would take the store's run for the loss of its writes, and stop the cluster.
+func (n *Node) standingDoubt(fellows, callers []peerInfo, seq uint64) (string, error) {
+	id := n.folder.Identity()
+	callers = slices.DeleteFunc(slices.Clone(callers), func(t peerInfo) bool { return !t.sawMoreOf(id, seq) || !isMember(id.Members, t.Token) })
+	for _, t := range slices.Concat(fellows, callers) {
+		if t.Role == meta.StorageNode && t.Seen > seq && n.predatesRunSeenBy(t) {
+			return explainDoubt(unraisedDoubt, t.Addr), n.keepDoubt(unraisedDoubt, t.Addr)
+		}
+	}
+	if n.folder.CopyIsTrusted() {
+		return "", nil
+	}
+	return id.Doubt, nil
+}
+
 // predatesRunSeenBy reports whether the folder has an earlier release's format, although a peer saw it run under this one.
 // That release may have run on it for long since, and its Seq would not show that.
 func (n *Node) predatesRunSeenBy(t peerInfo) bool {
@@ -97,9 +113,7 @@ func (n *Node) heedWitnesses(peers []peerInfo, seq uint64) (err error) {
 	for _, t := range peers {
 		proves := t.Role == meta.StorageNode && t.sawMoreOf(id, seq) && !t.hasRunWithout(n.log.Load().Witnessed(t.Node))
 		switch {
-		case proves && isMember(id.Members, t.Token) && n.predatesRunSeenBy(t):
-			err = errors.Join(err, n.keepDoubt(unraisedDoubt, t.Addr))
-		case proves && isMember(id.Members, t.Token):
+		case proves && isMember(id.Members, t.Token) && !n.predatesRunSeenBy(t):
 			return n.condemn(t, seq)
 		case !t.hasOutgrown(id, seq):
 		// An earlier release may have run on the folder for long, and its Seq would not show that.
