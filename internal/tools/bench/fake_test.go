@@ -65,6 +65,7 @@ func startFake(t *testing.T, b bugs) client.Config {
 		"GET /v1/tables/{table}/ranges": answer(map[string][]client.Range{"ranges": {}}),
 		"GET /v1/exports":               answer(map[string][]client.Export{"exports": {}}),
 		"GET /v1/status":                answer(client.Status{Nodes: []client.Node{{}}}),
+		"GET /v1/keys":                  answer(map[string][]client.Key{"keys": {}}),
 		"POST /v1/keys":                 answer(client.Key{Key: "partner"}),
 		"POST /v1/tables":               f.createTable,
 		"GET /v1/tables/{table}":        f.getTable,
