@@ -82,6 +82,7 @@ func (b *budgeted) wantStates(want string, instants ...instant) {
 }
 
 func TestANightThatNeedsFourFifthsOfTheBudgetEndsNoExport(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	b := newBudgeted(t, localcluster.Config{Nodes: 3})
 	slow := b.export(client.ExportRequest{})
@@ -100,6 +101,7 @@ func TestANightThatNeedsFourFifthsOfTheBudgetEndsNoExport(t *testing.T) {
 
 // The node returns with one night's history on its disk, and replays the release of that and all of the next night at full speed.
 func TestANodeThatMissedANightKeepsToTheBudgetWhenItReturns(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	b := newBudgeted(t, localcluster.Config{Nodes: 3})
 	crashed := b.cluster.Nodes()[2]

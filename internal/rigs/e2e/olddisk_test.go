@@ -43,6 +43,7 @@ func TestAWitnessThatStartsAMomentLateIsHeard(t *testing.T) {
 }
 
 func TestAnExportNodeKeepsARolledBackDiskFromMakingAMajority(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	r := newRig(t, 3)
 	exporter, err := r.AddExportNode(t.Context())

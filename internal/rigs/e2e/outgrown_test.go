@@ -117,6 +117,7 @@ func TestACopyWaitsForThePartnerThatBootedWithoutItsDisk(t *testing.T) {
 }
 
 func TestACopyWaitsForThePartnerThatWasDeadWhenItWasMade(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	r := newPair(t, "--dead-after", "3s")
 	copied, partner := r.Nodes()[0], r.Nodes()[1]

@@ -109,6 +109,7 @@ func (rig *recipeRig) run(t *testing.T, args []string) (code int, said string) {
 }
 
 func TestPartnersRecipesOutlastADeadNodeBrokenHandshakesAndRefusals(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	for tool, args := range partnersRecipes(t) {
 		t.Run(tool, func(t *testing.T) {
@@ -137,6 +138,7 @@ func TestPartnersRecipesOutlastADeadNodeBrokenHandshakesAndRefusals(t *testing.T
 }
 
 func TestPartnersRecipesStopOnceTheExportHasEnded(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	for tool, args := range partnersRecipes(t) {
 		t.Run(tool, func(t *testing.T) {

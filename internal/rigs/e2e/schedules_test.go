@@ -53,6 +53,7 @@ func (r *rig) awaitSnapshot(schedule string, due time.Time) client.Snapshot {
 }
 
 func TestAScheduleFiresOnceThroughFailovers(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	r := newRig(t, 3)
 	metaLeader := func() []*localcluster.Node {

@@ -82,6 +82,7 @@ func (r *rig) keepTheirData(nodes ...*localcluster.Node) {
 }
 
 func TestSoundNodesKeepTheirDataBesideAnOldFounderThatKnowsAnExportNode(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	r := newRig(t, 1)
 	founder := r.Nodes()[0]
@@ -103,6 +104,7 @@ func TestSoundNodesKeepTheirDataBesideAnOldFounderThatKnowsAnExportNode(t *testi
 }
 
 func TestSoundNodesKeepTheirDataBesideAnOldFounderWhoseIDHasLeft(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	for _, unheard := range []bool{false, true} {
 		t.Run(fmt.Sprint("it starts alone: ", unheard), func(t *testing.T) {
@@ -140,6 +142,7 @@ func TestSoundNodesKeepTheirDataBesideAnOldFounderWhoseIDHasLeft(t *testing.T) {
 }
 
 func TestAnOldFounderDoesNotServeAfterItsClusterHasMoved(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	for _, before := range []int{0, 2} {
 		t.Run(fmt.Sprint("nodes added before the move: ", before), func(t *testing.T) {
@@ -195,6 +198,7 @@ func trustCopies(t *testing.T, nodes ...*localcluster.Node) {
 }
 
 func TestASplinterThatWasToldSoServesAgainOnlyOnAnOperatorsWord(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	r, founder := outgrowFounder(t, 2)
 	sound := r.Nodes()[1:]
