@@ -419,3 +419,13 @@ func TestARepairTurnsFromALearnerWhoseDiskHasFilled(t *testing.T) {
 		t.Errorf("the moves are %+v", moves)
 	}
 }
+
+func TestTheMetaGroupKeepsItsLeaderAsItShrinks(t *testing.T) {
+	c := newCluster(t, 4)
+	d := base.Descriptor{ID: base.MetaRange, Replicas: []base.Replica{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}}
+	for _, n := range c.nodes {
+		if moves := Plan(c.nodes, []Range{{Descriptor: d, Leader: n.ID, Want: 3}}); len(moves) != 1 || moves[0].Remove == n.ID {
+			t.Fatalf("with node %d leading, the moves are %+v", n.ID, moves)
+		}
+	}
+}

@@ -39,6 +39,9 @@ func (p *planner) repair(r Range) (Move, bool) {
 		if i := slices.IndexFunc(sound, func(id base.NodeID) bool { return !p.nodes[id].Up }); i >= 0 {
 			return Move{Remove: sound[i]}, true
 		}
+		if r.isMeta() { // a new meta leader would count every node's silence from zero
+			sound = slices.DeleteFunc(sound, func(id base.NodeID) bool { return id == r.Leader })
+		}
 		return Move{Remove: slices.MaxFunc(sound, p.byFullness(r))}, true
 	}
 	return Move{}, false
