@@ -6,8 +6,8 @@
 
 **Cause.** A join raises the number of replicas to the number of storage nodes, dead ones included, and nothing lowered it. A join cannot know whether a silent node will return.
 
-**Fix.** Removing one of three nodes lowers the number to two if the meta group still has a lone voter, and the node votes in no range. A cluster that has had three voters never passes that check.
-The node must also hold nothing, or another must have a copy of the meta group, so that a pair does not give up its only second copy. An older log still replays to a refusal, since its commands lack this release's mark.
+**Fix.** Removing one of three nodes lowers the number to two if that node is down, the meta group still has a lone voter, and the node votes in no range. A cluster that has had three voters never passes that check.
+The node must also hold nothing, or another must have a copy of the meta group, so that a pair does not give up its only second copy. An older log still replays to a refusal, since its commands do not say that the node is down.
 
 **What was weighed.** Asking only that the node holds nothing would refuse the removal until `--dead-after` had passed.
 

@@ -124,6 +124,10 @@ func (l *Leader) apply(ctx context.Context, c *meta.Command) (meta.Result, error
 		refusal.Err = l.placeTable(c.CreateTable)
 	case c.CreateSchedule != nil:
 		refusal.Err = l.dateSchedule(c.CreateSchedule)
+	case c.Drain != 0:
+		l.mu.Lock()
+		c.IsDown = l.silence(c.Drain) >= downAfter
+		l.mu.Unlock()
 	}
 	if refusal.Err != nil {
 		return refusal, nil //nolint:nilerr // a refusal is an answer, and an error would mean that the term is over

@@ -14,7 +14,7 @@ type Command struct {
 	Doubt *Doubt `msg:",omitempty"` // goes with Now
 	// Epoch, unless it is zero, is when the cluster's time began, by wall clocks that agree now.
 	Epoch time.Time `msg:",omitempty"`
-	// KeepTables has the tables of every snapshot that ends from now on recorded, partners' exports counted, and a third node of a pair removed, which older logs do not expect.
+	// KeepTables has the tables of every snapshot that ends from now on recorded, and partners' exports counted, which older logs do not expect.
 	KeepTables bool `msg:",omitempty"`
 	// Origin goes with an admin's change. Older logs have none.
 	Origin *Origin `msg:",omitempty"`
@@ -53,6 +53,7 @@ type Command struct {
 	// Join adds the node with this token, or changes its address.
 	Join    *Node       `msg:",omitempty"`
 	Drain   base.NodeID `msg:",omitempty"`
+	IsDown  bool        `msg:",omitempty"` // goes with Drain: the leader does not hear the node. Older logs do not say so.
 	Forget  base.NodeID `msg:",omitempty"`
 	KeepOut bool        `msg:",omitempty"` // goes with Forget: a node that was removed is remembered as such, which older logs do not expect
 	Lose    base.NodeID `msg:",omitempty"` // its data is given up

@@ -182,7 +182,7 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 	case c.Join != nil:
 		return m.join(*c.Join)
 	case c.Drain != 0:
-		return m.drain(c.Drain)
+		return m.drain(c.Drain, c.IsDown)
 	case c.Forget != 0:
 		m.forget(c.Forget, c.KeepOut)
 	case c.Lose != 0:

@@ -74,12 +74,12 @@ func (m *Machine) join(n Node) Result {
 	return Result{Node: n.ID, Created: true}
 }
 
-func (m *Machine) drain(id base.NodeID) Result {
+func (m *Machine) drain(id base.NodeID, isDown bool) Result {
 	n := find(m.Catalog.Nodes, func(n Node) bool { return n.ID == id })
 	switch {
 	case n == nil:
 		return failure(base.NotFound, "there is no node %d", id)
-	case n.Role == StorageNode && n.Staying() && m.isThirdOfPair(id):
+	case n.Role == StorageNode && n.Staying() && isDown && m.isThirdOfPair(id):
 		m.Catalog.Replicas = m.staying() - 1
 	case n.Role == StorageNode && n.Staying() && m.staying() <= m.Catalog.Replicas:
 		return failure(base.InUse, "the cluster keeps %d replicas, so add a node before removing this one", m.Catalog.Replicas)
@@ -90,12 +90,12 @@ func (m *Machine) drain(id base.NodeID) Result {
 }
 
 // isThirdOfPair reports whether a node only makes a cluster of two look like one of three, as a dead partner does beside its successor.
-// Such a cluster still has a lone voter, and keeps a learner without that node.
+// Such a cluster still has a lone voter, and keeps a learner without that node. The map may lack a promotion that has begun, so this is sure only of a node that is down.
 func (m *Machine) isThirdOfPair(id base.NodeID) bool {
 	votes := func(d base.Descriptor) bool { member, on := d.On(id); return on && !member.Learner }
 	d := m.State.Descriptor
 	keepsLearner := !m.Holds(id) || slices.ContainsFunc(d.Replicas, func(r base.Replica) bool { return r.Learner && r.ID.Node() != id })
-	return m.KeepTables && m.staying() == MaxReplicas && d.Voters() == 1 && keepsLearner && !votes(d) &&
+	return m.staying() == MaxReplicas && d.Voters() == 1 && keepsLearner && !votes(d) &&
 		!slices.ContainsFunc(m.Ranges, func(r Range) bool { return votes(r.Descriptor) })
 }
 

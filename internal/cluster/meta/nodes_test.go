@@ -16,16 +16,16 @@ func TestOnlyAClusterThatNeverHadThreeVotersGoesBackToTwoNodes(t *testing.T) {
 	for name, c := range map[string]struct {
 		meta, table []base.Replica
 		leaver      base.NodeID
-		olderLog    bool
+		isUp        bool
 		want        base.Code
 	}{
-		"it holds nothing":             {meta: []base.Replica{voter(1)}, leaver: 2},
-		"its successor has a copy too": {meta: []base.Replica{voter(1), learner(2), learner(3)}, leaver: 2},
-		"it has the only second copy":  {meta: []base.Replica{voter(1), learner(2)}, leaver: 2, want: base.InUse},
-		"it is the voter":              {meta: []base.Replica{voter(1), learner(3)}, leaver: 1, want: base.InUse},
-		"it votes in a range":          {meta: []base.Replica{voter(1), learner(3)}, table: []base.Replica{voter(1), voter(2), voter(3)}, leaver: 2, want: base.InUse},
-		"three nodes vote":             {meta: []base.Replica{voter(1), voter(2), voter(3)}, leaver: 2, want: base.InUse},
-		"an older log":                 {meta: []base.Replica{voter(1)}, leaver: 2, olderLog: true, want: base.InUse},
+		"it holds nothing":              {meta: []base.Replica{voter(1)}, leaver: 2},
+		"its successor has a copy too":  {meta: []base.Replica{voter(1), learner(2), learner(3)}, leaver: 2},
+		"it has the only second copy":   {meta: []base.Replica{voter(1), learner(2)}, leaver: 2, want: base.InUse},
+		"it is the voter":               {meta: []base.Replica{voter(1), learner(3)}, leaver: 1, want: base.InUse},
+		"it votes in a range":           {meta: []base.Replica{voter(1), learner(3)}, table: []base.Replica{voter(1), voter(2), voter(3)}, leaver: 2, want: base.InUse},
+		"three nodes vote":              {meta: []base.Replica{voter(1), voter(2), voter(3)}, leaver: 2, want: base.InUse},
+		"it is up, or the log is older": {meta: []base.Replica{voter(1)}, leaver: 2, isUp: true, want: base.InUse},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -33,13 +33,13 @@ func TestOnlyAClusterThatNeverHadThreeVotersGoesBackToTwoNodes(t *testing.T) {
 				r.expect("", Command{Join: &Node{Addr: fmt.Sprint("a:", n), Token: fmt.Sprint(n)}})
 			}
 			r.SetMembers(c.meta, 0)
-			if r.KeepTables = !c.olderLog; c.table != nil {
+			if c.table != nil {
 				r.Ranges[0].Descriptor.Replicas = c.table
 			}
-			if r.expect(c.want, Command{Drain: c.leaver}); c.want == "" {
+			if r.expect(c.want, Command{Drain: c.leaver, IsDown: !c.isUp}); c.want == "" {
 				must.Equal(t, "the replicas", r.Catalog.Replicas, 2)
 				r.expect("", Command{Drain: c.leaver})
-				r.expect(base.InUse, Command{Drain: 3})
+				r.expect(base.InUse, Command{Drain: 3, IsDown: true})
 			}
 		})
 	}

@@ -178,12 +178,24 @@ func TestADeadNodeOfTwoIsRemovedOnceAnotherIsAdded(t *testing.T) {
 			dead.Kill()
 			heir := must.Get(r.AddNode(t.Context()))
 			r.awaitThirdCopy()
+			await(t, "the dead node to count as down", func() bool { return r.status().Nodes[1].State == "down" })
 			r.insist(voter, http.MethodDelete, fmt.Sprint("/v1/nodes/", id), "").is(204)
 			r.awaitWhole()
 			heir.Kill()
 			r.raiseBalances()
 		})
 	}
+}
+
+func TestALiveNodeOfTwoIsNotRemovedAsAThirdJoins(t *testing.T) {
+	t.Parallel()
+	r := newPair(t)
+	id, added := r.storeID(r.Nodes()[1]), make(chan error, 1)
+	go func() { _, err := r.AddNode(t.Context()); added <- err }()
+	for end := time.Now().Add(4 * time.Second); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+		r.insist(r.Nodes()[0], http.MethodDelete, fmt.Sprint("/v1/nodes/", id), "").fails(409, "in_use")
+	}
+	noError(t, <-added)
 }
 
 func (r *rig) awaitThirdCopy() {
@@ -200,7 +212,7 @@ func (r *rig) awaitEmptyNode(n *localcluster.Node, dead base.NodeID) {
 	await(r.t, "the dead node to hold nothing", func() bool {
 		var saved folder.Identity
 		noError(r.t, json.Unmarshal([]byte(readText(r.t, n.Dir+"/data/identity.json")), &saved))
-		return slices.Contains(saved.Empty, dead)
+		return slices.Equal(saved.Empty, []base.NodeID{dead})
 	})
 }
 
