@@ -56,3 +56,20 @@ At `2496589`, background work [loses less of its core to yields](bug-starved-sui
 | Verdict | Failed, passed, passed | Passed three times |
 
 The median read now takes almost five times as long as in the second release, and twice as long as at `0d7a06c`, before reads waited for the meta leader. Partners wait about a third longer, probably because the pace is a share of the idle time.
+
+## With export nodes again
+
+This is the first night of this entry, at `ce6ea60`.
+
+| | `4dc95b4` | `ce6ea60` |
+|---|---|---|
+| Longest wait for a copy, s | 16.3, 13.1, 13.5 | 12.1, 13.7, 14.5 |
+| Median read without exports, ms | 0.34, 0.33, 0.32 | 1.65, 1.73, 1.76 |
+| Read p99 without exports, ms | 1.06, 0.87, 0.84 | 3.18, 3.33, 3.38 |
+| Read p99 with them, ms | **3.89**, 1.05, 1.06 | 3.58, 3.97, 4.35 |
+| Write p99 without exports, ms | 10.5, 9.8, 9.6 | 10.3, 10.7, 10.6 |
+| Storage nodes' busy cores without exports | 7.7, 7.5, 7.2 | 10.7, 11.0, 11.2 |
+| Rows loaded a second, thousands | 247, 359, 356 | 437, 412, 449 |
+| Verdict | Failed, passed, passed | Passed three times |
+
+Reads now miss their target of 2 ms on one machine. The second release's first run has failed in each of these comparisons, and was always the first on a fresh guest, so that is probably the guest's doing.
