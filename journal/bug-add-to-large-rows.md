@@ -54,5 +54,14 @@ Small nodes also commit more: 44 and 48 transactions of 16 MB in 12 s, against 2
 **What failed.** We first weighed counting a prepare at its leader until its commit. A transaction with two ranges on one node would have refused itself, and followers would still have counted nothing.
 Reservations alone passed the first flood, and we took the bug for fixed. The harder flood then reached 543 MiB, nearly all of it in the store. With 4 MiB as the least size that reserves, a flood of transactions just under that reached 471 MiB.
 
+A third flood stopped one node of three again and again, for up to 2.5 s at a time, while it had 40 or 80 ranges. That took nodes to 795 MiB, through whatever is bounded for each range and not for the node.
+
+| Found | Change | Test |
+|---|---|---|
+| A leader read one large entry for each range in which a follower was behind, all at once: 336 MB. | Entries over a range's share are resent within one allowance for the node. | `replica.TestOversizedEntriesAreResentOnlyAsThereIsRoom` |
+| A follower that was behind held up to 2 MB of hints for each range. We first took those for prepared rows. | Hints keep to the range's share. | `replica.TestAHintServesOnlyItsOwnCommandAndKey` |
+| Each snapshot's view kept the large batches of its moment. | They are flushed first. | `store.TestAViewThatFollowsLightenKeepsNoLargeBatch` |
+| Cutting the log held the entries that it moved twice. | Its buffer is sized first. | |
+
 **Cost.** A transaction that reserves makes one round trip to each of its nodes, one after another, and again whenever its allowance grows. The batches of `load` are too small to reserve.
 At 512 MiB, a large transaction that waits for a lock or a failover keeps other large ones off its nodes for up to 5 s, and they get 429. A reservation is only advice, so the bound is not a proof: a node that is silent is left out.

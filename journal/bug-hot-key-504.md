@@ -24,6 +24,7 @@ An add that has joined it and committed cannot be answered 200, and we found no 
 | Decide an add only once the holders before it are decided. | Nothing tells a holder that will stall from one that is a millisecond old. Each sharer would wait for the one before, which is the exclusive lock's 100 writes a second. |
 | Apply the add out of turn. | The holder may commit below it. Readers would have seen a version whose value no order of timestamps gives. |
 | Answer 200, and hold reads of the row until the add has had its turn. | A hot row in a healthy range could not be read for the whole outage, to spare a few writers an answer that is true. |
+| Take the add back if it has not had its turn in 3 s, and answer 429. | Its other ranges may have shown it already. Even in one range, an earlier leader may have previewed it, which no log shows. |
 | Have the ranges vote within one table too. | Every transfer would take three Raft rounds in place of two. |
 
 `txn.TestAnAddBehindANewlyStalledHolderGetsADefiniteAnswer` shows it, and is expected to fail.

@@ -26,3 +26,6 @@ The node that created it is in its record, and excuses it until its first use. `
 **What is left, and why.** A partner that moves to a node which is already cut off, and asks only that one, has `--dead-after` and `idle_s` together. No rule can be right here. The rest of the cluster sees a silent node and an unused export, exactly as when the node is dead and the partner has gone.
 In that case the export must end, or one dead node would keep every abandoned export's history for its whole lease. We [made that mistake once](bug-dead-export-node-stops-idle.md). A dead node is common, and half an hour of 503 from one new node is not, so the export ends.
 `control.TestAnExportIsNotIdleWhileItsPartnerAsksANewNodeInVain` shows it, and is expected to fail.
+
+**A second look.** A refused connection shows that a node is dead and not cut off, so a silent node could excuse every export for as long as it did not refuse. But a machine that has lost its power is silent too, and every abandoned export would then keep its history and its place for its whole lease.
+Such exports could instead be ended only once their room was needed. That would still end the partner's export at times, and would make the idle limit late as well. We left the rule as it is.

@@ -44,3 +44,7 @@ and no late command of that attempt can arrive. Nothing reports that to the meta
 **Test.** `meta.TestAPartnersKeyLeavesABoundedNumberOfRecords`, `control.TestAPartnerCannotMakeRecordsOfExportsWithoutLimit`, and `meta.TestEndedExportsAndSnapshotsTakeBoundedRoom`, which is expected to fail.
 
 **Cost.** Two limits that did not exist. Each new meta leader counts the daily one afresh, and an admin's exports and named snapshots are not counted.
+
+**A fourth look.** The released manual promises the 410 with its reason for ever, and a repeat is dated afresh at each try, so no date shows that a record is spent. Any horizon thus breaks a released promise, or lets a repeat apply twice.
+Giving an admin's key the partners' limit would bound nothing, since an admin makes keys, and it would stop a backup job after a million runs. The records are in the store, and take no memory.
+A schedule leaves a record only for a snapshot that is deleted or evicted, and none for one that runs out.

@@ -1,6 +1,9 @@
 package raftlog
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/system/host"
 )
@@ -101,6 +104,7 @@ func (l *Log) raiseFloor(floor segmentID, groups []trimmedGroup) error {
 		return err
 	}
 	l.encoder.begin(l.Seq(), floor, l.marks.all())
+	l.encoder.buf = slices.Grow(l.encoder.buf, checkpointBytes(groups, floor)) // growing step by step would hold it twice
 	for _, g := range groups {
 		if err := l.encodeCheckpoint(g, floor); err != nil {
 			return err
@@ -111,6 +115,20 @@ func (l *Log) raiseFloor(floor segmentID, groups []trimmedGroup) error {
 	}
 	f.retire()
 	return nil
+}
+
+// checkpointBytes returns a little more than the size of the checkpoints that raise the floor.
+func checkpointBytes(groups []trimmedGroup, floor segmentID) (bytes int) {
+	const groupBytes, headBytes = 11 * binary.MaxVarintLen64, 3 * binary.MaxVarintLen64
+	for _, g := range groups {
+		bytes += groupBytes
+		for _, loc := range g.index[g.slot(max(g.durable, g.compacted.Index)+1):] {
+			if loc.segment < floor {
+				bytes += headBytes + int(loc.size)
+			}
+		}
+	}
+	return bytes
 }
 
 func (l *Log) encodeCheckpoint(g trimmedGroup, floor segmentID) error {

@@ -83,7 +83,7 @@ func (g *group) receive(m *message) {
 		g.wake()
 		return
 	case hints:
-		g.store.receive(m.Entries)
+		g.store.receive(m.Entries, int(g.stepper.applyShare()/2))
 		g.store.passed(g.Progress()) // a heartbeat may have brought the commit first
 		return
 	}

@@ -141,12 +141,12 @@ func (s *hintedStore) dropFirst() {
 	}
 }
 
-// receive keeps as many hints as there is room for.
-func (s *hintedStore) receive(hints []raftpb.Entry) {
+// receive keeps as many hints as fit in the range's share of its node's memory. A follower that is behind has some for every range.
+func (s *hintedStore) receive(hints []raftpb.Entry, share int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, hint := range hints {
-		if s.receivedBytes >= maxHintBytes {
+		if s.receivedBytes+entryOverhead+len(hint.Data) > min(share, maxHintBytes) {
 			return
 		}
 		s.received, s.receivedBytes = append(s.received, hint), s.receivedBytes+entryOverhead+len(hint.Data)

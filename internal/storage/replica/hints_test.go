@@ -111,7 +111,7 @@ func TestAHintServesOnlyItsOwnCommandAndKey(t *testing.T) {
 		newHint(4, "ha", []byte("past")), {Index: 5, Data: []byte{2, 'h'}},
 		newHint(6, "ha", []byte("hinted")), newHint(7, "ha", nil),
 		newHint(8, "ha", []byte("hinted")), newHint(8, "ha", []byte("from another leader")),
-	})
+	}, maxHintBytes)
 	must.Equal(t, "between commands", get(0, "ha"), "stored")
 	must.Equal(t, "with a hint that is cut short", get(5, "ha"), "stored")
 	must.Equal(t, "another key", get(6, "hb"), "")
@@ -122,7 +122,10 @@ func TestAHintServesOnlyItsOwnCommandAndKey(t *testing.T) {
 	must.Equal(t, "after a write", get(8, "ha"), "written")
 
 	for range 3 {
-		s.receive([]raftpb.Entry{newHint(9, "ha", make([]byte, maxHintBytes/2))})
+		s.receive([]raftpb.Entry{newHint(9, "ha", make([]byte, maxHintBytes/3))}, 2*maxHintBytes)
 	}
 	must.Equal(t, "hints held", len(s.received), 2)
+	s.passed(9)
+	s.receive([]raftpb.Entry{newHint(10, "ha", make([]byte, leastApplyBatchBytes))}, leastApplyBatchBytes)
+	must.Equal(t, "those over the range's share", len(s.received), 0)
 }

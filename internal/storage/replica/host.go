@@ -25,6 +25,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
@@ -101,6 +103,7 @@ type Host struct {
 	sendSlots    chan struct{}                 // for snapshots of tables' ranges
 	metaSlots    chan struct{}                 // for those of the meta group, which the whole cluster may be waiting for
 	resendTurn   chan struct{}                 // held while reading old entries for a follower
+	resendRoom   *semaphore.Weighted           // for oversized entries on their way to one
 	backlogTurns chan struct{}                 // one is held while applying a follower's backlog
 	hugeTurns    chan struct{}                 // likewise, while applying a huge command
 	mendTurn     chan struct{}                 // held while a patch is in memory
@@ -128,6 +131,7 @@ func Start(cfg Config) (*Host, error) {
 		sendSlots:    make(chan struct{}, snapshotSlots),
 		metaSlots:    make(chan struct{}, snapshotSlots),
 		resendTurn:   make(chan struct{}, 1),
+		resendRoom:   semaphore.NewWeighted(cfg.Memory.Bytes(mostResentBytes)),
 		mendTurn:     make(chan struct{}, 1),
 		backlogTurns: make(chan struct{}, backlogWorkers()), hugeTurns: make(chan struct{}, cfg.Memory.Count(hugeTurns)),
 		byID: map[base.RangeID]*Replica{},

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -25,6 +26,11 @@ const (
 	// longestRest keeps a slow disk from being slowed further, since the follower has to gain on the live writes.
 	restFactor  = 4
 	longestRest = 5 * time.Millisecond
+
+	// Raft lets each range have an entry of any size on its way. So an oversized one is old as soon as it is applied, and all ranges
+	// share mostResentBytes for those, which shrinks with the node's memory. One counts until its follower has it, or for resentTime.
+	mostResentBytes = 128 << 20
+	resentTime      = 2 * time.Second
 )
 
 // resend is a leader's work for the followers that need old entries.
@@ -37,7 +43,8 @@ type resend struct {
 
 // isOld reports whether an entry is too old for Raft to read. Raft reads applied entries as a leader only to send them.
 func (g *group) isOld(index uint64) bool {
-	return index+recentEntries <= g.appliedIndex && !g.resend.finishesUp && g.raft.BasicStatus().RaftState == raft.StateLeader
+	old := index+recentEntries <= g.appliedIndex && !g.resend.finishesUp || index <= g.appliedIndex && g.oversized(index)
+	return old && g.raft.BasicStatus().RaftState == raft.StateLeader
 }
 
 // from returns the slice, if it begins at lo and ends before hi.
@@ -60,7 +67,45 @@ func (g *group) resendTo(to base.ReplicaID) {
 	}
 	g.resend.reading = append(g.resend.reading, to)
 	urgent := g.lacksMajorityWithout(to)
-	g.host.running.Go(func() { g.readSlice(to, next, urgent) })
+	if g.oversized(next) {
+		g.host.running.Go(func() { g.resendOversized(to, next) })
+	} else {
+		g.host.running.Go(func() { g.readSlice(to, next, urgent) })
+	}
+}
+
+// resendOversized is readSlice for a slice that begins with an oversized entry. The room for those takes the place of turns.
+func (g *group) resendOversized(to base.ReplicaID, next uint64) {
+	h := g.host
+	bytes := min(int64(g.log.EntryBytes(next)), h.Memory.Bytes(mostResentBytes))
+	if h.resendRoom.Acquire(h.ctx, bytes) != nil {
+		return
+	}
+	defer h.resendRoom.Release(bytes)
+	if !h.Network.Alive(to.Node()) { // it went while this waited
+		h.steps.push(func() { g.sendSlice(to, nil, false) })
+		return
+	}
+	g.readSlice(to, next, true)
+	for began := h.now(); g.awaitsAnswer(to, next) && h.now()-began < resentTime; {
+		_ = wait.For(h.ctx, longestRest) // awaitsAnswer notices that the host has stopped
+	}
+}
+
+// awaitsAnswer reports whether an entry has been sent to a follower that has neither taken nor refused it.
+func (g *group) awaitsAnswer(follower base.ReplicaID, index uint64) bool {
+	var awaits atomic.Bool
+	err := g.host.inRaft(func() {
+		if !g.leading || g.halted() {
+			return
+		}
+		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+			if id == uint64(follower) {
+				awaits.Store(p.State == tracker.StateReplicate && p.Match < index && index < p.Next)
+			}
+		})
+	})
+	return err == nil && awaits.Load()
 }
 
 // nextFor returns the entry that a follower is to be sent next, or zero if its place is unknown or it has no room.

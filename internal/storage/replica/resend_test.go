@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,5 +120,26 @@ func TestAFollowersBacklogWaitsForItsTurnUntilItLeads(t *testing.T) {
 		r.lose(func(from, _ base.NodeID, m *message) bool { return from == 2 && m.Type == raftpb.MsgPreVote })
 		r.crash(1)
 		r.reads(r.leader("b", 3), "b", want+".")
+	})
+}
+
+func TestOversizedEntriesAreResentOnlyAsThereIsRoom(t *testing.T) {
+	withLogOf(t, 64<<20, 3, 3, func(t *testing.T, r *rig) {
+		leader, long := r.leader("b", 1), strings.Repeat("x", hugeBytes)
+		r.isolate(3)
+		for _, key := range []string{"b", "c", "d"} {
+			r.check(propose(leader, key+" "+long))
+		}
+		room := leader.host.resendRoom
+		must.Equal(t, "all of the room is free", room.TryAcquire(mostResentBytes), true) // as if other ranges had it
+		r.heal()
+		time.Sleep(time.Second)
+		must.Equal(t, "the bytes that node 3 was sent without room", len(value(r.host(3).Holding("b"), "b")), 0)
+
+		began := time.Now()
+		room.Release(hugeBytes + 1<<10)
+		r.awaitValue(3, "d", long)
+		must.Equal(t, "each gave its room back once it had arrived", time.Since(began) < resentTime, true)
+		must.Equal(t, "snapshots", r.installed, 0)
 	})
 }

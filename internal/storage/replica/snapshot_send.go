@@ -252,7 +252,10 @@ func (r *Replica) read(without base.NodeID, pace func(context.Context, int) erro
 func (r *Replica) readOwn(use func(snapshot) error) error {
 	var s snapshot
 	var view *store.View
-	r.Inspect(func(statemachine.Machine) { s, view = r.capture() })
+	r.Inspect(func(statemachine.Machine) {
+		r.host.Store.Lighten()
+		s, view = r.capture()
+	})
 	if view == nil {
 		return errChanged
 	}

@@ -13,18 +13,21 @@ import (
 // standIn is the data of such an entry. No command is that short.
 var standIn = []byte{0}
 
+// oversized reports whether an entry is so large that not every range could hold one like it.
+func (g *group) oversized(index uint64) bool {
+	return uint64(g.log.EntryBytes(index)) > min(g.stepper.applyShare(), hugeBytes)
+}
+
 // readToApply returns some committed entries, from lo on. Only the first may be a stand-in.
 // The entries after it come with it, so that a large prepare is soon followed by its commit.
 func (g *group) readToApply(lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
-	share := g.stepper.applyShare()
-	hi, maxSize = min(hi, lo+applyBatchEntries), min(maxSize, share)
-	oversized := func(index uint64) bool { return uint64(g.log.EntryBytes(index)) > min(share, hugeBytes) }
-	if g.leading || !oversized(lo) {
+	hi, maxSize = min(hi, lo+applyBatchEntries), min(maxSize, g.stepper.applyShare())
+	if g.leading || !g.oversized(lo) {
 		return g.entries(g.log, lo, hi, maxSize)
 	}
 	term, err := g.log.Term(lo)
 	first := []raftpb.Entry{{Index: lo, Term: term, Data: standIn}}
-	if err != nil || lo+1 == hi || oversized(lo+1) {
+	if err != nil || lo+1 == hi || g.oversized(lo+1) {
 		return first, err
 	}
 	rest, err := g.entries(g.log, lo+1, hi, maxSize)

@@ -35,7 +35,7 @@ func (t *turnover) note(bytes int, memTable uint64) {
 	t.bytes, t.next = 0, nil
 }
 
-// longestWay bounds the wait of a large batch for a flush, which on a full disk does not end.
+// longestWay bounds the wait for a flush, which on a full disk does not end.
 const longestWay = time.Second
 
 // makeWayFor is called before a batch is built. Pebble keeps a large batch on the heap until it is flushed, and so does any view that was opened
@@ -43,9 +43,19 @@ const longestWay = time.Second
 func (s *Store) makeWayFor(bytes int) {
 	memTable := s.options.MemTableSize
 	s.turnover.note(bytes, memTable)
-	if int64(bytes) < max(int64(memTable/2), s.cfg.CacheBytes/16) || s.MemTableBytes()+int64(bytes) <= int64((mostMemTables-1)*memTable) {
-		return
+	if int64(bytes) >= max(int64(memTable/2), s.cfg.CacheBytes/16) && s.MemTableBytes()+int64(bytes) > int64((mostMemTables-1)*memTable) {
+		s.flushBriefly()
 	}
+}
+
+// Lighten is called before opening a view that will stay open for long. It flushes the batches that the view would keep, if those are large for this store.
+func (s *Store) Lighten() {
+	if s.MemTableBytes() > max(int64(s.options.MemTableSize), s.cfg.CacheBytes/8) {
+		s.flushBriefly()
+	}
+}
+
+func (s *Store) flushBriefly() {
 	s.pacer.hurrying(func() {
 		flushed, err := s.db.AsyncFlush()
 		s.check(err)

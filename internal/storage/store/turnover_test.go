@@ -29,3 +29,17 @@ func TestLargeBatchesDoNotPileUpInMemory(t *testing.T) {
 		must.Equal(t, "a cursor keeps flushed batches", s.Metrics().MemTable.ZombieSize > memTable, false)
 	})
 }
+
+func TestAViewThatFollowsLightenKeepsNoLargeBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, vfs.NewMem())
+		b := s.NewBuffer()
+		b.Set("c1", make([]byte, 2*s.options.MemTableSize))
+		b.Commit()
+		s.Lighten()
+		view := s.View()
+		defer view.Close()
+		s.Flush()
+		must.Equal(t, "it keeps the batch", s.Metrics().MemTable.ZombieSize > 2*s.options.MemTableSize, false)
+	})
+}
