@@ -190,6 +190,23 @@ func TestAnOldFounderThatBeganALineageAtAMembersAddressStopsServing(t *testing.T
 	r.keepTheirData(sound...)
 }
 
+func TestANodeThatJoinedASplinterAccusesNoSoundNode(t *testing.T) {
+	t.Parallel()
+	r, founder := outgrowFounder(t, 2)
+	sound := r.Nodes()[1:]
+	killNodes(sound...)
+	startNodes(t, founder)
+	newcomer := must.Get(r.AddNode(t.Context()))
+	time.Sleep(2 * time.Second) // for the members to be saved
+	newcomer.Kill()
+	startNodes(t, sound...)
+	r.keepTheirData(sound...)
+	setJoin(newcomer, r.Nodes()...)
+	startNodes(t, newcomer)
+	r.refusesFor(3*time.Second, newcomer)
+	r.keepTheirData(sound...)
+}
+
 // trustCopies says that some nodes' folders are their latest.
 func trustCopies(t *testing.T, nodes ...*localcluster.Node) {
 	for _, n := range nodes {

@@ -77,7 +77,19 @@ func (t peerInfo) isSplinterOf(id folder.Identity, seen uint64) bool {
 	inPlace := t.Lineage == id.Lineage || hasAddr(id.Members, t.Addr)
 	forked := id.Role == meta.StorageNode && isMember(t.Members, id.Token) // it may share ranges with the store
 	return t.Cluster == id.Cluster && t.Running && t.Role == meta.StorageNode && inPlace && !forked && t.isStrayFrom(id.Members) &&
-		(isOutside(id.Members, id.LastNode, t.Node, t.Token) || t.hasRunWithout(seen))
+		(listOf(id).hasOutlived(t) || isMember(id.Members, t.Token) && t.hasRunWithout(seen))
+}
+
+// listOf returns what a store would tell a peer of itself and of the members.
+func listOf(id folder.Identity) peerInfo {
+	return peerInfo{Node: id.Node, Token: id.Token, Members: id.Members, LastNode: id.LastNode}
+}
+
+// hasOutlived reports whether a node has seen another leave, and has heard of later members than that one has.
+// It is not enough that the other's id is some third store's, since that does not show which of the two histories went back.
+func (t peerInfo) hasOutlived(o peerInfo) bool {
+	reused := slices.ContainsFunc(t.Members, func(m meta.Node) bool { return m.ID == o.Node && m.Token != o.Token })
+	return !reused && t.sawLeave(o.Node) && highestID(t.Members, t.LastNode) > highestID(o.Members, o.LastNode)
 }
 
 // hasForsaken reports whether a peer is a member of a store's cluster, and has run without what that store saw of its log.

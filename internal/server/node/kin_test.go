@@ -58,6 +58,12 @@ func TestASplinterIsKnownThoughItsIDHasLeftOrItsLineageDiffers(t *testing.T) {
 	} {
 		must.Equal(t, "whether a splinter is "+name, c.peer.isSplinterOf(folder.Identity{Node: 2, Token: "b", Members: c.members}, c.seen), c.want)
 	}
+	heir := peerInfo{Node: 2, Token: "x", Addr: "old2", Members: []meta.Node{lone[0], {ID: 2, Token: "x", Addr: "old2"}}, Running: true}
+	sound := peerInfo{Node: 2, Token: "b", Addr: "old2", Members: oldPlaces, Running: true, Seq: 9, Gaps: [][2]uint64{{1, 9}}}
+	for _, lineage := range []uint32{0, 7} {
+		accuser := folder.Identity{Node: 2, Token: heir.Token, Members: heir.Members, Lineage: lineage}
+		must.Equal(t, "whether a store with a reused id is a splinter", sound.isSplinterOf(accuser, 5), false)
+	}
 	must.Equal(t, "the answers that are kept", len(sift(byAddr(splinter), folder.Identity{Node: 4, Token: "d", Members: grown}, 1, grown, func(base.NodeID) uint64 { return 0 })), 0)
 	splinter.Cluster = "ours"
 	must.Equal(t, "the node by which a store is replaced", must.Get(clusterToJoin(byAddr(splinter), oldPlaces)), "")

@@ -133,6 +133,9 @@ func (n *Node) followRollback(t peerInfo, seen uint64) {
 func (n *Node) objectToSplinters(ctx context.Context, peers map[string]peerInfo, witnessed func(base.NodeID) uint64) {
 	var addrs []string
 	id := n.folder.Identity()
+	if id.Doubt != "" { // it may be the splinter
+		return
+	}
 	for addr, t := range peers {
 		if t.isSplinterOf(id, witnessed(t.Node)) {
 			n.Logger.Error("a node runs on a folder from before most of the cluster joined, so empty that folder", "peer", addr)

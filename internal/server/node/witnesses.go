@@ -133,7 +133,7 @@ func (n *Node) heedWitnesses(peers []peerInfo, seq uint64) (err error) {
 // or seen a run of it that the store lacks. That holds in any lineage, since the store may be from before a move.
 func (t peerInfo) hasOutgrown(id folder.Identity, seq uint64) bool {
 	sawMore := isMember(t.Members, id.Token) && (t.Seen > seq || id.Gaps.Hold(t.Seen))
-	return t.Cluster == id.Cluster && outgrows(t.Members, id.Members) && (sawMore || t.sawLeave(id.Node))
+	return t.Cluster == id.Cluster && outgrows(t.Members, id.Members) && (sawMore || t.hasOutlived(listOf(id)))
 }
 
 // condemn marks a store that has gone back, because the witness may be down at the next start.
