@@ -19,14 +19,14 @@ import (
 
 // These tests start folders whose lists of members are out of date.
 
-// outgrowFounder copies the only node of a cluster, adds more, raises the balances, and puts the copy back with that node stopped.
-func outgrowFounder(t *testing.T, added int) (r *rig, founder *localcluster.Node) {
+// outgrowFounder copies the only node of a cluster, adds two, raises the balances, and puts the copy back with that node stopped.
+func outgrowFounder(t *testing.T) (r *rig, founder *localcluster.Node) {
 	r = newRig(t, 1)
 	founder, backup := r.Nodes()[0], t.TempDir()
 	founder.Kill()
 	noError(t, faults.CopyFolder(backup, founder.Dir))
 	r.revive()
-	for range added {
+	for range 2 {
 		must.Get(r.AddNode(t.Context()))
 	}
 	r.awaitWhole()
@@ -62,7 +62,7 @@ func TestACopyOfTheFounderFromBeforeTheGrowthIsRebuilt(t *testing.T) {
 	for _, restarted := range []bool{false, true} {
 		t.Run(fmt.Sprint("others restart: ", restarted), func(t *testing.T) {
 			t.Parallel()
-			r, founder := outgrowFounder(t, 2)
+			r, founder := outgrowFounder(t)
 			if restarted {
 				killNodes(r.Nodes()[1:]...)
 				for _, n := range r.Nodes()[1:] {
@@ -77,7 +77,7 @@ func TestACopyOfTheFounderFromBeforeTheGrowthIsRebuilt(t *testing.T) {
 
 func TestSoundNodesKeepTheirDataBesideAFounderThatRunsOnAnOldCopy(t *testing.T) {
 	t.Parallel()
-	r, founder := outgrowFounder(t, 2)
+	r, founder := outgrowFounder(t)
 	sound := r.Nodes()[1:]
 	killNodes(sound...)
 	noError(t, founder.Start())

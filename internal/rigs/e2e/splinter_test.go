@@ -192,7 +192,7 @@ func TestAnOldFounderThatBeganALineageAtAMembersAddressStopsServing(t *testing.T
 
 func TestANodeThatJoinedASplinterAccusesNoSoundNode(t *testing.T) {
 	t.Parallel()
-	r, founder := outgrowFounder(t, 2)
+	r, founder := outgrowFounder(t)
 	sound := r.Nodes()[1:]
 	killNodes(sound...)
 	startNodes(t, founder)
@@ -217,7 +217,7 @@ func trustCopies(t *testing.T, nodes ...*localcluster.Node) {
 func TestASplinterThatWasToldSoServesAgainOnlyOnAnOperatorsWord(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()
-	r, founder := outgrowFounder(t, 2)
+	r, founder := outgrowFounder(t)
 	sound := r.Nodes()[1:]
 	killNodes(sound...)
 	startNodes(t, founder)
