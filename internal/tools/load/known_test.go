@@ -72,6 +72,13 @@ func TestASecondHeaderThatSharesNoNameIsNoRow(t *testing.T) {
 	})
 }
 
+// The lines have the form of id,language, de,German and id,Indonesian.
+func TestAHeaderBelowATitleLikeATableIsNoRow(t *testing.T) {
+	known.Bug(t, "create-takes-title-for-header", func() error {
+		return storesNo(t, "id,city", new(fakeCluster), "id,ACME\nPeriod,January\nid,city\nA1,Bonn\n", byID)
+	})
+}
+
 // The file does not name its table, and the cluster no longer lists its export.
 func TestRestoringAnOldPlainCopyMakesNoMixture(t *testing.T) {
 	const backup, later = "id,n\n1,100\n2,0\n", "1,60\n3,40\n"

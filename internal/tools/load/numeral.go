@@ -102,13 +102,14 @@ func provenMark(text string) byte {
 	}
 }
 
-// markOfAmount is [provenMark] for text that may have a currency's sign or a percent sign.
-func markOfAmount(text []byte) byte {
-	text = bytes.TrimFunc(text, func(r rune) bool { return r == '%' || unicode.IsSpace(r) || unicode.Is(unicode.Sc, r) })
-	if !bytes.ContainsAny(text, ".,") || bytes.ContainsFunc(text, unicode.IsLetter) {
-		return 0
+// needsDecimalComma reports whether text is an amount only by that mark. It may have a currency's sign or a percent sign.
+// Three points and no comma are more likely a network address.
+func needsDecimalComma(text []byte) bool {
+	if bytes.IndexByte(text, ',') < 0 && bytes.Count(text, []byte(".")) != 2 {
+		return false
 	}
-	return provenMark(string(text))
+	text = bytes.TrimFunc(text, func(r rune) bool { return r == '%' || unicode.IsSpace(r) || unicode.Is(unicode.Sc, r) })
+	return !bytes.ContainsFunc(text, unicode.IsLetter) && provenMark(string(text)) == ','
 }
 
 // numeral reads text by its column's conventions. In an integer column, 1.000 is always ambiguous. The other columns

@@ -162,8 +162,8 @@ type profile struct {
 	// blanks counts the CSV fields that are "" or have only spaces, and spaces the latter. They differ from a field with nothing in it.
 	blanks, spaces int64
 
-	// showsPoint and showsComma say that some CSV value is an amount with only that decimal mark, whatever the others are.
-	showsPoint, showsComma bool
+	// showsComma says that some CSV value is an amount only if the comma is the decimal mark, whatever the others are.
+	showsComma bool
 
 	point, comma numbers
 	bools, times notations
@@ -184,10 +184,8 @@ func (p *profile) add(f field, h conventions, verbatim bool) {
 	if f.form == null || f.form != jsonString && blank(f.text) {
 		return
 	}
-	if p.values++; f.form == csvText && !p.showsPoint {
-		mark := markOfAmount(f.text)
-		p.showsPoint, p.showsComma = mark == '.', p.showsComma || mark == ','
-	}
+	p.values++
+	p.showsComma = p.showsComma || f.form == csvText && needsDecimalComma(f.text)
 	if p.point.ruledOut && p.comma.ruledOut && p.bools.ruledOut && p.times.ruledOut {
 		return
 	}
@@ -247,7 +245,7 @@ func (p *profile) merge(o *profile) {
 	p.values += o.values
 	p.forms |= o.forms
 	p.blanks, p.spaces = p.blanks+o.blanks, p.spaces+o.spaces
-	p.showsPoint, p.showsComma = p.showsPoint || o.showsPoint, p.showsComma || o.showsComma
+	p.showsComma = p.showsComma || o.showsComma
 	p.point.merge(o.point)
 	p.comma.merge(o.comma)
 	p.bools.merge(o.bools)

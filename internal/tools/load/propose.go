@@ -165,10 +165,10 @@ func (p *profile) column(inKey, quotesAll, doubtPoint bool, l *layout, opts Opti
 	return c, errNoJSONType
 }
 
-// showOnlyCommas reports whether some value has a decimal comma, and none a decimal point.
+// showOnlyCommas reports whether some value has a decimal comma, and no column is numbers only with a decimal point.
 func (ps *profiles) showOnlyCommas() bool {
 	return slices.ContainsFunc(ps.columns, func(p *profile) bool { return p.showsComma }) &&
-		!slices.ContainsFunc(ps.columns, func(p *profile) bool { return p.showsPoint })
+		!slices.ContainsFunc(ps.columns, func(p *profile) bool { return p.point.hasFractions() && p.comma.ruledOut })
 }
 
 func (ns *numbers) hasFractions() bool { return !ns.ruledOut && ns.scale > 0 }
