@@ -50,7 +50,7 @@ Two more places held a lock that others needed. A client's read kept one of the 
 
 **Cost.** A sound node pays nothing. A stalled replica reads the whole range from its peer, unpaced, and holds the differences in memory, one range at a time. Peers have one more question.
 
-**What is left.** With the third copy lost, the peer may be ahead and have a bad block in the same range. A replica that was killed replays from its last flush, so the peer can be minutes ahead.
+**What is left.** Every peer that is ahead may have a bad block in the same range. A model-run test met that in 2 of 6 runs with two or three flipped bits on each of three nodes. A replica that was killed replays from its last flush, so the peer can be minutes ahead.
 The replica then stays stalled, with its data in place, in these cases:
 
 - A row has changed in between, and its new version is in the peer's bad block. This showed in four runs of four on real nodes that took 8 s of writes to 1,000 rows, when the peer had stopped cleanly and had bits flipped in its newest file.
@@ -60,4 +60,4 @@ The replica then stays stalled, with its data in place, in these cases:
 `replica.TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept` shows the first two, and is expected to fail. The replica has such a row's old version and the entries. But what an entry does depends on all of its rows,
 and those in the replica's own bad block now exist only as they were afterwards. A replay with guesses for them could be checked against the segments' checksums, which do not cover versions or history. That was not tried.
 
-A replica whose own saved state is in a bad block cannot be opened at all, and its node waits to be given up. On the only voter of two, that is the same as the loss of its disk.
+A bad block among the replicas' own saved states [is mended at the start](bug-pair-state-block.md).

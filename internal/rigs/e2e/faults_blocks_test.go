@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -174,6 +175,23 @@ func TestAWriteToABadBlockOnTheOnlyVoterOfTwoLosesNothing(t *testing.T) {
 	r.awaitWrite(voter)
 	r.holdsMemos(voter, memos)
 	r.insist(voter, http.MethodGet, "/v1/tables/t/row?id=50", "").is(200).has("row.balance", "3")
+}
+
+func TestABadBlockInEveryFileOfTheOnlyVoterOfTwoLosesNothing(t *testing.T) {
+	t.Parallel()
+	r := newPair(t)
+	voter, path := r.Nodes()[0], r.export("")
+	r.raiseBalances()
+	noError(t, voter.Stop())
+	for _, file := range must.Get(filepath.Glob(filepath.Join(voter.Dir, faults.StoreFiles))) {
+		data := []byte(readText(t, file))
+		data[10] ^= 1 // in its first block
+		noError(t, os.WriteFile(file, data, 0o600))
+	}
+	noError(t, voter.Start())
+	r.raiseBalances()
+	r.serves(path, accountsAt(1))
+	r.holdsBalances(3)
 }
 
 // awaitWrite requires that the first range takes a write soon.

@@ -45,8 +45,14 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	}
 	m := &member{node: n, steps: newStepTimes(n.metrics)}
 	nudged := make(chan struct{}, 1)
+	var peers []base.NodeID
+	for _, other := range meta.StorageNode.Among(id.Members) {
+		if other.ID != id.Node && !other.Lost {
+			peers = append(peers, other.ID)
+		}
+	}
 	m.host, err = replica.Start(replica.Config{
-		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger, Clock: boottime.Now, Damaged: n.damaged.Load(),
+		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger, Clock: boottime.Now, Damaged: n.damaged.Load(), Peers: peers,
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
 		Open: openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail,

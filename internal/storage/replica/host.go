@@ -77,6 +77,8 @@ type Config struct {
 	Memory memory.Scale
 	// Damaged says that a part of the store cannot be read. The replicas then vote and log, but give way to any other leader, and serve no scan.
 	Damaged bool
+	// Peers are the other storage nodes. A damaged host asks them if it cannot read its replicas' state.
+	Peers []base.NodeID
 	// Open restores a state machine.
 	Open func(id base.RangeID, state []byte, store statemachine.Store) (statemachine.Machine, error)
 	// Changed is told when a leader here may have something new to report. It must not block.

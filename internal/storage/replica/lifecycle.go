@@ -23,6 +23,9 @@ var origin = raftlog.Position{Index: 1, Term: 1}
 
 // load starts the replicas that the store holds.
 func (h *Host) load() error {
+	if err := h.salvage(); err != nil {
+		return err
+	}
 	stored := map[base.RangeID]bool{}
 	// All are registered before any runs, or a split could land among replicas that are not there yet.
 	for id, rec := range h.records(0, math.MaxUint64) {

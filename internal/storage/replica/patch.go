@@ -62,15 +62,15 @@ func (r *Replica) isIn(d base.Descriptor) bool {
 	return member.ID == r.id
 }
 
-// lendStill answers a stalled member, whose question has a key as its context. The answer's entries
+// lendStill answers a stalled member, whose question has a key as its context, or else names the range. The answer's entries
 // are the descriptor, the record, and the two ends of each interval.
 func (h *Host) lendStill(id base.RangeID, q *raftpb.Message) (answer raftpb.Message, _ error) {
 	r := h.Replica(id)
-	if id != base.MetaRange {
+	if len(q.Context) > 0 {
 		r = h.Holding(base.Key(q.Context))
 	}
 	var s *still
-	if r != nil {
+	if r != nil && !r.Observes() {
 		r.Inspect(func(statemachine.Machine) { s = r.keepStill(base.NodeID(q.From)) })
 	}
 	if s == nil {
@@ -83,7 +83,7 @@ func (h *Host) lendStill(id base.RangeID, q *raftpb.Message) (answer raftpb.Mess
 	return answer, nil
 }
 
-// borrow has the peer keep a still of the range that holds a key, and returns its description.
+// borrow has the peer keep a still of the range that holds a key, or of this range if that is empty, and returns its description.
 func (p *patch) borrow(key base.Key) (s snapshot, _ error) {
 	h := p.host
 	q := &raftpb.Message{From: uint64(h.Node), Context: []byte(key)}
@@ -104,6 +104,10 @@ func (p *patch) borrow(key base.Key) (s snapshot, _ error) {
 	return s, err
 }
 
+func (p *patch) mosaicOf(borrowed snapshot) *mosaic {
+	return &mosaic{host: p.host, rangeID: borrowed.descriptor.ID, owner: p.host.Node, index: borrowed.record.applied.Index, sources: []base.NodeID{p.peer}}
+}
+
 // takePart adds the records of the peer's range that starts at a key. It adds none, and returns no intervals, if that has left this node.
 func (p *patch) takePart(key base.Key, first bool) (snapshot, error) {
 	part, err := p.borrow(key)
@@ -111,7 +115,7 @@ func (p *patch) takePart(key base.Key, first bool) (snapshot, error) {
 		return part, err
 	}
 	d, at := part.descriptor, part.record.applied
-	m := &mosaic{host: p.host, rangeID: d.ID, owner: p.host.Node, index: at.Index, sources: []base.NodeID{p.peer}}
+	m := p.mosaicOf(part)
 	defer m.hold(p.peer)()
 	switch {
 	case d.Span.Start != key || first != (d.ID == p.rangeID) || first && at.Index < p.Progress():

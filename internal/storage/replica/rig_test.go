@@ -177,17 +177,23 @@ func (r *rig) start(id base.NodeID) {
 	r.startOn(id, r.disks[id])
 }
 
-func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
+func panicWith(err error) { panic(err) }
+
+func (r *rig) open(id base.NodeID, disk vfs.FS) (*store.Store, *raftlog.Log) {
 	r.t.Helper()
-	logger, fail := slog.New(slog.DiscardHandler), func(err error) { panic(err) }
-	damaged := slices.Contains(r.damaged, id)
 	log, err := raftlog.Open(disk, "/log", 16<<10)
 	r.check(err)
-	db, err := store.Open(store.Config{FS: disk, Dir: "/store", CacheBytes: 1 << 20, Damaged: damaged, Logger: logger, Fail: fail})
+	db, err := store.Open(store.Config{FS: disk, Dir: "/store", CacheBytes: 1 << 20, Damaged: slices.Contains(r.damaged, id), Logger: slog.New(slog.DiscardHandler), Fail: panicWith})
 	r.check(err)
+	return db, log
+}
+
+func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
+	r.t.Helper()
+	db, log := r.open(id, disk)
 	h, err := Start(Config{
-		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: logger, Clock: r.clock,
-		LogBytes: r.logBytes, Damaged: damaged, Open: openNotebook, Changed: func() {}, Fail: fail,
+		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: slog.New(slog.DiscardHandler), Clock: r.clock, Peers: []base.NodeID{id%2 + 1},
+		LogBytes: r.logBytes, Damaged: slices.Contains(r.damaged, id), Open: openNotebook, Changed: func() {}, Fail: panicWith,
 	})
 	r.check(err)
 	r.mu.Lock()
