@@ -206,7 +206,7 @@ paths:
                 lease_s: {type: number, minimum: 1, default: 28800}
                 idle_s: {type: number, minimum: 1, default: 1800}
                 storage_budget_bytes: {type: integer, format: int64, minimum: 0}
-                snapshot: {type: string, description: "A named snapshot whose instant to take, or a schedule for its newest live one."}
+                snapshot: {type: string, description: "A named snapshot whose instant to take, or a schedule for the snapshot of its latest time."}
       responses:
         "201": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}
@@ -726,7 +726,7 @@ components:
               disk_free_bytes: {$ref: "#/components/schemas/Count"}
               disk_pressure: {type: integer, minimum: 0, maximum: 5, description: The level in operations.md; 0 is roomy.}
               started_at: {type: string, format: date-time, description: "When its process started, by its own clock. Absent while it is down."}
-              cpu_s: {type: number, description: Used by that process and its workers.}
+              cpu_s: {type: number, description: Used by that process.}
               read_p99_ms: {type: number}
               baseline_p99_ms: {type: number}
               export_bytes_per_s: {$ref: "#/components/schemas/Count"}
