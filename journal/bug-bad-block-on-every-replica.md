@@ -57,7 +57,7 @@ The replica then stays stalled, with its data in place, in these cases:
 - A row of that block was deleted in between. Pebble's lookup reads on beneath a deletion.
 - The block is not of rows, or is in a part that has split off.
 
-`replica.TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept` shows the first two, and is expected to fail. The replica has such a row's old version and the entries. But what an entry does depends on all of its rows,
+`replica.TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept` shows the first two, and `replica.TestThreeVotersThatStallInTurnAreMended` shows that no copy need be lost. Both are expected to fail. The replica has such a row's old version and the entries. But what an entry does depends on all of its rows,
 and those in the replica's own bad block now exist only as they were afterwards. A replay with guesses for them could be checked against the segments' checksums, which do not cover versions or history. That was not tried.
 
 A bad block among the replicas' own saved states [is mended at the start](bug-pair-state-block.md).

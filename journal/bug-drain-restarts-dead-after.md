@@ -1,5 +1,7 @@
 # A drain beside a silent node waited three times for it
 
+Fixed in part.
+
 **Found by** a model-run test of the operator's tools.
 
 **How it showed.** One node of three was paused, three were added, and another was removed. The drain ended after up to three times `--dead-after`.
@@ -13,3 +15,5 @@
 **Test.** `placement.TestTheMetaGroupKeepsItsLeaderAsItShrinks`.
 
 **Cost.** None.
+
+**What is left.** Any other handover still restarts the count. `TestAHandoverOfTheMetaGroupDoesNotPutOffARepair` shows that, and is expected to fail. What is left to try is to pass the silences on in briefings, and use them only for placement.

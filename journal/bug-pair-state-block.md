@@ -1,5 +1,7 @@
 # One bad bit in the saved state of a lone voter stopped a cluster of two
 
+Fixed in part.
+
 **Found by** a model-run test of the fix for [writes that meet a bad block](bug-bad-block-on-every-replica.md).
 
 **How it showed.** One bit was flipped in the file that had the replicas' own records. The first node of two never started, and both answered 503, though the second had a sound copy of everything.
@@ -15,5 +17,6 @@ It changes nothing unless the peer has every one, at an entry from which the log
 
 **Cost.** That start reads all of the node's data from the peer, and the cluster of two is down meanwhile.
 
-**What is left.** The node goes on waiting if the peer lacks a range, as it does for a moment after a split or a new table. A range that split on the learner in the moment before the voter stopped gets no voter.
+**What is left.** The node goes on waiting if the peer lacks a range, as it does for a moment after a split or a new table, or once it has purged a table first. `replica.TestALoneVoterWithBadStateStartsBesideALearnerThatLacksASplit` shows that, and is expected to fail.
+What is left to try is to replay such a split, if the new range's log has not been cut. A range that split on the learner in the moment before the voter stopped gets no voter.
 A store that cannot be opened at all counts as a lost disk, which a cluster of two does not outlive on its first node.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -153,4 +154,35 @@ func (c *churn) readAndWrite(ctx context.Context, reader int) {
 			return
 		}
 	}
+}
+
+func TestAHandoverOfTheMetaGroupDoesNotPutOffARepair(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	const deadAfter = 10 * time.Second
+	r := newRig(t, 5, "--dead-after", deadAfter.String())
+	var leader, dead *localcluster.Node
+	await(t, "a meta leader", func() bool {
+		for _, n := range r.status().Nodes {
+			if n.Oracle {
+				leader = r.NodeAt(n.URL)
+			} else {
+				dead = r.NodeAt(n.URL)
+			}
+		}
+		return leader != nil && leader != dead
+	})
+	dead.Kill()
+	time.Sleep(deadAfter * 8 / 10)
+	noError(t, leader.Stop())
+	noError(t, leader.Start())
+	time.Sleep(deadAfter * 6 / 10)
+	known.Sometimes(t, "drain-restarts-dead-after", func() error {
+		for _, n := range r.status().Nodes {
+			if n.URL == dead.URL && n.Replicas > 0 {
+				return known.Broken("a node that has been silent for well over %v still has %d replicas", deadAfter, n.Replicas)
+			}
+		}
+		return nil
+	})
 }

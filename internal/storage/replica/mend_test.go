@@ -183,6 +183,31 @@ func TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept(t *testing.T) {
 	}
 }
 
+// Each voter stalls at a later entry than the one before, and a row of its own bad block has been deleted in between.
+func TestThreeVotersThatStallInTurnAreMended(t *testing.T) {
+	withBadBlocks(t, map[base.NodeID][]int{1: {50}, 2: {150, 160}, 3: {250, 260}}, func(r *rig, leader *Replica) {
+		r.lose(func(_, _ base.NodeID, m *message) bool { return m.kind == hints || m.kind == lendStill })
+		for ; leader.host.Node != 3; leader = r.leader("b", 1, 2, 3) {
+			_ = leader.withGroup(func(g *group) { g.ready[base.NewReplicaID(base.FirstGeneration, 3)] = true; g.handOver(3) })
+			time.Sleep(tick)
+		}
+		for _, command := range []string{"b050 !", "erase b150", "b160 !", "erase b250"} {
+			r.check(propose(leader, command))
+		}
+		_ = propose(leader, "b260 !")
+		r.heal()
+		time.Sleep(2 * longestMendPause)
+		known.Bug(t, "bad-block-on-every-replica", func() error {
+			for id := base.NodeID(1); id <= 3; id++ {
+				if r.host(id).Holding("b").stopAt == 0 {
+					return nil
+				}
+			}
+			return known.Broken("all three are stalled, although every row has two sound copies")
+		})
+	})
+}
+
 func TestIntervalsWithoutOthers(t *testing.T) {
 	intervals := func(ends ...string) (all []statemachine.Interval) {
 		for i := 0; i < len(ends); i += 2 {

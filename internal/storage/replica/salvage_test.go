@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -45,13 +46,18 @@ func TestALoneVoterTakesItsStateFromItsLearnerAndGoesOnFromItsLog(t *testing.T) 
 	})
 }
 
-func TestNoStateIsTakenFromAPeerThatLacksARange(t *testing.T) {
+func TestALoneVoterWithBadStateStartsBesideALearnerThatLacksASplit(t *testing.T) {
 	withBadState(t, []string{"x 1"}, []string{"split m"}, func(r *rig) {
 		db, log := r.open(1, r.disks[1])
 		defer db.Close()
 		defer log.Close()
 		h := &Host{Config: Config{Node: 1, Log: log, Store: db, Network: port{r, 1}}, ctx: r.t.Context()}
-		must.Equal(r.t, "whether it is refused", h.salvageFrom(2) != nil, true)
-		must.Equal(r.t, "what was written", db.Written(), 0)
+		known.Bug(t, "pair-state-block", func() error {
+			if err := h.salvageFrom(2); err != nil {
+				must.Equal(r.t, "what was written", db.Written(), 0)
+				return known.Broken("the voter cannot start, although its log has all that its learner lacks: %v", err)
+			}
+			return nil
+		})
 	})
 }
