@@ -1,4 +1,5 @@
 # Cleanup after instants that end out of order
+Still open for releases of many gigabytes on one node, by our reckoning. The cause that showed on real nodes is fixed.
 
 **Found by** a review of the promises against the measurements. Cleanup with 40 instants that end in random order had not been measured, and one earlier run had taken 83 s.
 
@@ -26,5 +27,6 @@ So did one that applied the command late, or again after a restart. A view now e
 
 **Cost.** While a release takes over 15 s, a live request can wait a time slice for the core that the compaction has. A copy around bad blocks starts again if a member that it needs is cut off for 30 s.
 
-**The limit.** The rewrite still takes about 10 s for each GB that is released on a node, so about 6 GB at once would pass a minute. We measured no release above 1.7 GB.
+**What is left.** The rewrite still takes about 10 s for each GB that is released on a node, so about 6 GB at once would pass a minute. We measured no release above 1.7 GB.
 Only files that each hold a single bucket would avoid the rewrite, and that is a new layout of the store.
+`TestALargeReleaseOutOfOrderIsGoneWithinAMinute` releases as many gigabytes as it is told to. It is marked as expected to fail, but we had the disk to run it only with 1 GB, which passes.

@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"os"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
 // BenchmarkCleanupOutOfOrder ends 40 instants in random order, beside live writes: one, then ten, ten more, and the rest.
@@ -14,16 +17,45 @@ func BenchmarkCleanupOutOfOrder(b *testing.B) {
 	b.Run("apart", func(b *testing.B) { endOutOfOrder(b, 80_000_000, 1) })     // most by one
 }
 
-func endOutOfOrder(b *testing.B, tableBytes int, writesPerRow float64) {
-	const width, ranges, mb, watch = 1667, 24, 1e6, time.Minute
-	c := newChurn(b, startCluster(b, 1), tableBytes/width, width, ranges, 0)
-	var instants []instant
+// Instants that end out of order leave holes in files, and the time to rewrite those grows with the history.
+func TestALargeReleaseOutOfOrderIsGoneWithinAMinute(t *testing.T) {
+	const variable = "TIDEMARK_CLEANUP_GB"
+	gigabytes, err := strconv.Atoi(os.Getenv(variable))
+	if err != nil {
+		t.Skipf("set %s=10 to release that many, which takes twice the room on the disk", variable)
+	}
+	c, instants := shuffledInstants(t, gigabytes*60_000_000, 1) // 30 of them release 17 times the table
+	stop := c.probe()
+	defer stop()
+	time.Sleep(10 * time.Second) // for the buffers to be saved
+	packing := c.historyFileBytes() / float64(c.status().HistoryBytes)
+	c.end(instants[:30]...)
+	time.Sleep(time.Minute)
+	known.Sometimes(t, "cleanup-out-of-order", func() error {
+		// Up to a quarter of the files may stay released.
+		if files, needed := c.historyFileBytes(), packing*float64(c.status().HistoryBytes); 0.75*files > needed {
+			return known.Broken("after a minute, the files have %.0f MB, where %.0f are needed", files/1e6, needed/1e6)
+		}
+		return nil
+	})
+}
+
+// shuffledInstants has one node hold 40 instants of a table, and returns them in random order.
+func shuffledInstants(t testing.TB, tableBytes int, writesPerRow float64) (c *churn, instants []instant) {
+	const width, ranges = 1667, 24
+	c = newChurn(t, startCluster(t, 1), tableBytes/width, width, ranges, 0)
 	for range 40 {
 		instants = append(instants, c.export(client.ExportRequest{}))
 		c.write(writesPerRow)
 	}
 	c.untilKept(instants...)
 	c.rng.Shuffle(len(instants), func(i, j int) { instants[i], instants[j] = instants[j], instants[i] })
+	return c, instants
+}
+
+func endOutOfOrder(b *testing.B, tableBytes int, writesPerRow float64) {
+	const mb, watch = 1e6, time.Minute
+	c, instants := shuffledInstants(b, tableBytes, writesPerRow)
 	stop := c.probe()
 	defer stop()
 	time.Sleep(10 * time.Second) // for the buffers to be saved
