@@ -9,6 +9,8 @@
 **Fix.** An accusation needs evidence that only the later state can have. That is a mark in a gap of the same store, or having seen its id leave together with a list that has gone further. A store in doubt accuses nobody.
 Two stores that merely share an id refuse each other's connections, and no more.
 
-**Test.** `TestANodeThatJoinedASplinterAccusesNoSoundNode` and `node.TestASplinterIsKnownThoughItsIDHasLeftOrItsLineageDiffers`.
+A node that finds a splinter also tells those of its members that it does not know, each by its token, so a splinter that has grown stops as a whole.
 
-**Cost.** Only the restored node of a splinter is told. If the splinter has grown to three nodes by then, the other two go on as a cluster of their own.
+**Test.** `TestANodeThatJoinedASplinterAccusesNoSoundNode`, `TestASplinterThatHasGrownStopsAsAWholeAndAccusesNobody` and `node.TestASplinterIsKnownThoughItsIDHasLeftOrItsLineageDiffers`.
+
+**Cost.** The nodes that joined a splinter are told only while its restored node runs, since only that node's log has the proof.

@@ -34,6 +34,7 @@ A copy that was made after the growth is noticed and rebuilt.
 | Ignore the wrong leader's answer to a heartbeat | A node would still take timestamps from it. The connection itself must not exist. |
 
 **What failed.** An export node that ran through a rollback on purpose refused a node that had left since the copies were made, and stayed out if that node led. It now takes the list of a serving peer that is no stray and knows it.
+And a refused node that heard of its removal marked its data as damaged first, so its later starts gave another reason. It now asks whether it was removed before it acts.
 
 **Test.** `TestSoundNodesKeepTheirDataBesideAnOldFounderThatKnowsAnExportNode`, `TestSoundNodesKeepTheirDataBesideAnOldFounderWhoseIDHasLeft`, `transport.TestNoCallGoesRoundARefusal` and
 `control.TestAStoreThatTheCatalogNeverHadIsNeitherAdmittedNorGivenUp`. `TestANodeThatWasRemovedWhilePausedStops` shows that a refused node still hears of its removal.

@@ -18,7 +18,7 @@ import (
 var (
 	errStranger = base.Errorf(base.NotFound, "the store is no member of the cluster")
 	errNeverHad = base.Errorf(base.Forbidden, "the cluster that answers has no record of this node, and may have gone back to before it joined, so the node's data stays in place. "+
-		"If the cluster was rolled back on purpose, start this node on an empty folder")
+		"If the cluster was rolled back on purpose, move this node's folder aside and start it without. Keep that folder, which may have the only copy of some writes")
 )
 
 // disown returns nil if a store is a member, errStranger if it has been one, and errNeverHad otherwise.

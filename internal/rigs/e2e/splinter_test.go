@@ -207,6 +207,28 @@ func TestANodeThatJoinedASplinterAccusesNoSoundNode(t *testing.T) {
 	r.keepTheirData(sound...)
 }
 
+func TestASplinterThatHasGrownStopsAsAWholeAndAccusesNobody(t *testing.T) {
+	t.Parallel()
+	r, founder := outgrowFounder(t)
+	sound := r.Nodes()[1:]
+	killNodes(sound...)
+	startNodes(t, founder)
+	r.addNodes(2)
+	splinter := append([]*localcluster.Node{founder}, r.Nodes()[3:]...)
+	r.awaitWhole()
+	replaced := splinter[1] // which has a sound node's id
+	replaced.Kill()
+	noError(t, faults.EmptyFolder(replaced.Dir))
+	startNodes(t, replaced)
+	r.awaitWhole()
+	time.Sleep(2 * time.Second) // for the members to be saved
+	startNodes(t, sound...)
+	r.keepTheirData(sound...)
+	for _, n := range splinter {
+		r.awaitObjection(n, beforeMostJoined)
+	}
+}
+
 // trustCopies says that some nodes' folders are their latest.
 func trustCopies(t *testing.T, nodes ...*localcluster.Node) {
 	for _, n := range nodes {
@@ -232,4 +254,21 @@ func TestASplinterThatWasToldSoServesAgainOnlyOnAnOperatorsWord(t *testing.T) {
 	trustCopies(t, founder)
 	r.insist(founder, http.MethodGet, firstRow, "").is(200).has("row.balance", "1")
 	noError(t, founder.Restart(t.Context()))
+}
+
+func TestANodeThatWasRemovedWhilePausedStops(t *testing.T) {
+	t.Parallel()
+	r := rigOn(t, must.Get(localcluster.Start(t.Context(), localcluster.Config{Binary: binary(t), Dir: t.TempDir(), Nodes: 4, NodeFlags: []string{"--dead-after", "3s"}})))
+	t.Cleanup(r.Kill)
+	paused := r.Nodes()[3]
+	id := r.storeID(paused)
+	noError(t, paused.Pause())
+	r.insist(r.Nodes()[0], http.MethodDelete, fmt.Sprint("/v1/nodes/", id), "")
+	await(t, "the node to be forgotten", func() bool { return r.storeID(paused) == 0 })
+	time.Sleep(2 * time.Second) // for the members to be saved
+	noError(t, paused.Resume())
+	await(t, "the node to stop", func() bool { return paused.PID() == 0 })
+	r.awaitLogged(paused, "drained and removed")
+	startNodes(t, paused)
+	r.awaitLogged(paused, "was removed from its cluster")
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -51,6 +52,8 @@ type Identity struct {
 
 	// LastNode is the highest id that Members has ever had. Ids are given out in order, so one up to it that Members lacks has left.
 	LastNode base.NodeID `json:"last_node,omitempty"`
+	// Former has the tokens of the members that are known to have left.
+	Former map[base.NodeID]string `json:"former,omitempty"`
 	// Empty lists the members that were down and held no replica. A start does not wait for them.
 	Empty []base.NodeID `json:"empty,omitempty"`
 	// LoneVoter says that the node was the meta group's only voter, so that the cluster can run on no other.
@@ -134,6 +137,11 @@ func (f *Folder) write(id Identity) error {
 	if id.Node != 0 && f.identity.Node != 0 {
 		for _, m := range f.identity.Members {
 			id.LastNode = max(id.LastNode, m.ID)
+			if !slices.ContainsFunc(id.Members, func(o meta.Node) bool { return o.ID == m.ID }) {
+				former := map[base.NodeID]string{} // earlier copies of the identity share the old map
+				maps.Copy(former, id.Former)
+				id.Former, former[m.ID] = former, m.Token
+			}
 		}
 	}
 	draft := f.Data(identityName + ".new")

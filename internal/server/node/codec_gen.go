@@ -9,6 +9,71 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *formerMember) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Node"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	// string "Token"
+	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = msgp.AppendString(o, z.Token)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *formerMember) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			bts, err = z.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Token":
+			z.Token, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *formerMember) Msgsize() (s int) {
+	s = 1 + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *guestRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -81,9 +146,9 @@ func (z *guestRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 23
+	// map header, size 24
 	// string "Token"
-	o = append(o, 0xde, 0x0, 0x17, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = append(o, 0xde, 0x0, 0x18, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 	o = msgp.AppendString(o, z.Token)
 	// string "Cluster"
 	o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
@@ -189,6 +254,22 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Holds"
 	o = append(o, 0xa5, 0x48, 0x6f, 0x6c, 0x64, 0x73)
 	o = msgp.AppendBool(o, z.Holds)
+	// string "Former"
+	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Former)))
+	for za0008 := range z.Former {
+		// map header, size 2
+		// string "Node"
+		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o, err = z.Former[za0008].Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Former", za0008, "Node")
+			return
+		}
+		// string "Token"
+		o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+		o = msgp.AppendString(o, z.Former[za0008].Token)
+	}
 	// string "LastNode"
 	o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.LastNode.MarshalMsg(o)
@@ -439,6 +520,54 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Holds")
 				return
 			}
+		case "Former":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Former")
+				return
+			}
+			if cap(z.Former) >= int(zb0009) {
+				z.Former = (z.Former)[:zb0009]
+			} else {
+				z.Former = make([]formerMember, zb0009)
+			}
+			for za0008 := range z.Former {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Former", za0008)
+					return
+				}
+				for zb0010 > 0 {
+					zb0010--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Former", za0008)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						bts, err = z.Former[za0008].Node.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Former", za0008, "Node")
+							return
+						}
+					case "Token":
+						z.Former[za0008].Token, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Former", za0008, "Token")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Former", za0008)
+							return
+						}
+					}
+				}
+			}
 		case "LastNode":
 			bts, err = z.LastNode.UnmarshalMsg(bts)
 			if err != nil {
@@ -475,7 +604,11 @@ func (z *peerInfo) Msgsize() (s int) {
 	for za0007 := range z.Empty {
 		s += z.Empty[za0007].Msgsize()
 	}
-	s += 6 + msgp.BoolSize + 9 + z.LastNode.Msgsize()
+	s += 6 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	for za0008 := range z.Former {
+		s += 1 + 5 + z.Former[za0008].Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Former[za0008].Token)
+	}
+	s += 9 + z.LastNode.Msgsize()
 	return
 }
 
@@ -510,7 +643,10 @@ func (z *vouchQuestion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Lineage)
 	// string "Splinter"
 	o = append(o, 0xa8, 0x53, 0x70, 0x6c, 0x69, 0x6e, 0x74, 0x65, 0x72)
-	o = msgp.AppendBool(o, z.Splinter)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Splinter)))
+	for za0001 := range z.Splinter {
+		o = msgp.AppendString(o, z.Splinter[za0001])
+	}
 	return
 }
 
@@ -575,10 +711,23 @@ func (z *vouchQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Splinter":
-			z.Splinter, bts, err = msgp.ReadBoolBytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Splinter")
 				return
+			}
+			if cap(z.Splinter) >= int(zb0002) {
+				z.Splinter = (z.Splinter)[:zb0002]
+			} else {
+				z.Splinter = make([]string, zb0002)
+			}
+			for za0001 := range z.Splinter {
+				z.Splinter[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Splinter", za0001)
+					return
+				}
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -594,6 +743,9 @@ func (z *vouchQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *vouchQuestion) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Token) + 10 + msgp.StringPrefixSize + len(z.Objection) + 8 + msgp.Uint32Size + 9 + msgp.BoolSize
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Token) + 10 + msgp.StringPrefixSize + len(z.Objection) + 8 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize
+	for za0001 := range z.Splinter {
+		s += msgp.StringPrefixSize + len(z.Splinter[za0001])
+	}
 	return
 }

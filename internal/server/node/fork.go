@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -73,10 +74,11 @@ func (n *Node) object(ctx context.Context, proof error) error {
 
 // heed takes in the objection of a member that the cluster has not given up, if it has one.
 func (n *Node) heed(q vouchQuestion, id folder.Identity) {
-	if q.Objection == "" || q.Cluster != id.Cluster || !q.Splinter && !isMember(id.Members, q.Token) {
+	accused := slices.Contains(q.Splinter, id.Token)
+	if q.Objection == "" || q.Cluster != id.Cluster || !accused && (len(q.Splinter) > 0 || !isMember(id.Members, q.Token)) {
 		return
 	}
-	if q.Splinter { // the witness has lost nothing, and may well not call again
+	if accused { // the witness has lost nothing, and may well not call again
 		err := base.Errorf(base.Unavailable, "%s", explainDoubt(q.Objection, q.Addr))
 		n.objection.splinter.Store(err)
 		n.Logger.Error("acknowledged writes are missing", "error", errors.Join(err, n.keepDoubt(q.Objection, q.Addr)))

@@ -54,7 +54,7 @@ func (n *Node) isGivenUp(ctx context.Context, peers map[string]peerInfo) bool {
 }
 
 const unknownAdvice = "a node serves without this one, and has not shown that it gave this one up, so this node's data stays in place. " +
-	"If the cluster was rolled back on purpose, or this node was removed or replaced, start it on an empty folder"
+	"If the cluster was rolled back on purpose, or this node was removed or replaced, move its folder aside and start it without. Keep that folder, which may have the only copy of some writes"
 
 func (n *Node) serveGuest(body []byte, reply func([]byte, error)) {
 	var guest guestRequest

@@ -69,6 +69,10 @@ func (n *Node) join(ctx context.Context) error {
 				return n.folder.Update(func(id *folder.Identity) {
 					id.Cluster, id.Node, id.Members = t.Cluster, resp.Result.Node, t.Members
 					id.Lineage, id.Ancestors = t.Lineage, t.Ancestors
+					id.Former = map[base.NodeID]string{}
+					for _, m := range t.Former {
+						id.Former[m.Node] = m.Token
+					}
 				})
 			}
 		}

@@ -82,13 +82,18 @@ func (t peerInfo) isSplinterOf(id folder.Identity, seen uint64) bool {
 
 // listOf returns what a store would tell a peer of itself and of the members.
 func listOf(id folder.Identity) peerInfo {
-	return peerInfo{Node: id.Node, Token: id.Token, Members: id.Members, LastNode: id.LastNode}
+	t := peerInfo{Node: id.Node, Token: id.Token, Members: id.Members, LastNode: id.LastNode}
+	for node, token := range id.Former {
+		t.Former = append(t.Former, formerMember{node, token})
+	}
+	return t
 }
 
 // hasOutlived reports whether a node has seen another leave, and has heard of later members than that one has.
-// It is not enough that the other's id is some third store's, since that does not show which of the two histories went back.
+// It is not enough that the other's id is or was some third store's, since that does not show which of the two histories went back.
 func (t peerInfo) hasOutlived(o peerInfo) bool {
-	reused := slices.ContainsFunc(t.Members, func(m meta.Node) bool { return m.ID == o.Node && m.Token != o.Token })
+	reused := slices.ContainsFunc(t.Members, func(m meta.Node) bool { return m.ID == o.Node && m.Token != o.Token }) ||
+		slices.ContainsFunc(t.Former, func(m formerMember) bool { return m.Node == o.Node && m.Token != o.Token })
 	return !reused && t.sawLeave(o.Node) && highestID(t.Members, t.LastNode) > highestID(o.Members, o.LastNode)
 }
 

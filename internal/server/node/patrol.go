@@ -90,7 +90,9 @@ func (n *Node) watchStanding() {
 		peers := n.askPeers(ctx, sample(n.addresses(meta.StorageNode.Among(id.Members))))
 		maps.DeleteFunc(peers, func(_ string, t peerInfo) bool { return t.Lineage != id.Lineage })
 		if n.isGivenUp(ctx, peers) {
-			n.fail(errGivenUp)
+			if given, err := n.askToRetire(ctx); err == nil { // which says whether it was removed
+				n.leave(given.Removed)
+			}
 		}
 		for _, t := range peers {
 			if isMember(meta.StorageNode.Among(id.Members), t.Token) {
@@ -128,22 +130,27 @@ func (n *Node) followRollback(t peerInfo, seen uint64) {
 	}
 }
 
-// objectToSplinters keeps those of some peers that are splinters from serving.
+// objectToSplinters keeps those of some peers that are splinters from serving, and the nodes that have joined them.
 // The rest of the cluster has lost nothing, so it goes on without them.
 func (n *Node) objectToSplinters(ctx context.Context, peers map[string]peerInfo, witnessed func(base.NodeID) uint64) {
-	var addrs []string
+	var addrs, tokens []string
 	id := n.folder.Identity()
 	if id.Doubt != "" { // it may be the splinter
 		return
 	}
 	for addr, t := range peers {
 		if t.isSplinterOf(id, witnessed(t.Node)) {
-			n.Logger.Error("a node runs on a folder from before most of the cluster joined, so empty that folder", "peer", addr)
-			addrs = append(addrs, addr)
+			n.Logger.Error("a node runs on a folder from before most of the cluster joined, so move that folder aside, and keep it", "peer", addr)
+			addrs, tokens = append(addrs, addr), append(tokens, t.Token)
+			for _, m := range t.Members {
+				if m.Token != t.Token && !m.Lost && !isMember(id.Members, m.Token) {
+					addrs, tokens = append(addrs, m.Addr), append(tokens, m.Token)
+				}
+			}
 		}
 	}
 	q := n.question()
-	q.Splinter, q.Objection = true, outgrownDoubt
+	q.Splinter, q.Objection = tokens, outgrownDoubt
 	n.putQuestion(ctx, addrs, q)
 }
 

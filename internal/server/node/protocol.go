@@ -17,7 +17,14 @@ type vouchQuestion struct {
 	// Objection, if it is set, is the asker's proof that acknowledged writes are lost. It asks for nothing else.
 	Objection string
 	Lineage   uint32
-	Splinter  bool // the objection is to the node that is asked, which is from before most of the members joined
+	// Splinter, if it is set, has the tokens of the stores that the objection is to: one from before most of the members joined, and those that joined that one.
+	Splinter []string
+}
+
+// formerMember is a store that has left the cluster.
+type formerMember struct {
+	Node  base.NodeID
+	Token string
 }
 
 // guestRequest is a [control.Request] from a node that is no member, and the cluster that it is meant for.
@@ -52,8 +59,9 @@ type peerInfo struct {
 	// These let the asker check what it has seen of this node's log.
 	Seq      uint64
 	Gaps     [][2]uint64
-	Running  bool          // it has been vouched for
-	Empty    []base.NodeID // members that it knows to be down, with no replica
-	Holds    bool          // it runs, and has replicas
-	LastNode base.NodeID   // as in its identity
+	Running  bool           // it has been vouched for
+	Empty    []base.NodeID  // members that it knows to be down, with no replica
+	Holds    bool           // it runs, and has replicas
+	Former   []formerMember // as in its identity
+	LastNode base.NodeID    // as in its identity
 }

@@ -45,7 +45,7 @@ func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 			Seq: log.Seq(), Gaps: id.Gaps, Running: n.member.Load() != nil, Empty: id.Empty,
 			Moving: id.Moving, Lineage: id.Lineage, Ancestors: id.Ancestors, Proposal: id.Proposal, Firm: id.Firm, Occupant: n.transport.Occupant(asker.Addr),
 		}
-		t.LastNode = id.LastNode
+		t.LastNode, t.Former = id.LastNode, listOf(id).Former
 		if m := n.member.Load(); m != nil {
 			t.Holds = len(m.host.Replicas()) > 0
 		}

@@ -62,7 +62,7 @@ func (n *Node) askWithWitnesses(ctx context.Context, addrs []string) (answers ma
 // A store is in doubt if a witness has writes that it lacks, and may lack some that it has. It must then neither serve nor be given up.
 
 const (
-	outgrownDoubt = "this node's folder is from before most of its cluster joined"
+	outgrownDoubt = "this node's folder, or the one that it joined, is from before most of its cluster joined"
 	unraisedDoubt = "this node's folder is from before an upgrade that another node has seen it make"
 
 	// leastRaisedSeq is below the time of day in microseconds, to which [Node.beginRun] raises a Seq, and above any Seq of an earlier release.
@@ -71,8 +71,8 @@ const (
 
 // explainDoubt adds the witness and the remedy to a doubt.
 func explainDoubt(doubt, witness string) string {
-	return fmt.Sprintf("%s, so it does not serve, and its data stays in place. Start the node on an empty folder. "+
-		"If the cluster was rolled back on purpose, empty the node at %s instead, and restart this one with the file data/copy-is-current", doubt, witness)
+	return fmt.Sprintf("%s, so it does not serve, and its data stays in place. If the node at %s has the data that you want, move this node's folder aside and start it without. "+
+		"If this node has, move that node's folder aside instead, and restart this one with the file data/copy-is-current. Keep both folders, since each may have the only copy of some writes", doubt, witness)
 }
 
 // keepDoubt saves the store's first doubt, since the witness may be down at the next start.
