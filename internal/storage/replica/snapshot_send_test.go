@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -45,6 +46,24 @@ func takeSlots(h *Host) (release func()) {
 			<-h.sendSlots
 		}
 	}
+}
+
+func TestASnapshotThatWritesWaitForDoesNotWaitForOthers(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		leader := r.leader("b", 1)
+		r.crash(3)
+		r.outrun(leader, "b")
+		defer takeSlots(r.host(1))() // as snapshots for a slow node do
+		r.start(3)
+		time.Sleep(time.Second)
+		r.crash(2)
+		known.Bug(t, "slow-node-holds-snapshot-slots", func() error {
+			if err := propose(leader, "b ."); err != nil {
+				return known.Broken("with two of three nodes up, a write got %v", err)
+			}
+			return nil
+		})
+	})
 }
 
 func TestTheMetaGroupsSnapshotWaitsForNoTables(t *testing.T) {
