@@ -101,19 +101,19 @@ type Host struct {
 	raft         stepper        // owned by the Raft goroutine
 	writer       logWriter
 	toApply      *line[*Replica]
-	proposals    atomic.Uint64                 // the last proposal id
-	sendSlots    chan struct{}                 // for snapshots of tables' ranges
-	metaSlots    chan struct{}                 // for those of the meta group, which the whole cluster may be waiting for
-	resendTurn   chan struct{}                 // held while reading old entries for a follower
-	resendRoom   *semaphore.Weighted           // for oversized entries on their way to one
-	backlogTurns chan struct{}                 // one is held while applying a follower's backlog
-	hugeTurns    chan struct{}                 // likewise, while applying a huge command
-	mendTurn     chan struct{}                 // held while a patch is in memory
-	receiving    atomic.Int32                  // snapshots
-	stateBytes   atomic.Uint64                 // saved since the start
-	seeding      sync.Mutex                    // held while sending an observer its snapshot
-	leaving      atomic.Bool                   // the node is shutting down or damaged, and wants no leadership
-	full         atomic.Pointer[[]base.NodeID] // see [Host.SetFull]
+	proposals    atomic.Uint64                      // the last proposal id
+	sendSlots    chan struct{}                      // for snapshots of tables' ranges
+	metaSlots    chan struct{}                      // for those of the meta group, which the whole cluster may be waiting for
+	resendTurn   chan struct{}                      // held while reading old entries for a follower
+	resendRooms  map[resendLine]*semaphore.Weighted // owned by the Raft goroutine
+	backlogTurns chan struct{}                      // one is held while applying a follower's backlog
+	hugeTurns    chan struct{}                      // likewise, while applying a huge command
+	mendTurn     chan struct{}                      // held while a patch is in memory
+	receiving    atomic.Int32                       // snapshots
+	stateBytes   atomic.Uint64                      // saved since the start
+	seeding      sync.Mutex                         // held while sending an observer its snapshot
+	leaving      atomic.Bool                        // the node is shutting down or damaged, and wants no leadership
+	full         atomic.Pointer[[]base.NodeID]      // see [Host.SetFull]
 
 	lifecycle sync.Mutex // held to add or remove a replica, other than by a split
 	mu        sync.RWMutex
@@ -133,7 +133,7 @@ func Start(cfg Config) (*Host, error) {
 		sendSlots:    make(chan struct{}, snapshotSlots),
 		metaSlots:    make(chan struct{}, snapshotSlots),
 		resendTurn:   make(chan struct{}, 1),
-		resendRoom:   semaphore.NewWeighted(cfg.Memory.Bytes(mostResentBytes)),
+		resendRooms:  map[resendLine]*semaphore.Weighted{},
 		mendTurn:     make(chan struct{}, 1),
 		backlogTurns: make(chan struct{}, backlogWorkers()), hugeTurns: make(chan struct{}, cfg.Memory.Count(hugeTurns)),
 		byID: map[base.RangeID]*Replica{},

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -27,11 +29,27 @@ const (
 	restFactor  = 4
 	longestRest = 5 * time.Millisecond
 
-	// Raft lets each range have an entry of any size on its way. So an oversized one is old as soon as it is applied, and all ranges
-	// share mostResentBytes for those, which shrinks with the node's memory. One counts until its follower has it, or for resentTime.
+	// Raft lets each range have an entry of any size on its way. So an oversized one is old as soon as it is applied, and those in one
+	// [resendLine] share mostResentBytes, which shrinks with the node's memory. One counts until its follower has it, or for resentTime.
 	mostResentBytes = 128 << 20
 	resentTime      = 2 * time.Second
+	// A range leaves its line after lineTime, and joins again at its follower's next answer, since its writes may have come to need that follower.
+	lineTime = 200 * time.Millisecond
 )
+
+// resendLine names the oversized entries that wait for one another. A slow follower holds up no other, and a range whose writes are waiting goes past the rest.
+type resendLine struct {
+	to     base.NodeID
+	urgent bool
+}
+
+// resendRoom returns the room of a line. It runs on the Raft goroutine.
+func (h *Host) resendRoom(line resendLine) *semaphore.Weighted {
+	if h.resendRooms[line] == nil {
+		h.resendRooms[line] = semaphore.NewWeighted(h.Memory.Bytes(mostResentBytes))
+	}
+	return h.resendRooms[line]
+}
 
 // resend is a leader's work for the followers that need old entries.
 type resend struct {
@@ -68,24 +86,24 @@ func (g *group) resendTo(to base.ReplicaID) {
 	g.resend.reading = append(g.resend.reading, to)
 	urgent := g.lacksMajorityWithout(to)
 	if g.oversized(next) {
-		g.host.running.Go(func() { g.resendOversized(to, next) })
+		room := g.host.resendRoom(resendLine{to.Node(), urgent})
+		g.host.running.Go(func() { g.resendOversized(to, next, room) })
 	} else {
 		g.host.running.Go(func() { g.readSlice(to, next, urgent) })
 	}
 }
 
 // resendOversized is readSlice for a slice that begins with an oversized entry. The room for those takes the place of turns.
-func (g *group) resendOversized(to base.ReplicaID, next uint64) {
+func (g *group) resendOversized(to base.ReplicaID, next uint64, room *semaphore.Weighted) {
 	h := g.host
 	bytes := min(int64(g.log.EntryBytes(next)), h.Memory.Bytes(mostResentBytes))
-	if h.resendRoom.Acquire(h.ctx, bytes) != nil {
-		return
-	}
-	defer h.resendRoom.Release(bytes)
-	if !h.Network.Alive(to.Node()) { // it went while this waited
+	ctx, cancel := context.WithTimeout(h.ctx, lineTime)
+	defer cancel()
+	if room.Acquire(ctx, bytes) != nil {
 		h.steps.push(func() { g.sendSlice(to, nil, false) })
 		return
 	}
+	defer room.Release(bytes)
 	g.readSlice(to, next, true)
 	for began := h.now(); g.awaitsAnswer(to, next) && h.now()-began < resentTime; {
 		_ = wait.For(h.ctx, longestRest) // awaitsAnswer notices that the host has stopped

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -130,8 +131,7 @@ func TestOversizedEntriesAreResentOnlyAsThereIsRoom(t *testing.T) {
 		for _, key := range []string{"b", "c", "d"} {
 			r.check(propose(leader, key+" "+long))
 		}
-		room := leader.host.resendRoom
-		must.Equal(t, "all of the room is free", room.TryAcquire(mostResentBytes), true) // as if other ranges had it
+		room := fillLine(r, leader, resendLine{to: 3})
 		r.heal()
 		time.Sleep(time.Second)
 		must.Equal(t, "the bytes that node 3 was sent without room", len(value(r.host(3).Holding("b"), "b")), 0)
@@ -141,5 +141,29 @@ func TestOversizedEntriesAreResentOnlyAsThereIsRoom(t *testing.T) {
 		r.awaitValue(3, "d", long)
 		must.Equal(t, "each gave its room back once it had arrived", time.Since(began) < resentTime, true)
 		must.Equal(t, "snapshots", r.installed, 0)
+	})
+}
+
+// fillLine takes all the room of a line, as other ranges might.
+func fillLine(r *rig, leader *Replica, line resendLine) (room *semaphore.Weighted) {
+	r.check(leader.host.inRaft(func() { room = leader.host.resendRoom(line) }))
+	must.Equal(r.t, "all of the room is free", room.TryAcquire(mostResentBytes), true)
+	return room
+}
+
+func TestAFollowerThatWritesComeToNeedWaitsForNoOtherResend(t *testing.T) {
+	withLogOf(t, 64<<20, 3, 3, func(t *testing.T, r *rig) {
+		leader := r.leader("b", 1)
+		r.isolate(3)
+		r.check(propose(leader, "b "+strings.Repeat("x", hugeBytes)))
+		for _, line := range []resendLine{{2, false}, {2, true}, {3, false}} {
+			fillLine(r, leader, line)
+		}
+		r.heal()
+		time.Sleep(time.Second)
+		r.crash(2)
+		began := time.Now()
+		r.check(propose(leader, "c ."))
+		must.Equal(t, "the write was prompt", time.Since(began) < resentTime, true)
 	})
 }
