@@ -9,7 +9,7 @@
 **Fix.** An accusation needs evidence that only the later state can have. That is a mark in a gap of the same store, or having seen its id leave together with a list that has gone further. A store in doubt accuses nobody.
 Two stores that merely share an id refuse each other's connections, and no more.
 
-A node that finds a splinter also tells those of its members that it does not know, each by its token, so a splinter that has grown stops as a whole.
+A serving node that finds a splinter also tells those of its members that it does not know, each by its token, so a splinter that has grown stops as a whole.
 
 **Test.** `TestANodeThatJoinedASplinterAccusesNoSoundNode`, `TestASplinterThatHasGrownStopsAsAWholeAndAccusesNobody` and `node.TestASplinterIsKnownThoughItsIDHasLeftOrItsLineageDiffers`.
 

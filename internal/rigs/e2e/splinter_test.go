@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -227,6 +228,30 @@ func TestASplinterThatHasGrownStopsAsAWholeAndAccusesNobody(t *testing.T) {
 	for _, n := range splinter {
 		r.awaitObjection(n, beforeMostJoined)
 	}
+}
+
+func TestANodeThatJoinedASplinterSparesTheFoundersRealFolder(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	founder := r.Nodes()[0]
+	backup := r.backUp(founder)
+	r.addNodes(2)
+	r.awaitWhole()
+	r.raiseBalances()
+	time.Sleep(2 * time.Second) // for the members and the marks to be saved
+	sound := r.Nodes()
+	killNodes(sound...)
+	noError(t, errors.Join(os.Rename(founder.Dir, founder.Dir+".real"), faults.CopyFolder(founder.Dir, backup)))
+	startNodes(t, founder)
+	newcomer := must.Get(r.AddNode(t.Context()))
+	time.Sleep(2 * time.Second)
+	killNodes(founder, newcomer)
+	noError(t, errors.Join(os.RemoveAll(founder.Dir), os.Rename(founder.Dir+".real", founder.Dir)))
+	startNodes(t, sound...)
+	r.keepTheirData(sound...)
+	startNodes(t, newcomer)
+	r.refusesFor(3*time.Second, newcomer)
+	r.keepTheirData(sound...)
 }
 
 // trustCopies says that some nodes' folders are their latest.
