@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -230,28 +231,52 @@ func TestASplinterThatHasGrownStopsAsAWholeAndAccusesNobody(t *testing.T) {
 	}
 }
 
-func TestANodeThatJoinedASplinterSparesTheFoundersRealFolder(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
+// strayFromFounder has some nodes join the founder's old copy, and stops them. It then starts the real cluster, with the founder's real folder.
+func strayFromFounder(t *testing.T, count int) (r *rig, sound, strays []*localcluster.Node) {
+	r = newRig(t, 1)
 	founder := r.Nodes()[0]
 	backup := r.backUp(founder)
 	r.addNodes(2)
 	r.awaitWhole()
 	r.raiseBalances()
 	time.Sleep(2 * time.Second) // for the members and the marks to be saved
-	sound := r.Nodes()
+	sound = r.Nodes()
 	killNodes(sound...)
 	noError(t, errors.Join(os.Rename(founder.Dir, founder.Dir+".real"), faults.CopyFolder(founder.Dir, backup)))
 	startNodes(t, founder)
-	newcomer := must.Get(r.AddNode(t.Context()))
+	r.addNodes(count)
+	r.awaitWhole()
 	time.Sleep(2 * time.Second)
-	killNodes(founder, newcomer)
+	killNodes(r.running()...)
 	noError(t, errors.Join(os.RemoveAll(founder.Dir), os.Rename(founder.Dir+".real", founder.Dir)))
 	startNodes(t, sound...)
 	r.keepTheirData(sound...)
-	startNodes(t, newcomer)
-	r.refusesFor(3*time.Second, newcomer)
+	return r, sound, r.Nodes()[len(sound):]
+}
+
+func TestANodeThatJoinedASplinterSparesTheFoundersRealFolder(t *testing.T) {
+	t.Parallel()
+	r, sound, strays := strayFromFounder(t, 1)
+	startNodes(t, strays...)
+	r.refusesFor(3*time.Second, strays[0])
 	r.keepTheirData(sound...)
+}
+
+func TestTwoNodesThatJoinedASplinterSpareTheRealCluster(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r, sound, strays := strayFromFounder(t, 2)
+	startNodes(t, strays...)
+	known.Sometimes(t, "strays-with-a-quorum", func() error {
+		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			for _, n := range sound {
+				if a, _ := r.try(time.Second, n, http.MethodGet, firstRow, ""); strings.Contains(a.body, beforeMostJoined) {
+					return known.Broken("the sound node %d answers %d", n.Number, a.status)
+				}
+			}
+		}
+		return nil
+	})
 }
 
 // trustCopies says that some nodes' folders are their latest.

@@ -63,7 +63,8 @@ func (h *hearsay) forgetful(id folder.Identity, peer transport.Identity) base.No
 // Met also takes in the gaps that a peer tells of.
 func (g gate) Met(peer transport.Identity, addr string) {
 	g.Book.Met(peer, addr)
-	if !areStorageNodes(g.node.folder.Identity(), peer) {
+	// Without a mark of the peer, it could not have told a splinter, whose gaps would stop every sound node.
+	if !areStorageNodes(g.node.folder.Identity(), peer) || g.node.log.Load().Witnessed(peer.Node) == 0 {
 		return
 	}
 	h := g.hearsay

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -32,6 +33,9 @@ type gate struct {
 // Admit also refuses a store that has left or has another's id, and a storage node that has forgotten a run or has run with one that has,
 // before any frame of its can raise the mark that proves it.
 func (g gate) Admit(peer transport.Identity, addr string) error {
+	if g.node.objection.isToSplinter() { // a new member has no mark by which to refuse this node
+		return errors.New("this node is from before most of its cluster joined")
+	}
 	id, seen := g.node.folder.Identity(), g.node.log.Load().Witnessed(peer.Node)
 	if isOutside(id.Members, id.LastNode, peer.Node, peer.Token) {
 		g.node.suspects.put(addr, seen)

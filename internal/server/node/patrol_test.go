@@ -53,3 +53,22 @@ func TestAnExportNodeFollowsARollbackToBeforeAMemberLeft(t *testing.T) {
 	n.followRollback(peerInfo{Node: 1, Token: "a", Serving: true, Members: oldPlaces}, 0)
 	must.Equal(t, "the members beside most of the cluster", n.folder.Identity().Members, oldPlaces)
 }
+
+func TestANewMemberTakesNoGapsFromASplinter(t *testing.T) {
+	n, log := &Node{folder: must.Get(folder.Open(t.TempDir()))}, must.Get(raftlog.Open(vfs.Default, t.TempDir(), 1<<20))
+	defer n.folder.Close()
+	defer log.Close()
+	must.Do(n.folder.Load())
+	must.Do(n.folder.Update(func(id *folder.Identity) { id.Members = oldPlaces }))
+	n.log.Store(log)
+	n.transport = must.Get(transport.New(transport.Config{Addr: "new", Secret: make([]byte, 32)}))
+	defer n.transport.Close()
+	g, peer := gate{route.NewBook(nil), n, &hearsay{node: n}}, transport.Identity{Node: 1, Token: "a", Gaps: [][2]uint64{{1, 9}}}
+	g.Met(peer, "old1")
+	must.Equal(t, "the gaps of a peer of which it has no mark", len(g.hearsay.self.Hearsay), 0)
+	log.Witness(1, 1)
+	g.Met(peer, "old1")
+	must.Equal(t, "the gaps of one that it could judge", len(g.hearsay.self.Hearsay), 1)
+	n.objection.splinter.Store(errCutOff)
+	must.Equal(t, "a splinter that was told refuses its peers", g.Admit(peer, "old1") != nil, true)
+}
