@@ -17,6 +17,10 @@ It changes nothing unless the peer has every one, at an entry from which the log
 
 **Cost.** That start reads all of the node's data from the peer, and the cluster of two is down meanwhile.
 
-**What is left.** The node goes on waiting if the peer lacks a range, as it does for a moment after a split or a new table, or once it has purged a table first. `replica.TestALoneVoterWithBadStateStartsBesideALearnerThatLacksASplit` shows that, and is expected to fail.
+**What is left.** The node goes on waiting if the peer lacks a range, as it does after a split or a new table that it has missed, for a moment or for as long as it was down, or once it has purged a table first. `replica.TestALoneVoterWithBadStateStartsBesideALearnerThatLacksASplit` shows that, and is expected to fail.
 What is left to try is to replay such a split, if the new range's log has not been cut. A range that split on the learner in the moment before the voter stopped gets no voter.
 A store that cannot be opened at all counts as a lost disk, which a cluster of two does not outlive on its first node.
+
+A model-run test of this fix found two more gaps, for which no fix has been tried and which have no test of their own. With one node of three dead, a damaged node that had missed a split took its state, and its first snapshot
+then met the bad block while it was being added to the store. That holds the lock under which replicas are added, so 11 or 12 of 16 ranges stayed down until the third node returned. Nothing was lost.
+And the differences are all held in memory, which took about 680 MiB under a limit of 512.
