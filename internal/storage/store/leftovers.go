@@ -20,7 +20,7 @@ func (s *Store) leftovers(ctx context.Context) []statemachine.Interval {
 			return nil
 		}
 		if !errors.Is(err, errCompacted) {
-			s.check(err)
+			_ = s.onlyBadBlock(err) // a damaged store is about to be rebuilt, and need not be tidied
 			return deleted
 		}
 	}
