@@ -6,8 +6,10 @@
 
 **Wrong guess.** We took a mark in a gap for evidence that only the later state can have. But the real folder lacks the splinter's run too.
 
-**Fix.** A node that does not serve accuses no peer that has heard of later members than it has, and tells none of that peer's members. Sound nodes accuse a larger splinter once they serve.
+**Fix.** A node that does not serve tells none of the accused's members. It can still put the real first node in doubt, which is [open](bug-strays-with-a-quorum.md).
 
-**Test.** `TestANodeThatJoinedASplinterSparesTheFoundersRealFolder`.
+**What was undone.** At first such a node also spared any peer that had heard of later members than it had. A test of that found that a splinter which had grown larger was then never told by a sound node without a majority, and went on serving old rows in 4 of 4 runs. A wrong answer is worse than a refusal, so that clause is gone.
 
-**Cost.** A splinter that has grown is told a moment later. If its newcomers can serve by themselves, nothing shows which cluster is the real one, and either or both may be put in doubt, with their data in place.
+**Test.** `TestNodesThatJoinedASplinterSpareTheRealCluster` with one node, and `TestASplinterThatHasGrownLargerIsToldByOneSoundNode`.
+
+**Cost.** If a splinter's newcomers can serve by themselves, nothing shows which cluster is the real one, and either or both may be put in doubt, with their data in place.

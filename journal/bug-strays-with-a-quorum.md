@@ -8,8 +8,8 @@ Still open.
 
 **Cause.** Each side is a majority of its own list, and has seen a run of the first node that the other lacks. The evidence is the same both ways.
 
-**What was tried.** Accusing only the first node left the real cluster down too. Accusing only while serving mends the case of one new node, but these two serve.
+**What was tried.** Accusing only the first node left the real cluster down too. Accusing only while serving mended the case of one new node, but [let a larger splinter serve](bug-stray-newcomer-stops-real-cluster.md). So one new node can still put the real first node in doubt, and the others may then answer 503 until it is restarted.
 
 **What is left to try.** The real folder has a gap that begins later than the copy's did, so the accused could show that it had run on before the accuser joined.
 
-**Test.** `TestTwoNodesThatJoinedASplinterSpareTheRealCluster`, which is expected to fail.
+**Test.** `TestNodesThatJoinedASplinterSpareTheRealCluster`, which is expected to fail.

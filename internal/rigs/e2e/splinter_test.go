@@ -254,29 +254,45 @@ func strayFromFounder(t *testing.T, count int) (r *rig, sound, strays []*localcl
 	return r, sound, r.Nodes()[len(sound):]
 }
 
-func TestANodeThatJoinedASplinterSparesTheFoundersRealFolder(t *testing.T) {
-	t.Parallel()
-	r, sound, strays := strayFromFounder(t, 1)
-	startNodes(t, strays...)
-	r.refusesFor(3*time.Second, strays[0])
-	r.keepTheirData(sound...)
-}
-
-func TestTwoNodesThatJoinedASplinterSpareTheRealCluster(t *testing.T) {
+func TestASplinterThatHasGrownLargerIsToldByOneSoundNode(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()
-	r, sound, strays := strayFromFounder(t, 2)
-	startNodes(t, strays...)
-	known.Sometimes(t, "strays-with-a-quorum", func() error {
-		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-			for _, n := range sound {
-				if a, _ := r.try(time.Second, n, http.MethodGet, firstRow, ""); strings.Contains(a.body, beforeMostJoined) {
-					return known.Broken("the sound node %d answers %d", n.Number, a.status)
+	r, founder := outgrowFounder(t)
+	sound := r.Nodes()[1:]
+	killNodes(sound...)
+	startNodes(t, founder)
+	r.addNodes(3)
+	r.awaitWhole()
+	time.Sleep(2 * time.Second) // for the members to be saved
+	startNodes(t, sound[0])
+	r.awaitObjection(founder, beforeMostJoined)
+}
+
+func TestNodesThatJoinedASplinterSpareTheRealCluster(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	for _, count := range []int{1, 2} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			t.Parallel()
+			r, sound, strays := strayFromFounder(t, count)
+			startNodes(t, strays...)
+			known.Sometimes(t, "strays-with-a-quorum", func() error {
+				for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+					for i, n := range sound {
+						a, _ := r.try(time.Second, n, http.MethodGet, firstRow, "")
+						switch {
+						case !strings.Contains(a.body, beforeMostJoined):
+						case count == 1 && i > 0:
+							t.Fatalf("one node has put the sound node %d in doubt, and not only the founder", n.Number)
+						case count > 1 || time.Until(end) < time.Second:
+							return known.Broken("the sound node %d answers %d", n.Number, a.status)
+						}
+					}
 				}
-			}
-		}
-		return nil
-	})
+				return nil
+			})
+		})
+	}
 }
 
 // trustCopies says that some nodes' folders are their latest.

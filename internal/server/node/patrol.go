@@ -142,10 +142,10 @@ func (n *Node) objectToSplinters(ctx context.Context, peers map[string]peerInfo,
 	if id.Doubt != "" { // it may be the splinter
 		return
 	}
-	// A store that joined a splinter has the same proof against the real folder. But it cannot serve by itself, and its list is behind.
+	// A store that joined a splinter has the same proof against the real folder. So one that does not serve tells none of the accused's members.
 	serves := n.briefing.isCurrent()
 	for addr, t := range peers {
-		if t.isSplinterOf(id, witnessed(t.Node)) && (serves || highestID(t.Members, t.LastNode) <= highestID(id.Members, id.LastNode)) {
+		if t.isSplinterOf(id, witnessed(t.Node)) {
 			n.Logger.Error("a node runs on a folder from before most of the cluster joined, so move that folder aside, and keep it", "peer", addr)
 			addrs, tokens = append(addrs, addr), append(tokens, t.Token)
 			for _, m := range t.Members {
