@@ -80,6 +80,7 @@ func TestEveryFormGivesTheCleanTable(t *testing.T) {
 		"last delimiter":   {text: edit("\n", ",\n")},
 		"header spelling":  {text: edit(header, `ID,"Amount",Booked At , OPEN,memo`)},
 		"month first":      {text: edit(day1, "1/31/2027 9:30 am", day2, "2/3/2027")},
+		"no-break spaces":  {text: edit(day1, "\"1/31/2027, 9:30:00\u202fAM\"", day2, "3\u00a0Feb\u00a02027")},
 		"month names":      {text: edit(day1, "31 Jan 2027 09:30 UTC", day2, `"February 3, 2027"`)},
 		"accounting":       {text: edit("1234.50", `"1,234.5"`, "-20.00", "(20)")},
 		"exponents":        {text: edit("1234.50", "1.2345E+03", "-20.00", "-2e1", "\n2,", "\n2.0,")},

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // DateOrder says how to read a date such as 01/02/2027. Its zero value leaves that open.
@@ -51,9 +52,17 @@ func parseAny(layouts []string, text string) (time.Time, bool) {
 	return time.Time{}, false
 }
 
+// plainSpace maps each kind of space to the plain one. Many programs write a narrow no-break space before AM and PM.
+func plainSpace(r rune) rune {
+	if unicode.Is(unicode.Zs, r) {
+		return ' '
+	}
+	return r
+}
+
 // cutInstant divides text into its date, time of day and zone. The last two may be empty.
 func cutInstant(text string) (date, clock, zone string) {
-	text = strings.TrimSpace(text)
+	text = strings.TrimSpace(strings.Map(plainSpace, text))
 	colon := strings.IndexByte(text, ':')
 	if colon < 0 {
 		return text, "", ""
