@@ -170,6 +170,7 @@ func (g *group) tick(diskStalled bool) {
 		return
 	}
 	g.touch()
+	g.hurrySnapshots()
 	g.raft.Tick()
 	switch {
 	case g.leading && (diskStalled || g.host.leaving.Load()):

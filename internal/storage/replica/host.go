@@ -102,8 +102,9 @@ type Host struct {
 	writer       logWriter
 	toApply      *line[*Replica]
 	proposals    atomic.Uint64                      // the last proposal id
-	sendSlots    chan struct{}                      // for snapshots of tables' ranges
-	metaSlots    chan struct{}                      // for those of the meta group, which the whole cluster may be waiting for
+	sendSlots    *slots                             // for snapshots of tables' ranges
+	urgentSlots  *slots                             // for those that a range's writes are waiting for
+	metaSlots    *slots                             // for those of the meta group, which the whole cluster may be waiting for
 	resendTurn   chan struct{}                      // held while reading old entries for a follower
 	resendRooms  map[resendLine]*semaphore.Weighted // owned by the Raft goroutine
 	backlogTurns chan struct{}                      // one is held while applying a follower's backlog
@@ -121,8 +122,6 @@ type Host struct {
 	byKey     []*Replica // in key order, without the meta group
 }
 
-const snapshotSlots = 3
-
 // Start brings up the replicas that the store holds.
 func Start(cfg Config) (*Host, error) {
 	h := &Host{
@@ -130,8 +129,9 @@ func Start(cfg Config) (*Host, error) {
 		started:      cfg.Clock(),
 		steps:        newQueue[func()](),
 		toApply:      newLine[*Replica](),
-		sendSlots:    make(chan struct{}, snapshotSlots),
-		metaSlots:    make(chan struct{}, snapshotSlots),
+		sendSlots:    newSlots(),
+		urgentSlots:  newSlots(),
+		metaSlots:    newSlots(),
 		resendTurn:   make(chan struct{}, 1),
 		resendRooms:  map[resendLine]*semaphore.Weighted{},
 		mendTurn:     make(chan struct{}, 1),

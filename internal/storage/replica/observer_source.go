@@ -100,4 +100,6 @@ func (h *Host) sendSeed(id base.RangeID, to base.NodeID) error {
 	return err
 }
 
-func (h *Host) repairing() bool { return len(h.sendSlots) > 0 || h.receiving.Load() > 0 }
+func (h *Host) repairing() bool {
+	return h.sendSlots.inUse() > 0 || h.urgentSlots.inUse() > 0 || h.receiving.Load() > 0
+}

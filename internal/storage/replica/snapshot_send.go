@@ -41,7 +41,8 @@ const (
 // shipment tracks a member that needs a snapshot.
 type shipment struct {
 	sending      bool
-	from         uint64 // once it has a slot, an index that the snapshot includes
+	hurry        context.CancelFunc // see [group.hurrySnapshots]
+	from         uint64             // once it has a slot, an index that the snapshot includes
 	notBefore    time.Duration
 	lastNoticeAt time.Duration // when its node last said that it has no such replica; zero if it has answered since
 }
@@ -93,10 +94,12 @@ func (g *group) sendSnapshot(to base.ReplicaID) {
 	if s.sending {
 		return
 	}
-	s.sending = true
 	h := g.host
+	patience, hurry := context.WithCancel(h.ctx)
+	s.sending, s.hurry = true, hurry
 	h.running.Go(func() {
-		index, err := g.shipInTurn(to)
+		defer hurry()
+		index, err := g.shipInTurn(patience, to)
 		if err != nil {
 			h.Logger.Debug("could not send a snapshot", "range", g.rangeID, "node", to.Node(), "error", err)
 			time.Sleep(snapshotRetry)
@@ -133,18 +136,13 @@ var (
 
 // shipInTurn waits for a slot, and then sends a snapshot if the member still needs one.
 // Meanwhile it may have created itself by a split, and a snapshot would replace a working replica.
-func (g *group) shipInTurn(to base.ReplicaID) (index uint64, err error) {
+func (g *group) shipInTurn(patience context.Context, to base.ReplicaID) (index uint64, err error) {
 	h := g.host
-	slots := h.sendSlots
-	if g.rangeID == base.MetaRange {
-		slots = h.metaSlots
+	release, err := g.takeSlot(patience, to.Node())
+	if err != nil {
+		return 0, err
 	}
-	select {
-	case slots <- struct{}{}:
-		defer func() { <-slots }()
-	case <-h.ctx.Done():
-		return 0, h.ctx.Err()
-	}
+	defer release()
 	var needed atomic.Bool
 	err = h.inRaft(func() {
 		if !g.halted() && (g.isMissing(to) || g.raft.Status().Progress[uint64(to)].State == tracker.StateSnapshot) {

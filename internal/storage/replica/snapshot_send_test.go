@@ -14,7 +14,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -39,11 +38,11 @@ func (r *rig) awaitWhole(leader *Replica, snapshots int) {
 // takeSlots keeps a host's snapshots waiting until the result is called.
 func takeSlots(h *Host) (release func()) {
 	for range snapshotSlots {
-		h.sendSlots <- struct{}{}
+		h.sendSlots.all <- struct{}{}
 	}
 	return func() {
 		for range snapshotSlots {
-			<-h.sendSlots
+			<-h.sendSlots.all
 		}
 	}
 }
@@ -57,12 +56,42 @@ func TestASnapshotThatWritesWaitForDoesNotWaitForOthers(t *testing.T) {
 		r.start(3)
 		time.Sleep(time.Second)
 		r.crash(2)
-		known.Bug(t, "slow-node-holds-snapshot-slots", func() error {
-			if err := propose(leader, "b ."); err != nil {
-				return known.Broken("with two of three nodes up, a write got %v", err)
-			}
-			return nil
-		})
+		if err := propose(leader, "b ."); err != nil {
+			t.Fatalf("with two of three nodes up, a write got %v", err)
+		}
+	})
+}
+
+func TestSnapshotsForASlowNodeLeaveASlotForAnother(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		const slow = 9
+		leader, h := r.leader("b", 1), r.host(1)
+		r.crash(3)
+		r.outrun(leader, "b")
+		for range 3 * snapshotSlots {
+			go func() { _, _ = h.sendSlots.take(t.Context(), slow) }() // none of these ever ends
+		}
+		synctest.Wait()
+		r.start(3)
+		r.awaitWhole(leader, 1)
+		must.Equal(t, "the slots in use", h.sendSlots.inUse(), slotsPerNode)
+	})
+}
+
+func TestASnapshotThatLeavesItsLineKeepsNoPlaceThere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &Host{sendSlots: newSlots()}
+		release := takeSlots(h)
+		for range 2 * slotsPerNode {
+			patience, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, err := h.sendSlots.take(patience, 2)
+			cancel()
+			must.Equal(t, "the end of the wait", err, context.DeadlineExceeded)
+		}
+		release()
+		for range slotsPerNode {
+			must.Get(h.sendSlots.take(t.Context(), 2))
+		}
 	})
 }
 
@@ -101,7 +130,7 @@ func TestASnapshotThatMeetsABadBlockGivesUpItsSlotAndIsNotRepeated(t *testing.T)
 		}()
 		time.Sleep(5 * snapshotStall)
 		synctest.Wait()
-		must.Equal(t, "the slots in use", len(h.sendSlots), 0)
+		must.Equal(t, "the slots in use", h.sendSlots.inUse()+h.urgentSlots.inUse(), 0)
 		must.Equal(t, "the snapshots begun", tries.Load(), 1)
 		release() // as if only the network had stalled
 		r.awaitValue(2, "k", "1")
