@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/boottime"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -28,6 +29,7 @@ type Client struct {
 	revoked    atomic.Uint64 // a version of the catalog, from the last batch
 	logged     atomic.Int64  // a time, likewise
 	patience   patience
+	told       atomic.Pointer[toldSilences]
 
 	mu       sync.Mutex
 	next     *batch // gathers callers while a request for timestamps is under way
@@ -44,10 +46,13 @@ func NewClient(t *transport.Transport, candidates func() []string) *Client {
 // Call asks the meta leader, until it answers or ctx ends. A refusal is returned as the error.
 // If the request is a change that may have been made, the error's code is OutcomeUnknown.
 func (c *Client) Call(ctx context.Context, req *Request) (Response, error) {
-	addr, hinted, doubt := *c.leader.Load(), false, false
+	addr, hinted, doubt, asked := *c.leader.Load(), false, false, boottime.Now()
 	for {
 		resp, err := c.try(ctx, addr, req)
 		if err == nil && !resp.Elsewhere {
+			if resp.Briefing != nil {
+				c.told.Store(&toldSilences{resp.Briefing.Silences, asked})
+			}
 			switch refusal := resp.Result.Err; {
 			case refusal == nil:
 				return resp, nil

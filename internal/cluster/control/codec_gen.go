@@ -12,12 +12,16 @@ import (
 func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
+	if z.Silences == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
+	}
 	if z.Shared == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -100,30 +104,45 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Silences"
+			o = append(o, 0xa8, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x63, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Silences)))
+			for za0003 := range z.Silences {
+				// array header, size 2
+				o = append(o, 0x92)
+				o, err = z.Silences[za0003].Node.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Silences", za0003, "Node")
+					return
+				}
+				o = msgp.AppendDuration(o, z.Silences[za0003].For)
+			}
+		}
 		// string "Full"
 		o = append(o, 0xa4, 0x46, 0x75, 0x6c, 0x6c)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Full)))
-		for za0003 := range z.Full {
-			o, err = z.Full[za0003].MarshalMsg(o)
+		for za0004 := range z.Full {
+			o, err = z.Full[za0004].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Full", za0003)
+				err = msgp.WrapError(err, "Full", za0004)
 				return
 			}
 		}
 		// string "Marks"
 		o = append(o, 0xa5, 0x4d, 0x61, 0x72, 0x6b, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
-		for za0004 := range z.Marks {
+		for za0005 := range z.Marks {
 			// array header, size 2
 			o = append(o, 0x92)
-			o, err = z.Marks[za0004].Node.MarshalMsg(o)
+			o, err = z.Marks[za0005].Node.MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Marks", za0004, "Node")
+				err = msgp.WrapError(err, "Marks", za0005, "Node")
 				return
 			}
-			o = msgp.AppendUint64(o, z.Marks[za0004].Seq)
+			o = msgp.AppendUint64(o, z.Marks[za0005].Seq)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Shared"
 			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64)
 			o = msgp.AppendUint32(o, z.Shared)
@@ -269,62 +288,107 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Full":
+		case "Silences":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Silences")
+				return
+			}
+			if cap(z.Silences) >= int(zb0004) {
+				z.Silences = (z.Silences)[:zb0004]
+			} else {
+				z.Silences = make([]Silence, zb0004)
+			}
+			for za0003 := range z.Silences {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Silences", za0003)
+					return
+				}
+				for zb0005 > 0 {
+					bts, err = z.Silences[za0003].Node.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Silences", za0003, "Node")
+						return
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					z.Silences[za0003].For, bts, err = msgp.ReadDurationBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Silences", za0003, "For")
+						return
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					for ; zb0005 > 0; zb0005-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "Full":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Full")
 				return
 			}
-			if cap(z.Full) >= int(zb0004) {
-				z.Full = (z.Full)[:zb0004]
+			if cap(z.Full) >= int(zb0006) {
+				z.Full = (z.Full)[:zb0006]
 			} else {
-				z.Full = make([]base.NodeID, zb0004)
+				z.Full = make([]base.NodeID, zb0006)
 			}
-			for za0003 := range z.Full {
-				bts, err = z.Full[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Full {
+				bts, err = z.Full[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Full", za0003)
+					err = msgp.WrapError(err, "Full", za0004)
 					return
 				}
 			}
 		case "Marks":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Marks")
 				return
 			}
-			if cap(z.Marks) >= int(zb0005) {
-				z.Marks = (z.Marks)[:zb0005]
+			if cap(z.Marks) >= int(zb0007) {
+				z.Marks = (z.Marks)[:zb0007]
 			} else {
-				z.Marks = make([]Mark, zb0005)
+				z.Marks = make([]Mark, zb0007)
 			}
-			for za0004 := range z.Marks {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0005 := range z.Marks {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Marks", za0004)
+					err = msgp.WrapError(err, "Marks", za0005)
 					return
 				}
-				for zb0006 > 0 {
-					bts, err = z.Marks[za0004].Node.UnmarshalMsg(bts)
+				for zb0008 > 0 {
+					bts, err = z.Marks[za0005].Node.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Marks", za0004, "Node")
+						err = msgp.WrapError(err, "Marks", za0005, "Node")
 						return
 					}
-					if zb0006--; zb0006 == 0 {
+					if zb0008--; zb0008 == 0 {
 						break
 					}
-					z.Marks[za0004].Seq, bts, err = msgp.ReadUint64Bytes(bts)
+					z.Marks[za0005].Seq, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Marks", za0004, "Seq")
+						err = msgp.WrapError(err, "Marks", za0005, "Seq")
 						return
 					}
-					if zb0006--; zb0006 == 0 {
+					if zb0008--; zb0008 == 0 {
 						break
 					}
-					for ; zb0006 > 0; zb0006-- {
+					for ; zb0008 > 0; zb0008-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -379,13 +443,17 @@ func (z *Briefing) Msgsize() (s int) {
 	for za0002 := range z.Down {
 		s += z.Down[za0002].Msgsize()
 	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0003 := range z.Silences {
+		s += 1 + z.Silences[za0003].Node.Msgsize() + msgp.DurationSize
+	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0003 := range z.Full {
-		s += z.Full[za0003].Msgsize()
+	for za0004 := range z.Full {
+		s += z.Full[za0004].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0004 := range z.Marks {
-		s += 1 + z.Marks[za0004].Node.Msgsize() + msgp.Uint64Size
+	for za0005 := range z.Marks {
+		s += 1 + z.Marks[za0005].Node.Msgsize() + msgp.Uint64Size
 	}
 	s += 7 + msgp.Uint32Size
 	return
@@ -2137,6 +2205,63 @@ func (z *SectionsOf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SectionsOf) Msgsize() (s int) {
 	s = 1 + 3 + z.TS.Msgsize() + 6 + z.Table.Msgsize() + 5 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Silence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	o = msgp.AppendDuration(o, z.For)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Silence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Node.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.For, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "For")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Silence) Msgsize() (s int) {
+	s = 1 + z.Node.Msgsize() + msgp.DurationSize
 	return
 }
 

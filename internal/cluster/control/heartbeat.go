@@ -126,7 +126,7 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 			b.Shared = uint32(l.sharedWith(hb.Seat, catalog.Nodes))
 		}
 		if !l.up(n) {
-			b.Down = append(b.Down, n.ID)
+			b.Down, b.Silences = append(b.Down, n.ID), append(b.Silences, Silence{n.ID, l.wholeSilence(n.ID)})
 		} else if r := l.nodes[n.ID]; r != nil && n.Role == meta.StorageNode && PressureOf(r.load) == NoWrites {
 			b.Full = append(b.Full, n.ID)
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
+	"github.com/quarrytide/tidemark/internal/system/boottime"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -52,7 +53,8 @@ type Leader struct {
 
 	defining atomic.Int64 // the size of the tables, keys and schedules that are being proposed
 
-	beganOnHost time.Duration // the same moment as began, on the host's clock
+	beganOnHost time.Duration                 // the same moment as began, on the host's clock
+	inherited   map[base.NodeID]time.Duration // the silences by then
 
 	losing sync.Mutex // held from finding that a member can be spared until it is marked as lost
 	trials *trials
@@ -102,6 +104,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 		nodes: map[base.NodeID]*nodeReport{}, ranges: map[base.RangeID]*rangeReport{}, exports: map[meta.ExportID]*exportReport{},
 	}
 	l.presence.last, l.trials = l.began, newTrials(cfg.Router)
+	l.inherited = c.told.Load().inherit(boottime.Now())
 	l.pinner.wake = make(chan struct{}, 1)
 	for _, id := range cfg.Book.Down() {
 		l.nodes[id] = &nodeReport{}

@@ -71,7 +71,7 @@ func (s situation) want(r meta.Range) int {
 }
 
 // leaving reports whether a member's replicas belong elsewhere. The caller holds l.mu.
-func (l *Leader) leaving(n meta.Node) bool { return !n.Staying() || l.silence(n.ID) > l.DeadAfter }
+func (l *Leader) leaving(n meta.Node) bool { return !n.Staying() || l.wholeSilence(n.ID) > l.DeadAfter }
 
 // forPlanner returns the planner's input, and whether anything is under way. The caller holds l.mu.
 func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []placement.Range, busy bool) {

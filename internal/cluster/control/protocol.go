@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false
-//msgp:vartuple Led Held Mark
+//msgp:vartuple Led Held Mark Silence
 
 // Request is a question for the meta leader. Exactly one field is set. All are safe to repeat.
 type Request struct {
@@ -146,12 +146,13 @@ type Briefing struct {
 	Outline  *Outline
 	Progress *meta.Progress
 
-	Map    meta.MapVersion
-	More   bool         // the map has later versions, which did not fit
-	Ranges []meta.Range // the meta group, and the entries that are news to the node
-	Down   []base.NodeID
-	Full   []base.NodeID // too short of disk to take writes
-	Marks  []Mark
+	Map      meta.MapVersion
+	More     bool         // the map has later versions, which did not fit
+	Ranges   []meta.Range // the meta group, and the entries that are news to the node
+	Down     []base.NodeID
+	Silences []Silence     `msg:",omitempty"` // of those that are down
+	Full     []base.NodeID // too short of disk to take writes
+	Marks    []Mark
 	// Shared is the governor.Sharing of an export node.
 	Shared uint32 `msg:",omitempty"`
 }
@@ -163,6 +164,12 @@ type PartID [16]byte
 type Outline struct {
 	Parts []PartID // all, in order
 	Texts [][]byte // of some that the node lacks
+}
+
+// Silence is how long meta leaders have listened for a node in vain.
+type Silence struct {
+	Node base.NodeID
+	For  time.Duration
 }
 
 // Mark is the highest sequence number that a node's log is known to have reached.

@@ -39,7 +39,7 @@ func (p *planner) repair(r Range) (Move, bool) {
 		if i := slices.IndexFunc(sound, func(id base.NodeID) bool { return !p.nodes[id].Up }); i >= 0 {
 			return Move{Remove: sound[i]}, true
 		}
-		if r.isMeta() { // a new meta leader would count every node's silence from zero
+		if r.isMeta() { // a handover would pause the whole cluster, and break off the moves under way
 			sound = slices.DeleteFunc(sound, func(id base.NodeID) bool { return id == r.Leader })
 		}
 		return Move{Remove: slices.MaxFunc(sound, p.byFullness(r))}, true

@@ -11,7 +11,6 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -177,12 +176,9 @@ func TestAHandoverOfTheMetaGroupDoesNotPutOffARepair(t *testing.T) {
 	noError(t, leader.Stop())
 	noError(t, leader.Start())
 	time.Sleep(deadAfter * 6 / 10)
-	known.Sometimes(t, "drain-restarts-dead-after", func() error {
-		for _, n := range r.status().Nodes {
-			if n.URL == dead.URL && n.Replicas > 0 {
-				return known.Broken("a node that has been silent for well over %v still has %d replicas", deadAfter, n.Replicas)
-			}
+	for _, n := range r.status().Nodes {
+		if n.URL == dead.URL && n.Replicas > 0 {
+			t.Fatalf("a node that has been silent for well over %v still has %d replicas", deadAfter, n.Replicas)
 		}
-		return nil
-	})
+	}
 }
