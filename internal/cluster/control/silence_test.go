@@ -20,7 +20,7 @@ func (r membersRig) succeed(after time.Duration) {
 	r.nodes = map[base.NodeID]*nodeReport{4: {}}
 }
 
-func (r membersRig) rebuilds(id base.NodeID) bool { return r.leaving(meta.Node{ID: id}) }
+func (r membersRig) rebuildsFourth() bool { return r.leaving(meta.Node{ID: 4}) }
 
 func TestANewLeaderGoesOnCountingASilence(t *testing.T) {
 	t.Parallel()
@@ -28,14 +28,14 @@ func TestANewLeaderGoesOnCountingASilence(t *testing.T) {
 	r.nodes[4] = &nodeReport{heard: time.Now().Add(-r.DeadAfter / 2)}
 	for range 3 {
 		r.succeed(time.Second)
-		must.Equal(t, "it is rebuilt after half of the time", r.rebuilds(4), false)
+		must.Equal(t, "it is rebuilt after half of the time", r.rebuildsFourth(), false)
 	}
 	r.began = r.began.Add(-r.DeadAfter/2 - time.Second)
-	must.Equal(t, "it is rebuilt after the other half", r.rebuilds(4), true)
+	must.Equal(t, "it is rebuilt after the other half", r.rebuildsFourth(), true)
 	r.record(&Heartbeat{Node: 4})
-	must.Equal(t, "it is rebuilt once it has been heard", r.rebuilds(4), false)
+	must.Equal(t, "it is rebuilt once it has been heard", r.rebuildsFourth(), false)
 	r.succeed(time.Second)
-	must.Equal(t, "it is rebuilt by the next leader", r.rebuilds(4), false)
+	must.Equal(t, "it is rebuilt by the next leader", r.rebuildsFourth(), false)
 }
 
 func TestAnOldBriefingsSilenceIsNotInherited(t *testing.T) {
@@ -43,7 +43,7 @@ func TestAnOldBriefingsSilenceIsNotInherited(t *testing.T) {
 	r := newMembersRig(t)
 	r.nodes[4] = &nodeReport{heard: time.Now().Add(-2 * r.DeadAfter)}
 	r.succeed(2 * silencesLast)
-	must.Equal(t, "it is rebuilt", r.rebuilds(4), false)
+	must.Equal(t, "it is rebuilt", r.rebuildsFourth(), false)
 }
 
 func TestAnInheritedSilenceGivesUpNoData(t *testing.T) {
@@ -52,7 +52,7 @@ func TestAnInheritedSilenceGivesUpNoData(t *testing.T) {
 	r.occupants["a4"], r.nodes[4] = "new", &nodeReport{heard: time.Now().Add(-2 * r.DeadAfter)}
 	r.apply(meta.Command{Drain: 4})
 	r.succeed(time.Second)
-	must.Equal(t, "it is rebuilt", r.rebuilds(4), true)
+	must.Equal(t, "it is rebuilt", r.rebuildsFourth(), true)
 	must.Equal(t, "it may yet answer", r.mayAnswer(r.members())[4], true)
 	r.refuses(joinAt("a4", "new"), "cannot spare the data of node 4")
 }
