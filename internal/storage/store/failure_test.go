@@ -153,6 +153,42 @@ func TestADamagedStoreOutlastsReclaimingABadBlock(t *testing.T) {
 	flushRound(s.Store, 3)
 }
 
+// The imported record lies between two that are in a bad block, with or without a memtable in its way.
+func TestADamagedStoreTakesAnImportBesideABadBlock(t *testing.T) {
+	for _, unflushed := range []bool{false, true} {
+		fs := vfs.NewMem()
+		s := openDoomed(fs).Store
+		flushRound(s, 1)
+		must.Do(s.Close())
+		for _, name := range must.Get(fs.List("store")) {
+			if strings.HasSuffix(name, ".sst") {
+				file := must.Get(fs.OpenReadWrite("store/"+name, vfs.WriteCategoryUnspecified))
+				must.Get(file.WriteAt([]byte("flip"), 10))
+				must.Do(file.Close())
+			}
+		}
+		d := doomed{failures: make(chan error)}
+		s.cfg.Damaged, s.cfg.Fail = true, func(err error) { d.failures <- err; select {} }
+		d.Store = must.Get(Open(s.cfg))
+		if b := d.NewBuffer(); unflushed {
+			b.Set("caa", []byte("old"))
+			b.Commit()
+		}
+		im, ended := d.NewImport(), make(chan struct{})
+		must.Do(errors.Join(im.Set([]byte("caa"), []byte("new")), im.Finish()))
+		go func() { im.Commit(); close(ended) }()
+		select {
+		case err := <-d.failures:
+			t.Fatalf("the import waits for good: %v", err)
+		case <-time.After(20 * time.Second):
+			t.Fatal("the import waits for a flush that cannot end")
+		case <-ended:
+		}
+		must.Equal(t, "the record", string(d.load("caa")), "new")
+		must.Do(d.Close())
+	}
+}
+
 func TestADiskThatIsOutOfReachIsNotDamage(t *testing.T) {
 	var gone atomic.Bool
 	s := openDoomed(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {

@@ -58,7 +58,8 @@ func (im *Import) checkDisk(err error) error {
 }
 
 func (im *Import) set(key, value []byte) error {
-	if im.writer != nil && (key[0] != im.space || im.writer.Raw().EstimatedSize() > importFileBytes) {
+	damaged := im.store.cfg.Damaged
+	if im.writer != nil && (key[0] != im.space || !damaged && im.writer.Raw().EstimatedSize() > importFileBytes) {
 		if err := im.closeFile(); err != nil {
 			return err
 		}
@@ -73,6 +74,13 @@ func (im *Import) set(key, value []byte) error {
 		file = vfs.NewSyncingFile(&yieldingFile{File: file, name: path, pacer: &s.pacer}, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
 		im.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(6, s.db.TableFormat()))
 		im.paths, im.space = append(im.paths, path), key[0]
+		// To place a file that lies wholly within another's bounds, Pebble reads that other one, and may do so in a flush that
+		// cannot be given up. So a damaged store gets one file for each kind of record, which begins before any that it has.
+		if damaged {
+			if err := im.writer.Delete(key[:1]); err != nil {
+				return err
+			}
+		}
 	}
 	switch string(key[:1]) {
 	case statemachine.RowSpace:
