@@ -11,18 +11,19 @@ import (
 func (l *Leader) usage() *meta.Usage {
 	s := l.situation()
 	u := &meta.Usage{Now: l.now(), Ranges: len(s.ranges) - 1, Pins: s.pins} // the meta group is not counted
-	replicas, leaders, up := map[base.NodeID]int{}, map[base.NodeID]int{}, map[base.NodeID]bool{}
+	replicas, leaders, sound := map[base.NodeID]int{}, map[base.NodeID]int{}, map[base.NodeID]bool{}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, n := range s.members {
-		up[n.ID] = l.up(n)
+		r := l.nodes[n.ID]
+		sound[n.ID] = l.up(n) && r != nil && !r.load.Damaged // a replica there may be stalled, though it has the whole log
 	}
 	for _, r := range s.ranges {
 		for _, member := range r.Descriptor.Replicas {
 			replicas[member.ID.Node()]++
 		}
-		if leaders[r.Leader]++; l.soundReplicas(r, up) < s.want(r) {
+		if leaders[r.Leader]++; l.soundReplicas(r, sound) < s.want(r) {
 			u.UnderReplicated++
 			u.MetaUnderReplicated = u.MetaUnderReplicated || r.Descriptor.ID == base.MetaRange
 		}
@@ -50,13 +51,13 @@ func (l *Leader) usage() *meta.Usage {
 	return u
 }
 
-// soundReplicas counts a range's settled replicas that are known to be up and caught up. The caller holds l.mu.
-func (l *Leader) soundReplicas(r meta.Range, up map[base.NodeID]bool) int {
+// soundReplicas counts a range's settled replicas that are known to be caught up, and are on sound nodes. The caller holds l.mu.
+func (l *Leader) soundReplicas(r meta.Range, sound map[base.NodeID]bool) int {
 	report := l.ranges[r.Descriptor.ID]
 	if r.Remnant || report == nil || time.Since(report.heard) > 2*downAfter {
 		return 0
 	}
-	working := slices.DeleteFunc(r.Descriptor.Settled(), func(m base.Replica) bool { return !up[m.ID.Node()] })
+	working := slices.DeleteFunc(r.Descriptor.Settled(), func(m base.Replica) bool { return !sound[m.ID.Node()] })
 	return min(len(working), report.caughtUp)
 }
 

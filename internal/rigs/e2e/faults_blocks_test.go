@@ -143,6 +143,31 @@ func TestABadBlockOnEachOfThreeNodesStopsNoExport(t *testing.T) {
 	t.Fatalf("no download ends in %v, although every row has two sound copies", patience)
 }
 
+// Every voter has the whole log, and none can apply it.
+func TestStatusDoesNotCallAStalledRangeWhole(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	memos, n := r.putMemos(100), r.Nodes()[0]
+	r.awaitWhole()
+	for _, n := range r.Nodes() {
+		noError(t, n.Stop())
+	}
+	for _, n := range r.Nodes() {
+		flipIn(t, n, memos[50][:16])
+		noError(t, os.WriteFile(filepath.Join(n.Dir, "data", "bad-block"), nil, 0o600))
+		noError(t, n.Start())
+	}
+	r.awaitWrite(n)
+	_, _ = r.try(time.Second, n, http.MethodPost, "/v1/txn", txnBody(addOp("t", 50, 1)))
+	r.awaitLogged(n, "waits to be mended")
+	for range 30 {
+		if a := r.insist(n, http.MethodGet, "/v1/status", "").is(200); strings.Contains(a.body, `"under_replicated":0`) {
+			t.Fatalf("a range takes no write, and the status is %s", a.body)
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+}
+
 func TestAWriteToBadBlocksDoesNotEndARangeThatHasNoSoundCopy(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()
