@@ -277,3 +277,27 @@ func TestEscapesStopATextDumpWithAnyDelimiter(t *testing.T) {
 	dump.Verbatim = true
 	wantTable(t, memos(), `1|a\nb`+"\n"+`2|\N`+"\n", dump, "id,memo\n"+`1,a\nb`+"\n2,\n")
 }
+
+func TestCreateLosesNoCodeInATableThatItMadeEarlier(t *testing.T) {
+	const first = "account,phone,fee\n1234,4930123,0.50\n"
+	create := Options{CreateKey: []string{"account"}}
+	for later, value := range map[string]string{
+		"account,phone,fee\n01234,4930999,1\n":              `"01234"`,
+		"account,phone,fee\n5,+4930999,1\n":                 `"+4930999"`,
+		"account,phone,fee\n5,1,(1)\n":                      `"(1)"`,
+		`{"account":"01234","phone":1,"fee":"1.00"}` + "\n": `"01234"`,
+	} {
+		c := new(fakeCluster)
+		wantTable(t, c, first, create, first)
+		_, err := Load(t.Context(), c, "t", file(t, later), create)
+		wantError(t, err, value+" could be a code", "Nothing was loaded.")
+		wantTable(t, c, first+"5,-1,-2.5\n", create, "account,phone,fee\n5,-1,-2.50\n1234,4930123,0.50\n")
+		if _, err := Load(t.Context(), c, "t", file(t, later), Options{}); err != nil {
+			t.Errorf("%q without --create: %v", later, err)
+		}
+	}
+}
+
+func TestExcelsLineForTheDelimiterIsNoRow(t *testing.T) {
+	wantTable(t, newCluster("*id string", "memo string?"), "sep=;\r\nid;memo\r\nA1;x\r\n", Options{}, "id,memo\nA1,x\n")
+}

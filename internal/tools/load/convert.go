@@ -41,12 +41,13 @@ var (
 	errNotBool  = errors.New("is not true or false")
 	errNotUTF8  = errors.New("is invalid UTF-8: convert the file with iconv, or save it as UTF-8")
 	errNotWhole = errors.New("is not an integer")
+	errCode     = errors.New("could be a code, which --create would keep as text, but the table exists and has numbers there: " +
+		"load it into a table with a string column, or without --create if it is a number")
 
 	booleans = map[string]string{
 		"true": "true", "t": "true", "yes": "true", "y": "true", "1": "true",
 		"false": "false", "f": "false", "no": "false", "n": "false", "0": "false",
 	}
-	nullSpellings = []string{`\N`, "NULL", "null", "NA", "N/A", "n/a", "None"}
 )
 
 // convert returns the rows of a chunk. With an error it returns those before the bad one.
@@ -128,7 +129,7 @@ func (r *reading) newConverter() *converter {
 		amounts:   make([]float64, len(r.def.Columns)),
 	}
 	for i, column := range r.def.Columns {
-		inDoubt := r.conventions[i].doubtPoint && (column.Type == schema.Decimal || column.Type == schema.Float64)
+		inDoubt := r.conventions[i].doubtPoint && (column.Type == schema.Decimal || column.Type == schema.Float64) || r.doubtCodes && isNumber(column.Type)
 		c.exact, c.exactJSON = append(c.exact, !inDoubt), c.exactJSON && !inDoubt
 		c.textKey = append(c.textKey, column.Type == schema.String && slices.Contains(r.def.PrimaryKey, column.Name))
 	}
@@ -162,7 +163,7 @@ func (c *converter) parse(record []byte) (asItIs bool, err error) {
 	if c.row, err = c.builder.AppendRow(c.row[:0]); err != nil {
 		return false, err
 	}
-	return false, cmp.Or(c.checkTimes(record), c.refuseStray(record, fields))
+	return false, cmp.Or(c.checkTimes(record), c.refuseNullWords(record, fields), c.refuseStray(record, fields))
 }
 
 // checkTimes refuses a time in the year 0000, unless the record is just as an export writes it. The first release stored such times.
@@ -206,7 +207,7 @@ func (c *converter) set(i int, f field) error {
 		c.noteOrder(i, f.text)
 		return c.builder.Set(i, text)
 	}
-	if column.Nullable && f.form == csvText && slices.Contains(nullSpellings, string(f.text)) {
+	if column.Nullable && f.form == csvText && spellsNull(f.text) {
 		err = fmt.Errorf("%w (if it means null, pass --null '%s')", err, f.text)
 	}
 	return valueError(column, f, err)
@@ -259,6 +260,8 @@ func (c *converter) normalize(kind schema.Type, h conventions, f field) (text []
 		switch {
 		case err != nil:
 			return nil, err
+		case c.doubtCodes && f.form != jsonLiteral && isCode(string(bytes.TrimSpace(f.text)), n):
+			return nil, errCode
 		case kind == schema.Float64:
 			c.scratch = n.appendFloat(c.scratch[:0])
 		default:

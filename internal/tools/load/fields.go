@@ -36,6 +36,8 @@ type field struct {
 	name []byte
 	text []byte // without quotes or escapes
 	form form
+	// mayBeNull says that the text could as well be the file's word for null.
+	mayBeNull bool
 }
 
 var (
@@ -43,7 +45,6 @@ var (
 	errAfterObject = errors.New("more follows the JSON object: a line holds one object, and no comma after it")
 	errOpenObject  = errors.New("the JSON object does not end on its line (jq -c puts each on one)")
 
-	errNullOrText   = errors.New(`\N could be text or null: pass --null '\N' for null, or --verbatim for text`)
 	errEscapeOrText = errors.New("could be text, or have the escapes of PostgreSQL's and MySQL's text format: " +
 		"export the table as CSV instead, or pass --verbatim to keep the backslashes")
 
@@ -55,8 +56,10 @@ var (
 type splitter struct {
 	*layout
 	null string
-	// doubtNull and doubtEscapes say that backslashes may mean what they do in the text format of PostgreSQL and MySQL.
-	doubtNull, doubtEscapes bool
+	// doubtNull says that a word may mean null. With refuseNull, \N is an error at once, before it can make a new column text.
+	doubtNull, refuseNull bool
+	// doubtEscapes says that backslashes may mean what they do in the text format of PostgreSQL and MySQL.
+	doubtEscapes bool
 
 	fields    []field
 	csvFields []schema.Field
@@ -67,9 +70,8 @@ type splitter struct {
 func (l *layout) newSplitter(opts Options) *splitter {
 	s := &splitter{layout: l, null: opts.Null}
 	if l.csv != nil && !opts.Verbatim {
-		// An export writes the string \N as it is, and must load back.
-		mayBeExport := l.csv.Delimiter == ',' && l.headerLine != nil && !opts.creating()
-		s.doubtNull, s.doubtEscapes = !mayBeExport, l.csv.Delimiter == '\t' || opts.Null == textFormatNull
+		s.doubtNull, s.refuseNull = true, opts.creating()
+		s.doubtEscapes = l.csv.Delimiter == '\t' || opts.Null == textFormatNull
 	}
 	return s
 }
@@ -119,12 +121,12 @@ func (s *splitter) splitCSV(record []byte) (err error) {
 			kind = csvNothing
 		case !f.Quoted && string(f.Text) == s.null:
 			kind = null
-		case !f.Quoted && s.doubtNull && string(f.Text) == textFormatNull:
-			return fmt.Errorf("column %s: %w", schema.Excerpt(s.header[i]), errNullOrText)
+		case !f.Quoted && s.refuseNull && string(f.Text) == textFormatNull:
+			return nullOrText(s.header[i], f.Text)
 		case s.doubtEscapes && bytes.IndexByte(f.Text, '\\') >= 0 && onlyEscapes.Match(f.Text):
 			return fmt.Errorf("column %s: %s %w", schema.Excerpt(s.header[i]), schema.Excerpt(f.Text), errEscapeOrText)
 		}
-		s.fields = append(s.fields, field{s.header[i], f.Text, kind})
+		s.fields = append(s.fields, field{s.header[i], f.Text, kind, s.doubtNull && kind == csvText && !f.Quoted && s.mayBeNull(i, f.Text)})
 	}
 	return nil
 }

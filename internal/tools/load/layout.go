@@ -37,6 +37,8 @@ type layout struct {
 	headerLine []byte
 	// bare is set if a quote may be text. It says, by field, whether the column has values without quotes.
 	bare []bool
+	// quoted says, by field, whether all of the column's text stands in quotes, so that a word without them is something else.
+	quoted []bool
 }
 
 // repeatsHeader reports whether a record is the header again, as it is where files were joined.
@@ -58,7 +60,7 @@ func (l *layout) recordLen(text []byte) int {
 func findLayout(in *input, known *names, opts Options) (*layout, error) {
 	l, err := findHeader(in, known, opts)
 	if err == nil {
-		l.bare = l.findBareColumns(in, opts)
+		l.bare, l.quoted = l.findBareColumns(in, opts), l.findQuotedColumns(in, opts)
 	}
 	return l, err
 }

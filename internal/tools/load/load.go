@@ -218,7 +218,7 @@ func (j *job) prepare(ctx context.Context, table string, def client.Table) (foun
 	}
 	j.report.Table = def
 	var notes []string
-	if j.reading, notes, err = newReading(j.input, def, j.opts); err != nil {
+	if j.reading, notes, err = newReading(j.input, def, j.report.Proposed, j.opts); err != nil {
 		return found, err
 	}
 	if j.report.Notes = append(j.report.Notes, notes...); j.input.file != nil || j.opts.DryRun {

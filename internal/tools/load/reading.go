@@ -22,14 +22,16 @@ type reading struct {
 	quotesAll bool
 	// exportHeader says that the input starts just as the table's CSV export does.
 	exportHeader bool
+	// doubtCodes says that the user left the types to --create, but the table was not made from this input. So 007 is no number.
+	doubtCodes bool
 	// summed lists the columns in which a line of totals could have a sum. It is empty if no such line is looked for.
 	summed   []int
 	initials initials
 }
 
 // newReading fits the input to a table. The notes tell of what is left out or assumed.
-func newReading(in *input, def schema.Definition, opts Options) (_ *reading, notes []string, err error) {
-	r := &reading{opts: opts}
+func newReading(in *input, def schema.Definition, proposed bool, opts Options) (_ *reading, notes []string, err error) {
+	r := &reading{opts: opts, doubtCodes: opts.creating() && !proposed}
 	if r.table, err = schema.Compile(def); err != nil {
 		return nil, nil, err
 	}

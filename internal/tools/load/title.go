@@ -21,7 +21,7 @@ func (r *reading) checkTitle(in *input) error {
 		fields  int
 	}
 	return l.eachRecord(chunk{in.top, in.head[in.top.offset:l.headerAt.offset]}, func(record []byte) error {
-		if l.filler(record) {
+		if l.filler(record) || string(record) == "sep="+string(l.csv.Delimiter) { // Excel's way to name the delimiter
 			return nil
 		}
 		advice := fmt.Sprintf("pass --skip-lines %d to leave out all that is above it", l.headerAt.line-1)

@@ -1,0 +1,34 @@
+package load
+
+import "testing"
+
+func TestAWordForNullIsNotStoredAsText(t *testing.T) {
+	memos := func() *fakeCluster { return newCluster("*id int64", "memo string?") }
+	for text, word := range map[string]string{
+		`"id","memo"` + "\n" + `1,"Ann"` + "\n" + `2,\N` + "\n":       `\N`,
+		"memo,id\nAnn,1\n" + `\N,2` + "\n":                            `\N`,
+		"id,memo\r\n1,Ann\r\n" + `2,\N` + "\r\n":                      `\N`,
+		"id,memo\n1,Ann\n" + `2.0,\N` + "\n":                          `\N`,
+		`"id","memo"` + "\n" + `"1","Ann"` + "\n" + `"2",NULL` + "\n": "NULL",
+		"id,memo\n" + `1,"Ann"` + "\n2,NA\n":                          "NA",
+	} {
+		wantRefusal(t, memos(), text, Options{}, `line 3: column "memo": `+word+" could be text or null: pass --null '"+word+"'")
+		wantRefusal(t, new(fakeCluster), text, Options{CreateKey: []string{"id"}}, word+" could be text or null")
+		wantTable(t, memos(), text, Options{Null: word}, "id,memo\n1,Ann\n2,\n")
+		wantTable(t, memos(), text, Options{Verbatim: true}, "id,memo\n1,Ann\n2,"+word+"\n")
+	}
+	wantRefusal(t, memos(), `"id","memo"`+"\n1,NULL\n", Options{}, "NULL could be text or null")
+	wantRefusal(t, memos(), `1,"Ann"`+"\n2,NULL\n", Options{NoHeader: true}, "NULL could be text or null")
+}
+
+func TestAWordForNullIsTextWhereNothingSpeaksForNull(t *testing.T) {
+	const want = "id,memo\n1,DE\n2,NA\n"
+	memos := func() *fakeCluster { return newCluster("*id int64", "memo string?") }
+	wantTable(t, memos(), want, Options{}, want)
+	wantTable(t, memos(), `"id","memo"`+"\n1,DE\n2,NA\n", Options{}, want)
+	wantTable(t, memos(), `"id","memo"`+"\n"+`1,"DE"`+"\n"+`2,"NA"`+"\n", Options{}, want)
+	wantTable(t, memos(), `"id","memo","x"`+"\n"+`1,"DE",NULL`+"\n"+`2,"NA",\N`+"\n", Options{SkipUnknown: true}, want)
+	for _, export := range []string{"id,memo\n" + `1,"a, b"` + "\n2,NULL\n", "id,memo\n" + `1,\N` + "\n", "id,memo\n" + `1,""` + "\n2,None\n"} {
+		wantTable(t, memos(), export, Options{}, export)
+	}
+}
