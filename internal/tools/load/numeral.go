@@ -3,6 +3,7 @@ package load
 import (
 	"bytes"
 	"errors"
+	"net/netip"
 	"strconv"
 	"strings"
 	"unicode"
@@ -102,14 +103,17 @@ func provenMark(text string) byte {
 	}
 }
 
-// needsDecimalComma reports whether text is an amount only by that mark. It may have a currency's sign or a percent sign.
-// Three points and no comma are more likely a network address.
+// needsDecimalComma reports whether text is an amount only by that mark, and no network address. It may have a currency, a unit or a percent sign.
 func needsDecimalComma(text []byte) bool {
-	if bytes.IndexByte(text, ',') < 0 && bytes.Count(text, []byte(".")) != 2 {
+	if bytes.IndexByte(text, ',') < 0 && bytes.Count(text, []byte(".")) < 2 {
 		return false
 	}
-	text = bytes.TrimFunc(text, func(r rune) bool { return r == '%' || unicode.IsSpace(r) || unicode.Is(unicode.Sc, r) })
-	return !bytes.ContainsFunc(text, unicode.IsLetter) && provenMark(string(text)) == ','
+	amount := strings.TrimFunc(string(text), func(r rune) bool { return r == '%' || unicode.In(r, unicode.White_Space, unicode.Sc, unicode.L) })
+	if strings.ContainsFunc(amount, unicode.IsLetter) || provenMark(amount) != ',' {
+		return false
+	}
+	_, notAddress := netip.ParseAddr(amount)
+	return notAddress != nil
 }
 
 // numeral reads text by its column's conventions. In an integer column, 1.000 is always ambiguous. The other columns

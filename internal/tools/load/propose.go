@@ -34,7 +34,7 @@ func propose(ctx context.Context, in *input, table string, opts Options) (def sc
 	}
 	quotesAll := l.csv != nil && l.quotesAll(in)
 	// With semicolons, a column with decimal commas becomes numbers, and then speaks for the others when they are read.
-	doubtPoint := l.csv != nil && !l.semicolons() && all.showOnlyCommas()
+	doubtPoint := l.csv != nil && !l.semicolons() && slices.ContainsFunc(all.columns, func(p *profile) bool { return p.showsComma })
 	for _, p := range all.columns {
 		inKey := slices.Contains(def.PrimaryKey, p.name)
 		c, err := p.column(inKey, quotesAll, doubtPoint, l, opts)
@@ -163,12 +163,6 @@ func (p *profile) column(inKey, quotesAll, doubtPoint bool, l *layout, opts Opti
 		return c, errJSONKey
 	}
 	return c, errNoJSONType
-}
-
-// showOnlyCommas reports whether some value has a decimal comma, and no column is numbers only with a decimal point.
-func (ps *profiles) showOnlyCommas() bool {
-	return slices.ContainsFunc(ps.columns, func(p *profile) bool { return p.showsComma }) &&
-		!slices.ContainsFunc(ps.columns, func(p *profile) bool { return p.point.hasFractions() && p.comma.ruledOut })
 }
 
 func (ns *numbers) hasFractions() bool { return !ns.ruledOut && ns.scale > 0 }
