@@ -131,6 +131,9 @@ func (m *Machine) createExport(c Claim, ts base.Timestamp, table base.TableID, n
 		Via: spec.Via, Created: m.Now, Deadline: m.Now.Add(spec.Lease), ExpiresAt: c.WallTime.Add(spec.Lease),
 		Idle: spec.Idle, Budget: spec.Budget, Needs: base.TableSpan(table).Start,
 	}
+	if spec.CountOnly {
+		return Result{Export: &e} // nothing is kept, so the pin is released unless another claim needs it
+	}
 	if named != nil {
 		e.Snapshot, e.TakenAt = named.Name, named.TakenAt
 	}

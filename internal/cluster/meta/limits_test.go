@@ -33,3 +33,17 @@ func TestAPartnersKeyLeavesABoundedNumberOfRecords(t *testing.T) {
 	ask("", "e", admin)
 	must.Equal(t, "the other keys' counts", []uint64{r.exportsMadeBy(calm), r.exportsMadeBy(admin)}, []uint64{1, 0})
 }
+
+func TestACountLeavesNoExportAndNoPin(t *testing.T) {
+	r := newRig(t)
+	count := export("count", "")
+	count.Export.CountOnly = true
+	r.pin(count)
+	must.Equal(t, "the exports and pins after a count", []int{len(r.Catalog.Exports), len(r.Catalog.Pins)}, []int{0, 0})
+	last := export("real", "")
+	last.MaxExports = 1
+	r.pin(count, last)
+	if e, ok := r.Export("real"); !ok || r.Catalog.Pinned(e.TS, e.Table) == nil {
+		t.Errorf("a count that shared its pin took the only place or the pin from an export: %+v", r.Catalog.Exports)
+	}
+}

@@ -3,7 +3,6 @@ package api
 import (
 	"encoding/json"
 	"net/http"
-	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -13,9 +12,6 @@ import (
 )
 
 const maxSplitKeys = 10_000
-
-// countIdle is how long the export of a count lasts if its release fails.
-const countIdle = 5 * time.Second
 
 func (s *server) createTable(c *call) error {
 	var def schema.Definition
@@ -86,18 +82,17 @@ func (s *server) describeRanges(c *call, table base.TableID) (ranges []client.Ra
 	return ranges
 }
 
-// countRows makes an export and ends it at once, since only a pinned instant has an exact count. Nobody gets its URL.
+// countRows asks as for an export, since only a pinned instant has an exact count.
 func (s *server) countRows(c *call) error {
 	name := c.r.PathValue("table")
 	if _, err := s.table(c, name); err != nil {
 		return err
 	}
-	e, err := s.Cluster.CreateExport(c.ctx(), meta.ExportSpec{Table: name, Owner: c.key.ID, Lease: defaultLease, Idle: countIdle, CountOnly: true})
+	e, err := s.Cluster.CreateExport(c.ctx(), meta.ExportSpec{Table: name, Owner: c.key.ID, CountOnly: true})
 	if err != nil {
 		return err
 	}
-	s.audit(c, "rows counted", "export", e.ID, "table", name, "rows", e.Rows)
-	_ = s.Cluster.ReleaseExport(c.ctx(), e.ID, "") // otherwise it ends when idle
+	s.audit(c, "rows counted", "table", name, "rows", e.Rows)
 	return c.reply(http.StatusOK, map[string]int64{"rows": e.Rows})
 }
 
