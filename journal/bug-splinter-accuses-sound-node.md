@@ -13,4 +13,4 @@ A serving node that finds a splinter also tells those of its members that it doe
 
 **Test.** `TestANodeThatJoinedASplinterAccusesNoSoundNode`, `TestASplinterThatHasGrownStopsAsAWholeAndAccusesNobody` and `node.TestASplinterIsKnownThoughItsIDHasLeftOrItsLineageDiffers`.
 
-**Cost.** The nodes that joined a splinter are told only while its restored node runs, since only that node's log has the proof.
+**Cost.** The nodes that joined a splinter are told only while its restored node runs, since only that node's log has the proof. They may also [find out for themselves](bug-strays-with-a-quorum.md).

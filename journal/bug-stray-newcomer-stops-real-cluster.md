@@ -6,10 +6,11 @@
 
 **Wrong guess.** We took a mark in a gap for evidence that only the later state can have. But the real folder lacks the splinter's run too.
 
-**Fix.** A node that does not serve tells none of the accused's members. It can still put the real first node in doubt, which is [open](bug-strays-with-a-quorum.md).
+**Fix.** A node that does not serve tells none of the accused's members. It could still put the real first node in doubt, until [the order of joins](bug-strays-with-a-quorum.md) came to decide.
 
 **What was undone.** At first such a node also spared any peer that had heard of later members than it had. A test of that found that a splinter which had grown larger was then never told by a sound node without a majority, and went on serving old rows in 4 of 4 runs. A wrong answer is worse than a refusal, so that clause is gone.
 
 **Test.** `TestNodesThatJoinedASplinterSpareTheRealCluster` with one node, and `TestASplinterThatHasGrownLargerIsToldByOneSoundNode`.
+A second reader found that the undoing had weakened the first: it no longer required the stray to refuse, or the sound nodes to serve. It requires both again.
 
-**Cost.** If a splinter's newcomers can serve by themselves, nothing shows which cluster is the real one, and either or both may be put in doubt, with their data in place.
+**Cost.** None.

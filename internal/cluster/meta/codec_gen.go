@@ -4153,8 +4153,8 @@ func (z MapVersion) Msgsize() (s int) {
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Role == 0 {
 		zb0001Len--
@@ -4167,6 +4167,10 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Moves == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Joined == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4209,6 +4213,11 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Moves"
 			o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			o = msgp.AppendUint32(o, z.Moves)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Joined"
+			o = append(o, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
+			o = msgp.AppendUint64(o, z.Joined)
 		}
 	}
 	return
@@ -4290,6 +4299,12 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
+		case "Joined":
+			z.Joined, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Joined")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4304,7 +4319,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.Uint8Size + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 6 + msgp.Uint32Size
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.Uint8Size + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size
 	return
 }
 

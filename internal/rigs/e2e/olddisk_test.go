@@ -161,6 +161,25 @@ func TestAWitnessOfTheLastWritesStopsTheFollowerOfADiskThatIsDown(t *testing.T) 
 	r.awaitObjection(absent, wentOnWithoutWrites)
 }
 
+func TestAWitnessOfTheLastWritesStopsNodesThatJoinedWithoutThem(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 3)
+	witness, forgetful, absent := r.forgetLastWrites(4)
+	r.addNodes(4)
+	added := r.Nodes()[3:]
+	for _, n := range added {
+		if !strings.Contains(readText(t, filepath.Join(n.Dir, "data", "identity.json")), `"hearsay"`) {
+			t.Fatalf("node %d has joined, and knows of no gap", n.Number)
+		}
+	}
+	time.Sleep(2 * time.Second) // for the members to be saved
+	killNodes(forgetful, absent)
+	setJoin(witness, added...)
+	startNodes(t, witness)
+	r.awaitObjection(added[0], wentOnWithoutWrites)
+}
+
 func TestAWitnessOfOneLastWriteStopsTheCluster(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -231,29 +229,6 @@ func TestASplinterThatHasGrownStopsAsAWholeAndAccusesNobody(t *testing.T) {
 	}
 }
 
-// strayFromFounder has some nodes join the founder's old copy, and stops them. It then starts the real cluster, with the founder's real folder.
-func strayFromFounder(t *testing.T, count int) (r *rig, sound, strays []*localcluster.Node) {
-	r = newRig(t, 1)
-	founder := r.Nodes()[0]
-	backup := r.backUp(founder)
-	r.addNodes(2)
-	r.awaitWhole()
-	r.raiseBalances()
-	time.Sleep(2 * time.Second) // for the members and the marks to be saved
-	sound = r.Nodes()
-	killNodes(sound...)
-	noError(t, errors.Join(os.Rename(founder.Dir, founder.Dir+".real"), faults.CopyFolder(founder.Dir, backup)))
-	startNodes(t, founder)
-	r.addNodes(count)
-	r.awaitWhole()
-	time.Sleep(2 * time.Second)
-	killNodes(r.running()...)
-	noError(t, errors.Join(os.RemoveAll(founder.Dir), os.Rename(founder.Dir+".real", founder.Dir)))
-	startNodes(t, sound...)
-	r.keepTheirData(sound...)
-	return r, sound, r.Nodes()[len(sound):]
-}
-
 func TestASplinterThatHasGrownLargerIsToldByOneSoundNode(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()
@@ -266,33 +241,6 @@ func TestASplinterThatHasGrownLargerIsToldByOneSoundNode(t *testing.T) {
 	time.Sleep(2 * time.Second) // for the members to be saved
 	startNodes(t, sound[0])
 	r.awaitObjection(founder, beforeMostJoined)
-}
-
-func TestNodesThatJoinedASplinterSpareTheRealCluster(t *testing.T) {
-	needLongTests(t)
-	t.Parallel()
-	for _, count := range []int{1, 2} {
-		t.Run(fmt.Sprint(count), func(t *testing.T) {
-			t.Parallel()
-			r, sound, strays := strayFromFounder(t, count)
-			startNodes(t, strays...)
-			known.Sometimes(t, "strays-with-a-quorum", func() error {
-				for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-					for i, n := range sound {
-						a, _ := r.try(time.Second, n, http.MethodGet, firstRow, "")
-						switch {
-						case !strings.Contains(a.body, beforeMostJoined):
-						case count == 1 && i > 0:
-							t.Fatalf("one node has put the sound node %d in doubt, and not only the founder", n.Number)
-						case count > 1 || time.Until(end) < time.Second:
-							return known.Broken("the sound node %d answers %d", n.Number, a.status)
-						}
-					}
-				}
-				return nil
-			})
-		})
-	}
 }
 
 // trustCopies says that some nodes' folders are their latest.

@@ -52,8 +52,8 @@ type Identity struct {
 
 	// LastNode is the highest id that Members has ever had. Ids are given out in order, so one up to it that Members lacks has left.
 	LastNode base.NodeID `json:"last_node,omitempty"`
-	// Former has the tokens of the members that are known to have left.
-	Former map[base.NodeID]string `json:"former,omitempty"`
+	// Former has the members that are known to have left.
+	Former map[base.NodeID]FormerMember `json:"left,omitempty"`
 	// Empty lists the members that were down and held no replica. A start does not wait for them.
 	Empty []base.NodeID `json:"empty,omitempty"`
 	// LoneVoter says that the node was the meta group's only voter, so that the cluster can run on no other.
@@ -75,6 +75,12 @@ type Identity struct {
 	// Birthmark did that job in formats 1 and 2. It is the change time of a file that is never written again.
 	Birthmark int64  `json:"birthmark,omitempty"`
 	Checksum  uint32 `json:"checksum,omitempty"`
+}
+
+// FormerMember is what is kept of a [meta.Node] that has left.
+type FormerMember struct {
+	Token  string `json:"token"`
+	Joined uint64 `json:"joined,omitempty"`
 }
 
 // Boot is one run of a machine.
@@ -138,9 +144,9 @@ func (f *Folder) write(id Identity) error {
 		for _, m := range f.identity.Members {
 			id.LastNode = max(id.LastNode, m.ID)
 			if !slices.ContainsFunc(id.Members, func(o meta.Node) bool { return o.ID == m.ID }) {
-				former := map[base.NodeID]string{} // earlier copies of the identity share the old map
+				former := map[base.NodeID]FormerMember{} // earlier copies of the identity share the old map
 				maps.Copy(former, id.Former)
-				id.Former, former[m.ID] = former, m.Token
+				id.Former, former[m.ID] = former, FormerMember{m.Token, m.Joined}
 			}
 		}
 	}

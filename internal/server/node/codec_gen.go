@@ -11,9 +11,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *formerMember) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Node"
-	o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -22,6 +22,9 @@ func (z *formerMember) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Token"
 	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 	o = msgp.AppendString(o, z.Token)
+	// string "Joined"
+	o = append(o, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
+	o = msgp.AppendUint64(o, z.Joined)
 	return
 }
 
@@ -55,6 +58,12 @@ func (z *formerMember) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Token")
 				return
 			}
+		case "Joined":
+			z.Joined, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Joined")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -69,7 +78,7 @@ func (z *formerMember) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *formerMember) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token)
+	s = 1 + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.Uint64Size
 	return
 }
 
@@ -146,9 +155,9 @@ func (z *guestRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 24
+	// map header, size 26
 	// string "Token"
-	o = append(o, 0xde, 0x0, 0x18, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = append(o, 0xde, 0x0, 0x1a, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 	o = msgp.AppendString(o, z.Token)
 	// string "Cluster"
 	o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
@@ -258,9 +267,9 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Former)))
 	for za0008 := range z.Former {
-		// map header, size 2
+		// map header, size 3
 		// string "Node"
-		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 		o, err = z.Former[za0008].Node.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Former", za0008, "Node")
@@ -269,6 +278,9 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Token"
 		o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 		o = msgp.AppendString(o, z.Former[za0008].Token)
+		// string "Joined"
+		o = append(o, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
+		o = msgp.AppendUint64(o, z.Former[za0008].Joined)
 	}
 	// string "LastNode"
 	o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x4e, 0x6f, 0x64, 0x65)
@@ -277,6 +289,19 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LastNode")
 		return
 	}
+	// string "Hearsay"
+	o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x72, 0x73, 0x61, 0x79)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hearsay)))
+	for za0009 := range z.Hearsay {
+		o, err = z.Hearsay[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Hearsay", za0009)
+			return
+		}
+	}
+	// string "Copied"
+	o = append(o, 0xa6, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Copied)
 	return
 }
 
@@ -559,6 +584,12 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "Former", za0008, "Token")
 							return
 						}
+					case "Joined":
+						z.Former[za0008].Joined, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Former", za0008, "Joined")
+							return
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -572,6 +603,31 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.LastNode.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LastNode")
+				return
+			}
+		case "Hearsay":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hearsay")
+				return
+			}
+			if cap(z.Hearsay) >= int(zb0011) {
+				z.Hearsay = (z.Hearsay)[:zb0011]
+			} else {
+				z.Hearsay = make([]base.Gap, zb0011)
+			}
+			for za0009 := range z.Hearsay {
+				bts, err = z.Hearsay[za0009].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hearsay", za0009)
+					return
+				}
+			}
+		case "Copied":
+			z.Copied, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copied")
 				return
 			}
 		default:
@@ -606,9 +662,13 @@ func (z *peerInfo) Msgsize() (s int) {
 	}
 	s += 6 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0008 := range z.Former {
-		s += 1 + 5 + z.Former[za0008].Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Former[za0008].Token)
+		s += 1 + 5 + z.Former[za0008].Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Former[za0008].Token) + 7 + msgp.Uint64Size
 	}
-	s += 9 + z.LastNode.Msgsize()
+	s += 9 + z.LastNode.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0009 := range z.Hearsay {
+		s += z.Hearsay[za0009].Msgsize()
+	}
+	s += 7 + msgp.BoolSize
 	return
 }
 

@@ -79,9 +79,7 @@ func (n *Node) heed(q vouchQuestion, id folder.Identity) {
 		return
 	}
 	if accused { // the witness has lost nothing, and may well not call again
-		err := base.Errorf(base.Unavailable, "%s", explainDoubt(q.Objection, q.Addr))
-		n.objection.splinter.Store(err)
-		n.Logger.Error("acknowledged writes are missing", "error", errors.Join(err, n.keepDoubt(q.Objection, q.Addr)))
+		n.stopAsSplinter(q.Objection, q.Addr)
 		return
 	}
 	if q.Lineage != id.Lineage && !q.Moved { // it speaks of a copy of this cluster, or of the original
@@ -90,6 +88,15 @@ func (n *Node) heed(q vouchQuestion, id folder.Identity) {
 	err := base.Errorf(base.Unavailable, "%s. Node %d still has them, and keeps the cluster from serving until an operator stops that node", q.Objection, q.Node)
 	n.Logger.Error("acknowledged writes are missing", "error", err)
 	n.objection.last.Store(&heededObjection{err, boottime.Now() + objectionTime})
+}
+
+// stopAsSplinter keeps the node from serving, and its folder from starting again.
+func (n *Node) stopAsSplinter(doubt, witness string) {
+	err := base.Errorf(base.Unavailable, "%s", explainDoubt(doubt, witness))
+	if n.member.Load() != nil { // a start heeds the saved doubt, and may yet go on with another store
+		n.objection.splinter.Store(err)
+	}
+	n.Logger.Error("acknowledged writes are missing", "error", errors.Join(err, n.keepDoubt(doubt, witness)))
 }
 
 // objection is the last that this node has heard.

@@ -42,6 +42,14 @@ func withGaps(gaps []base.Gap, peer transport.Identity) []base.Gap {
 	return gaps[:min(len(gaps), keptHearsay)]
 }
 
+// knownGaps returns what a node that joins by a peer takes over. It has no marks yet, and so takes nothing from its first hellos.
+func (t peerInfo) knownGaps() []base.Gap {
+	if t.Role != meta.StorageNode {
+		return nil
+	}
+	return withGaps(nil, transport.Identity{Node: t.Node, Gaps: t.Gaps, Hearsay: t.Hearsay})
+}
+
 // areStorageNodes reports whether a store and a peer are both storage nodes of the store's list.
 func areStorageNodes(id folder.Identity, peer transport.Identity) bool {
 	return id.Role == meta.StorageNode && isMember(meta.StorageNode.Among(id.Members), peer.Token)

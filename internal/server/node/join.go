@@ -69,9 +69,10 @@ func (n *Node) join(ctx context.Context) error {
 				return n.folder.Update(func(id *folder.Identity) {
 					id.Cluster, id.Node, id.Members = t.Cluster, resp.Result.Node, t.Members
 					id.Lineage, id.Ancestors = t.Lineage, t.Ancestors
-					id.Former = map[base.NodeID]string{}
+					id.Hearsay = t.knownGaps()
+					id.Former = map[base.NodeID]folder.FormerMember{}
 					for _, m := range t.Former {
-						id.Former[m.Node] = m.Token
+						id.Former[m.Node] = folder.FormerMember{Token: m.Token, Joined: m.Joined}
 					}
 				})
 			}

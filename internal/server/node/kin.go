@@ -76,15 +76,15 @@ func (t peerInfo) isStrayFrom(members []meta.Node) bool {
 func (t peerInfo) isSplinterOf(id folder.Identity, seen uint64) bool {
 	inPlace := t.Lineage == id.Lineage || hasAddr(id.Members, t.Addr)
 	forked := id.Role == meta.StorageNode && isMember(t.Members, id.Token) // it may share ranges with the store
-	return t.Cluster == id.Cluster && t.Running && t.Role == meta.StorageNode && inPlace && !forked && t.isStrayFrom(id.Members) &&
+	return t.Cluster == id.Cluster && t.Running && t.Role == meta.StorageNode && inPlace && !forked && t.isStrayFrom(id.Members) && !t.isElderOf(id, seen) &&
 		(listOf(id).hasOutlived(t) || isMember(id.Members, t.Token) && t.hasRunWithout(seen))
 }
 
 // listOf returns what a store would tell a peer of itself and of the members.
 func listOf(id folder.Identity) peerInfo {
-	t := peerInfo{Node: id.Node, Token: id.Token, Members: id.Members, LastNode: id.LastNode}
-	for node, token := range id.Former {
-		t.Former = append(t.Former, formerMember{node, token})
+	t := peerInfo{Cluster: id.Cluster, Lineage: id.Lineage, Role: id.Role, Node: id.Node, Token: id.Token, Members: id.Members, LastNode: id.LastNode}
+	for node, m := range id.Former {
+		t.Former = append(t.Former, formerMember{node, m.Token, m.Joined})
 	}
 	return t
 }

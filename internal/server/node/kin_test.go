@@ -64,7 +64,7 @@ func TestASplinterIsKnownThoughItsIDHasLeftOrItsLineageDiffers(t *testing.T) {
 		accuser := folder.Identity{Node: 2, Token: heir.Token, Members: heir.Members, Lineage: lineage}
 		must.Equal(t, "whether a store with a reused id is a splinter", sound.isSplinterOf(accuser, 5), false)
 	}
-	outliver := peerInfo{Members: []meta.Node{lone[0], {ID: 4, Token: "y"}, {ID: 5, Token: "z"}}, Former: []formerMember{{2, "x"}}}
+	outliver := peerInfo{Members: []meta.Node{lone[0], {ID: 4, Token: "y"}, {ID: 5, Token: "z"}}, Former: []formerMember{{Node: 2, Token: "x"}}}
 	must.Equal(t, "whether it is outgrown by those that saw its id's other store leave", outliver.hasOutgrown(folder.Identity{Node: 2, Token: "b", Members: oldPlaces}, 9), false)
 	must.Equal(t, "whether that other store is", outliver.hasOutgrown(folder.Identity{Node: 2, Token: "x", Members: heir.Members}, 9), true)
 	must.Equal(t, "the answers that are kept", len(sift(byAddr(splinter), folder.Identity{Node: 4, Token: "d", Members: grown}, 1, grown, func(base.NodeID) uint64 { return 0 })), 0)

@@ -79,6 +79,10 @@ func (n *Node) callAbsent() {
 			addrs = append(addrs, addr)
 		}
 	}
+	if len(addrs) > 0 { // this node may have joined a splinter, and the absent one may be all that the two clusters share
+		members := n.folder.Identity().Members
+		addrs = append(addrs, sample(slices.DeleteFunc(slices.Clone(n.Join), func(addr string) bool { return hasAddr(members, addr) }))...)
+	}
 	ctx := context.Background()
 	n.objectToSplinters(ctx, n.askPeers(ctx, addrs), func(node base.NodeID) uint64 { return marks[node] })
 }
@@ -111,7 +115,7 @@ func (n *Node) examine(suspects map[string]uint64) {
 	ctx, id := context.Background(), n.folder.Identity()
 	for addr, t := range n.askPeers(ctx, slices.Collect(maps.Keys(suspects))) {
 		switch seen := suspects[addr]; {
-		case t.isSplinterOf(id, seen):
+		case t.isSplinterOf(id, seen) || t.isElderOf(id, seen):
 			n.objectToSplinters(ctx, map[string]peerInfo{addr: t}, func(base.NodeID) uint64 { return seen })
 		case t.Cluster != id.Cluster || t.Lineage != id.Lineage || !isMember(t.Members, id.Token):
 		case id.Role == meta.ExportNode:
@@ -135,14 +139,20 @@ func (n *Node) followRollback(t peerInfo, seen uint64) {
 }
 
 // objectToSplinters keeps those of some peers that are splinters from serving, and the nodes that have joined them.
-// The rest of the cluster has lost nothing, so it goes on without them.
+// The rest of the cluster has lost nothing, so it goes on without them. If a peer shows that this store has joined a splinter, it stops instead.
 func (n *Node) objectToSplinters(ctx context.Context, peers map[string]peerInfo, witnessed func(base.NodeID) uint64) {
 	var addrs, tokens []string
 	id := n.folder.Identity()
 	if id.Doubt != "" { // it may be the splinter
 		return
 	}
-	// A store that joined a splinter has the same proof against the real folder. So one that does not serve tells none of the accused's members.
+	for addr, t := range peers {
+		if t.supersedes(id, witnessed(t.Node)) {
+			n.stopAsSplinter(outgrownDoubt, addr)
+			return
+		}
+	}
+	// A store that does not serve may be a leftover, so it tells none of the accused's members.
 	serves := n.briefing.isCurrent()
 	for addr, t := range peers {
 		if t.isSplinterOf(id, witnessed(t.Node)) {

@@ -23,8 +23,9 @@ type vouchQuestion struct {
 
 // formerMember is a store that has left the cluster.
 type formerMember struct {
-	Node  base.NodeID
-	Token string
+	Node   base.NodeID
+	Token  string
+	Joined uint64
 }
 
 // guestRequest is a [control.Request] from a node that is no member, and the cluster that it is meant for.
@@ -64,4 +65,6 @@ type peerInfo struct {
 	Holds    bool           // it runs, and has replicas
 	Former   []formerMember // as in its identity
 	LastNode base.NodeID    // as in its identity
+	Hearsay  []base.Gap     // as in its identity, for an asker that has yet to join
+	Copied   bool           // its folder is a copy that has not been accepted, or is in doubt
 }

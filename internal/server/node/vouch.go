@@ -45,7 +45,10 @@ func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 			Seq: log.Seq(), Gaps: id.Gaps, Running: n.member.Load() != nil, Empty: id.Empty,
 			Moving: id.Moving, Lineage: id.Lineage, Ancestors: id.Ancestors, Proposal: id.Proposal, Firm: id.Firm, Occupant: n.transport.Occupant(asker.Addr),
 		}
-		t.LastNode, t.Former = id.LastNode, listOf(id).Former
+		t.LastNode, t.Former, t.Copied = id.LastNode, listOf(id).Former, n.folder.IsCopy()
+		if asker.Cluster == "" {
+			t.Hearsay = id.Hearsay
+		}
 		if m := n.member.Load(); m != nil {
 			t.Holds = len(m.host.Replicas()) > 0
 		}
@@ -129,7 +132,8 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 			}
 		}
 		s.follow(unasked, line.id.Lineage)
-		others := slices.AppendSeq(unasked, maps.Values(answers))
+		// What a later rival saw of this store's log was a run of an old copy.
+		others := slices.DeleteFunc(slices.AppendSeq(unasked, maps.Values(answers)), listOf(id).precedes)
 		if err := n.heedWitnesses(others, seq); err != nil {
 			return err
 		}

@@ -1,0 +1,154 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+// Strays are nodes that joined the first node while it ran on an old copy by mistake.
+
+// strayFromFounder grows a lone node to three, stops those, and has some nodes join the founder's old copy, which it leaves running with them.
+func strayFromFounder(t *testing.T, count int) (r *rig, sound, strays []*localcluster.Node) {
+	r = newRig(t, 1)
+	founder := r.Nodes()[0]
+	backup := r.backUp(founder)
+	r.addNodes(2)
+	r.awaitWhole()
+	r.raiseBalances()
+	time.Sleep(2 * time.Second) // for the members and the marks to be saved
+	sound = r.Nodes()
+	killNodes(sound...)
+	noError(t, errors.Join(os.Rename(founder.Dir, founder.Dir+".other"), faults.CopyFolder(founder.Dir, backup)))
+	startNodes(t, founder)
+	r.addNodes(count)
+	r.awaitWhole()
+	time.Sleep(2 * time.Second)
+	return r, sound, r.Nodes()[len(sound):]
+}
+
+// swapFolders stops the founder, and exchanges its real folder and its copy.
+func swapFolders(t *testing.T, founder *localcluster.Node) {
+	founder.Kill()
+	dir := founder.Dir
+	noError(t, errors.Join(os.Rename(dir, dir+".swap"), os.Rename(dir+".other", dir), os.Rename(dir+".swap", dir+".other")))
+}
+
+func TestNodesThatJoinedASplinterSpareTheRealCluster(t *testing.T) {
+	t.Parallel()
+	for _, count := range []int{1, 2, 3} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			if count != 2 {
+				needLongTests(t)
+			}
+			t.Parallel()
+			r, sound, strays := strayFromFounder(t, count)
+			killNodes(strays...)
+			swapFolders(t, sound[0])
+			startNodes(t, sound...)
+			r.keepTheirData(sound...)
+			startNodes(t, strays...)
+			for _, n := range strays {
+				r.refusesFor(3*time.Second, n)
+				r.awaitLogged(n, beforeMostJoined)
+			}
+			r.keepTheirData(sound...)
+		})
+	}
+}
+
+func TestTheFoundersRealFolderStopsRunningStraysAndIsNotRebuilt(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r, sound, strays := strayFromFounder(t, 2)
+	swapFolders(t, sound[0])
+	startNodes(t, sound[0])
+	for _, n := range strays {
+		r.awaitObjection(n, beforeMostJoined)
+	}
+	startNodes(t, sound[1])
+	r.keepTheirData(sound[:2]...)
+}
+
+func TestASplinterThatComesBackAfterTheRealFolderIsStillTheSplinter(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r, sound, strays := strayFromFounder(t, 2)
+	founder := sound[0]
+	killNodes(strays...)
+	swapFolders(t, founder)
+	startNodes(t, sound...)
+	r.keepTheirData(sound...)
+	time.Sleep(2 * time.Second) // for the marks to be saved
+	killNodes(sound...)
+	swapFolders(t, founder)
+	startNodes(t, append(strays, founder)...)
+	r.insist(founder, http.MethodGet, firstRow, "").is(200)
+	startNodes(t, sound[1:]...)
+	r.awaitObjection(founder, beforeMostJoined)
+	r.keepTheirData(sound[1:]...)
+}
+
+// Here the growth of the copy was meant, and the mistake is to restore the founder from a backup of the cluster that was given up.
+func TestABackupFromBeforeARollbackDoesNotStopTheClusterThatGrewSince(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r, former, added := strayFromFounder(t, 2)
+	founder := former[0]
+	founder.Kill()
+	noError(t, faults.Restore(founder.Dir, founder.Dir+".other"))
+	startNodes(t, founder)
+	r.refusesFor(5*time.Second, founder)
+	for _, n := range added {
+		r.insist(n, http.MethodPost, "/v1/txn", addToAll()).is(200)
+	}
+}
+
+func TestStraysStopWhileTheFounderIsDownIfTheirJoinNamesASoundNode(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r, sound, strays := strayFromFounder(t, 2)
+	for _, n := range strays {
+		setJoin(n, sound...)
+		noError(t, n.Restart(t.Context()))
+	}
+	sound[0].Kill()
+	startNodes(t, sound[1:]...)
+	for _, n := range strays {
+		r.awaitObjection(n, beforeMostJoined)
+	}
+	r.keepTheirData(sound[1:]...)
+}
+
+// No node of either side has an address of the other, except the founder's.
+func TestStraysStopWhileTheFounderIsDown(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r, sound, strays := strayFromFounder(t, 2)
+	sound[0].Kill()
+	startNodes(t, sound[1:]...)
+	r.keepTheirData(sound[1:]...)
+	time.Sleep(3 * time.Second) // in which each node calls the founder's address three times
+	known.Bug(t, "old-disk", func() error {
+		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			if a, _ := r.try(5*time.Second, strays[0], http.MethodGet, firstRow, ""); a.status == 200 {
+				return known.Broken("a node that joined the copy answers %.40s", a.body)
+			}
+		}
+		return nil
+	})
+	noError(t, faults.EmptyFolder(sound[0].Dir))
+	setJoin(sound[0], sound[1:]...)
+	startNodes(t, sound[0])
+	for _, n := range strays {
+		r.awaitObjection(n, beforeMostJoined)
+	}
+	r.keepTheirData(sound...)
+}
