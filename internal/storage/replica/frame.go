@@ -42,6 +42,7 @@ const (
 	renewStill                 // says that a still is needed for longer
 	choked                     // like pinched, from one whose store is about to pass its limit
 	chokedLagging              // the same, from one that is lagging too
+	roster                     // asks which ranges count the sender as a member; or, in answer, lists them
 )
 
 type message struct {

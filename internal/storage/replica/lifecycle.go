@@ -23,7 +23,7 @@ var origin = raftlog.Position{Index: 1, Term: 1}
 
 // load starts the replicas that the store holds.
 func (h *Host) load() error {
-	if err := h.salvage(); err != nil {
+	if err := h.salvageIfNeeded(); err != nil {
 		return err
 	}
 	stored := map[base.RangeID]bool{}
@@ -43,6 +43,9 @@ func (h *Host) load() error {
 	}
 	for _, r := range h.Replicas() {
 		r.start(0)
+	}
+	if h.Damaged {
+		h.running.Go(h.dropKeepsake)
 	}
 	return nil
 }
@@ -78,9 +81,19 @@ func (h *Host) scanRecords(from, before base.RangeID, yield func(base.RangeID, r
 }
 
 // wasRemoved reports whether this node has removed a replica, or a later one of its range.
+// If that is in a bad block, only a replica that still has its log, and so its vote, counts as not removed.
 func (h *Host) wasRemoved(id base.RangeID, replica base.ReplicaID) bool {
-	tombstone := h.Store.NewBuffer().Get(rangeKey(statemachine.TombstoneSpace, id))
-	return tombstone != nil && base.ReplicaID(binary.BigEndian.Uint64(tombstone)) >= replica
+	last, err := h.lastRemoved(id)
+	return last >= replica || err != nil && h.Log.Group(id).Replica() != replica
+}
+
+// lastRemoved returns the last replica of a range that this node has removed, or zero.
+func (h *Host) lastRemoved(id base.RangeID) (base.ReplicaID, error) {
+	tombstone, err := h.Store.NewBuffer().TryGet(rangeKey(statemachine.TombstoneSpace, id))
+	if tombstone == nil {
+		return 0, err
+	}
+	return base.ReplicaID(binary.BigEndian.Uint64(tombstone)), nil
 }
 
 // logReaches reports whether the log has not been cut beyond where a record would resume.
@@ -217,6 +230,7 @@ func (h *Host) Bootstrap(d base.Descriptor, state []byte) {
 	}
 	buffer := h.Store.NewBuffer()
 	setRecord(buffer, d.ID, rec)
+	buffer.Set(foundingKey(d.ID), rec.encode())
 	buffer.Commit()
 	h.Store.Flush() // the log is of no use without the state that it starts from
 	h.add(d.ID, rec).start(d.Replicas[0].ID.Node())
@@ -227,6 +241,14 @@ func (h *Host) Bootstrap(d base.Descriptor, state []byte) {
 func (r *Replica) split(c *statemachine.Child) {
 	h := r.host
 	rec := record{r.id, origin, c.State}
+	if !r.Observes() && h.hasOutgrown(c.Descriptor.ID, rec) {
+		r.publish()
+		for _, in := range h.open(c.Descriptor.ID, rec).machine.Intervals() {
+			r.buffer.DeleteRange(in.Start, in.End)
+		}
+		r.save()
+		return
+	}
 	setRecord(r.buffer, c.Descriptor.ID, rec)
 	r.save()
 	child := h.open(c.Descriptor.ID, rec)
@@ -235,6 +257,13 @@ func (r *Replica) split(c *statemachine.Child) {
 	h.register(child)
 	h.mu.Unlock()
 	child.start(r.Leadership().Node)
+}
+
+// hasOutgrown reports whether a new range has been here already, and could not begin again without losing entries or a vote.
+// Only a [salvage] goes back to before such a split.
+func (h *Host) hasOutgrown(id base.RangeID, rec record) bool {
+	removed, _ := h.lastRemoved(id) // a bad block there must not cost every new range its replica
+	return removed >= rec.id || h.Log.Group(id).Replica() > rec.id || !h.logReaches(id, rec)
 }
 
 // Remove deletes a replica for good. The caller must know that the range no longer needs it.
@@ -250,6 +279,7 @@ func (h *Host) Remove(r *Replica) {
 		return
 	}
 	r.buffer.Set(rangeKey(statemachine.TombstoneSpace, r.rangeID), binary.BigEndian.AppendUint64(nil, uint64(r.id)))
+	r.buffer.Delete(foundingKey(r.rangeID))
 	r.erase()
 	h.dropLog(r.rangeID, r.id)
 }

@@ -48,6 +48,8 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 		case lendStill:
 			m, err := h.lendStill(q.rangeID, &q.Message)
 			return appendMessage(answer, q.rangeID, lendStill, &m), err
+		case roster:
+			return h.appendRoster(answer, from), nil
 		default:
 			return nil, fmt.Errorf("a question of kind %d", q.kind)
 		}

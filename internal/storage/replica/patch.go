@@ -147,9 +147,7 @@ func (p *patch) copy(m *mosaic, in statemachine.Interval) (string, error) {
 		if badFrom < at {
 			p.changes.DeleteRange(badFrom, at)
 		}
-		for pair := range slices.Chunk(overBadBlock, 2) {
-			p.changes.Set(string(pair[0].Data), pair[1].Data)
-		}
+		p.setAll(overBadBlock)
 	}
 	defer cover()
 	for at < in.End {
@@ -165,6 +163,13 @@ func (p *patch) copy(m *mosaic, in statemachine.Interval) (string, error) {
 		}
 	}
 	return at, nil
+}
+
+// setAll adds the records of a tile.
+func (p *patch) setAll(keysAndValues []raftpb.Entry) {
+	for pair := range slices.Chunk(keysAndValues, 2) {
+		p.changes.Set(string(pair[0].Data), pair[1].Data)
+	}
 }
 
 // compare adds the differences from the peer's records between start and next. It reports false if it met a bad block, up to the record after those.

@@ -64,6 +64,14 @@ func rangeKey(space string, id base.RangeID) string {
 	return string(binary.BigEndian.AppendUint64([]byte(space), uint64(id)))
 }
 
+// recordInterval has all the keys of a range's record. Those after the first go on with a character of ASCII.
+func recordInterval(id base.RangeID) statemachine.Interval {
+	return statemachine.Interval{Start: partKey(id, 0), End: partKey(id, 0) + "\xff"}
+}
+
+// foundingKey is where the record with which [Host.Bootstrap] made a replica is kept, for a [salvage].
+func foundingKey(id base.RangeID) string { return rangeKey(statemachine.FoundingSpace, id) }
+
 // settledKey is where the settled layer of a [statemachine.Layered] is saved. It comes right after the parts of the replica's record.
 func settledKey(id base.RangeID) string { return rangeKey(statemachine.StateSpace, id) + "+" }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"log/slog"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -192,13 +193,17 @@ func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
 	r.t.Helper()
 	db, log := r.open(id, disk)
 	h, err := Start(Config{
-		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: slog.New(slog.DiscardHandler), Clock: r.clock, Peers: []base.NodeID{id%2 + 1},
+		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: slog.New(slog.DiscardHandler), Clock: r.clock, Peers: r.peersOf(id),
 		LogBytes: r.logBytes, Damaged: slices.Contains(r.damaged, id), Open: openNotebook, Changed: func() {}, Fail: panicWith,
 	})
 	r.check(err)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.hosts[id] = h
+}
+
+func (r *rig) peersOf(id base.NodeID) []base.NodeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.disks)), func(other base.NodeID) bool { return other == id })
 }
 
 // crash cuts the power of some nodes at one moment. Their disks keep only what was synced.

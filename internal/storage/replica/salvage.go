@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -10,96 +13,246 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// With a bad block among the replicas' own records, none can be opened, and a range that has no other voter would be down for good.
-// The log still says which replicas there are. So the host takes the state of every one from a peer, by one [patch] for all, and goes on from its log.
-
-// replicaSpaces are the kinds of record that belong to some replica.
-var replicaSpaces = []string{
-	statemachine.RowSpace, statemachine.HistorySpace, statemachine.RepeatSpace, statemachine.MetaSpace, statemachine.PieceSpace, statemachine.StateSpace,
+// salvage runs before any replica does, on a store with a bad block among the replicas' own records. Without it, a range
+// that has no other voter would be down for good. The log still says which replicas there are. Those whose records can be read stay.
+// Each other one takes an [offer] from which its log goes on, and then applies its log again. One that gets none is missing,
+// but its log and its vote are not, as after a crash in [Host.install].
+//
+// It commits as it goes. A replica's record is in the store only while all of its other records are, so it can begin again at any point.
+type salvage struct {
+	*Host
+	placed map[base.RangeID]snapshot // the replicas that have a record, without their states
 }
+
+// salvageKey has a value until a salvage has ended. It comes before every replica's record.
+const salvageKey = statemachine.StateSpace + "\x00"
+
+// replicaSpaces are the kinds of record that lie in the intervals of some machine.
+var replicaSpaces = []string{statemachine.RowSpace, statemachine.HistorySpace, statemachine.RepeatSpace, statemachine.MetaSpace, statemachine.PieceSpace}
 
 func wholeSpace(space string) statemachine.Interval {
 	return statemachine.Interval{Start: space, End: string(space[0] + 1)}
 }
 
-// salvage returns once the replicas' records can be read.
-func (h *Host) salvage() error {
-	for h.Damaged {
-		view, records := h.Store.View(), wholeSpace(statemachine.StateSpace)
-		err := view.TryScan(records.Start, records.End, func(_, _ []byte) bool { return true })
-		if view.Close(); err == nil {
-			break
+// salvageIfNeeded returns once the replicas' records can be read.
+func (h *Host) salvageIfNeeded() error {
+	view, all, unfinished := h.Store.View(), wholeSpace(statemachine.StateSpace), false
+	bad := view.TryScan(all.Start, all.End, func(key, _ []byte) bool {
+		unfinished = unfinished || string(key) == salvageKey
+		return h.Damaged
+	})
+	if view.Close(); bad == nil && !unfinished {
+		return nil
+	}
+	for {
+		err := (&salvage{h, map[base.RangeID]snapshot{}}).run()
+		if err == nil {
+			return nil
 		}
-		for _, peer := range h.Peers {
-			failure := h.salvageFrom(peer)
-			if failure == nil {
-				h.Logger.Info("took the state of every replica from a peer", "node", peer)
-				return nil
-			}
-			err = errors.Join(err, fmt.Errorf("node %d: %w", peer, failure))
-		}
-		h.Logger.Error("the replicas' state is in a bad block, and no peer can supply all of it yet", "error", err)
+		h.Logger.Error("the state of some replicas is in a bad block, and the peers have yet to supply it", "error", err)
 		if err := wait.For(h.ctx, longestMendPause); err != nil {
 			return err
 		}
 	}
+}
+
+// run changes nothing until a peer answers.
+func (s *salvage) run() error {
+	offers, silent := s.gatherOffers()
+	if len(silent) == len(s.Peers) {
+		return errors.Join(append(silent, errors.New("no peer answers"))...)
+	}
+	if err := s.Store.MakeKeepsake(); err != nil {
+		return fmt.Errorf("keep the store as it was: %w", err)
+	}
+	if err := s.keepReadable(); err != nil {
+		return err
+	}
+	for _, o := range offers {
+		if err := s.take(o); errors.Is(err, errUnreadable) {
+			s.Logger.Warn("a peer has a bad block in a range whose state is lost here", "range", o.ID, "node", o.peer)
+		} else if err != nil {
+			return fmt.Errorf("range %d on node %d: %w", o.ID, o.peer, err)
+		}
+	}
+	missing := s.logsWithout(func(id base.RangeID) bool { _, placed := s.placed[id]; return placed })
+	if len(missing) > 0 && !s.canDoWithout(len(silent)) {
+		return errors.Join(append(silent, fmt.Errorf("no peer that answers can supply the ranges %v", missing))...)
+	}
+	if len(missing) > 0 {
+		s.Logger.Warn("no peer could supply some replicas, which stay missing until a split or a snapshot brings them back", "ranges", missing)
+	}
+	s.finish()
+	s.Logger.Info("took the state that was lost from the peers")
 	return nil
 }
 
-// salvageFrom changes nothing unless the peer has every replica, each at an entry from which the log goes on.
-func (h *Host) salvageFrom(peer base.NodeID) error {
-	own, changes := h.Store.View(), h.Store.NewBuffer()
-	defer own.Close()
-	defer changes.Discard()
-	var parts []snapshot
-	var taken []statemachine.Interval
-	for _, id := range h.Log.Groups() {
-		r := &Replica{host: h, rangeID: id, id: h.Log.Group(id).Replica()}
-		if h.wasRemoved(id, r.id) {
-			continue
+// logsWithout returns the ranges that have a log here, and should have a replica, but for those that do.
+func (h *Host) logsWithout(hasReplica func(base.RangeID) bool) []base.RangeID {
+	return slices.DeleteFunc(h.Log.Groups(), func(id base.RangeID) bool { return hasReplica(id) || h.wasRemoved(id, h.Log.Group(id).Replica()) })
+}
+
+// dropKeepsake deletes the files that a salvage has kept, once no replica is missing.
+func (h *Host) dropKeepsake() {
+	for len(h.logsWithout(func(id base.RangeID) bool { return h.Replica(id) != nil })) > 0 {
+		if wait.For(h.ctx, longestMendPause) != nil {
+			return
 		}
-		part, err := (&patch{Replica: r, peer: peer, own: own, changes: changes}).takeWhole()
-		if err == nil && slices.ContainsFunc(parts, func(other snapshot) bool { return other.descriptor.Span.Overlaps(part.descriptor.Span) }) {
-			err = errChanged
-		}
-		if err != nil {
-			return fmt.Errorf("range %d: %w", id, err)
-		}
-		parts, taken = append(parts, part), append(taken, part.intervals...)
 	}
-	var all []statemachine.Interval
+	if err := h.Store.DropKeepsake(); err != nil {
+		h.Logger.Warn("could not delete the store as it was before a salvage", "error", err)
+	}
+}
+
+// canDoWithout reports whether to go on although some peers are silent. A voter among those sends what it has when it returns. A learner never would.
+func (s *salvage) canDoWithout(silent int) bool {
+	loneVoters := len(s.placed) == 0
+	for _, part := range s.placed {
+		loneVoters = loneVoters || part.descriptor.Voters() == 1
+	}
+	return silent == 0 || silent <= len(s.Peers)/2 && !loneVoters
+}
+
+// keepReadable replaces the replicas' records with those that can be read.
+func (s *salvage) keepReadable() error {
+	files := s.Store.NewImport()
+	defer files.Discard()
+	err := files.Set([]byte(salvageKey), []byte{1})
+	for _, id := range s.Log.Groups() {
+		found := s.lookUpRecord(id)
+		for _, key := range slices.Sorted(maps.Keys(found)) {
+			if err == nil {
+				err = files.Set([]byte(key), found[key])
+			}
+		}
+	}
+	if err := cmp.Or(err, files.Finish()); err != nil {
+		return err
+	}
+	files.ReplaceStates()
+	for id, rec := range s.records(0, math.MaxUint64) {
+		s.place(s.describe(id, rec))
+	}
+	return nil
+}
+
+// lookUpRecord returns all the values of a replica's record, or none. A scan would fail at an older version too, or at a neighbour.
+func (s *salvage) lookUpRecord(id base.RangeID) map[string][]byte {
+	stored, found, readable := s.Store.NewBuffer(), map[string][]byte{}, true
+	has := func(key string) bool {
+		value, err := stored.TryGet(key)
+		if readable = readable && err == nil; value != nil {
+			found[key] = value
+		}
+		return value != nil
+	}
+	for part := 0; has(partKey(id, part)); part++ {
+		continue
+	}
+	has(settledKey(id))
+	has(releasedKey(id))
+	if !readable {
+		return nil
+	}
+	return found
+}
+
+func (s *salvage) describe(id base.RangeID, rec record) snapshot {
+	m := s.open(id, rec).machine
+	return snapshot{descriptor: m.Descriptor(), record: rec, intervals: m.Intervals()}
+}
+
+func (s *salvage) place(part snapshot) {
+	part.record.state, part.scan = nil, nil
+	s.placed[part.descriptor.ID] = part
+}
+
+// take puts an offer in the store, if it is of use.
+func (s *salvage) take(o offer) error {
+	if _, wanted := s.wants(o.Descriptor); !wanted {
+		return nil
+	}
+	member, _ := o.On(s.Node)
+	p := &patch{Replica: &Replica{host: s.Host, rangeID: o.ID, id: member.ID}, peer: o.peer, changes: s.Store.NewBuffer()}
+	defer p.changes.Discard()
+	if o.founding != nil {
+		part := s.describe(o.ID, *o.founding)
+		return s.replace(p, part, func(in statemachine.Interval) error { p.changes.DeleteRange(in.Start, in.End); return nil })
+	}
+	part, err := p.borrow("")
+	if err != nil {
+		return err
+	}
+	m := p.mosaicOf(part)
+	defer m.hold(o.peer)()
+	part.scan = m.scan
+	return s.replace(p, part, func(in statemachine.Interval) error { return p.overwrite(m, in) })
+}
+
+// replace makes way for a replica, and has fill bring the records of each of its intervals.
+func (s *salvage) replace(p *patch, part snapshot, fill func(statemachine.Interval) error) error {
+	displaced, wanted := s.wants(part.descriptor)
+	if !wanted || !p.isIn(part.descriptor) || !s.logReaches(p.rangeID, part.record) {
+		return nil
+	}
+	if len(displaced) > 0 && part.scan != nil { // they must not go for a copy that has a hole
+		for _, in := range part.intervals {
+			if err := part.scan(in.Start, in.End, func(_, _ []byte) bool { return true }); err != nil {
+				return err
+			}
+		}
+	}
+	for _, id := range displaced {
+		in := recordInterval(id)
+		p.changes.DeleteRange(in.Start, in.End)
+		delete(s.placed, id)
+	}
+	p.changes.Commit()
+	for _, in := range part.intervals {
+		if err := fill(in); err != nil {
+			return err
+		}
+	}
+	setRecord(p.changes, p.rangeID, part.record)
+	p.changes.Commit()
+	s.place(part)
+	return nil
+}
+
+// overwrite turns the records of an interval into the peer's, and commits the differences a tile at a time.
+func (p *patch) overwrite(m *mosaic, in statemachine.Interval) error {
+	for in.Start < in.End {
+		t, err := m.next(in.Start, in.End)
+		if err != nil {
+			return err
+		}
+		p.own = p.host.Store.View()
+		readable := p.compare(t.Entries, in.Start, string(t.Context), in.End)
+		if p.own.Close(); !readable {
+			p.changes.DeleteRange(in.Start, in.End)
+			p.setAll(t.Entries)
+		}
+		if in.Start = string(t.Context); !readable || p.changes.Bytes() > 0 {
+			p.changes.Commit()
+		}
+	}
+	return nil
+}
+
+// finish deletes the records that belong to no replica, since a snapshot would add its own to them.
+func (s *salvage) finish() {
+	var all, owned []statemachine.Interval
 	for _, space := range replicaSpaces {
 		all = append(all, wholeSpace(space))
 	}
-	for _, in := range without(all, taken) {
+	for _, part := range s.placed {
+		owned = append(owned, part.intervals...)
+	}
+	changes := s.Store.NewBuffer()
+	for _, in := range without(all, owned) {
 		changes.DeleteRange(in.Start, in.End)
 	}
-	for _, part := range parts {
-		setRecord(changes, part.descriptor.ID, part.record)
-	}
+	changes.Delete(salvageKey)
 	changes.Commit()
-	h.Store.Flush()
-	return nil
-}
-
-// takeWhole adds the records of the peer's replica of the range, for a replica of which only the log is known.
-func (p *patch) takeWhole() (snapshot, error) {
-	part, err := p.borrow("")
-	if err != nil {
-		return part, err
-	}
-	m := p.mosaicOf(part)
-	defer m.hold(p.peer)()
-	switch {
-	case !p.isIn(part.descriptor):
-		return part, errChanged
-	case !p.host.logReaches(p.rangeID, part.record):
-		return part, errBehind
-	}
-	for _, in := range part.intervals {
-		if _, err := p.copy(m, in); err != nil {
-			return part, err
-		}
-	}
-	return part, nil
+	s.Store.Flush()
 }

@@ -1,63 +1,235 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-// withBadState has a lone voter apply some commands, of which its learner gets only the first few. The voter then crashes, and a bit of its saved state flips.
-func withBadState(t *testing.T, shared, later []string, test func(*rig)) {
+// withPair gives a lone voter a learner. The voter applies some commands, and the learner gets nothing from then on.
+func withPair(t *testing.T, shared []string, test func(*rig)) {
 	withLogOf(t, 64<<20, 2, 1, func(_ *testing.T, r *rig) {
-		leader := r.leader("b", 1)
-		r.check(addVoter(leader, 2))
-		_, text := wideRow(0)
-		for _, command := range append(shared, "keep "+text) {
-			r.check(propose(leader, command))
-		}
+		r.check(addVoter(r.leader("b", 1), 2))
+		r.write("b", shared...)
 		time.Sleep(time.Second)
-		r.lose(func(_, _ base.NodeID, m *message) bool { return m.Type == raftpb.MsgApp })
-		for _, command := range later {
-			r.check(propose(leader, command))
-		}
-		r.host(1).Checkpoint()
-		r.crash(1)
-		r.heal()
-		flip(r.t, r.disks[1], text[1000:1016])
-		r.damaged = []base.NodeID{1}
+		r.isolate(2)
 		test(r)
 	})
 }
 
-func TestALoneVoterTakesItsStateFromItsLearnerAndGoesOnFromItsLog(t *testing.T) {
-	withBadState(t, []string{"b 1", "c 1", "x 1", "split m"}, []string{"b 2", "erase c", "d 1"}, func(r *rig) {
-		for range 2 {
-			r.start(1)
-			for key, want := range map[base.Key]string{"b": "12", "c": "", "d": "1", "x": "1"} {
-				r.reads(r.leader(key, 1), key, want)
-			}
-			r.crash(1)
+// write has node 1 apply some commands in the range that holds a key.
+func (r *rig) write(key base.Key, commands ...string) {
+	r.t.Helper()
+	for _, command := range commands {
+		r.check(propose(r.leader(key, 1), command))
+	}
+}
+
+// stateText is a text that gives the state of the range at a key a block of its own.
+func stateText(key base.Key) string {
+	_, text := wideRow(wideRows + int(key[0]))
+	return text
+}
+
+// loseState crashes node 1, and flips a bit in the saved state of the ranges at some keys, which must have kept their texts.
+func (r *rig) loseState(keys ...base.Key) {
+	r.host(1).Checkpoint()
+	r.crash(1)
+	r.heal()
+	for _, key := range keys {
+		flip(r.t, r.disks[1], stateText(key)[1000:1016])
+	}
+	r.damaged = []base.NodeID{1}
+}
+
+// servesAfterRestarts starts node 1 twice, and requires some values of it each time.
+func (r *rig) servesAfterRestarts(values map[base.Key]string) {
+	r.t.Helper()
+	for range 2 {
+		r.crash(1)
+		r.start(1)
+		time.Sleep(time.Second)
+		for key, want := range values {
+			r.reads(r.leader(key, 1), key, want)
 		}
+	}
+}
+
+// cutLog has node 1 drop all that it has applied of one range's log.
+func (r *rig) cutLog(id base.RangeID) {
+	h := r.host(1)
+	h.Checkpoint()
+	rep := h.Replica(id)
+	r.check(rep.halt())
+	r.check(h.writer.exclusively(func() {
+		hard := rep.log.HardState()
+		hard.Commit = rep.applied.Index
+		h.writer.append([]raftlog.Write{{Range: id, Replica: rep.id, Reset: &rep.applied, HardState: hard}})
+	}))
+}
+
+func TestALoneVoterTakesItsStateFromItsLearnerAndGoesOnFromItsLog(t *testing.T) {
+	withPair(t, []string{"b 1", "c 1", "x 1", "split m", "keep " + stateText("b")}, func(r *rig) {
+		r.write("b", "b 2", "erase c", "d 1")
+		r.loseState("b")
+		r.servesAfterRestarts(map[base.Key]string{"b": "12", "c": "", "d": "1", "x": "1"})
+		must.Equal(r.t, "whether the old files are kept", r.hasKeepsake(), false)
 	})
 }
 
+func (r *rig) hasKeepsake() bool {
+	_, err := r.disks[1].Stat("/store/before-salvage")
+	return err == nil
+}
+
 func TestALoneVoterWithBadStateStartsBesideALearnerThatLacksASplit(t *testing.T) {
-	withBadState(t, []string{"x 1"}, []string{"split m"}, func(r *rig) {
-		db, log := r.open(1, r.disks[1])
-		defer db.Close()
-		defer log.Close()
-		h := &Host{Config: Config{Node: 1, Log: log, Store: db, Network: port{r, 1}}, ctx: r.t.Context()}
-		known.Bug(t, "pair-state-block", func() error {
-			if err := h.salvageFrom(2); err != nil {
-				must.Equal(r.t, "what was written", db.Written(), 0)
-				return known.Broken("the voter cannot start, although its log has all that its learner lacks: %v", err)
-			}
-			return nil
+	for _, lost := range [][]base.Key{{"b"}, {"x"}, {"b", "x"}} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			withPair(t, []string{"b 1", "x 1", "y 1"}, func(r *rig) {
+				r.write("b", "x 2", "split m", "b 2", "keep "+stateText("b"))
+				r.write("x", "x 3", "erase y", "keep "+stateText("x"))
+				r.loseState(lost...)
+				r.servesAfterRestarts(map[base.Key]string{"b": "12", "x": "123", "y": ""})
+				r.await("the old files to go", func() bool { return !r.hasKeepsake() })
+			})
 		})
+	}
+}
+
+// The voter has logged the split, and its learner has applied it. The voter has no log of the new range.
+func TestALoneVoterTakesARangeThatHasSplitOffOnlyOnItsLearner(t *testing.T) {
+	withPair(t, []string{"x 1", "split m", "keep " + stateText("b")}, func(r *rig) {
+		h := r.host(1)
+		right := h.Holding("x")
+		r.check(right.halt())
+		right.erase()
+		h.dropLog(secondRange, right.id)
+		r.loseState("b")
+		r.servesAfterRestarts(map[base.Key]string{"x": "1"})
+	})
+}
+
+func TestARangeThatTheLearnerNeverHadBeginsAgainFromItsLog(t *testing.T) {
+	withLogOf(t, 64<<20, 2, 1, func(_ *testing.T, r *rig) {
+		r.write("b", "b 1", "x 1", "split m", "b 2", "keep "+stateText("b"))
+		r.write("x", "x 2", "keep "+stateText("x"))
+		r.loseState("b", "x")
+		r.servesAfterRestarts(map[base.Key]string{"b": "12", "x": "12"})
+	})
+}
+
+func TestAStateThatNoPeerHasDoesNotHoldUpTheOtherRanges(t *testing.T) {
+	withPair(t, []string{"b 1", "x 1", "split m"}, func(r *rig) {
+		r.write("b", "b 2", "keep "+stateText("b"))
+		r.write("x", "x 2", "keep "+stateText("x"))
+		r.host(2).Remove(r.host(2).Holding("x"))
+		r.cutLog(firstRange)
+		r.loseState("x")
+		r.servesAfterRestarts(map[base.Key]string{"b": "12"})
+		h := r.host(1)
+		known.Bug(t, "bad-block-on-every-replica", func() error {
+			if h.Holding("x") != nil {
+				r.reads(r.leader("x", 1), "x", "12")
+				return nil
+			}
+			must.Equal(r.t, "a row that belongs to no replica", string(h.Store.NewBuffer().Get(statemachine.RowSpace+"x")), "")
+			must.Equal(r.t, "whether the old files are kept", r.hasKeepsake(), true)
+			return known.Broken("the range is lost with the only copy of its state")
+		})
+	})
+}
+
+func TestAReplayedSplitDoesNotBeginARangeAgainThatHasGoneOn(t *testing.T) {
+	for name, goOn := range map[string]func(*rig){
+		"its log has been cut": func(r *rig) { r.cutLog(secondRange) },
+		"it has been removed":  func(r *rig) { r.host(1).Remove(r.host(1).Holding("x")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, []string{"b 1", "x 1"}, func(r *rig) {
+				r.write("b", "split m", "b 2", "keep "+stateText("b"))
+				r.write("x", "x 2", "keep "+stateText("x"))
+				lost := []base.Key{"b"}
+				if goOn(r); r.host(1).Holding("x") != nil {
+					lost = append(lost, "x")
+				}
+				last := must.Get(r.host(1).Log.Group(secondRange).LastIndex())
+				r.loseState(lost...)
+				r.servesAfterRestarts(map[base.Key]string{"b": "12"})
+				h := r.host(1)
+				must.Equal(r.t, "whether the range has a replica", h.Holding("x") != nil, false)
+				must.Equal(r.t, "the end of its log", must.Get(h.Log.Group(secondRange).LastIndex()), last)
+				must.Equal(r.t, "a row that belongs to no replica", string(h.Store.NewBuffer().Get(statemachine.RowSpace+"x")), "")
+			})
+		})
+	}
+}
+
+// The learner's rows all differ from the voter's. The differences are committed as they come, and so are not held in memory.
+func TestASalvageThatIsCutShortIsTakenUpAgain(t *testing.T) {
+	var rows []string
+	added := map[int]string{}
+	for i := range wideRows + 1 {
+		key, value := wideRow(i)
+		rows, added[i] = append(rows, string(key)+" "+value), "!"
+	}
+	withPair(t, rows, func(r *rig) {
+		for i := range added {
+			key, _ := wideRow(i)
+			r.write("b", string(key)+" !")
+		}
+		r.write("b", "keep "+stateText("b"))
+		r.loseState("b")
+
+		tiles := 0
+		r.lose(func(_, _ base.NodeID, m *message) bool {
+			if m.kind == tile {
+				tiles++
+			}
+			return tiles > 2
+		})
+		db, log := r.open(1, r.disks[1])
+		h := &Host{ctx: r.t.Context(), Config: Config{
+			Node: 1, Log: log, Store: db, Network: port{r, 1}, Peers: r.peersOf(1), Open: openNotebook, Logger: r.host(2).Logger,
+		}}
+		if err := (&salvage{h, map[base.RangeID]snapshot{}}).run(); err == nil {
+			r.t.Fatal("it ended without the last rows")
+		}
+		must.Equal(r.t, "whether two tiles are in the store", db.Written() > tileBytes*3/2, true)
+		db.Flush()
+		r.disks[1] = r.disks[1].CrashClone(vfs.CrashCloneCfg{})
+		h.running.Wait()
+		r.check(errors.Join(db.Close(), log.Close()))
+
+		r.heal()
+		r.start(1)
+		r.awaitRows(1, added)
+	})
+}
+
+// Node 2 has missed a split, and node 3 is dead.
+func TestAVoterWithBadStateMakesAMajorityWithOneThatLacksASplit(t *testing.T) {
+	withLogOf(t, 64<<20, 3, 3, func(_ *testing.T, r *rig) {
+		r.write("b", "b 1", "x 1")
+		r.crash(2)
+		r.write("b", "split m", "b 2", "keep "+stateText("b"))
+		r.write("x", "x 2", "keep "+stateText("x"))
+		r.crash(3)
+		r.loseState("b", "x")
+		r.start(2)
+		r.start(1)
+		for _, key := range []base.Key{"b", "x"} {
+			r.await("a write", func() bool { return propose(r.leader(key, 1, 2), "keep it") == nil })
+			r.awaitValue(1, key, "12")
+			r.awaitValue(2, key, "12")
+		}
 	})
 }

@@ -15,6 +15,7 @@ const (
 	HistorySpace   = "h" // old versions that a pin can see
 	RepeatSpace    = "i" // outcomes of transactions that may be repeated
 	MetaSpace      = "m" // the meta group's records
+	FoundingSpace  = "o" // the state with which each replica of a new table, or of a new cluster's meta group, began
 	PieceSpace     = "p" // the pieces of each pinned instant
 	StateSpace     = "s" // each replica's state, in one record or several
 	TombstoneSpace = "x" // replicas that were removed

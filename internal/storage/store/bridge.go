@@ -34,13 +34,12 @@ func (s *Store) bridge(deleted []statemachine.Interval, least int64) (bridged []
 	return bridged
 }
 
-// firstKey returns the first key in an interval, or its end if there is none.
+// firstKey returns the first key in an interval, or its end if there is none. A bad block counts as a key at the start.
 func (v *View) firstKey(in statemachine.Interval) string {
 	first := in.End
-	v.Scan(in.Start, in.End, func(key, _ []byte) bool {
-		first = string(key)
-		return false
-	})
+	if v.TryScan(in.Start, in.End, func(key, _ []byte) bool { first = string(key); return false }) != nil {
+		return in.Start
+	}
 	return first
 }
 

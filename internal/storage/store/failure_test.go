@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/rigs/disktest"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // doomed is a store that is never closed. As in a node, its Fail does not return.
@@ -143,7 +144,12 @@ func TestADamagedStoreOutlastsReclaimingABadBlock(t *testing.T) {
 	flushRound(s.Store, 2)
 	failures.Store(1 << 60)
 	ended := make(chan error)
-	go func() { ended <- s.reclaimer.compact(t.Context(), spaceOf('c')) }()
+	go func() {
+		between := statemachine.Interval{Start: "caa", End: "cab"}
+		s.estimate(between)
+		s.deleteIfEmpty(between) // which holds the lock that imports need
+		ended <- s.reclaimer.compact(t.Context(), spaceOf('c'))
+	}()
 	select {
 	case err := <-s.failures:
 		t.Fatalf("the store failed, and holds the database's lock: %v", err)

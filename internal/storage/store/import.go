@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -113,8 +114,18 @@ func (im *Import) Finish() error { return im.checkDisk(im.closeFile()) }
 
 // Commit adds the finished records, atomically and durably. They become durable ahead of any
 // batch that is not yet flushed, so flush first if one of those must not be replayed over them.
-func (im *Import) Commit() {
-	if durable := im.store.ingest(im.paths); !durable {
+func (im *Import) Commit() { im.commit(nil) }
+
+// ReplaceStates is [Import.Commit] for an import that takes the place of every replica's record. Unlike a
+// deletion, this takes the old files out of the store, so that no later scan can come to a bad block in them.
+func (im *Import) ReplaceStates() {
+	im.store.Flush()
+	all := spaceOf(statemachine.StateSpace[0])
+	im.commit(&pebble.KeyRange{Start: []byte(all.Start), End: []byte(all.End)})
+}
+
+func (im *Import) commit(excised *pebble.KeyRange) {
+	if durable := im.store.ingest(im.paths, excised); !durable {
 		im.store.Flush()
 	}
 	im.paths = nil
@@ -140,11 +151,17 @@ func (im *Import) Discard() {
 }
 
 // ingest adds files to the store. Those that overlap a memtable only queue behind it, and are not durable until the next flush.
-func (s *Store) ingest(paths []string) (durable bool) {
+func (s *Store) ingest(paths []string, excised *pebble.KeyRange) (durable bool) {
 	s.watch.importing.Lock()
 	defer s.watch.importing.Unlock()
 	s.pacer.hurrying(func() { // it may wait for a flush
-		stats, err := s.db.IngestWithStats(context.Background(), paths)
+		var stats pebble.IngestOperationStats
+		var err error
+		if excised == nil {
+			stats, err = s.db.IngestWithStats(context.Background(), paths)
+		} else {
+			stats, err = s.db.IngestAndExcise(context.Background(), paths, nil, nil, *excised)
+		}
 		s.check(err)
 		durable = stats.MemtableOverlappingFiles == 0
 	})

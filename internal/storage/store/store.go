@@ -130,7 +130,7 @@ func (s *Store) DiskBytes(space byte) int64 { return s.estimate(spaceOf(space)) 
 
 func (s *Store) estimate(in statemachine.Interval) int64 {
 	bytes, err := s.db.EstimateDiskUsage([]byte(in.Start), []byte(in.End))
-	s.check(err)
+	_ = s.onlyBadBlock(err) // a damaged store does without the figure
 	return int64(bytes)
 }
 
