@@ -24,6 +24,9 @@ func Report(out io.Writer, v history.Verdict) {
 	fmt.Fprintf(out, "exports       %d, in %d parts of %d MB together; %d answers of 410\n", v.Exports, v.Fetches, v.FetchedBytes/1e6, v.Refusals)
 	fmt.Fprintf(out, "Go clients    %d writes to streams, %d requests for a base\n", v.StreamWrites, v.BaseRequests)
 	fmt.Fprintf(out, "pull command  %d copies, %d of them resumed after a kill\n", v.CommandCopies, v.CommandResumes)
+	if v.Unjudged > 0 {
+		fmt.Fprintf(out, "not judged    %d answers that differ from the replay, but may show a transaction that was never settled\n", v.Unjudged)
+	}
 	if v.CleanupTime > 0 {
 		fmt.Fprintf(out, "cleanup       %.1f s\n", v.CleanupTime.Seconds())
 	}

@@ -36,6 +36,7 @@ type Verdict struct {
 	Committed, Failed, Abandoned  int // transactions
 	InDoubt, Repeats              int // attempts: without an outcome; after one
 	Reads                         int
+	Unjudged                      int // answers that differ from the replay, but may show a transaction that was never settled
 	Changes                       int // by admins
 	Exports, Fetches, Refusals    int // Refusals are 410s
 	FetchedBytes                  int64
@@ -183,6 +184,7 @@ func (c *checker) settle(t *txn) {
 	switch {
 	case t.outcome == nil && doubted:
 		c.broke(Progress, "never settled: %v", t)
+		c.noteUnsettled(t)
 		return
 	case t.outcome == nil:
 		c.Abandoned++

@@ -53,12 +53,17 @@ func (c *checker) checkExports() {
 		c.Exports++
 		f.render(x, keys, lines)
 		c.checkInstant(x, firstAck)
-		if c.checkTotals(x, &f) {
+		exactUntil := tableExactUntil(x.Table, keys, lines)
+		if difference := x.differenceFrom(&f); difference == "" {
 			for _, fetch := range x.fetches {
 				c.checkBytes(x, fetch, &f)
 			}
+		} else if !c.excuses(exactUntil, x.Span) {
+			c.broke(ExactInstant, "%v%s", x, difference)
 		}
-		x.overBudget = x.passesBudget(keys, lines)
+		if x.overBudget = forever; x.Budget > 0 {
+			x.overBudget = min(x.passesBudget(keys, lines), exactUntil)
+		}
 		c.checkEnd(x)
 	}
 	for _, run := range c.expired {
@@ -75,9 +80,6 @@ func endedForBudget(messages string) bool {
 
 // passesBudget returns when the writes that had been sent first replaced more of the export's rows, as NDJSON, than its budget allows.
 func (x *export) passesBudget(keys []Key, lines []*timeline) time.Duration {
-	if x.Budget == 0 {
-		return forever
-	}
 	type version struct {
 		replaced time.Duration
 		bytes    int
@@ -144,16 +146,15 @@ func (c *checker) checkInstant(x *export, firstAck []*txn) {
 	}
 }
 
-func (c *checker) checkTotals(x *export, f *file) bool {
+// differenceFrom says how the export's totals or body differ from the replay, if they do.
+func (x *export) differenceFrom(f *file) string {
 	if x.Body != "" && x.Body != string(f.bytes) {
-		c.broke(ExactInstant, "%v\n  has, wrongly: %q\n  lacks: %q", x, linesOnlyIn(x.Body, string(f.bytes)), linesOnlyIn(string(f.bytes), x.Body))
-		return false
+		return fmt.Sprintf("\n  has, wrongly: %q\n  lacks: %q", linesOnlyIn(x.Body, string(f.bytes)), linesOnlyIn(string(f.bytes), x.Body))
 	}
 	if sum := Checksum(f.bytes); x.Rows != f.rows || x.Bytes != int64(len(f.bytes)) || x.Checksum != sum {
-		c.broke(ExactInstant, "%v has %d rows, %d bytes, checksum %s; the replay has %d, %d, %s", x, x.Rows, x.Bytes, x.Checksum, f.rows, len(f.bytes), sum)
-		return false
+		return fmt.Sprintf(" has %d rows, %d bytes, checksum %s; the replay has %d, %d, %s", x.Rows, x.Bytes, x.Checksum, f.rows, len(f.bytes), sum)
 	}
-	return true
+	return ""
 }
 
 // linesOnlyIn returns the first few lines of a that b does not have.

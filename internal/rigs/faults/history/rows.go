@@ -28,11 +28,13 @@ func (s state) version() uint64 {
 type timeline struct {
 	states []state
 	reads  []*Read
+	// exactUntil is when the first transaction that was never settled was sent to the row.
+	exactUntil time.Duration
 }
 
 func (c *checker) timeline(key Key) *timeline {
 	if c.rows[key] == nil {
-		c.rows[key] = &timeline{states: []state{{}}}
+		c.rows[key] = &timeline{states: []state{{}}, exactUntil: forever}
 	}
 	return c.rows[key]
 }
@@ -64,7 +66,9 @@ func (c *checker) replay() {
 			last := line.states[len(line.states)-1]
 			row, code := op.apply(last.row, last.version())
 			if code != "" {
-				c.broke(Conditions, "row %v had version %d, so %s was due to %v", op.Key, last.version(), code, t)
+				if !c.excuses(line.exactUntil, t.span) {
+					c.broke(Conditions, "row %v had version %d, so %s was due to %v", op.Key, last.version(), code, t)
+				}
 				row = op.Row
 			}
 			line.states = append(line.states, state{t.outcome.TS, row, max(last.earliest, t.span.Start), forever})
@@ -86,11 +90,16 @@ func (c *checker) checkReads(key Key, line *timeline) {
 			}
 			return s.ts == r.Version && string(s.row.AppendJSON(nil, key.ID)) == r.Row
 		})
-		if i >= 0 {
+		at := line.at(r.Version)
+		switch stale := r.OK() && at < first; {
+		case i >= 0 && (r.OK() || r.End < line.exactUntil): // a later absence may be the work of an unsettled transaction
 			line.learn(first+i, r.End)
 			continue
+		case i >= 0, !stale && c.excuses(line.exactUntil, r.Span):
+			line.learn(at, r.End)
+			continue
 		}
-		nearest := line.states[line.at(r.Version)]
+		nearest := line.states[at]
 		c.broke(Linearizable, "read of %v %v gave version %d %s; the write at %d was known since %v, and the replay at that version has %+v from %d",
 			key, r.Call, r.Version, r.Row, line.states[first].ts, line.states[first].certain, nearest.row, nearest.ts)
 	}
@@ -101,13 +110,18 @@ func (c *checker) checkFailure(t *txn) {
 	if t.outcome == nil || t.outcome.OK() {
 		return
 	}
+	exactUntil := forever
 	for _, op := range t.Ops {
-		_, states := c.timeline(op.Key).possible(t.span)
+		line := c.timeline(op.Key)
+		exactUntil = min(exactUntil, line.exactUntil)
+		_, states := line.possible(t.span)
 		for _, s := range states {
 			if _, code := op.apply(s.row, s.version()); code == t.outcome.Code {
 				return
 			}
 		}
 	}
-	c.broke(Conditions, "no state of its rows explains the failure of %v", t)
+	if !c.excuses(exactUntil, t.span) {
+		c.broke(Conditions, "no state of its rows explains the failure of %v", t)
+	}
 }
