@@ -2,14 +2,20 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
 	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
 	"github.com/quarrytide/tidemark/internal/rigs/known"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
 func TestPromisesHoldUnderAFewFaults(t *testing.T) {
@@ -73,6 +79,30 @@ func TestPromisesHoldWithWideRowsOnFullCores(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Both Ctrl-C and timeout(1) signal a whole process group.
+func TestARunThatIsInterruptedStillSettlesAndChecksEverything(t *testing.T) {
+	needLongTests(t)
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux shelters the nodes")
+	}
+	t.Parallel()
+	suite, log := filepath.Join(t.TempDir(), "faults"), filepath.Join(t.ArtifactDir(), "output")
+	if out, err := exec.CommandContext(t.Context(), "go", "build", "-o", suite, "../../../cmd/faults").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	out := must.Get(os.Create(log))
+	defer out.Close()
+	cmd := exec.CommandContext(t.Context(), suite, "--binary", binary(t), "--dir", filepath.Join(t.ArtifactDir(), "run"),
+		"--seed", "6", "--rate", "50", "--nodes", "4", "--export-nodes", "0", "--faults", "pause", "--duration", "1h")
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = out, out, localcluster.Sheltered()
+	noError(t, cmd.Start())
+	awaitWithin(t, 3*time.Minute, "a fault", func() bool { return strings.Contains(readText(t, log), "pause: ") })
+	noError(t, syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM))
+	if err := cmd.Wait(); err != nil {
+		t.Errorf("%v:\n%s", err, readText(t, log))
+	}
 }
 
 // runFaults injects each kind of fault once.

@@ -13,10 +13,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
 const (
@@ -98,6 +100,9 @@ func (w *workload) runPull(table, path string, life time.Duration) (*pulled, err
 	cmd.Env = append(os.Environ(), "TIDEMARK_URL="+strings.Join(w.shuffledNodes(), ","), "TIDEMARK_KEY="+w.key)
 	var out, messages bytes.Buffer
 	cmd.Stdout, cmd.Stderr = &out, &messages
+	cmd.SysProcAttr = localcluster.Sheltered()
+	runtime.LockOSThread() // the kernel ties a child to the thread that forked it
+	defer runtime.UnlockOSThread()
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}

@@ -77,6 +77,7 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 	n.cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: local.Binary, Dir: dir, Nodes: local.Nodes, ExportNodes: local.ExportNodes, Port: local.Port, Advertise: relayHost,
 		OnNew: func(node *localcluster.Node) (err error) {
+			node.Sheltered = true // after an interrupt, the clients still need the nodes to settle their transactions
 			if node.Export && len(disks) > 0 {
 				err = disks.mount(node.Dir)
 			}

@@ -31,6 +31,8 @@ type Node struct {
 	Log     string
 	Command []string
 	Env     []string // added to this process's own
+	// Sheltered starts the process with the attributes of [Sheltered].
+	Sheltered bool
 
 	onExit func(*Node, error)
 	direct *http.Client
@@ -88,7 +90,9 @@ func (n *Node) Start() error {
 	cmd := exec.Command(n.Command[0], n.Command[1:]...)
 	cmd.Env = append(os.Environ(), n.Env...)
 	cmd.Stdout, cmd.Stderr = log, log
-	cmd.SysProcAttr = dieWithParent()
+	if cmd.SysProcAttr = dieWithParent(); n.Sheltered {
+		cmd.SysProcAttr = Sheltered()
+	}
 
 	p := &process{done: make(chan struct{})}
 	started := make(chan error)
