@@ -106,6 +106,24 @@ func TestAWitnessThatReturnsInAnotherTermRaisesNoSecondDoubt(t *testing.T) {
 	}
 }
 
+func TestANewLeaderTakesTheStandingDoubtFromTheCatalog(t *testing.T) {
+	raisesADoubt := func(standing *meta.Doubt) bool {
+		r := newLeaderRig(t)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.clock = clock{}
+		catalog := &meta.Catalog{Nodes: []meta.Node{{ID: 1}, {ID: 2}}, Doubt: standing}
+		for _, when := range []base.Time{1, 2} {
+			r.timeFor(&Heartbeat{Node: 2, Clock: Reckoning{when.Add(time.Hour), false}}, catalog, 0)
+			r.timeFor(&Heartbeat{Node: 1, Clock: Reckoning{when, true}}, catalog, 0)
+		}
+		must.Equal(t, "the clock is set", r.clock.settled, true)
+		return r.clock.doubt != nil
+	}
+	must.Equal(t, "with none", raisesADoubt(nil), true)
+	must.Equal(t, "with one that awaits the node", raisesADoubt(&meta.Doubt{By: 2 * time.Hour, Absent: []base.NodeID{2}}), false)
+}
+
 func TestADoubtSaysWhetherASecondClockHasShownTheOutage(t *testing.T) {
 	high := Reckoning{Time: base.Time(time.Hour)}
 	must.Equal(t, "alone", settledBy(nil, high).doubt.Lone, true)

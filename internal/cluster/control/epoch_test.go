@@ -26,6 +26,11 @@ func TestAWrongClockCostsNoExportWhenTheOnlyWitnessIsGone(t *testing.T) {
 			return doubted
 		}
 		must.Equal(t, "the export's refusal", codeOf(r.ask(exportOf("e", "t", ""))), "")
+		current := func() (e meta.Export) {
+			r.inspect(func(m *meta.Machine) { e = m.Catalog.Exports[0] })
+			return e
+		}
+		deadline := current().Deadline
 		must.Equal(t, "it is in doubt at first", report(2, 0), false)
 
 		var c clock
@@ -33,12 +38,15 @@ func TestAWrongClockCostsNoExportWhenTheOnlyWitnessIsGone(t *testing.T) {
 			c.hear(1, Reckoning{base.Time(when), true}, when, members[:3], 3)
 			c.hear(2, Reckoning{base.Time(2*time.Hour + when), false}, when, members[:3], 3)
 		}
+		must.Equal(t, "the clock is set", c.settled, true)
 		must.Equal(t, "witnesses", len(c.doubt.Absent), 0)
 		r.mu.Lock()
 		r.clock.doubt = c.doubt
 		r.mu.Unlock()
 		must.Equal(t, "it is in doubt while two clocks disagree", report(2, 2*time.Hour), true)
 		must.Equal(t, "it is in doubt once "+name, report(second, 0), false)
+		must.Equal(t, "why it has ended", current().Ended, "")
+		must.Equal(t, "the minutes that its lease has lost", deadline.Sub(current().Deadline).Truncate(time.Minute), 0)
 	}
 }
 

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -42,6 +43,26 @@ func (f *pullFixture) breakStream(t *testing.T, snapshot string, stop func(pull 
 		t.Fatal("the pull succeeded")
 	}
 	return append(first, rest...)
+}
+
+func TestAPullWhoseReaderHasGoneSaysWhyAndLeavesNoExport(t *testing.T) {
+	t.Parallel()
+	f := newPullFixture(t)
+	for flag, why := range map[string]string{"--parallel=1": "broken pipe", "--snapshto=nightly": "unknown flag"} {
+		reader, writer, err := os.Pipe()
+		noError(t, errors.Join(err, reader.Close()))
+		var messages strings.Builder
+		cmd := command(t, f.cluster, "pull", "ledger", "-o", "-", flag)
+		cmd.Stdout, cmd.Stderr = writer, &messages
+		if err := cmd.Run(); cmd.ProcessState.ExitCode() < 1 || !strings.Contains(messages.String(), why) {
+			t.Errorf("with %s, it ended with %v, and said %q", flag, err, &messages)
+		}
+		noError(t, writer.Close())
+	}
+	await(t, "the export to end", func() bool {
+		exports, err := f.client.Exports(t.Context())
+		return err == nil && !slices.ContainsFunc(exports, func(e client.Export) bool { return e.State == "active" })
+	})
 }
 
 func TestAFailedStreamFailsItsReader(t *testing.T) {

@@ -141,13 +141,13 @@ func TestSmallWritesKeepHistoryWithinItsLimit(t *testing.T) {
 	s.SetHistoryLimit(limit)
 	b, random := s.NewBuffer(), rand.NewChaCha8([32]byte{})
 	// Small commands wait while the store is choked. Some are on their way by then.
-	for i, onTheirWay := 0, 8<<20; onTheirWay > 0; i++ {
+	for i, choked, onTheirWay := 0, false, 8<<20; onTheirWay > 0; i++ {
 		value := make([]byte, recordBytes)
 		must.Get(random.Read(value)) // zeros would fit, once compressed
 		if b.Set(recordKey(i), value); b.Bytes() > 2*limit && b.Admit() {
 			t.Fatalf("%d bytes of history are admitted to a disk that has room for %d", b.Bytes(), limit)
 		}
-		if s.quota.chokedAt.Load() != nil {
+		if choked = choked || s.Pinch() == Choked; choked {
 			onTheirWay -= recordBytes
 		}
 	}

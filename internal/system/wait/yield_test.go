@@ -46,3 +46,15 @@ func TestALongPauseEarnsNoLongTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestEachKindOfYieldNotesHowLongWorkKeepsItsCore(t *testing.T) {
+	for name, kind := range map[string]struct {
+		*courtesy
+		yield func()
+	}{"YieldThread": {&threads, YieldThread}, "Yield": {&all, Yield}} {
+		kind.keptUntil.Store(-1)
+		if kind.yield(); kind.keptUntil.Load() < 0 {
+			t.Errorf("%s yields without a bound", name)
+		}
+	}
+}
