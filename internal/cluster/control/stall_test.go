@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
@@ -155,4 +156,35 @@ func TestInASlowClusterPinsDoNotGiveWayToEachOtherForEver(t *testing.T) {
 	}
 	asking.Wait()
 	must.Equal(t, "the answers", codes, [2]base.Code{})
+}
+
+func TestASlowTableIsPinnedBesideOneThatIsAlwaysWanted(t *testing.T) {
+	t.Parallel()
+	r := newLeaderRig(t)
+	r.Cluster = slowRanges{r.tables, func(ctx context.Context, c ranges.Command) error {
+		if c.Key.Table() != 1 || c.Arm == 0 {
+			return nil
+		}
+		return wait.For(ctx, 2*leastStall)
+	}}
+	r.addTable("slow", 1)
+	r.addTable("live", 1)
+	r.startPinning()
+	ctx, stop := context.WithCancel(r.ctx)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer stop()
+	asking.Go(func() {
+		count := exportOf("count", "live", "")
+		count.Export.CountOnly = true
+		for ctx.Err() == nil {
+			_, _ = r.claim(ctx, count)
+		}
+	})
+	known.Sometimes(t, "slow-table-always-gives-way", func() error {
+		if code := codeOf(r.ask(exportOf("a", "slow", ""))); code != "" {
+			return known.Broken("an export of a table whose ranges all answer got %s", code)
+		}
+		return nil
+	})
 }
