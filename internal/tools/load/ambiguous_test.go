@@ -225,7 +225,7 @@ func TestNoLineEndBecomesPartOfAValue(t *testing.T) {
 func TestCreateStopsAtPointsBesideDecimalCommas(t *testing.T) {
 	const sheet = "id\tcount\tprice\n1\t1.200\t1.019,99\n2\t30\t5,00\n"
 	wantRefusal(t, new(fakeCluster), sheet, byID, `"count"`, "--decimal-mark")
-	for _, shows := range []string{"0,5", "5,00 €", "12,5%", "12,50 EUR", "EUR 12,50", "1.200.000", "1.234.567.890"} {
+	for _, shows := range []string{"0,5", "5,00 €", "12,5%", "12,50 EUR", "Fr. 12,50", "12,5 °C", "1.200.000", "1.234.567.890"} {
 		wantRefusal(t, new(fakeCluster), "id\tcount\tsize\tprice\n1\t1.200\t2.5\t-\n2\t30\tXL\t"+shows+"\n", byID, `"count"`, "--decimal-mark")
 	}
 	wantTable(t, new(fakeCluster), sheet, byIDWith(func(o *Options) { o.DecimalMark = ',' }), "id,count,price\n1,1200,1019.99\n2,30,5.00\n")

@@ -103,12 +103,12 @@ func provenMark(text string) byte {
 	}
 }
 
-// needsDecimalComma reports whether text is an amount only by that mark, and no network address. It may have a currency, a unit or a percent sign.
+// needsDecimalComma reports whether text is an amount only by that mark, and no network address. Anything may stand around it, such as a currency or a unit.
 func needsDecimalComma(text []byte) bool {
 	if bytes.IndexByte(text, ',') < 0 && bytes.Count(text, []byte(".")) < 2 {
 		return false
 	}
-	amount := strings.TrimFunc(string(text), func(r rune) bool { return r == '%' || unicode.In(r, unicode.White_Space, unicode.Sc, unicode.L) })
+	amount := strings.TrimFunc(string(text), func(r rune) bool { return r < '0' || r > '9' })
 	if strings.ContainsFunc(amount, unicode.IsLetter) || provenMark(amount) != ',' {
 		return false
 	}
