@@ -99,7 +99,10 @@ func (r *Range) halvePiece(p *Pin, i int) {
 		left.Add(r.table.Measure(row))
 		return nil
 	})
-	p.Segments = cut(p.Segments, i, at, left)
+	// Rows are missing only in a replay, if this pin's history was deleted ahead of the saved state. The pin then ends later in the log, and nobody reads its pieces.
+	if at != "" {
+		p.Segments = cut(p.Segments, i, at, left)
+	}
 }
 
 var errEnough = errors.New("the scan has gone far enough")

@@ -207,3 +207,35 @@ func TestWhatTheOldestOfManyPinsReleaseLiesBeforeAllThatStays(t *testing.T) {
 	}
 	must.Equal(t, "in order of their newest pins", slices.IsSorted(slices.Concat(shelves[:]...)), true)
 }
+
+// A replica may delete an ended instant's history before it saves its state. After a crash it then replays without that history.
+func TestAReplayWithoutAnEndedInstantsHistoryComesToTheSameState(t *testing.T) {
+	const rows, ts = 20, 100
+	var states [2][]byte
+	for i, released := range []bool{false, true} {
+		r := newRig(t)
+		for id := range rows {
+			r.write(10, put(id, 0))
+		}
+		r.state.SegmentBytes = r.Report().Bytes
+		r.expect(OK, Command{Arm: ts, Cuts: true})
+		var late []Write
+		for id := range 2 * rows {
+			late = append(late, put(rows+id, 0))
+		}
+		r.expect(OK, prepare(1, late...))
+		for id := range rows {
+			r.write(ts+1, del(id))
+		}
+		if released {
+			r.drop(r.state.Buckets[0].prefix())
+		}
+		r.buffer.Commit()
+		r.expect(OK, commit(1, ts-1))
+		r.expect(OK, Command{Seal: ts})
+		r.release(ts)
+		must.Equal(t, "the lists of pieces", r.stored(statemachine.PieceSpace), 0)
+		states[i] = r.AppendState(nil)
+	}
+	must.Equal(t, "the state", states[1], states[0])
+}
