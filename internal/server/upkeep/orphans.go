@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -37,12 +38,39 @@ func (k *Keeper) suspectsIn(r *replica.Replica, w *replicaStats) (suspects []sus
 	if w.report.InFlight {
 		now := k.Now()
 		r.Inspect(func(m statemachine.Machine) {
-			for _, o := range m.(*ranges.Range).Orphans(now.Add(-preparedTooLong), now.Add(-decidedTooLong)) {
+			for _, o := range w.sighted.orphans(m.(*ranges.Range), now, uptime()) {
 				suspects = append(suspects, suspect{o, r})
 			}
 		})
 	}
 	return suspects
+}
+
+// sightings says when this node first saw each attempt of a range whose clock is ahead, by [uptime].
+// Such a clock stands still until the cluster's has caught up, which may take hours, so its stamps say nothing of an attempt's age.
+type sightings map[sighting]time.Duration
+
+type sighting struct {
+	txn     ranges.TxnID
+	decided bool
+}
+
+// orphans returns the attempts that have stayed in a range too long.
+func (s *sightings) orphans(r *ranges.Range, now base.Time, uptime time.Duration) []ranges.Orphan {
+	earlier := *s
+	if *s = nil; r.Now().Sub(now) <= meta.Agreement {
+		return r.Orphans(now.Add(-preparedTooLong), now.Add(-decidedTooLong))
+	}
+	*s = sightings{}
+	return slices.DeleteFunc(r.Orphans(math.MaxInt64, math.MaxInt64), func(o ranges.Orphan) bool {
+		seen := sighting{o.Txn, o.Decided != 0}
+		since, known := earlier[seen]
+		if !known {
+			since = uptime
+		}
+		(*s)[seen] = since
+		return uptime-since < preparedTooLong || seen.decided && uptime-since < decidedTooLong
+	})
 }
 
 // remains checks whether the attempt is still in the replica. On a busy

@@ -15,6 +15,7 @@ const loadEvery = 2 * time.Second
 type replicaStats struct {
 	progress uint64
 	report   ranges.Report // empty for the meta group
+	sighted  sightings
 
 	requests int64
 	loadAt   time.Duration

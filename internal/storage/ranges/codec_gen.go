@@ -2978,8 +2978,8 @@ func (z *Split) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
 	if z.Lasting == nil {
 		zb0001Len--
@@ -2991,7 +2991,7 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Layered == false {
 		zb0001Len--
-		zb0001Mask |= 0x400000
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3131,6 +3131,13 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "KeepUntil")
 			return
 		}
+		// string "Cleared"
+		o = append(o, 0xa7, 0x43, 0x6c, 0x65, 0x61, 0x72, 0x65, 0x64)
+		o, err = z.Cleared.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cleared")
+			return
+		}
 		// string "Pins"
 		o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
@@ -3168,7 +3175,7 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "LastSeal")
 			return
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Layered"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x79, 0x65, 0x72, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Layered)
@@ -3428,6 +3435,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "KeepUntil")
 				return
 			}
+		case "Cleared":
+			bts, err = z.Cleared.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cleared")
+				return
+			}
 		case "Pins":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -3524,7 +3537,7 @@ func (z *State) Msgsize() (s int) {
 	for za0004 := range z.Claims {
 		s += z.Claims[za0004].Msgsize()
 	}
-	s += 5 + z.Veto.Msgsize() + 7 + msgp.ArrayHeaderSize + (len(z.Epochs) * (msgp.Uint32Size)) + 7 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize + (len(z.Lasting) * (msgp.Uint32Size)) + 13 + msgp.IntSize + 10 + z.KeepUntil.Msgsize() + 5 + msgp.ArrayHeaderSize
+	s += 5 + z.Veto.Msgsize() + 7 + msgp.ArrayHeaderSize + (len(z.Epochs) * (msgp.Uint32Size)) + 7 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize + (len(z.Lasting) * (msgp.Uint32Size)) + 13 + msgp.IntSize + 10 + z.KeepUntil.Msgsize() + 8 + z.Cleared.Msgsize() + 5 + msgp.ArrayHeaderSize
 	for za0007 := range z.Pins {
 		s += z.Pins[za0007].Msgsize()
 	}

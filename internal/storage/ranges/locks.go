@@ -109,3 +109,15 @@ func (r *Range) sweepClaims() {
 		r.nextSweep = r.state.Now.Add(claimTime)
 	}
 }
+
+// A command can carry a time that is ahead of the cluster's, from a node that has counted through an outage which the others have left out.
+// The range's clock then stands still until the cluster's has caught up, and no claim would lapse. So while it is
+// over frozenBy ahead of the prepares, all claims are dropped every clearEvery by their clocks. A live claimant claims again.
+const frozenBy, clearEvery = 5 * time.Second, time.Second
+
+func (r *Range) clearFrozenClaims(sent base.Time, c *Prepare) {
+	if c.Wary && r.state.Now.Sub(sent) > frozenBy && sent.Sub(r.state.Cleared).Abs() > clearEvery+c.Linger {
+		r.state.Cleared = sent
+		clear(r.claims)
+	}
+}

@@ -133,6 +133,7 @@ func (r *Range) dispatch(c *Command) statemachine.Outcome {
 	case c.OnePhase != nil:
 		return r.answer(r.onePhase(c.Key, c.OnePhase))
 	case c.Prepare != nil:
+		r.clearFrozenClaims(c.Now, c.Prepare)
 		return r.answer(r.prepare(c.Prepare))
 	case c.Decide != nil:
 		return r.answer(r.decide(c.Key, c.Decide))
@@ -195,6 +196,9 @@ func (r *Range) advance(now, keepUntil base.Time) {
 	}
 	r.sweepClaims()
 }
+
+// Now returns the range's clock, which is the latest time that any command has carried.
+func (r *Range) Now() base.Time { return r.state.Now }
 
 func (r *Range) span() base.Span { return r.state.Descriptor.Span }
 

@@ -35,6 +35,7 @@ type State struct {
 	LastingCount int     `msg:",omitempty"` // of the outcomes in the last of those
 
 	KeepUntil base.Time `msg:",omitempty"` // the latest that any command has carried; no outcome is dropped before it
+	Cleared   base.Time `msg:",omitempty"` // see [Range.clearFrozenClaims]
 
 	Pins      []Pin // oldest first
 	Buckets   []Bucket

@@ -204,3 +204,27 @@ func TestAReceiptIsHeldByOneAttemptAndThenKeepsItsOutcome(t *testing.T) {
 	must.Equal(t, "the answer to a prepare", r.expect(Repeated, withReceipt(4, put(1, 1))).TS, 10)
 	must.Equal(t, "the answer to a failure", r.expect(Repeated, failure).TS, 10)
 }
+
+func TestAClaimLapsesThoughTheRangesClockIsAhead(t *testing.T) {
+	for _, wary := range []bool{true, false} { // an old log's prepares are not, and must replay as they ran
+		r := newRig(t)
+		try := func(want Status, n uint64, w Write) {
+			t.Helper()
+			c := prepare(n, w)
+			c.Prepare.Wary = wary
+			r.expect(want, c)
+		}
+		r.now = base.Time(2 * time.Hour)
+		r.write(10, put(1, 0))
+		r.now = base.Time(time.Hour)
+		try(OK, 2, add(1, 1))
+		try(Wait, 1, ifVersion(10, put(1, 5))) // and its coordinator dies
+		r.expect(OK, Command{Abort: new(attempt(2))})
+		r.buffer.Commit()
+		r = openRig(t, r.db, r.AppendState(nil))
+		r.now = base.Time(time.Hour + claimTime/2)
+		try(Die, 3, add(1, 1))
+		r.now = r.now.Add(clearEvery)
+		try(map[bool]Status{true: OK, false: Die}[wary], 3, add(1, 1))
+	}
+}
