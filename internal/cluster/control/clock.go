@@ -84,7 +84,7 @@ func (c *clock) settle(voters int, absent []base.NodeID, late bool) {
 		// A count is never too high. It is too low if its machine was frozen with its clocks, so by itself it disproves no higher guess.
 		c.set(heard[i].offset)
 		if !slices.ContainsFunc(heard, func(o *opinion) bool { return o != heard[i] && o.offset.Sub(c.offset).Abs() <= agreement }) {
-			c.raise(meta.Doubt{By: c.unexplained(), Absent: absent})
+			c.raise(meta.Doubt{By: c.unexplained(), Absent: absent, Counted: true})
 		}
 		return
 	}

@@ -2359,8 +2359,8 @@ func (z *Done) Msgsize() (s int) {
 func (z *Doubt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Lone == false {
 		zb0001Len--
@@ -2369,6 +2369,14 @@ func (z *Doubt) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Least == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Counted == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.Parts == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2397,6 +2405,25 @@ func (z *Doubt) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Least"
 			o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x74)
 			o = msgp.AppendDuration(o, z.Least)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Counted"
+			o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Counted)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Parts"
+			o = append(o, 0xa5, 0x50, 0x61, 0x72, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
+			for za0002 := range z.Parts {
+				// map header, size 2
+				// string "By"
+				o = append(o, 0x82, 0xa2, 0x42, 0x79)
+				o = msgp.AppendDuration(o, z.Parts[za0002].By)
+				// string "Counted"
+				o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
+				o = msgp.AppendBool(o, z.Parts[za0002].Counted)
+			}
 		}
 	}
 	return
@@ -2457,6 +2484,60 @@ func (z *Doubt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Least")
 				return
 			}
+		case "Counted":
+			z.Counted, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counted")
+				return
+			}
+		case "Parts":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parts")
+				return
+			}
+			if cap(z.Parts) >= int(zb0003) {
+				z.Parts = (z.Parts)[:zb0003]
+			} else {
+				z.Parts = make([]DoubtPart, zb0003)
+			}
+			for za0002 := range z.Parts {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0002)
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Parts", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "By":
+						z.Parts[za0002].By, bts, err = msgp.ReadDurationBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Parts", za0002, "By")
+							return
+						}
+					case "Counted":
+						z.Parts[za0002].Counted, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Parts", za0002, "Counted")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Parts", za0002)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2475,7 +2556,68 @@ func (z *Doubt) Msgsize() (s int) {
 	for za0001 := range z.Absent {
 		s += z.Absent[za0001].Msgsize()
 	}
-	s += 5 + msgp.BoolSize + 6 + msgp.DurationSize
+	s += 5 + msgp.BoolSize + 6 + msgp.DurationSize + 8 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (12 + msgp.DurationSize + msgp.BoolSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z DoubtPart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "By"
+	o = append(o, 0x82, 0xa2, 0x42, 0x79)
+	o = msgp.AppendDuration(o, z.By)
+	// string "Counted"
+	o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Counted)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DoubtPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "By":
+			z.By, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "By")
+				return
+			}
+		case "Counted":
+			z.Counted, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counted")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DoubtPart) Msgsize() (s int) {
+	s = 1 + 3 + msgp.DurationSize + 8 + msgp.BoolSize
 	return
 }
 

@@ -17,6 +17,53 @@ type Doubt struct {
 	Lone bool `msg:",omitempty"`
 	// Least is how much longer two clocks say that the outage was.
 	Least time.Duration `msg:",omitempty"`
+
+	// Counted says that some node has counted through the gap, so that no time was lost unless its machine was frozen.
+	Counted bool `msg:",omitempty"`
+	// Parts are the terms' doubts that have yet to be settled, oldest first. Only the catalog has them.
+	Parts []DoubtPart `msg:",omitempty"`
+}
+
+// DoubtPart is one term's [Doubt].
+type DoubtPart struct {
+	By      time.Duration
+	Counted bool
+}
+
+// mostDoubtParts bounds [Doubt.Parts]. Beyond that, the oldest are added up.
+const mostDoubtParts = 8
+
+// partsWith returns the parts of d and of a later doubt. d may be nil.
+func (d *Doubt) partsWith(later *Doubt) (parts []DoubtPart) {
+	if d != nil {
+		parts = slices.Clone(d.Parts)
+	}
+	if len(parts) == mostDoubtParts {
+		parts[1].By, parts = min(parts[0].By+parts[1].By, MostDoubt), parts[1:]
+	}
+	return append(parts, DoubtPart{min(later.By, MostDoubt), later.Counted})
+}
+
+// disproved returns how much of the latest doubt was needless, because earlier parts account for all the time that was lost.
+//
+// Each part comes of two clocks, of which one is right, so it was lost whole or not at all. If several runs of parts fit, the latest is believed, since that
+// revives no lease. But one that ends in a counted part gives way, for a machine would have had to be frozen for just as long as an earlier clock was wrong.
+func (d *Doubt) disproved(lost time.Duration) (needless time.Duration) {
+	var later time.Duration
+	for last, part := range slices.Backward(d.Parts) {
+		var run time.Duration
+		for i := last; i >= 0 && run < MostDoubt; i-- {
+			if run += d.Parts[i].By; (lost - run).Abs() <= 2*Agreement {
+				if needless = max(later-max(lost-run, 0), 0); !part.Counted {
+					return needless
+				}
+			}
+		}
+		if later += part.By; later > MostDoubt/2 { // a lease's doubt is then no true sum
+			break
+		}
+	}
+	return needless
 }
 
 const (
@@ -48,6 +95,7 @@ func (m *Machine) doubtLeases(term uint64, d *Doubt) {
 	}
 	m.DoubtTerm = term
 	standing := m.doubtsALease()
+	d.Parts = m.Catalog.Doubt.partsWith(d)
 	m.eachLease(func(_ *base.Time, doubt *time.Duration) { *doubt = min(*doubt+min(d.By, MostDoubt), MostDoubt) })
 	if earlier := m.Catalog.Doubt; standing && earlier != nil {
 		// A witness settles all doubt, so it must have been absent each time. Any other has been told a time that may be short.
@@ -95,11 +143,12 @@ func (m *Machine) doubtsALease() bool {
 		slices.ContainsFunc(m.Catalog.Snapshots, func(s Snapshot) bool { return s.Doubt > 0 })
 }
 
-// settleDoubt takes the time that was lost from each lease, as far as that was in doubt.
+// settleDoubt takes the time that was lost from each lease, as far as that was in doubt, and may have been lost since the lease began.
 func (m *Machine) settleDoubt(lost time.Duration) {
+	needless := m.Catalog.Doubt.disproved(lost)
 	m.Catalog.Doubt = nil
 	m.eachLease(func(deadline *base.Time, doubt *time.Duration) {
-		*deadline, *doubt = deadline.Add(-min(lost, *doubt)), 0
+		*deadline, *doubt = deadline.Add(-min(lost, max(*doubt-needless, 0))), 0
 	})
 	m.expireLeases()
 }

@@ -1,10 +1,13 @@
 package meta
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -126,4 +129,74 @@ func TestClocksThatAgreeAgainSettleADoubtThatHasNoWitness(t *testing.T) {
 		r.expect("", Command{Epoch: epoch.Add(c.lost)})
 		must.Equal(t, name+", the epoch once no lease is in doubt", r.Epoch.Sub(epoch), c.lost)
 	}
+}
+
+func TestALeaseLosesOnlyTheTimeThatWasLostSinceItBegan(t *testing.T) {
+	const m, epoch = time.Minute, 1_800_000_000
+	type times = []time.Duration
+	outage, restart := func(by time.Duration) Doubt { return Doubt{By: by} }, func(by time.Duration) Doubt { return Doubt{By: by, Counted: true} }
+	for name, c := range map[string]struct {
+		doubts []Doubt
+		lost   time.Duration
+		want   times // is taken from a lease that began before each doubt
+	}{
+		"the wrong clock is set right":        {[]Doubt{outage(5 * m), restart(20 * m)}, 5 * m, times{5 * m, 0}},
+		"it had lost just the outage":         {[]Doubt{outage(5 * m), restart(5 * m)}, 5 * m, times{5 * m, 0}},
+		"it is set right in another outage":   {[]Doubt{outage(5 * m), outage(20 * m)}, 5 * m, times{5 * m, 0}},
+		"that outage may be the one that was": {[]Doubt{outage(5 * m), outage(5 * m)}, 5 * m, times{5 * m, 5 * m}},
+		"two outages came before":             {[]Doubt{outage(5 * m), outage(5 * m), restart(10 * m)}, 10 * m, times{10 * m, 5 * m, 0}},
+		"the first doubt was needless":        {[]Doubt{outage(5 * m), restart(20 * m)}, 20 * m, times{20 * m, 20 * m}},
+		"neither was":                         {[]Doubt{outage(5 * m), restart(20 * m)}, 25 * m, times{25 * m, 20 * m}},
+		"nothing accounts for the time":       {[]Doubt{outage(5 * m), restart(20 * m)}, 7 * m, times{7 * m, 7 * m}},
+		"a second is left over":               {[]Doubt{outage(5 * m), restart(20 * m)}, 5*m + time.Second, times{5*m + time.Second, time.Second}},
+		"every clock went back the next time": {[]Doubt{outage(5 * m), outage(MostDoubt)}, 5 * m, times{5 * m, 5 * m}},
+		"there are more doubts than are kept": {
+			append(slices.Repeat([]Doubt{outage(m)}, 9), outage(20*m)), 9 * m, times{9 * m, 8 * m, 7 * m, 6 * m, 5 * m, 4 * m, 3 * m, 2 * m, m, 0},
+		},
+	} {
+		for _, first := range []int{0, 1} { // the first doubt may find no lease
+			for _, byWitness := range []bool{false, true} {
+				r := newRig(t)
+				r.expect("", Command{Epoch: time.Unix(epoch, 0)})
+				for i, d := range c.doubts {
+					if i >= first {
+						claim := export(ExportID(fmt.Sprint("e", i)), "")
+						claim.MaxExports = len(c.doubts)
+						r.pin(claim)
+					}
+					r.term, d.Absent = r.term+1, []base.NodeID{3}
+					r.expect("", Command{Doubt: &d})
+					r.restart()
+				}
+				before := slices.Clone(r.Catalog.Exports)
+				if byWitness {
+					r.expect("", Command{Witness: &Witness{Node: 3, Ahead: c.lost}})
+				} else {
+					r.expect("", Command{Epoch: time.Unix(epoch, 0).Add(c.lost)})
+				}
+				var taken times
+				for i, e := range r.Catalog.Exports {
+					taken = append(taken, before[i].Deadline.Sub(e.Deadline))
+				}
+				must.Equal(t, name, taken, c.want[first:])
+			}
+		}
+	}
+}
+
+func TestALeaseLosesNothingWhenAClockIsSetRightInASecondOutage(t *testing.T) {
+	const outage = 2 * time.Hour
+	r, epoch := newRig(t), time.Unix(1_800_000_000, 0)
+	r.expect("", Command{Epoch: epoch})
+	r.term++
+	r.expect("", Command{Doubt: &Doubt{By: outage}})
+	r.pin(export("e", ""))
+	r.term++
+	r.expect("", Command{Doubt: &Doubt{By: outage}, Epoch: epoch.Add(outage)})
+	known.Bug(t, "second-doubt-ends-new-lease", func() error {
+		if code := r.refusal("e"); code != "" {
+			return known.Broken("an export that was made after the lost time gets %s", code)
+		}
+		return nil
+	})
 }
