@@ -130,3 +130,9 @@ func TestADoubtSaysWhetherASecondClockHasShownTheOutage(t *testing.T) {
 	must.Equal(t, "with one that is behind the log", settledBy(nil, high, Reckoning{Time: -high.Time}).doubt.Lone, true)
 	must.Equal(t, "with a lower one", settledBy(nil, high, Reckoning{Time: high.Time / 2}).doubt.Lone, false)
 }
+
+func TestADoubtSaysWhetherANodeHasCountedThroughTheGap(t *testing.T) {
+	for _, counted := range []bool{true, false} {
+		must.Equal(t, "counted", settledBy(nil, Reckoning{0, counted}, Reckoning{Time: base.Time(time.Hour)}).doubt.Counted, counted)
+	}
+}
