@@ -182,3 +182,23 @@ func TestAHandoverOfTheMetaGroupDoesNotPutOffARepair(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyFirstNodeSaysWhomToJoin(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	first := r.Nodes()[0]
+	for range 2 {
+		_, err := r.AddNode(t.Context())
+		noError(t, err)
+	}
+	r.awaitWhole()
+	first.Kill()
+	noError(t, faults.EmptyFolder(first.Dir))
+	noError(t, first.Start())
+	r.awaitLogged(first, "name the caller in --join")
+	first.Kill()
+	setFlag(first, "--join", r.Nodes()[1].Addr)
+	r.revive()
+	r.awaitWhole()
+	r.holdsBalances(1)
+}

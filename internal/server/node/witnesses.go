@@ -36,9 +36,13 @@ func (s *stragglers) waited(ready bool, now time.Time) time.Duration {
 }
 
 // noteWitness takes the address of a member that has called, which this store may not know: it may have joined or moved since.
+// An empty store joins no caller unasked, since its machine may be meant for another cluster.
 func (n *Node) noteWitness(caller transport.Identity, addr string) {
-	if caller.Cluster == n.folder.Identity().Cluster {
+	switch own := n.folder.Identity(); {
+	case caller.Cluster == own.Cluster:
 		n.witnesses.put(addr, struct{}{})
+	case own.Cluster == "" && !slices.Contains(n.addresses(own.Members), addr):
+		n.Logger.Warn("a cluster expects a member at this address: if this node replaces it and does not join, name the caller in --join, and do not run init", "caller", addr)
 	}
 }
 
