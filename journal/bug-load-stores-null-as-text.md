@@ -1,5 +1,7 @@
 # A database's nulls were stored as the text `\N`, `NULL` or `NA`
 
+Fixed in part.
+
 **Found by** a model-run test of the clients.
 
 **How it showed.** `2,\N` under a quoted header, as ClickHouse writes it, stored two characters. So did the bare `NULL` of phpMyAdmin and the bare `NA` of R, although those files quote all real text. The load exited with 0.
@@ -8,8 +10,12 @@
 
 **Fix.** `\N` is text only if the header and its row are byte for byte an export's. Another word stops the load if the first MiB quotes a name or a value of its column without need, and the column has no other bare text. A column that `--skip-unknown` leaves out no longer stops a load.
 
-**What was weighed.** Stopping at every bare `NA` would refuse Namibia, and every export with the string `NULL`. Stopping at `\N` in an export's own lines would keep a table from loading back through a pipe, so such a line is still text.
+**What was weighed.** Stopping at every bare `NA` would refuse Namibia, and every export with the string `NULL`.
 
-**Test.** `load.TestAWordForNullIsNotStoredAsText` and `TestAWordForNullIsTextWhereNothingSpeaksForNull`.
+**What failed.** At first any quoted words counted as needless quotes. SQLite quotes every value with a space, so `"Latin America"` beside `NA` was refused, while quoted addresses did not count. Now only plain ASCII without spaces counts.
 
-**Cost.** An export with the string `\N` needs `--verbatim` to load into a table with other columns.
+**What is left, and why.** MySQL can write a null in a header and a row that have just an export's bytes. The second release promises that such an export loads back, also through a pipe, where nothing else tells the two apart. So that `\N` is text.
+
+**Test.** `load.TestAWordForNullIsNotStoredAsText` and `TestAWordForNullIsTextWhereNothingSpeaksForNull`. `TestANullInARowLikeAnExportsIsNoText` shows what is left.
+
+**Cost.** An export with the string `\N` needs `--verbatim` to load into a table with other columns, unless it is a known copy.

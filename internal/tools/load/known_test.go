@@ -91,3 +91,10 @@ func TestRestoringAnOldPlainCopyMakesNoMixture(t *testing.T) {
 		return nil
 	})
 }
+
+// MySQL writes these bytes for a null, and an export for a string of two characters.
+func TestANullInARowLikeAnExportsIsNoText(t *testing.T) {
+	known.Bug(t, "load-stores-null-as-text", func() error {
+		return storesNo(t, `2,\N`, newCluster("*id int64", "memo string?"), "id,memo\n1,Ann\n"+`2,\N`+"\n", Options{})
+	})
+}

@@ -230,7 +230,7 @@ func (j *job) prepare(ctx context.Context, table string, def client.Table) (foun
 // mayBeMisjudged reports whether err is a doubt that would not arise if the input were known to be an export.
 func (j *job) mayBeMisjudged(err error) bool {
 	is := func(doubt error) bool { return errors.Is(err, doubt) }
-	return !j.opts.Verbatim && (is(errStray) || j.opts.creating() && slices.ContainsFunc([]error{errNullOrText, errWhichOrder, errOtherOrder, errWhichMark}, is))
+	return !j.opts.Verbatim && (is(errStray) || is(errNullOrText) || j.opts.creating() && slices.ContainsFunc([]error{errWhichOrder, errOtherOrder, errWhichMark}, is))
 }
 
 // blocks yields the rows in the input's order, up to the first fault.

@@ -5,6 +5,7 @@ package load
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -13,6 +14,9 @@ import (
 
 var (
 	nullSpellings = []string{textFormatNull, "NULL", "null", "NA", "N/A", "n/a", "None"}
+
+	// plainWord matches text that only a program which quotes everything would quote. SQLite also quotes spaces, and all that is not ASCII.
+	plainWord = regexp.MustCompile(`^[\w.@:/+-]+$`)
 
 	errNullOrText = errors.New("could be text or null")
 )
@@ -31,7 +35,7 @@ func (l *layout) findQuotedColumns(in *input, opts Options) []bool {
 	if l.csv == nil || opts.Null != "" {
 		return quoted
 	}
-	needless := func(f schema.Field) bool { return f.Quoted && simpleName.Match(f.Text) && f.Text[0] != ' ' }
+	needless := func(f schema.Field) bool { return f.Quoted && plainWord.Match(f.Text) }
 	names, _ := l.csv.Split(nil, l.headerLine)
 	quotesNames, bare := slices.ContainsFunc(names, needless), make([]bool, len(l.header))
 	_ = l.eachRecord(in.headChunk(l), func(record []byte) error {

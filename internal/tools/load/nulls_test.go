@@ -18,7 +18,7 @@ func TestAWordForNullIsNotStoredAsText(t *testing.T) {
 		wantTable(t, memos(), text, Options{Verbatim: true}, "id,memo\n1,Ann\n2,"+word+"\n")
 	}
 	wantRefusal(t, memos(), `"id","memo"`+"\n1,NULL\n", Options{}, "NULL could be text or null")
-	wantRefusal(t, memos(), `1,"Ann"`+"\n2,NULL\n", Options{NoHeader: true}, "NULL could be text or null")
+	wantRefusal(t, memos(), `1,"ann@example.com"`+"\n2,NULL\n", Options{NoHeader: true}, "NULL could be text or null")
 }
 
 func TestAWordForNullIsTextWhereNothingSpeaksForNull(t *testing.T) {
@@ -28,6 +28,9 @@ func TestAWordForNullIsTextWhereNothingSpeaksForNull(t *testing.T) {
 	wantTable(t, memos(), `"id","memo"`+"\n1,DE\n2,NA\n", Options{}, want)
 	wantTable(t, memos(), `"id","memo"`+"\n"+`1,"DE"`+"\n"+`2,"NA"`+"\n", Options{}, want)
 	wantTable(t, memos(), `"id","memo","x"`+"\n"+`1,"DE",NULL`+"\n"+`2,"NA",\N`+"\n", Options{SkipUnknown: true}, want)
+	wantTable(t, memos(), "id,memo\n"+`1,"Latin America"`+"\n2,NA\n", Options{}, "id,memo\n1,Latin America\n2,NA\n")
+	const copied = "id,memo\n" + `1,\N` + "\n"
+	wantTable(t, newCluster("*id int64", "memo string?", "n int64?").listing("old", copied), copied, Options{}, "id,memo,n\n"+`1,\N,`+"\n")
 	for _, export := range []string{"id,memo\n" + `1,"a, b"` + "\n2,NULL\n", "id,memo\n" + `1,\N` + "\n", "id,memo\n" + `1,""` + "\n2,None\n"} {
 		wantTable(t, memos(), export, Options{}, export)
 	}

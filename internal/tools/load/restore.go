@@ -49,7 +49,7 @@ func (j *job) checkRestore(ctx context.Context) (hasRows bool, err error) {
 
 func (j *job) compareKeys(ctx context.Context) (hasRows bool, _ error) {
 	table := j.reading.def.Name
-	// An export whose answer is not heard cannot be ended, and the restore's next try could not delete its table. A count makes one too.
+	// An export whose answer is not heard cannot be ended, and the restore's next try could not delete its table.
 	patient, cancel := wait.Outlasting(ctx, releaseTimeout)
 	defer cancel()
 	// A count needs no place among the exports, so a restore into an empty table does not wait for partners.

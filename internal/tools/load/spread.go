@@ -14,7 +14,7 @@ const (
 	firstSampleGap = 16 << 10
 	maxSampleKeys  = 1 << 15
 
-	// A load is cut into rangesPerNode parts for each node, within these sizes.
+	// A table is cut into rangesPerNode parts for each node, within these sizes. Ranges never merge, so those that it has count.
 	rangesPerNode = 4
 	minRangeBytes = 4 << 20
 	maxRangeBytes = 128 << 20 // half the size at which a range splits by default
@@ -59,7 +59,7 @@ func spread(ctx context.Context, cluster Cluster, table *schema.Table, keys [][]
 	if err != nil {
 		return err
 	}
-	parts := min(size/minRangeBytes, max(int64(rangesPerNode*nodes), size/maxRangeBytes))
+	parts := min(size/minRangeBytes, max(int64(rangesPerNode*nodes-len(ranges)+1), size/maxRangeBytes))
 	for some := range slices.Chunk(splitKeys(keys, ranges, int(parts)), keysPerSplit) {
 		objects := make([]json.RawMessage, len(some))
 		for i, key := range some {
@@ -67,7 +67,9 @@ func spread(ctx context.Context, cluster Cluster, table *schema.Table, keys [][]
 				return err
 			}
 		}
-		if err := cluster.SplitTable(ctx, name, objects); err != nil {
+		if err := cluster.SplitTable(ctx, name, objects); client.CodeOf(err) == client.TooLarge {
+			break // the cluster has all the ranges that it may, and the rows fit in those
+		} else if err != nil {
 			return err
 		}
 	}
