@@ -8,6 +8,6 @@
 
 **Fix.** Those releases cannot change, so the procedure did: it removes dead nodes first, and keeps the upgraded folders until the old release serves. The finder's control, which removes the node first, holds.
 
-**Test.** None of its own, since no code changed. The tests of the upgrade roll back a cluster with no dead member.
+**Test.** `TestUpgradeIsUndoneIfADeadNodeWasRemovedFirst` follows the procedure with both earlier releases.
 
 **Cost.** None.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -69,6 +70,39 @@ func TestAnExportNodeKeepsARolledBackDiskFromMakingAMajority(t *testing.T) {
 	refuses()
 	noError(t, witness.Start())
 	r.holdsBalances(2)
+}
+
+func TestARunningExportNodeForgetsWhatARollbackHasUndone(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 3)
+	founders, copies := r.Nodes(), map[int]string{}
+	exporter, err := r.AddExportNode(t.Context())
+	noError(t, err)
+	time.Sleep(2 * time.Second) // for the members to be saved
+	killNodes(founders...)
+	for _, n := range founders {
+		copies[n.Number] = t.TempDir()
+		noError(t, faults.CopyFolder(copies[n.Number], n.Dir))
+	}
+	startNodes(t, founders...)
+	r.addNodes(2)
+	var keys []string
+	for id := 50; id < accountRows; id += 100 {
+		keys = append(keys, fmt.Sprintf(`{"id":%d}`, id))
+	}
+	r.insist(founders[0], http.MethodPost, "/v1/tables/t/split", `{"keys":[`+strings.Join(keys, ",")+`]}`).is(204)
+	time.Sleep(12 * time.Second) // for ranges and leaderships to move to the new nodes
+	r.insist(exporter, http.MethodPost, "/v1/txn", addToAll()).is(200)
+	killNodes(r.Nodes()...)
+	for _, n := range founders {
+		noError(t, faults.Restore(n.Dir, copies[n.Number]))
+	}
+	startNodes(t, founders...)
+	for id := 0; id < accountRows; id += 50 {
+		r.insist(exporter, http.MethodGet, fmt.Sprint("/v1/tables/t/row?id=", id), "").is(200).has("row.balance", "1")
+	}
+	r.awaitLogged(exporter, "a storage node has been rolled back")
 }
 
 func TestAnExportNodeHoldsUpNoHonestRestart(t *testing.T) {

@@ -240,6 +240,37 @@ func testUpgradeIsUndoneFromCopiesOfAllFolders(t *testing.T, u *upgrade) {
 	u.pulls(u.old, latest)
 }
 
+// The earlier releases start a copy only once every storage node that it lists has answered.
+func TestUpgradeIsUndoneIfADeadNodeWasRemovedFirst(t *testing.T) {
+	fromEachRelease(t, func(t *testing.T, u *upgrade) {
+		living, copies := u.Nodes(), map[*localcluster.Node]string{}
+		u.addNodes(1)
+		u.awaitWhole()
+		dead := u.Nodes()[3]
+		id := u.storeID(dead)
+		dead.Kill()
+		noError(t, u.command(u.old, "nodes", "remove", fmt.Sprint(id)).Run())
+		u.awaitWhole()
+		time.Sleep(2 * time.Second) // for the members to be saved
+		killNodes(living...)
+		for _, n := range living {
+			copies[n] = t.TempDir()
+			noError(t, faults.CopyFolder(copies[n], n.Dir))
+		}
+		u.install(u.today, living...)
+		u.awaitWhole()
+		u.install(u.today, dead)
+		u.awaitLogged(dead, "data stays in place")
+		killNodes(u.Nodes()...)
+		for _, n := range living {
+			noError(t, faults.Restore(n.Dir, copies[n]))
+		}
+		u.install(u.old, living...)
+		u.awaitWhole()
+		u.pulls(u.old, latest)
+	})
+}
+
 // The nodes that were added after the first upgrade are left running by mistake.
 func TestUpgradeAfterARollbackKeepsWhatWasWrittenSince(t *testing.T) {
 	fromEachRelease(t, func(t *testing.T, u *upgrade) {

@@ -675,9 +675,9 @@ func (z *peerInfo) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *vouchQuestion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 10
 	// string "Cluster"
-	o = append(o, 0x88, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0x8a, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Cluster)
 	// string "Node"
 	o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
@@ -707,6 +707,12 @@ func (z *vouchQuestion) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Splinter {
 		o = msgp.AppendString(o, z.Splinter[za0001])
 	}
+	// string "CallBack"
+	o = append(o, 0xa8, 0x43, 0x61, 0x6c, 0x6c, 0x42, 0x61, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.CallBack)
+	// string "Echo"
+	o = append(o, 0xa4, 0x45, 0x63, 0x68, 0x6f)
+	o = msgp.AppendUint64(o, z.Echo)
 	return
 }
 
@@ -789,6 +795,18 @@ func (z *vouchQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "CallBack":
+			z.CallBack, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CallBack")
+				return
+			}
+		case "Echo":
+			z.Echo, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Echo")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -807,5 +825,6 @@ func (z *vouchQuestion) Msgsize() (s int) {
 	for za0001 := range z.Splinter {
 		s += msgp.StringPrefixSize + len(z.Splinter[za0001])
 	}
+	s += 9 + msgp.Uint64Size + 5 + msgp.Uint64Size
 	return
 }

@@ -147,6 +147,9 @@ func (n *Node) askToRetire(ctx context.Context) (meta.Result, error) {
 	if addr == "" {
 		return meta.Result{}, cmp.Or[error](err, base.Errorf(base.Unavailable, "no other node of the cluster answers"))
 	}
+	if err := n.awaitEcho(ctx); err != nil {
+		return meta.Result{}, err
+	}
 	retirement := &control.Retirement{Node: id.Node, Token: id.Token, Addr: n.Addr, Running: n.log.Load() != nil}
 	resp, err := n.askVia(ctx, addr, cmp.Or(id.Cluster, answers[addr].Cluster), answers[addr].Lineage, &control.Request{Retire: retirement})
 	return resp.Result, err

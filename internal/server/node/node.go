@@ -88,9 +88,12 @@ type Node struct {
 	governor  *governor.Governor
 	seat      atomic.Pointer[governor.Seat]
 	callers   callers
+	echo      echo
 	objection objection
 	witnesses tray[struct{}] // members that have called this node, for its start to ask
 	suspects  tray[uint64]   // peers that were refused, with the Seq that each has forgotten
+
+	firstMarks map[base.NodeID]uint64 // as they were before it met any member
 
 	log       atomic.Pointer[raftlog.Log]
 	member    atomic.Pointer[member] // once it has joined
@@ -200,6 +203,7 @@ func (n *Node) assemble() (err error) {
 	n.book = route.NewBook(n.transport)
 	n.meta = control.NewClient(n.transport, n.metaCandidates)
 	n.briefing.init()
+	n.echo.init()
 	n.suspects.filled = make(chan struct{}, 1)
 	n.governor = governor.Start(context.Background(), governor.Config{
 		Dedicated: n.folder.Role() == meta.ExportNode, Loopback: n.onLoopback(),

@@ -19,6 +19,9 @@ type vouchQuestion struct {
 	Lineage   uint32
 	// Splinter, if it is set, has the tokens of the stores that the objection is to: one from before most of the members joined, and those that joined that one.
 	Splinter []string
+	// CallBack, unless it is zero, is a number that the asker wants to be sent at its address, as an Echo.
+	CallBack uint64
+	Echo     uint64 // a question that has one asks nothing
 }
 
 // formerMember is a store that has left the cluster.

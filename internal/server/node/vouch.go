@@ -24,16 +24,26 @@ const (
 	refusalPause = time.Second
 	// firstFormatWithOwnMarks is the first disk format whose nodes hear only their own cluster.
 	firstFormatWithOwnMarks = 3
+
+	apartAdvice = "waiting for peers, and those that are apart were moved or copied without this folder. To go with them, restart this node with a --join that names only them. " +
+		"If it has such a --join already, the folder is out of date, so move it aside and start the node without"
 )
 
 // serveVouch tells a starting node what this one remembers of it.
 func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 	var asker vouchQuestion
 	log := n.log.Load()
-	if _, err := asker.UnmarshalMsg(body); err != nil || log == nil {
+	_, err := asker.UnmarshalMsg(body)
+	if err == nil && asker.Echo != 0 {
+		n.echo.hear(asker.Echo)
+		reply(nil, nil)
+		return
+	}
+	if err != nil || log == nil {
 		reply(nil, errStarting)
 		return
 	}
+	go n.callBack(asker)
 	go func() {
 		id := n.folder.Identity()
 		n.heed(asker, id)
@@ -66,7 +76,7 @@ func (n *Node) askPeers(ctx context.Context, addrs []string) map[string]peerInfo
 
 func (n *Node) question() vouchQuestion {
 	id := n.folder.Identity()
-	return vouchQuestion{Cluster: id.Cluster, Node: id.Node, Addr: n.Addr, Moved: hasMoved(id), Token: id.Token, Objection: id.Objection, Lineage: id.Lineage}
+	return vouchQuestion{Cluster: id.Cluster, Node: id.Node, Addr: n.Addr, Moved: hasMoved(id), Token: id.Token, Objection: id.Objection, Lineage: id.Lineage, CallBack: n.echo.awaited.Load()}
 }
 
 func (n *Node) putQuestion(ctx context.Context, addrs []string, q vouchQuestion) map[string]peerInfo {
@@ -167,9 +177,12 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		mayMix := needsAll && (hasMoved(id) || loneCopy) && len(silent) > 0
 		holder := s.addressHolder(fellows)
 		enough := enoughWitnesses(witnesses, heard, needsAll) && !mayMix && (n.folder.IsMigrated() || areMost(witnesses, heard))
-		vouched := settled && related != nil && holder == 0 && doubt == "" && (serving || enough)
+		// A copy needs its address. Any other folder may be an image, so it leaves its original the time to be seen to run.
+		unreached := n.echo.isAwaited() && !lone
+		astray := unreached && needsAll
+		vouched := settled && related != nil && holder == 0 && !astray && doubt == "" && (serving || enough)
 		waited := late.waited(vouched, time.Now())
-		vouched = vouched && (!lacksWitness || waited >= stragglerTime) && (!lone || waited >= loneTime)
+		vouched = vouched && (!lacksWitness && !unreached || waited >= stragglerTime) && (!lone || waited >= loneTime)
 		choice := line.next(fellows, s.members, empty, vouched)
 		if err := n.saveChoice(choice, s.members); err != nil {
 			return err
@@ -186,8 +199,12 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		case round%50 != 0:
 		case holder != 0:
 			n.Logger.Error("another member is running at this node's --advertise, so give this node its own", "advertise", n.Addr, "member", holder)
+		case astray && len(fellows) > 0:
+			n.Logger.Error("this node waits, since its folder is a copy", "error", errUnreached, "advertise", n.Addr)
+		case len(apart) > 0:
+			n.Logger.Warn(apartAdvice, "heard", len(heard)-1, "copied", isCopy, "silent", silent, "apart", apart)
 		default:
-			n.Logger.Warn("waiting for peers to confirm that this node's data is current", "heard", len(heard)-1, "copied", isCopy, "silent", silent, "apart", apart)
+			n.Logger.Warn("waiting for peers to confirm that this node's data is current", "heard", len(heard)-1, "copied", isCopy, "silent", silent)
 		}
 		if err := wait.For(ctx, retryPause); err != nil {
 			return err

@@ -40,6 +40,10 @@ func hasMoved(id folder.Identity) bool {
 func (n *Node) identify() {
 	id := n.folder.Identity()
 	n.book.Learn(append(slices.Clone(id.Members), n.self()))
+	n.firstMarks = map[base.NodeID]uint64{}
+	for _, m := range id.Members {
+		n.firstMarks[m.ID] = n.log.Load().Witnessed(m.ID)
+	}
 	h := &hearsay{node: n, unsaved: make(chan struct{}, 1), tellers: tray[base.NodeID]{filled: make(chan struct{}, 1)}}
 	h.self = transport.Identity{Cluster: id.Cluster, Node: id.Node, Moves: id.Moves, Lineage: id.Lineage, Gaps: id.Gaps, Token: id.Token, Hearsay: id.Hearsay}
 	n.transport.Identify(h.self, gate{n.book, n, h})

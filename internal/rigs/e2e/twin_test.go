@@ -1,0 +1,71 @@
+package e2e
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+// twinOf stops a node, and returns a stopped one with a copy of its folder and its --advertise, which listens elsewhere.
+func (r *rig) twinOf(original *localcluster.Node) *localcluster.Node {
+	spare := r.startSibling().Nodes()
+	twin := spare[0]
+	killNodes(append(spare, original)...)
+	noError(r.t, faults.Restore(twin.Dir, original.Dir))
+	twin.Command = append(slices.Clone(original.Command), "--advertise", original.Addr)
+	setFlag(twin, "--dir", twin.Dir)
+	setFlag(twin, "--listen", twin.Addr)
+	return twin
+}
+
+func TestACopyWithItsOriginalsAdvertiseDoesNotRun(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	original := r.Nodes()[1]
+	twin := r.twinOf(original)
+	startNodes(t, twin)
+	r.refusesFor(4*time.Second, twin)
+	r.awaitLogged(twin, "do not reach it at its --advertise")
+	startNodes(t, original)
+	r.insist(original, http.MethodPost, "/v1/txn", addToAll()).is(200)
+	twin.Kill()
+	r.restartAll()
+	r.holdsBalances(2)
+}
+
+func TestAStaleFolderUnderANodesNameDoesNotHaveThatNodeGivenUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	original := r.Nodes()[1]
+	id, twin := r.storeID(original), r.twinOf(original)
+	r.revive()
+	r.raiseBalances()
+	time.Sleep(2 * time.Second) // for the marks to spread
+	startNodes(t, twin)
+	r.awaitLogged(twin, "keeping this node's data in place")
+	noError(t, original.Stop())
+	time.Sleep(5 * time.Second) // in which the twin tries again
+	r.revive()
+	must.Equal(t, "the original's id", r.storeID(original), id)
+}
+
+func TestAFolderFromBeforeAMoveSaysWhyItWaits(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 3)
+	n := r.Nodes()[1]
+	backup, listen := r.backUp(n), n.Addr
+	killNodes(r.Nodes()...)
+	readdress(r.Nodes()...)
+	r.revive()
+	n.Kill()
+	noError(t, faults.Restore(n.Dir, backup))
+	setFlag(n, "--listen", listen)
+	startNodes(t, n)
+	r.awaitLogged(n, "moved or copied without this folder")
+}

@@ -1,0 +1,13 @@
+# A stale folder under a node's name had the real node given up
+
+**Found by** a model-run test of the operator's tools.
+
+**How it showed.** A node was moved to a new machine that took over its name, and the old machine booted again. Its folder was stale, and asked to be given up once a second. That was refused while the real node ran, and granted at its next restart. One more lost disk then ended the cluster.
+
+**Cause.** The leader checked that no other folder answered at the address, but nothing checked that the asker did.
+
+**Fix.** A store asks to be given up only once a peer has [called it back](bug-copy-with-same-advertise.md) at its address.
+
+**Test.** `TestAStaleFolderUnderANodesNameDoesNotHaveThatNodeGivenUp`.
+
+**Cost.** A damaged node that no peer can dial keeps its data in place. It could not have joined again either.
