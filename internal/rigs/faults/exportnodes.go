@@ -89,6 +89,7 @@ func (n *nemesis) strikeExporters(ctx context.Context, b *injection, h harm) err
 	length := between(b.Rand, staleAfter, deadAfter+2*time.Second)
 	undo, err := h(n, ctx, b)
 	if err != nil {
+		n.release(ended, 0) // or an interrupted run would fail its cleanup
 		return err
 	}
 
