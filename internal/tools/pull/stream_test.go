@@ -131,7 +131,7 @@ func TestAStreamThatIsKilledAfterAnyWriteFailsTheReaderOfItsText(t *testing.T) {
 			var stream []byte
 			var ends []int
 			must.Get(p.job.ToWriter(t.Context(), base.WriterFunc(func(b []byte) (int, error) {
-				if len(b) > atomicBytes {
+				if len(b) > 4096 { // PIPE_BUF
 					t.Errorf("a write has %d bytes", len(b))
 				}
 				stream = append(stream, b...)
