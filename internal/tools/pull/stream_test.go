@@ -19,6 +19,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/zstdfile"
+	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -128,6 +129,7 @@ func TestAStreamThatIsKilledAfterAnyWriteFailsTheReaderOfItsText(t *testing.T) {
 		t.Run(string(container), func(t *testing.T) {
 			p := newPullTest(t)
 			p.job.Container = container
+			p.want = p.cluster.SetPieces(fake.Pieces(1, 4, 40_000)) // each is many writes long, even when it is compressed
 			var stream []byte
 			var ends []int
 			must.Get(p.job.ToWriter(t.Context(), base.WriterFunc(func(b []byte) (int, error) {
