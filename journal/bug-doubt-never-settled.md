@@ -8,7 +8,7 @@
 
 **Fix.** A witness may be ahead by the standing doubt without raising another. Its word is then logged as usual.
 
-**Test.** `control.TestAWitnessThatReturnsInAnotherTermRaisesNoSecondDoubt`.
+**Test.** `control.TestAWitnessThatReturnsInAnotherTermRaisesNoSecondDoubt` and `control.TestANewLeaderTakesTheStandingDoubtFromTheCatalog`.
 
 ## When no witness is left
 
@@ -22,5 +22,6 @@ When two clocks agree again, the difference is the time that was lost, and settl
 Clocks that agree on an earlier epoch have gone back, and settle nothing.
 
 **Test.** `control.TestAWrongClockCostsNoExportWhenTheOnlyWitnessIsGone`, `meta.TestClocksThatAgreeAgainSettleADoubtThatHasNoWitness` and `TestADoubtWithNoWitnessIsSettledByClocksThatAgree`. The first one used to ask for no doubt at all, which would have revived leases. It now asks for the doubt, and for its end.
+A second reader found that it also passed if the doubt was settled by ending the export. It now requires the lease to be whole.
 
 **Cost.** A time of day in one command every 500 ms. The exports still answer 503 until two clocks agree, and for the first 4 s of the leader's term. A doubt from before any two clocks had agreed, as in the first seconds after an upgrade, still needs a witness.

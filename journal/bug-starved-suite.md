@@ -40,7 +40,7 @@ The model's work takes whatever it is given, so it had neither of the first two 
 That leaves about 0.15 s for a request, on cores where the slower point reads take 0.2 s. With no pace at all a request took 0.14 s, and at the intended pace it takes 0.35 s.
 So this run passes only if exports do not make way for live traffic. We did not change the suite's limit or its partner.
 
-**Test.** `wait.TestWorkThatYieldsToBusyThreadsKeepsAFifthOfTheTime`, `governor.TestFalseAlarmsDuringLightWorkDoNotLowerTheLimitForGood` and `governor.TestWorkGoesOnWhenNothingIsIdleAndPeersAreOftenHeldUp`.
+**Test.** `wait.TestWorkThatYieldsToBusyThreadsKeepsAFifthOfTheTime`, `wait.TestEachKindOfYieldNotesHowLongWorkKeepsItsCore`, `governor.TestFalseAlarmsDuringLightWorkDoNotLowerTheLimitForGood` and `governor.TestWorkGoesOnWhenNothingIsIdleAndPeersAreOftenHeldUp`.
 `TestPromisesHoldWithWideRowsOnFullCores` is the run above, and is expected to fail.
 
 **Cost.** On crowded cores, background work now takes the share that it was meant to have, and can keep a core for a quarter as long as it last had to wait for one.
