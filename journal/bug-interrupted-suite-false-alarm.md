@@ -20,7 +20,7 @@ We cannot examine the first record, so it is only likely that it had the same ca
 | Run with `--wide` and `--memory-limit 512MiB`, on four crowded cores | Result, by the old check |
 |---|---|
 | Seed 90316, the four faults of [the earlier runs](memory-limit.md#wide-rows-under-faults), whole | Every promise held in 139,000 operations. |
-| Seed 70103, seven faults, whole | Every promise held in 175,000 operations. |
+| Seeds 70103 and 11, seven faults each, whole | Every promise held in 352,000 operations. |
 | Seed 90316, dealt from every kind, and ended after 15 faults by a signal to the suite alone | No answer was wrong in 115,000 commits and 509,000 reads. Work without the export nodes [took over 90 s](bug-starved-suite.md) twice. |
 
 **Fix.** On Linux, the suite's nodes and its `pull` each have a process group of their own, and still die with the suite. So an interrupted run settles its transactions, and is checked in full.
