@@ -8,17 +8,22 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-// MayChange implements [statemachine.Forecaster]. It knows only of rows, which change by nothing but the writes that are prepared or that a command brings.
+// MayChange implements [statemachine.Forecaster]. Rows change by nothing but the writes that are prepared or that a command brings.
+// So does a bucket of history, for as long as it lasts. That is known only on the common shelf, where each bucket is an interval of its own.
 func (r *Range) MayChange(in statemachine.Interval, commands iter.Seq[[]byte]) (keys []string, known bool) {
-	start, inRows := strings.CutPrefix(in.Start, statemachine.RowSpace)
-	end, endsInRows := strings.CutPrefix(in.End, statemachine.RowSpace)
-	if !inRows || !endsInRows {
+	prefix := statemachine.RowSpace
+	if n := len(Bucket{Shelf: commonShelf}.prefix()); len(in.Start) >= n && strings.HasPrefix(in.Start, statemachine.HistorySpace+string(commonShelf)) {
+		prefix = in.Start[:n]
+	}
+	start, starts := strings.CutPrefix(in.Start, prefix)
+	end, ends := strings.CutPrefix(in.End, prefix)
+	if !starts || !ends {
 		return nil, false
 	}
 	span := base.Span{Start: base.Key(start), End: base.Key(end)}
 	note := func(key base.Key) {
 		if span.Contains(key) {
-			keys = append(keys, statemachine.RowSpace+string(key))
+			keys = append(keys, prefix+string(key))
 		}
 	}
 	for key := range r.locks {

@@ -20,6 +20,12 @@ func TestOnlyTheRowsThatWritesNameMayChange(t *testing.T) {
 	keys, known := r.MayChange(within(statemachine.RowSpace, span), slices.Values(commands))
 	must.Equal(t, "whether it knows of rows", known, true)
 	must.Equal(t, "the rows", keys, []string{"c" + string(key(1)), "c" + string(key(3)), "c" + string(key(5))})
-	_, known = r.MayChange(within(statemachine.HistorySpace, span), slices.Values(commands))
-	must.Equal(t, "whether it knows of history", known, false)
+	bucket := Bucket{Oldest: 2, Newest: 4, Shelf: commonShelf}.prefix()
+	keys, known = r.MayChange(within(bucket, span), slices.Values(commands))
+	must.Equal(t, "whether it knows of a bucket on the common shelf", known, true)
+	must.Equal(t, "its versions", keys, []string{bucket + string(key(1)), bucket + string(key(3)), bucket + string(key(5))})
+	for _, prefix := range []string{Bucket{Oldest: 2, Newest: 4, Shelf: r.state.ownShelf(4)}.prefix(), piecePrefix(4), r.epoch().prefix()} {
+		_, known = r.MayChange(within(prefix, span), slices.Values(commands))
+		must.Equal(t, "whether it knows of other records", known, false)
+	}
 }

@@ -43,6 +43,7 @@ const (
 	choked                     // like pinched, from one whose store is about to pass its limit
 	chokedLagging              // the same, from one that is lagging too
 	roster                     // asks which ranges count the sender as a member; or, in answer, lists them
+	changes                    // asks which records of a still have changed since some entry; or, in answer, names them
 )
 
 type message struct {

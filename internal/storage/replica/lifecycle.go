@@ -130,6 +130,7 @@ func (h *Host) open(id base.RangeID, rec record) *Replica {
 	}
 	r.leadership.Store(&Leadership{})
 	r.progress.Store(rec.applied.Index)
+	r.markSaved()
 	r.publish()
 	return r
 }
@@ -252,6 +253,7 @@ func (r *Replica) split(c *statemachine.Child) {
 	setRecord(r.buffer, c.Descriptor.ID, rec)
 	r.save()
 	child := h.open(c.Descriptor.ID, rec)
+	child.inherit(r)
 	h.mu.Lock()
 	r.publish()
 	h.register(child)

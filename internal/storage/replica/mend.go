@@ -52,7 +52,7 @@ func (r *Replica) rewind(stopAt uint64) {
 	r.buffer.Discard()
 	for id, rec := range h.records(r.rangeID, r.rangeID+1) {
 		next := h.open(id, rec)
-		if next.stopAt == 0 {
+		if next.inherit(r); next.stopAt == 0 {
 			next.stopAt = stopAt
 		}
 		h.enter(next).start(0)

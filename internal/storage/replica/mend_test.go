@@ -150,26 +150,58 @@ func TestAVoterIsMendedFromOneThatIsAheadAndHasABadBlock(t *testing.T) {
 	})
 }
 
+// restart has a node begin again from all that it has applied, so that it does not know what it changed before.
+func (r *rig) restart(id base.NodeID, flipped ...string) {
+	r.host(id).Checkpoint()
+	r.crash(id)
+	for _, text := range flipped {
+		flip(r.t, r.disks[id], text[1000:1016])
+	}
+	r.start(id)
+}
+
 // Node 2 adds the row without reading its bad block, and then cannot scan to it.
 func TestARowThatWasWrittenOverTheBadBlockOfTheVoterAheadIsLookedUp(t *testing.T) {
-	withVoterAhead(t, []string{"b050 !", "b149+ new"}, func(r *rig) {
-		r.heal()
-		r.awaitValue(1, "b149+", "new")
-		r.awaitRows(1, map[int]string{50: "!"})
-	})
+	for _, restarts := range []bool{false, true} {
+		withVoterAhead(t, []string{"b050 !", "b149+ new"}, func(r *rig) {
+			if restarts {
+				r.restart(2)
+			}
+			r.heal()
+			r.awaitValue(1, "b149+", "new")
+			r.awaitRows(1, map[int]string{50: "!"})
+		})
+	}
+}
+
+func TestAVoterIsMendedFromOneThatHasDeletedARowOfItsOwnBadBlock(t *testing.T) {
+	for name, commands := range map[string][]string{
+		"alone":            {"b050 !", "erase b150", "b149+ new"},
+		"and then a split": {"b050 !", "erase b150", "b149+ new", "split b100"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withVoterAhead(t, commands, func(r *rig) {
+				r.heal()
+				r.awaitValue(1, "b149+", "new")
+				for i, added := range map[int]string{50: "!", 149: "", 151: ""} {
+					key, text := wideRow(i)
+					r.awaitValue(1, key, text+added)
+				}
+				must.Equal(r.t, "the deleted row", value(r.host(1).Holding("b150"), "b150"), "")
+			})
+		})
+	}
 }
 
 // Node 1 must not keep what it has in such a place. It could be mended only by applying the entries in between.
 func TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept(t *testing.T) {
 	_, text := wideRow(wideRows + 1)
-	for _, c := range []struct{ command, key, want string }{{"erase b150", "b150", ""}, {"b010+ " + text, "b010+", text}} {
+	for _, c := range []struct {
+		command, key, want string
+		flipped            []string
+	}{{"erase b150", "b150", "", nil}, {"b010+ " + text, "b010+", text, []string{text}}} {
 		withVoterAhead(t, []string{"b050 !", c.command}, func(r *rig) {
-			if c.want != "" {
-				r.host(2).Checkpoint()
-				r.crash(2)
-				flip(r.t, r.disks[2], text[1000:1016])
-				r.start(2)
-			}
+			r.restart(2, c.flipped...)
 			r.heal()
 			time.Sleep(2 * longestMendPause)
 			known.Bug(t, "bad-block-on-every-replica", func() error {
@@ -197,14 +229,20 @@ func TestThreeVotersThatStallInTurnAreMended(t *testing.T) {
 		_ = propose(leader, "b260 !")
 		r.heal()
 		time.Sleep(2 * longestMendPause)
-		known.Bug(t, "bad-block-on-every-replica", func() error {
-			for id := base.NodeID(1); id <= 3; id++ {
-				if r.host(id).Holding("b").stopAt == 0 {
-					return nil
+		for id := base.NodeID(1); id <= 3; id++ {
+			rep := r.host(id).Holding("b")
+			must.Equal(r.t, "the entry at which a voter is stalled", rep.stopAt, 0)
+			for i := range wideRows {
+				key, want := wideRow(i)
+				switch i {
+				case 50, 160, 260:
+					want += "!"
+				case 150, 250:
+					want = ""
 				}
+				must.Equal(r.t, string(key), value(rep, key), want)
 			}
-			return known.Broken("all three are stalled, although every row has two sound copies")
-		})
+		}
 	})
 }
 

@@ -40,7 +40,9 @@ type still struct {
 	snapshot
 	drop   context.CancelFunc
 	expiry *time.Timer
-	frozen *store.Frozen // only if it is lent by a damaged node
+	// These are only for one that is lent by a damaged node. The last milestone is that of the still itself.
+	frozen     *store.Frozen
+	milestones []milestone
 
 	mu     sync.Mutex // held while scanning
 	closed bool
@@ -69,7 +71,7 @@ func (r *Replica) keepStill(owner base.NodeID) *still {
 	life, drop := context.WithCancel(r.host.ctx)
 	s := &still{snapshot: state, drop: drop, expiry: time.AfterFunc(stillLife, drop)}
 	if owner != 0 && r.host.Damaged {
-		s.frozen = r.host.Store.Freeze()
+		s.frozen, s.milestones = r.host.Store.Freeze(), r.milestones
 	}
 	if old, had := r.stills.Swap(owner, s); had {
 		old.(*still).drop()

@@ -65,6 +65,7 @@ func flip(t *testing.T, disk vfs.FS, text string) {
 			defer file.Close()
 			if at := bytes.Index(must.Get(io.ReadAll(file)), []byte(text)); at >= 0 {
 				must.Get(file.WriteAt([]byte{text[0] ^ 1}, int64(at)))
+				must.Do(file.Sync()) // or a crash would undo it
 				return
 			}
 		}

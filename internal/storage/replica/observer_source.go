@@ -48,6 +48,9 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 		case lendStill:
 			m, err := h.lendStill(q.rangeID, &q.Message)
 			return appendMessage(answer, q.rangeID, lendStill, &m), err
+		case changes:
+			m, err := h.changes(q.rangeID, &q.Message)
+			return appendMessage(answer, q.rangeID, changes, &m), err
 		case roster:
 			return h.appendRoster(answer, from), nil
 		default:

@@ -23,9 +23,10 @@ var errBehind = errors.New("its replica has not come as far")
 // the replica's own records stay, except that any which may have changed since is looked up on the peer.
 type patch struct {
 	*Replica
-	peer    base.NodeID
-	own     *store.View
-	changes *store.Buffer
+	peer     base.NodeID
+	own      *store.View
+	ownIndex uint64 // the entry that own is as of; zero if it lacks some records of that
+	changes  *store.Buffer
 }
 
 // patchFrom replaces a stalled replica with the ranges that hold its keys on a peer.
@@ -37,6 +38,9 @@ func (r *Replica) patchFrom(peer base.NodeID) error {
 	r.Inspect(func(m statemachine.Machine) {
 		r.save()
 		p.own, span, old = r.host.Store.View(), m.Descriptor().Span, m.Intervals()
+		if r.whole() {
+			p.ownIndex = r.applied.Index
+		}
 	})
 	if p.own == nil {
 		return errChanged
@@ -127,7 +131,7 @@ func (p *patch) takePart(key base.Key, first bool) (snapshot, error) {
 	}
 	for _, in := range part.intervals {
 		for in.Start < in.End {
-			if in.Start, err = p.copy(m, in); errors.Is(err, errUnreadable) && first {
+			if in.Start, err = p.copy(m, in); errors.Is(err, errUnreadable) {
 				in.Start, err = p.keep(m, in, at)
 			}
 			if err != nil {
@@ -215,9 +219,15 @@ func (p *patch) keep(m *mosaic, in statemachine.Interval, theirs raftlog.Positio
 			return "", err
 		}
 	}
-	changed, known := p.mayChangeUntil(theirs, kept)
-	if !known {
-		return "", errUnreadable
+	changed, err := p.takeDeletions(m, kept)
+	if known := false; err != nil { // the peer may have started at a later entry, but the log tells of some records
+		if m.rangeID == p.rangeID {
+			changed, known = p.mayChangeUntil(theirs, kept)
+		}
+		if !known {
+			return "", err
+		}
+		changed = slices.DeleteFunc(changed, p.hasHistory)
 	}
 	slices.Sort(changed)
 	for _, key := range slices.Compact(changed) {
@@ -232,6 +242,14 @@ func (p *patch) keep(m *mosaic, in statemachine.Interval, theirs raftlog.Positio
 		}
 	}
 	return kept.End, nil
+}
+
+// hasHistory reports whether a key is that of an old version which the replica has, and which therefore cannot have been written since.
+func (p *patch) hasHistory(key string) (has bool) {
+	if strings.HasPrefix(key, statemachine.HistorySpace) {
+		_ = p.own.TryScan(key, key+"\x00", func(_, _ []byte) bool { has = true; return false }) // if it fails, the peer is asked
+	}
+	return has
 }
 
 // mayChangeUntil returns the keys of an interval whose records the entries up to a committed one could change, if that is known.

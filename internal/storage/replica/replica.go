@@ -56,6 +56,8 @@ type Replica struct {
 	savedAt time.Duration // on the host's clock
 	waiters []waiter
 	stopped bool
+	// milestones, the oldest first, are kept only on a damaged node. They are added and dropped, and never changed.
+	milestones []milestone
 
 	stateBytes     int    // the state in the store is no longer than this
 	saveBeforeScan bool   // see [statemachine.Outcome]

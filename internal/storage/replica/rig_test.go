@@ -37,7 +37,7 @@ const (
 func init() { syncEvery = 0 }
 
 // notebook is a machine with seven commands. "KEY TEXT" adds to a key's value, so that a command
-// which is lost, or applied twice, shows. "split KEY" gives the keys from there on to secondRange.
+// which is lost, or applied twice, shows. "split KEY" gives the keys from there on to secondRange, or to the range after that if it is the second split.
 // "keep TEXT" replaces a text that is part of its state. "hold KEY TEXT" sets a record of history, and "release KEY" deletes it.
 // "count KEY" sets a key to the number of rows, and "erase KEY" deletes a row. After "keep row KEY" it reads that row whenever it is opened.
 type notebook struct {
@@ -95,7 +95,10 @@ func (n *notebook) Apply(_ uint64, command []byte) statemachine.Outcome {
 	if word, rest, _ := strings.Cut(string(command), " "); word == "split" {
 		n.descriptor.Generation++
 		right := n.descriptor
-		right.ID, right.Span.Start, n.descriptor.Span.End = secondRange, base.Key(rest), base.Key(rest)
+		if right.ID = secondRange; right.Span.End != "z" {
+			right.ID++
+		}
+		right.Span.Start, n.descriptor.Span.End = base.Key(rest), base.Key(rest)
 		out.Child = &statemachine.Child{Descriptor: right, State: statemachine.Encode(nil, &right)}
 	} else if word == "count" {
 		rows := 0

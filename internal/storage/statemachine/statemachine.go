@@ -12,7 +12,7 @@ import (
 // The first byte of a store key says what kind of record it is.
 const (
 	RowSpace       = "c" // current rows
-	HistorySpace   = "h" // old versions that a pin can see
+	HistorySpace   = "h" // old versions that a pin can see, each of which is written once
 	RepeatSpace    = "i" // outcomes of transactions that may be repeated
 	MetaSpace      = "m" // the meta group's records
 	FoundingSpace  = "o" // the state with which each replica of a new table, or of a new cluster's meta group, began
@@ -94,7 +94,7 @@ type Previewer interface {
 // Forecaster is a [Machine] that can tell, without applying commands, which records they may change.
 type Forecaster interface {
 	// MayChange returns, with repeats, every key of an interval whose record the next commands could change,
-	// or false if it cannot tell. It reads nothing from the Store.
+	// or false if it cannot tell. The interval lies within one of those that the machine has after them. It reads nothing from the Store.
 	MayChange(in Interval, commands iter.Seq[[]byte]) (keys []string, known bool)
 }
 

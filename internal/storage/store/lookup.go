@@ -49,8 +49,11 @@ func (s *Store) onlyBadBlock(err error) error {
 	return err
 }
 
-// committed updates the row cache and the filter of outcomes with a batch that the database has taken.
+// committed updates the row cache, the filter of outcomes and the recent changes with a batch that the database has taken.
 func (s *Store) committed(cleared []statemachine.Interval, writes []keyedWrite) {
+	if s.cfg.Damaged {
+		s.recent.note(cleared, writes, s.cfg.Memory.Count(recentBytes))
+	}
 	rows, next := spaceOf(statemachine.RowSpace[0]), s.nextSeqNum()
 	for _, in := range cleared {
 		if in.Start < rows.End && rows.Start < in.End {

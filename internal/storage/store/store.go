@@ -60,6 +60,7 @@ type Store struct {
 	unflushed unflushed
 	overdraft overdraft
 	quota     quota
+	recent    recent
 
 	running    context.Context // ends on Close
 	stop       context.CancelFunc
