@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -31,8 +30,8 @@ func (h *Host) appendRoster(frame []byte, node base.NodeID) []byte {
 	return appendMessage(frame, 0, roster, &answer)
 }
 
-// gatherOffers returns the offers, the newest first, and an error for each peer that has not answered.
-func (s *salvage) gatherOffers() (offers []offer, silent []error) {
+// askPeers returns their offers, and an error for each that has not answered.
+func (s *salvage) askPeers() (offers []offer, silent []error) {
 	rosters, failures := make([][]offer, len(s.Peers)), make([]error, len(s.Peers))
 	var asking sync.WaitGroup
 	for i, peer := range s.Peers {
@@ -44,14 +43,18 @@ func (s *salvage) gatherOffers() (offers []offer, silent []error) {
 			silent = append(silent, fmt.Errorf("node %d: %w", s.Peers[i], err))
 		}
 	}
+	return offers, silent
+}
+
+// foundings returns the offers that need no peer.
+func (s *salvage) foundings() (offers []offer) {
 	for _, id := range s.Log.Groups() {
 		if encoded, _ := s.Store.NewBuffer().TryGet(foundingKey(id)); encoded != nil { // it may be in a bad block too
 			rec := decodeRecord(encoded)
 			offers = append(offers, offer{Descriptor: s.describe(id, rec).descriptor, founding: &rec})
 		}
 	}
-	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.Generation, a.Generation) })
-	return offers, silent
+	return offers
 }
 
 func (s *salvage) offersOf(peer base.NodeID) (offers []offer, _ error) {

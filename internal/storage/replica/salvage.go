@@ -58,7 +58,7 @@ func (h *Host) salvageIfNeeded() error {
 
 // run changes nothing until a peer answers.
 func (s *salvage) run() error {
-	offers, silent := s.gatherOffers()
+	offers, silent := s.askPeers()
 	if len(silent) == len(s.Peers) {
 		return errors.Join(append(silent, errors.New("no peer answers"))...)
 	}
@@ -68,6 +68,8 @@ func (s *salvage) run() error {
 	if err := s.keepReadable(); err != nil {
 		return err
 	}
+	offers = append(offers, s.foundings()...) // no sooner, since opening a machine reads among the records
+	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.Generation, a.Generation) })
 	for _, o := range offers {
 		if err := s.take(o); errors.Is(err, errUnreadable) {
 			s.Logger.Warn("a peer has a bad block in a range whose state is lost here", "range", o.ID, "node", o.peer)

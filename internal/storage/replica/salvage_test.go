@@ -3,6 +3,8 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,6 +105,45 @@ func TestALoneVoterWithBadStateStartsBesideALearnerThatLacksASplit(t *testing.T)
 			})
 		})
 	}
+}
+
+// A small file is mostly its filter, index, properties and footer, and each of those fails a read in its own way.
+func TestALoneVoterOutlastsABitFlippedAnywhereInItsStore(t *testing.T) {
+	for at, beyond := 0, false; !beyond; at += 61 {
+		withPair(t, []string{"b 1", "x 1"}, func(r *rig) {
+			r.write("b", "x 2", "split m", "b 2")
+			r.write("x", "x 3")
+			r.loseState()
+			if beyond = !flipAt(r.disks[1], int64(at)); beyond {
+				return
+			}
+			r.start(1)
+			for key, command := range map[base.Key]string{"b": "b 3", "x": "x 4"} {
+				time.Sleep(2 * longestMendPause)
+				_ = propose(r.leader(key, 1), command) // its answer is lost if the replica has to be mended
+			}
+			time.Sleep(2 * longestMendPause)
+			r.servesAfterRestarts(map[base.Key]string{"b": "123", "x": "1234"})
+		})
+	}
+}
+
+// flipAt flips a bit at an offset in a store's tables, taken end to end. It reports false if they are not that long.
+func flipAt(disk vfs.FS, offset int64) bool {
+	for _, name := range slices.Sorted(slices.Values(must.Get(disk.List("/store")))) {
+		if !strings.HasSuffix(name, ".sst") {
+			continue
+		}
+		file, b := must.Get(disk.OpenReadWrite("/store/"+name, vfs.WriteCategoryUnspecified)), []byte{0}
+		defer file.Close()
+		if n, _ := file.ReadAt(b, offset); n == 1 {
+			must.Get(file.WriteAt([]byte{b[0] ^ 1}, offset))
+			must.Do(file.Sync())
+			return true
+		}
+		offset -= must.Get(file.Stat()).Size()
+	}
+	return false
 }
 
 // The voter has logged the split, and its learner has applied it. The voter has no log of the new range.

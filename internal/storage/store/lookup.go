@@ -34,11 +34,19 @@ func (s *Store) tryLoadFrom(db pebble.Reader, key string) ([]byte, error) {
 	value, closer, err := db.Get([]byte(key))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
-	} else if err != nil {
-		return nil, s.onlyBadBlock(err)
+	} else if s.onlyBadBlock(err) != nil {
+		return s.tryScanFor(db, key)
 	}
 	defer closer.Close()
 	return bytes.Clone(value), nil
+}
+
+// tryScanFor finds a record without the files' filters, one of which may be the bad block.
+func (s *Store) tryScanFor(db pebble.Reader, key string) (found []byte, _ error) {
+	iter, err := db.NewIter(nil)
+	s.check(err)
+	err = scanWith(iter, key, key+"\x00", func(_, value []byte) bool { found = bytes.Clone(value); return false })
+	return found, s.onlyBadBlock(errors.Join(err, iter.Close()))
 }
 
 // onlyBadBlock returns an error if it is the known damage. Any other fails the store.
