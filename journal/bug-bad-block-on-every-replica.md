@@ -50,14 +50,39 @@ Two more places held a lock that others needed. A client's read kept one of the 
 
 **Cost.** A sound node pays nothing. A stalled replica reads the whole range from its peer, unpaced, and holds the differences in memory, one range at a time. Peers have one more question.
 
-**What is left.** Every peer that is ahead may have a bad block in the same range. A model-run test met that in 2 of 6 runs with two or three flipped bits on each of three nodes. A replica that was killed replays from its last flush, so the peer can be minutes ahead.
-The replica then stays stalled, with its data in place, in these cases:
+## Three voters that stall in turn
 
-- A row has changed in between, and its new version is in the peer's bad block. This showed in four runs of four on real nodes that took 8 s of writes to 1,000 rows, when the peer had stopped cleanly and had bits flipped in its newest file.
-- A row of that block was deleted in between. Pebble's lookup reads on beneath a deletion.
-- The block is not of rows, or is in a part that has split off.
+**Found by** a model-run test of the fix above, in 2 of 6 runs with two or three flipped bits on each of three nodes.
 
-`replica.TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept` shows the first two, and `replica.TestThreeVotersThatStallInTurnAreMended` shows that no copy need be lost. Both are expected to fail. The replica has such a row's old version and the entries. But what an entry does depends on all of its rows,
-and those in the replica's own bad block now exist only as they were afterwards. A replay with guesses for them could be checked against the segments' checksums, which do not cover versions or history. That was not tried.
+**How it showed.** No copy was lost, and the bad blocks were far apart. Yet all three replicas stayed stalled, at different entries, and `status` called the range whole.
 
-A bad block among the replicas' own saved states [is mended at the start](bug-pair-state-block.md).
+**Cause.** The replica that is behind keeps its own records where the one ahead has a bad block, so it must know which of those have changed in between. The log tells that only of rows, and not across a split.
+`status` counted every voter that had the whole log, whether or not it could apply it.
+
+**A wrong guess.** The unit test pointed to rows that were deleted in between, since Pebble's lookup reads on beneath a deletion. On real nodes, all three failures in eight runs were at a bad block of history.
+
+**Fix.** A damaged store remembers which keys and intervals its latest commits have changed, and each replica remembers which entry it had come to at each save (`store/recent.go`, `replica/recent.go`).
+So the one ahead can name exactly what it has changed since any of those entries, for records of every kind, with deletions, and in the parts that have split off. If it started at a later entry, the log is used as before.
+That now also tells of history on the common shelf, where each version is written once. No replica on a damaged node counts as sound.
+
+A damaged store also finds a record by a scan if a file's filter is the bad block, and no longer has Pebble collect statistics, which it tried for ever on a file with bad properties.
+
+**Test.** `replica.TestThreeVotersThatStallInTurnAreMended`, `replica.TestAVoterIsMendedFromOneThatHasDeletedARowOfItsOwnBadBlock`, `replica.TestALoneVoterOutlastsABitFlippedAnywhereInItsStore`, `recent_test.go` in `store` and `TestStatusDoesNotCallAStalledRangeWhole`.
+On real nodes with three flipped bits each, under writes and with snapshots held, 24 runs of 24 healed and every export matched a model. Before, 5 of 8 did.
+
+**Cost.** A damaged node keeps up to 32 MiB of keys. Its ranges count as under-replicated until it is rebuilt, which in a cluster of two takes a third node. Peers have one more question.
+
+## What is left
+
+A replica stays stalled, with its data in place, if every peer that is ahead fails it in one of these ways. With six flipped bits on each of three nodes, and more kills meanwhile, that happened in 4 of 8 runs. With two on each node of a pair, it happened in 1 of 8.
+
+- Both have the same record in a bad block.
+- A record has changed in between, and its new version is in the peer's bad block.
+- The peer started at a later entry, or was itself mended since, and the log does not tell enough. That is so for outcomes, pieces, most shelves and parts that have split off, and for a record that an entry names but that cannot be looked up.
+
+`replica.TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept` shows the last two, and is expected to fail. The replica has such a row's old version and the entries. But what an entry does depends on all of its rows,
+and those in the replica's own bad block now exist only as they were afterwards. A replay with guesses for them could be checked only against the segments' checksums, which do not cover versions or history. So it could leave a replica that differs, and was rejected.
+Telling a file's age from Pebble's sequence numbers was rejected too, since nothing durable ties those to entries, and a compaction can erase them.
+
+A bad block among the replicas' own saved states [is mended at the start](bug-pair-state-block.md), unless it had the only copy of a state that the log cannot bring back. `replica.TestAStateThatNoPeerHasDoesNotHoldUpTheOtherRanges` shows that, and is expected to fail.
+Two nodes that have both lost states do not answer each other, so they wait for a third. A cluster of two with a bad block on both serves no export until it has a third node.
