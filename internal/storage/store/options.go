@@ -44,7 +44,7 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 		ErrorIfNotExists:            cfg.MustExist,
 		DisableWAL:                  true,
 		DisableAutomaticCompactions: cfg.Damaged,
-		DisableTableStats:           cfg.Damaged, // only those compactions use them, and Pebble would try to read a bad file for ever
+		DisableTableStats:           cfg.Damaged,                   // only those compactions use them, and Pebble would try to read a bad file for ever
 		CacheSize:                   cfg.CacheBytes/8 + 2*memTable, // memtables count against it
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: mostMemTables,
