@@ -68,13 +68,23 @@ func (n *Node) fail(err error) {
 	n.Logger.Error("the node cannot go on", "error", err)
 	switch {
 	case errors.Is(err, replica.ErrForked):
-		n.Die(n.recordObjection(err) == nil)
+		n.restartIf(n.recordObjection(err) == nil)
 	case !n.curedByRebuilding(err):
 		n.Die(false)
 	case store.IsCorrupt(err):
-		n.Die(n.folder.MarkBadBlock() == nil)
+		n.restartIf(n.folder.MarkBadBlock() == nil)
 	default:
-		n.Die(n.folder.MarkDamaged() == nil)
+		n.restartIf(n.folder.MarkDamaged() == nil)
+	}
+}
+
+// restartIf ends the process, and starts it again if that is wanted and it has not been told to stop.
+func (n *Node) restartIf(wanted bool) {
+	select {
+	case <-n.quitting:
+		n.Die(false)
+	default:
+		n.Die(wanted)
 	}
 }
 

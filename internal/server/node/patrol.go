@@ -136,7 +136,7 @@ func (n *Node) followRollback(t peerInfo, seen uint64) {
 	if t.hasForsaken(n.folder.Identity(), seen) {
 		if seen != n.firstMarks[t.Node] { // its catalog and its map are of that run, and would pass for later than the real ones
 			n.Logger.Warn("starting again, since a storage node has been rolled back", "peer", t.Addr)
-			n.Die(true)
+			n.restartIf(true)
 		}
 		n.log.Load().Witness(t.Node, t.Seq)
 	}
