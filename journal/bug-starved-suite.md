@@ -44,4 +44,4 @@ So this run passes only if exports do not make way for live traffic. We did not 
 `TestPromisesHoldWithWideRowsOnFullCores` is the run above, and is expected to fail.
 
 **Cost.** On crowded cores, background work now takes the share that it was meant to have, and can keep a core for a quarter as long as it last had to wait for one.
-On a link of under 80 Mbit/s, work that begins after a long rest has to find the link's limit again, as it does after a restart.
+The second fix at first made work [swamp a slow link after each rest](bug-slow-link-pacing-worse.md).

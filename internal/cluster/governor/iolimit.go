@@ -40,6 +40,7 @@ type ioLimit struct {
 	limit    float64 // cores; infinite until a queue has been seen, on a node without a link
 	fullAt   float64 // the pace that last made a queue
 	doubted  float64 // a lower pace at which a queue has appeared once since; it becomes fullAt if that happens again
+	lastUsed float64 // the limit when work last used it up
 	used     float64 // a moving average
 	usual    [signals][]time.Duration
 	queued   int  // periods in a row that showed a queue; negative while one drains
@@ -69,9 +70,9 @@ func (a *alarms) isRecent() bool { return a.left > 0 }
 
 func newIOLimit(loopback bool) ioLimit {
 	if loopback {
-		return ioLimit{limit: math.Inf(1)}
+		return ioLimit{limit: math.Inf(1), lastUsed: firstIOLimit}
 	}
-	return ioLimit{limit: firstIOLimit}
+	return ioLimit{limit: firstIOLimit, lastUsed: firstIOLimit}
 }
 
 func (l *ioLimit) knowsUsual() bool { return len(l.usual[Wake]) >= learnPeriods }
@@ -105,13 +106,17 @@ func (l *ioLimit) note(o observation, coresFull bool) {
 		}
 	default:
 		l.queued, l.falling = 0, false
-		// A limit that is not used returns to its first value, or else each false alarm during light work would lower it for good.
+		// A limit that is not used grows back, or else each false alarm during light work would lower it for good.
+		// It does not pass what heavier work has shown of the link.
 		switch grown := l.limit * math.Pow(l.growth(coresFull), period.Seconds()); {
 		case l.used >= fullUse*l.limit:
 			l.limit = grown
 		case !harm:
-			l.limit = max(l.limit, min(grown, firstIOLimit))
+			l.limit = max(l.limit, min(grown, l.lastUsed, firstIOLimit))
 		}
+	}
+	if l.used >= fullUse*l.limit && l.used > minPace {
+		l.lastUsed = l.limit
 	}
 }
 

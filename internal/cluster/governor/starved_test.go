@@ -48,3 +48,15 @@ func TestASlowLinkSeldomQueuesWhenNothingIsIdle(t *testing.T) {
 		t.Errorf("it used %.2f of the link, with a queue of up to %v", used/m.room, longest)
 	}
 }
+
+func TestWorkThatHasRestedDoesNotSwampASlowLinkAgain(t *testing.T) {
+	m := newMachine(2)
+	m.room = 0.0075 // 30 Mbit/s
+	m.run(time.Minute)
+	m.wanted = 0
+	m.run(time.Minute)
+	m.wanted = math.Inf(1)
+	if used, longest := m.run(time.Minute); used < 0.6*m.room || longest > 4*time.Millisecond {
+		t.Errorf("it used %.2f of the link, with a queue of up to %v", used/m.room, longest)
+	}
+}
