@@ -188,6 +188,6 @@ type ExportSpec struct {
 	Budget   int64
 	Via      base.NodeID `msg:",omitempty"` // the node that took the request
 	Repeat   string      // optional: the same request with the same Repeat gets the same export
-	// CountOnly says that the export is ended at once and sends nothing, so it needs no place among the downloads.
+	// CountOnly says that only the totals are wanted. No export is kept, so it needs no place among the downloads.
 	CountOnly bool `msg:",omitempty"`
 }
