@@ -66,7 +66,7 @@ func (l *link) sendLocked(lane Lane, h header, body []byte) (place, error) {
 	case len(body) > MaxBody:
 		l.t.log.Error("a message for a peer is too large to send", "addr", l.addr, "method", h.method, "bytes", len(body), "limit", MaxBody)
 		return place{}, fmt.Errorf("a body of %d bytes is %w, whose limit is %d", len(body), ErrTooLarge, MaxBody)
-	case !l.queue.hasRoom(lane, len(body)):
+	case !l.queue.hasRoom(lane, len(body)), h.kind == kindMessage && l.queue.messageBytes(lane) >= l.t.messageRoom:
 		return place{}, errQueueFull
 	}
 	if l.queue.size() == 0 {

@@ -33,6 +33,9 @@ const (
 	// more than heavy ones, and urgent ones as much again, so that rows crowd out nothing else.
 	maxQueue = MaxBody + 8<<20
 	laneRoom = 4 << 20
+	// Calls are bounded by what a node admits. Messages are not, since a range goes on without a follower on a slow link.
+	// So a lane drops them while it has mostMessageBytes. That shrinks with the node's memory, and is twice what its leaders take on at once.
+	mostMessageBytes = 128 << 20
 )
 
 // laneFor returns the lane of a call or a reply.
@@ -48,10 +51,11 @@ func (m Method) laneFor(size int) Lane {
 
 // sendQueue holds the frames that wait for a link's writer.
 type sendQueue struct {
-	urgent     []byte
-	ordinary   bytes.Buffer
-	heavy      []heavyFrame
-	heavyBytes int
+	urgent            []byte
+	ordinary          bytes.Buffer
+	heavy             []heavyFrame
+	heavyBytes        int
+	heavyMessageBytes int // the part of those that is not calls or replies
 
 	// These count the bytes that have entered and left each lane. A heavy frame leaves with its last part.
 	entered, left [lanes]int64
@@ -77,6 +81,11 @@ func (q *sendQueue) hasRoom(lane Lane, body int) bool {
 	return q.size()+headerSize+body <= maxQueue+[lanes]int{Ordinary: laneRoom, Urgent: 2 * laneRoom}[lane]
 }
 
+// messageBytes returns about how much of a lane's messages is waiting. Urgent ones are few, and are not counted.
+func (q *sendQueue) messageBytes(lane Lane) int {
+	return [lanes]int{Ordinary: q.ordinary.Len(), Heavy: q.heavyMessageBytes}[lane]
+}
+
 // hasLeft reports whether the frame at a place has been taken, and so may have arrived.
 func (q *sendQueue) hasLeft(p place) bool { return q.left[p.lane] >= p.end }
 
@@ -86,7 +95,9 @@ func (q *sendQueue) push(lane Lane, h header, body []byte) place {
 	switch {
 	case lane == Heavy:
 		q.heavy = append(q.heavy, heavyFrame{header: h, body: slices.Clone(body), behind: q.entered[Ordinary]})
-		q.heavyBytes += size
+		if q.heavyBytes += size; h.kind == kindMessage {
+			q.heavyMessageBytes += size
+		}
 	case lane == Urgent && q.ordinary.Len() >= shareBytes:
 		return q.pushFirst(h, body)
 	default:
@@ -142,6 +153,9 @@ func (q *sendQueue) takeHeavy(batch []byte, wanted func(header) bool) []byte {
 			}
 		}
 		size := headerSize + len(f.body)
+		if f.kind == kindMessage {
+			q.heavyMessageBytes -= size
+		}
 		q.heavyBytes, q.left[Heavy] = q.heavyBytes-size, q.left[Heavy]+int64(size)
 		*f, q.heavy = heavyFrame{}, q.heavy[1:]
 	}

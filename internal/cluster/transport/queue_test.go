@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 type sentFrame struct {
@@ -91,4 +92,29 @@ func TestSmallCallsPassLargeOnesAndThoseThatWereGivenUpAreNotSent(t *testing.T) 
 	r.inward.delay.Store(0)
 	a.mustEcho(t, b.addr, string(large[:HeavyBytes]))
 	must.Equal(t, "the calls that ran after they were given up", b.hung.Load(), 0)
+}
+
+func TestASmallNodeKeepsFewMessagesForASlowPeer(t *testing.T) {
+	const mib = 1 << 20
+	plan := must.Get(memory.NewPlan(memory.LeastLimit, memory.LeastLimit, 0))
+	wire := must.Get(New(Config{Secret: testSecret, Memory: plan.Scale}))
+	defer wire.Close()
+	l := &link{t: wire, wake: make(chan struct{}, 1), gapOver: time.NewTimer(0)} // nothing writes it
+	fill := func(lane Lane, body []byte) (mibs int) {
+		before := l.queue.size()
+		for l.send(lane, header{kind: kindMessage}, body) == nil {
+			continue
+		}
+		return (l.queue.size() - before) / mib
+	}
+	for range 2 {
+		must.Do(l.send(Heavy, header{kind: kindReply}, make([]byte, 17*mib)))
+		must.Equal(t, "the MiB of large messages, beside a large reply", fill(Heavy, make([]byte, mib)), 16)
+		must.Equal(t, "the MiB of small messages, beside those", fill(Ordinary, make([]byte, HeavyBytes/2)), 16)
+		must.Do(errors.Join(l.send(Urgent, header{kind: kindMessage}, nil), l.send(Heavy, header{kind: kindReply}, make([]byte, mib))))
+		for l.queue.size() > 0 {
+			l.queue.take(nil, nil)
+		}
+	}
+	must.Do(l.send(Heavy, header{kind: kindMessage}, make([]byte, MaxBody)))
 }

@@ -26,6 +26,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // Method selects the handler of a message or a call. Zero is the transport's own.
@@ -75,6 +77,7 @@ type Config struct {
 	Addr   string // the host:port at which peers reach this node
 	Secret []byte // shared by the cluster's nodes
 	Logger *slog.Logger
+	Memory memory.Scale // bounds the messages that wait for one peer
 	// Called, if it is set, is told of each member of a cluster that this node meets before it acts as one itself. It must not block.
 	Called func(id Identity, addr string)
 }
@@ -100,6 +103,7 @@ type Transport struct {
 	log         *slog.Logger
 	called      func(Identity, string)
 	started     time.Time
+	messageRoom int // of each lane
 
 	member      atomic.Pointer[membership] // nil until Identify
 	handlers    [256]atomic.Pointer[handler]
@@ -132,6 +136,7 @@ func New(cfg Config) (*Transport, error) {
 	}
 	t := &Transport{
 		addr:        cfg.Addr,
+		messageRoom: cfg.Memory.Count(mostMessageBytes),
 		incarnation: rand.Uint64(),
 		tls:         tlsConfig,
 		log:         cfg.Logger,

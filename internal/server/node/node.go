@@ -197,7 +197,7 @@ func within(limit time.Duration, f func(context.Context)) {
 
 // assemble makes the parts that work before the node is a member.
 func (n *Node) assemble() (err error) {
-	if n.transport, err = transport.New(transport.Config{Addr: n.Addr, Secret: n.Secret, Logger: n.Logger, Called: n.noteWitness}); err != nil {
+	if n.transport, err = transport.New(transport.Config{Addr: n.Addr, Secret: n.Secret, Logger: n.Logger, Memory: n.Memory.Scale, Called: n.noteWitness}); err != nil {
 		return err
 	}
 	n.book = route.NewBook(n.transport)
