@@ -69,12 +69,21 @@ func (l *Leader) retire(ctx context.Context, r Retirement) (result meta.Result, 
 		if itself := r.Running && r.Addr == m.Addr; !itself && l.Occupant(ctx, m.Addr) == m.Token {
 			return meta.Result{Err: base.Errorf(base.InUse, "node %d is running at %s from another folder, so keep this one stopped", m.ID, m.Addr)}, nil
 		}
+		if r.Addr != m.Addr && m.Staying() && !l.isLongSilent(m.ID) { // it may only be restarting
+			return meta.Result{Err: base.Errorf(base.InUse, "node %d was at %s lately, and may have another folder there, so it is not given up before --dead-after", m.ID, m.Addr)}, nil
+		}
 		r.Node = m.ID
 		result, err = l.giveUp(ctx, &meta.Command{Lose: m.ID}, m)
 	}
 	result.Node = r.Node
 	l.inspect(func(m *meta.Machine) { result.Removed = m.WasRemoved(r.Node) })
 	return result, err
+}
+
+func (l *Leader) isLongSilent(id base.NodeID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.silence(id) > l.DeadAfter
 }
 
 // giveUp applies a command that marks some members as lost, unless one of them is needed.

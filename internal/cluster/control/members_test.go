@@ -121,6 +121,18 @@ func TestNobodyTakesAnAddressAtWhichItDoesNotAnswer(t *testing.T) {
 	must.Equal(t, "the id after a move", r.grants(joinAt("a9", "t5")).Node, 5)
 }
 
+func TestAFolderAtAnotherAddressRetiresOnlyAMemberThatIsDead(t *testing.T) {
+	r := newMembersRig(t)
+	r.answers(2, meta.Load{})
+	r.answers(3, meta.Load{})
+	retire := Request{Retire: &Retirement{Node: 4, Token: "t4", Addr: "elsewhere"}}
+	r.nodes[4] = &nodeReport{heard: time.Now().Add(-time.Minute)}
+	r.refuses(retire, "not given up before --dead-after")
+	r.DeadAfter = time.Nanosecond
+	r.grants(retire)
+	must.Equal(t, "the lost nodes", r.lost(), []base.NodeID{4})
+}
+
 func TestDamagedNodesRetireOneAtATime(t *testing.T) {
 	t.Parallel()
 	r := newMembersRig(t)

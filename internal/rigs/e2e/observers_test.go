@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -162,4 +163,28 @@ func TestAFullExportNodeDropsItsObserversAndRefusesNothing(t *testing.T) {
 	noError(t, os.Remove(ballast))
 	o.awaitShares(4, victim)
 	o.awaitQuietNight(victim)
+}
+
+func TestObserversKeepNoRowsThatARollbackHasUndone(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := &rig{Cluster: startWatched(t, localcluster.Config{Nodes: 1, ExportNodes: 1}), t: t}
+	r.file = createAccounts(r.via(), "t")
+	o, storage, exporter := &observed{r, 1}, r.Nodes()[0], r.ExportNodes()[0]
+	o.awaitShares(4, exporter)
+	backup := r.backUp(storage)
+	write := func(count int, amount int64) {
+		for range count {
+			r.insist(storage, http.MethodPost, "/v1/txn", txnBody(addOp("t", 0, amount))).is(200)
+		}
+	}
+	write(20, 1)
+	time.Sleep(3 * time.Second) // for the observers to follow, and the marks to be saved
+	noError(t, errors.Join(exporter.Stop(), storage.Stop(), faults.Restore(storage.Dir, backup), storage.Start()))
+	write(60, 0)
+	startNodes(t, exporter)
+	r.insist(exporter, http.MethodGet, firstRow, "").is(200)
+	o.awaitShares(4, exporter)
+	o.awaitQuietNight(exporter)
+	must.Equal(t, "the mismatches", o.sum("export_mismatches_total", exporter), 0)
 }

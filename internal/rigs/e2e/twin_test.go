@@ -69,3 +69,22 @@ func TestAFolderFromBeforeAMoveSaysWhyItWaits(t *testing.T) {
 	startNodes(t, n)
 	r.awaitLogged(n, "moved or copied without this folder")
 }
+
+func TestAnImageDoesNotStartWithItsOriginalWhileANodeIsDown(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 3)
+	original := r.Nodes()[1]
+	twin := r.twinOf(original)
+	killNodes(r.running()...)
+	noError(t, faults.RollBack(twin.Dir, original.Dir))
+	startNodes(t, twin, original)
+	time.Sleep(time.Second) // for both to be asking
+	startNodes(t, r.Nodes()[0])
+	r.insist(original, http.MethodPost, "/v1/txn", addToAll()).is(200)
+	r.awaitLogged(twin, "keeping this node's data in place")
+	twin.Kill()
+	r.revive()
+	r.restartAll()
+	r.holdsBalances(2)
+}

@@ -62,6 +62,7 @@ func (n *Node) patrol() {
 			n.examine(n.suspects.take())
 		}
 	}()
+	n.suspectRollback()
 	go n.watchStanding()
 	for range time.Tick(patrolEvery) {
 		n.callAbsent()
@@ -123,22 +124,6 @@ func (n *Node) examine(suspects map[string]uint64) {
 		case t.hasForsaken(id, seen):
 			n.fail(forkedBy(t.Node, id))
 		}
-	}
-}
-
-// followRollback has an export node admit a peer that has gone back with most of the cluster, since export nodes are left as they are
-// when the storage nodes are restored on purpose.
-func (n *Node) followRollback(t peerInfo, seen uint64) {
-	id := n.folder.Identity()
-	if t.Serving && !isMember(id.Members, t.Token) && !t.isStrayFrom(id.Members) { // it left after the copies were made
-		_ = n.folder.Update(func(id *folder.Identity) { id.Members = t.Members }) // if this fails, the peer is examined again
-	}
-	if t.hasForsaken(n.folder.Identity(), seen) {
-		if seen != n.firstMarks[t.Node] { // its catalog and its map are of that run, and would pass for later than the real ones
-			n.Logger.Warn("starting again, since a storage node has been rolled back", "peer", t.Addr)
-			n.restartIf(true)
-		}
-		n.log.Load().Witness(t.Node, t.Seq)
 	}
 }
 

@@ -182,7 +182,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		astray := unreached && needsAll
 		vouched := settled && related != nil && holder == 0 && !astray && doubt == "" && (serving || enough)
 		waited := late.waited(vouched, time.Now())
-		vouched = vouched && (!lacksWitness && !unreached || waited >= stragglerTime) && (!lone || waited >= loneTime)
+		vouched = vouched && (!lacksWitness || waited >= stragglerTime) && (!unreached || waited >= unreachedTime) && (!lone || waited >= loneTime)
 		choice := line.next(fellows, s.members, empty, vouched)
 		if err := n.saveChoice(choice, s.members); err != nil {
 			return err
