@@ -8,8 +8,10 @@
 
 **Wrong guess.** We first had the node ask its own address. But such a call never leaves the process, and a node behind a NAT may not be able to make one that does.
 
-**Fix.** A starting node sends a random number with its questions, and each peer sends that back to its advertised address (`node/callback.go`). A copy does not start until the number has come, or an operator has answered for it. Any other folder may be an image, and waits 3 s for it. By then an original that started with it has been seen to run, so the image is found to have gone back.
+**Fix.** A starting node sends a random number with its questions, and each peer sends that back to its advertised address (`node/callback.go`). A copy does not start until the number has come, or an operator has answered for it. Any other folder may be an image, and waits 6 s for it. By then an original that started with it has been seen to run, so the image is found to have gone back.
 
-**Test.** `TestACopyWithItsOriginalsAdvertiseDoesNotRun`.
+**What failed.** That wait was 3 s at first, which is just as long as the original waits for a silent node. With one node down, the two started together.
 
-**Cost.** A start can take one more round of questions, which is 100 ms, or 3 s if no peer can dial the node. An image whose address leads elsewhere still runs if its original stays down, and the original is then the one that has gone back.
+**Test.** `TestACopyWithItsOriginalsAdvertiseDoesNotRun` and `TestAnImageDoesNotStartWithItsOriginalWhileANodeIsDown`.
+
+**Cost.** A start can take one more round of questions, which is 100 ms, or 6 s if no peer can dial the node. An image whose address leads elsewhere still runs if its original stays down, and the original is then the one that has gone back.

@@ -7,7 +7,8 @@
 **Cause.** The leader checked that no other folder answered at the address, but nothing checked that the asker did.
 
 **Fix.** A store asks to be given up only once a peer has [called it back](bug-copy-with-same-advertise.md) at its address.
+A stale copy that was then given an address of its own did the same harm. So a request from another address than the member's is granted only once that member has been silent for `--dead-after`, or has been removed.
 
-**Test.** `TestAStaleFolderUnderANodesNameDoesNotHaveThatNodeGivenUp`.
+**Test.** `TestAStaleFolderUnderANodesNameDoesNotHaveThatNodeGivenUp` and `control.TestAFolderAtAnotherAddressRetiresOnlyAMemberThatIsDead`.
 
-**Cost.** A damaged node that no peer can dial keeps its data in place. It could not have joined again either.
+**Cost.** A damaged node that no peer can dial keeps its data in place. It could not have joined again either. An old or damaged folder that is started under a new name is rebuilt only after `--dead-after`.
