@@ -17,7 +17,16 @@ type clock struct {
 	offset  atomic.Int64
 	known   atomic.Bool
 	counted atomic.Bool  // it has been told the time since the process started
-	leapt   atomic.Int64 // the time that it was told when it last passed over some that it had not counted
+	told    atomic.Int64 // the time that it was last told
+	leapt   atomic.Int64 // the time that it was told when it last passed over some that it had not counted, or had counted alone
+}
+
+// aloneAfter is how far a node may count beyond the time that it was told, before that is taken for a leap. Meanwhile the others may have
+// left an outage out of the cluster's time, and recorded outcomes by that. It is within the margin for which ranges keep those.
+const aloneAfter = 8 * time.Second
+
+func (c *clock) hasCountedAlone(now base.Time) bool {
+	return now.Sub(base.Time(c.told.Load())) > aloneAfter
 }
 
 func (c *clock) now() base.Time { return base.Time(c.offset.Load()).Add(boottime.Now()) }
@@ -30,13 +39,15 @@ func (c *clock) set(now base.Time) {
 // hear takes in a time that the leader read at some moment of a round trip that has just ended.
 // A clock that fits that is left alone, since an answer that was slow to come would otherwise set it back.
 func (c *clock) hear(told base.Time, roundTrip time.Duration) {
+	now := told
 	if c.counted.Load() {
-		told = min(max(c.now(), told), told.Add(roundTrip))
+		now = min(max(c.now(), told), told.Add(roundTrip))
 	}
-	if !c.counted.Load() || told.Sub(c.now()) > meta.Agreement {
-		c.leapt.Store(int64(told)) // first, so that nobody has the new time without this
+	if !c.counted.Load() || now.Sub(c.now()) > meta.Agreement || c.hasCountedAlone(told) {
+		c.leapt.Store(int64(now)) // first, so that nobody has the new time without this
 	}
-	c.set(told)
+	c.told.Store(int64(told))
+	c.set(now)
 	c.counted.Store(true)
 }
 
@@ -45,7 +56,7 @@ func (c *clock) stamp(commands []ranges.Command, logged base.Time) base.Time {
 	counted, own := c.counted.Load(), c.now()
 	now := max(own, logged)
 	leapt := now
-	if counted && now.Sub(own) <= meta.Agreement {
+	if counted && now.Sub(own) <= meta.Agreement && !c.hasCountedAlone(now) {
 		leapt = base.Time(c.leapt.Load())
 	}
 	for i := range commands {

@@ -57,11 +57,34 @@ func TestCommandsKeepOutcomesForAWhileAfterTheClockLeaps(t *testing.T) {
 	must.Equal(t, "by a guess", keeps(), 12*time.Minute)
 	c.hear(hour, 0)
 	must.Equal(t, "once the guess is the cluster's time", keeps(), 12*time.Minute)
-	c.set(2 * hour) // as if it had counted
-	c.hear(2*hour, time.Second)
+	for told := hour; told <= 2*hour; told = told.Add(control.ViewTime) {
+		c.set(told) // as if it had counted
+		c.hear(told, time.Second)
+	}
 	must.Equal(t, "an hour later", keeps(), 0)
 	logged = 3 * hour
 	must.Equal(t, "when only a batch of timestamps has brought a later time", keeps(), 12*time.Minute)
 	c.hear(3*hour, 0)
 	must.Equal(t, "after a leap that other nodes made", keeps(), 12*time.Minute)
+}
+
+// The others may have left out an outage that this node has counted through. Its time is then a leap for the ranges, though not for itself.
+func TestCommandsKeepOutcomesAfterTheirNodeHasCountedAlone(t *testing.T) {
+	const began, woke = base.Time(time.Hour), base.Time(2 * time.Hour)
+	for name, hear := range map[string]func(*clock){
+		"before it is told the time":         func(*clock) {},
+		"after an answer from before":        func(c *clock) { c.hear(began, woke.Sub(began)) },
+		"once the cluster follows its count": func(c *clock) { c.hear(woke, time.Second) },
+	} {
+		var c clock
+		for told := began.Add(-30 * time.Minute); told <= began; told = told.Add(time.Second) {
+			c.set(told)
+			c.hear(told, 0)
+		}
+		c.set(woke)
+		hear(&c)
+		commands := make([]ranges.Command, 1)
+		now := c.stamp(commands, began)
+		must.Equal(t, name, max(commands[0].KeepUntil.Sub(now), 0).Round(time.Minute), 12*time.Minute)
+	}
 }
