@@ -36,8 +36,9 @@ type Config struct {
 	// Occupant returns the token of the store that answers at an address, or "".
 	Occupant func(ctx context.Context, addr string) string
 
-	MaxExports int
-	DeadAfter  time.Duration // how long a node may be silent before its replicas are rebuilt
+	MaxExports  int
+	MemoryLimit int64         // of this node, in bytes
+	DeadAfter   time.Duration // how long a node may be silent before its replicas are rebuilt
 }
 
 // Leader leads the meta group for one Raft term.

@@ -68,7 +68,7 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 			if w.tables, answer = m.Vet(c); answer == nil {
 				partner = partnerOf(m, c)
 				if a = applicationOf(m, c, w.tables, others); a.fresh {
-					answer = m.Catalog.RoomForPin()
+					answer = cmp.Or(m.Catalog.RoomForPin(), memoryForPin(m, w.tables, l.MemoryLimit))
 				}
 			}
 		})

@@ -83,7 +83,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 
 	go n.meta.Lead(context.Background(), control.Config{
 		Host: m.host, Router: m.router, Cluster: m, Book: n.book, Logger: n.Logger,
-		Occupant: n.occupant, MaxExports: n.MaxExports, DeadAfter: n.DeadAfter,
+		Occupant: n.occupant, MaxExports: n.MaxExports, MemoryLimit: n.Memory.Limit, DeadAfter: n.DeadAfter,
 	})
 	go n.heartbeatLoop(m)
 	go n.keepFolder(m)
