@@ -96,7 +96,7 @@ func (r *Router) serve(req *request, respond func(response)) {
 	case actPieces:
 		go func() { done(contain.Value(func() ([]byte, error) { return r.servePieces(req) })) }()
 	case actMembers:
-		go func() { done(nil, serveMembers(rep, req.Body)) }()
+		go func() { done(nil, r.serveMembers(rep, req.Body)) }()
 	default:
 		done(nil, errors.New("unknown action"))
 	}
@@ -182,7 +182,7 @@ func (r *Router) servePieces(req *request) ([]byte, error) {
 	return statemachine.Encode(nil, &p), nil
 }
 
-func serveMembers(rep *replica.Replica, body []byte) error {
+func (r *Router) serveMembers(rep *replica.Replica, body []byte) error {
 	var m Members
 	if _, err := m.UnmarshalMsg(body); err != nil {
 		return err
@@ -193,7 +193,7 @@ func serveMembers(rep *replica.Replica, body []byte) error {
 	case rep.Descriptor().ID != m.Range:
 		return errors.New("the key belongs to another range")
 	case m.Add != 0:
-		return rep.AddVoter(ctx, m.Add, m.Remove)
+		return r.book.addVoter(ctx, rep, m.Add, m.Remove)
 	case m.Remove != 0:
 		return rep.RemoveMember(ctx, m.Remove)
 	case m.Observer != nil:
