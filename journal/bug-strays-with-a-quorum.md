@@ -19,7 +19,7 @@ The rule makes no new accusation and gives up no data. It applies only where bot
 |---|---|
 | [A lone copy](bug-founder-old-copy.md), [with an old export node, or whose id has left](bug-splinter-still-believed.md), and [an old disk](bug-old-disk.md) | No id is in dispute, so nothing changes. |
 | A splinter that has [grown](bug-splinter-accuses-sound-node.md), [grown larger](bug-stray-newcomer-stops-real-cluster.md) or [replaced a node](bug-splinter-outlives-sound-node.md) | It grew later, so the sound nodes accuse it as before, and it cannot accuse them. |
-| The real cluster has since replaced its nodes | The stamps of members that have left are kept. |
+| The real cluster has since replaced its nodes | The stamps of members that have left are kept. The earlier releases kept none, which at first let the strays take the real folder. But a higher id without a stamp shows that the lower ones had none either. |
 | The first node changes folders several times | The stamps do not change. |
 | [A deliberate copy](bug-copy-accuses-original.md), or [a move](bug-founder-copy-after-move.md) | The lineages differ. |
 | [A rollback of most nodes](bug-rollback-leftover-node.md) | Under half of the leftover's list joined since, so it precedes nobody. |

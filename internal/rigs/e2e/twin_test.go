@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -87,4 +88,33 @@ func TestAnImageDoesNotStartWithItsOriginalWhileANodeIsDown(t *testing.T) {
 	r.revive()
 	r.restartAll()
 	r.holdsBalances(2)
+}
+
+func TestACopyOfALoneNodeNeedsItsExportNodeToCallItBack(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 1)
+	exporter := must.Get(r.AddExportNode(t.Context()))
+	time.Sleep(2 * time.Second) // for the members to be saved
+	twin := r.twinOf(r.Nodes()[0])
+	startNodes(t, twin)
+	r.refusesFor(6*time.Second, twin)
+	r.awaitLogged(twin, "do not reach it at its --advertise")
+	startNodes(t, r.Nodes()[0])
+	r.insist(exporter, http.MethodPost, "/v1/txn", addToAll()).is(200)
+}
+
+func TestARemovedNodeExitsThoughItsAddressLeadsNowhere(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRigWithExits(t, 4)
+	n := r.Nodes()[3]
+	id := r.storeID(n)
+	n.Kill()
+	tidemark(t, r.Cluster, "nodes", "remove", fmt.Sprint(id))
+	time.Sleep(2 * time.Second) // for the members to be saved
+	n.Command = append(n.Command, "--advertise", n.Addr)
+	readdress(n)
+	startNodes(t, n)
+	r.awaitLogged(n, "drained and removed")
 }

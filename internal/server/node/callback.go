@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -34,6 +35,16 @@ func (n *Node) awaitEcho(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hearsExportNode reports whether one of some members that are export nodes answers. They are all that can call a lone storage node back.
+func (n *Node) hearsExportNode(ctx context.Context, members []meta.Node) bool {
+	for _, t := range n.askPeers(ctx, exportAddrs(members)) {
+		if isMember(meta.ExportNode.Among(members), t.Token) {
+			return true
+		}
+	}
+	return false
 }
 
 // callBack sends an asker its number, if it wants that.

@@ -157,8 +157,10 @@ func (n *Node) askToRetire(ctx context.Context) (meta.Result, error) {
 	if addr == "" {
 		return meta.Result{}, cmp.Or[error](err, base.Errorf(base.Unavailable, "no other node of the cluster answers"))
 	}
-	if err := n.awaitEcho(ctx); err != nil {
-		return meta.Result{}, err
+	if unreached := n.awaitEcho(ctx); unreached != nil { // it may then only hear what has become of it
+		if _, err := n.askVia(ctx, addr, id.Cluster, answers[addr].Lineage, &control.Request{Member: id.Token}); base.CodeOf(err) != base.NotFound {
+			return meta.Result{}, unreached
+		}
 	}
 	retirement := &control.Retirement{Node: id.Node, Token: id.Token, Addr: n.Addr, Running: n.log.Load() != nil}
 	resp, err := n.askVia(ctx, addr, cmp.Or(id.Cluster, answers[addr].Cluster), answers[addr].Lineage, &control.Request{Retire: retirement})

@@ -17,6 +17,8 @@ import (
 // and at least half of its storage nodes have joined since. It never holds both ways.
 func (t peerInfo) precedes(o peerInfo) bool {
 	ours, theirs := t.everMembers(), o.everMembers()
+	addUnstamped(ours, theirs)
+	addUnstamped(theirs, ours)
 	parting := partingID(ours, theirs)
 	if t.Cluster != o.Cluster || t.Lineage != o.Lineage || parting == 0 || ours[parting].Joined >= theirs[parting].Joined {
 		return false
@@ -38,6 +40,22 @@ func partingID(ours, theirs map[base.NodeID]formerMember) (parting base.NodeID) 
 		}
 	}
 	return parting
+}
+
+// addUnstamped enters in one history the ids that it gave out under an earlier release, and the other under this one.
+// Those releases kept no tokens of the members that left, but ids are given out in order.
+func addUnstamped(ours, theirs map[base.NodeID]formerMember) {
+	var last base.NodeID
+	for node, m := range ours {
+		if m.Joined == 0 {
+			last = max(last, node)
+		}
+	}
+	for node, m := range theirs {
+		if _, known := ours[node]; !known && node < last && m.Joined != 0 {
+			ours[node] = formerMember{Node: node}
+		}
+	}
 }
 
 // everMembers returns the stores that a node knows its history to have had.

@@ -22,19 +22,21 @@ func TestOfTwoRivalsTheOneThatGrewFirstPrecedes(t *testing.T) {
 		elder, other peerInfo
 		want         bool
 	}{
-		"rivals":                                      {list(realNodes...), list(strayNodes...), true},
-		"a pair and a larger rival":                   {list(realNodes[:2]...), list(strayNodes...), true},
-		"one that has grown again":                    {list(append(realNodes[:3:3], later)...), list(strayNodes...), true},
-		"one that has replaced its nodes":             {replaced, list(strayNodes...), true},
-		"two that agree on a later id":                {replaced, list(firstNode, strayNodes[1], later), false},
-		"an export node that has followed a rollback": {peerInfo{Role: meta.ExportNode, Members: replaced.Members, Former: replaced.Former}, list(strayNodes...), false},
-		"a list and its past":                         {list(realNodes...), list(firstNode), false},
-		"one history at two times":                    {list(realNodes...), list(firstNode, later), false},
-		"two lineages":                                {peerInfo{Members: realNodes, Lineage: 7}, list(strayNodes...), false},
-		"two clusters":                                {peerInfo{Members: realNodes, Cluster: "other"}, list(strayNodes...), false},
-		"a rollback of most nodes":                    {list(realNodes...), list(firstNode, realNodes[1], strayNodes[2]), false},
-		"one that added an export node":               {list(firstNode, exporter), list(strayNodes...), false},
-		"joins under an earlier release":              {list(firstNode, meta.Node{ID: 2, Token: "b"}), list(firstNode, meta.Node{ID: 2, Token: "x"}), false},
+		"rivals":                                           {list(realNodes...), list(strayNodes...), true},
+		"a pair and a larger rival":                        {list(realNodes[:2]...), list(strayNodes...), true},
+		"one that has grown again":                         {list(append(realNodes[:3:3], later)...), list(strayNodes...), true},
+		"one that has replaced its nodes":                  {replaced, list(strayNodes...), true},
+		"two that agree on a later id":                     {replaced, list(firstNode, strayNodes[1], later), false},
+		"an export node that has followed a rollback":      {peerInfo{Role: meta.ExportNode, Members: replaced.Members, Former: replaced.Former}, list(strayNodes...), false},
+		"one that replaced nodes under an earlier release": {list(firstNode, meta.Node{ID: 4, Token: "d"}), list(strayNodes...), true},
+		"one history under an earlier release":             {list(firstNode, meta.Node{ID: 4, Token: "d"}), list(firstNode, meta.Node{ID: 2, Token: "b"}), false},
+		"a list and its past":                              {list(realNodes...), list(firstNode), false},
+		"one history at two times":                         {list(realNodes...), list(firstNode, later), false},
+		"two lineages":                                     {peerInfo{Members: realNodes, Lineage: 7}, list(strayNodes...), false},
+		"two clusters":                                     {peerInfo{Members: realNodes, Cluster: "other"}, list(strayNodes...), false},
+		"a rollback of most nodes":                         {list(realNodes...), list(firstNode, realNodes[1], strayNodes[2]), false},
+		"one that added an export node":                    {list(firstNode, exporter), list(strayNodes...), false},
+		"joins under an earlier release":                   {list(firstNode, meta.Node{ID: 2, Token: "b"}), list(firstNode, meta.Node{ID: 2, Token: "x"}), false},
 	} {
 		must.Equal(t, name, c.elder.precedes(c.other), c.want)
 		must.Equal(t, name+", the other way round", c.other.precedes(c.elder), false)

@@ -178,7 +178,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		holder := s.addressHolder(fellows)
 		enough := enoughWitnesses(witnesses, heard, needsAll) && !mayMix && (n.folder.IsMigrated() || areMost(witnesses, heard))
 		// A copy needs its address. Any other folder may be an image, so it leaves its original the time to be seen to run.
-		unreached := n.echo.isAwaited() && !lone
+		unreached := n.echo.isAwaited() && (!lone || !id.Moving && n.hearsExportNode(ctx, s.members))
 		astray := unreached && needsAll
 		vouched := settled && related != nil && holder == 0 && !astray && doubt == "" && (serving || enough)
 		waited := late.waited(vouched, time.Now())
@@ -199,7 +199,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		case round%50 != 0:
 		case holder != 0:
 			n.Logger.Error("another member is running at this node's --advertise, so give this node its own", "advertise", n.Addr, "member", holder)
-		case astray && len(fellows) > 0:
+		case astray && (lone || len(fellows) > 0):
 			n.Logger.Error("this node waits, since its folder is a copy", "error", errUnreached, "advertise", n.Addr)
 		case len(apart) > 0:
 			n.Logger.Warn(apartAdvice, "heard", len(heard)-1, "copied", isCopy, "silent", silent, "apart", apart)

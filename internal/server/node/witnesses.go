@@ -121,7 +121,8 @@ func (n *Node) heedWitnesses(peers []peerInfo, seq uint64) (err error) {
 			return n.condemn(t, seq)
 		case !t.hasOutgrown(id, seq):
 		// An earlier release may have run on the folder for long, and its Seq would not show that.
-		case proves && t.Serving && n.folder.IsMigrated() && !n.folder.CopyIsTrusted():
+		// And no later state of the store's own history has a member whose id it has seen leave, or go to another.
+		case proves && t.Serving && n.folder.IsMigrated() && !n.folder.CopyIsTrusted() && !isOutside(id.Members, id.LastNode, t.Node, t.Token):
 			if err := n.folder.Update(func(id *folder.Identity) { id.Members = t.Members }); err != nil { // from which it is rebuilt
 				return err
 			}
@@ -151,19 +152,22 @@ func (n *Node) consultExportNodes(ctx context.Context, members []meta.Node, othe
 	if n.folder.IsCopy() {
 		return nil
 	}
-	var addrs []string
-	for _, m := range meta.ExportNode.Among(members) {
-		if !m.Lost {
-			addrs = append(addrs, m.Addr)
-		}
-	}
-	for _, t := range slices.AppendSeq(slices.Clone(others), maps.Values(n.askPeers(ctx, addrs))) {
+	for _, t := range slices.AppendSeq(slices.Clone(others), maps.Values(n.askPeers(ctx, exportAddrs(members)))) {
 		if t.sawMoreOf(n.folder.Identity(), seq) {
 			n.Logger.Error("this node's disk has gone back, so it waits for every storage node", "witness", t.Node, "seen", t.Seen, "has", seq)
 			return n.folder.TakeForCopy("")
 		}
 	}
 	return nil
+}
+
+func exportAddrs(members []meta.Node) (addrs []string) {
+	for _, m := range meta.ExportNode.Among(members) {
+		if !m.Lost {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	return addrs
 }
 
 // sawMoreOf reports whether a peer knows a store, and saw its log come further than seq.
