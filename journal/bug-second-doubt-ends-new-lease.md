@@ -10,6 +10,7 @@ Fixed, but for one case that no rule can get right.
 
 **Fix.** The catalog keeps each term's doubt as a part. A part is the gap between two clocks, of which one is right, so it was lost whole or not at all. If a run of parts adds up to the time that was lost, within 2 s, the later parts were needless, and cost no lease anything.
 If no run does, each lease loses all that it may have, as before. If several do, the latest is believed, unless a node had counted through that gap. That node would have had to be frozen for exactly as long as an earlier clock was wrong.
+Parts that add up to over a century, where doubts are capped, disprove nothing. We first drew that line at half a century, and a further test showed that a clock which came back at 1970 passed it.
 
 **Test.** `meta.TestALeaseLosesOnlyTheTimeThatWasLostSinceItBegan`. On real nodes, the lease above now lasts 60 s, with 503 for the 4 s of the second doubt.
 

@@ -52,16 +52,17 @@ func (d *Doubt) disproved(lost time.Duration) (needless time.Duration) {
 	var later time.Duration
 	for last, part := range slices.Backward(d.Parts) {
 		var run time.Duration
-		for i := last; i >= 0 && run < MostDoubt; i-- {
-			if run += d.Parts[i].By; (lost - run).Abs() <= 2*Agreement {
+		for i := last; i >= 0; i-- {
+			if run += d.Parts[i].By; later+run > MostDoubt { // a lease's doubt is then no true sum
+				break
+			}
+			if (lost - run).Abs() <= 2*Agreement {
 				if needless = max(later-max(lost-run, 0), 0); !part.Counted {
 					return needless
 				}
 			}
 		}
-		if later += part.By; later > MostDoubt/2 { // a lease's doubt is then no true sum
-			break
-		}
+		later = min(later+part.By, MostDoubt)
 	}
 	return needless
 }

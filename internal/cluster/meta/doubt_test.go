@@ -141,6 +141,8 @@ func TestALeaseLosesOnlyTheTimeThatWasLostSinceItBegan(t *testing.T) {
 		want   times // is taken from a lease that began before each doubt
 	}{
 		"the wrong clock is set right":        {[]Doubt{outage(5 * m), restart(20 * m)}, 5 * m, times{5 * m, 0}},
+		"it had gone back to 1970":            {[]Doubt{outage(5 * m), restart(57 * 365 * 24 * time.Hour)}, 5 * m, times{5 * m, 0}},
+		"the doubts are too long to add up":   {[]Doubt{outage(5 * m), restart(MostDoubt - m)}, 5 * m, times{5 * m, 5 * m}},
 		"it had lost just the outage":         {[]Doubt{outage(5 * m), restart(5 * m)}, 5 * m, times{5 * m, 0}},
 		"it is set right in another outage":   {[]Doubt{outage(5 * m), outage(20 * m)}, 5 * m, times{5 * m, 0}},
 		"that outage may be the one that was": {[]Doubt{outage(5 * m), outage(5 * m)}, 5 * m, times{5 * m, 5 * m}},
