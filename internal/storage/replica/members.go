@@ -157,7 +157,7 @@ func (r *Replica) applyChange(e *raftpb.Entry) (change raftpb.ConfChangeI, annou
 		r.host.Fail(fmt.Errorf("range %d: undecodable change of members: %w", r.rangeID, err))
 	}
 	if !r.Observes() {
-		r.recordCommit()
+		r.recordCommit(e.Index)
 	}
 	outcome := errChanged
 	if d := r.machine.Descriptor(); d.Generation == binary.BigEndian.Uint32(decoded.Context) {
@@ -208,10 +208,10 @@ func membersAfter(replicas []base.Replica, change raftpb.ConfChangeV2) []base.Re
 
 // recordCommit syncs the commit index, which otherwise waits for the next entries. Members that
 // forgot a change in a power cut would wait for the vote of a replica that has since been deleted.
-func (r *Replica) recordCommit() {
-	index, w := r.applied.Index, &r.host.writer
+func (r *Replica) recordCommit(index uint64) {
+	w := &r.host.writer
 	_ = w.exclusively(func() { // fails only when the host stops
-		if hard := r.log.HardState(); hard.Commit < index {
+		if hard := r.host.Log.Group(r.rangeID).HardState(); hard.Commit < index { // the replica may not have started
 			hard.Commit = index
 			w.append([]raftlog.Write{{Range: r.rangeID, Replica: r.id, HardState: hard}})
 		}

@@ -33,21 +33,22 @@ func (r *Replica) stallAtBadBlock(inCommand bool) {
 			stopAt++
 		}
 		r.host.Logger.Error("a replica has met a bad block, and waits to be mended from its peers", "range", r.rangeID, "entry", stopAt, "error", cause.error)
-		r.host.running.Go(func() { r.rewind(stopAt) })
+		r.host.running.Go(func() { r.rewind(0, stopAt) })
 	default:
 		panic(cause)
 	}
 }
 
-// rewind replaces a stopped replica with one that starts from the saved record, and stalls before an entry.
-func (r *Replica) rewind(stopAt uint64) {
+// rewind replaces a replica with one that starts from the saved record. That knows that the log is committed
+// up to some entry, and as far as it has been applied. It stalls before stopAt, unless that is zero.
+func (r *Replica) rewind(committed, stopAt uint64) {
 	h := r.host
 	h.lifecycle.Lock()
 	defer h.lifecycle.Unlock()
 	if h.Replica(r.rangeID) != r || r.halt() != nil {
 		return
 	}
-	r.recordCommit() // so that it needs no leader to come back here
+	r.recordCommit(max(committed, r.applied.Index)) // so that it needs no leader to come back here
 	r.withdraw()
 	r.buffer.Discard()
 	for id, rec := range h.records(r.rangeID, r.rangeID+1) {

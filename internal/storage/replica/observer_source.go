@@ -52,7 +52,7 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 			m, err := h.changes(q.rangeID, &q.Message)
 			return appendMessage(answer, q.rangeID, changes, &m), err
 		case roster:
-			return h.appendRoster(answer, from), nil
+			return appendMessage(answer, q.rangeID, roster, new(h.roster(from, &q.Message))), nil
 		default:
 			return nil, fmt.Errorf("a question of kind %d", q.kind)
 		}

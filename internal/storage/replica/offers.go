@@ -2,12 +2,14 @@ package replica
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -18,32 +20,66 @@ type offer struct {
 	founding *record
 }
 
-// appendRoster answers a node that has lost some state, with the descriptors of the replicas here that count it as a member.
-func (h *Host) appendRoster(frame []byte, node base.NodeID) []byte {
-	var answer raftpb.Message
-	for _, r := range h.Replicas() {
+// roster answers a node that has lost some state, with the descriptors of the replicas here that count it as a member.
+// Each entry of the question is where one of that node's logs has been cut, with the range as its data. Only a state from
+// there on is of use to it. So the answer is a rejection too while some replica has yet to apply such an entry that it has.
+func (h *Host) roster(node base.NodeID, q *raftpb.Message) (answer raftpb.Message) {
+	if answer.Reject = !h.lifecycle.TryLock(); !answer.Reject { // a replica that is being replaced is absent for a moment
+		defer h.lifecycle.Unlock()
+	}
+	before := len(h.Replicas())
+	for _, e := range q.Entries {
+		if r := h.Replica(base.RangeID(binary.BigEndian.Uint64(e.Data))); r != nil && r.catchUpTo(raftlog.Position{Index: e.Index, Term: e.Term}) {
+			answer.Reject = true
+		}
+	}
+	replicas := h.Replicas()
+	answer.Reject = answer.Reject || len(replicas) != before // one has split meanwhile
+	for _, r := range replicas {
 		d := r.Descriptor()
 		if _, member := d.On(node); member && !r.Observes() {
 			answer.Entries = append(answer.Entries, raftpb.Entry{Data: statemachine.Encode(nil, &d)})
 		}
 	}
-	return appendMessage(frame, 0, roster, &answer)
+	return answer
 }
 
-// askPeers returns their offers, and an error for each that has not answered.
-func (s *salvage) askPeers() (offers []offer, silent []error) {
-	rosters, failures := make([][]offer, len(s.Peers)), make([]error, len(s.Peers))
+// catchUpTo reports whether the replica has a committed entry in its log, and has yet to apply it.
+// It may not know of that commit, and have no leader to hear it from. It then starts again, with that knowledge.
+func (r *Replica) catchUpTo(committed raftlog.Position) bool {
+	log := r.host.Log.Group(r.rangeID)
+	term, err := log.Term(committed.Index)
+	if r.Progress() >= committed.Index || err != nil || term != committed.Term || log.Replica() != r.id || r.stopAt != 0 && r.stopAt <= committed.Index {
+		return false
+	}
+	if log.HardState().Commit < committed.Index {
+		r.host.running.Go(func() { r.rewind(committed.Index, 0) })
+	}
+	return true
+}
+
+// askPeers returns their offers, an error for each that has not answered, and whether some will soon have more to offer.
+func (s *salvage) askPeers() (offers []offer, silent []error, catchingUp bool) {
+	var q raftpb.Message
+	for _, id := range s.Log.Groups() {
+		first, _ := s.Log.Group(id).FirstIndex()
+		term, _ := s.Log.Group(id).Term(first - 1)
+		q.Entries = append(q.Entries, raftpb.Entry{Index: first - 1, Term: term, Data: binary.BigEndian.AppendUint64(nil, uint64(id))})
+	}
+	var mu sync.Mutex
 	var asking sync.WaitGroup
-	for i, peer := range s.Peers {
-		asking.Go(func() { rosters[i], failures[i] = s.offersOf(peer) })
+	for _, peer := range s.Peers {
+		asking.Go(func() {
+			theirs, behind, err := s.offersOf(peer, &q)
+			mu.Lock()
+			defer mu.Unlock()
+			if offers, catchingUp = append(offers, theirs...), catchingUp || behind; err != nil {
+				silent = append(silent, fmt.Errorf("node %d: %w", peer, err))
+			}
+		})
 	}
 	asking.Wait()
-	for i, err := range failures {
-		if offers = append(offers, rosters[i]...); err != nil {
-			silent = append(silent, fmt.Errorf("node %d: %w", s.Peers[i], err))
-		}
-	}
-	return offers, silent
+	return offers, silent, catchingUp
 }
 
 // foundings returns the offers that need no peer.
@@ -57,19 +93,19 @@ func (s *salvage) foundings() (offers []offer) {
 	return offers
 }
 
-func (s *salvage) offersOf(peer base.NodeID) (offers []offer, _ error) {
-	answers, err := s.ask(peer, appendMessage(s.newFrame(nil), 0, roster, &raftpb.Message{}), tileTime)
+func (s *salvage) offersOf(peer base.NodeID, q *raftpb.Message) (offers []offer, catchingUp bool, _ error) {
+	answers, err := s.ask(peer, appendMessage(s.newFrame(nil), 0, roster, q), tileTime)
 	if err != nil || len(answers) != 1 {
-		return nil, cmp.Or(err, errShortFrame)
+		return nil, false, cmp.Or(err, errShortFrame)
 	}
 	for _, e := range answers[0].Entries {
 		o := offer{peer: peer}
 		if _, err := o.UnmarshalMsg(e.Data); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		offers = append(offers, o)
 	}
-	return offers, nil
+	return offers, answers[0].Reject, nil
 }
 
 // wants reports whether to take a state of a range, and which replicas would have to make way for it.

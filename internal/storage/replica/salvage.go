@@ -58,7 +58,7 @@ func (h *Host) salvageIfNeeded() error {
 
 // run changes nothing until a peer answers.
 func (s *salvage) run() error {
-	offers, silent := s.askPeers()
+	offers, silent, catchingUp := s.askPeers()
 	if len(silent) == len(s.Peers) {
 		return errors.Join(append(silent, errors.New("no peer answers"))...)
 	}
@@ -78,6 +78,9 @@ func (s *salvage) run() error {
 		}
 	}
 	missing := s.logsWithout(func(id base.RangeID) bool { _, placed := s.placed[id]; return placed })
+	if len(missing) > 0 && catchingUp {
+		return fmt.Errorf("a peer is still applying its log, and may then have the ranges %v", missing)
+	}
 	if len(missing) > 0 && !s.canDoWithout(len(silent)) {
 		return errors.Join(append(silent, fmt.Errorf("no peer that answers can supply the ranges %v", missing))...)
 	}

@@ -159,6 +159,23 @@ func TestALoneVoterTakesARangeThatHasSplitOffOnlyOnItsLearner(t *testing.T) {
 	})
 }
 
+// After a power cut the learner has every entry, but has saved none of them, and does not know that the last is committed.
+func TestASalvageWaitsForALearnerThatHasYetToApplyItsLog(t *testing.T) {
+	withLogOf(t, 64<<20, 2, 1, func(_ *testing.T, r *rig) {
+		r.check(addVoter(r.leader("b", 1), 2))
+		r.write("b", "b 1", "x 1", "keep "+stateText("b"), "split m")
+		r.await("the learner to split", func() bool { return r.host(2).Replica(secondRange) != nil })
+		r.write("x", "keep "+stateText("x"), "x 2")
+		r.awaitValue(2, "x", "12")
+		r.crash(2)
+		r.cutLog(firstRange)
+		r.cutLog(secondRange)
+		r.loseState("b", "x")
+		r.start(2)
+		r.servesAfterRestarts(map[base.Key]string{"b": "1", "x": "12"})
+	})
+}
+
 func TestARangeThatTheLearnerNeverHadBeginsAgainFromItsLog(t *testing.T) {
 	withLogOf(t, 64<<20, 2, 1, func(_ *testing.T, r *rig) {
 		r.write("b", "b 1", "x 1", "split m", "b 2", "keep "+stateText("b"))
