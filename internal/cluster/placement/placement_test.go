@@ -429,3 +429,16 @@ func TestTheMetaGroupKeepsItsLeaderAsItShrinks(t *testing.T) {
 		}
 	}
 }
+
+func TestRangesWhoseCopiesKeepFailingHoldUpNoOthers(t *testing.T) {
+	const stuck = 2 * arrivalsPerNode
+	c := newCluster(t, 4, 3*stuck)
+	c.nodes[2] = Node{ID: 3, Leaving: true}
+	for i := range stuck {
+		d := &c.ranges[i].Descriptor
+		d.Replicas = append(d.Replicas, base.Replica{ID: 4, Learner: true})
+	}
+	if moves := Plan(c.nodes, c.ranges); len(moves) != stuck+arrivalsPerNode {
+		t.Errorf("there are %d moves, of which %d are taken up again", len(moves), stuck)
+	}
+}

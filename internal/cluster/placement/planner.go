@@ -103,6 +103,10 @@ func (p *planner) count(r Range, m Move) {
 // start adds a move that this plan makes to the counts.
 func (p *planner) start(r Range, m Move) {
 	p.count(r, m)
+	// A move that is taken up again counts as an arrival only once it has lasted until the next plan. Those that keep failing would otherwise take every turn.
+	if member, _ := r.Descriptor.On(m.Add); member.Learner {
+		p.arrivals[m.Add]--
+	}
 	if m.Set == nil {
 		return
 	}

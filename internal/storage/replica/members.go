@@ -24,7 +24,10 @@ const (
 	pollEvery   = 10 * time.Millisecond
 )
 
-var errChanged = errors.New("the range changed meanwhile")
+var (
+	errChanged    = errors.New("the range changed meanwhile")
+	errUncopyable = errors.New("a bad block keeps the range from being copied")
+)
 
 // AddVoter gives the range a replica on a node. It returns once that has caught up and may vote.
 //
@@ -50,6 +53,8 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 			return nil
 		case !r.host.Network.Alive(node):
 			return fmt.Errorf("node %d is not answering", node)
+		case !slices.Contains(caughtUp, member.ID) && r.uncopyable.Load(): // snapshots are still tried, but other ranges wait for this move to end
+			return errUncopyable
 		case !slices.Contains(caughtUp, member.ID):
 			err = wait.For(ctx, pollEvery)
 		case voters == 1 && r.host.Damaged: // the range needs the newcomer already, and that must be able to lead

@@ -37,8 +37,10 @@ type Replica struct {
 	unwanted atomic.Bool
 	// heldSnapshots counts those that [Replica.read] has left behind.
 	heldSnapshots atomic.Int32
-	stills        sync.Map   // the latest *still, by the base.NodeID that asked for it; zero for that of an empty command
-	assembling    sync.Mutex // held while reading a mosaic
+	// uncopyable says that its last snapshot for a member failed on a bad block.
+	uncopyable atomic.Bool
+	stills     sync.Map   // the latest *still, by the base.NodeID that asked for it; zero for that of an empty command
+	assembling sync.Mutex // held while reading a mosaic
 	// stopAt, unless it is zero, is an entry that the replica must not apply, since a bad block is in the way. It is set before the replica starts.
 	stopAt uint64
 

@@ -100,11 +100,12 @@ func (g *group) sendSnapshot(to base.ReplicaID) {
 	h.running.Go(func() {
 		defer hurry()
 		index, err := g.shipInTurn(patience, to)
-		if err != nil {
+		uncopyable := errors.Is(err, errHeld) || errors.Is(err, errUnreadable)
+		if g.uncopyable.Store(uncopyable); err != nil {
 			h.Logger.Debug("could not send a snapshot", "range", g.rangeID, "node", to.Node(), "error", err)
 			time.Sleep(snapshotRetry)
 		}
-		if (errors.Is(err, errHeld) || errors.Is(err, errUnreadable)) && wait.For(h.ctx, snapshotStall) == nil { // no sooner, since the next leader may hand it back
+		if uncopyable && wait.For(h.ctx, snapshotStall) == nil { // no sooner, since the next leader may hand it back
 			h.steps.push(g.passToAnyVoter)
 		}
 		h.steps.push(func() {

@@ -16,6 +16,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // outrun writes so much to a key that the log no longer holds what came before.
@@ -124,8 +125,8 @@ func TestASnapshotThatMeetsABadBlockGivesUpItsSlotAndIsNotRepeated(t *testing.T)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go func() {
-			for leader.AddVoter(ctx, 2, 0) != nil && ctx.Err() == nil {
-				time.Sleep(tick)
+			for leader.AddVoter(ctx, 2, 0) != nil && wait.For(ctx, tick) == nil {
+				continue
 			}
 		}()
 		time.Sleep(5 * snapshotStall)
@@ -134,6 +135,21 @@ func TestASnapshotThatMeetsABadBlockGivesUpItsSlotAndIsNotRepeated(t *testing.T)
 		must.Equal(t, "the snapshots begun", tries.Load(), 1)
 		release() // as if only the network had stalled
 		r.awaitValue(2, "k", "1")
+	})
+}
+
+// A move that waited would keep its place among the newcomer's arrivals, which sound ranges need.
+func TestAddingAVoterFailsWhileTheRangeCannotBeCopied(t *testing.T) {
+	withRig(t, 2, 1, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.check(propose(leader, "k 1"))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		leader.heldSnapshots.Add(1) // as after one that met a bad block
+		must.Equal(t, "the outcome", leader.AddVoter(ctx, 2, 0), errUncopyable)
+		leader.heldSnapshots.Add(-1)
+		r.awaitValue(2, "k", "1")
+		r.await("the move to end", func() bool { return leader.AddVoter(t.Context(), 2, 0) == nil })
 	})
 }
 
