@@ -8,11 +8,11 @@
 
 **Wrong guess.** We first had the node ask its own address. But such a call never leaves the process, and a node behind a NAT may not be able to make one that does.
 
-**Fix.** A starting node sends a random number with its questions, and each peer sends that back to its advertised address (`node/callback.go`). A copy does not start until the number has come, or an operator has answered for it. Any other folder may be an image, and waits 6 s for it. By then an original that started with it has been seen to run, so the image is found to have gone back.
+**Fix.** A starting node sends a random number with its questions, and each peer sends that back to its advertised address (`node/callback.go`). The node does not start until the number has come, or an operator has answered for its folder. That holds for every folder, since an image looks like its original.
 
-**What failed.** That wait was 3 s at first, which is just as long as the original waits for a silent node. With one node down, the two started together.
-A lone storage node was excused at first, and its export node then answered from both folders. It now needs the call if one of its export nodes answers. If none does, nothing can tell the copy from a backup that is being restored.
+**What failed.** A folder that was not known for a copy at first waited only 3 s, and then 6 s. Any such limit only moves the moment at which an image and its original start together.
+A lone storage node was excused at first, and its export node then answered from both folders. A copy of one now needs the call once one of its export nodes has answered. Nothing else can tell a lone node's twin from a backup that is being restored, which is part of [old-disk](bug-old-disk.md).
 
 **Test.** `TestACopyWithItsOriginalsAdvertiseDoesNotRun`, `TestACopyOfALoneNodeNeedsItsExportNodeToCallItBack` and `TestAnImageDoesNotStartWithItsOriginalWhileANodeIsDown`.
 
-**Cost.** A start can take one more round of questions, which is 100 ms, or 6 s if no peer can dial the node. An image whose address leads elsewhere still runs if its original stays down, and the original is then the one that has gone back.
+**Cost.** A start can take one more round of questions, which is 100 ms. A node that can dial its peers, but that none of them can dial, does not start until that is mended. It could not have joined, or been sent a snapshot, either.

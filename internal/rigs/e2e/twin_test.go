@@ -79,9 +79,9 @@ func TestAnImageDoesNotStartWithItsOriginalWhileANodeIsDown(t *testing.T) {
 	twin := r.twinOf(original)
 	killNodes(r.running()...)
 	noError(t, faults.RollBack(twin.Dir, original.Dir))
-	startNodes(t, twin, original)
-	time.Sleep(time.Second) // for both to be asking
-	startNodes(t, r.Nodes()[0])
+	startNodes(t, twin, r.Nodes()[0])
+	r.refusesFor(8*time.Second, twin)
+	startNodes(t, original)
 	r.insist(original, http.MethodPost, "/v1/txn", addToAll()).is(200)
 	r.awaitLogged(twin, "keeping this node's data in place")
 	twin.Kill()
@@ -98,9 +98,10 @@ func TestACopyOfALoneNodeNeedsItsExportNodeToCallItBack(t *testing.T) {
 	time.Sleep(2 * time.Second) // for the members to be saved
 	twin := r.twinOf(r.Nodes()[0])
 	startNodes(t, twin)
-	r.refusesFor(6*time.Second, twin)
 	r.awaitLogged(twin, "do not reach it at its --advertise")
-	startNodes(t, r.Nodes()[0])
+	exporter.Kill()
+	r.refusesFor(9*time.Second, twin)
+	startNodes(t, r.Nodes()[0], exporter)
 	r.insist(exporter, http.MethodPost, "/v1/txn", addToAll()).is(200)
 }
 

@@ -13,9 +13,6 @@ import (
 // A copy of a folder may have its original's --advertise too. Both would then be vouched for, and run as one node, or a stale one would have the other given up.
 // An address leads to only one of them, but a node's calls to its own never leave it. So a starting node has its peers call it back.
 
-// unreachedTime is how long a folder that is no copy waits to be called back. An original that is reached has started well before that.
-const unreachedTime = 2 * stragglerTime
-
 // echo is the number that this process waits to be sent at its address. It is zero once that has come.
 type echo struct{ awaited atomic.Uint64 }
 

@@ -113,6 +113,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 	}
 	s := &search{cluster: id.Cluster, self: n.self(), members: slices.Clone(id.Members)}
 	var late stragglers
+	callable := false // it is a copy of a lone node, and an export node has answered it
 	for round := 1; ; round++ {
 		line := lineage{id: n.folder.Identity(), join: n.Join, witnessed: n.log.Load().Witnessed, fresh: newLineageName()}
 		heard, serving := map[base.NodeID]bool{id.Node: true}, false
@@ -177,12 +178,12 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		mayMix := needsAll && (hasMoved(id) || loneCopy) && len(silent) > 0
 		holder := s.addressHolder(fellows)
 		enough := enoughWitnesses(witnesses, heard, needsAll) && !mayMix && (n.folder.IsMigrated() || areMost(witnesses, heard))
-		// A copy needs its address. Any other folder may be an image, so it leaves its original the time to be seen to run.
-		unreached := n.echo.isAwaited() && (!lone || !id.Moving && n.hearsExportNode(ctx, s.members))
-		astray := unreached && needsAll
+		// A lone node's own folder must not depend on an export node.
+		callable = callable || loneCopy && !id.Moving && n.hearsExportNode(ctx, s.members)
+		astray := n.echo.isAwaited() && (!lone || callable) && !n.folder.CopyIsTrusted()
 		vouched := settled && related != nil && holder == 0 && !astray && doubt == "" && (serving || enough)
 		waited := late.waited(vouched, time.Now())
-		vouched = vouched && (!lacksWitness || waited >= stragglerTime) && (!unreached || waited >= unreachedTime) && (!lone || waited >= loneTime)
+		vouched = vouched && (!lacksWitness || waited >= stragglerTime) && (!lone || waited >= loneTime)
 		choice := line.next(fellows, s.members, empty, vouched)
 		if err := n.saveChoice(choice, s.members); err != nil {
 			return err
@@ -200,7 +201,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		case holder != 0:
 			n.Logger.Error("another member is running at this node's --advertise, so give this node its own", "advertise", n.Addr, "member", holder)
 		case astray && (lone || len(fellows) > 0):
-			n.Logger.Error("this node waits, since its folder is a copy", "error", errUnreached, "advertise", n.Addr)
+			n.Logger.Error("this node waits, since its folder may be a copy", "error", errUnreached, "advertise", n.Addr)
 		case len(apart) > 0:
 			n.Logger.Warn(apartAdvice, "heard", len(heard)-1, "copied", isCopy, "silent", silent, "apart", apart)
 		default:
