@@ -1,6 +1,6 @@
 # An export lost the length of an outage that came before it
 
-Fixed, but for one case that no rule can get right.
+Fixed in part. What is left takes a second outage or restart before the first doubt is settled.
 
 **Found by** a model-run test of exports.
 
@@ -19,3 +19,7 @@ Parts that add up to over a century, where doubts are capped, disprove nothing. 
 **What is left, and why.** Let a clock lose just the length of an outage, X, and be set right during a second outage of all nodes, of length Y. The two clocks say X and 0 the first time, and Y and Y + X the second.
 They say exactly the same if the first outage took no time, the other clock was ahead by X, and that one was set right during an outage of Y + X. A lease that began in between has lost nothing in the first story, and X in the second.
 Serving it would revive a lease in the second, so it loses X in both. `meta.TestALeaseLosesNothingWhenAClockIsSetRightInASecondOutage` shows that, and is expected to fail.
+
+A lease also loses too much if no run of parts fits, or if a node that missed the first outage returns in a second, and the new leader goes by its clock. The cluster's time then leaps by the first outage too, for every lease.
+The record of one random run on real nodes fits that: an export ended 40 s early. We have tried no fix. The leader could leave the standing doubt out of that node's reckoning, and then hear it as a witness.
+`control.TestANodeThatMissedADoubtedOutageCostsNoLaterLeaseThatTime` shows it, and is expected to fail.

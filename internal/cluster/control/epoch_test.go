@@ -50,6 +50,22 @@ func TestAWrongClockCostsNoExportWhenTheOnlyWitnessIsGone(t *testing.T) {
 	}
 }
 
+// A wrong epoch would later pass for time that an outage has lost.
+func TestASuspensionOfTheLeadersMachineDoesNotMoveTheEpoch(t *testing.T) {
+	r := newLeaderRig(t)
+	r.beganOnHost -= epochAfter
+	members := []meta.Node{{ID: 1}, {ID: 2}, {ID: 3}}
+	for _, n := range members {
+		r.record(&Heartbeat{Node: n.ID, Wall: time.Now()})
+	}
+	before := r.epoch(members)
+	r.beganOnHost -= time.Hour
+	for _, n := range r.nodes {
+		n.wallAt -= time.Hour
+	}
+	must.Equal(t, "how far it has moved", r.epoch(members).Sub(before).Truncate(time.Minute), 0)
+}
+
 func TestTheTimeThatMostClocksAgreeOn(t *testing.T) {
 	for name, c := range map[string]struct {
 		seconds []int64

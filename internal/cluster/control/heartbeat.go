@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/placement"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
 const (
@@ -29,6 +30,7 @@ type nodeReport struct {
 	absent  time.Duration // of the leader's [presence], by then
 	refuses bool          // it answers users with 503
 	wall    time.Time     // its time of day then
+	wallAt  time.Duration // when that was, by [boottime.Now], which counts a suspension of this machine as the cluster's time does
 	catalog meta.CatalogVersion
 	load    meta.Load
 	survey  Survey
@@ -164,7 +166,7 @@ func (l *Leader) record(hb *Heartbeat) {
 	now := time.Now()
 	n := lookup(l.nodes, hb.Node)
 	n.heard, n.wall, n.catalog, n.load = now, hb.Wall, hb.Catalog, hb.Load
-	n.seat = hb.Seat
+	n.seat, n.wallAt = hb.Seat, boottime.Now()
 	l.presence.attend()
 	n.absent, n.refuses = l.presence.absent, hb.Refuses
 	for _, a := range hb.Activity {

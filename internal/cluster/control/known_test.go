@@ -61,3 +61,15 @@ func TestAdmittedDownloadsFinishThoughThePaceFalls(t *testing.T) {
 		return nil
 	})
 }
+
+// Node 2 missed an outage that the cluster's time has left out. It returns as node 1 restarts at once, with its clock ahead.
+func TestANodeThatMissedADoubtedOutageCostsNoLaterLeaseThatTime(t *testing.T) {
+	standing := &meta.Doubt{By: time.Hour, Absent: []base.NodeID{2}}
+	c := settledBy(standing, Reckoning{Time: base.Time(3 * time.Hour)}, Reckoning{Time: base.Time(time.Hour)})
+	known.Bug(t, "second-doubt-ends-new-lease", func() error {
+		if leap := time.Duration(c.at(0)); leap > agreement {
+			return known.Broken("the cluster's time leaps by %v, for the leases that began since too", leap)
+		}
+		return nil
+	})
+}

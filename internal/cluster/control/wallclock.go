@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
 // wallClock returns the time of day on which the nodes agree, or false if too few have been heard lately.
@@ -20,7 +21,7 @@ func (l *Leader) wallClock() (time.Time, bool) {
 func (l *Leader) wallClocks(members []meta.Node) (readings []time.Time) {
 	for _, n := range members {
 		if r := l.nodes[n.ID]; r != nil && l.up(n) && !r.wall.IsZero() {
-			readings = append(readings, r.wall.Add(time.Since(r.heard)))
+			readings = append(readings, r.wall.Add(boottime.Now()-r.wallAt))
 		}
 	}
 	return readings
