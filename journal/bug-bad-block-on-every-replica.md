@@ -76,7 +76,7 @@ On real nodes with three flipped bits each, under writes and with snapshots held
 
 A replica stays stalled, with its data in place, if every peer that is ahead fails it in one of these ways. With six flipped bits on each of three nodes, and more kills meanwhile, that happened in 4 of 8 runs. With two on each node of a pair, it happened in 1 of 8.
 
-- Both have the same record in a bad block.
+- Their bad blocks hide the same keys. A block hides every key from the one before it to its last, also those that only other files have.
 - A record has changed in between, and its new version is in the peer's bad block.
 - The peer started at a later entry, or was itself mended since, and the log does not tell enough. That is so for outcomes, pieces, most shelves and parts that have split off, and for a record that an entry names but that cannot be looked up.
 

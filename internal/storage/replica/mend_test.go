@@ -174,6 +174,37 @@ func TestARowThatWasWrittenOverTheBadBlockOfTheVoterAheadIsLookedUp(t *testing.T
 	}
 }
 
+// The first block of a newer file is bad on one node, and the other's bad block lies before that file's keys.
+func TestABadBlockAtTheStartOfAFileHidesNoEarlierRow(t *testing.T) {
+	_, text := wideRow(wideRows + 1)
+	for name, c := range map[string]struct {
+		rows    map[base.NodeID][]int
+		inNewer base.NodeID
+		command string
+	}{
+		"on the voter ahead":   {map[base.NodeID][]int{1: {50}, 2: nil}, 2, "b050 !"},
+		"on the stalled voter": {map[base.NodeID][]int{1: nil, 2: {50}}, 1, "b200+ !"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withBadBlocks(t, c.rows, func(r *rig, leader *Replica) {
+				r.check(propose(leader, "b200+ "+text))
+				time.Sleep(time.Second)
+				r.restart(c.inNewer, text)
+				r.lose(func(_, _ base.NodeID, m *message) bool { return m.kind == hints })
+				_ = propose(r.leader("b", 1, 2), c.command)
+				time.Sleep(2 * longestMendPause)
+				if c.inNewer == 1 {
+					r.awaitRows(1, nil)
+					r.awaitValue(1, "b200+", text+"!")
+				} else {
+					r.awaitRows(1, map[int]string{50: "!"})
+					r.awaitValue(1, "b200+", text)
+				}
+			})
+		})
+	}
+}
+
 func TestAVoterIsMendedFromOneThatHasDeletedARowOfItsOwnBadBlock(t *testing.T) {
 	for name, commands := range map[string][]string{
 		"alone":            {"b050 !", "erase b150", "b149+ new"},

@@ -208,13 +208,20 @@ func (p *patch) compare(theirs []raftpb.Entry, start, next, end string) bool {
 // keep passes over the peer's bad block at the start of an interval, by the keys that the replica has there. It returns the key at which to go on.
 func (p *patch) keep(m *mosaic, in statemachine.Interval, theirs raftlog.Position) (string, error) {
 	kept := statemachine.Interval{Start: in.Start, End: in.Start}
-	for blocked := true; blocked && kept.End < in.End; {
-		next := in.End
-		if p.own.TryScan(kept.End, in.End, func(key, _ []byte) bool { next = string(key) + "\x00"; return false }) != nil {
+	// The steps double, since a bad block can hide thousands of keys, and Pebble searches it for a flipped bit at every read.
+	for blocked, step := true, 1; blocked && kept.End < in.End; step *= 2 {
+		passed := 0
+		err := p.own.ScanAsFarAsItCan(kept.End, in.End, func(key, _ []byte) bool {
+			kept.End, passed = string(key)+"\x00", passed+1
+			return passed < step
+		})
+		switch {
+		case err != nil && passed == 0:
 			return "", errUnreadable
+		case err == nil && passed < step:
+			kept.End = in.End
 		}
-		kept.End = next
-		_, err := m.next(next, in.End)
+		_, err = m.next(kept.End, in.End)
 		if blocked = errors.Is(err, errUnreadable); !blocked && err != nil {
 			return "", err
 		}

@@ -269,7 +269,7 @@ func (r *Replica) capture() (snapshot, *store.View) {
 	}
 	r.save()
 	m, view := r.machine, r.host.Store.View()
-	return snapshot{m.Descriptor(), record{r.id, r.applied, m.AppendState(nil)}, m.Intervals(), view.TryScan}, view
+	return snapshot{m.Descriptor(), record{r.id, r.applied, m.AppendState(nil)}, m.Intervals(), view.ScanAsFarAsItCan}, view
 }
 
 type snapshot struct {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -41,6 +42,38 @@ func (v *View) TryScan(start, end string, yield func(key, value []byte) bool) er
 	iter, err := v.iter.Clone(pebble.CloneOptions{})
 	v.store.check(err)
 	return v.store.onlyBadBlock(errors.Join(scanWith(iter, start, end, yield), iter.Close()))
+}
+
+// ScanAsFarAsItCan is [View.TryScan], which reads the first block of each file in its way before it yields any record.
+// After a bad block this goes on from one file's first key to the next, so such a block hides no key before its file.
+func (v *View) ScanAsFarAsItCan(start, end string, yield func(key, value []byte) bool) error {
+	if !v.store.cfg.Damaged {
+		return v.TryScan(start, end, yield)
+	}
+	more := true
+	note := func(key, value []byte) bool {
+		start, more = string(key)+"\x00", yield(key, value)
+		return more
+	}
+	if err := v.TryScan(start, end, note); err == nil || !more {
+		return err
+	}
+	levels, err := v.store.db.SSTables() // these may not be the view's, which can cost only some of the gain
+	v.store.check(err)
+	bounds := []string{end}
+	for _, table := range slices.Concat(levels...) {
+		if first := string(table.Smallest.UserKey); start < first && first < end {
+			bounds = append(bounds, first)
+		}
+	}
+	slices.Sort(bounds)
+	for _, bound := range slices.Compact(bounds) {
+		if err := v.TryScan(start, bound, note); err != nil || !more {
+			return err
+		}
+		start = bound
+	}
+	return nil
 }
 
 func scanWith(iter *pebble.Iterator, start, end string, yield func(key, value []byte) bool) error {
