@@ -15,4 +15,4 @@ A lone storage node was excused at first, and its export node then answered from
 
 **Test.** `TestACopyWithItsOriginalsAdvertiseDoesNotRun`, `TestACopyOfALoneNodeNeedsItsExportNodeToCallItBack` and `TestAnImageDoesNotStartWithItsOriginalWhileANodeIsDown`.
 
-**Cost.** A start can take one more round of questions, which is 100 ms. A node that can dial its peers, but that none of them can dial, does not start until that is mended. It could not have joined, or been sent a snapshot, either.
+**Cost.** A start can take one more round of questions, which is 100 ms. A node that can dial its peers, but that none of those can dial, does not start until that is mended, or it is given `copy-is-current`. It used to serve over the connections that it had dialled. So with one node of three dead, one firewall rule or a name that does not resolve can now keep the cluster down after a restart.

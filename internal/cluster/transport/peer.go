@@ -17,7 +17,10 @@ const (
 	forgetAfter = 30 * time.Second
 )
 
-var errReplaced = errors.New("the peer has made a new connection")
+var (
+	errReplaced = errors.New("the peer has made a new connection")
+	errMisled   = errors.New("the address led to another process")
+)
 
 // peer is the state of one target. Its plain fields are guarded by Transport.mu.
 type peer struct {
@@ -226,6 +229,19 @@ func (t *Transport) forgetIfUnused(l *link) {
 	t.mu.Unlock()
 	if unused {
 		l.close(errClosed)
+	}
+}
+
+// RedialOpen replaces the connection for the [Open] methods to an address, which may lead elsewhere by now. Calls under way on it fail.
+func (t *Transport) RedialOpen(addr string) {
+	var l *link
+	t.mu.RLock()
+	if p := t.peers[target{addr, true}]; p != nil && p.connected() {
+		l = p.link
+	}
+	t.mu.RUnlock()
+	if l != nil {
+		l.close(errMisled)
 	}
 }
 

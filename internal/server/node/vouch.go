@@ -35,8 +35,7 @@ func (n *Node) serveVouch(body []byte, reply func([]byte, error)) {
 	log := n.log.Load()
 	_, err := asker.UnmarshalMsg(body)
 	if err == nil && asker.Echo != 0 {
-		n.echo.hear(asker.Echo)
-		reply(nil, nil)
+		reply(n.echo.hear(asker.Echo), nil)
 		return
 	}
 	if err != nil || log == nil {
@@ -76,7 +75,7 @@ func (n *Node) askPeers(ctx context.Context, addrs []string) map[string]peerInfo
 
 func (n *Node) question() vouchQuestion {
 	id := n.folder.Identity()
-	return vouchQuestion{Cluster: id.Cluster, Node: id.Node, Addr: n.Addr, Moved: hasMoved(id), Token: id.Token, Objection: id.Objection, Lineage: id.Lineage, CallBack: n.echo.awaited.Load()}
+	return vouchQuestion{Cluster: id.Cluster, Node: id.Node, Addr: n.Addr, Moved: hasMoved(id), Token: id.Token, Objection: id.Objection, Lineage: id.Lineage, CallBack: n.echo.wanted()}
 }
 
 func (n *Node) putQuestion(ctx context.Context, addrs []string, q vouchQuestion) map[string]peerInfo {
@@ -201,7 +200,7 @@ func (n *Node) proveCurrent(ctx context.Context) error {
 		case holder != 0:
 			n.Logger.Error("another member is running at this node's --advertise, so give this node its own", "advertise", n.Addr, "member", holder)
 		case astray && (lone || len(fellows) > 0):
-			n.Logger.Error("this node waits, since its folder may be a copy", "error", errUnreached, "advertise", n.Addr)
+			n.Logger.Error("this node waits, since its folder may be a copy. If no other folder of this node can be running, the file data/copy-is-current starts it", "error", errUnreached, "advertise", n.Addr)
 		case len(apart) > 0:
 			n.Logger.Warn(apartAdvice, "heard", len(heard)-1, "copied", isCopy, "silent", silent, "apart", apart)
 		default:
