@@ -86,3 +86,5 @@ Telling a file's age from Pebble's sequence numbers was rejected too, since noth
 
 A bad block among the replicas' own saved states [is mended at the start](bug-pair-state-block.md), unless it had the only copy of a state that the log cannot bring back. `replica.TestAStateThatNoPeerHasDoesNotHoldUpTheOtherRanges` shows that, and is expected to fail.
 Two nodes that have both lost states do not answer each other, so they wait for a third. A cluster of two with a bad block on both serves no export until it has a third node.
+
+A last model-run test flipped two bits on each node of a pair under load, mostly in the first blocks of files. It left 14 of 16 runs stalled, against 15 of 16 before [the last fix](bug-bad-block-blinds-earlier-rows.md), and none gave a wrong row. So damage on every copy is still often fatal for a range.

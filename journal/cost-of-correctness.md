@@ -1,6 +1,6 @@
 # What the fixes after the second release cost
 
-Over a hundred [bugs](README.md#bugs) were fixed after `4dc95b4`. Each entry gives its own cost. This one has their sum on a night, at `0d7a06c`.
+Over a hundred [bugs](README.md#bugs) were fixed after `4dc95b4`. Each entry gives its own cost. This one has their sum on a night, first at `0d7a06c`, and [last on the final code](#the-final-code).
 
 Five storage and two export nodes ran on a 32-core AMD EPYC guest with nothing else on it. The table had 3 million rows, and took 10,000 reads and 10,000 row writes a second. Forty partners asked at once.
 The two builds ran alternately, three times each. The baselines were shorter than [the method](../docs/benchmark.md) asks.
@@ -73,3 +73,21 @@ This is the first night of this entry, at `ce6ea60`.
 | Verdict | Failed, passed, passed | Passed three times |
 
 Reads now miss their target of 2 ms on one machine. The second release's first run has failed in each of these comparisons, and was always the first on a fresh guest, so that is probably the guest's doing.
+
+## The final code
+
+The same night, at `cb1d7e0`.
+
+| | `4dc95b4` | `cb1d7e0` |
+|---|---|---|
+| Longest wait for a copy, s | 16.9, 12.8, 12.7 | 12.0, 13.1, 12.7 |
+| Median read without exports, ms | 0.35, 0.33, 0.33 | 1.65, 1.66, 1.69 |
+| Read p99 without exports, ms | 0.93, 0.85, 0.86 | 3.12, 3.10, 3.26 |
+| Read p99 with them, ms | **4.08**, 0.98, 1.01 | 3.58, 3.66, 3.57 |
+| Write p99 without exports, ms | 10.1, 9.5, 9.7 | 10.0, 10.2, 10.4 |
+| Storage nodes' busy cores without exports | 7.8, 7.2, 7.2 | 10.6, 10.7, 10.8 |
+| Cleanup, by file sizes, s | 3.8, 4.0, 4.2 | 5.9, 5.8, 5.9 |
+| Rows loaded a second, thousands | 242, 382, 428 | 421, 417, 457 |
+| Verdict | Failed, passed, passed | Passed three times |
+
+The fixes since `ce6ea60` cost nothing that this night shows. In all, a read takes five times as long as in the second release, and the storage nodes use half as much CPU again. Files are freed about 2 s later, for a reason that we did not look into.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -118,4 +119,22 @@ func TestARemovedNodeExitsThoughItsAddressLeadsNowhere(t *testing.T) {
 	readdress(n)
 	startNodes(t, n)
 	r.awaitLogged(n, "drained and removed")
+}
+
+func TestACopyOfALoneNodeDoesNotRunBesideItsOriginal(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 1)
+	twin := r.twinOf(r.Nodes()[0])
+	r.revive()
+	r.raiseBalances()
+	startNodes(t, twin)
+	known.Sometimes(t, "old-disk", func() error {
+		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+			if a, err := r.try(time.Second, twin, http.MethodGet, firstRow, ""); err == nil && a.status == http.StatusOK {
+				return known.Broken("the copy answers %.60s", a.body)
+			}
+		}
+		return nil
+	})
 }

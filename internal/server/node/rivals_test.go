@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 )
@@ -60,4 +61,15 @@ func TestAStrayAccusesNoElderAndStopsOnlyForOneThatIsInUse(t *testing.T) {
 		must.Equal(t, "whether it stops for "+name, c.peer.supersedes(stray, 25), c.stops)
 		must.Equal(t, "whether it accuses "+name, c.peer.isSplinterOf(stray, 25), c.accuses)
 	}
+}
+
+func TestRivalsThatBothGrewUnderAnEarlierReleaseAreToldApart(t *testing.T) {
+	genuine := peerInfo{Members: []meta.Node{firstNode, {ID: 2, Token: "b"}, {ID: 3, Token: "c"}}}
+	strays := peerInfo{Members: []meta.Node{firstNode, {ID: 2, Token: "x"}, {ID: 3, Token: "y"}}}
+	known.Bug(t, "strays-with-a-quorum", func() error {
+		if !genuine.precedes(strays) {
+			return known.Broken("nothing keeps the strays from accusing the real nodes")
+		}
+		return nil
+	})
 }
