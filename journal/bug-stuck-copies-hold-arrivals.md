@@ -12,3 +12,6 @@ A move that is taken up again counts among a node's three only if it lasts until
 **Test.** `replica.TestAddingAVoterFailsWhileTheRangeCannotBeCopied` and `placement.TestRangesWhoseCopiesKeepFailingHoldUpNoOthers`. On real nodes, the sound ranges were rebuilt within about 20 s in all three cases.
 
 **Cost.** After moves have failed, a node may be sent three more replicas at a time than before.
+
+**A test that this made flaky.** `TestADamagedLeaderThatCannotSendItsCopyLetsAnotherDamagedVoterTry` wanted the first leader to answer that it no longer leads. The new failure now races with that handover, and came first in about one run of a hundred.
+The test now asks again, as the planner does, and wants the same answer within the same time.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 func TestAHandoverToAStoppingNodeHoldsUpNoWrite(t *testing.T) {
@@ -136,7 +137,12 @@ func TestADamagedLeaderThatCannotSendItsCopyLetsAnotherDamagedVoterTry(t *testin
 		r.mu.Unlock()
 		ctx, cancel := context.WithTimeout(t.Context(), 2*snapshotStall)
 		defer cancel()
-		must.Equal(t, "the first leader's answer", leader.AddVoter(ctx, 4, 3), ErrNotLeader)
+		// The move may fail on the bad block just before the handover ends. The planner then asks again.
+		answer := leader.AddVoter(ctx, 4, 3)
+		for errors.Is(answer, errUncopyable) && wait.For(ctx, pollEvery) == nil {
+			answer = leader.AddVoter(ctx, 4, 3)
+		}
+		must.Equal(t, "the first leader's answer", answer, ErrNotLeader)
 		second := r.leader("k", 2)
 		r.await("the copy", func() bool { _ = second.AddVoter(ctx, 4, 3); return r.host(4).Holding("k") != nil })
 		r.awaitValue(4, "k", "1..")
