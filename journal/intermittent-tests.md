@@ -31,3 +31,8 @@ An idempotency key on the test's transaction would also have made it pass. That 
 
 - `TestInterface` on a starved node, the tests of `internal/export` that allow no retry, and the bench's descriptors were [dealt with later](bug-flaky-tests.md).
 - The fault suite takes about 600 of the end-to-end tests' 800 s. It keeps two to three cores busy and checks times, so it still runs alone.
+
+## A close that another test's fork held back
+
+`TestAnAbandonedAdminRequestHasNoEffect` failed once on a crowded machine: one of twenty requests whose connections the test had closed took effect. A process that a parallel test is starting has a copy of every socket until it executes its program, and closing one copy sends nothing.
+A small program that kept starting processes found no FIN at the other end after 111 of 221 closes, and after none of 208 that shut the socket down first. The test now does that. We could not prove that the one failure had this cause.

@@ -29,6 +29,8 @@ func TestAnAbandonedAdminRequestHasNoEffect(t *testing.T) {
 		}
 		conn := must.Get(net.Dial("tcp", strings.TrimPrefix(paused.URL, "http://")))
 		must.Get(fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", request, r.AdminKey(), len(body), body))
+		// Close alone sends nothing while a process that another test is starting still has a copy of the socket.
+		must.Do(conn.(*net.TCPConn).CloseWrite())
 		must.Do(conn.Close())
 	}
 	must.Do(paused.Resume())
