@@ -36,3 +36,8 @@ An idempotency key on the test's transaction would also have made it pass. That 
 
 `TestAnAbandonedAdminRequestHasNoEffect` failed once on a crowded machine: one of twenty requests whose connections the test had closed took effect. A process that a parallel test is starting has a copy of every socket until it executes its program, and closing one copy sends nothing.
 A small program that kept starting processes found no FIN at the other end after 111 of 221 closes, and after none of 208 that shut the socket down first. The test now does that. We could not prove that the one failure had this cause.
+
+## A write at the instant of a probe
+
+`TestAFullNodeTakesOnlyTheEntriesThatItsRangeNeeds` wrote after sleeping a whole number of ticks in virtual time, so its write raced with that tick's probe of the full node. A probe that ends in an entry which is not yet committed is one that such a node is meant to take.
+The test now lets that instant's messages settle first. It failed 51 times in 12,800 runs before, and never in as many after.

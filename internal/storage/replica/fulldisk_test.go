@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -73,6 +74,7 @@ func TestAFullNodeTakesOnlyTheEntriesThatItsRangeNeeds(t *testing.T) {
 
 		setFull(1, 2, 3)
 		leader := r.leader("k", 2, 3)
+		synctest.Wait() // for this instant's probe, which node 1 would rightly take if it ended in an entry that is not committed
 		must.Do(propose(leader, "k c"))
 		staysAt("a")
 
