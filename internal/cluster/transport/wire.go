@@ -16,7 +16,7 @@ import (
 const (
 	// magic starts with a byte that starts neither an HTTP request nor a TLS record.
 	magic       = "\xd7TMARK"
-	wireVersion = 3
+	wireVersion = 4
 	maxAddr     = 512
 )
 

@@ -20,7 +20,7 @@ func TestWireFormatIsStable(t *testing.T) {
 		appendFrame(nil, header{kindRequest, 9, 258}, []byte("hi")),
 		ping{1, 2, 3}.appendFrame(nil),
 	)
-	want := "d7544d41524b 03 4c" +
+	want := "d7544d41524b 04 4c" +
 		"0700000000000000 04000000 05000000 06000000 0100 43 0100 54 0300 613a31 0400 62623a32 01 0800000000000000 0900000000000000" +
 		"01 01000000 0200000000000000 0300000000000000" +
 		"0000 0200 6e6f" +
@@ -35,8 +35,8 @@ func TestBadPreambles(t *testing.T) {
 	for input, want := range map[string]string{
 		"\xd7GARBAGE":   "not a Tidemark peer",
 		magic + "\x01L": "another release, and all nodes of a cluster must run the same: it speaks wire version 1",
-		magic + "\x02B": "it speaks wire version 2, and this node 3",
-		magic + "\x03X": "unknown kind",
+		magic + "\x03B": "it speaks wire version 3, and this node 4",
+		magic + "\x04X": "unknown kind",
 		magic:           "EOF",
 	} {
 		if _, err := readPreamble(strings.NewReader(input)); err == nil || !strings.Contains(err.Error(), want) {

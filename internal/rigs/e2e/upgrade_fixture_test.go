@@ -34,8 +34,9 @@ func newRelease(commit, refusal string) release {
 }
 
 var releases = []release{
-	newRelease("1dd3f3fc412c5b0228961b3f7c4655c6da73238b", "has disk format 3, and this release reads format 1"),
-	newRelease("4dc95b494c708410f3a3b45cdc50a3718af253b2", "has disk format 3, and this release reads formats 1 to 2"),
+	newRelease("1dd3f3fc412c5b0228961b3f7c4655c6da73238b", "has disk format 4, and this release reads format 1"),
+	newRelease("4dc95b494c708410f3a3b45cdc50a3718af253b2", "has disk format 4, and this release reads formats 1 to 2"),
+	newRelease("3d4643cfbbe3dc82b00aa567d47fb8a14f5f9782", "has disk format 4, and this release reads formats 1 to 3"),
 }
 
 var errNoHistory = errors.New("this checkout has no git history, from which earlier releases are built")

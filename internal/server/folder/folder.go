@@ -19,7 +19,7 @@ import (
 
 // diskFormat is the version of everything in a node's folder. Each format only adds to the one before it: fields and
 // records that an earlier release would ignore, and so apply the log differently.
-const diskFormat, oldestDiskFormat = 3, 1
+const diskFormat, oldestDiskFormat = 4, 1
 
 // Folder is a node's directory:
 //

@@ -56,13 +56,13 @@ func TestAnotherFormatIsRefusedAndNotSetAside(t *testing.T) {
 }
 
 func TestAnEarlierFormatIsRaisedOnlyByMigrating(t *testing.T) {
-	for _, format := range []int{1, 2} {
+	for _, format := range []int{1, 2, 3} {
 		f := memberFolder(t)
 		must.Do(f.Update(func(id *Identity) { id.Format = format }), f.Load(), f.Update(func(*Identity) {}), f.Load())
 		want := f.Identity()
 		must.Equal(t, "the format after loading and saving", want.Format, format)
 		must.Do(f.Migrate(), f.Load())
-		want.Format = 3
+		want.Format = 4
 		want.File, want.Checksum = f.Identity().File, f.Identity().Checksum
 		must.Equal(t, "the identity after migrating", f.Identity(), want)
 	}

@@ -130,7 +130,7 @@ func (f *Folder) decode(text []byte) (Identity, error) {
 	switch err = errors.Join(err, json.Unmarshal(text, &id)); {
 	case err != nil:
 		return Identity{}, fmt.Errorf("%w: %s: %w", ErrDamaged, identityName, err)
-	case id.Checksum != sum && (id.Checksum != 0 || id.Format == firstFormatWithChecksum || id.File != birthmark{}):
+	case id.Checksum != sum && (id.Checksum != 0 || id.Format >= firstFormatWithChecksum || id.File != birthmark{}):
 		return Identity{}, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, identityName)
 	case id.Format < oldestDiskFormat || id.Format > diskFormat:
 		return Identity{}, fmt.Errorf("%s has disk format %d, and this release reads formats %d to %d", f.dir, id.Format, oldestDiskFormat, diskFormat)
