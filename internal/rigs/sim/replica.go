@@ -19,17 +19,12 @@ type replica struct {
 	buffer  *buffer
 	machine statemachine.Machine // nil until the parent on this disk has applied the split
 	applied int
-	waiters []waiter
+	waiters statemachine.Waiters[answer]
 
 	following bool // it is due to apply more
 	gone      bool // crashed or moved away
 
 	saveBeforeScan bool
-}
-
-type waiter struct {
-	poll func() statemachine.Reply
-	done answer
 }
 
 func (g *group) newReplica(d *disk) *replica {
@@ -173,22 +168,20 @@ func (r *replica) answer(out statemachine.Outcome, done answer) {
 	if out.Reply != nil {
 		done(statemachine.Encode(nil, out.Reply), nil)
 	} else {
-		r.waiters = append(r.waiters, waiter{out.Poll, done})
+		r.waiters.Add(out, done)
 	}
 }
 
 // poll answers the waiters that can be answered, and fails all once the replica does not lead.
 func (r *replica) poll() {
-	waiters := r.waiters
-	r.waiters = nil
-	for _, w := range waiters {
-		if r != r.leader {
+	if r != r.leader {
+		r.waiters.Drop(func(done answer) {
 			r.mark("a waiter loses its leader")
-			w.done(nil, errNotLeader)
-		} else if reply := w.poll(); reply != nil {
-			w.done(statemachine.Encode(nil, reply), nil)
-		} else {
-			r.waiters = append(r.waiters, w)
-		}
+			done(nil, errNotLeader)
+		})
+	}
+	r.waiters.Poll(func(done answer, reply statemachine.Reply) { done(statemachine.Encode(nil, reply), nil) })
+	if r.waiters.Overslept() {
+		failf("range %d did not wake a command whose reply is there", r.id)
 	}
 }

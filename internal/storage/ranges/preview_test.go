@@ -81,6 +81,32 @@ func TestAPreviewWaitsForEarlierSharersAndRaisesTheFloorOfLaterOnes(t *testing.T
 	r.wantLatest(1, "1,11@9")
 }
 
+// If every step polled every waiter, a hot key that had slowed down once would stay slow.
+func TestCommitsThatWaitForASlowSharerCostNothingUntilTheirTurn(t *testing.T) {
+	const sharers = 300
+	r := newRig(t)
+	r.write(1, put(1, 0))
+	for n := range uint64(1 + sharers) {
+		r.expect(OK, prepare(1+n, add(1, 1)))
+	}
+	var waiters statemachine.Waiters[uint64]
+	polls, answered := 0, 0
+	step := func() { waiters.Poll(func(uint64, statemachine.Reply) { answered++ }) }
+	for n := range uint64(sharers) {
+		out, _ := r.preview(2+n, base.Timestamp(10+n))
+		poll := out.Poll
+		out.Poll = func() statemachine.Reply { polls++; return poll() }
+		waiters.Add(out, n)
+		step()
+	}
+	must.Equal(t, "answered before the slow one is decided", answered, 0)
+
+	r.preview(1, 9)
+	step()
+	must.Equal(t, "answered afterwards", answered, sharers)
+	must.Equal(t, "polls", polls, 2*sharers)
+}
+
 func TestRowsAreInDoubtUntilWhatWasInheritedIsLogged(t *testing.T) {
 	for name, inherit := range map[string]func(*rig) *rig{
 		"a new term":           func(r *rig) *rig { r.NewTerm(); return r },
