@@ -41,6 +41,9 @@ func (h *Host) load() error {
 			h.dropLog(id, h.Log.Group(id).Replica())
 		}
 	}
+	if err := h.mindMissing(); err != nil {
+		return err
+	}
 	for _, r := range h.Replicas() {
 		r.start(0)
 	}

@@ -92,11 +92,6 @@ func (s *salvage) run() error {
 	return nil
 }
 
-// logsWithout returns the ranges that have a log here, and should have a replica, but for those that do.
-func (h *Host) logsWithout(hasReplica func(base.RangeID) bool) []base.RangeID {
-	return slices.DeleteFunc(h.Log.Groups(), func(id base.RangeID) bool { return hasReplica(id) || h.wasRemoved(id, h.Log.Group(id).Replica()) })
-}
-
 // dropKeepsake deletes the files that a salvage has kept, once no replica is missing.
 func (h *Host) dropKeepsake() {
 	for len(h.logsWithout(func(id base.RangeID) bool { return h.Replica(id) != nil })) > 0 {

@@ -14,9 +14,9 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -69,17 +69,32 @@ type Store struct {
 
 // IsCorrupt reports whether err means that stored data is damaged.
 func IsCorrupt(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, errIncomplete) || errors.Is(err, errBadBlock)
+	return pebble.IsCorruptionError(err) || errors.Is(err, errUnopenable) || errors.Is(err, errBadBlock)
 }
 
-var errIncomplete = errors.New("a file is missing or cut short")
+var errUnopenable = errors.New("the store is damaged, and its files have been left as they are")
 
-// markIncomplete marks the errors with which Pebble refuses to open a damaged store without calling it corrupt.
-func markIncomplete(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
-		strings.Contains(err.Error(), "object size mismatch") {
-		return fmt.Errorf("%w: %w", errIncomplete, err)
+// blameFiles marks the error of a start as damage, unless the system has refused something. Pebble calls only some damage corruption.
+func blameFiles(dir string, err error) error {
+	if _, refused := errors.AsType[syscall.Errno](err); refused && !errors.Is(err, fs.ErrNotExist) && !IsCorrupt(err) {
+		return fmt.Errorf("open the store in %s: %w", dir, err)
 	}
+	return fmt.Errorf("%w: %s: %w", errUnopenable, dir, err)
+}
+
+// openDatabase lets Pebble at the files only if it would delete nothing that is needed.
+func (s *Store) openDatabase() (err error) {
+	witness := &manifestWitness{FS: s.options.FS, dir: s.cfg.Dir, logger: s.cfg.Logger}
+	if _, err := s.cfg.FS.Stat(s.cfg.Dir); !errors.Is(err, fs.ErrNotExist) {
+		if witness.noted, err = checkManifest(s.options.FS, s.cfg.Dir); err != nil {
+			return err
+		}
+		if err := dropBadOptions(s.cfg, s.options); err != nil {
+			return err
+		}
+	}
+	s.options.FS, s.options.EventListener.ManifestCreated = witness, witness.makeCurrent
+	s.db, err = pebble.Open(s.cfg.Dir, s.options)
 	return err
 }
 
@@ -101,9 +116,9 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.options.Cache = pebble.NewCache(s.options.CacheSize)
 	defer s.options.Cache.Unref() // the database has its own reference
-	var err error
-	if s.db, err = pebble.Open(cfg.Dir, s.options); err != nil {
-		return nil, fmt.Errorf("open the store: %w", markIncomplete(err))
+	err := s.openDatabase()
+	if err != nil {
+		return nil, blameFiles(cfg.Dir, err)
 	}
 	if err := s.clearImports(); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"log/slog"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,11 +23,12 @@ func MakeRoom(fs vfs.FS, dir string, log *slog.Logger) error {
 	}
 	live, err := liveTables(cfg)
 	if err != nil {
-		return err
+		log.Warn("could not tell which of the store's tables are in use, so none is deleted", "error", err)
+		return nil // Open will say what is wrong
 	}
 	names, err := fs.List(dir)
 	for _, name := range names {
-		if strings.HasSuffix(name, ".sst") && !live[name] {
+		if isTable(name) && !live[name] {
 			err = errors.Join(err, fs.Remove(fs.PathJoin(dir, name)))
 		}
 	}
@@ -37,6 +37,9 @@ func MakeRoom(fs vfs.FS, dir string, log *slog.Logger) error {
 
 // liveTables returns the names of the tables that the manifest has. It syncs the manifest, whose last record a kill may have left in memory.
 func liveTables(cfg Config) (map[string]bool, error) {
+	if _, err := checkManifest(cfg.FS, cfg.Dir); err != nil {
+		return nil, err
+	}
 	found, err := pebble.Peek(cfg.Dir, cfg.FS)
 	if err != nil {
 		return nil, err
