@@ -19,6 +19,9 @@ const searchPause = 10 * time.Millisecond
 
 // Client finds the meta leader and asks it things.
 type Client struct {
+	// Clock may be set before the first call. The leader that [Client.Lead] runs has the same, through its host.
+	Clock boottime.Clock
+
 	transport  *transport.Transport
 	candidates func() []string // addresses that may lead, or know who does
 	local      atomic.Pointer[Leader]
@@ -46,7 +49,7 @@ func NewClient(t *transport.Transport, candidates func() []string) *Client {
 // Call asks the meta leader, until it answers or ctx ends. A refusal is returned as the error.
 // If the request is a change that may have been made, the error's code is OutcomeUnknown.
 func (c *Client) Call(ctx context.Context, req *Request) (Response, error) {
-	addr, hinted, doubt, asked := *c.leader.Load(), false, false, boottime.Now()
+	addr, hinted, doubt, asked := *c.leader.Load(), false, false, c.Clock.Now()
 	for {
 		resp, err := c.try(ctx, addr, req)
 		if err == nil && !resp.Elsewhere {

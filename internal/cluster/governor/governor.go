@@ -8,6 +8,7 @@
 package governor
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -45,10 +46,13 @@ type Config struct {
 	Dedicated bool
 	// Loopback says that the node is reached without a link, so the I/O limit need not start low.
 	Loopback bool
+	// Machine is nil for [ThisMachine].
+	Machine Machine
 }
 
 // Governor paces one node's background work. It is safe for concurrent use.
 type Governor struct {
+	machine    Machine
 	queue      queue
 	link       queue    // sending passes through this one as well
 	streams    *streams // nil unless the node is dedicated
@@ -69,7 +73,7 @@ type samples struct {
 
 // Start runs a governor until ctx ends.
 func Start(ctx context.Context, cfg Config) *Governor {
-	g := new(Governor)
+	g := &Governor{machine: cmp.Or[Machine](cfg.Machine, ThisMachine{})}
 	g.queue.init()
 	g.link.init()
 	g.writeBytes.Store(MaxWrite)
@@ -77,8 +81,8 @@ func Start(ctx context.Context, cfg Config) *Governor {
 	if cfg.Dedicated {
 		g.streams = &streams{parties: map[Party]*partyStreams{}}
 	}
-	go g.queue.run(ctx)
-	go g.link.run(ctx)
+	go g.queue.run(ctx, g.machine.NewAlarm())
+	go g.link.run(ctx, g.machine.NewAlarm())
 	go g.steer(ctx, newSteering(cfg.Loopback))
 	go g.probe(ctx)
 	return g
@@ -179,7 +183,7 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 		if !o.live {
 			meter = idleMeter{}
 		} else if serial%cpuPeriods == 0 {
-			o.idle, o.idleKnown = meter.read()
+			o.idle, o.idleKnown = meter.read(g.machine)
 			o.cores = float64(runtime.GOMAXPROCS(0))
 		}
 		pace := steering.step(o)
@@ -205,7 +209,7 @@ func burstAt(pace float64) time.Duration {
 // probe measures how long a request waits before its handler starts, which no handler can time. Go's own
 // figure for scheduling latency misses that wait, because it counts only from when the network is polled.
 func (g *Governor) probe(ctx context.Context) {
-	alarm, _ := wait.NewAlarm() // a late alarm is better than none
+	alarm := g.machine.NewAlarm()
 	defer alarm.Close()
 	for ctx.Err() == nil {
 		if !g.Limited() {

@@ -3,8 +3,6 @@ package governor
 import (
 	"runtime"
 	"time"
-
-	"github.com/quarrytide/tidemark/internal/system/host"
 )
 
 // idleMeter measures how many cores are idle, of those that this process may use.
@@ -16,10 +14,10 @@ type idleMeter struct {
 }
 
 // read returns the average since the last call. The first call has no average to return.
-func (m *idleMeter) read() (cores float64, known bool) {
+func (m *idleMeter) read(on Machine) (cores float64, known bool) {
 	last := *m
-	*m = idleMeter{at: time.Now(), own: host.ProcessCPU()}
-	m.machine, m.machineKnown = machineIdleTime()
+	*m = idleMeter{at: time.Now(), own: on.ProcessCPU()}
+	m.machine, m.machineKnown = on.IdleTime()
 	elapsed := float64(m.at.Sub(last.at))
 	// GOMAXPROCS follows a container's CPU quota, of which the machine's figures know nothing.
 	cores = float64(runtime.GOMAXPROCS(0)) - float64(m.own-last.own)/elapsed

@@ -132,8 +132,7 @@ func (q *queue) next() (party Party, next *line) {
 
 // run grants work as credit allows. It always sleeps on an alarm first, which only rings once the
 // scheduler has run out of goroutines and polled the network. So live requests go ahead of every slice.
-func (q *queue) run(ctx context.Context) {
-	alarm, _ := wait.NewAlarm() // a late alarm is better than none
+func (q *queue) run(ctx context.Context, alarm wait.Alarm) {
 	defer alarm.Close()
 	for {
 		select {
@@ -141,7 +140,7 @@ func (q *queue) run(ctx context.Context) {
 			return
 		case <-q.nudge:
 		}
-		for pause := time.Microsecond; pause > 0; pause = q.grant() {
+		for pause := time.Microsecond; pause > 0 && ctx.Err() == nil; pause = q.grant() {
 			alarm.Sleep(min(pause, period))
 		}
 	}

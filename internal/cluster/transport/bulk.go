@@ -55,7 +55,7 @@ func (t *Transport) dialBulk(ctx context.Context, _, addr string) (_ net.Conn, e
 	if t.ctx.Err() != nil {
 		return nil, errClosed
 	}
-	raw, err := dial(ctx, addr, connBulk)
+	raw, err := t.dial(ctx, addr, connBulk)
 	if err != nil {
 		return nil, err
 	}

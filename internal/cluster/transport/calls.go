@@ -2,7 +2,6 @@ package transport
 
 import (
 	"fmt"
-	"sync"
 	"time"
 )
 
@@ -129,7 +128,7 @@ type waiter struct {
 	done    func([]byte, error)
 }
 
-var waiters = sync.Pool{New: func() any {
+func newWaiter() any {
 	c := make(chan outcome, 1)
 	return &waiter{c, func(body []byte, err error) { c <- outcome{body, err} }}
-}}
+}

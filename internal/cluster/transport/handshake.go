@@ -21,9 +21,14 @@ const (
 
 var errDuplicate = errors.New("the two nodes already have a connection")
 
+// Dialer is the signature of [net.Dialer.DialContext].
+type Dialer func(ctx context.Context, network, addr string) (net.Conn, error)
+
 // dial connects to addr and sends the preamble.
-func dial(ctx context.Context, addr string, kind connKind) (net.Conn, error) {
-	raw, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", addr)
+func (t *Transport) dial(ctx context.Context, addr string, kind connKind) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	raw, err := t.dialer(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +70,7 @@ func (t *Transport) dialLive(to target) (*link, error) {
 	if to.open {
 		kind = connOpen
 	}
-	raw, err := dial(t.ctx, to.addr, kind)
+	raw, err := t.dial(t.ctx, to.addr, kind)
 	if err != nil {
 		return nil, err
 	}

@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"runtime"
 	"sync"
@@ -76,6 +77,7 @@ func notSent(addr string, cause error) error {
 type Config struct {
 	Addr   string // the host:port at which peers reach this node
 	Secret []byte // shared by the cluster's nodes
+	Dial   Dialer // nil for TCP
 	Logger *slog.Logger
 	Memory memory.Scale // bounds the messages that wait for one peer
 	// Called, if it is set, is told of each member of a cluster that this node meets before it acts as one itself. It must not block.
@@ -99,6 +101,8 @@ type handler = func(body []byte, reply func([]byte, error))
 type Transport struct {
 	addr        string
 	incarnation uint64 // tells a restarted process from its predecessor
+	dialer      Dialer
+	waiters     sync.Pool
 	tls         *tls.Config
 	log         *slog.Logger
 	called      func(Identity, string)
@@ -138,6 +142,8 @@ func New(cfg Config) (*Transport, error) {
 		addr:        cfg.Addr,
 		messageRoom: cfg.Memory.Count(mostMessageBytes),
 		incarnation: rand.Uint64(),
+		dialer:      cfg.Dial,
+		waiters:     sync.Pool{New: newWaiter},
 		tls:         tlsConfig,
 		log:         cfg.Logger,
 		called:      cfg.Called,
@@ -145,6 +151,9 @@ func New(cfg Config) (*Transport, error) {
 		writeBudget: float64(max(leastWrites, writesPerCore*runtime.GOMAXPROCS(0))),
 		peers:       make(map[target]*peer),
 		links:       make(map[*link]struct{}),
+	}
+	if t.dialer == nil {
+		t.dialer = new(net.Dialer).DialContext
 	}
 	if t.log == nil {
 		t.log = slog.New(slog.DiscardHandler)
@@ -194,8 +203,8 @@ func (t *Transport) Call(ctx context.Context, addr string, m Method, body []byte
 	if err := ctx.Err(); err != nil {
 		return nil, notSent(addr, err)
 	}
-	w := waiters.Get().(*waiter)
-	defer waiters.Put(w)
+	w := t.waiters.Get().(*waiter)
+	defer t.waiters.Put(w)
 	l, id, err := t.request(addr, m, body, 0, w.done)
 	if err != nil {
 		return nil, err

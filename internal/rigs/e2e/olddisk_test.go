@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/tidwall/gjson"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
@@ -121,7 +122,7 @@ func TestAnExportNodeHoldsUpNoHonestRestart(t *testing.T) {
 
 // forgetID gives a stopped node the identity that it had while it waited to join.
 func forgetID(t *testing.T, n *localcluster.Node) {
-	f := must.Get(folder.Open(n.Dir))
+	f := must.Get(folder.Open(vfs.Default, n.Dir))
 	noError(t, f.Load())
 	noError(t, f.Update(func(id *folder.Identity) {
 		*id = folder.Identity{Format: id.Format, Token: id.Token, Addr: id.Addr, File: id.File}

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quarrytide/tidemark/internal/server/folder"
 )
 
@@ -54,7 +56,7 @@ func RollBack(dir, backup string) error {
 	if err := Restore(dir, backup); err != nil {
 		return err
 	}
-	f, err := folder.Open(dir)
+	f, err := folder.Open(vfs.Default, dir)
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,7 +21,7 @@ func (f *Folder) MarkDamaged() error { return f.mark("condemned") }
 func (f *Folder) MarkBadBlock() error { return f.mark("bad-block") }
 
 // HasBadBlock reports whether [Folder.MarkBadBlock] was called for this data.
-func (f *Folder) HasBadBlock() bool { return exists(f.Data("bad-block")) }
+func (f *Folder) HasBadBlock() bool { return f.exists(f.Data("bad-block")) }
 
 // MarkRemoved records that an operator has removed the node. On a full disk, where no new identity fits, an empty file says so.
 func (f *Folder) MarkRemoved() error {
@@ -33,7 +32,10 @@ func (f *Folder) MarkRemoved() error {
 }
 
 func (f *Folder) mark(name string) error {
-	return errors.Join(os.WriteFile(f.Data(name), nil, 0o600), syncPath(f.Data()))
+	if f.exists(f.Data(name)) { // making it afresh would first remove it
+		return f.syncDir(f.Data())
+	}
+	return errors.Join(f.writeFile(f.Data(name), func() ([]byte, error) { return nil, nil }), f.syncDir(f.Data()))
 }
 
 // SetAside moves the data out of the way. The store that [Folder.Load] then makes still knows where its peers are.
@@ -41,16 +43,16 @@ func (f *Folder) mark(name string) error {
 func (f *Folder) SetAside(node base.NodeID) error {
 	// A link needs no room, which the new identity may have to wait for. If the identity is missing, the new store has only --join.
 	identity, former := f.Data(identityName), filepath.Join(f.dir, formerName)
-	if _ = os.Remove(former); os.Link(identity, former) != nil {
-		_ = vfs.Copy(vfs.Default, identity, former)
+	if _ = f.fs.Remove(former); f.fs.Link(identity, former) != nil {
+		_ = vfs.Copy(f.fs, identity, former)
 	}
 	name := fmt.Sprintf("set-aside-%d-%s", node, rand.Text()[:6])
-	return errors.Join(syncPath(f.dir), os.Rename(f.Data(), filepath.Join(f.dir, name)), syncPath(f.dir))
+	return errors.Join(f.syncDir(f.dir), f.fs.Rename(f.Data(), filepath.Join(f.dir, name)), f.syncDir(f.dir))
 }
 
 // readFormer returns the identity of the store that was set aside, if no new one has been saved since.
 func (f *Folder) readFormer() (Identity, error) {
-	text, err := os.ReadFile(filepath.Join(f.dir, formerName))
+	text, err := f.readFile(filepath.Join(f.dir, formerName))
 	if err != nil {
 		return Identity{}, err
 	}
@@ -59,11 +61,11 @@ func (f *Folder) readFormer() (Identity, error) {
 
 // Sweep deletes the set-aside stores that are spent. It gives spent the node that [Folder.SetAside] was given.
 func (f *Folder) Sweep(spent func(base.NodeID) bool) error {
-	entries, err := os.ReadDir(f.dir)
-	for _, e := range entries {
+	names, err := f.fs.List(f.dir)
+	for _, name := range names {
 		var node base.NodeID
-		if _, mismatch := fmt.Sscanf(e.Name(), "set-aside-%d-", &node); mismatch == nil && spent(node) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(f.dir, e.Name())))
+		if _, mismatch := fmt.Sscanf(name, "set-aside-%d-", &node); mismatch == nil && spent(node) {
+			err = errors.Join(err, f.fs.RemoveAll(filepath.Join(f.dir, name)))
 		}
 	}
 	return err

@@ -2,8 +2,8 @@ package folder
 
 import (
 	"cmp"
-	"os"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -16,6 +16,14 @@ type birthmark struct {
 	Born  int64  `json:"born,omitempty"` // in Unix nanoseconds; zero if the file system does not keep it
 }
 
+// birthmarkOf gives the files of a simulated disk one mark, so that its images pass for the original, as those of a real disk do.
+func (f *Folder) birthmarkOf(path string) (birthmark, error) {
+	if f.fs != vfs.Default {
+		return birthmark{Inode: 1}, nil
+	}
+	return birthmarkOf(path)
+}
+
 // detectCopy compares the identity that has just been read with the files. The caller holds f.mu.
 func (f *Folder) detectCopy() (bool, error) {
 	if f.identity.File == (birthmark{}) {
@@ -23,7 +31,7 @@ func (f *Folder) detectCopy() (bool, error) {
 		original := unix.Stat(f.Data("birthmark"), &stat) == nil && stat.Ctim.Nano() == f.identity.Birthmark
 		return !original, nil
 	}
-	mark, err := birthmarkOf(f.Data(identityName))
+	mark, err := f.birthmarkOf(f.Data(identityName))
 	return mark != f.identity.File, err
 }
 
@@ -45,13 +53,13 @@ func (f *Folder) TakeForCopy(doubt string) error {
 }
 
 // CopyIsTrusted reports whether an operator has answered for this copy, in place of the members that are down.
-func (f *Folder) CopyIsTrusted() bool { return exists(f.Data(trustName)) }
+func (f *Folder) CopyIsTrusted() bool { return f.exists(f.Data(trustName)) }
 
 // AcceptCopy makes copied data count as the original from now on.
 func (f *Folder) AcceptCopy() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if err := os.RemoveAll(f.Data(trustName)); err != nil { // first, so that it answers for no later copy
+	if err := f.fs.RemoveAll(f.Data(trustName)); err != nil { // first, so that it answers for no later copy
 		return err
 	}
 	id := f.identity

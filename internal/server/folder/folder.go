@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"sync"
 
@@ -28,6 +27,7 @@ const diskFormat, oldestDiskFormat = 4, 1
 //	cache/         rendered pieces; disposable
 //	set-aside-*/   an earlier data/, kept until the cluster has rebuilt what it held
 type Folder struct {
+	fs   vfs.FS
 	dir  string
 	lock io.Closer
 	role meta.NodeRole
@@ -41,17 +41,19 @@ type Folder struct {
 var ErrDamaged = errors.New("the node's data is damaged")
 
 // Open locks a directory, which it makes if need be. [Folder.SettleRole] and [Folder.Load] come next.
-func Open(dir string) (*Folder, error) {
-	if !exists(dir) {
-		if err := raftlog.MakeDir(vfs.Default, filepath.Clean(dir)); err != nil {
+func Open(files vfs.FS, dir string) (*Folder, error) {
+	f := &Folder{fs: files, dir: dir}
+	if !f.exists(dir) {
+		if err := raftlog.MakeDir(f.fs, filepath.Clean(dir)); err != nil {
 			return nil, err
 		}
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(dir, "LOCK"))
+	lock, err := f.fs.Lock(filepath.Join(dir, "LOCK"))
 	if err != nil {
 		return nil, fmt.Errorf("%s is in use by another node: %w", dir, err)
 	}
-	return &Folder{dir: dir, lock: lock}, nil
+	f.lock = lock
+	return f, nil
 }
 
 // SettleRole fixes the node's role: the one that the folder was made with, or else the wanted one, which may be nil.
@@ -100,32 +102,32 @@ func (f *Folder) Load() error {
 	var err error
 	f.copied = false
 	switch f.identity, err = f.read(); {
-	case errors.Is(err, fs.ErrNotExist) && !exists(f.Data("log")) && !exists(f.Data("store")):
+	case errors.Is(err, fs.ErrNotExist) && !f.exists(f.Data("log")) && !f.exists(f.Data("store")):
 		return f.create()
 	case errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	case err != nil:
 		return err
 	}
-	f.identity.Removed = f.identity.Removed || exists(f.Data("removed"))
+	f.identity.Removed = f.identity.Removed || f.exists(f.Data("removed"))
 	if f.copied, err = f.detectCopy(); err != nil {
 		return err
 	}
 	if f.identity.Node != 0 {
-		switch hasLog, err := raftlog.Exists(vfs.Default, f.Data("log")); {
+		switch hasLog, err := raftlog.Exists(f.fs, f.Data("log")); {
 		case err != nil:
 			return err
 		case !hasLog:
 			return fmt.Errorf("%w: its log is missing", ErrDamaged)
 		}
-		if _, err := os.Stat(f.Data("store")); errors.Is(err, fs.ErrNotExist) {
+		if _, err := f.fs.Stat(f.Data("store")); errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%w: its store is missing", ErrDamaged)
 		}
 	}
-	if exists(f.Data("condemned")) {
+	if f.exists(f.Data("condemned")) {
 		return fmt.Errorf("%w: an earlier run found it unfit for use", ErrDamaged)
 	}
-	return syncPath(f.Data()) // the last process may have been killed between renaming the identity and syncing that
+	return f.syncDir(f.Data()) // the last process may have been killed between renaming the identity and syncing that
 }
 
 // IsMigrated reports whether the folder has the present format.
@@ -140,22 +142,17 @@ func (f *Folder) Migrate() error {
 	return f.Update(func(id *Identity) { id.Format = diskFormat })
 }
 
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return err == nil
-}
-
 // create saves a new store's identity. If that does not fit, [Folder.Identity] still says where the peers are.
 func (f *Folder) create() error {
 	former, _ := f.readFormer() // empty for a new folder
 	f.identity = Identity{Format: diskFormat, Token: rand.Text(), Role: f.role, Members: former.Members, Lineage: former.Lineage}
-	if err := errors.Join(os.MkdirAll(f.Data(), 0o700), syncPath(f.dir)); err != nil {
+	if err := errors.Join(f.fs.MkdirAll(f.Data(), 0o700), f.syncDir(f.dir)); err != nil {
 		return err
 	}
 	if err := f.write(f.identity); err != nil {
 		return err
 	}
-	return os.RemoveAll(filepath.Join(f.dir, formerName))
+	return f.fs.RemoveAll(filepath.Join(f.dir, formerName))
 }
 
 // RenewToken makes a store that has yet to join a new one, which is no copy of any other.
@@ -174,12 +171,4 @@ func (f *Folder) Update(change func(*Identity)) error {
 	next := f.identity
 	change(&next)
 	return f.write(next)
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

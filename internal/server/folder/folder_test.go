@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -18,7 +19,7 @@ import (
 
 // memberFolder returns the folder of node 2 of two.
 func memberFolder(t *testing.T) *Folder {
-	f, err := Open(t.TempDir())
+	f, err := Open(vfs.Default, t.TempDir())
 	must.Do(err)
 	t.Cleanup(func() { f.lock.Close() })
 	must.Do(f.Load(), os.Mkdir(f.Data("log"), 0o700), os.WriteFile(f.Data("log", "0000000001.log"), nil, 0o600))
@@ -85,7 +86,7 @@ func TestNoFlippedBitChangesAnIdentity(t *testing.T) {
 
 func TestACopyIsOneUntilItIsAccepted(t *testing.T) {
 	f := memberFolder(t)
-	copied := &Folder{dir: filepath.Join(t.TempDir(), "copy")}
+	copied := &Folder{fs: vfs.Default, dir: filepath.Join(t.TempDir(), "copy")}
 	must.Do(f.Load(), os.CopyFS(copied.dir, os.DirFS(f.dir)), copied.Load(), copied.Update(func(*Identity) {}), copied.Load())
 	must.Equal(t, "whether the original and the copy are copies", [2]bool{f.IsCopy(), copied.IsCopy()}, [2]bool{false, true})
 	must.Do(os.WriteFile(copied.Data("copy-is-current"), nil, 0o600))
@@ -137,7 +138,7 @@ func TestSetAsideDataStaysUntilItIsSpent(t *testing.T) {
 	f := memberFolder(t)
 	old := f.Identity()
 	must.Do(f.MarkDamaged(), f.MarkBadBlock(), f.SetAside(2), f.Load())
-	if id := f.Identity(); id.Node != 0 || id.Token == old.Token || !slices.Equal(id.Members, old.Members) || exists(f.Data("log")) || f.HasBadBlock() {
+	if id := f.Identity(); id.Node != 0 || id.Token == old.Token || !slices.Equal(id.Members, old.Members) || f.exists(f.Data("log")) || f.HasBadBlock() {
 		t.Fatalf("the new store is %+v", id)
 	}
 	for _, c := range []struct {
@@ -157,7 +158,7 @@ func TestANewStoreKnowsItsClusterThoughTheOldDataWentBeforeItWasMade(t *testing.
 	old := f.Identity()
 	must.Do(f.SetAside(2), f.Sweep(func(base.NodeID) bool { return true }), os.RemoveAll(f.Data()))
 
-	f = &Folder{dir: f.dir} // the next process
+	f = &Folder{fs: vfs.Default, dir: f.dir} // the next process
 	must.Do(f.SettleRole(nil), f.Load(), f.Load())
 	if id := f.Identity(); id.Node != 0 || id.Token == old.Token || id.Role != old.Role || id.Lineage != old.Lineage || !slices.Equal(id.Members, old.Members) {
 		t.Fatalf("the new store is %+v", id)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -117,7 +116,7 @@ func checksumOf(text []byte) (uint32, error) {
 
 // read returns the saved identity, or none at all if a part of it is doubtful.
 func (f *Folder) read() (Identity, error) {
-	text, err := os.ReadFile(f.Data(identityName))
+	text, err := f.readFile(f.Data(identityName))
 	if err != nil {
 		return Identity{}, err
 	}
@@ -151,22 +150,24 @@ func (f *Folder) write(id Identity) error {
 		}
 	}
 	draft := f.Data(identityName + ".new")
-	var text []byte
-	for _, step := range []func() error{
-		func() error { return os.WriteFile(draft, nil, 0o600) },
-		func() (err error) {
-			if !f.copied { // a copy stays one until it is accepted
-				id.File, err = birthmarkOf(draft)
+	encode := func() (text []byte, err error) {
+		if !f.copied { // a copy stays one until it is accepted
+			if id.File, err = f.birthmarkOf(draft); err != nil {
+				return nil, err
 			}
-			return err
-		},
-		func() (err error) { text, err = json.Marshal(id); return err },
-		func() (err error) { id.Checksum, err = checksumOf(text); return err },
-		func() (err error) { text, err = json.MarshalIndent(id, "", "  "); return err },
-		func() error { return os.WriteFile(draft, text, 0o600) },
-		func() error { return syncPath(draft) },
-		func() error { return os.Rename(draft, f.Data(identityName)) },
-		func() error { return syncPath(f.Data()) },
+		}
+		if text, err = json.Marshal(id); err != nil {
+			return nil, err
+		}
+		if id.Checksum, err = checksumOf(text); err != nil {
+			return nil, err
+		}
+		return json.MarshalIndent(id, "", "  ")
+	}
+	for _, step := range []func() error{
+		func() error { return f.writeFile(draft, encode) },
+		func() error { return f.fs.Rename(draft, f.Data(identityName)) },
+		func() error { return f.syncDir(f.Data()) },
 	} {
 		if err := step(); err != nil {
 			return fmt.Errorf("save the node's identity: %w", err)

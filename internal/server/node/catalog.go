@@ -57,7 +57,7 @@ func (n *Node) CreateExport(ctx context.Context, spec meta.ExportSpec) (meta.Exp
 	var random [8]byte
 	rand.Read(random[:])
 	spec.ID, spec.Via = meta.NewExportID(digest[:], random[:]), n.Self()
-	result, err := n.change(ctx, &control.Request{Claim: &meta.Claim{Export: &spec, WallTime: time.Now()}})
+	result, err := n.change(ctx, &control.Request{Claim: &meta.Claim{Export: &spec, WallTime: n.Clock.Wall()}})
 	if err != nil {
 		return meta.Export{}, err
 	}
@@ -87,7 +87,7 @@ func (n *Node) ConfirmExport(ctx context.Context, id meta.ExportID, offset int64
 // CreateSnapshot implements [api.Cluster].
 func (n *Node) CreateSnapshot(ctx context.Context, o *meta.Origin, name string, tables []string, lease time.Duration) (meta.Snapshot, bool, error) {
 	spec := &meta.SnapshotSpec{Name: name, Tables: tables, Lease: lease, Origin: o}
-	result, err := n.change(ctx, &control.Request{Claim: &meta.Claim{Snapshot: spec, WallTime: time.Now()}})
+	result, err := n.change(ctx, &control.Request{Claim: &meta.Claim{Snapshot: spec, WallTime: n.Clock.Wall()}})
 	if err != nil {
 		return meta.Snapshot{}, false, err
 	}

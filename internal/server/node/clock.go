@@ -14,6 +14,7 @@ import (
 
 // clock is a node's copy of the cluster's time. It runs on [boottime.Now] between heartbeats.
 type clock struct {
+	machine boottime.Clock
 	offset  atomic.Int64
 	known   atomic.Bool
 	counted atomic.Bool  // it has been told the time since the process started
@@ -29,10 +30,10 @@ func (c *clock) hasCountedAlone(now base.Time) bool {
 	return now.Sub(base.Time(c.told.Load())) > aloneAfter
 }
 
-func (c *clock) now() base.Time { return base.Time(c.offset.Load()).Add(boottime.Now()) }
+func (c *clock) now() base.Time { return base.Time(c.offset.Load()).Add(c.machine.Now()) }
 
 func (c *clock) set(now base.Time) {
-	c.offset.Store(int64(now.Add(-boottime.Now())))
+	c.offset.Store(int64(now.Add(-c.machine.Now())))
 	c.known.Store(true)
 }
 
@@ -81,17 +82,19 @@ func (c *clock) resume(epoch time.Time, last folder.Boot) {
 	if epoch.IsZero() {
 		return
 	}
-	guess := base.Time(time.Since(epoch))
-	if last.ID != "" && last.ID == boottime.Boot() {
-		guess = max(guess, last.Began.Add(boottime.Uptime()))
+	guess := base.Time(c.machine.Wall().Sub(epoch))
+	if last.ID != "" && last.ID == c.machine.Boot() {
+		guess = max(guess, last.Began.Add(c.machine.Uptime()))
 	}
 	c.set(guess)
 }
 
 // boot returns the machine's present run.
 func (c *clock) boot() folder.Boot {
-	return folder.Boot{ID: boottime.Boot(), Began: c.now().Add(-boottime.Uptime())}
+	return folder.Boot{ID: c.machine.Boot(), Began: c.now().Add(-c.machine.Uptime())}
 }
 
 // epoch returns when the cluster's time began, by the wall clock as it is now.
-func (c *clock) epoch() time.Time { return time.Now().Round(0).Add(-time.Duration(c.now())).UTC() }
+func (c *clock) epoch() time.Time {
+	return c.machine.Wall().Round(0).Add(-time.Duration(c.now())).UTC()
+}

@@ -65,6 +65,7 @@ func (n *Node) fail(err error) {
 		n.abandonWork(err)
 	}
 	n.failing.Lock()
+	defer n.failing.Unlock() // only a simulated machine gets so far, where Die ends the goroutine
 	n.Logger.Error("the node cannot go on", "error", err)
 	switch {
 	case errors.Is(err, replica.ErrForked):

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 )
@@ -13,7 +15,7 @@ func TestDamageRestartsNoNodeThatWasToldToStop(t *testing.T) {
 	for _, stopping := range []bool{false, true} {
 		ctx, stop := context.WithCancel(t.Context())
 		var restarts []bool
-		n := &Node{folder: must.Get(folder.Open(t.TempDir())), quitting: ctx.Done()}
+		n := &Node{folder: must.Get(folder.Open(vfs.Default, t.TempDir())), quitting: ctx.Done()}
 		n.Logger, n.Die = slog.New(slog.DiscardHandler), func(restart bool) { restarts = append(restarts, restart) }
 		must.Do(n.folder.Load())
 		must.Do(n.folder.Update(func(id *folder.Identity) { id.Members = oldPlaces }))

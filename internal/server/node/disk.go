@@ -36,7 +36,7 @@ func (n *Node) awaitDisk(m *member) {
 		return
 	}
 	n.Logger.Error("the disk does not answer: this node counts as down until it does")
-	for m.host.DiskHangs() {
+	for m.host.DiskHangs() && n.life.Err() == nil {
 		time.Sleep(heartbeatEvery)
 	}
 	n.Logger.Info("the disk answers again")

@@ -29,7 +29,7 @@ func (n *Node) beginRun() {
 	}
 	log := n.log.Load()
 	before := log.Seq()
-	after := max(before+1, uint64(max(time.Now().UnixMicro(), 0)))
+	after := max(before+1, uint64(max(n.Clock.Wall().UnixMicro(), 0)))
 	err := errors.Join(log.Migrate(), log.Skip(after))
 	if log.Seq() == after {
 		err = errors.Join(err, n.folder.Update(func(id *folder.Identity) { id.Reached, id.Gaps = after, id.Gaps.With(before, after) }))
@@ -87,7 +87,7 @@ func (n *Node) heed(q vouchQuestion, id folder.Identity) {
 	}
 	err := base.Errorf(base.Unavailable, "%s. Node %d still has them, and keeps the cluster from serving until an operator stops that node", q.Objection, q.Node)
 	n.Logger.Error("acknowledged writes are missing", "error", err)
-	n.objection.last.Store(&heededObjection{err, boottime.Now() + objectionTime})
+	n.objection.last.Store(&heededObjection{err, n.Clock.Now() + objectionTime})
 }
 
 // stopAsSplinter keeps the node from serving, and its folder from starting again.
@@ -101,6 +101,7 @@ func (n *Node) stopAsSplinter(doubt, witness string) {
 
 // objection is the last that this node has heard.
 type objection struct {
+	clock    boottime.Clock
 	last     atomic.Pointer[heededObjection]
 	splinter atomic.Pointer[base.Error] // it does not lapse
 }
@@ -115,7 +116,7 @@ func (o *objection) standing() error {
 	if err := o.splinter.Load(); err != nil {
 		return err
 	}
-	if last := o.last.Load(); last != nil && boottime.Now() < last.until {
+	if last := o.last.Load(); last != nil && o.clock.Now() < last.until {
 		return last.err
 	}
 	return nil

@@ -89,6 +89,8 @@ func (g gate) Met(peer transport.Identity, addr string) {
 func (h *hearsay) run() {
 	for n := h.node; ; {
 		select {
+		case <-n.life.Done():
+			return
 		case <-h.unsaved:
 			h.mu.Lock()
 			gaps := h.self.Hearsay

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/folder"
-	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
 const (
@@ -41,13 +41,13 @@ type exchange struct {
 
 func (n *Node) heartbeatLoop(m *member) {
 	b, x := &n.briefing, new(exchange)
-	for {
+	for n.life.Err() == nil {
 		b.mu.Lock()
 		answered := b.next
 		b.next = make(chan struct{})
 		b.mu.Unlock()
 
-		for activity := n.exports.TakeActivity(); ; {
+		for activity := n.exports.TakeActivity(); n.life.Err() == nil; {
 			n.awaitDisk(m)
 			got := n.heartbeat(m, x, activity)
 			if got == current {
@@ -73,9 +73,9 @@ func (n *Node) heartbeatLoop(m *member) {
 
 // heartbeat reports to the meta leader.
 func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outcome {
-	id, sent := n.folder.Identity(), boottime.Now()
+	id, sent := n.folder.Identity(), n.Clock.Now()
 	hb := &control.Heartbeat{
-		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), Wall: time.Now(), Clock: n.clock.reckoning(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
+		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), Wall: n.Clock.Wall(), Clock: n.clock.reckoning(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
 		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: int64(sent) >= n.briefing.goodTo.Load(),
 	}
 	hb.Seat = n.reportedSeat()
@@ -85,7 +85,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 		hb.Catalog = old.Version
 		n.briefing.view.Store(n.upToNow(old))
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), heartbeatTries*n.meta.Patience())
+	ctx, cancel := context.WithTimeout(n.life, heartbeatTries*n.meta.Patience())
 	defer cancel()
 	resp, err := n.meta.Call(ctx, &control.Request{Heartbeat: hb})
 	switch {
@@ -98,7 +98,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 		n.leave(resp.Briefing.Removed)
 	}
 	if resp.Briefing.Clock != 0 {
-		n.clock.hear(resp.Briefing.Clock, boottime.Now()-sent)
+		n.clock.hear(resp.Briefing.Clock, n.Clock.Now()-sent)
 	}
 	incomplete, err := x.catalog.Complete(resp.Briefing)
 	if err != nil {
@@ -183,7 +183,8 @@ func (n *Node) leave(removed bool) {
 		n.fail(errGivenUp)
 	}
 	n.quitRemoved()
-	select {}
+	<-n.life.Done()
+	runtime.Goexit()
 }
 
 func (n *Node) load(m *member) meta.Load {
@@ -203,7 +204,7 @@ func (n *Node) load(m *member) meta.Load {
 func (n *Node) remember(view *meta.View) error {
 	id, epoch, boot := n.folder.Identity(), n.clock.epoch(), n.clock.boot()
 	if me := view.Node(id.Node); me != nil && (me.Addr != n.Addr || me.URL != n.URL || me.PublicURL != n.PublicURL.String()) {
-		if _, err := n.askMeta(context.Background(), &control.Request{Command: &meta.Command{Join: new(n.self())}}); err != nil {
+		if _, err := n.askMeta(n.life, &control.Request{Command: &meta.Command{Join: new(n.self())}}); err != nil {
 			return err
 		}
 	}

@@ -181,6 +181,7 @@ func (n *Node) serveInit(body []byte, reply func([]byte, error)) {
 			reply([]byte{1}, nil)
 		case <-n.joined:
 			reply(nil, nil)
+		case <-n.life.Done():
 		}
 	}()
 }

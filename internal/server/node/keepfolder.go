@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -29,7 +27,7 @@ const (
 // keepFolder saves what the next start will want to know, and deletes data that was set aside.
 func (n *Node) keepFolder(m *member) {
 	noted := time.Now()
-	for range time.Tick(keepFolderEvery) {
+	for wait.For(n.life, keepFolderEvery) == nil {
 		if time.Since(noted) > reachedEvery {
 			noted = time.Now()
 			n.noteReached()
@@ -66,7 +64,7 @@ func (n *Node) noteNeeds(m *member) error {
 // unless it takes the room that the rebuilding needs, and every range works without it.
 func (n *Node) isSpent(m *member, view *meta.View, node base.NodeID) bool {
 	if node == 0 {
-		usage, err := n.Usage(context.Background())
+		usage, err := n.Usage(n.life)
 		if err == nil && usage.UnderReplicated == 0 {
 			return true
 		}
@@ -76,7 +74,7 @@ func (n *Node) isSpent(m *member, view *meta.View, node base.NodeID) bool {
 	if control.PressureOf(m.keeper.Load()) < control.NoNewPins {
 		return false
 	}
-	return n.canSpare(context.Background(), node, n.askMeta)
+	return n.canSpare(n.life, node, n.askMeta)
 }
 
 // canSpare reports whether the meta leader says that every range works without the data that was set aside for a node.
@@ -92,7 +90,7 @@ func (n *Node) canSpare(ctx context.Context, node base.NodeID, ask func(context.
 // [Node.keepFolder] cannot make that room, since it runs only on a member.
 func (n *Node) makeRoomToJoin(ctx context.Context) error {
 	for {
-		disk, err := vfs.Default.GetDiskUsage(n.Dir)
+		disk, err := n.FS.GetDiskUsage(n.Dir)
 		if err != nil || disk.AvailBytes >= segmentsToJoin*logSegmentBytes(disk) {
 			return err
 		}

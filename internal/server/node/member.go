@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
@@ -18,7 +16,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
-	"github.com/quarrytide/tidemark/internal/system/boottime"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -34,12 +31,12 @@ type member struct {
 	steps       stepTimes
 }
 
-// startMember starts the replicas and the loops. They run for as long as the process.
+// startMember starts the replicas and the loops. They run until the node's life ends.
 func (n *Node) startMember(db *store.Store) (*member, error) {
 	id := n.folder.Identity()
 	n.book.Learn(id.Members)
 	n.clock.resume(id.Epoch, id.Boot)
-	disk, err := vfs.Default.GetDiskUsage(n.Dir)
+	disk, err := n.FS.GetDiskUsage(n.Dir)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +49,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		}
 	}
 	m.host, err = replica.Start(replica.Config{
-		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger, Clock: boottime.Now, Damaged: n.damaged.Load(), Peers: peers,
+		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damaged.Load(), Peers: peers,
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
 		Open: openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail,
@@ -61,6 +58,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	if err != nil {
 		n.fail(err)
 	}
+	context.AfterFunc(n.life, m.host.Close)
 	m.router = route.New(&n.ranges, m.host, n.book)
 	m.writes = admission.NewWrites()
 	m.router.OnRound = m.writes.Answered
@@ -68,7 +66,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	m.keeper = upkeep.New(upkeep.Config{
 		Role: n.folder.Role(), Host: m.host, Coordinator: m.coordinator, Ranges: &n.ranges, Book: n.book, Transport: n.transport,
 		Governor: n.governor, Exports: n.exports, Logger: n.Logger,
-		Dir: n.Dir, SplitBytes: n.SplitBytes, CacheBytes: n.CacheBytes, ExportDiskBytes: n.ExportDiskBytes,
+		FS: n.FS, ProcessCPU: n.Cores.ProcessCPU, Dir: n.Dir, SplitBytes: n.SplitBytes, CacheBytes: n.CacheBytes, ExportDiskBytes: n.ExportDiskBytes,
 		Nudged: nudged, Now: n.clock.now, View: n.View, RequestHeartbeat: n.briefing.request, Remember: n.remember,
 		MapVersion: func() meta.MapVersion { return meta.MapVersion(n.briefing.mapSeen.Load()) },
 	})
@@ -81,7 +79,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	n.transport.BulkMux().Handle("POST "+bigFramePath, serveBigFrames(m.host.Receive))
 	n.registerMetrics(m)
 
-	go n.meta.Lead(context.Background(), control.Config{
+	go n.meta.Lead(n.life, control.Config{
 		Host: m.host, Router: m.router, Cluster: m, Book: n.book, Logger: n.Logger,
 		Occupant: n.occupant, MaxExports: n.MaxExports, MemoryLimit: n.Memory.Limit, DeadAfter: n.DeadAfter,
 	})
@@ -89,7 +87,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	go n.keepFolder(m)
 	go n.watchSeat()
 	go n.patrol()
-	m.keeper.Start()
+	m.keeper.Start(n.life)
 	return m, nil
 }
 

@@ -25,13 +25,13 @@ func (n *Node) watchSeat() {
 	if n.folder.Role() == meta.ExportNode {
 		go n.probeDisk()
 	}
-	for ; ; time.Sleep(seatEvery) {
-		n.seat.Store(new(governor.FindSeat(n.Dir)))
+	for ; n.life.Err() == nil; time.Sleep(seatEvery) {
+		n.seat.Store(new(n.Cores.Seat(n.Dir)))
 	}
 }
 
 func (n *Node) probeDisk() {
-	for ; ; time.Sleep(syncProbeEvery) {
+	for ; n.life.Err() == nil; time.Sleep(syncProbeEvery) {
 		if n.governor.Shared()&governor.SharesDisk == 0 {
 			continue
 		}

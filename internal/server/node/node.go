@@ -16,7 +16,6 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -46,6 +45,8 @@ import (
 
 // Config is how a node is started.
 type Config struct {
+	Machine
+
 	Dir      string
 	Listener net.Listener
 	Addr     string // at which peers reach the listener
@@ -67,13 +68,14 @@ type Config struct {
 	// ExportDiskBytes bounds the files of history and of the cache together. Zero is a third of the disk, or all of an export node's.
 	ExportDiskBytes int64
 
-	// Die ends the process at once, or starts it again. It is for faults that nothing can unwind from.
+	// Die ends the process at once, or starts it again. It is for faults that nothing can unwind from, and does not return.
 	Die func(restart bool)
 }
 
 // Node is one process. It is the [api.Cluster] and the [export.Source].
 type Node struct {
 	Config
+	life      context.Context // ends when [Run] returns, and every goroutine of the node ends with it
 	started   time.Time
 	folder    *folder.Folder
 	transport *transport.Transport
@@ -99,7 +101,7 @@ type Node struct {
 	member    atomic.Pointer[member] // once it has joined
 	foundings chan founding
 	joined    chan struct{}
-	failing   sync.Mutex  // the first fatal fault takes it, and never releases it
+	failing   sync.Mutex  // held while a fatal fault is handled
 	damaged   atomic.Bool // it runs on a store with a bad block, until the cluster can spare that
 	quit      context.CancelFunc
 	quitting  <-chan struct{}
@@ -115,17 +117,21 @@ const (
 // Run runs a node until ctx ends, and then hands its work to others.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.Logger = logging.Limit(cfg.Logger)
-	n := &Node{Config: cfg, started: time.Now(), metrics: prometheus.NewRegistry(), foundings: make(chan founding), joined: make(chan struct{})}
+	cfg.fillIn(cfg.Dir)
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	n := &Node{Config: cfg, life: life, started: cfg.Clock.Wall(), metrics: prometheus.NewRegistry(), foundings: make(chan founding), joined: make(chan struct{})}
+	n.clock.machine, n.briefing.clock, n.objection.clock = cfg.Clock, cfg.Clock, cfg.Clock
 	ctx, n.quit = context.WithCancel(ctx)
 	defer n.quit()
 	n.quitting = ctx.Done()
 	reserveDescriptors()
 	var err error
-	if n.folder, err = folder.Open(cfg.Dir); err != nil {
+	if n.folder, err = folder.Open(cfg.FS, cfg.Dir); err != nil {
 		return err
 	}
 	defer n.folder.Close()
-	if err := store.MakeRoom(vfs.Default, n.folder.Data("store"), n.Logger); err != nil {
+	if err := store.MakeRoom(n.FS, n.folder.Data("store"), n.Logger); err != nil {
 		n.Logger.Warn("could not delete the store's unfinished files", "error", err)
 	}
 	if err := n.folder.SettleRole(cfg.Role); err != nil {
@@ -197,16 +203,17 @@ func within(limit time.Duration, f func(context.Context)) {
 
 // assemble makes the parts that work before the node is a member.
 func (n *Node) assemble() (err error) {
-	if n.transport, err = transport.New(transport.Config{Addr: n.Addr, Secret: n.Secret, Logger: n.Logger, Memory: n.Memory.Scale, Called: n.noteWitness}); err != nil {
+	if n.transport, err = transport.New(transport.Config{Addr: n.Addr, Dial: n.Dial, Secret: n.Secret, Logger: n.Logger, Memory: n.Memory.Scale, Called: n.noteWitness}); err != nil {
 		return err
 	}
 	n.book = route.NewBook(n.transport)
 	n.meta = control.NewClient(n.transport, n.metaCandidates)
+	n.meta.Clock = n.Clock
 	n.briefing.init()
 	n.echo.init()
 	n.suspects.filled = make(chan struct{}, 1)
-	n.governor = governor.Start(context.Background(), governor.Config{
-		Dedicated: n.folder.Role() == meta.ExportNode, Loopback: n.onLoopback(),
+	n.governor = governor.Start(n.life, governor.Config{
+		Dedicated: n.folder.Role() == meta.ExportNode, Loopback: n.onLoopback(), Machine: n.Cores,
 	})
 	n.transport.OnRoundTrip(func(_ string, rtt time.Duration) { n.governor.Observe(governor.Peer, rtt) })
 	n.handlePeers()
@@ -215,12 +222,12 @@ func (n *Node) assemble() (err error) {
 		return err
 	}
 	// Disk format 1 may have left hard links here, which would keep deleted files on the disk.
-	if err := os.RemoveAll(filepath.Join(n.Dir, "checkpoints")); err != nil {
+	if err := n.FS.RemoveAll(filepath.Join(n.Dir, "checkpoints")); err != nil {
 		return err
 	}
 	n.exports, err = export.New(export.Config{
 		Source: n, Governor: n.governor, Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
-		CacheDir: filepath.Join(n.Dir, "cache"), CacheBytes: min(n.CacheBytes, n.ExportDiskBytes), Memory: n.Memory.Scale,
+		CacheDir: n.CacheDir, CacheBytes: min(n.CacheBytes, n.ExportDiskBytes), Memory: n.Memory.Scale,
 		Logger: n.Logger, Metrics: n.metrics,
 	})
 	return err
@@ -272,14 +279,14 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	if err := n.countMove(); err != nil {
 		return nil, err
 	}
-	disk, err := vfs.Default.GetDiskUsage(n.Dir)
+	disk, err := n.FS.GetDiskUsage(n.Dir)
 	if err == nil && id.Node == 0 {
 		err = n.makeRoomToJoin(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	log, err := raftlog.Open(vfs.Default, n.folder.Data("log"), int64(logSegmentBytes(disk)))
+	log, err := raftlog.Open(n.FS, n.folder.Data("log"), int64(logSegmentBytes(disk)))
 	if err != nil {
 		return nil, err
 	}
@@ -304,7 +311,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	if err == nil {
 		n.beginRun()
 		db, err = store.Open(store.Config{
-			FS: vfs.Default, Dir: n.folder.Data("store"), MustExist: id.Node != 0, CacheBytes: n.Memory.Rows, Memory: n.Memory.Scale,
+			FS: n.FS, Dir: n.folder.Data("store"), MustExist: id.Node != 0, CacheBytes: n.Memory.Rows, Memory: n.Memory.Scale,
 			HistoryBytes: upkeep.UsableBytes(n.ExportDiskBytes), Damaged: n.damaged.Load(), Logger: n.Logger, Fail: n.fail,
 		})
 	}
@@ -312,6 +319,8 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 		n.log.Store(nil)
 		return nil, errors.Join(err, log.Close())
 	}
+	n.AtExit(log)
+	n.AtExit(db)
 	return db, nil
 }
 
@@ -320,7 +329,7 @@ func logSegmentBytes(disk vfs.DiskUsage) uint64 { return min(max(disk.TotalBytes
 
 // settleDiskLimits fills in the default limits. The default for the cache leaves room for rows on a disk that is already partly full.
 func (n *Node) settleDiskLimits() error {
-	disk, err := vfs.Default.GetDiskUsage(n.Dir)
+	disk, err := n.FS.GetDiskUsage(n.Dir)
 	total, free := int64(disk.TotalBytes), int64(disk.AvailBytes)
 	exports, cache := total/3, min(total/5, free/3)
 	if n.folder.Role() == meta.ExportNode {

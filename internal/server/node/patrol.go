@@ -55,16 +55,21 @@ func (g gate) Admit(peer transport.Identity, addr string) error {
 	return nil
 }
 
-// patrol runs for as long as the process.
+// patrol runs until the node's life ends.
 func (n *Node) patrol() {
 	go func() {
-		for range n.suspects.filled {
-			n.examine(n.suspects.take())
+		for {
+			select {
+			case <-n.suspects.filled:
+				n.examine(n.suspects.take())
+			case <-n.life.Done():
+				return
+			}
 		}
 	}()
 	n.suspectRollback()
 	go n.watchStanding()
-	for range time.Tick(patrolEvery) {
+	for wait.For(n.life, patrolEvery) == nil {
 		n.callAbsent()
 	}
 }
@@ -91,7 +96,7 @@ func (n *Node) callAbsent() {
 // watchStanding asks, while no meta leader answers, whether this store has been given up, or a copy has taken its place. The members refuse its connections if so.
 func (n *Node) watchStanding() {
 	ctx := context.Background()
-	for range time.Tick(patrolEvery) {
+	for wait.For(n.life, patrolEvery) == nil {
 		if n.briefing.isCurrent() {
 			continue
 		}

@@ -16,7 +16,7 @@ import (
 )
 
 func TestAPeerThatHasForgottenARunIsRefusedAndExamined(t *testing.T) {
-	n, log := &Node{folder: must.Get(folder.Open(t.TempDir()))}, must.Get(raftlog.Open(vfs.Default, t.TempDir(), 1<<20))
+	n, log := &Node{folder: must.Get(folder.Open(vfs.Default, t.TempDir()))}, must.Get(raftlog.Open(vfs.Default, t.TempDir(), 1<<20))
 	defer n.folder.Close()
 	defer log.Close()
 	must.Do(n.folder.Load())
@@ -41,7 +41,7 @@ func TestAPeerThatHasForgottenARunIsRefusedAndExamined(t *testing.T) {
 }
 
 func TestAnExportNodeFollowsARollbackToBeforeAMemberLeft(t *testing.T) {
-	n, log := &Node{folder: must.Get(folder.Open(t.TempDir()))}, must.Get(raftlog.Open(vfs.Default, t.TempDir(), 1<<20))
+	n, log := &Node{folder: must.Get(folder.Open(vfs.Default, t.TempDir()))}, must.Get(raftlog.Open(vfs.Default, t.TempDir(), 1<<20))
 	defer n.folder.Close()
 	defer log.Close()
 	later := append(slices.Clone(oldPlaces[1:]), meta.Node{ID: 4, Token: "d"})
@@ -55,7 +55,7 @@ func TestAnExportNodeFollowsARollbackToBeforeAMemberLeft(t *testing.T) {
 }
 
 func TestANewMemberTakesNoGapsFromASplinter(t *testing.T) {
-	n, log := &Node{folder: must.Get(folder.Open(t.TempDir()))}, must.Get(raftlog.Open(vfs.Default, t.TempDir(), 1<<20))
+	n, log := &Node{folder: must.Get(folder.Open(vfs.Default, t.TempDir()))}, must.Get(raftlog.Open(vfs.Default, t.TempDir(), 1<<20))
 	defer n.folder.Close()
 	defer log.Close()
 	must.Do(n.folder.Load())

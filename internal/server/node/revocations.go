@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
 // The deletion of a key or a table is answered once every node knows of it, or has been silent for so long that its view has
@@ -15,7 +14,7 @@ import (
 // It outlasts an election, for as long as the view does.
 func (n *Node) awaitRevocations(ctx context.Context, asked func(context.Context) error) error {
 	for goodTo := n.briefing.goodTo.Load(); asked(ctx) != nil; asked = n.meta.AskRevocations() {
-		if ctx.Err() != nil || int64(boottime.Now()) >= goodTo {
+		if ctx.Err() != nil || int64(n.Clock.Now()) >= goodTo {
 			return errCutOff
 		}
 	}

@@ -16,6 +16,7 @@ const refreshTime = 3 * time.Second
 
 // briefing is what the meta leader last told this node.
 type briefing struct {
+	clock   boottime.Clock
 	view    atomic.Pointer[meta.View]
 	goodTo  atomic.Int64                  // the [boottime.Now] until which the view may be acted on
 	full    atomic.Pointer[[]base.NodeID] // nodes with no disk left
@@ -35,7 +36,7 @@ func (b *briefing) init() {
 func (b *briefing) request() { wait.Signal(b.wanted) }
 
 // isCurrent reports whether the view may be acted on.
-func (b *briefing) isCurrent() bool { return int64(boottime.Now()) < b.goodTo.Load() }
+func (b *briefing) isCurrent() bool { return int64(b.clock.Now()) < b.goodTo.Load() }
 
 var errCutOff = base.Errorf(base.Unavailable, "the node has not heard from the meta group lately")
 

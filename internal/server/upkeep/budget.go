@@ -40,7 +40,7 @@ func (b *diskBudget) budget() meta.Budget { return *b.last.Load() }
 
 // run has a goroutine to itself, since it may wait for a flush.
 func (b *diskBudget) run() {
-	for ; ; time.Sleep(budgetEvery) {
+	for ; b.keeper.ctx.Err() == nil; time.Sleep(budgetEvery) {
 		was, now := b.budget(), b.balance()
 		if b.last.Store(&now); now.Excess() > 0 && was.Excess() <= 0 {
 			b.keeper.Nudge()

@@ -4,8 +4,11 @@
 package upkeep
 
 import (
+	"context"
 	"log/slog"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -30,6 +33,7 @@ type Config struct {
 	Exports     *export.Service
 	Logger      *slog.Logger
 
+	FS              vfs.FS
 	Dir             string // the node's folder, whose disk is watched
 	SplitBytes      int64
 	CacheBytes      int64
@@ -37,6 +41,8 @@ type Config struct {
 
 	// Nudged has room for one token, which asks for a round now.
 	Nudged chan struct{}
+	// ProcessCPU returns the CPU time that the process has used.
+	ProcessCPU func() time.Duration
 	// Now returns the cluster's time.
 	Now func() base.Time
 	// View returns the node's copy of the catalog, or an error if that is out of date.
@@ -51,7 +57,7 @@ type Config struct {
 
 // New returns a node's keeper. On an export node it starts the feed of the observers.
 func New(cfg Config) *Keeper {
-	k := &Keeper{Config: cfg, unpins: rate.NewLimiter(unpinsPerSecond, 1)}
+	k := &Keeper{Config: cfg, began: time.Now(), ctx: context.Background(), unpins: rate.NewLimiter(unpinsPerSecond, 1)}
 	k.diskBudget.keeper = k
 	k.diskBudget.last.Store(&meta.Budget{Limit: cfg.ExportDiskBytes})
 	if cfg.Role == meta.ExportNode {
@@ -60,8 +66,9 @@ func New(cfg Config) *Keeper {
 	return k
 }
 
-// Start starts the loops, which run for as long as the process.
-func (k *Keeper) Start() {
+// Start starts the loops, which run until ctx ends.
+func (k *Keeper) Start(ctx context.Context) {
+	k.ctx = ctx
 	go k.run()
 	go k.diskBudget.run()
 }

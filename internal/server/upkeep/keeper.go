@@ -38,6 +38,8 @@ const (
 // never relies on having seen an event, so a node that was down does its upkeep when it returns.
 type Keeper struct {
 	Config
+	ctx        context.Context // ends the loops and their tasks
+	began      time.Time
 	feed       *replica.Feed // nil on a storage node
 	diskBudget diskBudget
 	busy       sync.Map // the tasks under way
@@ -67,7 +69,7 @@ type versions struct {
 func (k *Keeper) Nudge() { wait.Signal(k.Nudged) }
 
 func (k *Keeper) run() {
-	for {
+	for k.ctx.Err() == nil {
 		urgent := false
 		select {
 		case <-k.Nudged:
@@ -95,7 +97,7 @@ func (k *Keeper) startTask(name any, f func(context.Context)) {
 	if _, running := k.busy.LoadOrStore(name, nil); !running {
 		go func() {
 			defer k.busy.Delete(name)
-			ctx, cancel := context.WithTimeout(context.Background(), taskTime)
+			ctx, cancel := context.WithTimeout(k.ctx, taskTime)
 			defer cancel()
 			f(ctx)
 		}()
@@ -112,9 +114,9 @@ func (k *Keeper) round(view *meta.View, urgent bool) {
 	})
 
 	now := versions{view.Edition, k.MapVersion()}
-	thorough := urgent || now != k.compared || uptime()-k.comparedAt >= thoroughEvery
+	thorough := urgent || now != k.compared || k.uptime()-k.comparedAt >= thoroughEvery
 	if thorough {
-		k.compared, k.comparedAt = now, uptime()
+		k.compared, k.comparedAt = now, k.uptime()
 		k.syncReplicas(view)
 	}
 	var suspects []suspect
@@ -125,12 +127,12 @@ func (k *Keeper) round(view *meta.View, urgent bool) {
 	}
 	k.settle(view, suspects)
 
-	if urgent || uptime()-k.surveyedAt >= surveyEvery {
-		k.surveyedAt = uptime()
+	if urgent || k.uptime()-k.surveyedAt >= surveyEvery {
+		k.surveyedAt = k.uptime()
 		k.survey.Store(k.makeSurvey(view))
 	}
-	if urgent && uptime()-k.hurriedAt >= time.Duration(len(view.Nodes))*time.Second/hurriesPerSecond {
-		k.hurriedAt = uptime()
+	if urgent && k.uptime()-k.hurriedAt >= time.Duration(len(view.Nodes))*time.Second/hurriesPerSecond {
+		k.hurriedAt = k.uptime()
 		k.RequestHeartbeat()
 	}
 }
@@ -146,7 +148,7 @@ func (k *Keeper) syncReplicas(view *meta.View) {
 		case k.replicas[r] != nil:
 			replicas[r] = k.replicas[r]
 		default:
-			replicas[r] = newReplicaStats(r)
+			replicas[r] = newReplicaStats(r, k.uptime())
 		}
 	}
 	k.replicas = replicas
@@ -154,7 +156,7 @@ func (k *Keeper) syncReplicas(view *meta.View) {
 
 // visit does one replica's upkeep, and returns the attempts in it that may be orphans.
 func (k *Keeper) visit(view *meta.View, r *replica.Replica, w *replicaStats) []suspect {
-	if w.update(r); w.load > liveLoad {
+	if w.update(r, k.uptime()); w.load > liveLoad {
 		k.Governor.NoteTraffic()
 	}
 	d := r.Descriptor()

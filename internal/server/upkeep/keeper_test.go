@@ -79,11 +79,10 @@ func TestASmallRangeSplitsWhenItIsHot(t *testing.T) {
 	must.Do(<-applied)
 
 	k := New(Config{Host: host, Ranges: new(route.Map), SplitBytes: 256 << 20, Nudged: make(chan struct{}, 1), Now: func() base.Time { return 1 }})
-	view, w := meta.NewView(meta.Catalog{Nodes: []meta.Node{{ID: 1}}}), newReplicaStats(r)
+	view, w := meta.NewView(meta.Catalog{Nodes: []meta.Node{{ID: 1}}}), newReplicaStats(r, 0)
 	after := func(requests int64) {
 		r.Requests.Add(requests)
-		w.loadAt = uptime() - loadEvery
-		w.update(r)
+		w.update(r, w.loadAt+loadEvery)
 		k.unpinOrSplit(view, r, d, w)
 		poll(t, "the task", func() bool { _, busy := k.busy.Load(r); return !busy })
 	}

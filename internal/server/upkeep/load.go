@@ -5,12 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/system/host"
 )
 
 // saturatedCore is how much of each second a core is busy, on a node that can do no more.
@@ -19,7 +16,7 @@ const saturatedCore = 800 * time.Millisecond
 // Load returns the figures of the node's load that the keeper measures: its disk, its budget for exports, and its CPU time.
 func (k *Keeper) Load() meta.Load {
 	load := k.diskLoad()
-	load.Budget, load.DiskBound, load.CPU = k.diskBudget.budget(), k.diskBudget.smallCache.Load(), host.ProcessCPU()
+	load.Budget, load.DiskBound, load.CPU = k.diskBudget.budget(), k.diskBudget.smallCache.Load(), k.ProcessCPU()
 	return load
 }
 
@@ -32,7 +29,7 @@ func (k *Keeper) CoresSaturated() bool {
 func (k *Keeper) diskLoad() meta.Load {
 	load := meta.Load{HistoryBytes: k.historyBytes.Load(), DiskFilling: k.filling.rate.Load()}
 	look := func() {
-		if disk, err := vfs.Default.GetDiskUsage(k.Dir); err == nil {
+		if disk, err := k.FS.GetDiskUsage(k.Dir); err == nil {
 			load.DiskBytes, load.DiskFree = int64(disk.TotalBytes), max(load.DiskFree, int64(disk.AvailBytes))
 		}
 	}
@@ -61,11 +58,8 @@ func (k *Keeper) NoteFull(nodes []base.NodeID) {
 	k.Host.SetFull(nodes)
 }
 
-// processStart anchors the monotonic clock.
-var processStart = time.Now()
-
 // uptime paces upkeep. It stands still while the machine is suspended, so no lease may use it.
-func uptime() time.Duration { return time.Since(processStart) }
+func (k *Keeper) uptime() time.Duration { return time.Since(k.began) }
 
 // meter turns the readings of a counter into its growth in about the last second.
 type meter struct {

@@ -54,12 +54,12 @@ func (k *Keeper) shedObserver(pause time.Duration, sizeOf func(ranges.Report) in
 			observers = append(observers, r)
 		}
 	}
-	if len(observers) == 0 || uptime()-k.shedAt < pause {
+	if len(observers) == 0 || k.uptime()-k.shedAt < pause {
 		return
 	}
 	size := func(r *replica.Replica) int64 { return sizeOf(k.replicas[r].report) }
 	largest := slices.MaxFunc(observers, func(a, b *replica.Replica) int { return cmp.Compare(size(a), size(b)) })
-	k.shedAt = uptime()
+	k.shedAt = k.uptime()
 	k.startTask("shed", func(context.Context) {
 		k.Logger.Warn("dropping an observer to free disk space", "range", largest.Descriptor().ID)
 		k.Host.Remove(largest)

@@ -38,7 +38,7 @@ func (k *Keeper) suspectsIn(r *replica.Replica, w *replicaStats) (suspects []sus
 	if w.report.InFlight {
 		now := k.Now()
 		r.Inspect(func(m statemachine.Machine) {
-			for _, o := range w.sighted.orphans(m.(*ranges.Range), now, uptime()) {
+			for _, o := range w.sighted.orphans(m.(*ranges.Range), now, k.uptime()) {
 				suspects = append(suspects, suspect{o, r})
 			}
 		})

@@ -22,8 +22,8 @@ type replicaStats struct {
 	load     int64 // requests a second
 }
 
-func newReplicaStats(r *replica.Replica) *replicaStats {
-	w := &replicaStats{loadAt: uptime()}
+func newReplicaStats(r *replica.Replica, now time.Duration) *replicaStats {
+	w := &replicaStats{loadAt: now}
 	w.inspect(r)
 	return w
 }
@@ -34,14 +34,14 @@ func (w *replicaStats) quiet(r *replica.Replica) bool {
 	return w.load == 0 && !w.report.InFlight && w.progress == r.Progress()
 }
 
-func (w *replicaStats) update(r *replica.Replica) {
+func (w *replicaStats) update(r *replica.Replica, now time.Duration) {
 	if w.progress != r.Progress() {
 		w.inspect(r)
 	}
-	if since := uptime() - w.loadAt; since >= loadEvery {
+	if since := now - w.loadAt; since >= loadEvery {
 		requests := r.Requests.Load()
 		w.load = int64(float64(requests-w.requests) / since.Seconds())
-		w.requests, w.loadAt = requests, uptime()
+		w.requests, w.loadAt = requests, now
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
-	"github.com/quarrytide/tidemark/internal/system/host"
 )
 
 // makeSurvey describes the ranges that this node leads, for the meta leader.
@@ -22,8 +21,8 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 		}
 	}
 	k.historyBytes.Store(history)
-	k.filling.read(k.Host.Store.Written(), uptime())
-	k.cpu.read(int64(host.ProcessCPU()), uptime())
+	k.filling.read(k.Host.Store.Written(), k.uptime())
+	k.cpu.read(int64(k.ProcessCPU()), k.uptime())
 
 	exportsAt := map[base.Timestamp][]*meta.Export{}
 	for i := range view.Exports {

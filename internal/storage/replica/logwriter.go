@@ -24,12 +24,11 @@ const (
 	maxWriteBytes = 16 << 20 // unless one job has more
 	// A sync costs much the same CPU however little it carries, and on a fast disk they would
 	// follow one another without a break. So once busyJobs share one, the next waits for syncEvery.
-	busyJobs = 3
+	busyJobs  = 3
+	syncEvery = 2 * time.Millisecond
 	// marksEvery is how often an idle log stores what it has witnessed of its peers.
 	marksEvery = time.Second
 )
-
-var syncEvery = 2 * time.Millisecond // a variable for the tests' sake
 
 // logWriter appends for every group. Whatever gathers during one sync shares the next.
 type logWriter struct {
@@ -118,8 +117,10 @@ func (w *logWriter) run() {
 		for rest := jobs; len(rest) > 0; {
 			rest = rest[w.runSome(rest):]
 		}
-		if len(jobs) >= busyJobs {
-			time.Sleep(syncEvery - time.Since(began))
+		// Only on a simulated clock does a sync take no time. That clock stands still while a goroutine waits for a mutex,
+		// and a replica holds its own while it waits for the log, so a pause might never end.
+		if took := time.Since(began); len(jobs) >= busyJobs && took > 0 {
+			time.Sleep(syncEvery - took)
 		}
 	}
 }

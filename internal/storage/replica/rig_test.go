@@ -32,10 +32,6 @@ const (
 	secondRange = base.MetaRange + 2
 )
 
-// synctest's clock stands still while a goroutine waits for a mutex. A replica holds
-// its own while it waits for the log, so a pause in the log's writer might never end.
-func init() { syncEvery = 0 }
-
 // notebook is a machine with seven commands. "KEY TEXT" adds to a key's value, so that a command
 // which is lost, or applied twice, shows. "split KEY" gives the keys from there on to secondRange, or to the range after that if it is the second split.
 // "keep TEXT" replaces a text that is part of its state. "hold KEY TEXT" sets a record of history, and "release KEY" deletes it.

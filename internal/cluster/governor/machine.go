@@ -1,0 +1,38 @@
+package governor
+
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/system/host"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// Machine is the cores and the timers of the machine that a governor protects.
+type Machine interface {
+	// ProcessCPU returns the CPU time that the process has used.
+	ProcessCPU() time.Duration
+	// IdleTime returns for how long the process's cores have been idle in all, if that is known.
+	IdleTime() (time.Duration, bool)
+	// Seat returns the seat of the process, whose files are in dir.
+	Seat(dir string) Seat
+	// NewAlarm returns an alarm, which the caller closes.
+	NewAlarm() wait.Alarm
+}
+
+// ThisMachine is the [Machine] that the process runs on.
+type ThisMachine struct{}
+
+// ProcessCPU implements [Machine].
+func (ThisMachine) ProcessCPU() time.Duration { return host.ProcessCPU() }
+
+// IdleTime implements [Machine].
+func (ThisMachine) IdleTime() (time.Duration, bool) { return machineIdleTime() }
+
+// Seat implements [Machine].
+func (ThisMachine) Seat(dir string) Seat { return FindSeat(dir) }
+
+// NewAlarm implements [Machine].
+func (ThisMachine) NewAlarm() wait.Alarm {
+	alarm, _ := wait.NewAlarm() // a late alarm is better than none
+	return alarm
+}

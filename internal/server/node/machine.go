@@ -1,0 +1,36 @@
+package node
+
+import (
+	"cmp"
+	"io"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/cluster/governor"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/system/boottime"
+)
+
+// Machine is what a node takes from the computer that it runs on, apart from its listener and Go's timers.
+// The zero value is this computer. A test gives each of several nodes in one process a machine of its own.
+type Machine struct {
+	FS    vfs.FS
+	Dial  transport.Dialer
+	Clock boottime.Clock
+	Cores governor.Machine
+	// CacheDir holds the rendered pieces. They are sent with sendfile, so it is a real folder whatever FS is.
+	CacheDir string
+	// AtExit is given what the node leaves open when [Run] returns, since requests may still be using it. The end of a process frees that.
+	AtExit func(io.Closer)
+}
+
+// fillIn gives the fields that are not set their values on this computer, for a node whose folder is dir.
+func (m *Machine) fillIn(dir string) {
+	m.FS = cmp.Or(m.FS, vfs.Default)
+	m.Cores = cmp.Or[governor.Machine](m.Cores, governor.ThisMachine{})
+	m.CacheDir = cmp.Or(m.CacheDir, filepath.Join(dir, "cache"))
+	if m.AtExit == nil {
+		m.AtExit = func(io.Closer) {}
+	}
+}
