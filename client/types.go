@@ -43,7 +43,7 @@ type Row struct {
 // Range says where to send requests for some of a table's keys.
 type Range struct {
 	Start    []byte   `json:"start"`  // the encoded primary key at which it begins; it ends where the next begins
-	Leader   string   `json:"leader"` // a node's URL; empty if unknown
+	Leader   string   `json:"leader"` // a node's URL; empty if it has none that works
 	Replicas []string `json:"replicas"`
 }
 
@@ -139,13 +139,22 @@ type Key struct {
 
 // Status describes the cluster.
 type Status struct {
-	Nodes               []Node `json:"nodes"`
-	Ranges              int    `json:"ranges"`
-	UnderReplicated     int    `json:"under_replicated"` // ranges, and the meta group
-	MetaUnderReplicated bool   `json:"meta_under_replicated"`
-	Snapshots           int    `json:"snapshots"`
-	HistoryBytes        int64  `json:"history_bytes"`
-	CacheBytes          int64  `json:"cache_bytes"`
+	Nodes               []Node   `json:"nodes"`
+	Ranges              int      `json:"ranges"`
+	UnderReplicated     int      `json:"under_replicated"` // ranges, and the meta group
+	MetaUnderReplicated bool     `json:"meta_under_replicated"`
+	Unavailable         int      `json:"unavailable"` // ranges that cannot serve, and the meta group
+	Outages             []Outage `json:"outages"`     // the same, by table
+	Snapshots           int      `json:"snapshots"`
+	HistoryBytes        int64    `json:"history_bytes"`
+	CacheBytes          int64    `json:"cache_bytes"`
+}
+
+// Outage counts some ranges of one table that cannot serve.
+type Outage struct {
+	Table      string   `json:"table,omitempty"` // empty for the meta group
+	Ranges     int      `json:"ranges"`
+	WaitingFor []uint32 `json:"waiting_for"` // the ids of their voters that are down
 }
 
 // Node describes one node.

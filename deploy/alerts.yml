@@ -9,6 +9,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No node reaches the meta group, so nothing is served."}
 
+      - alert: TidemarkRangesUnavailable
+        expr: max by (job) (tidemark_cluster_unavailable_ranges) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} ranges cannot serve. 'tidemark status' names their tables, and the nodes that they wait for."}
+
       - alert: TidemarkNodeDown
         expr: max by (job) (tidemark_cluster_nodes{state="down"}) > 0
         for: 5m

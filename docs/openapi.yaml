@@ -699,11 +699,23 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [nodes, ranges, under_replicated, snapshots, history_bytes, cache_bytes]
+      required: [nodes, ranges, under_replicated, unavailable, outages, snapshots, history_bytes, cache_bytes]
       properties:
         ranges: {type: integer}
         under_replicated: {type: integer, description: "The ranges that lack a sound replica, plus one if the meta group does."}
         meta_under_replicated: {type: boolean}
+        unavailable: {type: integer, description: "The ranges that cannot serve, plus one if the meta group cannot."}
+        outages:
+          type: array
+          description: The same ranges, by table.
+          items:
+            type: object
+            additionalProperties: false
+            required: [ranges, waiting_for]
+            properties:
+              table: {type: string, description: Absent for the meta group.}
+              ranges: {type: integer}
+              waiting_for: {type: array, items: {type: integer}, description: The ids of their voters that are down.}
         snapshots: {type: integer, description: Pinned instants.}
         history_bytes: {$ref: "#/components/schemas/Count"}
         cache_bytes: {$ref: "#/components/schemas/Count"}

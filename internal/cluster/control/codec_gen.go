@@ -12,16 +12,20 @@ import (
 func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Silences == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
+	if z.Outages == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
 	if z.Shared == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -129,20 +133,42 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Outages"
+			o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x61, 0x67, 0x65, 0x73)
+			if z.Outages == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Hash"
+				o = append(o, 0x82, 0xa4, 0x48, 0x61, 0x73, 0x68)
+				o = msgp.AppendUint64(o, z.Outages.Hash)
+				// string "Ranges"
+				o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Outages.Ranges)))
+				for za0005 := range z.Outages.Ranges {
+					o, err = z.Outages.Ranges[za0005].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Outages", "Ranges", za0005)
+						return
+					}
+				}
+			}
+		}
 		// string "Marks"
 		o = append(o, 0xa5, 0x4d, 0x61, 0x72, 0x6b, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
-		for za0005 := range z.Marks {
+		for za0006 := range z.Marks {
 			// array header, size 2
 			o = append(o, 0x92)
-			o, err = z.Marks[za0005].Node.MarshalMsg(o)
+			o, err = z.Marks[za0006].Node.MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Marks", za0005, "Node")
+				err = msgp.WrapError(err, "Marks", za0006, "Node")
 				return
 			}
-			o = msgp.AppendUint64(o, z.Marks[za0005].Seq)
+			o = msgp.AppendUint64(o, z.Marks[za0006].Seq)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Shared"
 			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64)
 			o = msgp.AppendUint32(o, z.Shared)
@@ -352,43 +378,102 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Outages":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Outages = nil
+			} else {
+				if z.Outages == nil {
+					z.Outages = new(OutageList)
+				}
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Outages")
+					return
+				}
+				for zb0007 > 0 {
+					zb0007--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Outages")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Hash":
+						z.Outages.Hash, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Outages", "Hash")
+							return
+						}
+					case "Ranges":
+						var zb0008 uint32
+						zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Outages", "Ranges")
+							return
+						}
+						if cap(z.Outages.Ranges) >= int(zb0008) {
+							z.Outages.Ranges = (z.Outages.Ranges)[:zb0008]
+						} else {
+							z.Outages.Ranges = make([]base.RangeID, zb0008)
+						}
+						for za0005 := range z.Outages.Ranges {
+							bts, err = z.Outages.Ranges[za0005].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Outages", "Ranges", za0005)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Outages")
+							return
+						}
+					}
+				}
+			}
 		case "Marks":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Marks")
 				return
 			}
-			if cap(z.Marks) >= int(zb0007) {
-				z.Marks = (z.Marks)[:zb0007]
+			if cap(z.Marks) >= int(zb0009) {
+				z.Marks = (z.Marks)[:zb0009]
 			} else {
-				z.Marks = make([]Mark, zb0007)
+				z.Marks = make([]Mark, zb0009)
 			}
-			for za0005 := range z.Marks {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0006 := range z.Marks {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Marks", za0005)
+					err = msgp.WrapError(err, "Marks", za0006)
 					return
 				}
-				for zb0008 > 0 {
-					bts, err = z.Marks[za0005].Node.UnmarshalMsg(bts)
+				for zb0010 > 0 {
+					bts, err = z.Marks[za0006].Node.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Marks", za0005, "Node")
+						err = msgp.WrapError(err, "Marks", za0006, "Node")
 						return
 					}
-					if zb0008--; zb0008 == 0 {
+					if zb0010--; zb0010 == 0 {
 						break
 					}
-					z.Marks[za0005].Seq, bts, err = msgp.ReadUint64Bytes(bts)
+					z.Marks[za0006].Seq, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Marks", za0005, "Seq")
+						err = msgp.WrapError(err, "Marks", za0006, "Seq")
 						return
 					}
-					if zb0008--; zb0008 == 0 {
+					if zb0010--; zb0010 == 0 {
 						break
 					}
-					for ; zb0008 > 0; zb0008-- {
+					for ; zb0010 > 0; zb0010-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -451,9 +536,18 @@ func (z *Briefing) Msgsize() (s int) {
 	for za0004 := range z.Full {
 		s += z.Full[za0004].Msgsize()
 	}
+	s += 8
+	if z.Outages == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 5 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
+		for za0005 := range z.Outages.Ranges {
+			s += z.Outages.Ranges[za0005].Msgsize()
+		}
+	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0005 := range z.Marks {
-		s += 1 + z.Marks[za0005].Node.Msgsize() + msgp.Uint64Size
+	for za0006 := range z.Marks {
+		s += 1 + z.Marks[za0006].Node.Msgsize() + msgp.Uint64Size
 	}
 	s += 7 + msgp.Uint32Size
 	return
@@ -463,27 +557,31 @@ func (z *Briefing) Msgsize() (s int) {
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.Parts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Survey == nil {
+	if z.Outages == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x400
 	}
-	if z.Seat == nil {
+	if z.Survey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
+	if z.Seat == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
 	if z.News == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x8000
 	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -544,6 +642,11 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, (z.Parts[za0001])[:])
 			}
 		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Outages"
+			o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x61, 0x67, 0x65, 0x73)
+			o = msgp.AppendUint64(o, z.Outages)
+		}
 		// string "Load"
 		o = append(o, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
 		o, err = z.Load.MarshalMsg(o)
@@ -551,7 +654,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Load")
 			return
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Survey"
 			o = append(o, 0xa6, 0x53, 0x75, 0x72, 0x76, 0x65, 0x79)
 			if z.Survey == nil {
@@ -564,7 +667,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Seat"
 			o = append(o, 0xa4, 0x53, 0x65, 0x61, 0x74)
 			if z.Seat == nil {
@@ -592,7 +695,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "News"
 			o = append(o, 0xa4, 0x4e, 0x65, 0x77, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.News)))
@@ -728,6 +831,12 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Outages":
+			z.Outages, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outages")
+				return
+			}
 		case "Load":
 			bts, err = z.Load.UnmarshalMsg(bts)
 			if err != nil {
@@ -855,7 +964,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 4 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 5 + z.Load.Msgsize() + 7
+	s = 3 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 4 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 8 + msgp.Uint64Size + 5 + z.Load.Msgsize() + 7
 	if z.Survey == nil {
 		s += msgp.NilSize
 	} else {
@@ -1118,6 +1227,90 @@ func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Mark) Msgsize() (s int) {
 	s = 1 + z.Node.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OutageList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Hash"
+	o = append(o, 0x82, 0xa4, 0x48, 0x61, 0x73, 0x68)
+	o = msgp.AppendUint64(o, z.Hash)
+	// string "Ranges"
+	o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
+	for za0001 := range z.Ranges {
+		o, err = z.Ranges[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ranges", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OutageList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Hash":
+			z.Hash, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hash")
+				return
+			}
+		case "Ranges":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranges")
+				return
+			}
+			if cap(z.Ranges) >= int(zb0002) {
+				z.Ranges = (z.Ranges)[:zb0002]
+			} else {
+				z.Ranges = make([]base.RangeID, zb0002)
+			}
+			for za0001 := range z.Ranges {
+				bts, err = z.Ranges[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ranges", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OutageList) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Ranges {
+		s += z.Ranges[za0001].Msgsize()
+	}
 	return
 }
 

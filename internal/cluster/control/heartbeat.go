@@ -9,7 +9,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/placement"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
-	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
 const (
@@ -26,18 +25,20 @@ const (
 
 // nodeReport is a node's latest report. The zero value stands for a node that was down when the term began.
 type nodeReport struct {
-	heard   time.Time
-	absent  time.Duration // of the leader's [presence], by then
-	refuses bool          // it answers users with 503
-	wall    time.Time     // its time of day then
-	wallAt  time.Duration // when that was, by [boottime.Now], which counts a suspension of this machine as the cluster's time does
-	catalog meta.CatalogVersion
-	load    meta.Load
-	survey  Survey
-	seat    *Seat
+	heard    time.Time
+	absent   time.Duration // of the leader's [presence], by then
+	refuses  bool          // it answers users with 503
+	wall     time.Time     // its time of day then
+	wallAt   time.Duration // when that was, by the host's clock, which counts a suspension of this machine as the cluster's time does
+	catalog  meta.CatalogVersion
+	load     meta.Load
+	survey   Survey
+	surveyed time.Time
+	seat     *Seat
 }
 
 type rangeReport struct {
+	known    time.Time // since when this leader has known of the range
 	heard    time.Time
 	leader   base.NodeID
 	caughtUp int
@@ -69,6 +70,14 @@ func lookup[K comparable, V any](m map[K]*V, key K) *V {
 		m[key] = new(V)
 	}
 	return m[key]
+}
+
+// reportOf returns what is known of a range. The caller holds l.mu.
+func (l *Leader) reportOf(id base.RangeID) *rangeReport {
+	if l.ranges[id] == nil {
+		l.ranges[id] = &rangeReport{known: time.Now()}
+	}
+	return l.ranges[id]
 }
 
 // silence returns for how long this leader has listened, and not heard from a node. The caller holds l.mu.
@@ -123,6 +132,9 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	l.record(hb)
 	l.news = append(l.news, news...)
 	b.Clock = l.timeFor(hb, catalog, logged)
+	if hb.Outages != l.outages.Hash {
+		b.Outages = new(l.outages)
+	}
 	for _, n := range catalog.Nodes {
 		if n.ID == hb.Node && n.Role == meta.ExportNode {
 			b.Shared = uint32(l.sharedWith(hb.Seat, catalog.Nodes))
@@ -166,7 +178,7 @@ func (l *Leader) record(hb *Heartbeat) {
 	now := time.Now()
 	n := lookup(l.nodes, hb.Node)
 	n.heard, n.wall, n.catalog, n.load = now, hb.Wall, hb.Catalog, hb.Load
-	n.seat, n.wallAt = hb.Seat, boottime.Now()
+	n.seat, n.wallAt = hb.Seat, l.Host.Clock()
 	l.presence.attend()
 	n.absent, n.refuses = l.presence.absent, hb.Refuses
 	for _, a := range hb.Activity {
@@ -177,9 +189,9 @@ func (l *Leader) record(hb *Heartbeat) {
 	if hb.Survey == nil {
 		return
 	}
-	n.survey = *hb.Survey
+	n.survey, n.surveyed = *hb.Survey, now
 	for _, led := range n.survey.Led {
-		r := lookup(l.ranges, led.Range)
+		r := l.reportOf(led.Range)
 		r.heard, r.leader, r.caughtUp, r.behind = now, hb.Node, led.CaughtUp, led.Behind
 		r.noteLoad(led.Term, led.Load, now)
 		r.table, r.bytes = led.Table, led.Bytes

@@ -21,7 +21,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
-	"github.com/quarrytide/tidemark/internal/system/boottime"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -75,6 +74,7 @@ type Leader struct {
 	nodes     map[base.NodeID]*nodeReport
 	ranges    map[base.RangeID]*rangeReport
 	exports   map[meta.ExportID]*exportReport
+	outages   OutageList
 	news      []meta.Range // not yet in the replicated map
 	calm      int          // how many plans in a row have had nothing to do
 	evicted   time.Time    // when a pin was last ended for want of disk
@@ -105,7 +105,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 		nodes: map[base.NodeID]*nodeReport{}, ranges: map[base.RangeID]*rangeReport{}, exports: map[meta.ExportID]*exportReport{},
 	}
 	l.presence.last, l.trials = l.began, newTrials(cfg.Router)
-	l.inherited = c.told.Load().inherit(boottime.Now())
+	l.inherited = c.told.Load().inherit(cfg.Host.Clock())
 	l.pinner.wake = make(chan struct{}, 1)
 	for _, id := range cfg.Book.Down() {
 		l.nodes[id] = &nodeReport{}

@@ -132,16 +132,14 @@ func partnerOf(m *meta.Machine, c meta.Claim) *meta.Key {
 
 // outageIn returns an error if a range of some tables is known to lack a majority.
 func (l *Leader) outageIn(tables []base.TableID) (outage *base.Error) {
-	members, up := l.members(), map[base.NodeID]bool{}
+	members := l.members()
 	l.mu.Lock()
-	for _, n := range members {
-		up[n.ID] = l.up(n)
-	}
+	live := l.liveness(members)
 	l.mu.Unlock()
-	if !slices.ContainsFunc(members, func(n meta.Node) bool { return !up[n.ID] }) {
+	if !slices.ContainsFunc(members, func(n meta.Node) bool { return !live.Up[n.ID] }) {
 		return nil
 	}
-	down := func(r meta.Range) bool { return !hasQuorum(r.Descriptor, up) }
+	down := func(r meta.Range) bool { return !live.Serves(r.Descriptor) }
 	l.inspect(func(m *meta.Machine) {
 		for _, t := range m.Catalog.Tables {
 			if slices.Contains(tables, t.ID) && slices.ContainsFunc(m.Ranges.Overlapping(base.TableSpan(t.ID)), down) {

@@ -82,7 +82,7 @@ func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []place
 			busy = true
 			continue
 		}
-		report := lookup(l.ranges, r.Descriptor.ID)
+		report := l.reportOf(r.Descriptor.ID)
 		planned := placement.Range{Descriptor: r.Descriptor, Leader: r.Leader, Want: s.want(r), Load: report.load, Moving: report.moving}
 		planned.NewLeader = now.Sub(report.handedAt) < restAfterHandover
 		if busy = busy || planned.Moving != nil; planned.Moving == nil && now.Before(report.restAt) {
@@ -129,6 +129,7 @@ func (l *Leader) place() {
 
 	s := l.situation()
 	l.mu.Lock()
+	l.reviewOutages(s, l.liveness(s.members))
 	nodes, ranges, busy := l.forPlanner(s)
 	exportNodes := l.plannerNodes(meta.ExportNode.Among(s.members))
 	l.mu.Unlock()

@@ -81,6 +81,7 @@ type Heartbeat struct {
 	Catalog meta.CatalogVersion
 	Map     meta.MapVersion
 	Parts   []PartID `msg:",omitempty"` // those that it has of a large catalog
+	Outages uint64   `msg:",omitempty"` // the hash of its [OutageList]
 
 	Load     meta.Load
 	Survey   *Survey `msg:",omitempty"` // only in some heartbeats
@@ -152,9 +153,16 @@ type Briefing struct {
 	Down     []base.NodeID
 	Silences []Silence     `msg:",omitempty"` // of those that are down
 	Full     []base.NodeID // too short of disk to take writes
+	Outages  *OutageList   `msg:",omitempty"` // unless the node has it
 	Marks    []Mark
 	// Shared is the governor.Sharing of an export node.
 	Shared uint32 `msg:",omitempty"`
+}
+
+// OutageList has the ranges that cannot serve.
+type OutageList struct {
+	Hash   uint64 // zero if there are none
+	Ranges []base.RangeID
 }
 
 // PartID is the hash of a part of an encoded catalog.

@@ -136,8 +136,10 @@ func (l *Leader) apply(ctx context.Context, c *meta.Command) (meta.Result, error
 }
 
 // requestHeartbeats asks every node for a heartbeat now, so that it hears of a change at once.
-func (l *Leader) requestHeartbeats() {
-	for _, n := range l.members() {
+func (l *Leader) requestHeartbeats() { l.poke(l.members()) }
+
+func (l *Leader) poke(members []meta.Node) {
+	for _, n := range members {
 		if !n.Lost {
 			l.Book.Transport.Send(n.Addr, route.MethodPoke, nil)
 		}

@@ -12,9 +12,17 @@ func (l *Leader) usage() *meta.Usage {
 	s := l.situation()
 	u := &meta.Usage{Now: l.now(), Ranges: len(s.ranges) - 1, Pins: s.pins} // the meta group is not counted
 	replicas, leaders, sound := map[base.NodeID]int{}, map[base.NodeID]int{}, map[base.NodeID]bool{}
+	var names map[base.TableID]string
+	l.inspect(func(m *meta.Machine) { names = tableNames(&m.Catalog) })
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	live, unavailable := l.liveness(s.members), map[base.RangeID]bool{}
+	out := l.reviewOutages(s, live)
+	for _, d := range out {
+		unavailable[d.ID] = true
+	}
+	u.Outages = summarize(out, live, names)
 	for _, n := range s.members {
 		r := l.nodes[n.ID]
 		sound[n.ID] = l.up(n) && r != nil && !r.load.Damaged // a replica there may be stalled, though it has the whole log
@@ -23,7 +31,10 @@ func (l *Leader) usage() *meta.Usage {
 		for _, member := range r.Descriptor.Replicas {
 			replicas[member.ID.Node()]++
 		}
-		if leaders[r.Leader]++; l.soundReplicas(r, sound) < s.want(r) {
+		if live.Up[r.Leader] && !unavailable[r.Descriptor.ID] {
+			leaders[r.Leader]++
+		}
+		if l.soundReplicas(r, sound) < s.want(r) {
 			u.UnderReplicated++
 			u.MetaUnderReplicated = u.MetaUnderReplicated || r.Descriptor.ID == base.MetaRange
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
 // wallClock returns the time of day on which the nodes agree, or false if too few have been heard lately.
@@ -21,7 +20,7 @@ func (l *Leader) wallClock() (time.Time, bool) {
 func (l *Leader) wallClocks(members []meta.Node) (readings []time.Time) {
 	for _, n := range members {
 		if r := l.nodes[n.ID]; r != nil && l.up(n) && !r.wall.IsZero() {
-			readings = append(readings, r.wall.Add(boottime.Now()-r.wallAt))
+			readings = append(readings, r.wall.Add(l.Host.Clock()-r.wallAt))
 		}
 	}
 	return readings

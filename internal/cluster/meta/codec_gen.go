@@ -4815,6 +4815,99 @@ func (z *Origin) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Outage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Table"
+	o = append(o, 0x83, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o = msgp.AppendString(o, z.Table)
+	// string "Ranges"
+	o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
+	o = msgp.AppendInt(o, z.Ranges)
+	// string "WaitingFor"
+	o = append(o, 0xaa, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.WaitingFor)))
+	for za0001 := range z.WaitingFor {
+		o, err = z.WaitingFor[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "WaitingFor", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Outage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Table":
+			z.Table, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Table")
+				return
+			}
+		case "Ranges":
+			z.Ranges, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranges")
+				return
+			}
+		case "WaitingFor":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WaitingFor")
+				return
+			}
+			if cap(z.WaitingFor) >= int(zb0002) {
+				z.WaitingFor = (z.WaitingFor)[:zb0002]
+			} else {
+				z.WaitingFor = make([]base.NodeID, zb0002)
+			}
+			for za0001 := range z.WaitingFor {
+				bts, err = z.WaitingFor[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "WaitingFor", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Outage) Msgsize() (s int) {
+	s = 1 + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + msgp.IntSize + 11 + msgp.ArrayHeaderSize
+	for za0001 := range z.WaitingFor {
+		s += z.WaitingFor[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -6854,9 +6947,9 @@ func (z *Table) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 10
 	// string "Now"
-	o = append(o, 0x89, 0xa3, 0x4e, 0x6f, 0x77)
+	o = append(o, 0x8a, 0xa3, 0x4e, 0x6f, 0x77)
 	o, err = z.Now.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Now")
@@ -6891,6 +6984,16 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "MetaUnderReplicated"
 	o = append(o, 0xb3, 0x4d, 0x65, 0x74, 0x61, 0x55, 0x6e, 0x64, 0x65, 0x72, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x74, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.MetaUnderReplicated)
+	// string "Outages"
+	o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x61, 0x67, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Outages)))
+	for za0003 := range z.Outages {
+		o, err = z.Outages[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outages", za0003)
+			return
+		}
+	}
 	// string "Pins"
 	o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
 	o = msgp.AppendInt(o, z.Pins)
@@ -6983,6 +7086,25 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MetaUnderReplicated")
 				return
 			}
+		case "Outages":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outages")
+				return
+			}
+			if cap(z.Outages) >= int(zb0004) {
+				z.Outages = (z.Outages)[:zb0004]
+			} else {
+				z.Outages = make([]Outage, zb0004)
+			}
+			for za0003 := range z.Outages {
+				bts, err = z.Outages[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Outages", za0003)
+					return
+				}
+			}
 		case "Pins":
 			z.Pins, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -7023,7 +7145,11 @@ func (z *Usage) Msgsize() (s int) {
 	for za0002 := range z.Exports {
 		s += z.Exports[za0002].Msgsize()
 	}
-	s += 7 + msgp.IntSize + 16 + msgp.IntSize + 20 + msgp.BoolSize + 5 + msgp.IntSize + 13 + msgp.Int64Size + 11 + msgp.Int64Size
+	s += 7 + msgp.IntSize + 16 + msgp.IntSize + 20 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Outages {
+		s += z.Outages[za0003].Msgsize()
+	}
+	s += 5 + msgp.IntSize + 13 + msgp.Int64Size + 11 + msgp.Int64Size
 	return
 }
 

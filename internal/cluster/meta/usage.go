@@ -14,9 +14,25 @@ type Usage struct {
 	Ranges              int
 	UnderReplicated     int // the meta group included
 	MetaUnderReplicated bool
+	Outages             []Outage
 	Pins                int
 	HistoryBytes        int64
 	CacheBytes          int64
+}
+
+// Outage counts some ranges of one table that cannot serve.
+type Outage struct {
+	Table      string // empty for the meta group
+	Ranges     int
+	WaitingFor []base.NodeID // their voters that are down, in order
+}
+
+// Unavailable returns how many ranges cannot serve, the meta group included.
+func (u *Usage) Unavailable() (ranges int) {
+	for _, o := range u.Outages {
+		ranges += o.Ranges
+	}
+	return ranges
 }
 
 // NodeState says whether a node is working.

@@ -26,7 +26,8 @@ const (
 
 // Router sends this node's requests, and serves those that come to it.
 type Router struct {
-	Map *Map
+	Map     *Map
+	Outages Outages
 	// OnRound, if set, is told how long a leader took to answer a transaction's first command, which waits for Raft and for no other transaction.
 	OnRound func(leader base.NodeID, took time.Duration)
 

@@ -26,9 +26,16 @@ func (s *server) status(c *call) error {
 		return err
 	}
 	status := client.Status{
-		Nodes:  []client.Node{},
+		Nodes: []client.Node{}, Outages: []client.Outage{}, Unavailable: usage.Unavailable(),
 		Ranges: usage.Ranges, UnderReplicated: usage.UnderReplicated, MetaUnderReplicated: usage.MetaUnderReplicated, Snapshots: usage.Pins,
 		HistoryBytes: usage.HistoryBytes, CacheBytes: usage.CacheBytes,
+	}
+	for _, o := range usage.Outages {
+		outage := client.Outage{Table: o.Table, Ranges: o.Ranges, WaitingFor: []uint32{}}
+		for _, id := range o.WaitingFor {
+			outage.WaitingFor = append(outage.WaitingFor, uint32(id))
+		}
+		status.Outages = append(status.Outages, outage)
 	}
 	for _, n := range usage.Nodes {
 		status.Nodes = append(status.Nodes, client.Node{

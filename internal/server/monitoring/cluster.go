@@ -47,6 +47,7 @@ var (
 	clusterGauges   = []clusterGauge{
 		{clusterDesc("ranges", "Ranges."), func(u *meta.Usage) int64 { return int64(u.Ranges) }},
 		{clusterDesc("under_replicated_ranges", "Ranges with too few caught-up replicas on live nodes."), func(u *meta.Usage) int64 { return int64(u.UnderReplicated) }},
+		{clusterDesc("unavailable_ranges", "Ranges that cannot serve."), func(u *meta.Usage) int64 { return int64(u.Unavailable()) }},
 		{clusterDesc("pinned_instants", "Pinned instants."), func(u *meta.Usage) int64 { return int64(u.Pins) }},
 		{clusterDesc("active_exports", "Active exports."), func(u *meta.Usage) int64 { return int64(len(u.Exports)) }},
 		{clusterDesc("history_bytes", "Old row versions on all nodes."), func(u *meta.Usage) int64 { return u.HistoryBytes }},

@@ -78,7 +78,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), Wall: n.Clock.Wall(), Clock: n.clock.reckoning(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
 		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: int64(sent) >= n.briefing.goodTo.Load(),
 	}
-	hb.Seat = n.reportedSeat()
+	hb.Seat, hb.Outages = n.reportedSeat(), m.router.Outages.Hash()
 	hb.Parts, hb.News = x.catalog.Has(), x.news.page(hb.Survey)
 	old := n.briefing.view.Load()
 	if old != nil {
@@ -132,6 +132,9 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 		n.meta.ShareOracle(len(meta.StorageNode.Among(b.Catalog.Nodes)))
 	}
 	n.book.SetDown(b.Down)
+	if b.Outages != nil {
+		m.router.Outages.Set(b.Outages.Hash, b.Outages.Ranges)
+	}
 	n.briefing.full.Store(&b.Full)
 	m.keeper.NoteFull(b.Full)
 	n.governor.Share(governor.Sharing(b.Shared))

@@ -47,7 +47,7 @@ func (n *Node) LiveNodes() []meta.Node {
 }
 
 // Ranges implements [api.Cluster].
-func (n *Node) Ranges(table base.TableID) []meta.Range { return n.ranges.Table(table) }
+func (n *Node) Ranges(table base.TableID) []meta.Range { return n.member.Load().router.Ranges(table) }
 
 // RangeCount implements [api.Cluster].
 func (n *Node) RangeCount(table base.TableID) int { return n.ranges.Count(table) }
@@ -63,11 +63,33 @@ func (n *Node) lacksMajority(d base.Descriptor) bool {
 	return len(d.Replicas) > 0 && !d.HasQuorum(func(id base.NodeID) bool { return !slices.Contains(down, id) && n.book.Addr(id) != "" })
 }
 
+// outageAt returns an error if a key's range is known to be down, so that a call to it would only wait.
+func (n *Node) outageAt(key base.Key) error {
+	if nodes := n.member.Load().router.Awaited(key); nodes != nil {
+		return base.Errorf(base.Unavailable, "a range that the request needs cannot serve: it waits for the nodes %v, as 'tidemark status' explains", nodes)
+	}
+	return nil
+}
+
+func (n *Node) outageIn(ops []txn.Op) (err error) {
+	for i := 0; err == nil && i < len(ops); i++ {
+		err = n.outageAt(ops[i].Key)
+	}
+	return err
+}
+
+func spansTables(ops []txn.Op) bool {
+	return slices.ContainsFunc(ops, func(op txn.Op) bool { return op.Key.Table() != ops[0].Key.Table() })
+}
+
 // Locate implements [export.Source].
 func (n *Node) Locate(key base.Key) (meta.Range, bool) { return n.ranges.Find(key) }
 
 // Read implements [api.Cluster].
 func (n *Node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
+	if err := n.outageAt(key); err != nil {
+		return nil, 0, 0, err
+	}
 	asked := n.meta.AskRevocations()
 	version, servedBy, err := n.member.Load().router.Read(ctx, key)
 	if err == nil {
@@ -80,7 +102,11 @@ func (n *Node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timesta
 // so as to leave no locks behind, but makes no other.
 func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, error) {
 	allowed := req.Wanted
-	req.Wanted = func() bool { return client.Err() == nil && allowed() }
+	req.Wanted = func() bool { return client.Err() == nil && allowed() && n.outageIn(req.Ops) == nil }
+	// A repeat over several tables gets one attempt, since any of them may have its outcome.
+	if err := n.outageIn(req.Ops); err != nil && (req.Repeat == "" || !spansTables(req.Ops)) {
+		return 0, err
+	}
 	if err := n.checkRoom(req); err != nil {
 		return 0, err
 	}

@@ -5,8 +5,9 @@
  * @typedef {{id: number, url: string, role: string, state: string, replicas: number, leaders: number, oracle: boolean,
  *   disk_free_bytes: number, disk_pressure: number, read_p99_ms: number, baseline_p99_ms: number,
  *   export_bytes_per_s: number}} ClusterNode
+ * @typedef {{table?: string, ranges: number, waiting_for: number[]}} Outage
  * @typedef {{nodes: ClusterNode[], ranges: number, under_replicated: number, meta_under_replicated: boolean,
- *   snapshots: number, history_bytes: number, cache_bytes: number}} Status
+ *   unavailable: number, outages: Outage[], snapshots: number, history_bytes: number, cache_bytes: number}} Status
  * @typedef {{id: string, owner: string, table: string, format: string, state: string, reason?: string,
  *   bytes: number, sent_bytes: number, confirmed_bytes: number, bytes_per_s: number, held_bytes: number,
  *   storage_budget_bytes?: number, lease_left_s: number, limited_by?: string}} Export
@@ -118,13 +119,17 @@ function showStatus(status) {
   const totals = [
     ["Nodes up", `${up.length} of ${status.nodes.length}`, down > 0],
     ["Ranges", `${status.ranges}`],
+    ["Unavailable", `${status.unavailable}`, status.unavailable > 0],
     ["Under-replicated", status.meta_under_replicated ? `${status.under_replicated - 1} + meta` : `${status.under_replicated}`, status.under_replicated > 0],
     ["Pinned instants", `${status.snapshots}`],
     ["Old versions", bytes(status.history_bytes)],
     ["Export cache", bytes(status.cache_bytes)],
   ];
   const degraded = down > 0 || status.under_replicated > 0 || up.some((n) => n.disk_pressure > 0);
-  byId("health").replaceChildren(degraded ? badge("warn", "degraded") : badge("good", "healthy"));
+  const health = degraded ? badge("warn", "degraded") : badge("good", "healthy");
+  byId("health").replaceChildren(status.unavailable > 0 ? badge("bad", "partly unavailable") : health);
+  byId("outages").hidden = status.unavailable === 0;
+  byId("outages").replaceChildren(...status.outages.map(outageItem));
   byId("totals").replaceChildren(...totals.map(([name, value, bad]) =>
     element("div", "", element("dt", "", name), element("dd", bad ? "bad" : "", value))));
   byId("nodes").replaceChildren(...status.nodes.map(nodeRow));
@@ -136,6 +141,13 @@ function showStatus(status) {
   unanswered = false;
   showChart("reads-chart", ["live", "baseline", "limit"], millis, 1);
   showChart("traffic-chart", ["traffic"], perSecond, 1e6);
+}
+
+/** @param {Outage} o */
+function outageItem(o) {
+  const ranges = `${o.ranges} ${o.ranges === 1 ? "range" : "ranges"} of the table ${o.table}`;
+  const cause = o.waiting_for.length ? `waiting for ${o.waiting_for.length === 1 ? "node" : "nodes"} ${o.waiting_for.join(", ")}` : "no leader";
+  return element("li", "", `${ranges} cannot serve: ${cause}.`);
 }
 
 /** @param {ClusterNode} n */

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -30,17 +32,44 @@ func newStatusCommand() *cobra.Command {
 		if status.MetaUnderReplicated {
 			ranges = fmt.Sprintf("%d, of which %d under-replicated; the meta group is under-replicated", status.Ranges, status.UnderReplicated-1)
 		}
-		err = printColumns(cmd.OutOrStdout(), [][]string{
-			{"Ranges", ranges},
+		err = printColumns(cmd.OutOrStdout(), slices.Concat([][]string{{"Ranges", ranges}}, outageLines(status), [][]string{
 			{"Pinned instants", strconv.Itoa(status.Snapshots)},
 			{"Old versions", size(status.HistoryBytes)},
 			{"Export cache", size(status.CacheBytes)},
 			{},
-		})
+		}))
 		if err != nil {
 			return err
 		}
 		return printNodes(cmd, flags, status.Nodes)
 	})
 	return cmd
+}
+
+// outageLines says which tables cannot serve, and what they wait for.
+func outageLines(status client.Status) (lines [][]string) {
+	for _, o := range status.Outages {
+		what := "the meta group, and so every table"
+		if o.Table != "" {
+			what = fmt.Sprintf("%d of the ranges of table %s", o.Ranges, o.Table)
+		}
+		cause := "no leader has been elected; the nodes' logs say why"
+		if len(o.WaitingFor) > 0 {
+			cause = "waiting for " + nameNodes(o.WaitingFor)
+		}
+		lines = append(lines, []string{"Unavailable", what + ": " + cause})
+	}
+	return lines
+}
+
+// nameNodes returns "node 1", or "nodes 1, 2".
+func nameNodes(ids []uint32) string {
+	if len(ids) == 1 {
+		return fmt.Sprint("node ", ids[0])
+	}
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = fmt.Sprint(id)
+	}
+	return "nodes " + strings.Join(names, ", ")
 }
