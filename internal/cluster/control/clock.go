@@ -162,6 +162,7 @@ func (l *Leader) stamp(c *meta.Command) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c.Now, c.Doubt, c.KeepTables = l.clock.at(l.elapsed()), l.clock.doubt, true
+	c.Format = meta.CurrentFormat
 }
 
 // elapsed returns how long the term has lasted, with any time for which this machine was suspended.

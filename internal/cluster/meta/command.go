@@ -15,7 +15,8 @@ type Command struct {
 	// Epoch, unless it is zero, is when the cluster's time began, by wall clocks that agree now.
 	Epoch time.Time `msg:",omitempty"`
 	// KeepTables has the tables of every snapshot that ends from now on recorded, and partners' exports counted, which older logs do not expect.
-	KeepTables bool `msg:",omitempty"`
+	KeepTables bool   `msg:",omitempty"`
+	Format     Format `msg:",omitempty"`
 	// Origin goes with an admin's change. Older logs have none.
 	Origin *Origin `msg:",omitempty"`
 

@@ -48,6 +48,9 @@ func (m *Machine) Vet(c Claim) ([]base.TableID, *Result) {
 	if e, ok := m.Granted(spec.ID); ok {
 		return nil, &Result{Export: &e}
 	}
+	if owner := m.key(spec.Owner); m.lacksGrant(owner, spec.Table) {
+		return nil, new(failure(base.Forbidden, "the key %q may not use the table %q", owner.Name, spec.Table))
+	}
 	tables, refusal := m.tableIDs(spec.Table)
 	if refusal != nil {
 		return nil, refusal

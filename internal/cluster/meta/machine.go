@@ -46,6 +46,7 @@ type State struct {
 	Epoch      time.Time `msg:",omitempty"` // the last [Command.Epoch] from before any doubt that stands
 	Sent       []Sent    `msg:",omitempty"` // the last leader's counts, for the next
 	KeepTables bool      `msg:",omitempty"` // see [Command]
+	Format     Format    `msg:",omitempty"` // the highest that a command has had
 }
 
 // Machine is the state machine. Only [Machine.Window], [Machine.Revoked] and [Machine.Logged] are safe for concurrent use.
@@ -122,6 +123,7 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	}
 	m.Now, m.KeepTables = max(m.Now, c.Now), m.KeepTables || c.KeepTables
 	m.logged.Store(int64(m.Now))
+	m.upgrade(c.Format)
 	m.expireLeases()
 	m.doubtLeases(term, c.Doubt)
 	m.noteEpoch(c.Epoch)

@@ -106,13 +106,17 @@ func (s *server) refresh(c *call) error {
 	return c.adopt(s.Cluster.Refresh(ctx))
 }
 
-// adopt gives the call a later view, unless that has lost the caller's key.
+// adopt gives the call a later view, and the caller's key as it is there, unless that view has lost the key.
 func (c *call) adopt(view *meta.View, err error) error {
 	if err != nil {
 		return err
 	}
-	if c.key != nil && view.Key(c.key.Hash) == nil {
-		return errNoKey
+	if c.key != nil {
+		key := view.Key(c.key.Hash)
+		if key == nil {
+			return errNoKey
+		}
+		c.key = key
 	}
 	c.view = view
 	return nil
@@ -129,22 +133,20 @@ func (s *server) refreshed(handle func(*call) error) func(*call) error {
 }
 
 // mayUse reports whether a key that has passed its route's roles may use a table.
-func mayUse(key *meta.Key, table string) bool {
-	return len(key.Tables) == 0 && key.Role != meta.Partner || slices.Contains(key.Tables, table)
-}
+func mayUse(key *meta.Key, table string) bool { return key.MayUse(table) }
 
 // maySee reports whether a key may know of an export.
 func maySee(key *meta.Key, e *meta.Export) bool { return key.Role == meta.Admin || e.Owner == key.ID }
 
 // table returns a table that the caller may use.
 func (s *server) table(c *call, name string) (*meta.OpenTable, error) {
-	if !mayUse(c.key, name) {
-		return nil, base.Errorf(base.Forbidden, "the key %q may not use the table %.100q", c.key.Name, name)
-	}
-	if c.view.Table(name) == nil {
+	if c.key.MayUse(name) && c.view.Table(name) == nil {
 		if err := s.refresh(c); err != nil {
 			return nil, err
 		}
+	}
+	if !c.key.MayUse(name) {
+		return nil, base.Errorf(base.Forbidden, "the key %q may not use the table %.100q", c.key.Name, name)
 	}
 	if t := c.view.Table(name); t != nil {
 		return t, nil

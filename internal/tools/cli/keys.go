@@ -28,6 +28,8 @@ func newKeysCommand() *cobra.Command {
 			row := []string{k.Name, k.Role, "-", "-", "-"}
 			if len(k.Tables) > 0 {
 				row[2] = strings.Join(k.Tables, ",")
+			} else if k.Role == "partner" {
+				row[2] = "(none)" // its tables have been deleted
 			}
 			if k.MaxExports > 0 {
 				row[3] = strconv.Itoa(k.MaxExports)

@@ -1,0 +1,66 @@
+package meta
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func (r *rig) createTableNamed(name string) {
+	def := definition
+	def.Name = name
+	r.expect("", Command{CreateTable: &CreateTable{Definition: def, Range: 2, Nodes: []base.NodeID{1}}})
+}
+
+func (r *rig) createKeyFor(name string, role Role, tables ...string) {
+	r.expect("", Command{CreateKey: &Key{Name: name, Role: role, Tables: tables}})
+}
+
+func (r *rig) wantTables(key, want string) {
+	r.t.Helper()
+	must.Equal(r.t, "the tables of "+key, strings.Join(r.keyNamed(key).Tables, ","), want)
+}
+
+func TestDeletingATableEndsEveryPartnersGrantOnIt(t *testing.T) {
+	r := newRig(t)
+	r.expect("", Command{Format: CurrentFormat})
+	r.createKeyFor("only", Partner, "t")
+	r.createKeyFor("both", Partner, "coming", "t")
+	r.createKeyFor("writer", Writer, "t")
+	r.expect("", Command{DeleteTable: "t", CloseFirst: true})
+	r.createTableNamed("t")
+	r.wantTables("only", "")
+	r.wantTables("both", "coming")
+	r.wantTables("writer", "t")
+	must.Equal(t, "a partner with no table may use one", r.keyNamed("only").MayUse("t"), false)
+
+	late := export("late", "")
+	late.Export.Owner = r.keyNamed("only").ID
+	r.expect(base.Forbidden, Command{Claim: &late})
+}
+
+func TestTheUpgradeEndsGrantsThatOutlivedTheirTables(t *testing.T) {
+	r := newRig(t)
+	r.createTableNamed("gone")
+	r.createKeyFor("acme", Partner, "gone", "t")
+	r.expect("", Command{DeleteTable: "gone", CloseFirst: true})
+	r.wantTables("acme", "gone,t") // as the older log had it
+
+	r.expect("", Command{Format: CurrentFormat})
+	r.wantTables("acme", "t")
+	must.Equal(t, "the version that nodes must have", r.Revoked(), r.Catalog.Version)
+
+	r.createKeyFor("early", Partner, "gone")
+	r.restart()
+	r.expect("", Command{Format: CurrentFormat})
+	r.wantTables("early", "gone")
+}
+
+func TestTheUpgradeKeepsGrantsAheadOfTheirTablesIfNoneWasEverDeleted(t *testing.T) {
+	r := newRig(t)
+	r.createKeyFor("acme", Partner, "coming")
+	r.expect("", Command{Format: CurrentFormat})
+	r.wantTables("acme", "coming")
+}
