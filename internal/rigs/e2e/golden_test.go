@@ -117,7 +117,7 @@ func collectDebts(t *testing.T, archive string) {
 		}
 		var identity struct{ Format int }
 		noError(t, json.Unmarshal([]byte(readText(t, filepath.Join(n.Dir, "data", "identity.json"))), &identity))
-		if identity.Format < 3 {
+		if identity.Format < 4 {
 			t.Errorf("node %d's folder still has format %d, so an earlier release would open it", n.Number, identity.Format)
 		}
 	}
