@@ -19,7 +19,8 @@ const (
 	// Requests share an instant if each comes within gatherQuiet of the last, for up to gatherMost.
 	gatherQuiet = 150 * time.Millisecond
 	gatherMost  = 1200 * time.Millisecond
-	// pinTime bounds one attempt. Instants are pinned one at a time, so a table with a range that is known to be down is not tried.
+	// pinTime is how long an attempt may go without an answer from any range.
+	// Instants are pinned one at a time, so a table with a range that is known to be down is not tried.
 	pinTime    = 8 * time.Second
 	maxWaiting = 4096
 	// outageEvery is how often a request, or a pin that is under way, looks for such a range.
@@ -220,14 +221,12 @@ func (l *Leader) pinLoop() {
 
 // pinFor pins some tables, and answers the requests that were waiting for them.
 func (l *Leader) pinFor(tables []base.TableID) {
-	ctx, cancel := context.WithTimeout(l.ctx, pinTime)
-	defer cancel()
-	ctx, giveUp := context.WithCancelCause(ctx)
+	ctx, giveUp := context.WithCancelCause(l.ctx)
 	defer giveUp(nil)
 	a := &attempt{Cluster: l.Cluster, tables: tables, moved: time.Now()}
 	go every(ctx, outageEvery, func() {
-		if l.outageIn(tables) != nil {
-			cancel()
+		if stalled, _ := a.stalls(); stalled > pinTime || l.outageIn(tables) != nil {
+			giveUp(errStalled)
 		} else if l.pinner.mustGiveWay(a) {
 			giveUp(errGaveWay)
 		}
@@ -245,6 +244,8 @@ func (l *Leader) pinFor(tables []base.TableID) {
 		l.pinner.noteSuccess(tables, longest)
 	} else if l.pinner.noteStall(tables, max(stalled, longest)); errors.Is(context.Cause(ctx), errGaveWay) {
 		pinRequests, err = l.pinner.postpone(a, pinRequests), errGaveWay
+	} else if errors.Is(err, context.Canceled) {
+		err = context.Cause(ctx)
 	}
 	if err != nil {
 		if !l.abandonPin() {
@@ -295,7 +296,7 @@ func (l *Leader) complete(ctx context.Context, ts base.Timestamp, a *attempt, pi
 	if err != nil {
 		return nil, err
 	}
-	// From here on the ranges have answered, so the attempt's deadline no longer counts.
+	// From here on the ranges have answered, so the attempt can no longer stall.
 	finish := &meta.FinishPin{TS: ts}
 	if finish.Sections, err = l.logSections(ts, a.tables, sections); err != nil {
 		return nil, err

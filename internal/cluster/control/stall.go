@@ -18,7 +18,10 @@ import (
 // leastStall is how long a pin may go without an answer from any range before it gives way. It outlasts an election.
 const leastStall = 1500 * time.Millisecond
 
-var errGaveWay = errors.New("a range of the table does not answer")
+var (
+	errGaveWay = errors.New("a range of the table does not answer")
+	errStalled = errors.New("a range of the table has not answered for a long time")
+)
 
 // attempt is one try at a pin. As a [txn.Cluster], it notes when a range last did its part.
 type attempt struct {

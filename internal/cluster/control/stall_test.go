@@ -64,7 +64,7 @@ func TestAStuckRangeHoldsUpNoExportOfAnotherTable(t *testing.T) {
 			t.Cleanup(asking.Wait)
 			first := <-tried
 			must.Equal(t, "the other table's export", codeOf(r.ask(exportOf("b", "live", ""))), "")
-			must.Equal(t, "the attempt on the stuck table ran to its deadline", first.Err() == context.DeadlineExceeded, false) //nolint:errorlint // it is never wrapped
+			must.Equal(t, "what ended the attempt on the stuck table", context.Cause(first), errGaveWay)
 			close(mended)
 			asking.Wait()
 			must.Equal(t, "the stuck table's export, once it answers", late.Export != nil, true)
@@ -156,6 +156,20 @@ func TestInASlowClusterPinsDoNotGiveWayToEachOtherForEver(t *testing.T) {
 	}
 	asking.Wait()
 	must.Equal(t, "the answers", codes, [2]base.Code{})
+}
+
+func TestAPinIsGivenUpOnlyWhenItsRangesStopAnswering(t *testing.T) {
+	t.Parallel()
+	for step, want := range map[time.Duration]base.Code{pinTime * 2 / 3: "", 2 * pinTime: base.Unavailable} {
+		t.Run(step.String(), func(t *testing.T) {
+			t.Parallel()
+			r := newLeaderRig(t)
+			r.Cluster = slowRanges{r.tables, func(ctx context.Context, _ ranges.Command) error { return wait.For(ctx, step) }}
+			r.addTable("large", 1)
+			r.startPinning()
+			must.Equal(t, "the answer, if arming and sealing each take that long", codeOf(r.ask(exportOf("a", "large", ""))), want)
+		})
+	}
 }
 
 func TestASlowTableIsPinnedBesideOneThatIsAlwaysWanted(t *testing.T) {

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -50,4 +51,35 @@ func TestABroadcastGoesInSmallWavesWithinABoundedTime(t *testing.T) {
 			must.Equal(t, "the time", time.Since(began), time.Second+time.Duration(c.waves-1)*waveEvery)
 		})
 	}
+}
+
+// busyNodes work through commands one at a time, including those whose sender has given up.
+type busyNodes struct {
+	willingRanges
+	mu        sync.Mutex
+	busyUntil time.Time
+}
+
+func (c *busyNodes) Send(ctx context.Context, patience time.Duration, commands ...ranges.Command) []txn.Reply {
+	const each = 2 * time.Millisecond
+	c.mu.Lock()
+	left := max(time.Until(c.busyUntil), 0) + time.Duration(len(commands))*each
+	c.busyUntil = time.Now().Add(left)
+	c.mu.Unlock()
+	if time.Sleep(min(left, patience)); left > patience {
+		return slices.Repeat([]txn.Reply{{Err: context.DeadlineExceeded}}, len(commands))
+	}
+	return c.willingRanges.Send(ctx, patience, commands...)
+}
+
+func TestABroadcastToNodesThatAreShortOfCPUEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tables := make([]base.TableID, 8400) // each is one range
+		for i := range tables {
+			tables[i] = base.TableID(i + 1)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		must.Equal(t, "the error", txn.Arm(ctx, inWaves{new(busyNodes), 3}, 1, tables), nil)
+	})
 }
