@@ -112,6 +112,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [client-failover](client-failover.md) | Leaving a bad node quickly | |
 | [proxies](proxies.md) | Working behind load balancers | The option `Connection: tidemark-reads`, by streams |
 | [pull-failures](pull-failures.md) | What a failed or doubled `pull` leaves behind | |
+| [exec](exec.md) | Telling a command that its input was cut short | |
 | [pull-speed](pull-speed.md) | What limits `pull` and curl on a fast link | |
 | [parquet](parquet.md) | Writing Parquet as the rows arrive, and going on after a kill | |
 | [long-links](long-links.md) | Links that are long or drop often, and pieces that stayed with storage nodes | |

@@ -14,9 +14,9 @@ Of 40 streams that were killed at random, the marker had reached the text's read
 
 **What was weighed.** A guard that relays the stream, and passes on only whole blocks, would keep long blocks. It would have to be a second copy of the program, report the reader's and the disk's errors back, and would be no help when both are killed.
 
-**What is left, and why.** If the guard is killed too, only the cut can fail the reader. Every prefix of an unquoted CSV of one column is a valid table, as is an empty stream, and the interface fixes the bytes. A process that is killed as it starts has written nothing either, and no program can act before it runs. A row that is longer than a write has to be cut inside. On macOS only 512 bytes are sure to be atomic.
+**What is left, and why.** `pull --exec` has since been [added for this](exec.md). If the guard is killed too, only the cut can fail the reader. Every prefix of an unquoted CSV of one column is a valid table, as is an empty stream, and the interface fixes the bytes. A process that is killed as it starts has written nothing either, and no program can act before it runs. A row that is longer than a write has to be cut inside. On macOS only 512 bytes are sure to be atomic.
 
-**Test.** `pull.TestAStreamThatIsKilledAfterAnyWriteFailsTheReaderOfItsText`, and the zstd streams of `e2e.TestAFailedStreamFailsItsReader`. `pull.TestAStreamOfOneColumnFailsItsReaderWithoutTheGuard` shows what is left.
+**Test.** `pull.TestAStreamThatIsKilledAfterAnyWriteFailsTheReaderOfItsText`, and the zstd streams of `e2e.TestAFailedStreamFailsItsReader`.
 The first test passed at first with writes of any length, since its pieces were shorter than 4 KiB. They are now ten times as long.
 
 The first version put the file's head into the stream too, which [emptied it for some readers](bug-zstd-stream-reads-as-empty.md).

@@ -60,7 +60,9 @@ func newRecipeRig(t *testing.T, disturb func(rig *recipeRig, n int32, w http.Res
 		case r.Method == http.MethodDelete:
 			rig.deleted.Store(true)
 			w.WriteHeader(http.StatusNoContent)
-		case r.Method == http.MethodHead && disturb(rig, 0, w, r), r.Method == http.MethodGet && disturb(rig, rig.downloads.Add(1), w, r):
+		case r.Method == http.MethodHead: // as some proxies do
+			w.WriteHeader(http.StatusNotImplemented)
+		case disturb(rig, rig.number(r), w, r):
 		default:
 			w.Header().Set("Tidemark-Checksum", "0")
 			offset, _ := strconv.Atoi(r.URL.Query().Get("offset"))
@@ -82,6 +84,14 @@ func newRecipeRig(t *testing.T, disturb func(rig *recipeRig, n int32, w http.Res
 	noError(t, os.Mkdir(filepath.Join(rig.home, ".aria2"), 0o700))
 	noError(t, os.WriteFile(filepath.Join(rig.home, ".aria2", "aria2.conf"), []byte("ca-certificate="+authority+"\n"), 0o600))
 	return rig
+}
+
+// number counts the downloads from 1. A request for the file's end, which only asks whether the export is still there, is 0.
+func (rig *recipeRig) number(r *http.Request) int32 {
+	if r.URL.Query().Get("offset") == strconv.Itoa(len(rig.content)) {
+		return 0
+	}
+	return rig.downloads.Add(1)
 }
 
 // cut answers with a part of the file.

@@ -25,6 +25,7 @@ type pullCommand struct {
 	*clientFlags
 	exportFlags
 	output    string
+	command   string
 	base      string
 	zstd      bool
 	parallel  int
@@ -34,7 +35,7 @@ type pullCommand struct {
 func newPullCommand() *cobra.Command {
 	p := new(pullCommand)
 	cmd := &cobra.Command{
-		Use:   "pull TABLE -o FILE",
+		Use:   "pull TABLE (-o FILE | --exec COMMAND)",
 		Short: "Download a table as it stands now",
 		Long: `Pull creates an export, downloads it, verifies it and deletes it.
 
@@ -42,8 +43,8 @@ FILE is replaced only by a copy that is whole and verified. After any interrupti
 command goes on with the same export. The name of FILE sets the format, unless
 --format does: .csv, .parquet or else NDJSON, and .zst after it compresses.
 
-With -o -, a stream that fails ends with bytes that a CSV, JSON or zstd reader
-refuses, so a part of a table cannot pass for all of it.
+With --exec, sh runs COMMAND and gets the table as its input. If the pull fails or is
+killed, that input ends with a read error, so a part of a table cannot pass for all of it.
 
 Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the snapshot expired during this
 run (the next run starts a new export).`,
@@ -51,6 +52,7 @@ run (the next run starts a new export).`,
   tidemark pull ledger -o ledger.csv.zst --snapshot nightly-0105 --limit-rate 20MB
   tidemark pull ledger -o ledger.csv --base ledger.csv
   tidemark pull ledger -o ledger.parquet --json
+  tidemark pull ledger --format csv --exec 'gzip > ledger.csv.gz'
   tidemark pull ledger -o - --format csv | perl -pe 's/^\\\./"$&"/; s/\0/\xff/' |
     psql -c "COPY ledger FROM STDIN (FORMAT csv, HEADER, ENCODING 'UTF8')"`,
 		Args: exactArgs("TABLE"),
@@ -61,6 +63,7 @@ run (the next run starts a new export).`,
 	p.addExportFlags(cmd, "ndjson", "csv", "parquet")
 	flags := cmd.Flags()
 	flags.StringVarP(&p.output, "output", "o", "", "the `file` to write, or - for stdout")
+	flags.StringVar(&p.command, "exec", "", "a shell `command` that reads the table, in place of -o; pull succeeds only if it does too")
 	// A base cuts the bytes on the wire to about the share of the rows that changed. It is off by default because it
 	// costs both ends CPU, so that a whole copy is quicker on a fast link. Use it when the link is what you wait for,
 	// and under about 60% of the rows have changed. journal/second-night.md has the numbers.
@@ -76,9 +79,11 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	to, err := findTarget(p.output)
-	if err != nil {
-		return err
+	var to target
+	if p.output != "" {
+		if to, err = findTarget(p.output); err != nil {
+			return err
+		}
 	}
 	bar := newProgressBar(cmd.ErrOrStderr())
 	defer bar.close()
@@ -93,7 +98,12 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 	defer job.Client.Close()
 
 	start := time.Now()
-	result, err := to.receive(cmd.Context(), job, cmd.OutOrStdout())
+	var result pull.Result
+	if p.command != "" {
+		result, err = job.ToCommand(cmd.Context(), pull.Command{Script: p.command, Stdout: cmd.OutOrStdout(), Stderr: cmd.ErrOrStderr()})
+	} else {
+		result, err = to.receive(cmd.Context(), job, cmd.OutOrStdout())
+	}
 	bar.close()
 	if err != nil {
 		return pullError{err}
@@ -106,7 +116,7 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 		}
 		err := printJSON(report, struct {
 			pull.Result
-			File    string  `json:"file"`
+			File    string  `json:"file,omitempty"`
 			Seconds float64 `json:"seconds"`
 		}{result, p.output, took.Seconds()})
 		if err != nil {
@@ -134,8 +144,11 @@ func formOf(output, format string, zstd bool) (string, pull.Container) {
 // job checks the flags and turns them into a job that still lacks its client and callbacks.
 func (p *pullCommand) job(cmd *cobra.Command, table string) (pull.Job, error) {
 	job := pull.Job{Base: p.base, Parallel: p.parallel, BytesPerSecond: int64(p.limitRate)}
-	if p.output == "" {
-		return job, usageErrorf("say where to write: -o FILE, or -o - for stdout")
+	if p.output == "" && strings.TrimSpace(p.command) == "" {
+		return job, usageErrorf("say where to write: -o FILE, -o - for stdout, or --exec COMMAND")
+	}
+	if p.output != "" && p.command != "" {
+		return job, usageErrorf("give either -o or --exec")
 	}
 	if p.parallel < 0 || p.parallel > maxPullParallel {
 		return job, usageErrorf("--parallel must be from 1 to %d", maxPullParallel)

@@ -25,23 +25,42 @@ const zstdWindowBytes = 1 << 20
 // export however it ends. If it fails, w has a right prefix and then bytes that its reader refuses: see marker.go.
 // After an interrupt, it may return while a write to w is still blocked.
 func (j Job) ToWriter(ctx context.Context, w io.Writer) (Result, error) {
-	j.wire = new(atomic.Int64)
-	marker := j.markerFor(w)
-	guard := startGuard(w, marker.stored)
-	s := &stream{Job: j, hashes: newHashes(j.Container), marker: marker}
-
+	s := j.newStream(w)
 	var export client.Export
 	err := s.open(w)
 	if err == nil {
-		patient, cancel := wait.Outlasting(ctx, answerGrace)
-		export, err = j.Client.CreateExport(patient, j.Request)
-		cancel()
+		export, err = j.createForStream(ctx)
 	}
+	return s.deliver(ctx, w, export, err)
+}
+
+func (j Job) createForStream(ctx context.Context) (client.Export, error) {
+	patient, cancel := wait.Outlasting(ctx, answerGrace)
+	defer cancel()
+	return j.Client.CreateExport(patient, j.Request)
+}
+
+// stream is one export on its way to a reader.
+type stream struct {
+	Job
+	hashes *hashes
+	marker marker
+	guard  *guard
+}
+
+func (j Job) newStream(w io.Writer) *stream {
+	j.wire = new(atomic.Int64)
+	marker := j.markerFor(w)
+	return &stream{Job: j, hashes: newHashes(j.Container), marker: marker, guard: startGuard(w, marker.stored)}
+}
+
+// deliver writes the stream and deletes its export. failure is why the stream cannot begin, if it cannot.
+func (s *stream) deliver(ctx context.Context, w io.Writer, export client.Export, failure error) (Result, error) {
 	done := make(chan error, 1)
-	go func() { done <- s.write(ctx, w, export, err) }()
+	go func() { done <- s.write(ctx, w, export, failure) }()
 	var sums Sums
-	if err == nil {
-		defer func() { j.release(ctx, &export, sums.Export) }()
+	if export.ID != "" {
+		defer func() { s.release(ctx, &export, sums.Export) }()
 	}
 
 	var outcome error
@@ -54,18 +73,11 @@ func (j Job) ToWriter(ctx context.Context, w io.Writer) (Result, error) {
 			return Result{}, context.Cause(ctx) // the guard stays, and writes the marker once the process has ended
 		}
 	}
-	if guard.dismiss(); outcome != nil {
+	if s.guard.dismiss(); outcome != nil {
 		return Result{}, outcome
 	}
 	sums = s.hashes.sums()
-	return j.resultOf(export, 0, sums), nil
-}
-
-// stream is one call of [Job.ToWriter].
-type stream struct {
-	Job
-	hashes *hashes
-	marker marker
+	return s.resultOf(export, 0, sums), nil
 }
 
 // open puts a zstd stream inside a frame, so that the guard's marker reaches the text's reader even if there is no export yet.
