@@ -63,7 +63,7 @@ func (j Job) ToCommand(ctx context.Context, c Command) (Result, error) {
 	case <-ctx.Done():
 	}
 	select {
-	case <-exited:
+	case <-exited: //nolint:errcheck // the interrupt says more than how the command took it
 	case <-time.After(readerGrace):
 		_ = process.Process.Signal(syscall.SIGTERM)
 	}
