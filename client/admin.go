@@ -12,14 +12,11 @@ import (
 )
 
 // Init creates the cluster and returns its first admin key. secret is the content of the nodes'
-// secret file; it is not sent, and may be nil for a node of the caller's own user that listens only on loopback.
+// secret file. Only a proof of it is sent.
 func (c *Client) Init(ctx context.Context, secret []byte) (adminKey string, err error) {
-	create := call{method: http.MethodPost, path: "/v1/init", effect: once}
-	if secret != nil {
-		mac := hmac.New(sha256.New, bytes.TrimSpace(secret))
-		mac.Write([]byte("init"))
-		create.authorization = bearer(hex.EncodeToString(mac.Sum(nil)))
-	}
+	mac := hmac.New(sha256.New, bytes.TrimSpace(secret))
+	mac.Write([]byte("init"))
+	create := call{method: http.MethodPost, path: "/v1/init", effect: once, authorization: bearer(hex.EncodeToString(mac.Sum(nil)))}
 	key, err := exchange[Key](ctx, c, create, nil)
 	return key.Key, err
 }

@@ -99,7 +99,7 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		if f == nil {
 			return body, nil
 		}
-		if f.code == Conflict && call.admin && !redated { // its date was too early, and the answer has the time
+		if (f.code == Conflict && call.admin || f.code == base.PreconditionRequired) && !redated { // its date was wrong or missing, and the answer has the time
 			redated = true
 			continue
 		}

@@ -14,7 +14,7 @@ import (
 const freshReading = 10 * time.Second
 
 // clusterClock follows the cluster's time, by which each attempt at a change is dated. A copy that is held up
-// on its way is then refused. The clock lags the cluster's, which at worst costs a refusal and another attempt.
+// on its way is then refused. If the clock drifts, a node says so with its next answer or refusal.
 type clusterClock struct{ last atomic.Pointer[reading] }
 
 type reading struct {
@@ -45,6 +45,6 @@ func (c *Client) readClock(ctx context.Context) error {
 	if last := c.clock.last.Load(); last != nil && boottime.Now()-last.at < freshReading {
 		return nil
 	}
-	_, err := c.Keys(ctx) // every release has this list
+	_, err := c.Keys(ctx)
 	return err
 }

@@ -7,15 +7,12 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
-const (
-	// settleLimit is how long after a commit's first copy the cluster is sure to recognise another.
-	settleLimit = 10 * time.Minute
-	// commitRepeatLimit is how long the first call repeats a commit. It leaves its caller a minute in which to settle it.
-	commitRepeatLimit = settleLimit - time.Minute
-)
+// commitRepeatLimit is how long the first call repeats a commit. It leaves its caller a minute in which to settle it.
+const commitRepeatLimit = base.RepeatWindow - time.Minute
 
 var errTooLate = errors.New("a repeat so long after the first copy could be applied twice")
 
@@ -48,7 +45,7 @@ func (all *doubts) join(commit *call) (leave func(error) error) {
 	defer all.mu.Unlock()
 	d := all.open[id]
 	if d != nil {
-		commit.repeatFor = settleLimit
+		commit.repeatFor = base.RepeatWindow
 	} else {
 		if d = new(doubt); all.open == nil {
 			all.open = map[commitID]*doubt{}

@@ -27,6 +27,8 @@ type Schedule struct {
 	NextAt time.Time `json:"next_at"`
 	// LastSnapshot names the latest snapshot that it took, which may have ended.
 	LastSnapshot string `json:"last_snapshot,omitempty"`
+	// ETag tells it from every other schedule that has had its name.
+	ETag string `json:"etag"`
 }
 
 // CreateSchedule creates a schedule, or returns the one that has the same name and settings.

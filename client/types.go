@@ -123,6 +123,7 @@ type Snapshot struct {
 	SnapshotTime time.Time `json:"snapshot_time,omitzero"` // the instant by the wall clock, for people
 	ExpiresAt    time.Time `json:"expires_at"`
 	Schedule     string    `json:"schedule,omitempty"` // the schedule that took it
+	ETag         string    `json:"etag"`               // no other snapshot will have it
 }
 
 // Key describes an API key. Its secret, Key, is given only when it is created.
@@ -132,6 +133,7 @@ type Key struct {
 	Tables     []string `json:"tables,omitempty"`
 	MaxExports int      `json:"max_exports,omitempty"`
 	Key        string   `json:"key,omitempty"`
+	ETag       string   `json:"etag,omitempty"` // only in lists; no other key will have it
 
 	// MaxLeaseSeconds is the longest lease or idle limit that a partner may ask for. The default is 8 hours.
 	MaxLeaseSeconds *float64 `json:"max_lease_s,omitempty"`

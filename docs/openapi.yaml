@@ -27,8 +27,7 @@ paths:
     post:
       operationId: init
       summary: Create the cluster and its first admin key
-      description: The bearer must be the hex HMAC-SHA256 of "init" under the cluster secret, unless security.md excepts the caller. A repeat with that bearer gets 200 and the same key while the cluster is unused.
-      security: [{}, {key: []}]
+      description: The bearer must be the hex HMAC-SHA256 of "init" under the cluster secret. A repeat gets 200 and the same key while the cluster is unused.
       responses:
         "200": {$ref: "#/components/responses/NewKey"}
         "201": {$ref: "#/components/responses/NewKey"}
@@ -71,7 +70,7 @@ paths:
     delete:
       operationId: deleteTable
       summary: Delete a table and its rows (admin)
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -182,7 +181,7 @@ paths:
       operationId: openStream
       summary: Upgrade the connection to one that carries many reads and transactions at once (admin, writer)
       parameters:
-        - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [tidemark-stream/2, tidemark-stream/1]}}
+        - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [tidemark-stream/2]}}
       responses:
         "101": {description: "Frames follow, as the section Streams of http.md describes."}
         default: {$ref: "#/components/responses/Error"}
@@ -396,7 +395,7 @@ paths:
     delete:
       operationId: deleteSnapshot
       summary: End a snapshot; its exports run on (admin)
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -443,7 +442,7 @@ paths:
     delete:
       operationId: deleteSchedule
       summary: Stop a schedule; its snapshots live on (admin)
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -478,7 +477,7 @@ paths:
     delete:
       operationId: deleteKey
       summary: Revoke a key and end its exports (admin)
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -527,10 +526,15 @@ components:
       in: header
       description: A repeat with the same API key, header and body takes effect once. It must not be blank.
       schema: {type: string}
+    IfMatch:
+      name: If-Match
+      in: header
+      description: The etag of what is to be deleted. A deletion needs either this or both Idempotency-Key and Tidemark-Sent, and otherwise gets 428.
+      schema: {type: string}
     Sent:
       name: Tidemark-Sent
       in: header
-      description: When this copy was sent, in the microseconds that answers give as Tidemark-Time. A copy that comes too late gets 409 conflict.
+      description: When this copy was sent, in the microseconds that answers give as Tidemark-Time. A copy that comes too late, or is dated in the future, gets 409 conflict. A transaction that has an Idempotency-Key needs it, and otherwise gets 428.
       schema: {type: string, pattern: "^[0-9]+$"}
 
   responses:
@@ -596,14 +600,15 @@ components:
       type: string
       enum: [bad_request, bad_token, unauthorized, forbidden, not_found, table_not_found, row_not_found,
         export_not_found, snapshot_not_found, method_not_allowed, condition_failed, overflow, conflict,
-        already_exists, in_use, past_end, snapshot_expired, precondition_failed, too_large,
-        range_not_satisfiable, busy, unavailable, outcome_unknown]
+        already_exists, in_use, past_end, snapshot_expired, precondition_failed, precondition_required,
+        too_large, range_not_satisfiable, busy, unavailable, outcome_unknown]
     Table:
       type: object
       additionalProperties: false
       required: [name, primary_key, columns]
       properties:
         name: {type: string}
+        etag: {$ref: "#/components/schemas/ETag"}
         primary_key: {type: array, minItems: 1, items: {type: string}}
         columns:
           type: array
@@ -669,6 +674,10 @@ components:
         snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
         expires_at: {type: string, format: date-time}
         schedule: {type: string, description: The schedule that took it.}
+        etag: {$ref: "#/components/schemas/ETag"}
+    ETag:
+      type: string
+      description: Tells the object from every other that has its name, for If-Match. Lists always give it, and a creation ignores it.
     SnapshotTime:
       type: string
       format: date-time
@@ -684,6 +693,7 @@ components:
         time_zone: {type: string}
         lease_s: {type: number}
         next_at: {type: string, format: date-time, description: The first time that has no snapshot yet. It is in the past while the schedule is overdue.}
+        etag: {$ref: "#/components/schemas/ETag"}
         last_snapshot: {type: string, description: "The latest snapshot that it took, which may have ended."}
     Key:
       type: object
@@ -696,6 +706,7 @@ components:
         max_exports: {type: integer, minimum: 0, description: Active at once; 64 for a partner if left out.}
         max_lease_s: {type: number, minimum: 1, description: "The longest lease_s or idle_s that a partner may ask for; 28800 if left out. Other roles have none."}
         key: {type: string, readOnly: true}
+        etag: {$ref: "#/components/schemas/ETag"}
     Status:
       type: object
       additionalProperties: false

@@ -92,7 +92,7 @@ func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, err
 	for err == nil && result.Early {
 		result, err = l.apply(ctx, c)
 	}
-	if err != nil || result.Err != nil || c.Confirm != nil || c.Answering != nil || c.Verdict != nil {
+	if err != nil || result.Err != nil || c.Confirm != nil || c.Verdict != nil {
 		return result, err
 	}
 	l.requestHeartbeats()

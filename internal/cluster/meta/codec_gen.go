@@ -2641,6 +2641,34 @@ func (z DoubtPart) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ETag) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ETag) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ETag(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ETag) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *EndExport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -3673,6 +3701,211 @@ func (z Format) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *GuessedHistory) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Route == "" {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Unanswered"
+		o = append(o, 0xaa, 0x55, 0x6e, 0x61, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x65, 0x64)
+		o = msgp.AppendUint64(o, uint64(z.Unanswered))
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Route"
+			o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
+			o = msgp.AppendString(o, z.Route)
+		}
+		// string "Questioned"
+		o = append(o, 0xaa, 0x51, 0x75, 0x65, 0x73, 0x74, 0x69, 0x6f, 0x6e, 0x65, 0x64)
+		o, err = z.Questioned.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Questioned")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GuessedHistory) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Unanswered":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unanswered")
+					return
+				}
+				z.Unanswered = KeyID(zb0002)
+			}
+		case "Route":
+			z.Route, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Route")
+				return
+			}
+		case "Questioned":
+			bts, err = z.Questioned.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Questioned")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GuessedHistory) Msgsize() (s int) {
+	s = 1 + 11 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Route) + 11 + z.Questioned.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GuessedOrigin) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Bare == false {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.Undated == false {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.Proxied == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Route == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "Bare"
+			o = append(o, 0xa4, 0x42, 0x61, 0x72, 0x65)
+			o = msgp.AppendBool(o, z.Bare)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Undated"
+			o = append(o, 0xa7, 0x55, 0x6e, 0x64, 0x61, 0x74, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Undated)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Proxied"
+			o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x78, 0x69, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Proxied)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Route"
+			o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
+			o = msgp.AppendString(o, z.Route)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GuessedOrigin) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Bare":
+			z.Bare, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bare")
+				return
+			}
+		case "Undated":
+			z.Undated, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Undated")
+				return
+			}
+		case "Proxied":
+			z.Proxied, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Proxied")
+				return
+			}
+		case "Route":
+			z.Route, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Route")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GuessedOrigin) Msgsize() (s int) {
+	s = 1 + 5 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Route)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -3681,7 +3914,7 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	_ = zb0001Mask
 	if z.Tables == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x10
 	}
 	if z.Route == "" {
 		zb0001Len--
@@ -3712,10 +3945,7 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Freed"
 		o = append(o, 0xa5, 0x46, 0x72, 0x65, 0x65, 0x64)
 		o = msgp.AppendUint64(o, uint64(z.Freed))
-		// string "Unanswered"
-		o = append(o, 0xaa, 0x55, 0x6e, 0x61, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x65, 0x64)
-		o = msgp.AppendUint64(o, uint64(z.Unanswered))
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "Tables"
 			o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
@@ -3723,6 +3953,9 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Tables[za0001])
 			}
 		}
+		// string "Unanswered"
+		o = append(o, 0xaa, 0x55, 0x6e, 0x61, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x65, 0x64)
+		o = msgp.AppendUint64(o, uint64(z.Unanswered))
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Route"
 			o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
@@ -3785,27 +4018,17 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Freed = CatalogVersion(zb0002)
 			}
-		case "Unanswered":
-			{
-				var zb0003 uint64
-				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Unanswered")
-					return
-				}
-				z.Unanswered = KeyID(zb0003)
-			}
 		case "Tables":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tables")
 				return
 			}
-			if cap(z.Tables) >= int(zb0004) {
-				z.Tables = (z.Tables)[:zb0004]
+			if cap(z.Tables) >= int(zb0003) {
+				z.Tables = (z.Tables)[:zb0003]
 			} else {
-				z.Tables = make([]string, zb0004)
+				z.Tables = make([]string, zb0003)
 			}
 			for za0001 := range z.Tables {
 				z.Tables[za0001], bts, err = msgp.ReadStringBytes(bts)
@@ -3813,6 +4036,16 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Tables", za0001)
 					return
 				}
+			}
+		case "Unanswered":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unanswered")
+					return
+				}
+				z.Unanswered = KeyID(zb0004)
 			}
 		case "Route":
 			z.Route, bts, err = msgp.ReadStringBytes(bts)
@@ -3840,11 +4073,11 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *History) Msgsize() (s int) {
-	s = 1 + 8 + z.Created.Msgsize() + 8 + z.Deleted.Msgsize() + 7 + msgp.BoolSize + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
+	s = 1 + 8 + z.Created.Msgsize() + 8 + z.Deleted.Msgsize() + 7 + msgp.BoolSize + 6 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Tables {
 		s += msgp.StringPrefixSize + len(z.Tables[za0001])
 	}
-	s += 6 + msgp.StringPrefixSize + len(z.Route) + 11 + z.Questioned.Msgsize()
+	s += 11 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Route) + 11 + z.Questioned.Msgsize()
 	return
 }
 
@@ -4703,28 +4936,32 @@ func (z *NodeUsage) Msgsize() (s int) {
 func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
-	if z.Bare == false {
+	if z.IfMatch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Proxied == false {
+	if z.Doubted == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Undated == false {
+	if z.Bare == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Route == "" {
+	if z.Undated == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Doubted == false {
+	if z.Proxied == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Route == "" {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4745,29 +4982,37 @@ func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "IfMatch"
+			o = append(o, 0xa7, 0x49, 0x66, 0x4d, 0x61, 0x74, 0x63, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.IfMatch)))
+			for za0001 := range z.IfMatch {
+				o = msgp.AppendString(o, string(z.IfMatch[za0001]))
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Doubted"
+			o = append(o, 0xa7, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Doubted)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "Bare"
 			o = append(o, 0xa4, 0x42, 0x61, 0x72, 0x65)
 			o = msgp.AppendBool(o, z.Bare)
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "Proxied"
-			o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x78, 0x69, 0x65, 0x64)
-			o = msgp.AppendBool(o, z.Proxied)
-		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Undated"
 			o = append(o, 0xa7, 0x55, 0x6e, 0x64, 0x61, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Undated)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Proxied"
+			o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x78, 0x69, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Proxied)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Route"
 			o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
 			o = msgp.AppendString(o, z.Route)
-		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "Doubted"
-			o = append(o, 0xa7, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x65, 0x64)
-			o = msgp.AppendBool(o, z.Doubted)
 		}
 	}
 	return
@@ -4813,16 +5058,39 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Sent")
 				return
 			}
+		case "IfMatch":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IfMatch")
+				return
+			}
+			if cap(z.IfMatch) >= int(zb0003) {
+				z.IfMatch = (z.IfMatch)[:zb0003]
+			} else {
+				z.IfMatch = make([]ETag, zb0003)
+			}
+			for za0001 := range z.IfMatch {
+				{
+					var zb0004 string
+					zb0004, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "IfMatch", za0001)
+						return
+					}
+					z.IfMatch[za0001] = ETag(zb0004)
+				}
+			}
+		case "Doubted":
+			z.Doubted, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doubted")
+				return
+			}
 		case "Bare":
 			z.Bare, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bare")
-				return
-			}
-		case "Proxied":
-			z.Proxied, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Proxied")
 				return
 			}
 		case "Undated":
@@ -4831,16 +5099,16 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Undated")
 				return
 			}
+		case "Proxied":
+			z.Proxied, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Proxied")
+				return
+			}
 		case "Route":
 			z.Route, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Route")
-				return
-			}
-		case "Doubted":
-			z.Doubted, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Doubted")
 				return
 			}
 		default:
@@ -4857,7 +5125,11 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Origin) Msgsize() (s int) {
-	s = 1 + 3 + msgp.BytesPrefixSize + len(z.ID) + 4 + msgp.Uint64Size + 5 + z.Sent.Msgsize() + 5 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Route) + 8 + msgp.BoolSize
+	s = 1 + 3 + msgp.BytesPrefixSize + len(z.ID) + 4 + msgp.Uint64Size + 5 + z.Sent.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.IfMatch {
+		s += msgp.StringPrefixSize + len(string(z.IfMatch[za0001]))
+	}
+	s += 8 + msgp.BoolSize + 5 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Route)
 	return
 }
 

@@ -2,40 +2,29 @@ package meta
 
 import (
 	"fmt"
-	"time"
+	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // An admin's change names what it acts on, and a name can be used again. So a copy that is
-// repeated or late could delete a successor, or bring back what was deleted. Four rules stop it:
+// repeated or late could delete a successor, or bring back what was deleted. Three rules stop it:
 //   - A change that was made is recorded under its request's id for good, and a repeat gets the first result.
 //   - A copy does not undo a change to its name that was made after the copy was sent.
-//   - A bare deletion, which has no id, is not made if it is the first to follow one that was never answered.
-//   - An undated deletion that a proxy may have held since before its name was last deleted is made only if it is sent again.
-
-// unansweredTime is how long a proxy or a client is expected to go on repeating a bare deletion.
-const unansweredTime = 10 * time.Minute
-
-// A deletion that may have been held is questioned for successorTime after its name was taken again. All the copies that a proxy
-// has held come at once, so only one that comes between leastRepeatPause and unansweredTime after the first counts as a repeat.
-const successorTime, leastRepeatPause = time.Hour, time.Second
+//   - A deletion that gives an [ETag] deletes only what has that tag.
 
 // Origin says where an admin's change comes from.
 type Origin struct {
 	ID   []byte // the same in every copy of the request
 	Key  KeyID
 	Sent base.Time // when this copy left its client, as far as that is known
-	// Bare says that the client gave no id, so that only the copies that one node makes share this one.
-	Bare bool `msg:",omitempty"`
-	// Proxied says that it came through a proxy, which may have sent it before without its client's knowledge.
-	Proxied bool `msg:",omitempty"`
-	Undated bool `msg:",omitempty"` // Sent is only when it reached a node
-	// Route tells the proxies and the clients from which nodes get deletions apart.
-	Route string `msg:",omitempty"`
+	// IfMatch, unless it is nil, has the tags of which a deletion's object must have one.
+	IfMatch []ETag `msg:",omitempty"`
 	// Doubted says that another copy may still be on its way. A refusal is then recorded too, so that it stands.
 	Doubted bool `msg:",omitempty"`
+
+	GuessedOrigin `msg:",flatten"`
 }
 
 // Subject is the name that a change acts on, after its kind: `table "ledger"`.
@@ -69,13 +58,10 @@ type History struct {
 	Created, Deleted base.Time // when each last happened
 	Exists           bool
 	// Freed is the first version of the catalog that shows the last deletion.
-	Freed CatalogVersion
-	// Unanswered is the key that made the last deletion, if that was bare and its node has yet to answer it.
-	Unanswered KeyID
-	Tables     []string `msg:",omitempty"` // of a snapshot
-	// Route is that of the last deletion, and Questioned is when a later one was last asked to come again.
-	Route      string    `msg:",omitempty"`
-	Questioned base.Time `msg:",omitempty"`
+	Freed  CatalogVersion
+	Tables []string `msg:",omitempty"` // of a snapshot
+
+	GuessedHistory `msg:",flatten"`
 }
 
 // Done is the record of a change.
@@ -132,7 +118,12 @@ func (m *Machine) screen(o *Origin, key *Key) *Result {
 }
 
 // Screen returns the answer to a command that is a repeat, or may not be made any more. Otherwise it returns nil.
-func (m *Machine) Screen(c *Command) *Result { return m.screen(c.Origin, c.CreateKey) }
+func (m *Machine) Screen(c *Command) *Result {
+	if m.hasDeleted(c) {
+		return &Result{}
+	}
+	return m.screen(c.Origin, c.CreateKey)
+}
 
 // administer applies a command that has an origin.
 func (m *Machine) administer(term uint64, c *Command) Result {
@@ -140,23 +131,17 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 		return *answer
 	}
 	s, deletes := c.Subject()
-	h := m.history(s)
-	switch {
-	// A client that has itself repeated a deletion knows what "not found" may mean.
-	case deletes && c.Origin.Bare && h.Unanswered == c.Origin.Key && m.Now.Sub(h.Deleted) < unansweredTime && (h.Exists || c.Origin.Proxied):
-		state := "The name is free"
-		if h.Exists {
-			state = "The name is in use again, and was left alone: to delete it, ask again"
+	h, doomed := m.history(s), m.doomed(c)
+	if deletes {
+		if refusal := m.replayGuesses(c.Origin, s, h); refusal != nil {
+			return *refusal
 		}
-		// Only one is refused. It may be a new request after all, and its client has no other way to say so.
-		refusal := failure(base.OutcomeUnknown, "this may be a repeat of a deletion of %s that was made but never answered. %s", s, state)
-		h.Unanswered = 0
-		return m.question(c.Origin, s, h, refusal)
-	case deletes && h.Exists && h.Created > c.Origin.Sent:
+	}
+	switch {
+	case c.Origin.IfMatch != nil && doomed != "" && !slices.Contains(c.Origin.IfMatch, doomed):
+		return failure(base.PreconditionFailed, "If-Match does not give the etag of the present %s, which was left alone: list it again, to see whether it is the one that you mean", s)
+	case c.Origin.IfMatch == nil && deletes && h.Exists && h.Created > c.Origin.Sent:
 		return Result{Err: tooLate(fmt.Sprintf("%s was created after this request was sent", s))}
-	case deletes && m.mayHaveBeenHeld(c.Origin, h):
-		return m.question(c.Origin, s, h, failure(base.OutcomeUnknown, "this may be a late copy of a deletion of %s that was made another way. "+
-			"The name is in use again, and was left alone: to delete it, ask again after Retry-After", s))
 	case !deletes && !h.Exists && h.Deleted > c.Origin.Sent:
 		return Result{Err: tooLate(fmt.Sprintf("%s was deleted after this request was sent", s))}
 	case c.CreateTable != nil && c.CreateTable.Known < h.Freed:
@@ -167,41 +152,15 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 	before := m.Catalog.Version
 	result := m.dispatch(term, c)
 	if m.Catalog.Version != before {
-		if m.noteChange(c.Origin, s, deletes); deletes && c.Origin.Bare {
-			result.Answering = &Answering{s, m.Catalog.Version}
+		if m.noteChange(c.Origin, s, deletes); c.Origin.IfMatch != nil {
+			m.store.Set(deletionKey(c.Origin.Key, s, doomed), statemachine.Encode(nil, &Done{}))
 		}
+		m.replayAnswer(c, &result)
 	}
 	if m.Catalog.Version != before || c.Origin.Doubted {
 		m.noteDone(c.Origin, result, c.CreateKey)
 	}
 	return result
-}
-
-// mayHaveBeenHeld reports whether a deletion could be one whose client gave up on a stalled proxy, and deleted the name another way.
-// Such a copy is not sent again, and nothing else tells it from a new request. Its id does not, since the proxy may have made that.
-func (m *Machine) mayHaveBeenHeld(o *Origin, h History) bool {
-	if !o.Undated || !o.Proxied || !h.Exists || h.Freed == 0 || h.Route == o.Route || m.Now.Sub(h.Created) >= successorTime {
-		return false
-	}
-	// A doubted copy was sent again by its node, which shows nothing of its client.
-	return o.Doubted || !m.awaitsRepeat(h) || m.Now.Sub(h.Questioned) < leastRepeatPause
-}
-
-func (m *Machine) awaitsRepeat(h History) bool {
-	return h.Questioned != 0 && m.Now.Sub(h.Questioned) < unansweredTime
-}
-
-// question refuses a deletion in such a way that its client, if it is still there, can insist.
-func (m *Machine) question(o *Origin, s Subject, h History, refusal Result) Result {
-	if !m.awaitsRepeat(h) {
-		h.Questioned = m.Now
-	}
-	refusal.Err.RetryAfter = 2 * leastRepeatPause
-	m.setHistory(s, h)
-	if o.Bare { // only its node repeats this id. A client insists under the same one
-		m.noteDone(o, refusal, nil)
-	}
-	return refusal
 }
 
 func (m *Machine) noteChange(o *Origin, s Subject, deleted bool) {
@@ -210,10 +169,11 @@ func (m *Machine) noteChange(o *Origin, s Subject, deleted bool) {
 	}
 	h := m.history(s)
 	if h.Exists = !deleted; h.Exists {
-		h.Created, h.Questioned = m.Now, 0
-	} else if h.Deleted, h.Freed, h.Route, h.Unanswered = m.Now, m.Catalog.Version, o.Route, 0; o.Bare {
-		h.Unanswered = o.Key
+		h.Created = m.Now
+	} else {
+		h.Deleted, h.Freed = m.Now, m.Catalog.Version
 	}
+	h.GuessedHistory.note(o, deleted)
 	m.setHistory(s, h)
 }
 
@@ -223,17 +183,4 @@ func (m *Machine) noteDone(o *Origin, result Result, key *Key) {
 		done.Hash = key.Hash[:]
 	}
 	m.store.Set(doneSpace+string(o.ID), statemachine.Encode(nil, &done))
-}
-
-// Answering says that a node is about to answer a bare deletion, so that nobody will repeat it.
-type Answering struct {
-	Subject Subject
-	Freed   CatalogVersion // tells the deletion from others of the same name
-}
-
-func (m *Machine) answering(a *Answering) {
-	if h := m.history(a.Subject); h.Freed == a.Freed {
-		h.Unanswered = 0
-		m.setHistory(a.Subject, h)
-	}
 }

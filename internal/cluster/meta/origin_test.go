@@ -15,12 +15,6 @@ func (r *rig) from(id string, c Command) Command {
 	return c
 }
 
-func (r *rig) bare(id string, c Command) Command {
-	c = r.from(id, c)
-	c.Origin.Bare = true
-	return c
-}
-
 func (r *rig) pass(d time.Duration) { r.now = r.now.Add(d) }
 
 // named is a kind of thing whose name can be used again.
@@ -85,50 +79,6 @@ func TestAHeldCopyUndoesNothingThatCameAfterIt(t *testing.T) {
 		want(false)
 		r.expect("", r.from("old", k.create))
 		want(true)
-	})
-}
-
-func TestABareDeletionThatWasNeverAnsweredIsNotMadeAgain(t *testing.T) {
-	forEachKind(t, func(r *rig, k named, want func(bool)) {
-		r.expect("", r.bare("1", k.create))
-		first := r.expect("", r.bare("2", k.remove)).Answering
-		r.expect("", Command{Answering: first})
-
-		r.expect("", r.bare("4", k.create))
-		r.expect("", r.bare("5", k.remove))
-		r.expect("", r.bare("6", k.create))
-		r.expect("", Command{Answering: first})
-		for range 2 { // the second is the node's own repeat
-			r.expect(base.OutcomeUnknown, r.bare("7", k.remove))
-		}
-		want(true)
-		r.expect("", r.bare("8", k.remove)) // the client insists
-		want(false)
-
-		r.expect("", r.bare("9", k.create))
-		r.pass(unansweredTime)
-		r.expect("", r.bare("10", k.remove))
-		want(false)
-	})
-}
-
-func TestOnlyOneOfTwoBareDeletionsSucceeds(t *testing.T) {
-	forEachKind(t, func(r *rig, k named, want func(bool)) {
-		notFound := base.NotFound
-		if k.remove.DeleteTable != "" {
-			notFound = base.TableNotFound
-		}
-		proxied := func(id string) Command {
-			c := r.bare(id, k.remove)
-			c.Origin.Proxied = true
-			return c
-		}
-		r.expect("", r.bare("1", k.create))
-		r.expect("", r.bare("2", k.remove))
-		r.expect(notFound, r.bare("3", k.remove))
-		r.expect(base.OutcomeUnknown, proxied("4")) // it may be the proxy's repeat of the first
-		r.expect(notFound, proxied("5"))
-		want(false)
 	})
 }
 
@@ -236,64 +186,44 @@ func TestAPartnerCannotTellThatAnotherTablesSnapshotExists(t *testing.T) {
 	}
 }
 
-func TestABareDeletionThatAProxyMayHaveHeldMustBeSentAgain(t *testing.T) {
+func TestADeletionByTagSparesWhatHasTheNameNow(t *testing.T) {
 	forEachKind(t, func(r *rig, k named, want func(bool)) {
 		requests := 0
-		send := func(code base.Code, route string, c Command) {
+		remove := func(code base.Code, tag ETag) {
 			r.t.Helper()
 			requests++
-			c = r.bare(fmt.Sprint(requests), c)
-			c.Origin.Undated, c.Origin.Proxied, c.Origin.Route = true, route != "direct", route
-			if a := r.expect(code, c).Answering; a != nil {
-				r.expect("", Command{Answering: a})
-			}
+			c := r.from(fmt.Sprint(requests), k.remove)
+			c.Origin.IfMatch = []ETag{tag}
+			r.expect(code, c)
 		}
-		r.pass(time.Hour)
-		for _, route := range []string{"proxy", "proxy", "direct", "direct"} { // none of these can have been held
-			send("", route, k.create)
-			send("", route, k.remove)
-		}
-		send("", "direct", k.create)
-		for range 2 { // the proxy stalls twice, and has held three copies each time
-			for range 3 {
-				send(base.OutcomeUnknown, "proxy", k.remove)
-				r.pass(leastRepeatPause / 4)
-			}
-			r.restart()
-			r.pass(unansweredTime)
-		}
+		r.expect("", k.create) // as the first release did, with no origin
+		first := r.doomed(&k.remove)
+		remove(base.PreconditionFailed, "other")
 		want(true)
-		send(base.OutcomeUnknown, "proxy", k.remove)
-		r.pass(leastRepeatPause)
-		send("", "proxy", k.remove)
+		remove("", first)
 		want(false)
 
-		send("", "proxy", k.create)
-		send(base.OutcomeUnknown, "another proxy", k.remove)
-		r.pass(successorTime)
-		send("", "another proxy", k.remove)
+		if s := k.create.CreateSchedule; s != nil {
+			s.Created = s.Created.Add(1)
+		}
+		r.expect("", r.from("again", k.create))
+		r.pass(1000 * time.Hour)
+		r.restart()
+		remove("", first)
+		want(true)
+		remove("", r.doomed(&k.remove))
 		want(false)
 	})
 }
 
-func TestAnIDDoesNotShowThatADeletionWasNotHeld(t *testing.T) {
-	forEachKind(t, func(r *rig, k named, want func(bool)) {
-		held := func() Command {
-			c := r.from("held", k.remove)
-			c.Origin.Undated, c.Origin.Proxied, c.Origin.Route = true, true, "proxy"
-			return c
-		}
-		r.pass(time.Hour)
-		for i, c := range []Command{k.create, k.remove, k.create} {
-			r.expect("", r.from(fmt.Sprint(i), c))
-		}
-		r.expect(base.OutcomeUnknown, held())
-		r.pass(leastRepeatPause)
-		byItsNode := held()
-		byItsNode.Origin.Doubted = true
-		r.expect(base.OutcomeUnknown, byItsNode)
-		want(true)
-		r.expect("", held())
-		want(false)
-	})
+func TestARefusalDoesNotStickToATag(t *testing.T) {
+	r := newRig(t)
+	r.pin(export("e", ""))
+	first, second := r.from("1", Command{DeleteTable: "t"}), r.from("2", Command{DeleteTable: "t"})
+	first.Origin.IfMatch, first.Origin.Doubted = []ETag{r.table("t").ETag()}, true
+	second.Origin.IfMatch = first.Origin.IfMatch
+	r.expect(base.InUse, first)
+	r.expect("", end("e"))
+	r.expect("", second)
+	must.Equal(t, "tables", len(r.Catalog.Tables), 0)
 }

@@ -17,9 +17,6 @@ const (
 	Path = "/v1/stream"
 	// Protocol is the value of the Upgrade header.
 	Protocol = "tidemark-stream/2"
-	// UndatedProtocol is the same, but a node may know it and yet take a commit's date for a part of its key.
-	// Nodes accept it. A client that dates its commits must not ask for it.
-	UndatedProtocol = "tidemark-stream/1"
 
 	// MaxCalls is how many calls a client may have unanswered on one stream, cancelled ones included.
 	MaxCalls = 512

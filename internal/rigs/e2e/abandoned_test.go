@@ -21,6 +21,7 @@ func TestAnAbandonedAdminRequestHasNoEffect(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3)
 	_, paused := oracleAndOther(t, r.Cluster)
+	tag := r.via().get("/v1/tables/t").text("etag")
 	must.Do(paused.Pause())
 	for i := range 20 {
 		request, body := "POST /v1/schedules", fmt.Sprintf(`{"name":"late%d","tables":["t"],"cron":"@daily"}`, i)
@@ -28,7 +29,7 @@ func TestAnAbandonedAdminRequestHasNoEffect(t *testing.T) {
 			request, body = "DELETE /v1/tables/t", ""
 		}
 		conn := must.Get(net.Dial("tcp", strings.TrimPrefix(paused.URL, "http://")))
-		must.Get(fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", request, r.AdminKey(), len(body), body))
+		must.Get(fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nIf-Match: %s\r\nContent-Length: %d\r\n\r\n%s", request, r.AdminKey(), tag, len(body), body))
 		// Close alone sends nothing while a process that another test is starting still has a copy of the socket.
 		must.Do(conn.(*net.TCPConn).CloseWrite())
 		must.Do(conn.Close())

@@ -80,7 +80,7 @@ func (r *rig) open(ctx context.Context, n *localcluster.Node, method, path, body
 	for i := 0; i < len(headers); i += 2 {
 		req.Header.Set(headers[i], headers[i+1])
 	}
-	return narrow.RoundTrip(req)
+	return sendDated(narrow, req)
 }
 
 // try makes a call that may fail. The answer has status 0 if none came, and as much of the body as did.

@@ -38,10 +38,11 @@ func (d *deluge) send(client int, method, path, repeat string, out io.Writer, pa
 		readers, req.ContentLength = append(readers, strings.NewReader(part)), req.ContentLength+int64(len(part))
 		req.Body = io.NopCloser(io.MultiReader(readers...))
 	}
+	d.dates.Stamp(req)
 	resp, err := d.http.RoundTrip(req)
 	if err == nil {
 		defer resp.Body.Close()
-		if resp.StatusCode != http.StatusOK {
+		if d.dates.Note(resp); resp.StatusCode != http.StatusOK {
 			out = io.Discard
 		}
 		_, err = io.Copy(out, resp.Body)

@@ -131,6 +131,7 @@ type deluge struct {
 	*rig
 	targets []*localcluster.Node
 	http    *http.Transport
+	dates   faults.Dates
 	added   [accountRows]atomic.Int64 // by acknowledged transactions
 	hungUp  atomic.Int64              // on clients that stalled
 

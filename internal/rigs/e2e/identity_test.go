@@ -274,12 +274,13 @@ func TestInitsAtEachNodeOfARingMakeOneCluster(t *testing.T) {
 		await(t, "the node to wait for init", func() bool { return strings.Count(readText(t, n.Log), "waiting to join a cluster") == 2 })
 	}
 	var keys atomic.Int32
+	proof := initProof(t, r.Cluster)
 	var inits sync.WaitGroup
 	began := time.Now()
 	for _, n := range nodes {
 		inits.Go(func() {
 			for a := (answer{}); notYet(a) && time.Since(began) < time.Minute; {
-				if a, _ = r.try(30*time.Second, n, http.MethodPost, "/v1/init", "", "Authorization", ""); a.status/100 == 2 {
+				if a, _ = r.try(30*time.Second, n, http.MethodPost, "/v1/init", "", "Authorization", "Bearer "+proof); a.status == http.StatusCreated {
 					keys.Add(1)
 				}
 			}

@@ -1,14 +1,20 @@
 package e2e
 
 import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -52,12 +58,41 @@ func (c caller) do(method, target, body string, headers ...string) answer {
 	for i := 0; i < len(headers); i += 2 {
 		req.Header.Set(headers[i], headers[i+1])
 	}
-	resp, err := http.DefaultTransport.RoundTrip(req)
+	resp, err := sendDated(http.DefaultTransport, req)
 	noError(c.t, err)
 	defer resp.Body.Close()
 	got, err := io.ReadAll(resp.Body)
 	noError(c.t, err)
 	return answer{c.t, method + " " + target + " " + body[:min(len(body), 300)], resp.StatusCode, resp.Header, string(got)}
+}
+
+// reusableName matches the paths whose deletion needs a tag, or an id and a date.
+var reusableName = regexp.MustCompile(`/v1/(tables|keys|snapshots|schedules)/[^/]+$`)
+
+// sendDated sends a request. If that has an Idempotency-Key and needs a date too, it first asks the same node for the time.
+// A Tidemark-Sent that is given is kept, and an empty one is left out.
+func sendDated(transport http.RoundTripper, req *http.Request) (*http.Response, error) {
+	needsDate := strings.HasSuffix(req.URL.Path, "/v1/txn") || req.Method == http.MethodDelete && reusableName.MatchString(req.URL.Path)
+	if req.Header["Tidemark-Sent"] == nil && needsDate && req.Header.Get("Idempotency-Key") != "" {
+		node, _, _ := strings.Cut(req.URL.String(), "/v1/")
+		health, err := transport.RoundTrip(must.Get(http.NewRequestWithContext(req.Context(), http.MethodGet, node+"/healthz", nil)))
+		if err != nil || health.StatusCode != http.StatusOK {
+			return health, err
+		}
+		_ = health.Body.Close()
+		req.Header.Set("Tidemark-Sent", health.Header.Get("Tidemark-Time"))
+	}
+	if req.Header.Get("Tidemark-Sent") == "" {
+		req.Header.Del("Tidemark-Sent")
+	}
+	return transport.RoundTrip(req)
+}
+
+// initProof returns what init takes as its bearer token.
+func initProof(t *testing.T, c *localcluster.Cluster) string {
+	mac := hmac.New(sha256.New, []byte(strings.TrimSpace(readText(t, c.SecretFile()))))
+	mac.Write([]byte("init"))
+	return hex.EncodeToString(mac.Sum(nil))
 }
 
 func (c caller) get(target string, headers ...string) answer {
@@ -72,7 +107,7 @@ func (c caller) post(target, body string, headers ...string) answer {
 
 func (c caller) delete(target string) answer {
 	c.t.Helper()
-	return c.do(http.MethodDelete, target, "")
+	return c.do(http.MethodDelete, target, "", "Idempotency-Key", rand.Text())
 }
 
 func (c caller) txn(ops ...string) answer {

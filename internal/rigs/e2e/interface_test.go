@@ -32,7 +32,8 @@ func TestInterface(t *testing.T) {
 	if nodes := c.get("/v1/status").text("nodes"); strings.Count(nodes, `"state":"up"`) != 3 {
 		t.Errorf("the nodes are %s", nodes)
 	}
-	c.withKey("").post("/v1/init", "").fails(409, "already_exists")
+	c.withKey("").post("/v1/init", "").fails(401, "unauthorized")
+	c.withKey(initProof(t, cluster)).post("/v1/init", "").fails(409, "already_exists")
 }
 
 func accountsTable(name string) string {

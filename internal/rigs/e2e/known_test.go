@@ -42,42 +42,6 @@ func TestARolledBackDiskLosesNoWriteWhileItsWitnessIsDown(t *testing.T) {
 	known.Bug(t, "old-disk", func() error { return r.readsBalance(absent, "2") })
 }
 
-func TestARepeatOfABareDeleteSparesTheNextTable(t *testing.T) {
-	t.Parallel()
-	c := newCaller(t, startCluster(t, 1))
-	c.post("/v1/tables", reusedTable).is(201)
-	c.delete("/v1/tables/reused").is(204) // its client never gets this answer
-	c.post("/v1/tables", reusedTable).is(201)
-	c.txn(reusedPut).is(200)
-	known.Bug(t, "bare-delete-repeats", func() error {
-		c.delete("/v1/tables/reused")
-		if a := c.get(reusedRow); a.status != 200 {
-			a.fails(404, "table_not_found")
-			return known.Broken("the repeat has deleted the new table")
-		}
-		return nil
-	})
-}
-
-func TestAnUndatedTransactionThatAProxyHeldSparesTheNextTable(t *testing.T) {
-	t.Parallel()
-	c := newCaller(t, startCluster(t, 1))
-	send := func() answer { return c.post("/v1/txn", txnBody(reusedPut), "Idempotency-Key", "1") }
-	c.post("/v1/tables", reusedTable).is(201)
-	send().is(200)
-	c.delete("/v1/tables/reused").is(204)
-	c.post("/v1/tables", reusedTable).is(201)
-	known.Bug(t, "undated-late-copy", func() error {
-		send()
-		a := c.get(reusedRow)
-		if a.status == 200 {
-			return known.Broken("the late copy has written to the new table")
-		}
-		a.fails(404, "row_not_found")
-		return nil
-	})
-}
-
 func TestReadsStayQuickBesidePartnersOnTheSameCores(t *testing.T) {
 	const variable = "TIDEMARK_LATENCY_TEST"
 	if os.Getenv(variable) == "" {

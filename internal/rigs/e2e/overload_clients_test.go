@@ -18,6 +18,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/faults"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -58,6 +59,7 @@ type overload struct {
 	b       *testing.B
 	cluster *localcluster.Cluster
 	keys    keyChoice
+	dates   faults.Dates
 	via     route
 	client  *client.Client
 	http    *http.Transport
@@ -203,12 +205,14 @@ func (o *overload) post(ctx context.Context, header http.Header, body []byte) (s
 	}
 	urls := o.cluster.URLs()
 	req, _ := http.NewRequestWithContext(ctx, http.MethodPost, urls[rand.IntN(len(urls))]+"/v1/txn", bytes.NewReader(body)) // the URL is well formed
-	req.Header = header
+	req.Header = header.Clone()
+	o.dates.Stamp(req)
 	resp, err := o.http.RoundTrip(req)
 	if err != nil {
 		return 0, 0
 	}
 	defer resp.Body.Close()
+	o.dates.Note(resp)
 	_, _ = io.Copy(io.Discard, resp.Body) // the status is the answer
 	seconds, err := strconv.Atoi(resp.Header.Get("Retry-After"))
 	if err != nil && resp.StatusCode == http.StatusTooManyRequests {

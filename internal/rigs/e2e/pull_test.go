@@ -316,7 +316,8 @@ func TestOperatorCommands(t *testing.T) {
 		return strings.TrimSpace(stdout)
 	}
 
-	says(1, "already", "init")
+	says(2, "init needs --secret-file", "init")
+	says(1, "already", "init", "--secret-file", f.cluster.SecretFile())
 	says(0, f.cluster.URLs()[0]+" storage up", "status")
 	says(0, `"state": "up"`, "nodes", "--json")
 	says(0, "table fees is ready", "tables", "create", definition)

@@ -1,11 +1,10 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -21,11 +20,11 @@ const (
 )
 
 // inBackground sends a request, and returns a function that waits for the answer.
-func (c caller) inBackground(method, target, body string) func() answer {
+func (c caller) inBackground(method, target, body string, headers ...string) func() answer {
 	answered := make(chan answer, 1)
 	go func() {
 		defer close(answered)
-		answered <- c.do(method, target, body)
+		answered <- c.do(method, target, body, headers...)
 	}()
 	return func() answer {
 		a, ok := <-answered
@@ -49,7 +48,7 @@ func TestARepeatedOrHeldDeleteSparesTheNextTable(t *testing.T) {
 	c.do(http.MethodDelete, "/v1/tables/reused", "", "Idempotency-Key", "2", "Tidemark-Sent", held).fails(409, "conflict")
 	c.get(reusedRow).is(200)
 
-	for range 3 { // a bare deletion that was answered does not stand in the way of the next
+	for range 3 { // one deletion does not stand in the way of the next
 		c.delete("/v1/tables/reused").is(204)
 		c.delete("/v1/tables/reused").fails(404, "table_not_found")
 		c.post("/v1/tables", reusedTable).is(201)
@@ -66,7 +65,7 @@ func TestADeletionIsNotMadeAgainAtTheNextMetaLeader(t *testing.T) {
 	const app = `{"name":"app","role":"writer"}`
 	c.post("/v1/keys", app).is(201)
 	r.ExportNodes()[0].Kill()
-	deleted := c.inBackground(http.MethodDelete, "/v1/keys/app", "")
+	deleted := c.inBackground(http.MethodDelete, "/v1/keys/app", "", "Idempotency-Key", "1")
 	var successor answer
 	await(t, "the name is free", func() bool {
 		successor = c.post("/v1/keys", app)
@@ -92,7 +91,7 @@ func TestAPausedNodeDoesNotServeTheTableThatANewOneHasReplaced(t *testing.T) {
 	c.post("/v1/tables", reusedTable).is(201)
 	r.via(paused).txn(reusedPut).is(200)
 	must.Do(paused.Pause())
-	deleted := c.inBackground(http.MethodDelete, "/v1/tables/reused", "")
+	deleted := c.inBackground(http.MethodDelete, "/v1/tables/reused", "", "Idempotency-Key", "1")
 	await(t, "the table has gone", func() bool { return c.get("/v1/tables/reused").status == 404 })
 	created := c.inBackground(http.MethodPost, "/v1/tables", reusedTable)
 	await(t, "the new table is there", func() bool { return c.get("/v1/tables/reused").status == 200 })
@@ -114,7 +113,9 @@ func TestAChangeIsAuditedThoughItsNodeDies(t *testing.T) {
 	other := r.Nodes()[oracle.Number%3]
 	r.insist(other, http.MethodPost, "/v1/keys", `{"name":"app","role":"writer"}`).is(201)
 	r.ExportNodes()[0].Kill()
-	go func() { _, _ = r.try(time.Minute, other, http.MethodDelete, "/v1/keys/app", "") }()
+	go func() {
+		_, _ = r.try(time.Minute, other, http.MethodDelete, "/v1/keys/app", "", "Idempotency-Key", "1")
+	}()
 	await(t, "the key to go", func() bool {
 		return !strings.Contains(r.insist(oracle, http.MethodGet, "/v1/keys", "").is(200).body, `"app"`)
 	})
@@ -139,26 +140,71 @@ func TestARequestThatIsDatedByAChangesAnswerIsNotLate(t *testing.T) {
 	}
 }
 
-func TestABareDeleteThatAProxyHeldSparesTheNextTable(t *testing.T) {
+func TestADeletionMustSayWhichHolderOfTheNameItMeans(t *testing.T) {
 	t.Parallel()
 	c := newCaller(t, startCluster(t, 1))
-	node := must.Get(url.Parse(c.urls[0]))
-	relay := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(node); r.Out.Host = r.In.Host }})
-	defer relay.Close()
-	proxy := c
-	proxy.urls = []string{relay.URL}
+	other := c.withKey(c.post("/v1/keys", `{"name":"other","role":"admin"}`).is(201).text("key"))
+	c.post("/v1/tables", accountsTable("t")).is(201)
+	for kind, creation := range map[string]string{
+		"tables": reusedTable, "keys": `{"name":"reused","role":"writer"}`,
+		"schedules": `{"name":"reused","tables":["t"],"cron":"0 0 1 1 *"}`, "snapshots": `{"name":"once","tables":["t"]}`,
+	} {
+		list := "/v1/" + kind
+		name := c.post(list, creation).is(201).text("name")
+		listed := func() (tag string) {
+			var items []struct{ Name, ETag string }
+			noError(t, json.Unmarshal([]byte(c.get(list).is(200).text(kind)), &items))
+			for _, item := range items {
+				if item.Name == name {
+					tag = item.ETag
+				}
+			}
+			return tag
+		}
+		remove := func(by caller, headers ...string) answer {
+			return by.do(http.MethodDelete, list+"/"+name, "", headers...)
+		}
+		first, now := listed(), c.get("/healthz").header.Get("Tidemark-Time")
+		for _, headers := range [][]string{nil, {"If-Match", "*"}, {"Tidemark-Sent", now}, {"Idempotency-Key", "1", "Tidemark-Sent", ""}} {
+			if told := remove(c, headers...).fails(428, "precondition_required").text("error.message"); !strings.Contains(told, "with its etag from GET "+list+",") {
+				t.Errorf("the refusal says %s", told)
+			}
+		}
+		remove(c, "If-Match", c.get("/v1/tables/t").text("etag")).fails(412, "precondition_failed")
+		must.Equal(t, "the tag after the refusals", listed(), first)
+		remove(c, "If-Match", `"`+first+`"`).is(204)
+		remove(c, "If-Match", first).is(204)
+		must.Equal(t, "the tag after the deletion", listed(), "")
+		if kind == "snapshots" { // its name is not used again
+			continue
+		}
+		remove(other, "If-Match", first).is(404)
 
-	c.post("/v1/tables", reusedTable).is(201)
-	c.delete("/v1/tables/reused").is(204)
-	c.post("/v1/tables", reusedTable).is(201)
-	c.txn(reusedPut).is(200)
-	held := proxy.delete("/v1/tables/reused")
-	held.fails(504, "outcome_unknown")
-	c.get(reusedRow).is(200)
+		c.post(list, creation).is(201)
+		second := listed()
+		remove(c, "If-Match", first).is(204)
+		remove(other, "If-Match", first).fails(412, "precondition_failed")
+		must.Equal(t, "the successor's tag", listed(), second)
+		remove(other, "If-Match", second).is(204)
+		must.Equal(t, "the tag after the successor's deletion", listed(), "")
+	}
+}
 
-	time.Sleep(must.Get(time.ParseDuration(held.header.Get("Retry-After") + "s")))
-	for range 3 { // a client that is still there insists, and is not asked again while it keeps to that proxy
-		proxy.delete("/v1/tables/reused").is(204)
-		proxy.post("/v1/tables", reusedTable).is(201)
+func TestNoDateLetsALateCopyWriteToTheNextTable(t *testing.T) {
+	t.Parallel()
+	c := newCaller(t, startCluster(t, 1))
+	for ahead, first := range map[time.Duration]int{0: 200, 1900 * time.Millisecond: 200, time.Minute: 409, time.Since(time.Unix(0, 0)): 409} {
+		now := must.Get(strconv.ParseInt(c.post("/v1/tables", reusedTable).is(201).header.Get("Tidemark-Time"), 10, 64))
+		send := func(date string) answer {
+			return c.post("/v1/txn", txnBody(reusedPut), "Idempotency-Key", "1", "Tidemark-Sent", date)
+		}
+		date := fmt.Sprint(now + ahead.Microseconds())
+		send(date).is(first)
+		c.delete("/v1/tables/reused").is(204)
+		c.post("/v1/tables", reusedTable).is(201)
+		send(date).fails(409, "conflict")
+		send("").fails(428, "precondition_required")
+		c.get(reusedRow).fails(404, "row_not_found")
+		c.delete("/v1/tables/reused").is(204)
 	}
 }

@@ -28,6 +28,7 @@ type caller struct {
 	key       string
 	record    *history.Recorder
 	transport *http.Transport
+	dates     Dates
 
 	mu    sync.Mutex
 	nodes []string
@@ -75,11 +76,13 @@ func (c *caller) open(ctx context.Context, node string, r request) (call history
 		req.Header = r.header.Clone()
 	}
 	req.Header.Set("Authorization", "Bearer "+c.key)
+	c.dates.Stamp(req)
 	resp, err := c.transport.RoundTrip(req)
 	if err != nil {
 		call.Message = err.Error()
 		return call, nil
 	}
+	c.dates.Note(resp)
 	if call.Status = resp.StatusCode; call.OK() {
 		return call, resp
 	}

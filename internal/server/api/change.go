@@ -4,69 +4,69 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
-	"net"
 	"net/http"
-	"net/url"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/server/listener"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const (
 	idempotencyHeader = "Idempotency-Key"
-	// arrivedHeader is when a transaction reached the export node that passes it on.
-	arrivedHeader = "Tidemark-Arrived"
-	// lastTableHeader is the newest table that that node knew of then.
-	lastTableHeader = "Tidemark-Last-Table"
 	// clockLag allows for this node's copy of the cluster's time being behind the meta leader's. Without
-	// it, an undated request could seem older than the change that its client had made just before.
+	// it, a request with no date could seem older than the change that its client had made just before.
 	clockLag = time.Second
 )
 
 // change is what is known of a request that may be a repeat, or may have been held up on its way.
 type change struct {
 	idempotencyKey string
-	sent           base.Time
-	undated        bool         // the client gave no time, so sent is when the request reached this machine
-	lastTable      base.TableID // the newest that was known when it came
-	proxied        bool         // it is a deletion that a proxy may have sent before
+	dated          bool      // its client gave the time
+	sent           base.Time // a request with no date counts as sent when it came
 }
 
 // identify reads the headers of a request that changes something. Call it before waiting for anything, such as the body.
 func (s *server) identify(c *call) (change, error) {
-	ch := change{idempotencyKey: c.r.Header.Get(idempotencyHeader), sent: s.Cluster.Now(), proxied: c.r.Method == http.MethodDelete && s.proxied(c)}
+	ch := change{idempotencyKey: c.r.Header.Get(idempotencyHeader), sent: s.Cluster.Now().Add(clockLag)}
 	if _, given := c.r.Header[idempotencyHeader]; given && ch.idempotencyKey == "" {
 		return ch, base.Errorf(base.BadRequest, "the Idempotency-Key is blank: give one, or leave the header out")
 	}
-	if len(c.r.Header[idempotencyHeader]) > 1 { // a proxy might pass on the first, the last or all of them joined
-		return ch, base.Errorf(base.BadRequest, "the request has several Idempotency-Key headers: give only one")
-	}
-	if dates := c.r.Header[base.SentHeader]; dates != nil {
-		sent, ok := base.ParseTime(dates[0])
-		if !ok {
-			return ch, base.Errorf(base.BadRequest, "%s must be a number from the header %s, not %.100q", base.SentHeader, base.TimeHeader, dates[0])
+	for _, name := range [...]string{idempotencyHeader, base.SentHeader} {
+		if len(c.r.Header[name]) > 1 { // a proxy might pass on the first, the last or all of them joined
+			return ch, base.Errorf(base.BadRequest, "the request has several %s headers: give only one", name)
 		}
-		ch.sent = min(ch.sent, sent)
+	}
+	dates := c.r.Header[base.SentHeader]
+	if dates == nil {
 		return ch, nil
 	}
-	ch.undated, ch.lastTable = true, c.view.LastTable
-	if w, ok := c.w.(*streamWorker); ok {
-		ch.sent = w.arrived
-	} else if conn := listener.ConnOf(c.r); conn != nil {
-		ch.sent = ch.sent.Add(-conn.Waited())
+	if ch.sent, ch.dated = base.ParseTime(dates[0]); !ch.dated {
+		return ch, base.Errorf(base.BadRequest, "%s must be a number from the header %s, not %.100q", base.SentHeader, base.TimeHeader, dates[0])
 	}
-	if arrived, ok := base.ParseTime(c.r.Header.Get(arrivedHeader)); ok {
-		ch.sent = min(ch.sent, arrived)
+	return ch, s.awaitDate(c, ch.sent)
+}
+
+// awaitDate returns once a request's date has come. So no copy takes effect before its date,
+// and whatever follows its effect is later than the date of any copy that was held up.
+func (s *server) awaitDate(c *call, sent base.Time) error {
+	ahead := sent.Sub(s.Cluster.Now())
+	if ahead > base.DateTolerance {
+		if err := s.refresh(c); err != nil { // it may be this node's clock that is wrong
+			return err
+		}
+		ahead = sent.Sub(s.Cluster.Now())
 	}
-	if last, err := strconv.ParseUint(c.r.Header.Get(lastTableHeader), 10, 32); err == nil {
-		ch.lastTable = base.TableID(last)
+	switch {
+	case ahead <= 0:
+		return nil
+	case ahead > base.DateTolerance:
+		return base.Errorf(base.Conflict, "%s is in the future. It must be the cluster's time, which is not a time of day: take it from the header %s, which is now %s",
+			base.SentHeader, base.TimeHeader, s.Cluster.Now().Header())
 	}
-	return ch, nil
+	defer s.tellTime(c) // or a client whose clock runs fast would wait for every commit
+	return wait.For(c.ctx(), ahead)
 }
 
 // repeat identifies a request by its key, its Idempotency-Key header and its content.
@@ -84,24 +84,21 @@ func (ch *change) repeat(key *meta.Key, content []byte) string {
 	return string(h.Sum(scratch[:0])[:16])
 }
 
-// sentAtLatest returns the time to compare with those of changes to the catalog.
-func (ch *change) sentAtLatest() base.Time {
-	if ch.undated {
-		return ch.sent.Add(clockLag)
+// requireDate refuses a transaction that has an id and no date. Its outcome is not kept for good, and after that only a date could stop a late copy.
+func (s *server) requireDate(c *call) error {
+	if c.change.idempotencyKey == "" || c.change.dated {
+		return nil
 	}
-	return ch.sent
+	return base.Errorf(base.PreconditionRequired, "a transaction with an %s needs a date too, so that a late copy cannot be applied again: send the header %q, with the time that answers give as %s",
+		idempotencyHeader, s.exampleDate(), base.TimeHeader)
 }
 
-// precedes reports whether a request may have been sent before a table took over its name. The time of an undated
-// one is only good to clockLag. But a creation is not answered until every node that serves knows the table.
-func (ch *change) precedes(t *meta.OpenTable) bool {
-	return t.Succeeded > ch.sentAtLatest() || ch.undated && t.Succeeded != 0 && t.ID > ch.lastTable
-}
+func (s *server) exampleDate() string { return base.SentHeader + ": " + s.Cluster.Now().Header() }
 
 // tableToWrite returns a table, unless the transaction may be meant for an earlier one of that name. That one's records of outcomes went with it.
 func (s *server) tableToWrite(c *call, name string) (*meta.OpenTable, error) {
 	t, err := s.table(c, name)
-	if err == nil && c.change.precedes(t) {
+	if err == nil && t.Succeeded > c.change.sent {
 		return nil, base.Errorf(base.Conflict, "table %q was created again after this request was sent: if it is meant for the new table, "+
 			"send it again, with the present time if it has %s", name, base.SentHeader)
 	}
@@ -120,33 +117,48 @@ func (c *call) allowForRepeat(err error) error {
 	return unknown
 }
 
-// proxied reports whether a request may have come through a proxy. A recent nginx shows that only by not addressing it to this node.
-func (s *server) proxied(c *call) bool {
-	own, _ := url.Parse(nodeURL(c.view, s.Cluster.Self())) // it is valid, or empty
-	direct := own != nil && strings.EqualFold(c.r.Host, own.Host) || namesOwnSocket(c.r)
-	return !direct || !c.r.ProtoAtLeast(1, 1) || c.r.Header["Via"] != nil || c.r.Header["Forwarded"] != nil || c.r.Header["X-Forwarded-For"] != nil
-}
-
-// namesOwnSocket reports whether a request's Host is the address at which it arrived.
-func namesOwnSocket(r *http.Request) bool {
-	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	return local != nil && (r.Host == local.String() || r.Host == "localhost:"+strconv.Itoa(local.Port))
-}
-
 // origin describes an admin's change. settings are all that it asks for.
 func (c *call) origin(settings ...any) *meta.Origin {
-	o := &meta.Origin{Key: c.key.ID, Sent: c.change.sentAtLatest(), Bare: c.change.idempotencyKey == "", Proxied: c.change.proxied, Undated: c.change.undated}
-	if c.r.Method == http.MethodDelete {
-		peer, _, _ := net.SplitHostPort(c.r.RemoteAddr) // without one, the Host must do
-		o.Route = fmt.Sprintf("%s %.100s", peer, c.r.Host)
+	content, _ := encode(append(settings, c.r.Pattern)) // plain values always encode
+	id := c.change.repeat(c.key, content)
+	if id == "" {
+		id = rand.Text() // for the copies that this node makes
 	}
-	if o.Bare {
-		o.ID = []byte(rand.Text())
-	} else {
-		content, _ := encode(append(settings, c.r.Pattern)) // plain values always encode
-		o.ID = []byte(c.change.repeat(c.key, content))
+	return &meta.Origin{ID: []byte(id), Key: c.key.ID, Sent: c.change.sent}
+}
+
+// deletion is origin for the deletion of a name that can be used again. The request must say which holder of the name it means, by its etag or by a date.
+func (s *server) deletion(c *call, name string) (*meta.Origin, error) {
+	tags := ifMatch(c.r.Header)
+	if tags == nil && (c.change.idempotencyKey == "" || !c.change.dated) {
+		_, path, _ := strings.Cut(c.r.Pattern, " ")
+		list, _, _ := strings.Cut(path, "/{")
+		return nil, base.Errorf(base.PreconditionRequired, `a deletion must say which %.200q it means, since a repeat could delete the next of that name: `+
+			`send "If-Match: ETAG", with its etag from GET %s, or else both "%s: RANDOM-TEXT" and %q`, name, list, idempotencyHeader, s.exampleDate())
 	}
-	return o
+	o := c.origin(name)
+	if tags != nil {
+		o = c.origin(name, tags)
+	}
+	o.IfMatch = tags
+	return o, nil
+}
+
+// ifMatch returns the tags that a request names, with or without their quotes, or nil if it would take any.
+func ifMatch(h http.Header) (tags []meta.ETag) {
+	for _, line := range h.Values("If-Match") {
+		for tag := range strings.SplitSeq(line, ",") {
+			// A proxy that compresses an answer marks its tag as weak.
+			switch tag = strings.TrimPrefix(strings.TrimSpace(tag), "W/"); tag {
+			case "*":
+				return nil
+			case "":
+			default:
+				tags = append(tags, meta.ETag(strings.Trim(tag, `"`)))
+			}
+		}
+	}
+	return tags
 }
 
 // tellTime gives the client the cluster's time, if this node knows it.

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -24,24 +23,63 @@ func TestATransactionExpiresByItsDate(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
 	n.do("GET", "/healthz", "").wantHeader(base.TimeHeader, "3600000000")
-	wantSent := func(sent base.Time, undated bool) {
+	wantSent := func(sent base.Time) {
 		t.Helper()
-		req := n.cluster.takeLast().(txn.Request)
-		must.Equal(t, "its expiry, and whether it is undated", []any{req.Expires, req.Undated}, []any{sent.Add(base.RequestLifetime), undated})
+		must.Equal(t, "its expiry", n.cluster.takeLast().(txn.Request).Expires, sent.Add(base.RequestLifetime))
 	}
 	s := n.dialStream()
-	for date, sent := range map[string]base.Time{"5000000": base.Time(5 * time.Second), "9000000000": fakeNow} {
-		n.do("POST", "/v1/txn", deleteOne, base.SentHeader, date).want(200)
-		wantSent(sent, false)
-		s.call(stream.Commit, 1, "k"+stream.SentMark+date, deleteOne).answerTo(1).want(200)
-		wantSent(sent, false)
+	for _, sent := range []base.Time{base.Time(5 * time.Second), fakeNow} {
+		n.do("POST", "/v1/txn", deleteOne, base.SentHeader, sent.Header()).want(200)
+		wantSent(sent)
+		s.call(stream.Commit, 1, "k"+stream.SentMark+sent.Header(), deleteOne).answerTo(1).want(200)
+		wantSent(sent)
 	}
-	s.call(stream.Commit, 1, "k", deleteOne).answerTo(1).want(200)
-	wantSent(fakeNow, true)
-
-	for _, bad := range []string{"", "-1", "1.5", "Thu, 07 Jan 2027 19:00:00 GMT", "18446744073709551615"} {
+	for _, bad := range []string{"", "-1", "1.5", "Thu, 07 Jan 2027 19:00:00 GMT"} {
 		n.do("POST", "/v1/txn", deleteOne, base.SentHeader, bad).wantError(400, base.BadRequest, base.TimeHeader).wantHeader(base.TimeHeader, "3600000000")
 	}
+}
+
+func TestATransactionWithAnIDNeedsADate(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	for _, refusal := range []response{
+		n.do("POST", "/v1/txn", deleteOne, idempotencyHeader, "k"),
+		n.behindAnExportNode(n.cluster).do("POST", "/v1/txn", deleteOne, idempotencyHeader, "k"),
+		n.dialStream().call(stream.Commit, 1, "k", deleteOne).answerTo(1),
+	} {
+		refusal.wantError(428, base.PreconditionRequired, `"Tidemark-Sent: 3600000000"`).wantHeader(base.TimeHeader, "3600000000")
+	}
+	must.Equal(t, "what reached the cluster", n.cluster.takeLast(), nil)
+}
+
+func TestADateInTheFutureIsRefusedOnEveryRoute(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	download, s := n.export("csv").URL, n.dialStream()
+	n.cluster.takeLast()
+	before := must.Get(n.cluster.View()).Version
+	for _, date := range []string{fakeNow.Add(base.DateTolerance + time.Microsecond).Header(), "1799410000000000", "1799410000000000000", "99999999999999999999"} {
+		refusals := []response{s.call(stream.Commit, 1, "k"+stream.SentMark+date, deleteOne).answerTo(1)}
+		for _, r := range n.server.routes() {
+			method, path, _ := strings.Cut(r.pattern, " ")
+			if path = regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, "1"); r.signed {
+				path = download
+			}
+			if method != http.MethodGet && (r.roles != nil || r.signed) {
+				refusals = append(refusals, n.do(method, path, "", idempotencyHeader, "k", base.SentHeader, date))
+			}
+		}
+		for _, refusal := range refusals {
+			refusal.wantError(409, base.Conflict, "in the future").wantHeader(base.TimeHeader, "3600000000")
+		}
+	}
+	must.Equal(t, "what reached the cluster, and its catalog", []any{n.cluster.takeLast(), must.Get(n.cluster.View()).Version}, []any{nil, before})
+}
+
+func TestAClientWhoseClockIsALittleFastIsToldTheTime(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.do("POST", "/v1/txn", deleteOne, base.SentHeader, fakeNow.Add(time.Millisecond).Header()).want(200).wantHeader(base.TimeHeader, "3600000000")
 }
 
 func TestALateTransactionSparesTheTableThatReplacedItsOwn(t *testing.T) {
@@ -69,37 +107,12 @@ func TestALateTransactionSparesTheTableThatReplacedItsOwn(t *testing.T) {
 func TestADeletionThatAProxyMayHaveRepeatedIsNotDenied(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
-	n.do("DELETE", "/v1/tables/x", "", "Via", "1.1 nginx").want(204)
 	for code, status := range map[base.Code]int{base.Unavailable: 503, base.Busy: 429} {
 		n.cluster.set(func() { n.cluster.failure = base.Errorf(code, "not now") })
-		n.do("DELETE", "/v1/tables/x", "").wantError(504, base.OutcomeUnknown, "not now").wantHeader("Retry-After", "1")
-		n.do("POST", "/v1/txn", deleteOne, "Via", "1.1 nginx").want(status)
-		for _, header := range []string{"Via", "Forwarded", "X-Forwarded-For"} {
-			n.do("DELETE", "/v1/tables/x", "", header, "proxy").wantError(504, base.OutcomeUnknown, "not now")
+		n.do("POST", "/v1/txn", deleteOne).want(status)
+		for _, headers := range [][]string{dated("once"), {"If-Match", "tag"}} {
+			n.do("DELETE", "/v1/tables/x", "", headers...).wantError(504, base.OutcomeUnknown, "not now").wantHeader("Retry-After", "1")
 		}
-		c := n.dialPlain()
-		fmt.Fprintf(c, "DELETE /v1/tables/x HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", n.key)
-		c.answer().wantError(504, base.OutcomeUnknown, "not now")
-	}
-}
-
-func TestADeletionThatAnUnmarkedProxyRepeatsIsNotDenied(t *testing.T) {
-	t.Parallel()
-	n := startNode(t, smallTable)
-	n.do("DELETE", "/v1/tables/x", "", idempotencyHeader, "once").want(204) // the proxy loses this answer
-	n.cluster.set(func() { n.cluster.failure = base.Errorf(base.Unavailable, "no leader") })
-	n.do("DELETE", "/v1/tables/x", "", idempotencyHeader, "once").wantError(504, base.OutcomeUnknown, "no leader")
-	n.do("DELETE", "/v1/tables/x", "").wantError(504, base.OutcomeUnknown, "no leader")
-}
-
-func TestADeletionThatIsNotAddressedToTheNodeCountsAsProxied(t *testing.T) {
-	t.Parallel()
-	n := startNode(t, smallTable)
-	view := meta.NewView(meta.Catalog{Nodes: []meta.Node{{ID: n.cluster.Self(), URL: "https://db1:7400"}}})
-	ctx := context.WithValue(t.Context(), http.LocalAddrContextKey, &net.TCPAddr{IP: net.IPv4(10, 0, 0, 1), Port: 7400})
-	for host, proxied := range map[string]bool{"10.0.0.1:7400": false, "DB1:7400": false, "db1": true, "tidemark": true} {
-		c := &call{view: view, r: httptest.NewRequestWithContext(ctx, "DELETE", "https://"+host+"/v1/tables/x", nil)}
-		must.Equal(t, host, must.Get(n.server.identify(c)).proxied, proxied)
 	}
 }
 
@@ -142,9 +155,9 @@ func TestAChangeThatMayHaveBeenMadeIsAudited(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
 	n.cluster.set(func() { n.cluster.failure = base.Errorf(base.Unavailable, "no leader") })
-	n.do("DELETE", "/v1/tables/refused", "").wantError(504, base.OutcomeUnknown, "has changed nothing")
+	n.delete("/v1/tables/refused").wantError(504, base.OutcomeUnknown, "has changed nothing")
 	n.cluster.set(func() { n.cluster.failure = base.Errorf(base.OutcomeUnknown, "no answer") })
-	n.do("DELETE", "/v1/tables/doubted", "").want(504)
+	n.delete("/v1/tables/doubted").want(504)
 	must.Equal(t, "the lines", regexp.MustCompile(`from=\S+ `).ReplaceAllString(strings.Join(regexp.MustCompile(`msg=.*table=.*`).FindAllString(n.log.String(), -1), "\n"), ""),
 		`msg="change begun" audit=true by=admin change="table deleted" table=refused
 msg="change not made" audit=true by=admin change="table deleted" table=refused code=unavailable
@@ -159,7 +172,7 @@ func TestAKeyThatIsDeletedBeforeTheBodyComesDoesNothing(t *testing.T) {
 		leaked := n.withNewKey(`{"name":"leaked","role":"admin"}`)
 		c := n.dialPlain().send("POST "+path, leaked.key, fmt.Sprintf("Expect: 100-continue\r\nContent-Length: %d\r\n", len(body)))
 		c.answer().want(100)
-		n.do("DELETE", "/v1/keys/leaked", "").want(204)
+		n.delete("/v1/keys/leaked").want(204)
 		fmt.Fprint(c, body)
 		c.answer().wantError(401, base.Unauthorized, "deleted")
 	}
@@ -171,7 +184,7 @@ func TestAWaitingTransactionIsUnwantedOnceItsKeyIsDeleted(t *testing.T) {
 	n.withNewKey(`{"name":"app","role":"writer"}`).do("POST", "/v1/txn", deleteOne).want(200)
 	req := n.cluster.takeLast().(txn.Request)
 	must.Equal(t, "wanted before", req.Wanted(), true)
-	n.do("DELETE", "/v1/keys/app", "").want(204)
+	n.delete("/v1/keys/app").want(204)
 	must.Equal(t, "wanted after", req.Wanted(), false)
 }
 
@@ -179,7 +192,7 @@ func TestPingsDoNotKeepADeletedKeysStreamOpen(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
 	kept, revoked := n.dialStream(), n.withNewKey(`{"name":"app","role":"writer"}`).dialStream()
-	n.do("DELETE", "/v1/keys/app", "").want(204)
+	n.delete("/v1/keys/app").want(204)
 	eventually(t, "the node closes the stream", func() bool {
 		revoked.call(stream.Ping, 0, "", "")
 		return n.server.streams.open.Used() == 1
@@ -193,26 +206,18 @@ func TestOnlyARecordedRefusalForSizeSaysThatItSettles(t *testing.T) {
 	s, refusal := n.dialStream(), base.Errorf(base.TooLarge, "too long")
 	for failure, settled := range map[error]string{refusal: "", &txn.SettledError{Refusal: refusal}: "true"} {
 		n.cluster.set(func() { n.cluster.failure = failure })
-		n.do("POST", "/v1/txn", deleteOne, idempotencyHeader, "k").wantError(413, base.TooLarge, "too long").wantHeader(base.SettledHeader, settled)
-		s.call(stream.Commit, 1, "k", deleteOne).answerTo(1).wantError(413, base.TooLarge, "too long").wantHeader(base.SettledHeader, settled)
+		n.do("POST", "/v1/txn", deleteOne, dated("k")...).wantError(413, base.TooLarge, "too long").wantHeader(base.SettledHeader, settled)
+		s.call(stream.Commit, 1, "k"+stream.SentMark+fakeNow.Header(), deleteOne).answerTo(1).wantError(413, base.TooLarge, "too long").wantHeader(base.SettledHeader, settled)
 	}
 }
 
 func TestAForwardedTransactionKeepsItsAge(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
-	front := n.behindAnExportNode(earlier{n.cluster})
-	for undated, headers := range map[bool][]string{true: nil, false: {base.SentHeader, fakeNow.Header()}} {
-		front.do("POST", "/v1/txn", deleteOne, headers...).want(200)
-		req := n.cluster.takeLast().(txn.Request)
-		must.Equal(t, "its expiry, and whether it is undated", []any{req.Expires, req.Undated}, []any{earlier{}.Now().Add(base.RequestLifetime), undated})
-	}
+	sent := fakeNow.Add(-time.Minute)
+	n.behindAnExportNode(n.cluster).do("POST", "/v1/txn", deleteOne, base.SentHeader, sent.Header()).want(200)
+	must.Equal(t, "its expiry", n.cluster.takeLast().(txn.Request).Expires, sent.Add(base.RequestLifetime))
 }
-
-// earlier is a node as it was a minute ago.
-type earlier struct{ Cluster }
-
-func (earlier) Now() base.Time { return fakeNow.Add(-time.Minute) }
 
 // behindAnExportNode returns the node as seen through another, which forwards transactions to it.
 func (n *node) behindAnExportNode(cluster Cluster) *node {
@@ -225,23 +230,4 @@ func (n *node) behindAnExportNode(cluster Cluster) *node {
 	}))
 	n.t.Cleanup(front.web.Close)
 	return front
-}
-
-func TestAnUndatedTransactionSparesATableThatReplacedItsOwnAMomentLater(t *testing.T) {
-	t.Parallel()
-	n := startNode(t, smallTable)
-	for _, via := range []*node{n, n.behindAnExportNode(n.cluster)} {
-		n.data.Change(func(c *meta.Catalog) { c.Tables[0].Definition.Name = "gone" })
-		n.do("GET", "/v1/tables", "").want(200)
-		c := via.dialPlain().send("POST /v1/txn", n.key, fmt.Sprintf("Expect: 100-continue\r\nContent-Length: %d\r\n", len(deleteOne)))
-		c.answer().want(100)
-		n.data.Change(func(c *meta.Catalog) {
-			c.LastTable = max(c.LastTable, c.Tables[0].ID) + 1
-			c.Tables[0].Definition.Name, c.Tables[0].ID, c.Tables[0].Succeeded = "ledger", c.LastTable, fakeNow.Add(time.Millisecond)
-		})
-		n.do("GET", "/v1/tables", "").want(200)
-		fmt.Fprint(c, deleteOne)
-		c.answer().wantError(409, base.Conflict, "created again")
-		via.do("POST", "/v1/txn", deleteOne).want(200)
-	}
 }

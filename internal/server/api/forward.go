@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -36,13 +35,7 @@ func (s *server) forwardCommit(c *call) error {
 		body = bytes.Clone(body) // the transport may still be reading it when the buffer is reused
 		resp, err := s.Forward(ctx, func(ctx context.Context, baseURL string) *http.Request {
 			req, _ := http.NewRequestWithContext(ctx, http.MethodPost, baseURL+txnPath, bytes.NewReader(body)) // the URL is a member's
-			copyHeaders(req.Header, c.r.Header, "Authorization", idempotencyHeader, "Content-Type")
-			date := base.SentHeader
-			if c.change.undated { // it must stay so, or its outcome would be kept for less long
-				date = arrivedHeader
-				req.Header.Set(lastTableHeader, fmt.Sprint(c.change.lastTable))
-			}
-			req.Header.Set(date, c.change.sent.Header())
+			copyHeaders(req.Header, c.r.Header, "Authorization", idempotencyHeader, base.SentHeader, "Content-Type")
 			// With an Idempotency-Key, net/http would resend it by itself, and could then report only the second try's failure.
 			req.GetBody = nil
 			return req

@@ -15,7 +15,7 @@ func TestAnOldViewServesNoEndedExportAndNoDeletedKey(t *testing.T) {
 	ended, active := n.export("csv"), n.export("ndjson")
 	old := must.Get(n.cluster.View())
 	n.do("DELETE", "/v1/exports/"+ended.ID, "").want(204)
-	n.do("DELETE", "/v1/keys/doomed", "").want(204)
+	n.delete("/v1/keys/doomed").want(204)
 	freeze := func() { n.cluster.set(func() { n.cluster.stale = old }) }
 
 	freeze()

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"io"
 	"log/slog"
@@ -21,6 +22,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/server/listener"
+	"github.com/quarrytide/tidemark/internal/server/signing"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
@@ -65,14 +67,14 @@ func startNode(t testing.TB, o exporttest.Options) *node {
 	n.server = New(Config{
 		Cluster: n.cluster, Exports: n.cluster.Service, Secret: testSecret, Logger: logger,
 		Metrics: prometheus.NewRegistry(), ObserveRead: func(time.Duration) { n.reads.Add(1) },
-		Governor: &n.cluster.Governor, Private: true,
+		Governor: &n.cluster.Governor,
 	}).(*server)
 	n.web = httptest.NewUnstartedServer(nil)
 	n.web.Config = listener.NewServer(n.server, logger, listener.ConnectionLimit(), memory.Scale{})
 	n.web.Start()
 	t.Cleanup(n.web.Close)
 	n.data.Change(func(c *meta.Catalog) { c.Nodes[0].URL = n.web.URL })
-	n.key = decoded[client.Key](n.do("POST", "/v1/init", "").want(201)).Key
+	n.key = decoded[client.Key](n.as(signing.InitProof(testSecret)).do("POST", "/v1/init", "").want(201)).Key
 	return n
 }
 
@@ -89,6 +91,17 @@ func (n *node) withNewKey(request string) *node {
 
 func (n *node) export(format string) client.Export {
 	return decoded[client.Export](n.do("POST", "/v1/exports", `{"table":"ledger","format":"`+format+`"}`).want(201))
+}
+
+// dated returns the headers of a request that has an id and the present date.
+func dated(idempotencyKey string) []string {
+	return []string{idempotencyHeader, idempotencyKey, base.SentHeader, fakeNow.Header()}
+}
+
+// delete deletes a table, a key, a snapshot or a schedule.
+func (n *node) delete(path string) response {
+	n.t.Helper()
+	return n.do("DELETE", path, "", dated(rand.Text())...)
 }
 
 type response struct {

@@ -67,15 +67,21 @@ func (s *server) listKeys(c *call) error {
 	}
 	var list []client.Key
 	for _, key := range c.view.Keys {
-		list = append(list, describeKey(key, ""))
+		described := describeKey(key, "")
+		described.ETag = string(key.ETag())
+		list = append(list, described)
 	}
 	return replyList(s, c, "keys", list)
 }
 
 func (s *server) deleteKey(c *call) error {
 	name := c.r.PathValue("name")
+	origin, err := s.deletion(c, name)
+	if err != nil {
+		return err
+	}
 	end := s.beginChange(c, "key deleted", "name", name)
-	return c.replyDone(end(true, s.Cluster.DeleteKey(c.ctx(), c.origin(name), name)))
+	return c.replyDone(end(true, s.Cluster.DeleteKey(c.ctx(), origin, name)))
 }
 
 func describeKey(key meta.Key, secret string) client.Key {

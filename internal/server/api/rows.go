@@ -61,6 +61,9 @@ var errNoRow = base.Errorf(base.RowNotFound, "there is no row with that key")
 
 func (s *server) commit(c *call) error {
 	return s.withBody(c, maxTxnBytes, func(body []byte) error {
+		if err := s.requireDate(c); err != nil {
+			return err
+		}
 		room := txnRoom{server: s, weight: admission.Weigh(body)}
 		if err := room.enter(c.ctx()); err != nil {
 			return err
@@ -76,7 +79,7 @@ func (s *server) commit(c *call) error {
 			}
 			key := c.key
 			ts, err := s.Cluster.Commit(c.ctx(), txn.Request{
-				Ops: ops, Repeat: c.change.repeat(key, body), Expires: c.change.sent.Add(base.RequestLifetime), Undated: c.change.undated,
+				Ops: ops, Repeat: c.change.repeat(key, body), Expires: c.change.sent.Add(base.RequestLifetime),
 				Wanted:   func() bool { return !s.revoked(key) },
 				Check:    func(table base.TableID) error { return s.stillHas(c, table) },
 				MakeRoom: func(rowBytes int64) error { return room.holdRows(c.ctx(), ops, rowBytes) },

@@ -75,7 +75,7 @@ func TestRepeatsDependOnKeyHeaderAndBody(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
 	repeat := func(user *node, header, body string) string {
-		user.do("POST", "/v1/txn", body, "Idempotency-Key", header).want(200)
+		user.do("POST", "/v1/txn", body, dated(header)...).want(200)
 		return n.cluster.takeLast().(txn.Request).Repeat
 	}
 	first := repeat(n, "a", transfer)
@@ -249,6 +249,7 @@ func BenchmarkHotPaths(b *testing.B) {
 			r, w := httptest.NewRequest(call[0], call[1], body), nullWriter{http.Header{}}
 			r.Header.Set("Authorization", "Bearer "+n.key)
 			r.Header.Set("Idempotency-Key", "a")
+			r.Header.Set(base.SentHeader, fakeNow.Header())
 			b.ReportAllocs()
 			for b.Loop() {
 				body.Reset(call[2])

@@ -56,12 +56,16 @@ func (s *server) listSchedules(c *call) error {
 
 func (s *server) deleteSchedule(c *call) error {
 	name := c.r.PathValue("name")
+	origin, err := s.deletion(c, name)
+	if err != nil {
+		return err
+	}
 	end := s.beginChange(c, "schedule deleted", "schedule", name)
-	return c.replyDone(end(true, s.Cluster.DeleteSchedule(c.ctx(), c.origin(name), name)))
+	return c.replyDone(end(true, s.Cluster.DeleteSchedule(c.ctx(), origin, name)))
 }
 
 func describeSchedule(s meta.Schedule) client.Schedule {
-	d := client.Schedule{Name: s.Name, Tables: s.Tables, Cron: s.Cron, TimeZone: s.TimeZone, LeaseSeconds: s.Lease.Seconds()}
+	d := client.Schedule{Name: s.Name, Tables: s.Tables, Cron: s.Cron, TimeZone: s.TimeZone, LeaseSeconds: s.Lease.Seconds(), ETag: string(s.ETag())}
 	if times, err := timetable.Parse(s.Cron, s.TimeZone); err == nil { // only a zone that this machine lacks can fail
 		d.NextAt = times.Next(s.Last)
 	}

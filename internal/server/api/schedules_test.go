@@ -40,13 +40,13 @@ func TestSchedules(t *testing.T) {
 		n.do("POST", "/v1/schedules", body).wantError(400, base.BadRequest, cause)
 	}
 	n.do("POST", "/v1/schedules", `{"name":"nightly","tables":["ledger","ledger"],"cron":"0 2 * * *","time_zone":"Europe/Berlin"}`).want(201)
+	view := must.Get(n.cluster.View())
 	next := time.Date(2027, 1, 6, 1, 0, 0, 0, time.UTC)
 	must.Equal(t, "the list", decoded[struct{ Schedules []client.Schedule }](n.do("GET", "/v1/schedules", "")).Schedules, []client.Schedule{
-		{Name: "nightly", Tables: []string{"ledger"}, Cron: "0 2 * * *", TimeZone: "Europe/Berlin", LeaseSeconds: 28800, NextAt: next},
+		{Name: "nightly", Tables: []string{"ledger"}, Cron: "0 2 * * *", TimeZone: "Europe/Berlin", LeaseSeconds: 28800, NextAt: next, ETag: string(view.Schedules[0].ETag())},
 	})
-	view := must.Get(n.cluster.View())
 	must.Equal(t, "overdue schedules", []int64{monitoring.OverdueSchedules(view, next), monitoring.OverdueSchedules(view, next.Add(time.Hour))}, []int64{0, 1})
-	n.do("DELETE", "/v1/schedules/nightly", "").want(204)
+	n.delete("/v1/schedules/nightly").want(204)
 }
 
 func TestAPartnerSeesOnlyItsOwnTablesAndTheirSnapshots(t *testing.T) {
@@ -62,7 +62,7 @@ func TestAPartnerSeesOnlyItsOwnTablesAndTheirSnapshots(t *testing.T) {
 	})
 	acme := n.withNewKey(`{"name":"acme","role":"partner","tables":["ledger"]}`)
 	must.Equal(t, "its snapshots", decoded[struct{ Snapshots []client.Snapshot }](acme.do("GET", "/v1/snapshots", "")).Snapshots,
-		[]client.Snapshot{{Name: "both", Tables: []string{"ledger"}, SnapshotTime: scheduleCreated, Schedule: "nightly"}})
+		[]client.Snapshot{{Name: "both", Tables: []string{"ledger"}, SnapshotTime: scheduleCreated, Schedule: "nightly", ETag: string((&meta.Snapshot{Name: "both"}).ETag())}})
 	must.Equal(t, "its tables", decoded[struct{ Tables []client.Table }](acme.do("GET", "/v1/tables", "")).Tables,
 		[]client.Table{decoded[client.Table](acme.do("GET", "/v1/tables/ledger", "").want(200))})
 	for _, table := range []string{"other", "absent"} {

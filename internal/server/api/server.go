@@ -26,6 +26,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/listener"
 	"github.com/quarrytide/tidemark/internal/server/signing"
+	"github.com/quarrytide/tidemark/internal/system/boottime"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
@@ -40,8 +41,8 @@ type Config struct {
 	Forward Forwarder
 	// PublicPath is the path of the node's public URL, if that has one. Requests may begin with it.
 	PublicPath string
-	// Private says that the node listens only on loopback, and has no public URL. Its owner may then run init without the secret.
-	Private bool
+	// Clock reads the clocks of the node's machine.
+	Clock boottime.Clock
 	// ObserveRead, if set, is told how long each point read took.
 	ObserveRead func(time.Duration)
 	// Governor paces long lists. With many exports or nodes, one would hold up live requests on the link.
@@ -175,11 +176,6 @@ func (s *server) serve(c *call, route *route) (err error) {
 		if err := s.authorize(c, route.roles); err != nil {
 			return err
 		}
-		if c.r.Method != http.MethodGet {
-			if c.change, err = s.identify(c); err != nil {
-				return err
-			}
-		}
 	case route.signed:
 		if !s.signer.Opens(c.r) {
 			return signing.ErrAlteredURL
@@ -194,6 +190,11 @@ func (s *server) serve(c *call, route *route) (err error) {
 		if route.administers(c.r) && conn.Abandoned() {
 			// The request may have been waiting while this node was paused. Its client may since have repeated it on another node, and then undone its effect.
 			return base.Errorf(base.Unavailable, "the client closed its connection before the request was read")
+		}
+	}
+	if c.r.Method != http.MethodGet {
+		if c.change, err = s.identify(c); err != nil {
+			return err
 		}
 	}
 	if route.download {

@@ -5,15 +5,11 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"net/http"
-	"net/http/httptest"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -88,7 +84,7 @@ func TestKeysAreLimitedToTheirTablesAndExports(t *testing.T) {
 	if list := n.do("GET", "/v1/keys", "").want(200); strings.Contains(string(list.body), `"key"`) || !strings.Contains(string(list.body), "acme") {
 		t.Errorf("the list of keys: %s", list.body)
 	}
-	n.do("DELETE", "/v1/keys/acme", "").want(204)
+	n.delete("/v1/keys/acme").want(204)
 	acme.do("GET", path, "").wantError(401, base.Unauthorized, "deleted")
 }
 
@@ -97,7 +93,7 @@ func TestStaleViewIsRefreshedBeforeRefusing(t *testing.T) {
 	n := startNode(t, smallTable)
 	n.do("POST", "/v1/tables", `{"name":"other","primary_key":["old"],"columns":[{"name":"old","type":"int64"}]}`).want(201)
 	old, _ := n.cluster.View()
-	n.do("DELETE", "/v1/tables/other", "").want(204)
+	n.delete("/v1/tables/other").want(204)
 	n.do("POST", "/v1/tables", otherTable).want(201)
 	n.do("POST", "/v1/tables", strings.Replace(otherTable, "other", "third", 1)).want(201)
 	monitor, e := n.withNewKey(`{"name":"new","role":"monitor"}`), n.export("ndjson")
@@ -114,28 +110,15 @@ func TestStaleViewIsRefreshedBeforeRefusing(t *testing.T) {
 	}
 }
 
-func TestInitNeedsProofFromAllButTheOwner(t *testing.T) {
+func TestInitNeedsProofEvenOnLoopback(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
-	n.as("").do("POST", "/v1/init", "").wantError(409, base.AlreadyExists, "")
-	for _, header := range []string{"Origin", "Forwarded", "X-Forwarded-For", "X-Real-IP", "Via"} {
-		n.as("").do("POST", "/v1/init", "", header, "example.com").wantError(401, base.Unauthorized, "secret")
+	for _, bearer := range []string{"", n.key, signing.InitProof([]byte("another secret"))} {
+		n.as(bearer).do("POST", "/v1/init", "").wantError(401, base.Unauthorized, "--secret-file")
 	}
-	n.dialPlain().send("POST /v1/init", "", "").answer().wantError(401, base.Unauthorized, "secret") // it names another host
-	public := httptest.NewServer(New(Config{Cluster: n.cluster, Secret: testSecret, Metrics: prometheus.NewRegistry()}))
-	defer public.Close()
-	outsider := n.as("")
-	outsider.web = public
-	outsider.do("POST", "/v1/init", "").wantError(401, base.Unauthorized, "secret")
 	proof := hmac.New(sha256.New, testSecret)
 	proof.Write([]byte("init"))
-	for bearer, want := range map[string]int{"": 401, n.key: 401, hex.EncodeToString(proof.Sum(nil)): 200} {
-		r, w := httptest.NewRequest(http.MethodPost, "/v1/init", nil), httptest.NewRecorder() // not from loopback
-		r.Header.Set("Authorization", "Bearer "+bearer)
-		if n.server.ServeHTTP(w, r); w.Code != want {
-			t.Errorf("with the bearer %q: %d, want %d", bearer, w.Code, want)
-		}
-	}
+	n.as(hex.EncodeToString(proof.Sum(nil))).do("POST", "/v1/init", "").want(200)
 }
 
 func TestInitGivesItsKeyAgainUntilTheClusterIsUsed(t *testing.T) {
@@ -145,8 +128,8 @@ func TestInitGivesItsKeyAgainUntilTheClusterIsUsed(t *testing.T) {
 		"a table": func(n *node) { n.data.Change(func(c *meta.Catalog) { c.LastTable = 1 }) },
 		"a replacement": func(n *node) {
 			next := n.withNewKey(`{"name":"next","role":"admin"}`)
-			next.do("DELETE", "/v1/keys/admin", "").want(204)
-			next.withNewKey(`{"name":"admin","role":"admin"}`).do("DELETE", "/v1/keys/next", "").want(204)
+			next.delete("/v1/keys/admin").want(204)
+			next.withNewKey(`{"name":"admin","role":"admin"}`).delete("/v1/keys/next").want(204)
 		},
 	} {
 		t.Run(what, func(t *testing.T) {
@@ -246,7 +229,7 @@ func TestAdministration(t *testing.T) {
 	if got := decoded[client.Table](n.do("GET", "/v1/tables/other", "").want(200)); *got.Columns[1].Scale != 2 {
 		t.Errorf("got %+v", got)
 	}
-	n.do("DELETE", "/v1/tables/other", "").want(204)
+	n.delete("/v1/tables/other").want(204)
 	n.do("GET", "/v1/tables/other", "").wantError(404, base.TableNotFound, "other")
 
 	ranges := decoded[struct{ Ranges []client.Range }](n.do("GET", "/v1/tables/ledger/ranges", "").want(200)).Ranges
@@ -261,7 +244,7 @@ func TestAdministration(t *testing.T) {
 	if got := decoded[struct{ Snapshots []client.Snapshot }](n.do("GET", "/v1/snapshots", "")).Snapshots; len(got) != 1 || got[0].Tables[0] != "ledger" {
 		t.Errorf("got %+v", got)
 	}
-	n.do("DELETE", "/v1/snapshots/n%201", "").want(204)
+	n.delete("/v1/snapshots/n%201").want(204)
 	n.do("GET", "/v1/snapshots", "").wantBody([]byte(`{"snapshots":[]}` + "\n"))
 
 	n.do("DELETE", "/v1/nodes/x", "").wantError(400, base.BadRequest, "number")

@@ -54,13 +54,18 @@ func (s *server) listSnapshots(c *call) error {
 
 func (s *server) deleteSnapshot(c *call) error {
 	name := c.r.PathValue("name")
+	origin, err := s.deletion(c, name)
+	if err != nil {
+		return err
+	}
 	end := s.beginChange(c, "snapshot deleted", "snapshot", name)
-	return c.replyDone(end(true, s.Cluster.DeleteSnapshot(c.ctx(), c.origin(name), name)))
+	return c.replyDone(end(true, s.Cluster.DeleteSnapshot(c.ctx(), origin, name)))
 }
 
 // describeSnapshot leaves out the tables that the caller may not use.
 func describeSnapshot(c *call, s meta.Snapshot) client.Snapshot {
 	d := client.Snapshot{Name: s.Name, Tables: []string{}, SnapshotTS: s.TS, SnapshotTime: snapshotTime(s.TakenAt), ExpiresAt: s.ExpiresAt.UTC(), Schedule: s.Schedule}
+	d.ETag = string(s.ETag())
 	for _, id := range s.Tables {
 		if t := c.view.TableByID(id); t != nil && mayUse(c.key, t.Schema.Definition().Name) {
 			d.Tables = append(d.Tables, t.Schema.Definition().Name)

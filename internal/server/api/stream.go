@@ -16,7 +16,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/stream"
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/listener"
-	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
 const (
@@ -34,7 +33,6 @@ var errStopping = base.Errorf(base.Unavailable, "this node is stopping")
 type streams struct {
 	read, commit http.HandlerFunc
 	open         admission.Quota
-	pauses       pauses
 
 	alive    context.Context // when it ends, all streams are closed
 	closeAll context.CancelFunc
@@ -70,19 +68,13 @@ func (s *server) CloseStreams(ctx context.Context) {
 
 // openStream upgrades a connection, and serves it until it ends.
 func (s *server) openStream(c *call) error {
-	asksFor := func(protocol string) bool { return httpguts.HeaderValuesContainsToken(c.r.Header["Upgrade"], protocol) }
-	protocol := stream.Protocol
-	if !asksFor(protocol) {
-		protocol = stream.UndatedProtocol
-	}
-	if !asksFor(protocol) || c.r.Method != http.MethodGet {
+	if !httpguts.HeaderValuesContainsToken(c.r.Header["Upgrade"], stream.Protocol) || c.r.Method != http.MethodGet {
 		return base.Errorf(base.BadRequest, "this call needs the header Upgrade: %s", stream.Protocol)
 	}
 	if !s.streams.open.Take(1) {
 		return base.Errorf(base.Busy, "this node has too many streams: use plain requests")
 	}
 	defer s.streams.open.Give(1)
-	s.streams.pauses.watch(s.streams.alive)
 	conn, buffered, err := http.NewResponseController(c.w).Hijack()
 	if err != nil {
 		return err
@@ -101,7 +93,7 @@ func (s *server) openStream(c *call) error {
 	}
 	sc.in = stream.NewReader(io.MultiReader(bytes.NewReader(early), conn), stream.MaxCallBytes)
 	sc.setDeadline(streamSilence)
-	accepted := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n"
+	accepted := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + stream.Protocol + "\r\n\r\n"
 	if _, err := io.WriteString(conn, accepted); err == nil {
 		for frame := new(stream.Frame); sc.takeFrame(frame); {
 			continue
@@ -123,7 +115,7 @@ type streamConn struct {
 
 	// These belong to the reader.
 	in       *stream.Reader
-	extended time.Duration // the [boottime.Now] at which the deadline was last set
+	extended time.Duration // by [Config.Clock], the time at which the deadline was last set
 	closing  bool          // its key has been deleted, so the deadline stays
 
 	mu      sync.Mutex
@@ -133,14 +125,7 @@ type streamConn struct {
 
 // takeFrame acts on the next frame. It reports false if the connection has ended, or the client has broken the protocol.
 func (sc *streamConn) takeFrame(f *stream.Frame) bool {
-	if sc.in.Next(f) != nil {
-		return false
-	}
-	arrived := sc.server.Cluster.Now()
-	if f.Kind == stream.Commit && !bytes.Contains(f.Head, []byte(stream.SentMark)) {
-		arrived = arrived.Add(-sc.server.streams.pauses.longestWait(boottime.Now()))
-	}
-	if !sc.extendDeadline() {
+	if sc.in.Next(f) != nil || !sc.extendDeadline() {
 		return false
 	}
 	switch f.Kind {
@@ -153,7 +138,6 @@ func (sc *streamConn) takeFrame(f *stream.Frame) bool {
 			ctx = sc.beginCommit(f.ID)
 		}
 		*f, w.call = w.call, *f // which also gives the reader a buffer
-		w.arrived = arrived
 		w.tasks <- ctx
 	case stream.Cancel:
 		sc.cancel(f.ID)
@@ -174,7 +158,7 @@ func (sc *streamConn) send(f stream.Frame) {
 // extendDeadline moves the deadline at most once a second, since changing a timer costs a good part of a read.
 // It reports false if the deadline has passed. The connection misses that for frames that were read before a pause, and while the machine is suspended.
 func (sc *streamConn) extendDeadline() bool {
-	switch silence := boottime.Now() - sc.extended; {
+	switch silence := sc.server.Clock.Now() - sc.extended; {
 	case silence <= time.Second:
 	case sc.closing:
 		return silence < revokedGrace
@@ -190,7 +174,7 @@ func (sc *streamConn) extendDeadline() bool {
 }
 
 func (sc *streamConn) setDeadline(after time.Duration) {
-	sc.extended = boottime.Now()
+	sc.extended = sc.server.Clock.Now()
 	_ = sc.conn.SetDeadline(time.Now().Add(after)) // if it is closed, its next use says so
 }
 

@@ -131,11 +131,11 @@ func TestAStreamAnswersAsPlainRequestsDo(t *testing.T) {
 		n.cluster.set(func() { n.cluster.failure = c.failure })
 		var header []string
 		if c.key != "" {
-			header = []string{"Idempotency-Key", c.key}
+			header = dated(c.key)
 		}
 		plain := n.do("POST", "/v1/txn", c.body, header...)
 		want, _ := n.cluster.takeLast().(txn.Request)
-		s.call(stream.Commit, 2, c.key, c.body).answerTo(2).wantSameAs(plain)
+		s.call(stream.Commit, 2, c.key+stream.SentMark+fakeNow.Header(), c.body).answerTo(2).wantSameAs(plain)
 		if got, _ := n.cluster.takeLast().(txn.Request); got.Repeat != want.Repeat || len(got.Ops) != len(want.Ops) {
 			t.Errorf("with the key %q the cluster got %+v, and by a plain request %+v", c.key, got, want)
 		}
@@ -149,7 +149,7 @@ func TestAStreamChecksItsKeyAtEveryCall(t *testing.T) {
 	s := n.withNewKey(`{"name":"app","role":"writer","tables":["ledger"]}`).dialStream()
 	s.call(stream.Read, 1, "ledger", "id=1").answerTo(1).want(200)
 	s.call(stream.Read, 2, "other", "id=1").answerTo(2).wantError(403, base.Forbidden, "other")
-	n.do("DELETE", "/v1/keys/app", "").want(204)
+	n.delete("/v1/keys/app").want(204)
 	s.call(stream.Read, 3, "ledger", "id=1").answerTo(3).wantError(401, base.Unauthorized, "deleted")
 	s.call(stream.Commit, 4, "", deleteOne).answerTo(4).wantError(401, base.Unauthorized, "deleted")
 }
@@ -247,12 +247,4 @@ func TestAnUnknownConnectionOptionIsIgnored(t *testing.T) {
 	for range 2 {
 		conn.send("GET /v1/tables/ledger/row?id=1", n.key, "Connection: tidemark-reads\r\n").answer().want(200)
 	}
-}
-
-func TestAClientOfTheSecondReleaseGetsItsStream(t *testing.T) {
-	t.Parallel()
-	n := startNode(t, smallTable)
-	const protocol = "tidemark-stream/1"
-	c := n.dialPlain().send("GET "+stream.Path, n.key, "Connection: Upgrade\r\nUpgrade: "+protocol+"\r\n")
-	c.answer().want(http.StatusSwitchingProtocols).wantHeader("Upgrade", protocol)
 }

@@ -17,10 +17,9 @@ import (
 // streamWorker runs a stream's calls, one at a time, through the handlers of plain requests.
 // It is their [http.ResponseWriter]. Those handlers write a body in one piece.
 type streamWorker struct {
-	conn    *streamConn
-	call    stream.Frame
-	arrived base.Time            // when the call was read
-	tasks   chan context.Context // in which to run its call
+	conn  *streamConn
+	call  stream.Frame
+	tasks chan context.Context // in which to run its call
 
 	read, commit *http.Request
 	requestBody  bytes.Reader

@@ -13,12 +13,18 @@ import (
 
 const maxSplitKeys = 10_000
 
+// taggedTable is a table as lists give it.
+type taggedTable struct {
+	schema.Definition
+	ETag meta.ETag `json:"etag"`
+}
+
 func (s *server) createTable(c *call) error {
-	var def schema.Definition
+	var def taggedTable // so that a table can be created from the description of another
 	if err := s.decode(c, &def); err != nil {
 		return err
 	}
-	table, err := schema.Compile(def)
+	table, err := schema.Compile(def.Definition)
 	if err != nil {
 		return err
 	}
@@ -34,11 +40,11 @@ func (s *server) listTables(c *call) error {
 	if err := s.refresh(c); err != nil {
 		return err
 	}
-	var tables []client.Table
+	var tables []taggedTable
 	columns := 0
 	for _, t := range c.view.Tables {
 		if mayUse(c.key, t.Definition.Name) {
-			tables, columns = append(tables, t.Definition), columns+len(t.Definition.Columns)
+			tables, columns = append(tables, taggedTable{t.Definition, t.ETag()}), columns+len(t.Definition.Columns)
 		}
 	}
 	return s.replyLong(c, columns, func() any { return listOf("tables", tables) })
@@ -52,13 +58,19 @@ func (s *server) getTable(c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.replyLong(c, t.Schema.Width(), func() any { return t.Schema.Definition() })
+	tag := c.view.TableETag(t.ID)
+	c.w.Header().Set("ETag", `"`+string(tag)+`"`)
+	return s.replyLong(c, t.Schema.Width(), func() any { return taggedTable{t.Schema.Definition(), tag} })
 }
 
 func (s *server) deleteTable(c *call) error {
 	name := c.r.PathValue("table")
+	origin, err := s.deletion(c, name)
+	if err != nil {
+		return err
+	}
 	end := s.beginChange(c, "table deleted", "table", name)
-	return c.replyDone(end(true, s.Cluster.DeleteTable(c.ctx(), c.origin(name), name)))
+	return c.replyDone(end(true, s.Cluster.DeleteTable(c.ctx(), origin, name)))
 }
 
 func (s *server) listRanges(c *call) error {

@@ -158,14 +158,6 @@ func (c *Conn) Socket() syscall.RawConn {
 	return socket
 }
 
-// Waited returns how long the request that is being read is known to have lain in the kernel, as it does while the node is paused.
-func (c *Conn) Waited() time.Duration {
-	if socket := c.Socket(); socket != nil {
-		return quiet(socket)
-	}
-	return 0
-}
-
 // Abandoned reports whether the client is known to have closed the connection.
 func (c *Conn) Abandoned() bool {
 	socket := c.Socket()

@@ -2,7 +2,6 @@ package listener
 
 import (
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,14 +24,4 @@ func hungUp(socket syscall.RawConn) (closed bool) {
 		closed = err == nil && watched[0].Revents != 0
 	})
 	return closed
-}
-
-// quiet returns how long ago the peer's last bytes arrived, or zero if that is unknown.
-func quiet(socket syscall.RawConn) (d time.Duration) {
-	_ = socket.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			d = time.Duration(info.Last_data_recv) * time.Millisecond
-		}
-	})
-	return d
 }

@@ -4,7 +4,6 @@ package listener
 
 import (
 	"syscall"
-	"time"
 )
 
 // On other systems, only a finished write shows that a client is taking bytes.
@@ -14,6 +13,3 @@ func Acknowledged(syscall.RawConn) uint64 { return 0 }
 
 // hungUp returns false, which means unknown.
 func hungUp(syscall.RawConn) bool { return false }
-
-// quiet returns zero, which means unknown.
-func quiet(syscall.RawConn) time.Duration { return 0 }

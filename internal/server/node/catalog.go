@@ -35,11 +35,7 @@ func (n *Node) change(ctx context.Context, req *control.Request) (meta.Result, e
 	if err != nil {
 		return resp.Result, err
 	}
-	// The change stands even if these fail.
-	_, _ = n.Refresh(ctx)
-	if a := resp.Result.Answering; a != nil {
-		_, _ = n.askMeta(ctx, &control.Request{Command: &meta.Command{Answering: a}})
-	}
+	_, _ = n.Refresh(ctx) // the change stands even if this fails
 	return resp.Result, nil
 }
 

@@ -24,7 +24,7 @@ type clock struct {
 
 // aloneAfter is how far a node may count beyond the time that it was told, before that is taken for a leap. Meanwhile the others may have
 // left an outage out of the cluster's time, and recorded outcomes by that. It is within the margin for which ranges keep those.
-const aloneAfter = 8 * time.Second
+const aloneAfter = base.ClockSkew
 
 func (c *clock) hasCountedAlone(now base.Time) bool {
 	return now.Sub(base.Time(c.told.Load())) > aloneAfter

@@ -151,7 +151,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Cluster: n, Exports: n.exports, Secret: cfg.Secret, Logger: cfg.Logger, Metrics: n.metrics,
 		ObserveRead: func(d time.Duration) { n.governor.Observe(governor.Read, d) }, Governor: n.governor,
 		Forward: n.forwarder(), PublicPath: cfg.PublicURL.Path, Memory: cfg.Memory.Scale,
-		Private: n.onLoopback() && cfg.PublicURL.Host == "",
+		Clock: cfg.Clock,
 	})
 	n.acceptForwarded(handler)
 	server := listener.NewServer(handler, cfg.Logger, listener.ConnectionLimit(), cfg.Memory.Scale)

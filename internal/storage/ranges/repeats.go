@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -15,20 +14,8 @@ import (
 // Epoch numbers the periods by which outcomes are filed, so that they can be dropped in bulk.
 type Epoch uint32
 
-// epochLength is the least time for which an outcome is kept. It is the promised ten minutes, with a margin.
-const epochLength = 12 * time.Minute
-
-// An undated request does not say how old it is, so only its outcome can stop a copy that comes late. Such outcomes are
-// filed in lasting epochs. One of those goes on for lastingEpochs ordinary ones, a day, unless it gets lastingCount outcomes first.
-const (
-	lastingEpochs = Epoch(24 * time.Hour / epochLength)
-	lastingCount  = 250_000
-	lastingMark   = Epoch(1) << 31 // keeps the two kinds apart in the store
-)
-
-// longestFlight is how long after it began an attempt may commit. A repeat that is sent within ten minutes, begins
-// within [base.RequestLifetime], and commits within this, finds the outcome of the first copy.
-const longestFlight = 20 * time.Second
+// An outcome is kept until the epoch after its own has ended.
+const epochLength, longestFlight = base.OutcomeLifetime, base.LongestFlight
 
 // KeepUntil returns what a command must carry whose sender's clock last leapt at some time, or zero if that is long ago.
 //
@@ -97,21 +84,11 @@ func (r *Range) record(anchor base.Key, repeat string, undated bool, o Outcome) 
 	}
 	now := r.epoch()
 	if undated {
-		now = r.lastingEpoch()
-		r.state.LastingCount++
+		now = r.countLasting()
 	} else if !slices.Contains(r.state.Epochs, now) {
 		r.state.Epochs = append(r.state.Epochs, now)
 	}
 	r.store.Set(now.prefix()+string(anchor)+repeat, statemachine.Encode(nil, &o))
-}
-
-// lastingEpoch returns the epoch for an undated outcome. Each is numbered by the ordinary epoch in which it began.
-func (r *Range) lastingEpoch() Epoch {
-	s, now := &r.state, r.epoch()|lastingMark
-	if last := len(s.Lasting) - 1; last < 0 || s.Lasting[last]+lastingEpochs <= now || s.Lasting[last] < now && s.LastingCount >= lastingCount {
-		s.Lasting, s.LastingCount = append(slices.Clip(s.Lasting), now), 0
-	}
-	return s.Lasting[len(s.Lasting)-1]
 }
 
 // epochs yields those that hold outcomes, of both kinds.
@@ -152,12 +129,5 @@ func (r *Range) dropOldEpochs() {
 		r.drop(r.state.Epochs[0].prefix())
 		r.state.Epochs = r.state.Epochs[1:]
 	}
-	for now := r.epoch() | lastingMark; len(r.state.Lasting) > 0; r.state.Lasting = r.state.Lasting[1:] {
-		l := r.state.Lasting
-		dayOld, outnumbered := l[0]+2*lastingEpochs <= now, len(l) > 2 && l[1]+1 < now
-		if !dayOld && !outnumbered {
-			return
-		}
-		r.drop(l[0].prefix())
-	}
+	r.dropLasting()
 }

@@ -73,7 +73,7 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 		for i, batch := range batches {
 			commands[i] = ranges.Command{Key: batch[0].Key, Prepare: &ranges.Prepare{
 				Txn: a.id, Age: a.age, Anchor: a.anchor, Writes: batch, Above: a.above, Receipt: a.receiptIn(batch),
-				Linger: min(lingerRounds*a.round, longestLinger), Undated: a.undated,
+				Linger:    min(lingerRounds*a.round, longestLinger),
 				Allowance: a.shareOf(batch, pendingWrites), Wary: true, Joint: a.joint(),
 			}}
 		}
@@ -144,7 +144,7 @@ func (a *attempt) chooseTimestamp(ctx context.Context, early PendingTimestamp) (
 
 // decide asks the anchor to commit, and acts on the outcome that stands.
 func (a *attempt) decide(ctx context.Context, ts base.Timestamp) (base.Timestamp, error) {
-	decide := &ranges.Decide{Txn: a.id, TS: ts, Participants: a.locked, Repeat: a.repeat, Undated: a.undated, Timed: true}
+	decide := &ranges.Decide{Txn: a.id, TS: ts, Participants: a.locked, Repeat: a.repeat, Timed: true}
 	began := a.cluster.Now()
 	reply, doubt := a.insist(ctx, ranges.Command{Key: a.anchor, Decide: decide})
 	a.round = min(a.round, a.since(began)) // the slower may have waited for an election

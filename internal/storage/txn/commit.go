@@ -27,7 +27,6 @@ type transaction struct {
 	// These are as in [Request].
 	lockWait time.Duration
 	expires  base.Time
-	undated  bool
 	check    func(base.TableID) error
 	makeRoom func(int64) error
 	// receipts are the keys under which its tables keep its outcome, if it has a repeat.
@@ -65,7 +64,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	}
 	t := &transaction{
 		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted, began: c.cluster.Now(), lockWait: req.LockWait,
-		expires: req.Expires, undated: req.Undated, check: req.Check, makeRoom: req.MakeRoom, allowance: firstAllowance(writes),
+		expires: req.Expires, check: req.Check, makeRoom: req.MakeRoom, allowance: firstAllowance(writes),
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
 	t.receipts = receiptKeys(writes, t.anchor)
@@ -173,7 +172,7 @@ func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
 	}
 	reply := t.cluster.Send(ctx, fullPatience, ranges.Command{
 		Key: t.anchor, OnePhase: &ranges.OnePhase{
-			TS: ts, Age: t.age, Repeat: t.repeat, Writes: t.writes, Began: began, Undated: t.undated, Allowance: t.allowance,
+			TS: ts, Age: t.age, Repeat: t.repeat, Writes: t.writes, Began: began, Allowance: t.allowance,
 		},
 	})[0]
 	switch {

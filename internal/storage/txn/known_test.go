@@ -11,22 +11,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-func TestAnUndatedCopyIsNotAppliedAgainAfterDays(t *testing.T) {
-	c := newCluster(t)
-	req := Request{Ops: transfer, Repeat: "r", Undated: true}
-	first := must.Get(c.Commit(t.Context(), req))
-	c.Tidy(0)
-	c.now = c.now.Add(72 * time.Hour)
-	c.deadline = c.now.Add(time.Second)
-	known.Bug(t, "undated-late-copy", func() error {
-		if again, err := c.Commit(t.Context(), req); err != nil || again == first {
-			return err
-		}
-		c.wantBalances("1,40 9,160")
-		return known.Broken("one transfer of 30 has moved 60")
-	})
-}
-
 func TestAnAddBehindANewlyStalledHolderGetsADefiniteAnswer(t *testing.T) {
 	c := newCluster(t)
 	writes, _ := fold([]Op{add(away, 1)})

@@ -24,19 +24,6 @@ func TestALateCopyIsNotAppliedAgain(t *testing.T) {
 	}
 }
 
-func TestALateCopyThatHasNoDateGetsTheFirstOutcome(t *testing.T) {
-	for balances, ops := range map[string][]Op{"1,70 9,130": transfer, "1,70 9,100": transfer[:1]} {
-		c := newCluster(t)
-		req := Request{Ops: ops, Repeat: "r", Undated: true}
-		first := must.Get(c.Commit(t.Context(), req))
-		c.Tidy(0)
-		c.now = c.now.Add(20 * time.Hour)
-		c.deadline = c.now.Add(time.Second)
-		must.Equal(t, "the late copy's timestamp", must.Get(c.Commit(t.Context(), req)), first)
-		c.wantBalances(balances)
-	}
-}
-
 func TestARangeWhoseClockIsAheadStillCommits(t *testing.T) {
 	for balances, ops := range map[string][]Op{"1,70 9,130": transfer, "1,70 9,100": transfer[:1]} {
 		c := newCluster(t)

@@ -39,8 +39,6 @@ type Request struct {
 	Repeat string
 	// Expires, unless it is zero, is the time after which no attempt may begin, since an earlier copy's outcome may be forgotten.
 	Expires base.Time
-	// Undated says that the client did not say when it sent this copy, which may be older than Expires allows for.
-	Undated bool
 	// Waited is how long ago its first copy came. The older of two transactions that clash goes first.
 	Waited time.Duration
 	// LockWait, unless it is zero, is how long it may go on waiting for rows that others have locked. It is then refused as busy.

@@ -46,7 +46,7 @@ func (a *attempt) fail(ctx context.Context) (base.Timestamp, error) {
 		return 0, a.failure
 	}
 	for keys := a.receipts; len(keys) > 0; {
-		decide := &ranges.Decide{Txn: a.id, Repeat: a.repeat, Undated: a.undated, Failure: a.failure}
+		decide := &ranges.Decide{Txn: a.id, Repeat: a.repeat, Failure: a.failure}
 		reply, _ := a.insist(ctx, ranges.Command{Key: keys[0], Decide: decide})
 		switch {
 		case reply.Err != nil:

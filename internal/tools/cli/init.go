@@ -17,24 +17,25 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Create the cluster and print its first admin key",
 		Long: `Init creates the cluster, once, from the nodes named in --join. They must all be running.
---secret-file is needed unless the node listens only on loopback, has no --public-url, and is run by you.
-With --secret-file, init prints the same key again for as long as the cluster has had no table and has no other key.`,
+It needs the nodes' --secret-file, of which it sends only a proof.
+Run again, it prints the same key again for as long as the cluster has had no table and has no other key.`,
 		Example: `  tidemark init --url https://db1:7400 --secret-file /etc/tidemark/secret`,
 		Args:    exactArgs(),
 	}
 	flags := addClientFlags(cmd)
-	cmd.Flags().StringVar(&secretFile, "secret-file", "", "the `file` that the nodes were given")
+	cmd.Flags().StringVar(&secretFile, "secret-file", "", "the `file` that the nodes were given (required)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if secretFile == "" {
+			return usageErrorf("init needs --secret-file, with the file that the nodes were given")
+		}
 		cfg, err := flags.config()
 		if err != nil {
 			return err
 		}
 		cfg.Key = "" // a key from the environment can only belong to another cluster
-		var secret []byte
-		if secretFile != "" {
-			if secret, err = os.ReadFile(secretFile); err != nil {
-				return err
-			}
+		secret, err := os.ReadFile(secretFile)
+		if err != nil {
+			return err
 		}
 		c, err := newClient(cfg)
 		if err != nil {
