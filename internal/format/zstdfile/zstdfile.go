@@ -28,7 +28,11 @@ const (
 	skippableMagic = "\x5d\x2a\x4d\x18"
 	// MaxHeadBytes is enough for a head with any table's name.
 	MaxHeadBytes = 256
+	// maxWindowBytes bounds the reader's memory.
+	maxWindowBytes = 512 << 20
 )
+
+var errLongWindow = fmt.Errorf("the zstd file needs a window of over %d MiB, or is damaged: decompress it first, with zstd -d --long=31", maxWindowBytes>>20)
 
 // Head describes a file.
 type Head struct {
@@ -81,7 +85,7 @@ func parseSkippable(start []byte) (_ Head, length int) {
 // NewReader returns the text of any zstd stream. It fails with [io.ErrUnexpectedEOF] where less text follows a head than that promises.
 // It starts no goroutine, and needs no closing.
 func NewReader(stored io.Reader) (io.Reader, error) {
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindowBytes))
 	return &reader{frames: frames{source: bufio.NewReader(stored)}, decoder: decoder}, err
 }
 
@@ -100,6 +104,9 @@ func (r *reader) Read(p []byte) (int, error) {
 			}
 		}
 		n, err := r.decoder.Read(p)
+		if errors.Is(err, zstd.ErrWindowSizeExceeded) || errors.Is(err, zstd.ErrDecoderSizeExceeded) {
+			err = errLongWindow
+		}
 		if r.owed -= int64(n); !errors.Is(err, io.EOF) {
 			return n, err
 		}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -24,20 +25,26 @@ type loadFlags struct {
 	key                          repeatedFlag
 	decimalMark, dateOrder, zone string
 	delimiter                    string
+	expectRows                   int64
 }
 
 func newLoadCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "load TABLE FILE",
-		Short: "Load an NDJSON or CSV file into a table",
-		Long: `Load puts the rows of FILE (- is stdin) into TABLE. The file may be compressed with gzip or zstd.
+		Use:   "load TABLE FILE...",
+		Short: "Load NDJSON or CSV files into a table",
+		Long: `Load puts the rows of each FILE (- is stdin) into TABLE. A file may be compressed with gzip or zstd.
 Each row replaces the one with its key, so it is safe to load a file again.
 
-A file is checked first: if a line is bad, nothing is loaded. From a pipe, the rows before that line are.`,
+Each CSV has its own header, and every record between that and the footer is a row.
+
+Files are checked first: if a line is bad, nothing is loaded. From a pipe, the rows before that line are.`,
 		Example: `  tidemark load ledger ledger.ndjson.zst
   tidemark load accounts accounts.csv --create --key tenant,id --dry-run
+  tidemark load sales jan.csv feb.csv --skip-lines 2 --skip-footer 1 --expect-rows 5120
   psql -c 'COPY ledger TO STDOUT CSV HEADER' | tidemark load ledger -`,
-		Args: exactArgs("TABLE", "FILE"),
+		Args: func(cmd *cobra.Command, args []string) error {
+			return exactArgs("TABLE", "FILE")(cmd, args[:min(len(args), 2)])
+		},
 	}
 	var opts load.Options
 	var own loadFlags
@@ -53,7 +60,9 @@ A file is checked first: if a line is bad, nothing is loaded. From a pipe, the r
 	flags.StringVar(&opts.Format, "format", "", "`ndjson` or csv (default: by the content)")
 	flags.StringVar(&own.delimiter, "delimiter", "", "the `character` between CSV fields, or tab (default: by the content)")
 	flags.StringVar((*string)(&opts.Quoting), "quoting", "", "`csv` if quotes enclose fields, or none if they are text (default: by the content)")
-	flags.IntVar(&opts.SkipLines, "skip-lines", 0, "ignore the first `N` lines")
+	flags.IntVar(&opts.SkipLines, "skip-lines", 0, "ignore the first `N` lines of each file; the header comes next")
+	flags.IntVar(&opts.SkipFooter, "skip-footer", 0, "ignore the last `N` lines of each file, not counting blank ones at its end")
+	flags.Int64Var(&own.expectRows, "expect-rows", 0, "load nothing unless the files have `N` rows in all")
 	flags.BoolVar(&opts.NoHeader, "no-header", false, "the CSV has no header, and the table's columns in order")
 	flags.BoolVar(&opts.SkipUnknown, "skip-unknown", false, "leave out columns that the table lacks")
 	flags.StringVar(&opts.Null, "null", "", "CSV `text` that means null, such as NULL or \"\"")
@@ -63,6 +72,9 @@ A file is checked first: if a line is bad, nothing is loaded. From a pipe, the r
 	flags.StringVar(&own.zone, "time-zone", "UTC", "the `zone` of times that name none, such as Europe/Berlin")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if opts.NoTitle = flags.Changed("skip-lines"); flags.Changed("expect-rows") {
+			opts.ExpectRows = &own.expectRows
+		}
 		if err := own.apply(&opts, common); err != nil {
 			return err
 		}
@@ -71,18 +83,25 @@ A file is checked first: if a line is bad, nothing is loaded. From a pipe, the r
 			return err
 		}
 		defer c.Close()
-		input, done, err := openInput(cmd, args[1])
-		if err != nil {
-			return err
-		}
-		defer done()
-		if err := refuseEmptyArchive(args[1]); err != nil {
-			return err
+		var files []load.File
+		for i, path := range args[1:] {
+			if path == "-" && slices.Contains(args[1:1+i], path) {
+				return usageErrorf("stdin can be read only once")
+			}
+			input, done, err := openInput(cmd, path)
+			if err != nil {
+				return err
+			}
+			defer done()
+			if err := refuseEmptyArchive(path); err != nil {
+				return err
+			}
+			files = append(files, load.File{Name: path, Content: input})
 		}
 
 		start, progress := time.Now(), newLoadProgress(cmd.ErrOrStderr())
 		opts.OnProgress = progress.show
-		report, err := load.Load(cmd.Context(), c, args[0], input, opts)
+		report, err := load.Load(cmd.Context(), c, args[0], opts, files...)
 		progress.clear()
 		if common.json {
 			return errors.Join(err, printLoadJSON(cmd.OutOrStdout(), report, err, time.Since(start)))
@@ -119,8 +138,8 @@ func (f *loadFlags) apply(opts *load.Options, common *clientFlags) (err error) {
 		return usageErrorf("--format is ndjson or csv, not %q", opts.Format)
 	case opts.Quoting != "" && opts.Quoting != load.CSVQuoting && opts.Quoting != load.NoQuoting:
 		return usageErrorf("--quoting is csv or none, not %q", opts.Quoting)
-	case opts.SkipLines < 0:
-		return usageErrorf("--skip-lines cannot be negative")
+	case opts.SkipLines < 0, opts.SkipFooter < 0, f.expectRows < 0:
+		return usageErrorf("--skip-lines, --skip-footer and --expect-rows cannot be negative")
 	case f.decimalMark == "." || f.decimalMark == ",":
 		opts.DecimalMark = f.decimalMark[0]
 	case f.decimalMark != "":

@@ -18,10 +18,14 @@ func printLoadJSON(w io.Writer, report load.Report, failure error, took time.Dur
 		load.Report
 		Seconds float64 `json:"seconds"`
 		Error   string  `json:"error,omitempty"`
+		File    string  `json:"error_file,omitempty"`
 		Line    int64   `json:"error_line,omitempty"`
 	}{Report: report, Seconds: took.Seconds()}
 	if failure != nil {
 		out.Error = failure.Error()
+	}
+	if bad, ok := errors.AsType[*load.FileError](failure); ok {
+		out.File = bad.Name
 	}
 	if bad, ok := errors.AsType[*load.LineError](failure); ok {
 		out.Line = bad.Line

@@ -154,6 +154,11 @@ func (c *fakeCluster) export(f base.Format) string {
 	return string(out)
 }
 
+// loadOne loads a single file.
+func loadOne(ctx context.Context, c Cluster, table string, r io.Reader, opts Options) (Report, error) {
+	return Load(ctx, c, table, opts, File{Content: r})
+}
+
 // sources are the two ways in which text reaches a load.
 var sources = map[string]func(*testing.T, string) io.Reader{"pipe": pipe, "file": file}
 

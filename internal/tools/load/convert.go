@@ -27,6 +27,7 @@ type row struct {
 
 // block is the rows of a chunk.
 type block struct {
+	from *part
 	extent
 	text chunk
 	rows []row
@@ -35,6 +36,8 @@ type block struct {
 	amounts []float64
 	// orders has the first date of each order in each column whose order is open.
 	orders []shownOrder
+	// census is set by [reading.survey].
+	census *census
 }
 
 var (
@@ -51,9 +54,19 @@ var (
 )
 
 // convert returns the rows of a chunk. With an error it returns those before the bad one.
-func (r *reading) convert(text chunk) (block, error) {
+func (r *reading) convert(text chunk) (block, error) { return r.convertCounting(text, nil) }
+
+// survey is [reading.convert] with a census, if the file may have lines that are not data.
+func (r *reading) survey(text chunk) (block, error) {
+	if r.layout.csv == nil || r.opts.Verbatim {
+		return r.convert(text)
+	}
+	return r.convertCounting(text, r.newCensus())
+}
+
+func (r *reading) convertCounting(text chunk, count *census) (block, error) {
 	c := r.newConverter()
-	b := block{extent: text.extent(), text: text, rows: make([]row, 0, r.layout.countLines(text.text)+1)}
+	b := block{extent: text.extent(), text: text, census: count, rows: make([]row, 0, r.layout.countLines(text.text)+1)}
 	var arena []byte
 	err := r.layout.eachRecord(text, func(record []byte) error {
 		asItIs, err := c.parse(record)
@@ -62,6 +75,9 @@ func (r *reading) convert(text chunk) (block, error) {
 				return nil
 			}
 			return err
+		}
+		if count != nil {
+			count.add(c.splitter.fields, func() int64 { return r.layout.lineOf(text, record) })
 		}
 		// Starting a new arena is cheaper than growing this one, whose earlier rows would not use the grown copy.
 		if cap(arena)-len(arena) < 4*len(record) {
@@ -113,6 +129,7 @@ type converter struct {
 	scratch  []byte
 	orders   []shownOrder // of all rows so far
 	rows     int          // so far
+	trial    *converter   // for other readings of a record, which must leave no trace here
 
 	exactJSON bool
 	exact     []bool // by column
@@ -163,7 +180,7 @@ func (c *converter) parse(record []byte) (asItIs bool, err error) {
 	if c.row, err = c.builder.AppendRow(c.row[:0]); err != nil {
 		return false, err
 	}
-	return false, cmp.Or(c.checkTimes(record), c.refuseNullWords(record, fields), c.refuseStray(record, fields))
+	return false, cmp.Or(c.checkTimes(record), c.refuseNullWords(fields), c.refuseStray(record, fields), c.refuseSwallowedRows(record, fields))
 }
 
 // checkTimes refuses a time in the year 0000, unless the record is just as an export writes it. The first release stored such times.

@@ -69,9 +69,9 @@ type splitter struct {
 
 func (l *layout) newSplitter(opts Options) *splitter {
 	s := &splitter{layout: l, null: opts.Null}
-	if l.csv != nil && !opts.Verbatim {
+	if l.csv != nil && (!opts.Verbatim || opts.exported) {
 		s.doubtNull, s.refuseNull = true, opts.creating()
-		s.doubtEscapes = l.csv.Delimiter == '\t' || opts.Null == textFormatNull
+		s.doubtEscapes = !opts.exported && (l.csv.Delimiter == '\t' || opts.Null == textFormatNull)
 	}
 	return s
 }
@@ -94,7 +94,7 @@ func (s *splitter) split(record []byte) ([]field, error) {
 
 func (s *splitter) splitCSV(record []byte) (err error) {
 	s.csvFields, err = s.csv.Split(s.csvFields[:0], record)
-	if err != nil && s.bare != nil {
+	if err != nil && s.doubtQuotes {
 		err = fmt.Errorf("%w; if the file's quotes are text, pass --quoting none", err)
 	}
 	switch n := len(s.csvFields); {

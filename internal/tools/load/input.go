@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync/atomic"
 
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
@@ -16,7 +17,9 @@ const headBytes = 1 << 20
 
 // input is text that is being loaded.
 type input struct {
-	head  []byte // the start of the text
+	opts Options
+
+	head  []byte // the start of the text; of a file, only within [input.withHead]
 	whole bool   // head is all of it
 	ends  schema.LineEnds
 	top   position // the first line that the user wants read
@@ -25,7 +28,9 @@ type input struct {
 	plain bool              // file holds the text byte for byte
 	// unchanged fails if file has been written since it was opened.
 	unchanged func() error
-	rest      io.Reader // the text after head, until it is taken
+	pipe      io.Reader // the source, and once head has been read the text after that
+	// footer is an excerpt of the footer's first line, once the text has been read to its end.
+	footer atomic.Pointer[string]
 }
 
 // position is a place in the text at the start of a line.
@@ -34,34 +39,72 @@ type position struct {
 	line   int64
 }
 
-func open(r io.Reader, opts Options) (*input, error) {
-	in := &input{file: regularFile(r), top: position{line: 1}}
-	var err error
-	if in.unchanged = func() error { return nil }; in.file != nil {
-		in.unchanged = watchFile(r.(*os.File))
-		in.rest, err = in.reread()
-	} else {
-		in.rest, err = Text(r)
+func newInput(r io.Reader, opts Options) *input {
+	in := &input{opts: opts, file: regularFile(r), pipe: r, unchanged: func() error { return nil }}
+	if in.file != nil {
+		in.pipe, in.unchanged = nil, watchFile(r.(*os.File))
 	}
+	return in
+}
+
+// withHead reads the head, and calls study. A file's head is dropped afterwards, since a load may have thousands of files.
+func (in *input) withHead(study func() error) error {
+	if in.head == nil {
+		if err := in.readHead(); err != nil {
+			return err
+		}
+	}
+	err := study()
+	if in.file != nil {
+		in.head = nil
+	}
+	return err
+}
+
+func (in *input) readHead() error {
+	source := in.pipe
+	if in.file != nil {
+		source = io.NewSectionReader(in.file, 0, in.file.Size())
+	}
+	text, err := Text(source)
 	if err == nil {
-		in.head, err = io.ReadAll(io.LimitReader(in.rest, headBytes))
+		in.head, err = io.ReadAll(io.LimitReader(text, headBytes))
 	}
 	if err != nil {
-		return nil, readError(err)
+		return readError(err)
 	}
-	in.whole = len(in.head) < headBytes
-	if in.file != nil {
+	if err := refuseOtherFormat(in.head); err != nil {
+		return err
+	}
+	if in.ends = lineEndsOf(in.head, in.opts); in.opts.SkipFooter > 0 {
+		text = in.withoutFooter(io.MultiReader(bytes.NewReader(in.head), text))
+		if in.head, err = io.ReadAll(io.LimitReader(text, headBytes)); err != nil {
+			return readError(err)
+		}
+	}
+	if in.whole = len(in.head) < headBytes; in.file == nil {
+		in.pipe = text
+	} else {
 		raw := make([]byte, len(in.head))
 		n, _ := in.file.ReadAt(raw, 0)
 		in.plain = n > 0 && bytes.Equal(raw[:n], in.head)
 	}
-	in.ends = lineEndsOf(in.head, opts)
-	for range opts.SkipLines {
-		if in.top, err = in.nextLine(in.top); err != nil {
-			return nil, err
-		}
+	in.top = position{line: 1}
+	for i := 0; i < in.opts.SkipLines && err == nil; i++ {
+		in.top, err = in.nextLine(in.top)
 	}
-	return in, nil
+	return err
+}
+
+func (in *input) withoutFooter(text io.Reader) io.Reader {
+	if in.opts.SkipFooter == 0 {
+		return text
+	}
+	ends := in.ends
+	return &footerCutter{text: text, ends: ends, lines: in.opts.SkipFooter, found: func(footer []byte) {
+		footer = bytes.TrimLeft(footer, "\r\n")
+		in.footer.Store(new(schema.Excerpt(trimLineEnd(footer[:cmp.Or(ends.FirstLen(footer), len(footer))]))))
+	}}
 }
 
 // lineEndsOf takes a lone carriage return for a line end only if one ends the first record, or there is no line feed. One inside quotes shows nothing.
@@ -96,9 +139,8 @@ func (in *input) nextLine(p position) (position, error) {
 
 // textFrom returns the text from an offset in head on. For a pipe it works once.
 func (in *input) textFrom(offset int64) (io.Reader, error) {
-	if rest := in.rest; rest != nil {
-		in.rest = nil
-		return io.MultiReader(bytes.NewReader(in.head[offset:]), rest), nil
+	if in.file == nil {
+		return io.MultiReader(bytes.NewReader(in.head[offset:]), in.pipe), nil
 	}
 	text, err := in.reread()
 	if err == nil {
@@ -108,7 +150,8 @@ func (in *input) textFrom(offset int64) (io.Reader, error) {
 }
 
 func (in *input) reread() (io.Reader, error) {
-	return Text(io.NewSectionReader(in.file, 0, in.file.Size()))
+	text, err := Text(io.NewSectionReader(in.file, 0, in.file.Size()))
+	return in.withoutFooter(text), err
 }
 
 // regularFile returns what is left of r if it is a regular file, as a redirected stdin may be.
@@ -140,19 +183,17 @@ func watchFile(f *os.File) func() error {
 	}
 }
 
-// checkable returns r, or a copy in a file if r is a pipe that has to be read whole before any row is written. That is so if a table is
-// to be made from it, or if it is compressed: damage shows only at a checksum, after the wrong rows that it has made.
-func checkable(r io.Reader, proposing bool) (_ io.Reader, done func(), _ error) {
+// checkable returns r, or a copy in a file if r is a pipe that has to be read whole before any row is written. That is so if why gives
+// a reason, or if it is compressed: damage shows only at a checksum, after the wrong rows that it has made.
+func checkable(r io.Reader, why string) (_ io.Reader, done func(), _ error) {
 	if regularFile(r) != nil {
 		return r, func() {}, nil
 	}
 	r, magic, err := peek(r)
-	var why string
 	switch {
 	case err != nil:
 		return nil, nil, readError(err)
-	case proposing:
-		why = "to find its types (set TMPDIR, or create the table first)"
+	case why != "":
 	case isGzip(magic), isZstd(magic):
 		why = "to check that it is not damaged (set TMPDIR, or name a file)"
 	default:

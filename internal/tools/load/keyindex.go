@@ -33,7 +33,6 @@ func (s keySpan) overlaps(o keySpan) bool {
 // keyIndex is what checking a file learns about its keys.
 type keyIndex struct {
 	chunks []indexedChunk
-	sample sample
 }
 
 type indexedChunk struct {
@@ -45,7 +44,6 @@ func (s *keyIndex) add(b block) {
 	c := indexedChunk{extent: b.extent}
 	for _, r := range b.rows {
 		c.keys.include(r.key)
-		s.sample.add(r)
 	}
 	s.chunks = append(s.chunks, c)
 }

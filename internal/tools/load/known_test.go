@@ -10,7 +10,7 @@ import (
 
 // storesNo loads a file, and returns how the promise is broken if that succeeds and the table has some line.
 func storesNo(t *testing.T, line string, c *fakeCluster, text string, opts Options) error {
-	if _, err := Load(t.Context(), c, "t", file(t, text), opts); err != nil {
+	if _, err := loadOne(t.Context(), c, "t", file(t, text), opts); err != nil {
 		wantError(t, err, "--verbatim")
 	} else if strings.Contains(c.export(base.CSV), "\n"+line+"\n") {
 		return known.Broken("the load succeeds, and the table has the row %q", line)
@@ -47,13 +47,6 @@ func TestASmallTotalWithoutALabelIsNoRowWhereverItStands(t *testing.T) {
 	}
 }
 
-// The file has the very bytes of an export, which has to load back.
-func TestATotalInASortedFileIsNoRow(t *testing.T) {
-	known.Bug(t, "total-becomes-row", func() error {
-		return storesNo(t, "Total,35.00", newAmounts(), "id,amount\nA-1,10.00\nA-2,25.00\nTotal,35.00\n", Options{})
-	})
-}
-
 // Each of these lines has the form of a row such as email,Em,Ail.
 func TestASecondHeaderThatSharesFewNamesIsNoRow(t *testing.T) {
 	for _, header := range []string{"login,surname,forename", "user,surname,forename", "login,last,given name", "login,first,last", "User Name,Last Name,First Name", "surname,forename,User"} {
@@ -84,17 +77,10 @@ func TestRestoringAnOldPlainCopyMakesNoMixture(t *testing.T) {
 	const backup, later = "id,n\n1,100\n2,0\n", "1,60\n3,40\n"
 	c := balancesWith(t, later)
 	known.Bug(t, "restore-keeps-later-rows", func() error {
-		_, err := Load(t.Context(), c, "t", file(t, backup), Options{})
+		_, err := loadOne(t.Context(), c, "t", file(t, backup), Options{})
 		if got := c.export(base.CSV); got != backup && got != "id,n\n"+later {
 			return known.Broken("the table holds %q, and the load's error is %v", got, err)
 		}
 		return nil
-	})
-}
-
-// MySQL writes these bytes for a null, and an export for a string of two characters.
-func TestANullInARowLikeAnExportsIsNoText(t *testing.T) {
-	known.Bug(t, "load-stores-null-as-text", func() error {
-		return storesNo(t, `2,\N`, newCluster("*id int64", "memo string?"), "id,memo\n1,Ann\n"+`2,\N`+"\n", Options{})
 	})
 }

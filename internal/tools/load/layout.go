@@ -35,8 +35,10 @@ type layout struct {
 	headerAt position
 	// headerLine is the header as it was written, or nil if it was assumed.
 	headerLine []byte
-	// bare is set if a quote may be text. It says, by field, whether the column has values without quotes.
+	// bare is set if needless quotes may be text. It says, by field, whether the column has values without quotes.
 	bare []bool
+	// doubtQuotes says that the file could come from a program that quotes nothing.
+	doubtQuotes bool
 	// quoted says, by field, whether all of the column's text stands in quotes, so that a word without them is something else.
 	quoted []bool
 }
@@ -56,10 +58,11 @@ func (l *layout) recordLen(text []byte) int {
 	return l.ends.FirstLen(text)
 }
 
-// findLayout studies the head of the input. A CSV header is the line that has most of the given names.
+// findLayout studies the head of the input. A CSV header is the line that has most of the given names, or with NoTitle the first that has any.
 func findLayout(in *input, known *names, opts Options) (*layout, error) {
 	l, err := findHeader(in, known, opts)
 	if err == nil {
+		l.doubtQuotes = l.mayQuoteNothing(opts)
 		l.bare, l.quoted = l.findBareColumns(in, opts), l.findQuotedColumns(in, opts)
 	}
 	return l, err
@@ -87,19 +90,20 @@ func findHeader(in *input, known *names, opts Options) (*layout, error) {
 		if err != nil {
 			break
 		}
+		settled := opts.NoTitle && best > 0
 		for _, delimiter := range opts.delimiters() {
 			dialect := opts.dialect(delimiter, in.ends)
 			record := firstRecord(in.head[at.offset:], dialect) // a name may have a line break in it
 			if len(record) == len(in.head[at.offset:]) && !in.whole {
 				continue
 			}
-			line := trimLineEnd(record)
+			line := bytes.Clone(trimLineEnd(record)) // the layout outlives the head
 			dialect, header := splitHeader(line, dialect, known)
 			// A title such as "Account" names as many known columns as the header below it, if only the key is known.
 			score := known.count(header)
 			tied := opts.creating() && best > 0 && score == best && countValues(header) > 1
 			switch {
-			case score > best, tied && countValues(l.header) == 1 && !blank(l.header[0]):
+			case !settled && (score > best || tied && countValues(l.header) == 1 && !blank(l.header[0])):
 				rival = nil
 				best, l.csv, l.start = score, &dialect, position{at.offset + int64(len(record)), at.line + l.countLines(record)}
 				l.header, l.headerAt, l.headerLine = header, at, line
@@ -118,7 +122,7 @@ func findHeader(in *input, known *names, opts Options) (*layout, error) {
 	}
 	first := trimLineEnd(in.line(in.top))
 	if !utf8.Valid(first) || bytes.IndexByte(first, 0) >= 0 {
-		return nil, notText(first)
+		return nil, errNotText
 	}
 	advice := "for CSV without a header pass --no-header, and for other text above the rows --skip-lines"
 	if opts.creating() {

@@ -1,4 +1,4 @@
-// Package load puts the rows of a file into a table.
+// Package load puts the rows of some files into a table.
 //
 // The text is cut into chunks of whole records, chunks are converted in parallel, and a [writer]
 // gathers the rows into one-range transactions. The invariants:
@@ -7,9 +7,9 @@
 //     a file again is harmless. But a key that the user has just chosen must not repeat.
 //   - A value is read in one way or refused. Where two readings are left, the error says which
 //     option decides. Strings are never altered.
-//   - A file that can be read twice is checked whole before anything is written. From a pipe,
-//     exactly the rows before the first bad line are written.
-//   - A table is made only from the whole input, so a pipe is first copied to a file for that. So is a compressed one.
+//   - Every record between a file's header and its footer is a row. A line that looks like none may stop the load, and is never left out.
+//   - Files are checked whole before anything is written. From a lone pipe, exactly the rows before
+//     the first bad line are written, unless [job.whyCopy] has a reason to copy it to a file first.
 //   - Memory use does not follow the size of the input, but for an index entry per chunk.
 package load
 
@@ -20,7 +20,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"slices"
 	"time"
 
@@ -55,13 +54,18 @@ type Options struct {
 	Verbatim bool
 	// Merge lets a copy of the table be loaded beside rows that the copy lacks.
 	Merge bool
+	// ExpectRows, if set, is how many rows the files must have together.
+	ExpectRows *int64
 	// DryRun checks the input and changes nothing.
 	DryRun bool
 
-	Format      string // "ndjson", "csv", or "" to tell by the content
-	Delimiter   byte   // of CSV fields, or 0 to tell by the content
-	Quoting     Quoting
-	SkipLines   int    // lines to ignore at the top
+	Format     string // "ndjson", "csv", or "" to tell by the content
+	Delimiter  byte   // of CSV fields, or 0 to tell by the content
+	Quoting    Quoting
+	SkipLines  int // lines to ignore at the top of each file
+	SkipFooter int // lines to ignore at the end of each file
+	// NoTitle says that SkipLines covers any title, so a line further down is never preferred as the header.
+	NoTitle     bool
 	NoHeader    bool   // the CSV has the table's columns in order
 	SkipUnknown bool   // ignore columns that the table lacks
 	Null        string // another spelling of null in CSV, such as \N or ""
@@ -72,6 +76,9 @@ type Options struct {
 
 	// OnProgress, if set, is called often and from one goroutine at a time.
 	OnProgress func(Progress)
+
+	// exported says that Verbatim was not the user's word, but follows from the files being exports.
+	exported bool
 }
 
 // creating reports whether the table is to be made from the input. It holds even if the table exists,
@@ -107,9 +114,8 @@ type LineError struct {
 func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
 func (e *LineError) Unwrap() error { return e.Err }
 
-// Load puts the rows of r, NDJSON or CSV and perhaps compressed, into a table.
-// If r is a regular [os.File] it is read twice. The error says what was loaded before it.
-func Load(ctx context.Context, cluster Cluster, table string, r io.Reader, opts Options) (Report, error) {
+// Load puts the rows of one or more files into a table, in their order. The error says what was loaded before it.
+func Load(ctx context.Context, cluster Cluster, table string, opts Options, files ...File) (Report, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if opts.OnProgress == nil {
@@ -117,7 +123,7 @@ func Load(ctx context.Context, cluster Cluster, table string, r io.Reader, opts 
 	}
 	opts.Zone = cmp.Or(opts.Zone, time.UTC)
 	j := &job{cluster: cluster, opts: opts}
-	err := j.run(ctx, table, r)
+	err := j.run(ctx, table, files)
 	if err == nil {
 		return j.report, nil
 	}
@@ -146,35 +152,39 @@ func (r *Report) outcome(err error) string {
 type job struct {
 	cluster Cluster
 	opts    Options
-	input   *input
-	reading *reading
+	parts   []*part
+	sample  sample // of the keys that were checked
 	report  Report
 }
 
-func (j *job) run(ctx context.Context, table string, r io.Reader) error {
+func (j *job) run(ctx context.Context, table string, files []File) error {
 	def, err := j.cluster.Table(ctx, table)
 	j.report.Proposed = client.CodeOf(err) == client.TableNotFound && j.opts.creating()
 	if err != nil && !j.report.Proposed {
 		return err
 	}
-	r, done, err := checkable(r, j.report.Proposed)
-	if err != nil {
-		return err
-	}
-	defer done()
-	if j.input, err = open(r, j.opts); err != nil {
-		return err
-	}
 	if !j.report.Proposed && j.opts.creating() && !slices.EqualFunc(j.opts.CreateKey, def.PrimaryKey, sameName) {
 		return fmt.Errorf("table %q exists, and its key is %q", table, def.PrimaryKey)
 	}
-	found, err := j.prepare(ctx, table, def)
+	for _, file := range files {
+		p := new(part)
+		if len(files) > 1 {
+			p.name = file.Name
+		}
+		r, done, err := checkable(file.Content, j.whyCopy(len(files)))
+		if err != nil {
+			return p.blame(err)
+		}
+		defer done()
+		p.input, j.parts = newInput(r, j.opts), append(j.parts, p)
+	}
+	err = j.prepare(ctx, table, def)
 	if j.mayBeMisjudged(err) {
-		// An export holds nothing but rows, and its text is never anything else.
-		isExport, unknown := j.isExport(ctx)
-		if err = cmp.Or(unknown, err); isExport {
-			j.opts.Verbatim = true
-			found, err = j.prepare(ctx, table, def)
+		// An export holds nothing but rows.
+		areExports, unknown := j.areExports(ctx)
+		if err = cmp.Or(unknown, err); areExports {
+			j.opts.Verbatim, j.opts.exported = true, true
+			err = j.prepare(ctx, table, def)
 		}
 	}
 	if err != nil {
@@ -190,90 +200,111 @@ func (j *job) run(ctx context.Context, table string, r io.Reader) error {
 		}
 		j.report.Created = true
 	}
-	if err := spread(ctx, j.cluster, j.reading.table, found.sample.keys, found.sample.bytes); err != nil {
-		return fmt.Errorf("splitting the table: %w", err)
-	}
-	switch {
-	case j.input.file == nil:
-		err = j.write(ctx, j.firstPass(ctx))
-	case j.input.plain:
-		err = j.write(ctx, inParallel(ctx, j.input.chunksAt(found.order()), j.reading.convert))
-	default:
-		err = j.write(ctx, inParallel(ctx, j.input.chunksAsBefore(j.reading.layout, found.chunks), j.reading.convert))
-	}
-	if err == nil && countAfter {
+	if err = j.write(ctx, table); err == nil && countAfter {
 		err = j.recount(ctx)
 	}
 	return err
 }
 
-// prepare decides how to read the input, and checks it unless it is a pipe that is to be loaded. def is the table, if that exists.
-func (j *job) prepare(ctx context.Context, table string, def client.Table) (found keyIndex, err error) {
-	if j.report.Proposed {
-		if def, j.report.Notes, err = propose(ctx, j.input, table, j.opts); err != nil {
-			return found, err
+// whyCopy returns why a pipe has to be read whole before any row is written, or nothing.
+func (j *job) whyCopy(files int) string {
+	switch {
+	case j.report.Proposed:
+		return "to find its types (set TMPDIR, or create the table first)"
+	case j.opts.ExpectRows != nil:
+		return "to count its rows (set TMPDIR, or name a file)"
+	case files > 1:
+		return "to check it with the other files (set TMPDIR, or load it alone)"
+	}
+	return ""
+}
+
+// piped reports whether the input can be read only once. It is then the only one.
+func (j *job) piped() bool { return j.parts[0].input.file == nil }
+
+// prepare decides how to read the files, and checks them unless they are a pipe that is to be loaded. def is the table, if that exists.
+func (j *job) prepare(ctx context.Context, table string, def client.Table) (err error) {
+	if j.report.Notes, j.sample = nil, (sample{}); j.report.Proposed {
+		if def, j.report.Notes, err = propose(ctx, j.parts, table, j.opts); err != nil {
+			return err
 		}
-	} else {
-		j.report.Notes = nil
 	}
 	j.report.Table = def
-	var notes []string
-	if j.reading, notes, err = newReading(j.input, def, j.report.Proposed, j.opts); err != nil {
-		return found, err
+	for _, p := range j.parts {
+		notes, err := p.fit(def, j.report.Proposed, j.opts)
+		if err != nil {
+			return err
+		}
+		j.report.Notes = append(j.report.Notes, notes...)
 	}
-	if j.report.Notes = append(j.report.Notes, notes...); j.input.file != nil || j.opts.DryRun {
-		err = j.check(ctx, &found)
+	if j.piped() && !j.opts.DryRun {
+		return nil
 	}
-	return found, err
+	return j.check(ctx)
 }
 
-// mayBeMisjudged reports whether err is a doubt that would not arise if the input were known to be an export.
+// mayBeMisjudged reports whether err is a doubt that would not arise if the files were known to be exports.
 func (j *job) mayBeMisjudged(err error) bool {
 	is := func(doubt error) bool { return errors.Is(err, doubt) }
-	return !j.opts.Verbatim && (is(errStray) || is(errNullOrText) || j.opts.creating() && slices.ContainsFunc([]error{errWhichOrder, errOtherOrder, errWhichMark}, is))
+	return !j.opts.Verbatim && (is(errStray) || is(errWhichQuoting) || j.opts.creating() && slices.ContainsFunc([]error{errWhichOrder, errOtherOrder, errWhichMark}, is))
 }
 
-// blocks yields the rows in the input's order, up to the first fault.
-func (j *job) blocks(ctx context.Context) iter.Seq2[block, error] {
-	return inParallel(ctx, j.input.chunks(j.reading.layout), j.reading.convert)
-}
-
-// firstPass is [job.blocks] with the checks that compare rows with each other.
-func (j *job) firstPass(ctx context.Context) iter.Seq2[block, error] {
-	blocks := j.blocks(ctx)
+// firstPass yields the rows of all files in order, up to the first fault.
+func (j *job) firstPass(ctx context.Context) blocks {
+	rows := j.each(ctx, (*part).firstPass)
 	if j.opts.creating() && !j.opts.KeepLast {
-		blocks = j.unique(ctx)
+		rows = j.unique(ctx, rows)
 	}
-	return j.refuseTotals(j.reading.refuseMixedOrders(blocks))
+	return rows
 }
 
-func (j *job) check(ctx context.Context, found *keyIndex) error {
+func (j *job) check(ctx context.Context) error {
 	var checked int64
 	for b, err := range j.firstPass(ctx) {
 		if err != nil {
-			return cmp.Or(j.input.unchanged(), err)
+			return err
 		}
-		found.add(b)
+		b.from.checked.add(b)
+		for _, r := range b.rows {
+			j.sample.add(r)
+		}
 		checked += int64(len(b.rows))
 		j.opts.OnProgress(Progress{Checking: true, Rows: checked})
 	}
-	// A file that is cut or replaced while it is first read would look whole.
-	if err := j.input.unchanged(); err != nil {
-		return err
+	j.noteFooters()
+	if want := j.opts.ExpectRows; want != nil && checked != *want {
+		return fmt.Errorf("the input has %d rows, and --expect-rows is %d", checked, *want)
 	}
 	j.report.Checked = checked
 	return nil
 }
 
-func (j *job) write(ctx context.Context, blocks iter.Seq2[block, error]) error {
-	w, err := newWriter(ctx, j.cluster, j.reading.def.Name)
+// noteFooters shows what was left out, so that a footer of too many lines does not pass unseen.
+func (j *job) noteFooters() {
+	for _, p := range j.parts {
+		if first := p.input.footer.Load(); first != nil {
+			j.report.Notes = append(j.report.Notes, p.label("skipped the footer, which starts with "+*first)...)
+		}
+	}
+}
+
+// write puts all rows into the table with that name.
+func (j *job) write(ctx context.Context, table string) error {
+	if err := spread(ctx, j.cluster, table, j.parts[0].reading.table, j.sample); err != nil {
+		return fmt.Errorf("splitting the table: %w", err)
+	}
+	w, err := newWriter(ctx, j.cluster, table)
 	if err != nil {
 		return err
 	}
 	defer j.watch(w)()
+	rows := j.each(ctx, (*part).lastPass)
+	if j.piped() {
+		rows = j.firstPass(ctx)
+		defer j.noteFooters()
+	}
 	var stopped error
-	for b, err := range blocks {
-		// A block with an error also has the good rows that came before the error.
+	for b, err := range rows {
 		if stopped = cmp.Or(w.put(b.rows), err); stopped != nil {
 			break
 		}

@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -57,10 +56,10 @@ func (l *layout) mayBeNull(i int, text []byte) bool {
 	return string(text) == textFormatNull || l.quoted[i] && spellsNull(text)
 }
 
-// refuseNullWords stops at a string that could stand for null, unless the record could be an export's, which has to load back.
-func (c *converter) refuseNullWords(record []byte, fields []field) error {
+// refuseNullWords stops at a string that could stand for null.
+func (c *converter) refuseNullWords(fields []field) error {
 	for i, f := range fields {
-		if f.mayBeNull && c.columnsOf(fields)[i] != noColumn && (c.layout.quoted[i] || !c.exportHeader || !c.isExported(record, base.CSV)) {
+		if f.mayBeNull && c.columnsOf(fields)[i] != noColumn {
 			return nullOrText(f.name, f.text)
 		}
 	}

@@ -6,6 +6,7 @@ func TestAWordForNullIsNotStoredAsText(t *testing.T) {
 	memos := func() *fakeCluster { return newCluster("*id int64", "memo string?") }
 	for text, word := range map[string]string{
 		`"id","memo"` + "\n" + `1,"Ann"` + "\n" + `2,\N` + "\n":       `\N`,
+		"id,memo\n1,Ann\n" + `2,\N` + "\n":                            `\N`,
 		"memo,id\nAnn,1\n" + `\N,2` + "\n":                            `\N`,
 		"id,memo\r\n1,Ann\r\n" + `2,\N` + "\r\n":                      `\N`,
 		"id,memo\n1,Ann\n" + `2.0,\N` + "\n":                          `\N`,
@@ -29,9 +30,15 @@ func TestAWordForNullIsTextWhereNothingSpeaksForNull(t *testing.T) {
 	wantTable(t, memos(), `"id","memo"`+"\n"+`1,"DE"`+"\n"+`2,"NA"`+"\n", Options{}, want)
 	wantTable(t, memos(), `"id","memo","x"`+"\n"+`1,"DE",NULL`+"\n"+`2,"NA",\N`+"\n", Options{SkipUnknown: true}, want)
 	wantTable(t, memos(), "id,memo\n"+`1,"Latin America"`+"\n2,NA\n", Options{}, "id,memo\n1,Latin America\n2,NA\n")
-	const copied = "id,memo\n" + `1,\N` + "\n"
-	wantTable(t, newCluster("*id int64", "memo string?", "n int64?").listing("old", copied), copied, Options{}, "id,memo,n\n"+`1,\N,`+"\n")
-	for _, export := range []string{"id,memo\n" + `1,"a, b"` + "\n2,NULL\n", "id,memo\n" + `1,\N` + "\n", "id,memo\n" + `1,""` + "\n2,None\n"} {
+	for _, export := range []string{"id,memo\n" + `1,"a, b"` + "\n2,NULL\n", "id,memo\n" + `1,""` + "\n2,None\n"} {
 		wantTable(t, memos(), export, Options{}, export)
 	}
+}
+
+func TestTheTextFormatsNullStopsEvenAKnownExport(t *testing.T) {
+	const export = "id,memo\nTotal,x\n" + `a,\N` + "\n"
+	memos := func() *fakeCluster { return newCluster("*id string", "memo string?").listing("old", export) }
+	wantRefusal(t, memos(), export, Options{}, `line 3: column "memo": \N could be text or null`)
+	wantRefusal(t, new(fakeCluster), backupOf("old", export), byID, `line 3: column "memo": \N could be text or null`)
+	wantTable(t, memos(), export, Options{Verbatim: true}, export)
 }

@@ -5,7 +5,6 @@ package load
 
 import (
 	"fmt"
-	"iter"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -31,10 +30,10 @@ func (c *converter) noteOrder(column int, text []byte) {
 }
 
 // refuseMixedOrders yields the rows up to the first whose date has another order than an earlier one of its column.
-func (r *reading) refuseMixedOrders(blocks iter.Seq2[block, error]) iter.Seq2[block, error] {
+func (r *reading) refuseMixedOrders(rows blocks) blocks {
 	return func(yield func(block, error) bool) {
 		first := map[int]shownOrder{} // by column
-		for b, err := range blocks {
+		for b, err := range rows {
 			for _, s := range b.orders {
 				if earlier, ok := first[s.column]; !ok {
 					first[s.column] = s

@@ -75,9 +75,8 @@ func TestOrdinaryFilesLoad(t *testing.T) {
 				if rng.IntN(2) == 0 {
 					c, opts.CreateKey = new(fakeCluster), c.table.Definition().PrimaryKey
 				}
-				// With these line ends, no file passes for an export.
 				text := strings.ReplaceAll(strings.Join(lines, ""), "\n", "\r\n")
-				if _, err := Load(t.Context(), c, "t", pipe(t, text), opts); err != nil {
+				if _, err := loadOne(t.Context(), c, "t", pipe(t, text), opts); err != nil {
 					t.Fatalf("%.300q: %v", text, err)
 				}
 				if got := c.export(base.CSV); !slices.Equal(slices.Sorted(strings.Lines(got)), slices.Sorted(slices.Values(lines))) {

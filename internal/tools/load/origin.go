@@ -32,13 +32,23 @@ func (in *input) fileHead() zstdfile.Head {
 	return zstdfile.ParseTail(end)
 }
 
+// areExports reports whether every file is known to be an export.
+func (j *job) areExports(ctx context.Context) (bool, error) {
+	for _, p := range j.parts {
+		if is, err := j.isExport(ctx, p.input); !is {
+			return false, p.blame(err)
+		}
+	}
+	return true, nil
+}
+
 // isExport reports whether the input is known to be one export, with nothing joined to it.
-func (j *job) isExport(ctx context.Context) (bool, error) {
-	if head := j.input.fileHead(); head.Table != "" {
-		size, err := j.input.measure(ctx)
+func (j *job) isExport(ctx context.Context, in *input) (bool, error) {
+	if head := in.fileHead(); head.Table != "" {
+		size, err := in.measure(ctx)
 		return err == nil && size.Bytes == head.TextBytes, err
 	}
-	return j.isListed(ctx, func(client.Export) bool { return true })
+	return j.isListed(ctx, in, func(client.Export) bool { return true })
 }
 
 // measure reads all of a file's text.
@@ -56,8 +66,8 @@ func (in *input) measure(ctx context.Context) (size base.Size, _ error) {
 }
 
 // isListed reports whether the input is a file with the text of one of the wanted exports that the cluster lists.
-func (j *job) isListed(ctx context.Context, wanted func(client.Export) bool) (bool, error) {
-	if j.input.file == nil {
+func (j *job) isListed(ctx context.Context, in *input, wanted func(client.Export) bool) (bool, error) {
+	if in.file == nil {
 		return false, nil
 	}
 	listed, err := j.cluster.Exports(ctx)
@@ -70,7 +80,7 @@ func (j *job) isListed(ctx context.Context, wanted func(client.Export) bool) (bo
 	if listed = slices.DeleteFunc(listed, func(e client.Export) bool { return e.Rows == 0 || !wanted(e) }); len(listed) == 0 {
 		return false, nil
 	}
-	size, err := j.input.measure(ctx)
+	size, err := in.measure(ctx)
 	return err == nil && slices.ContainsFunc(listed, func(e client.Export) bool {
 		return e.Bytes == size.Bytes && e.Checksum == client.FormatChecksum(size.Checksum)
 	}), err

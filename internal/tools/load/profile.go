@@ -255,11 +255,9 @@ func (p *profile) merge(o *profile) {
 
 // profiles sums up some records.
 type profiles struct {
-	records   int64
-	firstLine int64
-	columns   []*profile // as first seen
-	byName    map[string]*profile
-	remarks   sightings // records with nothing but some words in their first field
+	records int64
+	columns []*profile // as first seen
+	byName  map[string]*profile
 }
 
 func newProfiles() *profiles { return &profiles{byName: map[string]*profile{}} }
@@ -278,12 +276,31 @@ func (ps *profiles) column(name []byte) *profile {
 
 // merge takes in the records that follow.
 func (ps *profiles) merge(o *profiles) {
-	if ps.records == 0 {
-		ps.firstLine = o.firstLine
-	}
 	ps.records += o.records
-	ps.remarks.merge(o.remarks)
 	for _, p := range o.columns {
 		ps.column([]byte(p.name)).merge(p)
 	}
+}
+
+// mergeFile takes in another file, whose header may spell the names in another way.
+func (ps *profiles) mergeFile(o *profiles) {
+	known := newNames(ps.names())
+	var given [][]byte
+	for _, p := range o.columns {
+		given = append(given, []byte(p.name))
+	}
+	known.preferExact(given)
+	for _, p := range o.columns {
+		if i := known.find([]byte(p.name)); i != noColumn {
+			p.name = known.list[i]
+		}
+	}
+	ps.merge(o)
+}
+
+func (ps *profiles) names() (list []string) {
+	for _, p := range ps.columns {
+		list = append(list, p.name)
+	}
+	return list
 }

@@ -9,35 +9,31 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// propose makes up a table from all of a file. A column gets a type other than string only if that
+// propose makes up a table from all rows of some files. A column gets a type other than string only if that
 // keeps each of its values, and keeps different ones different. The notes name columns that came close.
-func propose(ctx context.Context, in *input, table string, opts Options) (def schema.Definition, notes []string, err error) {
+func propose(ctx context.Context, parts []*part, table string, opts Options) (def schema.Definition, notes []string, err error) {
 	def.Name = table
 	if opts.NoHeader {
 		return def, nil, errors.New("without a header the columns have no names: create the table first")
 	}
-	l, err := findLayout(in, newNames(opts.CreateKey), opts)
-	if err != nil {
-		return def, nil, err
+	all, written := newProfiles(), style{csv: true, semicolons: true, quotesAll: true}
+	for _, p := range parts {
+		if err := all.addFile(ctx, p.input, &written, opts); err != nil {
+			return def, nil, p.blame(err)
+		}
 	}
-	all, err := studyAll(ctx, in, l, opts)
-	if err != nil {
-		return def, nil, err
+	if all.records == 0 {
+		return def, nil, errors.New("the input has no rows to tell the columns' types from")
 	}
+	all.columns = slices.DeleteFunc(all.columns, func(p *profile) bool { return p.name == "" })
 	if def.PrimaryKey, err = all.findKey(opts.CreateKey); err != nil {
 		return def, nil, err
 	}
-	if !opts.Verbatim {
-		if err := all.refuseStrays(def.PrimaryKey); err != nil {
-			return def, nil, err
-		}
-	}
-	quotesAll := l.csv != nil && l.quotesAll(in)
 	// With semicolons, a column with decimal commas becomes numbers, and then speaks for the others when they are read.
-	doubtPoint := l.csv != nil && !l.semicolons() && slices.ContainsFunc(all.columns, func(p *profile) bool { return p.showsComma })
+	written.doubtPoint = !written.semicolons && slices.ContainsFunc(all.columns, func(p *profile) bool { return p.showsComma })
 	for _, p := range all.columns {
 		inKey := slices.Contains(def.PrimaryKey, p.name)
-		c, err := p.column(inKey, quotesAll, doubtPoint, l, opts)
+		c, err := p.column(inKey, written, opts)
 		if err != nil {
 			return def, nil, fmt.Errorf("column %q %w", p.name, err)
 		}
@@ -54,29 +50,46 @@ func propose(ctx context.Context, in *input, table string, opts Options) (def sc
 	return def, notes, nil
 }
 
-func studyAll(ctx context.Context, in *input, l *layout, opts Options) (*profiles, error) {
-	all := newProfiles()
+// style is what all files that have rows have in common.
+type style struct {
+	csv, semicolons, quotesAll bool
+	// doubtPoint says that 1.200 could be thousands.
+	doubtPoint bool
+}
+
+// addFile studies a file, and narrows written down to what holds for that file too.
+func (ps *profiles) addFile(ctx context.Context, in *input, written *style, opts Options) error {
+	var l *layout
+	var quotesAll bool
+	err := in.withHead(func() (err error) {
+		l, err = findLayout(in, newNames(opts.CreateKey), opts)
+		quotesAll = err == nil && l.csv != nil && l.quotesAll(in)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	file := newProfiles()
 	for _, name := range l.header {
-		all.column(name)
+		file.column(name)
 	}
-	for part, err := range inParallel(ctx, in.chunks(l), func(c chunk) (*profiles, error) { return study(c, l, opts) }) {
+	for some, err := range inParallel(ctx, in.chunks(l), func(c chunk) (*profiles, error) { return study(c, l, opts) }) {
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if all.merge(part); len(all.columns) > schema.MaxColumns {
-			return nil, fmt.Errorf("the input has more than %d columns", schema.MaxColumns)
+		if file.merge(some); len(file.columns) > schema.MaxColumns {
+			return fmt.Errorf("the input has more than %d columns", schema.MaxColumns)
 		}
-		opts.OnProgress(Progress{Checking: true, Rows: all.records})
+		opts.OnProgress(Progress{Checking: true, Rows: ps.records + file.records})
 	}
-	if all.records == 0 {
-		return nil, errors.New("the input has no rows to tell the columns' types from")
+	if ps.mergeFile(file); file.records > 0 {
+		*written = style{csv: written.csv && l.csv != nil, semicolons: written.semicolons && l.semicolons(), quotesAll: written.quotesAll && quotesAll}
 	}
-	all.columns = slices.DeleteFunc(all.columns, func(p *profile) bool { return p.name == "" })
-	return all, nil
+	return nil
 }
 
 func study(c chunk, l *layout, opts Options) (*profiles, error) {
-	part, s, h := newProfiles(), l.newSplitter(opts), conventions{order: opts.DateOrder, zone: opts.Zone}
+	some, s, h := newProfiles(), l.newSplitter(opts), conventions{order: opts.DateOrder, zone: opts.Zone}
 	err := l.eachRecord(c, func(record []byte) error {
 		fields, err := s.split(record)
 		suspect := err != nil || l.repeatsHeader(record) || string(record) == `\.` ||
@@ -85,29 +98,20 @@ func study(c chunk, l *layout, opts Options) (*profiles, error) {
 			return nil
 		}
 		line := func() int64 { return l.lineOf(c, record) }
-		if part.records++; part.records == 1 {
-			part.firstLine = line()
-		}
-		if l.csv != nil && isRemark(fields) {
-			part.remarks.add(fields[0].text, line)
-		}
+		some.records++
 		for _, f := range fields {
-			p := part.column(f.name)
-			if p.add(f, h, opts.Verbatim); f.form == csvText && !blank(f.text) {
-				p.valueKinds.add(f.text, line)
-			}
+			p := some.column(f.name)
+			p.add(f, h, opts.Verbatim)
+			p.valueKinds.add(f, line)
 		}
 		return err
 	})
-	return part, err
+	return some, err
 }
 
 // findKey returns the columns that the user's names mean.
 func (ps *profiles) findKey(wanted []string) (key []string, err error) {
-	var list []string
-	for _, p := range ps.columns {
-		list = append(list, p.name)
-	}
+	list := ps.names()
 	known := newNames(list)
 	for n, name := range wanted {
 		i := known.find([]byte(name))
@@ -129,7 +133,7 @@ var (
 )
 
 // column picks the column's type. It is a string if no other will do, or an error for JSON that is not strings.
-func (p *profile) column(inKey, quotesAll, doubtPoint bool, l *layout, opts Options) (schema.Column, error) {
+func (p *profile) column(inKey bool, written style, opts Options) (schema.Column, error) {
 	c := schema.Column{Name: p.name, Type: schema.String}
 	literals := p.forms.hasAll(jsonLiteral)
 	switch {
@@ -138,7 +142,7 @@ func (p *profile) column(inKey, quotesAll, doubtPoint bool, l *layout, opts Opti
 	case literals && p.forms.hasAll(jsonString):
 		return c, errMixedJSON
 	// Any other type would turn blank text into null. Only a file that quotes everything has no other way to write a missing number.
-	case p.values == 0, p.spaces > 0, p.blanks > 0 && (!quotesAll || p.forms.hasAll(csvNothing)):
+	case p.values == 0, p.spaces > 0, p.blanks > 0 && (!written.quotesAll || p.forms.hasAll(csvNothing)):
 		return c, nil
 	case !p.times.ruledOut:
 		c.Type = schema.Timestamp
@@ -147,7 +151,7 @@ func (p *profile) column(inKey, quotesAll, doubtPoint bool, l *layout, opts Opti
 		c.Type = schema.Bool
 		return c, nil
 	}
-	n, err := p.numbers(doubtPoint, l, opts)
+	n, err := p.numbers(written, opts)
 	if err != nil && !inKey {
 		return c, err
 	}
@@ -168,25 +172,25 @@ func (p *profile) column(inKey, quotesAll, doubtPoint bool, l *layout, opts Opti
 func (ns *numbers) hasFractions() bool { return !ns.ruledOut && ns.scale > 0 }
 
 // numbers returns the reading by which the column holds numbers, or nil.
-func (p *profile) numbers(doubtPoint bool, l *layout, opts Options) (*numbers, error) {
+func (p *profile) numbers(written style, opts Options) (*numbers, error) {
 	point, comma := &p.point, &p.comma
 	switch {
 	case p.forms.hasAll(jsonLiteral), opts.DecimalMark == '.':
 		return point, nil
 	case opts.DecimalMark == ',':
 		return comma, nil
-	case doubtPoint && point.hasFractions() && !comma.ruledOut && opts.Verbatim:
+	case written.doubtPoint && point.hasFractions() && !comma.ruledOut && opts.Verbatim:
 		return nil, nil
-	case doubtPoint && point.hasFractions() && !comma.ruledOut:
+	case written.doubtPoint && point.hasFractions() && !comma.ruledOut:
 		return nil, errPointOrGroup
 	// Without a fraction, 100,200,300 is as likely a list, and 192.168.100.200 an address.
 	case !point.ruledOut && !point.groupedWhole:
 		return point, nil
-	case comma.ruledOut || comma.scale == 0 || opts.Verbatim || l.csv == nil:
+	case comma.ruledOut || comma.scale == 0 || opts.Verbatim || !written.csv:
 		return nil, nil
 	case !point.ruledOut:
 		return comma, nil // for a value such as 1,234, the load asks the user which reading is meant
-	case !l.semicolons():
+	case !written.semicolons:
 		return nil, nil
 	case comma.leastScale != comma.scale || comma.scale < 2:
 		return nil, errCommaOrList

@@ -7,7 +7,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
-	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 var byID = Options{CreateKey: []string{"id"}}
@@ -78,7 +77,7 @@ func TestCreateProposesTypesThatLoseNothing(t *testing.T) {
 		for way, source := range sources {
 			cluster := new(fakeCluster)
 			for _, created := range []bool{true, false} {
-				report, err := Load(t.Context(), cluster, "t", source(t, c.text), c.opts)
+				report, err := loadOne(t.Context(), cluster, "t", source(t, c.text), c.opts)
 				if err != nil {
 					t.Fatalf("%q from a %s: %v", c.text, way, err)
 				}
@@ -120,7 +119,7 @@ func TestCreateStopsAndNamesTheCause(t *testing.T) {
 		`{"id":1,"a":1e-400}`:                                `column "a" has JSON numbers or booleans that no one type keeps`,
 	} {
 		c := new(fakeCluster)
-		_, err := Load(t.Context(), c, "t", pipe(t, text), byID)
+		_, err := loadOne(t.Context(), c, "t", pipe(t, text), byID)
 		if wantError(t, err, want, "Nothing was loaded."); c.table != nil {
 			t.Errorf("%q created a table", text)
 		}
@@ -134,18 +133,8 @@ func TestCreateStudiesAllOfAPipe(t *testing.T) {
 		fmt.Fprintf(&text, "%d,%d\n", i, 1e17+i)
 	}
 	text.WriteString("-1,007\n")
-	report, err := Load(t.Context(), new(fakeCluster), "t", pipe(t, text.String()), byIDWith(func(o *Options) { o.DryRun = true }))
+	report, err := loadOne(t.Context(), new(fakeCluster), "t", pipe(t, text.String()), byIDWith(func(o *Options) { o.DryRun = true }))
 	if got := describe(report.Table.Columns); err != nil || got != "id int64, code string" || !strings.Contains(report.Notes[0], `"code" is text`) {
 		t.Errorf("got %s, %q, %v", got, report.Notes, err)
 	}
-}
-
-func TestAHeaderInATableOfTextIsARowOnlyIfItHasOneColumn(t *testing.T) {
-	const words = "word\nverb\nword\n"
-	c := newCluster("*word string")
-	if must.Get(Load(t.Context(), c, "t", file(t, words), Options{})); c.export(base.CSV) != words {
-		t.Errorf("got %q", c.export(base.CSV))
-	}
-	_, err := Load(t.Context(), newCluster("*a string", "b string"), "t", file(t, "a,b\n1,2\na,b\n3,4\n"), Options{})
-	wantError(t, err, "line 3", "repeats the header", "Nothing was loaded.")
 }

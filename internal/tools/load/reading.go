@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -20,8 +19,6 @@ type reading struct {
 	opts        Options
 	// quotesAll says that the file quotes every field, so that "" may be its only way to write null, and no option says whether it is.
 	quotesAll bool
-	// exportHeader says that the input starts just as the table's CSV export does.
-	exportHeader bool
 	// doubtCodes says that the user left the types to --create, but the table was not made from this input. So 007 is no number.
 	doubtCodes bool
 	// summed lists the columns in which a line of totals could have a sum. It is empty if no such line is looked for.
@@ -56,7 +53,6 @@ func newReading(in *input, def schema.Definition, proposed bool, opts Options) (
 		notes = append(notes, fmt.Sprintf("skipped the text above the header on line %d", r.layout.headerAt.line))
 	}
 	r.quotesAll = !opts.KeepEmpty && opts.Null == "" && r.layout.quotesAll(in)
-	r.exportHeader = bytes.HasPrefix(in.head, r.table.Header(base.CSV))
 	r.summed = summedColumns(r.def, opts)
 	r.initials = initialsOf(r.def.PrimaryKey)
 	return r, notes, r.checkTitle(in)

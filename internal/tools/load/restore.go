@@ -31,12 +31,12 @@ var errMixture = errors.New("to restore the table, delete it and create it again
 // checkRestore refuses a backup of the table itself if the table has a key that the backup lacks.
 // It reports whether the table has rows, and so may be in use.
 func (j *job) checkRestore(ctx context.Context) (hasRows bool, err error) {
-	if j.opts.Merge || j.report.Proposed {
+	if j.opts.Merge || j.report.Proposed || len(j.parts) > 1 {
 		return false, nil
 	}
-	table := j.reading.def.Name
-	if j.input.fileHead().Table != table {
-		isBackup, err := j.isListed(ctx, func(e client.Export) bool { return e.Table == table && e.Rows == j.report.Checked })
+	table := j.parts[0].reading.def.Name
+	if j.parts[0].input.fileHead().Table != table {
+		isBackup, err := j.isListed(ctx, j.parts[0].input, func(e client.Export) bool { return e.Table == table && e.Rows == j.report.Checked })
 		if !isBackup {
 			return false, err
 		}
@@ -48,7 +48,7 @@ func (j *job) checkRestore(ctx context.Context) (hasRows bool, err error) {
 }
 
 func (j *job) compareKeys(ctx context.Context) (hasRows bool, _ error) {
-	table := j.reading.def.Name
+	table := j.parts[0].reading.def.Name
 	// An export whose answer is not heard cannot be ended, and the restore's next try could not delete its table.
 	patient, cancel := wait.Outlasting(ctx, releaseTimeout)
 	defer cancel()
@@ -78,12 +78,12 @@ func (j *job) refuseMoreRows(rows int64) error {
 		return nil
 	}
 	return fmt.Errorf("table %q has %d rows, and this backup of it only %d, so loading the backup gives a mixture of the two: %w",
-		j.reading.def.Name, rows, j.report.Checked, errMixture)
+		j.parts[0].reading.def.Name, rows, j.report.Checked, errMixture)
 }
 
 // refuseOtherKeys reads the table's export beside the backup. Both are in the order of their keys.
 func (j *job) refuseOtherKeys(ctx context.Context, export client.Export) error {
-	next, stop := iter.Pull2(j.blocks(ctx))
+	next, stop := iter.Pull2(j.parts[0].inOrder(ctx))
 	defer stop()
 	var ahead []row // of the backup
 	// skipTo passes over the backup's rows up to the one with a key.
@@ -101,7 +101,7 @@ func (j *job) refuseOtherKeys(ctx context.Context, export client.Export) error {
 			}
 		}
 	}
-	table := j.reading.table
+	table := j.parts[0].reading.table
 	var fault error
 	err := j.cluster.Download(ctx, export, base.WriterFunc(func(piece []byte) (int, error) {
 		for line := range bytes.Lines(piece) {
@@ -123,17 +123,17 @@ func (j *job) refuseOtherKeys(ctx context.Context, export client.Export) error {
 }
 
 func (j *job) lacksKey(encoded []byte) error {
-	key, err := j.reading.table.AppendKeyJSON(nil, encoded)
+	key, err := j.parts[0].reading.table.AppendKeyJSON(nil, encoded)
 	if err != nil {
 		return err
 	}
 	return fmt.Errorf("table %q has the key %.200s, which is not in its place in this backup of it, so loading the backup gives a mixture of the two: %w",
-		j.reading.def.Name, key, errMixture)
+		j.parts[0].reading.def.Name, key, errMixture)
 }
 
 // recount fails if rows were added to the table while its backup was being loaded.
 func (j *job) recount(ctx context.Context) error {
-	rows, err := j.cluster.CountRows(ctx, j.reading.def.Name)
+	rows, err := j.cluster.CountRows(ctx, j.parts[0].reading.def.Name)
 	if err != nil {
 		return fmt.Errorf("counting the table's rows, to see that none were added meanwhile: %w", err)
 	}

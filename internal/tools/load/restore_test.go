@@ -43,7 +43,7 @@ func TestACutOrDamagedBackupLoadsNothing(t *testing.T) {
 	for way, source := range sources {
 		try := func(what, file string) {
 			c := newBalances()
-			if _, err := Load(t.Context(), c, "t", source(t, file), Options{}); err == nil && c.export(base.CSV) != want || err != nil && len(c.rows) > 0 {
+			if _, err := loadOne(t.Context(), c, "t", source(t, file), Options{}); err == nil && c.export(base.CSV) != want || err != nil && len(c.rows) > 0 {
 				t.Errorf("%s, from a %s: %v, with the table %q", what, way, err, c.export(base.CSV))
 			}
 		}
@@ -58,7 +58,7 @@ func TestACutOrDamagedBackupLoadsNothing(t *testing.T) {
 func TestALongDamagedFrameInAPipeLoadsNothing(t *testing.T) {
 	for _, stored := range []string{backupOf("t", manyRows(3*headBytes)), gzipped(manyRows(3 * headBytes))} {
 		c, last := newBalances(), len(stored)-1
-		_, err := Load(t.Context(), c, "t", pipe(t, stored[:last]+string([]byte{^stored[last]})), Options{})
+		_, err := loadOne(t.Context(), c, "t", pipe(t, stored[:last]+string([]byte{^stored[last]})), Options{})
 		if wantError(t, err, "Nothing was loaded."); len(c.rows) > 0 {
 			t.Errorf("%d rows were loaded before the checksum was seen", len(c.rows))
 		}
@@ -76,7 +76,7 @@ func manyRows(size int) string {
 
 func balancesWith(t *testing.T, rows string) *fakeCluster {
 	c := newBalances()
-	must.Get(Load(t.Context(), c, "t", file(t, "id,n\n"+rows), Options{}))
+	must.Get(loadOne(t.Context(), c, "t", file(t, "id,n\n"+rows), Options{}))
 	return c
 }
 
@@ -94,9 +94,9 @@ func TestABackupDoesNotMixWithLaterRowsUnasked(t *testing.T) {
 			backup:                balancesWith(t, later).listing("t", backup),
 			gzipped(backup):       balancesWith(t, later).listing("t", backup),
 		} {
-			_, err := Load(t.Context(), c, "t", file(t, stored), Options{DryRun: true})
+			_, err := loadOne(t.Context(), c, "t", file(t, stored), Options{DryRun: true})
 			wantError(t, err, why)
-			_, err = Load(t.Context(), c, "t", file(t, stored), Options{})
+			_, err = loadOne(t.Context(), c, "t", file(t, stored), Options{})
 			wantError(t, err, why, "delete it", "--merge", "Nothing was loaded.")
 			must.Equal(t, "the table", c.export(base.CSV), "id,n\n"+later)
 		}
@@ -110,9 +110,9 @@ func TestABackupDoesNotMixWithLaterRowsUnasked(t *testing.T) {
 func TestALongBackupIsComparedWithItsTableToTheEnd(t *testing.T) {
 	text := manyRows(3 * chunkBytes)
 	some := "0,1\n30000,1\n60000,1\n"
-	_, err := Load(t.Context(), balancesWith(t, some+"900000,1\n"), "t", file(t, backupOf("t", text)), Options{})
+	_, err := loadOne(t.Context(), balancesWith(t, some+"900000,1\n"), "t", file(t, backupOf("t", text)), Options{})
 	wantError(t, err, `has the key {"id":900000}`, "Nothing was loaded.")
-	report := must.Get(Load(t.Context(), balancesWith(t, some), "t", file(t, backupOf("t", text)), Options{}))
+	report := must.Get(loadOne(t.Context(), balancesWith(t, some), "t", file(t, backupOf("t", text)), Options{}))
 	must.Equal(t, "rows", int(report.Rows), strings.Count(text, "\n")-1)
 }
 
@@ -121,7 +121,7 @@ func TestAWriterRestoresOnlyIntoAnEmptyTable(t *testing.T) {
 	empty, used := newBalances(), balancesWith(t, "2,40\n")
 	empty.writer, used.writer = true, true
 	wantTable(t, empty, backupOf("t", backup), Options{}, backup)
-	_, err := Load(t.Context(), used, "t", file(t, backupOf("t", backup)), Options{})
+	_, err := loadOne(t.Context(), used, "t", file(t, backupOf("t", backup)), Options{})
 	wantError(t, err, "is not empty", "an admin's key", "--merge", "Nothing was loaded.")
 	wantTable(t, used, backupOf("t", backup), Options{Merge: true}, backup+"2,40\n")
 }
@@ -133,7 +133,7 @@ func TestARestoreReportsRowsThatAreAddedMeanwhile(t *testing.T) {
 		_, err := c.Commit(t.Context(), client.Put("t", []byte(`{"id":2,"n":40}`)))
 		return err
 	}
-	_, err := Load(t.Context(), c, "t", file(t, backupOf("t", "id,n\n1,100\n")), Options{})
+	_, err := loadOne(t.Context(), c, "t", file(t, backupOf("t", "id,n\n1,100\n")), Options{})
 	wantError(t, err, "has 2 rows, and this backup of it only 1", "All 1 rows were loaded.")
 }
 
@@ -160,7 +160,7 @@ func (c *interruptedCluster) DeleteExport(ctx context.Context, _ string) error {
 func TestAnInterruptedRestoreLeavesNoExport(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	c := &interruptedCluster{fakeCluster: balancesWith(t, "1,60\n"), interrupt: cancel}
-	_, err := Load(ctx, c, "t", file(t, backupOf("t", "id,n\n1,100\n")), Options{})
+	_, err := loadOne(ctx, c, "t", file(t, backupOf("t", "id,n\n1,100\n")), Options{})
 	wantError(t, err, "interrupted", "Nothing was loaded.")
 	must.Equal(t, "active exports", c.active, 0)
 }
@@ -199,7 +199,7 @@ func TestAFileThatChangesDuringALoadFailsIt(t *testing.T) {
 			if checking {
 				opts.OnProgress = func(Progress) { cut() }
 			}
-			if _, err := Load(t.Context(), c, "t", f, opts); !errors.Is(err, errChanged) {
+			if _, err := loadOne(t.Context(), c, "t", f, opts); !errors.Is(err, errChanged) {
 				t.Errorf("%s, cut during the check: %v: %v", name, checking, err)
 			}
 			for line := range strings.Lines(strings.TrimPrefix(c.export(base.CSV), "id,n\n")) {
@@ -229,10 +229,10 @@ func TestALoadOutlastsTheRefusalOfOneBatchWhileOthersCommit(t *testing.T) {
 			time.Sleep(time.Second)
 			return nil
 		}
-		must.Equal(t, "rows", must.Get(Load(t.Context(), c, "t", pipe(t, text), Options{})).Rows, rows)
+		must.Equal(t, "rows", must.Get(loadOne(t.Context(), c, "t", pipe(t, text), Options{})).Rows, rows)
 
 		c.beforeCommit = func([]client.Op) error { return busy }
-		_, err := Load(t.Context(), c, "t", pipe(t, text), Options{})
+		_, err := loadOne(t.Context(), c, "t", pipe(t, text), Options{})
 		wantError(t, err, busy.Message, "Nothing was loaded.")
 	})
 }

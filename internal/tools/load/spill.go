@@ -29,7 +29,7 @@ type pile struct {
 	prints int
 }
 
-// refuseRepeatOnDisk reads a file of some number of rows again, and returns an error for the first row whose key has come before.
+// refuseRepeatOnDisk reads files with some number of rows again, and returns an error for the first row whose key has come before.
 func (j *job) refuseRepeatOnDisk(ctx context.Context, rows int64) error {
 	first, err := j.firstRepeat(ctx, rows)
 	if err != nil {
@@ -37,12 +37,13 @@ func (j *job) refuseRepeatOnDisk(ctx context.Context, rows int64) error {
 	} else if first == rows {
 		return nil
 	}
-	for b, err := range j.blocks(ctx) {
+	for b, err := range j.each(ctx, (*part).inOrder) {
 		if err != nil {
 			return err
 		}
 		if first < int64(len(b.rows)) {
-			return j.reading.blame(b.text, int(first), j.reading.repeatedKey(b.rows[first].key))
+			r := b.from.reading
+			return b.from.blame(r.blame(b.text, int(first), r.repeatedKey(b.rows[first].key)))
 		}
 		first -= int64(len(b.rows))
 	}
@@ -60,7 +61,7 @@ func (j *job) firstRepeat(ctx context.Context, rows int64) (first int64, err err
 		piles[i].out = bufio.NewWriterSize(piles[i].file, 64<<10)
 	}
 	var number int64
-	for b, err := range j.blocks(ctx) {
+	for b, err := range j.each(ctx, (*part).inOrder) {
 		if err != nil {
 			return 0, err
 		}

@@ -43,14 +43,13 @@ func (s *sample) add(r row) {
 	}
 }
 
-// spread splits a table ahead of a load of about size bytes of NDJSON, so that every node takes
-// its share from the first row. keys is an even sample of the load's encoded keys; it gets sorted.
+// spread splits a table ahead of a load, so that every node takes its share from the first row. It sorts the sample.
 // Doing it again changes nothing.
-func spread(ctx context.Context, cluster Cluster, table *schema.Table, keys [][]byte, size int64) error {
+func spread(ctx context.Context, cluster Cluster, name string, table *schema.Table, load sample) error {
+	keys, size := load.keys, load.bytes
 	if size < 2*minRangeBytes {
 		return nil
 	}
-	name := table.Definition().Name
 	ranges, err := cluster.Ranges(ctx, name)
 	if err != nil {
 		return err

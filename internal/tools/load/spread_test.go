@@ -16,7 +16,7 @@ func spreadAppend(t *testing.T, cluster Cluster, c *fakeCluster, night int) {
 	for id := range 1000 {
 		keys = append(keys, must.Get(c.table.ParseKey(must.Get(json.Marshal(map[string]int{"id": 1000*night + id})))))
 	}
-	if err := spread(t.Context(), cluster, c.table, keys, 64<<20); err != nil {
+	if err := spread(t.Context(), cluster, "t", c.table, sample{keys: keys, bytes: 64 << 20}); err != nil {
 		t.Fatal(err)
 	}
 }

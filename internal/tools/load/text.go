@@ -102,21 +102,6 @@ func (d strictUTF16) Transform(dst, src []byte, atEOF bool) (written, read int, 
 	return written, read, transform.ErrShortSrc
 }
 
-// otherFormats recognises, by their first bytes, kinds of file that people may expect load to read, but that it cannot.
-var otherFormats = map[string]string{
-	"PK\x03\x04":       "an Excel workbook or a zip archive: save it as CSV, or unpack it",
-	"\xd0\xcf\x11\xe0": "an Excel workbook: save it as CSV",
-	"PAR1":             "Parquet: convert it to NDJSON or CSV",
-}
-
-// notText explains input that starts with something other than a line of text.
-func notText(start []byte) error {
-	if format, ok := otherFormats[string(start[:min(len(start), 4)])]; ok {
-		return errors.New("the input is " + format)
-	}
-	return errors.New("the input is not text in UTF-8, or in UTF-16 with a byte-order mark, plain or compressed with gzip or zstd")
-}
-
 func readError(err error) error {
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		return errors.New("the compressed input is cut short")

@@ -5,16 +5,11 @@ package load
 // the label of a total, or if the sum has too many terms and digits for chance.
 
 import (
-	"bytes"
-	"cmp"
-	"errors"
 	"fmt"
-	"iter"
 	"math"
 	"regexp"
 	"slices"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -91,23 +86,19 @@ type runningSums struct {
 	*converter
 	columns     []series
 	first, last entry
-	keys        keyOrder
-	// unlikeExport says that the text around a line which looks like a total is not written as an export would write it.
-	unlikeExport bool
 }
 
-func (s *runningSums) add(e entry, key []byte) {
+func (s *runningSums) add(e entry) {
 	for i, amount := range e.amounts {
 		s.columns[i].add(amount)
 	}
-	s.keys.add(key)
 	if s.last = e; s.first.record == nil {
 		s.first = e
 	}
 }
 
 // suspect returns an error if a row has a sum of the others so far. other is a row that shows whether labels are common.
-func (s *runningSums) suspect(e, other entry, values string) error {
+func (s *runningSums) suspect(e, other entry, values string) *LineError {
 	for i, amount := range e.amounts {
 		sums, column := &s.columns[i], &s.def.Columns[s.summed[i]]
 		var places int
@@ -117,24 +108,10 @@ func (s *runningSums) suspect(e, other entry, values string) error {
 		if !sums.totals(amount, places) || !sums.beyondChance(amount) && (!s.isLabelled(e.record) || s.isLabelled(other.record)) {
 			continue
 		}
-		s.unlikeExport = s.unlikeExport || !s.isExportedText(e.text) || !s.isExportedText(other.text)
 		why := fmt.Sprintf("%s has the sum of the %s column %q", schema.Excerpt(e.record), values, column.Name)
 		return &LineError{s.layout.lineOf(e.text, e.record), strayError(why)}
 	}
 	return nil
-}
-
-// isExportedText reports whether a chunk is just how an export writes its rows.
-func (s *runningSums) isExportedText(c chunk) bool {
-	var exported []byte
-	err := s.layout.eachRecord(c, func(record []byte) error {
-		_, err := s.parse(record)
-		if err == nil {
-			exported = s.table.AppendLine(exported, base.CSV, s.row)
-		}
-		return err
-	})
-	return err == nil && bytes.Equal(exported, c.text)
 }
 
 func (s *runningSums) isLabelled(record []byte) bool {
@@ -147,27 +124,18 @@ func (s *runningSums) isLabelled(record []byte) bool {
 	return false
 }
 
-// mayBeExport reports whether the rows so far could be an export of the table. That may hold a total as a row, and has to load back.
-func (s *runningSums) mayBeExport() bool {
-	return s.exportHeader && !s.keys.broken && !s.unlikeExport && !s.opts.creating()
-}
-
-// refuseTotals yields the rows up to the first that has a sum of those above it. The first row can be judged only after all have been yielded,
-// and so can any row while the input may be an export. From a pipe they have been loaded by then.
-func (j *job) refuseTotals(blocks iter.Seq2[block, error]) iter.Seq2[block, error] {
-	width := len(j.reading.summed)
+// refuseTotals yields the rows up to the first that has a sum of those above it. The first row can be judged only after all have been yielded.
+func (p *part) refuseTotals(rows blocks) blocks {
+	width := len(p.reading.summed)
 	if width == 0 {
-		return blocks
+		return rows
 	}
 	return func(yield func(block, error) bool) {
-		sums := runningSums{converter: j.reading.newConverter(), columns: make([]series, width)}
-		var total error
-		for b, err := range blocks {
-			for i, row := range b.rows {
-				if sums.add(entry{b.text, b.records[i], b.amounts[i*width:][:width]}, row.key); total != nil {
-					continue
-				}
-				if total = sums.suspect(sums.last, sums.first, "values above it in"); total != nil && !sums.mayBeExport() {
+		sums := runningSums{converter: p.reading.newConverter(), columns: make([]series, width)}
+		for b, err := range rows {
+			for i := range b.rows {
+				sums.add(entry{b.text, b.records[i], b.amounts[i*width:][:width]})
+				if total := sums.suspect(sums.last, sums.first, "values above it in"); total != nil {
 					b.rows, err = b.rows[:i], total
 					break
 				}
@@ -176,16 +144,8 @@ func (j *job) refuseTotals(blocks iter.Seq2[block, error]) iter.Seq2[block, erro
 				return
 			}
 		}
-		line, found := errors.AsType[*LineError](cmp.Or(total, sums.suspect(sums.first, sums.last, "other values of")))
-		switch {
-		case !found:
-		case sums.mayBeExport():
-			j.report.Notes = append(j.report.Notes, fmt.Sprintf("line %d looks like a total, but is taken for a row, since the input is written as an export is", line.Line))
-		case j.input.file == nil:
-			// It is no [LineError], since the rows after it have been loaded too.
-			yield(block{}, errors.New(line.Error()+". That shows only at the pipe's end, so the table has this line as a row"))
-		default:
-			yield(block{}, line)
+		if total := sums.suspect(sums.first, sums.last, "other values of"); total != nil {
+			yield(block{}, p.late(total))
 		}
 	}
 }

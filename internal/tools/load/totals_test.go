@@ -28,9 +28,9 @@ func TestNoLineOfTotalsBecomesARow(t *testing.T) {
 		"id,amount\n" + ten + "Oslo,1307.35\n":                           "line 12",
 		"id,amount\nworld,1307.35\n" + ten:                               "line 2",
 	} {
-		wantRefusal(t, newAmounts(), text, Options{}, line+": this line may not be data", "has the sum", "--verbatim")
+		wantRefusal(t, newAmounts(), text, Options{}, line+": this line may not be data", "--verbatim")
 		c := newAmounts()
-		must.Get(Load(t.Context(), c, "t", file(t, text), Options{Verbatim: true}))
+		must.Get(loadOne(t.Context(), c, "t", file(t, text), Options{Verbatim: true}))
 		must.Equal(t, "rows with --verbatim", len(c.rows), strings.Count(text, "\n")-1)
 	}
 }
@@ -50,30 +50,22 @@ func TestATotalIsFoundAcrossChunks(t *testing.T) {
 func TestAPipeSaysWhetherItsTotalWasLoaded(t *testing.T) {
 	const rows = "ann,10.00\nbob,25.00\n"
 	c := newAmounts()
-	_, err := Load(t.Context(), c, "t", pipe(t, "id,amount\n"+rows+"Total,35\ncy,1\n"), Options{})
+	_, err := loadOne(t.Context(), c, "t", pipe(t, "id,amount\n"+rows+"All,35\ncy,1\n"), Options{})
 	wantError(t, err, "line 4", "has the sum", "Every row before line 4 was loaded (2 in all)")
 	must.Equal(t, "the table", c.export(base.CSV), "id,amount\n"+rows)
 
-	_, err = Load(t.Context(), newAmounts(), "t", pipe(t, "id,amount\nTotal,35\n"+rows), Options{})
+	_, err = loadOne(t.Context(), newAmounts(), "t", pipe(t, "id,amount\nAll,35\n"+rows), Options{})
 	wantError(t, err, "line 2", "the table has this line as a row", "3 rows were loaded")
-
-	_, err = Load(t.Context(), newAmounts(), "t", pipe(t, "id,amount\n"+rows+"total,35.00\ncy,1.00\n"), Options{})
-	wantError(t, err, "line 4", "the table has this line as a row", "4 rows were loaded")
 }
 
-func TestAnExportWithATotalLoadsBack(t *testing.T) {
+func TestAnExportWithATotalLoadsBackIfItIsKnownOrDeclared(t *testing.T) {
 	const export = "id,amount\nann,10.00\nbob,25.00\ntotal,35.00\n"
 	for _, text := range []string{export, "id,amount\nAll,35.00\nann,10.00\nbob,25.00\n"} {
-		for way, source := range sources {
-			c := newAmounts()
-			c.writer = true
-			report, err := Load(t.Context(), c, "t", source(t, text), Options{})
-			if err != nil || c.export(base.CSV) != text || !strings.Contains(fmt.Sprint(report.Notes), "looks like a total") {
-				t.Errorf("%q from a %s: %v, with the notes %q", text, way, err, report.Notes)
-			}
-		}
+		wantRefusal(t, newAmounts(), text, Options{}, "this line may not be data")
+		wantTable(t, newAmounts(), text, Options{Verbatim: true}, text)
+		wantTable(t, newAmounts().listing("original", text), text, Options{}, text)
 	}
-	for _, text := range []string{export, "id,amount\n\\N,1.00\n", "id,day\na,01/02/2027\n", "id,day\na,13/01/2027\nb,01/13/2027\nc,01/02/2027\n", "id,n\na,\"1,234\"\n"} {
+	for _, text := range []string{export, "id,day\na,01/02/2027\n", "id,day\na,13/01/2027\nb,01/13/2027\nc,01/02/2027\n", "id,n\na,\"1,234\"\n"} {
 		wantTable(t, new(fakeCluster).listing("original", text), text, byID, text)
 		wantTable(t, new(fakeCluster), backupOf("original", text), byID, text)
 	}
@@ -97,15 +89,8 @@ func TestRowsThatAddUpByChanceLoad(t *testing.T) {
 			text += fmt.Sprintf("k%02d,%d,%d\n", id, least+rng.IntN(most-least), least+rng.IntN(most-least))
 		}
 		c := newCluster("*id string", "a int64", "b int64")
-		if _, err := Load(t.Context(), c, "t", pipe(t, text), Options{}); err != nil || c.export(base.CSV) != text {
+		if _, err := loadOne(t.Context(), c, "t", pipe(t, text), Options{}); err != nil || c.export(base.CSV) != text {
 			t.Errorf("%q: %v", text, err)
 		}
 	}
-}
-
-func TestATotalIsNoRowOfASortedFileThatNoExportWrote(t *testing.T) {
-	for _, rows := range []string{"A-1,10\nA-2,25.00\n", "A-1,10.00\n\"A-2\",25.00\n", "A-1,10.00\nA-2,25.00\n\n", "A-1,10.00\r\nA-2,25.00\r\n"} {
-		wantRefusal(t, newAmounts(), "id,amount\n"+rows+"Total,35.00\n", Options{}, "has the sum")
-	}
-	wantRefusal(t, newAmounts(), "id,amount\nA-1,10.00\nA-2,25.00\nTotal,35.00", Options{}, "line 4", "has the sum")
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"iter"
 )
 
 // maxRememberedKeys bounds the hashes of keys in memory, to about 150 MB. It is a variable for the sake of tests.
@@ -17,19 +16,19 @@ var errTooManyKeys = errors.New("the rows are not sorted by key, and are too man
 
 // unique yields the rows up to the first whose key has come before. In a file with more unsorted keys than
 // memory holds, it reports that row only after yielding all the others.
-func (j *job) unique(ctx context.Context) iter.Seq2[block, error] {
+func (j *job) unique(ctx context.Context, rows blocks) blocks {
 	return func(yield func(block, error) bool) {
 		keys := repeats{seed: maphash.MakeSeed(), seen: map[uint64]struct{}{}}
-		for b, err := range j.blocks(ctx) {
+		for b, err := range rows {
 			for i, row := range b.rows {
 				var fault error
 				if keys.add(row.key) {
-					fault = j.reading.repeatedKey(row.key)
-				} else if keys.inDoubt() && j.input.file == nil {
+					fault = b.from.reading.repeatedKey(row.key)
+				} else if keys.inDoubt() && j.piped() {
 					fault = errTooManyKeys
 				}
 				if fault != nil {
-					b.rows, err = b.rows[:i], j.reading.blame(b.text, i, fault)
+					b.rows, err = b.rows[:i], b.from.blame(b.from.reading.blame(b.text, i, fault))
 					break
 				}
 			}
