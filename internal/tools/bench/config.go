@@ -30,8 +30,9 @@ type Config struct {
 	Duration time.Duration `json:"duration_ns"` // the least length of the night
 	Window   time.Duration `json:"window_ns"`
 
-	Control      time.Duration `json:"control_ns"`    // if not 0, there are no partners, and the night lasts this long
-	ControlDrift float64       `json:"control_drift"` // the read drift of a control night beside this one, or 0
+	Control         time.Duration `json:"control_ns"`          // if not 0, there are no partners, and the night lasts this long
+	SlowestBaseline time.Duration `json:"slowest_baseline_ns"` // the read p99 above which the night is void
+	ControlDrift    float64       `json:"control_drift"`       // the read drift of a control night beside this one, or 0
 
 	Workers     int `json:"workers"`
 	LoadWorkers int `json:"load_workers"` // the first workers send the live load, and any others run the partners; 0 means half
@@ -93,7 +94,7 @@ func DefaultConfig() Config {
 			Mix: Mix{Transfer: 90, Insert: 5, Delete: 5},
 		},
 		Partners: Partners{Count: 40, Start: rush, Format: base.NDJSON.String(), Drops: 10},
-		Warmup:   10 * time.Second, Baseline: latency.ShortestBaseline, Window: latency.StandardWindow,
+		Warmup:   10 * time.Second, Baseline: latency.ShortestBaseline, Window: latency.StandardWindow, SlowestBaseline: latency.SlowestBaseline,
 		Workers: 1,
 	}
 }
@@ -137,7 +138,7 @@ func (c Config) Validate() error {
 	_, err = base.ParseFormat(p.Format)
 	require(err == nil || p.Format == mixed, "unknown format %q: use ndjson, csv or mixed", p.Format)
 	require(c.Window >= 100*time.Millisecond && c.Window%time.Millisecond == 0, "a window must last at least 100ms, in whole milliseconds")
-	require(c.Baseline > 0 && load.Timeout > 0, "the baseline and the timeout must be positive")
+	require(min(c.Baseline, c.SlowestBaseline, load.Timeout) > 0, "the baseline, its limit and the timeout must be positive")
 	require(min(c.Warmup, c.After, c.Duration, c.Control, load.LargeEvery, load.SurgeAfter, p.Spread, p.Slow, p.Hold) >= 0, "a duration cannot be negative")
 	require(len(c.Faults.At) == 0 || slices.Min(c.Faults.At) >= 0, "a fault cannot come before the night")
 	between("the number of expected node losses", float64(c.Faults.Losses), 0, 1000)

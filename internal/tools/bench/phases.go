@@ -95,7 +95,7 @@ func (w *worker) runNight(ctx context.Context, partners []*partner, m *monitor, 
 		Baseline: latency.Span{Start: cfg.Warmup, End: cfg.nightStart()},
 		Exports:  latency.Span{Start: cfg.nightStart(), End: latency.RoundUp(ended, w.rec.step())},
 		After:    latency.Span{Start: clean, End: clean + cfg.After},
-		Control:  cfg.isControl(), ControlDrift: Number(cfg.ControlDrift),
+		Control:  cfg.isControl(), ControlDrift: Number(cfg.ControlDrift), SlowestBaseline: cfg.SlowestBaseline,
 	}
 	return nil
 }

@@ -131,6 +131,7 @@ func nightFlags(c *bench.Config) *pflag.FlagSet {
 	f.DurationVar(&c.Baseline, "baseline", c.Baseline, "live load that is measured before the night; about as long as the night, from 1m to 5m")
 	f.DurationVar(&c.After, "after", c.After, "the second baseline, after the cleanup (default: 1m, or --baseline if that is less)")
 	f.DurationVar(&c.Control, "control", c.Control, "run a control night of this length, with no exports")
+	f.DurationVar(&c.SlowestBaseline, "slowest-baseline", c.SlowestBaseline, "the read p99 of the baseline above which the night is void")
 	f.Float64Var(&c.ControlDrift, "control-drift", c.ControlDrift, "the read drift of a control night beside this one; above 1.3, a slower second baseline is not lingering harm")
 	f.IntVar(&c.Faults.Losses, "expect-losses", c.Faults.Losses, "`N` nodes will be killed, paused or cut off from outside in the night; a window after each is exempt")
 	f.DurationSliceVar(&c.Faults.At, "fault-at", c.Faults.At, "other faults will be planted from outside at these `times` into the night; a window after each is exempt")

@@ -7,6 +7,7 @@
 package latency
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +21,9 @@ const (
 	LongestBaseline  = 5 * time.Minute
 	SecondBaseline   = time.Minute
 )
+
+// SlowestBaseline is the usual limit on the first baseline's read p99. A slow baseline makes every ratio to it easy.
+const SlowestBaseline = 50 * time.Millisecond
 
 const (
 	readLimit, writeLimit = 1.5, 2
@@ -42,6 +46,8 @@ type Night struct {
 	Baseline Span
 	Exports  Span // until the last export ends. The cleanup lasts from then until After starts
 	After    Span // the second baseline
+
+	SlowestBaseline time.Duration // the limit on its read p99; zero for [SlowestBaseline]
 
 	Faults []time.Duration // when each planted fault struck. One window from then on is exempt
 
@@ -175,7 +181,7 @@ func (n Night) ratioGates(s Stream) []Gate {
 		}
 	}
 	gates := []Gate{
-		gate("", f.WholeRatio, "the baseline over the whole night"),
+		gate("", f.WholeRatio, "the baseline's %.2f ms over the whole night", f.Baseline.P99),
 		gate(", sliding", f.SlidingRatio, "the baseline in the worst %v, from %.0f s", slidingWindows*n.Window, f.SlidingWorstAt),
 		gate(", worst window", f.WorstRatio, "the baseline's worst %v, at %.0f s", n.Window, f.NightWorstAt),
 	}
@@ -226,6 +232,9 @@ func (n Night) doubts(s Stream) (reasons []string) {
 	f := s.Figures
 	if !f.Drift.Known() {
 		return []string{fmt.Sprintf("a baseline has no %ss, or over 1%% of the first one's failed", s.Name)}
+	}
+	if most := cmp.Or(n.SlowestBaseline, SlowestBaseline); !s.Writes && f.Baseline.P99 > Number(most)/Number(time.Millisecond) {
+		reasons = append(reasons, fmt.Sprintf("%s p99 was %.2f ms in the first baseline (limit %v)", s.Name, f.Baseline.P99, most))
 	}
 	_, limit := s.limits()
 	if f.Drift < 1 {
