@@ -3,9 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/hex"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -14,9 +11,7 @@ import (
 // Init creates the cluster and returns its first admin key. secret is the content of the nodes'
 // secret file. Only a proof of it is sent.
 func (c *Client) Init(ctx context.Context, secret []byte) (adminKey string, err error) {
-	mac := hmac.New(sha256.New, bytes.TrimSpace(secret))
-	mac.Write([]byte("init"))
-	create := call{method: http.MethodPost, path: "/v1/init", effect: once, authorization: bearer(hex.EncodeToString(mac.Sum(nil)))}
+	create := call{method: http.MethodPost, path: "/v1/init", effect: once, authorization: bearer(SecretProof(secret))}
 	key, err := exchange[Key](ctx, c, create, nil)
 	return key.Key, err
 }

@@ -496,6 +496,7 @@ paths:
     get:
       operationId: status
       summary: Describe the cluster (admin, monitor)
+      description: The bearer may also be the proof of the cluster's secret that init takes. The call then works while the meta group is down.
       responses:
         "200":
           description: The figures from the nodes' last reports.

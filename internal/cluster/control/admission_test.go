@@ -9,11 +9,15 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
 )
 
 // afterDownloading returns a leader whose one node has sent 100 bytes a second of an export for 20 s, which leaves 10,000.
+// clockHost is enough of a host for a leader that only takes heartbeats.
+var clockHost = &replica.Host{Config: replica.Config{Clock: func() time.Duration { return 0 }}}
+
 func afterDownloading(load meta.Load, stalled time.Duration) (*Leader, application) {
-	l := &Leader{nodes: map[base.NodeID]*nodeReport{}, exports: map[meta.ExportID]*exportReport{}}
+	l := &Leader{Config: Config{Host: clockHost}, nodes: map[base.NodeID]*nodeReport{}, exports: map[meta.ExportID]*exportReport{}}
 	l.ranges = map[base.RangeID]*rangeReport{2: {table: 1, bytes: 10_000}}
 	a := application{
 		fresh: true, members: []meta.Node{{ID: 1}}, newcomer: &applicant{"new", 1, 1000 * time.Second}, now: base.Time(time.Minute),

@@ -55,7 +55,11 @@ func (l *Leader) reviewOutages(s situation, live placement.Liveness) (out []base
 }
 
 // summarize groups the ranges that cannot serve by their tables, with the meta group first. It leaves out those of tables that have no name any more.
-func summarize(out []base.Descriptor, live placement.Liveness, names map[base.TableID]string) []meta.Outage {
+func summarize(out []base.Descriptor, live placement.Liveness, tables []TableName) []meta.Outage {
+	names := map[base.TableID]string{}
+	for _, t := range tables {
+		names[t.ID] = t.Name
+	}
 	groups := map[string]*meta.Outage{}
 	for _, d := range out {
 		name := ""
@@ -76,10 +80,9 @@ func summarize(out []base.Descriptor, live placement.Liveness, names map[base.Ta
 	return all
 }
 
-func tableNames(c *meta.Catalog) map[base.TableID]string {
-	names := make(map[base.TableID]string, len(c.Tables))
+func tableNames(c *meta.Catalog) (names []TableName) {
 	for _, t := range c.Tables {
-		names[t.ID] = t.Definition.Name
+		names = append(names, TableName{t.ID, t.Definition.Name})
 	}
 	return names
 }

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false
-//msgp:vartuple Led Held Mark Silence
+//msgp:vartuple Led Held Mark Silence TableName
 
 // Request is a question for the meta leader. Exactly one field is set. All are safe to repeat.
 type Request struct {
@@ -184,4 +184,23 @@ type Silence struct {
 type Mark struct {
 	Node base.NodeID
 	Seq  uint64
+}
+
+// Order is what a node asks of a member on an operator's behalf. It needs no meta group.
+type Order struct {
+	Token    string // of the store that it is meant for
+	Describe bool   `msg:",omitempty"` // the report should have everything
+}
+
+// Report answers an [Order]. Unless that asked for everything, it says only when the member started.
+type Report struct {
+	Load     meta.Load
+	Replicas []meta.Range // as the member itself knows them, each with its whole table's span
+	Tables   []TableName  // if it has a replica of the meta group
+}
+
+// TableName names a table.
+type TableName struct {
+	ID   base.TableID
+	Name string
 }

@@ -24,7 +24,8 @@ func TestABudgetActsOnlyOnceItHasStayedExceeded(t *testing.T) {
 func TestARangeThatTwoNodesReportDoesNotEndAnExport(t *testing.T) {
 	export := meta.Export{ID: "e", Budget: 100, Idle: time.Hour}
 	l := &Leader{
-		nodes: map[base.NodeID]*nodeReport{}, ranges: map[base.RangeID]*rangeReport{},
+		Config: Config{Host: clockHost},
+		nodes:  map[base.NodeID]*nodeReport{}, ranges: map[base.RangeID]*rangeReport{},
 		exports: map[meta.ExportID]*exportReport{export.ID: {overSince: time.Now().Add(-time.Minute)}},
 	}
 	report := func(node base.NodeID, id base.RangeID, bytes int64) {
@@ -49,7 +50,7 @@ type idleRig struct {
 }
 
 func newIdleRig() idleRig {
-	l := &Leader{Config: Config{DeadAfter: time.Minute}, began: time.Now(), nodes: map[base.NodeID]*nodeReport{}, exports: map[meta.ExportID]*exportReport{}}
+	l := &Leader{Config: Config{Host: clockHost, DeadAfter: time.Minute}, began: time.Now(), nodes: map[base.NodeID]*nodeReport{}, exports: map[meta.ExportID]*exportReport{}}
 	return idleRig{l, []meta.Node{{ID: 1}, {ID: 2}, {ID: 3, Role: meta.ExportNode}}, &meta.Export{ID: "e", Idle: 5 * time.Second}}
 }
 

@@ -12,7 +12,7 @@ func (l *Leader) usage() *meta.Usage {
 	s := l.situation()
 	u := &meta.Usage{Now: l.now(), Ranges: len(s.ranges) - 1, Pins: s.pins} // the meta group is not counted
 	replicas, leaders, sound := map[base.NodeID]int{}, map[base.NodeID]int{}, map[base.NodeID]bool{}
-	var names map[base.TableID]string
+	var names []TableName
 	l.inspect(func(m *meta.Machine) { names = tableNames(&m.Catalog) })
 
 	l.mu.Lock()
@@ -88,15 +88,20 @@ func hasQuorum(d base.Descriptor, nodes map[base.NodeID]bool) bool {
 
 // describe returns a member's state and load. The caller holds l.mu.
 func (l *Leader) describe(n meta.Node) meta.NodeUsage {
-	node := meta.NodeUsage{ID: n.ID, URL: n.URL, Role: n.Role, State: meta.Down, Oracle: n.ID == l.Host.Node}
-	if !l.up(n) {
-		return node
-	}
-	if node.State = meta.Up; n.Draining {
-		node.State = meta.Draining
-	}
-	if r := l.nodes[n.ID]; r != nil {
+	node := describeMember(n, l.up(n))
+	node.Oracle = n.ID == l.Host.Node
+	if r := l.nodes[n.ID]; r != nil && l.up(n) {
 		node.Load = r.load
+	}
+	return node
+}
+
+func describeMember(n meta.Node, up bool) meta.NodeUsage {
+	node := meta.NodeUsage{ID: n.ID, URL: n.URL, PublicURL: n.PublicURL, Role: n.Role, State: meta.Up}
+	if !up {
+		node.State = meta.Down
+	} else if n.Draining {
+		node.State = meta.Draining
 	}
 	return node
 }

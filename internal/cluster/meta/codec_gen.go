@@ -4804,9 +4804,9 @@ func (z NodeState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "ID"
-	o = append(o, 0x88, 0xa2, 0x49, 0x44)
+	o = append(o, 0x89, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -4815,6 +4815,9 @@ func (z *NodeUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "URL"
 	o = append(o, 0xa3, 0x55, 0x52, 0x4c)
 	o = msgp.AppendString(o, z.URL)
+	// string "PublicURL"
+	o = append(o, 0xa9, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x55, 0x52, 0x4c)
+	o = msgp.AppendString(o, z.PublicURL)
 	// string "Role"
 	o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
 	o = msgp.AppendUint8(o, uint8(z.Role))
@@ -4868,6 +4871,12 @@ func (z *NodeUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.URL, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "URL")
+				return
+			}
+		case "PublicURL":
+			z.PublicURL, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PublicURL")
 				return
 			}
 		case "Role":
@@ -4928,7 +4937,7 @@ func (z *NodeUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeUsage) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 4 + msgp.StringPrefixSize + len(z.URL) + 5 + msgp.Uint8Size + 6 + msgp.StringPrefixSize + len(string(z.State)) + 9 + msgp.IntSize + 8 + msgp.IntSize + 7 + msgp.BoolSize + 5 + z.Load.Msgsize()
+	s = 1 + 3 + z.ID.Msgsize() + 4 + msgp.StringPrefixSize + len(z.URL) + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 5 + msgp.Uint8Size + 6 + msgp.StringPrefixSize + len(string(z.State)) + 9 + msgp.IntSize + 8 + msgp.IntSize + 7 + msgp.BoolSize + 5 + z.Load.Msgsize()
 	return
 }
 

@@ -47,14 +47,15 @@ const (
 
 // NodeUsage describes one node.
 type NodeUsage struct {
-	ID       base.NodeID
-	URL      string
-	Role     NodeRole
-	State    NodeState
-	Replicas int
-	Leaders  int
-	Oracle   bool // it leads the meta group
-	Load     Load
+	ID        base.NodeID
+	URL       string
+	PublicURL string
+	Role      NodeRole
+	State     NodeState
+	Replicas  int
+	Leaders   int
+	Oracle    bool // it leads the meta group
+	Load      Load
 }
 
 // Load is what a node says of itself in each heartbeat.

@@ -28,6 +28,7 @@ const (
 	MethodVouch = transport.Open | 1 // who are you, and what do you remember of me?
 	MethodInit  = transport.Open | 2 // create the cluster
 	MethodGuest = transport.Open | 3 // ask the meta leader for me, since I am no member
+	MethodOrder = transport.Open | 8 // an operator wants this of you
 )
 
 // Book is a node's address book, with its best guess at who is alive.

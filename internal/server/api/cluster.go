@@ -78,4 +78,6 @@ type Administration interface {
 	// RemoveNode starts moving a node's replicas away. It leaves the cluster when it has none.
 	RemoveNode(ctx context.Context, o *meta.Origin, id base.NodeID) error
 	Usage(ctx context.Context) (meta.Usage, error)
+	// Survey is Usage, but asks the members themselves if the meta group does not answer.
+	Survey(ctx context.Context) (meta.Usage, error)
 }

@@ -206,6 +206,8 @@ func (f *fakeCluster) RemoveNode(_ context.Context, _ *meta.Origin, id base.Node
 	return nil
 }
 
+func (f *fakeCluster) Survey(ctx context.Context) (meta.Usage, error) { return f.Usage(ctx) }
+
 func (f *fakeCluster) Usage(context.Context) (meta.Usage, error) {
 	usage := meta.Usage{Ranges: 9, HistoryBytes: 1234}
 	for _, n := range slices.Backward(f.LiveNodes()) { // nodes join in any order

@@ -20,8 +20,22 @@ func (s *server) health(c *call) error {
 	return c.reply(http.StatusOK, map[string]string{"status": "ok"})
 }
 
+// operated is [server.refreshed] for a route that also takes the cluster's secret, which needs no view.
+func (s *server) operated(handle func(*call) error) func(*call) error {
+	return func(c *call) error {
+		if c.key == nil {
+			return handle(c)
+		}
+		return s.refreshed(handle)(c)
+	}
+}
+
 func (s *server) status(c *call) error {
-	usage, err := s.Cluster.Usage(c.ctx())
+	describe := s.Cluster.Usage
+	if c.key == nil { // the caller has the cluster's secret
+		describe = s.Cluster.Survey
+	}
+	usage, err := describe(c.ctx())
 	if err != nil {
 		return err
 	}
@@ -39,7 +53,7 @@ func (s *server) status(c *call) error {
 	}
 	for _, n := range usage.Nodes {
 		status.Nodes = append(status.Nodes, client.Node{
-			ID: uint32(n.ID), URL: n.URL, PublicURL: publicURL(c.view, n.ID), Role: n.Role.String(), State: string(n.State),
+			ID: uint32(n.ID), URL: n.URL, PublicURL: n.PublicURL, Role: n.Role.String(), State: string(n.State),
 			Replicas: n.Replicas, Leaders: n.Leaders, Oracle: n.Oracle,
 			DiskBytes: n.Load.DiskBytes, DiskFreeBytes: n.Load.DiskFree, DiskPressure: int(control.PressureOf(n.Load)),
 			ReadP99Millis: millis(n.Load.ReadP99), BaselineP99Millis: millis(n.Load.BaselineP99),
@@ -49,14 +63,6 @@ func (s *server) status(c *call) error {
 	}
 	slices.SortFunc(status.Nodes, func(a, b client.Node) int { return cmp.Compare(a.ID, b.ID) })
 	return c.reply(http.StatusOK, status)
-}
-
-// publicURL returns a node's --public-url, or "" if it has none.
-func publicURL(v *meta.View, id base.NodeID) string {
-	if n := v.Node(id); n != nil {
-		return n.PublicURL
-	}
-	return ""
 }
 
 // startedAt returns when a node's process started, or zero if the node has not reported.

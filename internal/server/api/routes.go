@@ -23,6 +23,7 @@ const (
 type route struct {
 	pattern  string
 	roles    []meta.Role // whose keys may call it; nil if it takes no key
+	bySecret bool        // proof of the cluster's secret does in place of a key, and the call must work without the meta group
 	signed   bool        // its path must carry an export's signature
 	handle   func(*call) error
 	download bool                // it may last for hours, so it has a limit of its own
@@ -87,7 +88,7 @@ func (s *server) routes() []route {
 		{pattern: "GET /v1/keys", roles: admins, handle: s.listKeys},
 		{pattern: "DELETE /v1/keys/{name}", roles: admins, handle: s.deleteKey},
 		{pattern: "DELETE /v1/nodes/{id}", roles: admins, handle: s.removeNode},
-		{pattern: "GET /v1/status", roles: monitors, handle: s.refreshed(s.status)},
+		{pattern: "GET /v1/status", roles: monitors, bySecret: true, handle: s.operated(s.status)},
 		{pattern: "GET /metrics", roles: monitors, handle: s.refreshed(stock(promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{}).ServeHTTP))},
 
 		{pattern: "GET " + profilesPath + "{$}", roles: admins, handle: s.refreshed(stock(pprof.Index))},

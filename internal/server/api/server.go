@@ -172,6 +172,10 @@ func (s *server) handler(route route) http.HandlerFunc {
 func (s *server) serve(c *call, route *route) (err error) {
 	limit := &s.calls
 	switch {
+	case route.bySecret && signing.IsProof(bearer(c.r)):
+		if !s.signer.ProvesInit(bearer(c.r)) {
+			return base.Errorf(base.Unauthorized, "that is not the secret of this cluster")
+		}
 	case route.roles != nil:
 		if err := s.authorize(c, route.roles); err != nil {
 			return err
@@ -192,7 +196,7 @@ func (s *server) serve(c *call, route *route) (err error) {
 			return base.Errorf(base.Unavailable, "the client closed its connection before the request was read")
 		}
 	}
-	if c.r.Method != http.MethodGet {
+	if c.r.Method != http.MethodGet && !route.bySecret {
 		if c.change, err = s.identify(c); err != nil {
 			return err
 		}

@@ -48,6 +48,12 @@ func New(secret []byte) Signer {
 // InitProof returns the bearer token by which init shows that it knows the cluster's secret.
 func InitProof(secret []byte) string { return hex.EncodeToString(hmacOf(secret, []byte("init"))) }
 
+// IsProof reports whether a bearer token has the form of an [InitProof], which no API key has.
+func IsProof(bearer string) bool {
+	decoded, err := hex.DecodeString(bearer)
+	return err == nil && len(decoded) == sha256.Size
+}
+
 // FirstKey returns text like that of [crypto/rand.Text], for the secret of the first admin key. Any node can make it again from the seed.
 func (s Signer) FirstKey(seed string) string {
 	return base32.StdEncoding.EncodeToString(hmacOf(s.adminKey, []byte(seed)))[:26]

@@ -16,11 +16,12 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the cluster's nodes, ranges and snapshots",
 		Example: `  tidemark status
-  tidemark status --json | jq .under_replicated`,
+  tidemark status --json | jq .under_replicated
+  tidemark status --secret-file /etc/tidemark/secret   # while the meta group is down`,
 		Args: exactArgs(),
 	}
 	flags := addClientFlags(cmd)
-	cmd.RunE = flags.connected(func(cmd *cobra.Command, c *client.Client, _ []string) error {
+	cmd.RunE = flags.connectedBySecret(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		status, err := c.Status(cmd.Context())
 		if err != nil {
 			return err

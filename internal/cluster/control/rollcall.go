@@ -1,0 +1,112 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/placement"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// An operator must be able to see and to help a cluster whose meta group is down. So the node that is asked goes to every member itself.
+
+// rollCallTime is how long a member has to answer.
+const rollCallTime = 2 * time.Second
+
+// CallMembers gives each of some members its own copy of an order, and returns the answers that came in time.
+func CallMembers(ctx context.Context, t *transport.Transport, members []meta.Node, orderFor func(base.NodeID) Order) map[base.NodeID]*Report {
+	ctx, cancel := context.WithTimeout(ctx, rollCallTime)
+	defer cancel()
+	var mu sync.Mutex
+	var calling sync.WaitGroup
+	reports := map[base.NodeID]*Report{}
+	for _, n := range members {
+		order := orderFor(n.ID)
+		order.Token = n.Token
+		calling.Go(func() {
+			report := new(Report)
+			body, err := t.Call(ctx, n.Addr, route.MethodOrder, statemachine.Encode(nil, &order))
+			if err == nil {
+				_, err = report.UnmarshalMsg(body)
+			}
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				reports[n.ID] = report
+			}
+		})
+	}
+	calling.Wait()
+	return reports
+}
+
+// Describe adds a node's replicas to its report.
+func (r *Report) Describe(host *replica.Host) {
+	for _, rep := range host.Replicas() {
+		d := rep.Descriptor()
+		if d.Generation == 0 || rep.Observes() {
+			continue
+		}
+		if d.ID == base.MetaRange {
+			rep.Inspect(func(m statemachine.Machine) { r.Tables = tableNames(&m.(*meta.Machine).Catalog) })
+		} else {
+			d.Span = base.TableSpan(d.Span.Start.Table()) // keys can be long
+		}
+		r.Replicas = append(r.Replicas, meta.Range{Descriptor: d, Leader: rep.Leadership().Node})
+	}
+}
+
+// UsageWithoutMeta describes a cluster whose meta group does not answer, from its members' own reports.
+// It cannot count a range that has no replica on a node that is up.
+func UsageWithoutMeta(members []meta.Node, reports map[base.NodeID]*Report) meta.Usage {
+	live := placement.Liveness{Up: map[base.NodeID]bool{}}
+	newest := map[base.RangeID]base.Descriptor{base.MetaRange: {ID: base.MetaRange}}
+	led := map[base.RangeID]base.NodeID{}
+	var names []TableName
+	for id, report := range reports {
+		live.Up[id], names = true, slices.Concat(names, report.Tables)
+		for _, r := range report.Replicas {
+			if d := r.Descriptor; d.Generation > newest[d.ID].Generation {
+				newest[d.ID] = d
+			}
+			if r.Leader == id {
+				led[r.Descriptor.ID] = id
+			}
+		}
+	}
+
+	u := meta.Usage{Ranges: len(newest) - 1, MetaUnderReplicated: true}
+	replicas, leaders := map[base.NodeID]int{}, map[base.NodeID]int{}
+	want := min(len(meta.StorageNode.Among(members)), meta.MaxReplicas)
+	var out []base.Descriptor
+	for id, d := range newest {
+		for _, member := range d.Replicas {
+			replicas[member.ID.Node()]++
+		}
+		serves := id != base.MetaRange && live.Serves(d)
+		if serves {
+			leaders[led[id]]++
+		} else {
+			out = append(out, d)
+		}
+		if !serves || votersOn(d, live.Up) < want {
+			u.UnderReplicated++
+		}
+	}
+	u.Outages = summarize(out, live, names)
+	for _, n := range members {
+		node := describeMember(n, live.Up[n.ID])
+		if node.Replicas, node.Leaders = replicas[n.ID], leaders[n.ID]; live.Up[n.ID] {
+			node.Load = reports[n.ID].Load
+		}
+		u.Nodes = append(u.Nodes, node)
+	}
+	return u
+}
