@@ -110,6 +110,9 @@ func (l *Leader) awaitPin(ctx context.Context, w *pinRequest) (meta.Result, erro
 		}
 		select {
 		case result := <-w.answer:
+			if result.Err != nil && l.followSwap(w) {
+				continue
+			}
 			if result.Err == nil || result.Err.Code != base.Unavailable || l.outageIn(w.tables) == nil {
 				return result, nil
 			}
@@ -119,6 +122,16 @@ func (l *Leader) awaitPin(ctx context.Context, w *pinRequest) (meta.Result, erro
 			return meta.Result{}, errDeposed
 		}
 	}
+}
+
+// followSwap points a request at the tables that have replaced its own meanwhile, and reports whether any has.
+func (l *Leader) followSwap(w *pinRequest) (swapped bool) {
+	l.inspect(func(m *meta.Machine) {
+		if tables, answer := m.Vet(w.claim); answer == nil && !slices.Equal(tables, w.tables) {
+			w.tables, swapped = tables, true
+		}
+	})
+	return swapped
 }
 
 // partnerOf returns a copy of the key that asks for an export, if that is a partner's.

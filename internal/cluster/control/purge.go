@@ -15,7 +15,7 @@ const (
 	closeTime  = 2 * time.Second
 )
 
-// purger removes the ranges of deleted tables. A range that has decided a commit must stay until every participant
+// purger removes the ranges of deleted and replaced tables. A range that has decided a commit must stay until every participant
 // knows the decision. Otherwise the transaction could be torn in other tables, or hold its locks there for ever.
 type purger struct {
 	*Leader
@@ -26,16 +26,17 @@ func newPurger(l *Leader) *purger { return &purger{l, map[base.TableID]map[base.
 
 func (p *purger) round() {
 	closing := map[base.TableID]meta.RangeMap{}
+	needed := map[base.TableID]bool{}
 	p.inspect(func(m *meta.Machine) {
 		for _, t := range m.Catalog.Closing {
-			closing[t.ID] = slices.Clone(m.Ranges.Overlapping(base.TableSpan(t.ID)))
+			closing[t.ID], needed[t.ID] = slices.Clone(m.Ranges.Overlapping(base.TableSpan(t.ID))), m.Needs(t)
 		}
 	})
 	for table, ranges := range closing {
 		if p.finished[table] == nil {
 			p.finished[table] = map[base.Span]bool{}
 		}
-		if p.close(ranges, p.finished[table]) {
+		if p.close(ranges, p.finished[table]) && !needed[table] {
 			_, _ = p.propose(p.ctx, &meta.Command{PurgeTable: table}) // if this fails, the next round or the next leader does it
 			delete(p.finished, table)
 			p.requestHeartbeats()

@@ -20,11 +20,12 @@ type Catalog struct {
 
 	Cluster      string       // random, so that nodes of two clusters cannot mix
 	SegmentBytes int64        // for new tables
-	LastTable    base.TableID // a table up to this one that is not in Tables has been deleted
+	LastTable    base.TableID // a table up to this one that is in neither Tables nor Loads has been deleted
 
 	Nodes     []Node
 	Tables    []Table
-	Closing   []Table // deleted tables whose ranges may still hold decisions that other tables need
+	Closing   []Table       // deleted or replaced tables whose ranges may still be needed
+	Loads     []HiddenTable `msg:",omitempty"`
 	Keys      []Key
 	Pins      []Pin      // oldest first
 	Snapshots []Snapshot // the live ones
@@ -69,6 +70,8 @@ type Table struct {
 	Definition schema.Definition
 	// Succeeded is when it was created, if an earlier table had its name. A transaction that was sent before then may be meant for that one.
 	Succeeded base.Time `msg:",omitempty"`
+	// Until is set once a load has replaced it. A repeat of one of its transactions may come until then.
+	Until base.Time `msg:",omitempty"`
 }
 
 // Role is what an API key may do.

@@ -49,6 +49,11 @@ type Command struct {
 	DeleteKey   string       `msg:",omitempty"`
 	Answering   *Answering   `msg:",omitempty"`
 
+	BeginLoad   *BeginLoad `msg:",omitempty"`
+	RenewLoad   LoadID     `msg:",omitempty"`
+	FinishLoad  LoadID     `msg:",omitempty"`
+	AbandonLoad LoadID     `msg:",omitempty"`
+
 	Verdict *Verdict `msg:",omitempty"`
 
 	// Join adds the node with this token, or changes its address.
@@ -129,6 +134,7 @@ type Result struct {
 	Snapshot *Snapshot      `msg:",omitempty"`
 	Schedule *Schedule      `msg:",omitempty"`
 	Claims   []Result       `msg:",omitempty"`
+	Load     LoadID         `msg:",omitempty"`
 	// Early says that a table was not created, because a node may still take its name to mean a deleted one.
 	Early bool `msg:",omitempty"`
 	// Answering must be sent back before a bare deletion is answered.

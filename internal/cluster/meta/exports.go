@@ -63,9 +63,11 @@ func (m *Machine) Vet(c Claim) ([]base.TableID, *Result) {
 		if refusal != nil {
 			return nil, refusal
 		}
-		if !slices.Contains(s.Tables, tables[0]) {
+		then := m.tableIn(s, spec.Table)
+		if then == nil {
 			return nil, new(failure(base.BadRequest, "snapshot %q does not cover table %q", s.Name, spec.Table))
 		}
+		tables[0] = *then
 	}
 	return tables, m.checkLimits(c)
 }
@@ -146,7 +148,7 @@ func (m *Machine) createExport(c Claim, ts base.Timestamp, table base.TableID, n
 	if named != nil {
 		e.Doubt = max(0, e.Deadline.Sub(named.Deadline.Add(-named.Doubt)))
 	}
-	header := mustCompile(m.table(spec.Table).Definition).Header(spec.Format)
+	header := mustCompile(m.pinnedTable(table).Definition).Header(spec.Format)
 	e.Size.Bytes += int64(len(header))
 	e.Size.Checksum += schema.Checksum(header)
 	m.Catalog.Exports = append(m.Catalog.Exports, e)
@@ -192,6 +194,7 @@ func (m *Machine) firstNeeded(e *Export, offset int64) base.Key {
 }
 
 func (m *Machine) expireLeases() {
+	m.endLoads(func(l HiddenTable) bool { return l.Deadline <= m.Now })
 	m.endSnapshots(base.EndLease, func(s Snapshot) bool { return s.Deadline <= m.Now })
 	m.endExports(base.EndLease, func(e Export) bool { return e.Deadline <= m.Now })
 }

@@ -27,6 +27,7 @@ const (
 	doneSpace          = statemachine.MetaSpace + "d"
 	historySpace       = statemachine.MetaSpace + "h"
 	verdictSpace       = statemachine.MetaSpace + "j"
+	finishedLoadSpace  = statemachine.MetaSpace + "l"
 	exportCountSpace   = statemachine.MetaSpace + "c"
 	sectionsSpace      = statemachine.MetaSpace + "s"
 )
@@ -173,6 +174,14 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.deleteTable(c.DeleteTable, c.CloseFirst)
 	case c.PurgeTable != 0:
 		m.purgeTable(c.PurgeTable)
+	case c.BeginLoad != nil:
+		return m.beginLoad(c.BeginLoad)
+	case c.RenewLoad != "":
+		return m.renewLoad(c.RenewLoad)
+	case c.FinishLoad != "":
+		return m.finishLoad(c.FinishLoad)
+	case c.AbandonLoad != "":
+		return m.abandonLoad(c.AbandonLoad)
 	case c.CreateKey != nil:
 		return m.createKey(*c.CreateKey)
 	case c.DeleteKey != "":

@@ -55,7 +55,7 @@ func (m *Machine) tablesUnder(name string) []string {
 // tableNames takes tables that are pinned, and so cannot have been deleted.
 func (m *Machine) tableNames(ids []base.TableID) (names []string) {
 	for _, id := range ids {
-		names = append(names, find(m.Catalog.Tables, hasID(id)).Definition.Name)
+		names = append(names, m.pinnedTable(id).Definition.Name)
 	}
 	return names
 }
@@ -95,7 +95,7 @@ func (m *Machine) vetSnapshot(spec *SnapshotSpec) ([]base.TableID, *Result) {
 	switch existing := m.liveSnapshot(spec.Name); {
 	case refusal != nil:
 		return nil, refusal
-	case existing != nil && !slices.Equal(existing.Tables, tables):
+	case existing != nil && (len(existing.Tables) != len(tables) || slices.ContainsFunc(spec.Tables, func(name string) bool { return m.tableIn(existing, name) == nil })):
 		return nil, new(failure(base.AlreadyExists, "snapshot %q exists with other tables: choose another name", spec.Name))
 	case existing != nil:
 		return nil, &Result{Snapshot: new(*existing)}

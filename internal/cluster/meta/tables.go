@@ -42,19 +42,29 @@ func (m *Machine) createTable(c *CreateTable) Result {
 		}
 		return Result{}
 	}
+	m.nameTable(m.newTable(c))
+	m.changed()
+	return Result{Created: true}
+}
+
+// newTable gives a table its id and its first range.
+func (m *Machine) newTable(c *CreateTable) Table {
 	m.Catalog.LastTable++
-	table := Table{ID: m.Catalog.LastTable, Definition: c.Definition}
-	if m.Freed(c.Definition.Name) != 0 {
-		table.Succeeded = m.Now
-	}
-	m.Catalog.Tables = append(m.Catalog.Tables, table)
 	first := base.Descriptor{ID: c.Range, Span: base.TableSpan(m.Catalog.LastTable), Generation: base.FirstGeneration}
 	for _, node := range c.Nodes {
 		first.Replicas = append(first.Replicas, base.Replica{ID: base.NewReplicaID(first.Generation, node)})
 	}
-	m.updateRanges(Range{Descriptor: first})
-	m.changed()
-	return Result{Created: true}
+	m.MapVersion++
+	m.Ranges.Update(Range{Descriptor: first, Version: m.MapVersion})
+	return Table{ID: m.Catalog.LastTable, Definition: c.Definition}
+}
+
+// nameTable has a table take its name, which is free.
+func (m *Machine) nameTable(t Table) {
+	if m.Freed(t.Definition.Name) != 0 {
+		t.Succeeded = m.Now
+	}
+	m.Catalog.Tables = append(m.Catalog.Tables, t)
 }
 
 func (m *Machine) deleteTable(name string, closeFirst bool) Result {
@@ -65,9 +75,11 @@ func (m *Machine) deleteTable(name string, closeFirst bool) Result {
 	if s := find(m.Catalog.Schedules, func(s Schedule) bool { return slices.Contains(s.Tables, name) }); s != nil {
 		return failure(base.InUse, "table %q is in schedule %q: delete that first", name, s.Name)
 	}
-	if slices.ContainsFunc(m.Catalog.Pins, func(p Pin) bool { return m.Catalog.Pinned(p.TS, ids[0]) != nil }) {
+	if m.Catalog.holdsName(name) {
 		return failure(base.InUse, "table %q has live exports or snapshots", name)
 	}
+	m.endLoads(func(l HiddenTable) bool { return l.Table.Definition.Name == name })
+	m.forgetPredecessors(name)
 	m.Catalog.Closing = append(m.Catalog.Closing, *m.table(name))
 	m.Catalog.Tables = slices.DeleteFunc(m.Catalog.Tables, hasID(ids[0]))
 	if m.Format >= 4 {

@@ -30,6 +30,11 @@ type OpenTable struct {
 	ID        base.TableID
 	Schema    *schema.Table
 	Succeeded base.Time // see [Table]
+
+	Hidden bool // it is a load's
+	// Predecessors are the tables that it has replaced, as long as they have ranges.
+	Predecessors []Predecessor
+	closing      bool
 }
 
 // NewView indexes a catalog, which the caller must not change afterwards.
@@ -47,9 +52,22 @@ func NewView(c Catalog) *View {
 		v.exports[c.Exports[i].ID] = i
 	}
 	v.storageNodes = len(StorageNode.Among(c.Nodes))
+	open := func(t Table) *OpenTable {
+		v.byID[t.ID] = &OpenTable{ID: t.ID, Schema: mustCompile(t.Definition), Succeeded: t.Succeeded}
+		return v.byID[t.ID]
+	}
 	for _, t := range c.Tables {
-		open := &OpenTable{ID: t.ID, Schema: mustCompile(t.Definition), Succeeded: t.Succeeded}
-		v.tables[t.Definition.Name], v.byID[t.ID] = open, open
+		v.tables[t.Definition.Name] = open(t)
+	}
+	for _, l := range c.Loads {
+		hidden := open(l.Table)
+		hidden.Hidden, v.tables[string(l.ID)] = true, hidden
+	}
+	for _, t := range c.Closing {
+		if open(t).closing = true; t.Until != 0 {
+			successor := v.tables[t.Definition.Name]
+			successor.Predecessors = append(successor.Predecessors, Predecessor{t.ID, t.Until})
+		}
 	}
 	return v
 }
@@ -68,10 +86,13 @@ func (v *View) Node(id base.NodeID) *Node { return v.nodes[id] }
 // StorageNodes returns how many of the members are storage nodes.
 func (v *View) StorageNodes() int { return v.storageNodes }
 
-// Table returns the table with the given name, or nil.
+// Table returns the table with the given name, or the hidden one of the load with that id, or nil.
 func (v *View) Table(name string) *OpenTable { return v.tables[name] }
 
-// TableByID returns a table, or nil.
+// Serves reports whether a table's rows may be read and written.
+func (v *View) Serves(id base.TableID) bool { return v.byID[id] != nil && !v.byID[id].closing }
+
+// TableByID returns a table that has ranges, or nil. An export may be of one that has been replaced.
 func (v *View) TableByID(id base.TableID) *OpenTable { return v.byID[id] }
 
 // Key returns the API key whose secret has the given SHA-256, or nil.
@@ -95,9 +116,10 @@ func (c *Catalog) Pinned(ts base.Timestamp, table base.TableID) *PinnedTable {
 	return nil
 }
 
-// Deleted reports whether a table is known to be gone, and not just newer than the catalog.
+// Deleted reports whether a table is known to have been deleted or replaced, and not just newer than the catalog.
 func (c *Catalog) Deleted(table base.TableID) bool {
-	return table <= c.LastTable && !slices.ContainsFunc(c.Tables, hasID(table))
+	return table <= c.LastTable && !slices.ContainsFunc(c.Tables, hasID(table)) &&
+		!slices.ContainsFunc(c.Loads, func(l HiddenTable) bool { return l.Table.ID == table })
 }
 
 // Purged reports whether a table is deleted, and there is no more use for its ranges.

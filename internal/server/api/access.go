@@ -77,8 +77,8 @@ func (s *server) stillHas(c *call, table base.TableID) error {
 		return err
 	case view.Key(c.key.Hash) == nil:
 		return errNoKey
-	case view.TableByID(table) == nil:
-		return base.Errorf(base.TableNotFound, "table %q has been deleted", c.view.TableByID(table).Schema.Definition().Name)
+	case !view.Serves(table):
+		return base.Errorf(base.TableNotFound, "table %q has been deleted or replaced", c.view.TableByID(table).Schema.Definition().Name)
 	}
 	return nil
 }
@@ -148,7 +148,7 @@ func (s *server) table(c *call, name string) (*meta.OpenTable, error) {
 	if !c.key.MayUse(name) {
 		return nil, base.Errorf(base.Forbidden, "the key %q may not use the table %.100q", c.key.Name, name)
 	}
-	if t := c.view.Table(name); t != nil {
+	if t := c.view.Table(name); t != nil && (!t.Hidden || c.key.Role == meta.Admin) {
 		return t, nil
 	}
 	return nil, base.Errorf(base.TableNotFound, "there is no table %.100q", name)

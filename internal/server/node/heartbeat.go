@@ -175,9 +175,9 @@ func (n *Node) upToNow(view *meta.View) *meta.View {
 }
 
 // sameTables reports whether two views have the same tables. Counting is
-// enough, because a table only ever goes from created to closing to purged.
+// enough, because a table only ever goes from hidden to named to closing to purged.
 func sameTables(a, b *meta.View) bool {
-	return a.LastTable == b.LastTable && len(a.Tables) == len(b.Tables) && len(a.Closing) == len(b.Closing)
+	return a.LastTable == b.LastTable && len(a.Loads) == len(b.Loads) && len(a.Tables) == len(b.Tables) && len(a.Closing) == len(b.Closing)
 }
 
 // leave handles the news that this store is no longer a member. It does not return.

@@ -169,7 +169,7 @@ func (k *Keeper) visit(view *meta.View, r *replica.Replica, w *replicaStats) []s
 
 // bootstrapTables creates this node's replicas of new tables, even of one that has to be closed already.
 func (k *Keeper) bootstrapTables(view *meta.View) {
-	for _, t := range slices.Concat(view.Tables, view.Closing) {
+	for _, t := range view.Stored() {
 		d, ok := firstRange(k.Ranges, t.ID)
 		if _, mine := d.On(k.Host.Node); ok && mine && k.Host.Replica(d.ID) == nil {
 			k.startTask(d.ID, func(context.Context) { k.Host.Bootstrap(d, ranges.EmptyState(d, t.Definition, view.SegmentBytes)) })

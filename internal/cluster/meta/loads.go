@@ -1,0 +1,144 @@
+package meta
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// LoadID names a load, and its hidden table. It is never used again, and no table can have it for a name.
+type LoadID string
+
+// NewLoadID returns an id for a load into a table.
+func NewLoadID(table, random string) LoadID { return LoadID(table + "~" + random) }
+
+// HiddenTable is a table that a load is filling. Nothing can pin it. It either takes its definition's name in one command, or is deleted.
+type HiddenTable struct {
+	ID      LoadID
+	Table   Table
+	Replace bool // it may take the name from a table that has the same definition
+	Lease   time.Duration
+	// Deadline is current only in the meta group, since no node is told of a renewal.
+	Deadline base.Time
+}
+
+// BeginLoad adds a hidden table. At least one of Create and Replace is set.
+type BeginLoad struct {
+	ID      LoadID
+	Table   CreateTable
+	Create  bool // the table need not exist
+	Replace bool // the table may exist
+	Lease   time.Duration
+}
+
+func (m *Machine) runningLoad(id LoadID) *HiddenTable {
+	return find(m.Catalog.Loads, func(l HiddenTable) bool { return l.ID == id })
+}
+
+// hasFinished reports whether a load has ever been swapped in, which makes the commands on loads safe to repeat.
+func (m *Machine) hasFinished(id LoadID) bool {
+	return m.store.Get(finishedLoadSpace+string(id)) != nil
+}
+
+func noLoad(id LoadID) Result {
+	return failure(base.NotFound, "there is no load %.200q: it was abandoned, its lease ran out, or its table was deleted", id)
+}
+
+func alreadyFinished(id LoadID) Result {
+	return failure(base.AlreadyExists, "load %q has finished, and its rows are in the table", id)
+}
+
+// obstacleTo returns why a load could not take its name now, or nil.
+func (m *Machine) obstacleTo(l *HiddenTable) *Result {
+	name := l.Table.Definition.Name
+	switch t := m.table(name); {
+	case t == nil:
+	case !l.Replace:
+		return new(failure(base.AlreadyExists, "table %q exists, and the load was not asked to replace it", name))
+	case !reflect.DeepEqual(t.Definition, l.Table.Definition):
+		return new(failure(base.AlreadyExists, "table %q exists with another definition", name))
+	}
+	return nil
+}
+
+func (m *Machine) beginLoad(c *BeginLoad) Result {
+	if _, refusal := m.tableIDs(c.Table.Definition.Name); refusal != nil && !c.Create {
+		return *refusal
+	}
+	l := HiddenTable{ID: c.ID, Table: Table{Definition: c.Table.Definition}, Replace: c.Replace, Lease: c.Lease, Deadline: m.Now.Add(c.Lease)}
+	if refusal := m.obstacleTo(&l); refusal != nil {
+		return *refusal
+	}
+	l.Table = m.newTable(&c.Table)
+	m.Catalog.Loads = append(m.Catalog.Loads, l)
+	m.changed()
+	return Result{Created: true, Load: l.ID}
+}
+
+func (m *Machine) renewLoad(id LoadID) Result {
+	switch l := m.runningLoad(id); {
+	case l != nil:
+		l.Deadline = m.Now.Add(l.Lease)
+		return Result{}
+	case m.hasFinished(id):
+		return alreadyFinished(id)
+	}
+	return noLoad(id)
+}
+
+// finishLoad gives a hidden table its name. Grants and schedules go by the name, so they pass to it.
+func (m *Machine) finishLoad(id LoadID) Result {
+	if m.hasFinished(id) {
+		return Result{}
+	}
+	l := m.runningLoad(id)
+	if l == nil {
+		return noLoad(id)
+	}
+	if refusal := m.obstacleTo(l); refusal != nil {
+		return *refusal
+	}
+	if old := m.table(l.Table.Definition.Name); old != nil {
+		m.replaceTable(old, l.Table)
+	} else {
+		m.nameTable(l.Table)
+	}
+	m.Catalog.Loads = slices.DeleteFunc(m.Catalog.Loads, func(l HiddenTable) bool { return l.ID == id })
+	m.store.Set(finishedLoadSpace+string(id), []byte{1})
+	m.changed()
+	m.noteRevocation()
+	return Result{Created: true}
+}
+
+func (m *Machine) abandonLoad(id LoadID) Result {
+	if m.hasFinished(id) {
+		return alreadyFinished(id)
+	}
+	m.endLoads(func(l HiddenTable) bool { return l.ID == id })
+	return Result{}
+}
+
+// endLoads deletes the hidden tables of the loads that match.
+func (m *Machine) endLoads(match func(HiddenTable) bool) {
+	if !slices.ContainsFunc(m.Catalog.Loads, match) {
+		return
+	}
+	for _, l := range m.Catalog.Loads {
+		if match(l) {
+			m.Catalog.Closing = append(m.Catalog.Closing, l.Table)
+		}
+	}
+	m.Catalog.Loads = slices.DeleteFunc(m.Catalog.Loads, match)
+	m.changed()
+}
+
+// Stored returns every table that has ranges: those with names, the hidden ones, and those that are closing.
+func (c *Catalog) Stored() []Table {
+	all := slices.Concat(c.Tables, c.Closing)
+	for _, l := range c.Loads {
+		all = append(all, l.Table)
+	}
+	return all
+}

@@ -1,0 +1,127 @@
+package meta
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func beginning(id LoadID, table string, create, replace bool) Command {
+	def := definition
+	def.Name = table
+	return Command{Format: CurrentFormat, BeginLoad: &BeginLoad{
+		ID: id, Table: CreateTable{Definition: def, Range: 9, Nodes: []base.NodeID{1}}, Create: create, Replace: replace, Lease: time.Minute,
+	}}
+}
+
+func (r *rig) replace(id LoadID) {
+	r.expect("", beginning(id, "t", false, true))
+	r.expect("", Command{FinishLoad: id})
+}
+
+func (r *rig) elapse(d time.Duration) {
+	r.now = r.now.Add(d)
+	r.expect("", Command{})
+}
+
+func TestAHiddenTableCannotBePinned(t *testing.T) {
+	r := newRig(t)
+	r.expect("", beginning("new~1", "new", true, false))
+	for _, name := range []string{"new", "new~1"} {
+		e, s := export("e", ""), snapshot("s")
+		e.Export.Table, s.Snapshot.Tables = name, []string{name}
+		r.expect(base.TableNotFound, Command{Claim: &e})
+		r.expect(base.TableNotFound, Command{Claim: &s})
+		r.expect(base.TableNotFound, Command{CreateSchedule: &Schedule{Name: "nightly", Tables: []string{name}}})
+	}
+	must.Equal(t, "the hidden table counts as deleted", r.Catalog.Deleted(2), false)
+	r.expect("", Command{FinishLoad: "new~1"})
+	must.Equal(t, "the table of that name", NewView(r.Catalog).Table("new").ID, 2)
+}
+
+func TestASwapKeepsGrantsSchedulesAndPins(t *testing.T) {
+	r := newRig(t)
+	r.createKeyFor("acme", Partner, "t")
+	r.expect("", Command{CreateSchedule: &Schedule{Name: "nightly", Tables: []string{"t"}}})
+	ts := r.pin(export("before", ""), snapshot("s"))
+	r.replace("t~1")
+	r.restart()
+
+	r.wantTables("acme", "t")
+	must.Equal(t, "the version that nodes must have", r.Revoked(), r.Catalog.Version)
+	v := NewView(r.Catalog)
+	must.Equal(t, "the table of that name", v.Table("t").ID, 2)
+	must.Equal(t, "its predecessors", v.Table("t").Predecessors, []Predecessor{{1, r.now.Add(outcomesNeeded)}})
+	must.Equal(t, "the old rows can be read", v.Serves(1), false)
+	r.wantHeld(ts, "####")
+	must.Equal(t, "the table of an export from the earlier snapshot", r.expect("", Command{Claim: new(export("after", "s"))}).Export.Table, 1)
+	must.Equal(t, "the snapshot, asked for again", r.expect("", Command{Claim: new(snapshot("s"))}).Snapshot.TS, ts)
+	r.expect(base.TableNotFound, Command{BeginPin: []base.TableID{1}})
+
+	r.expect("", Command{DeleteSchedule: "nightly"})
+	r.expect(base.InUse, Command{DeleteTable: "t", CloseFirst: true}) // or the partners of the next "t" could export the old one's snapshot
+	r.elapse(outcomesNeeded)
+	must.Equal(t, "the old ranges are needed while an export runs", r.Needs(r.Catalog.Closing[0]), true)
+	r.expect("", end("before"))
+	must.Equal(t, "the old ranges are needed afterwards", r.Needs(r.Catalog.Closing[0]), false)
+}
+
+func TestAReplacedTableKeepsItsOutcomesUntilItsNameIsDeleted(t *testing.T) {
+	r := newRig(t)
+	r.replace("t~1")
+	r.elapse(10*time.Minute + base.RequestLifetime)
+	must.Equal(t, "the old ranges are needed for the last repeat", r.Needs(r.Catalog.Closing[0]), true)
+	r.expect("", Command{DeleteTable: "t", CloseFirst: true})
+	r.createTableNamed("t")
+	must.Equal(t, "the old ranges are needed", r.Needs(r.Catalog.Closing[0]), false)
+	must.Equal(t, "the next table's predecessors", len(NewView(r.Catalog).Table("t").Predecessors), 0)
+}
+
+func TestALoadThatDoesNotFinishLeavesNothing(t *testing.T) {
+	for name, stop := range map[string]func(*rig){
+		"abandoned":     func(r *rig) { r.expect("", Command{AbandonLoad: "t~1"}) },
+		"not renewed":   func(r *rig) { r.elapse(time.Minute) },
+		"table deleted": func(r *rig) { r.expect("", Command{DeleteTable: "t", CloseFirst: true}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.expect("", beginning("t~1", "t", false, true))
+			for range 3 {
+				r.elapse(59 * time.Second)
+				r.expect("", Command{RenewLoad: "t~1"})
+			}
+			stop(r)
+			r.expect(base.NotFound, Command{RenewLoad: "t~1"})
+			r.expect(base.NotFound, Command{FinishLoad: "t~1"})
+			r.expect("", Command{AbandonLoad: "t~1"})
+			must.Equal(t, "its ranges are needed", r.Needs(*find(r.Catalog.Closing, hasID(2))), false)
+			r.expect("", Command{PurgeTable: 2})
+			must.Equal(t, "its ranges", len(r.Ranges.Overlapping(base.TableSpan(2))), 0)
+		})
+	}
+}
+
+func TestALateCopyOfAFinishChangesNothing(t *testing.T) {
+	r := newRig(t)
+	r.replace("t~1")
+	r.replace("t~2")
+	r.expect("", Command{FinishLoad: "t~1"})
+	r.expect(base.AlreadyExists, Command{AbandonLoad: "t~1"})
+	must.Equal(t, "the table of that name", r.table("t").ID, 3)
+}
+
+func TestALoadReplacesOnlyIfAskedAndOnlyItsLike(t *testing.T) {
+	r := newRig(t)
+	r.expect(base.AlreadyExists, beginning("t~1", "t", true, false))
+	r.expect(base.TableNotFound, beginning("u~1", "u", false, true))
+
+	other := beginning("u~3", "u", true, true)
+	other.BeginLoad.Table.Definition.PrimaryKey = nil
+	r.expect("", beginning("u~2", "u", true, false))
+	r.expect("", other)
+	r.createTableNamed("u")
+	r.expect(base.AlreadyExists, Command{FinishLoad: "u~2"})
+	r.expect(base.AlreadyExists, Command{FinishLoad: "u~3"})
+}
