@@ -153,6 +153,102 @@ func (z Answering) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *BeginLoad) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "ID"
+	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, string(z.ID))
+	// string "Table"
+	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o, err = z.Table.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Table")
+		return
+	}
+	// string "Create"
+	o = append(o, 0xa6, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65)
+	o = msgp.AppendBool(o, z.Create)
+	// string "Replace"
+	o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65)
+	o = msgp.AppendBool(o, z.Replace)
+	// string "Lease"
+	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+	o = msgp.AppendDuration(o, z.Lease)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BeginLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			{
+				var zb0002 string
+				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ID")
+					return
+				}
+				z.ID = LoadID(zb0002)
+			}
+		case "Table":
+			bts, err = z.Table.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Table")
+				return
+			}
+		case "Create":
+			z.Create, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Create")
+				return
+			}
+		case "Replace":
+			z.Replace, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replace")
+				return
+			}
+		case "Lease":
+			z.Lease, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lease")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BeginLoad) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + z.Table.Msgsize() + 7 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Bottleneck) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendString(o, string(z))
@@ -254,19 +350,23 @@ func (z Budget) Msgsize() (s int) {
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
+	if z.Loads == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
 	if z.Schedules == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x2000
 	}
 	if z.Doubt == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x8000
 	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -310,70 +410,30 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
 		for za0002 := range z.Tables {
-			// check for omitted fields
-			zb0002Len := uint32(3)
-			var zb0002Mask uint8 /* 3 bits */
-			_ = zb0002Mask
-			// variable map header, size zb0002Len
-			o = append(o, 0x80|uint8(zb0002Len))
-
-			// skip if no fields are to be emitted
-			if zb0002Len != 0 {
-				// string "ID"
-				o = append(o, 0xa2, 0x49, 0x44)
-				o, err = z.Tables[za0002].ID.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Tables", za0002, "ID")
-					return
-				}
-				// string "Definition"
-				o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-				o, err = z.Tables[za0002].Definition.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Tables", za0002, "Definition")
-					return
-				}
-				// string "Succeeded"
-				o = append(o, 0xa9, 0x53, 0x75, 0x63, 0x63, 0x65, 0x65, 0x64, 0x65, 0x64)
-				o, err = z.Tables[za0002].Succeeded.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Tables", za0002, "Succeeded")
-					return
-				}
+			o, err = z.Tables[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables", za0002)
+				return
 			}
 		}
 		// string "Closing"
 		o = append(o, 0xa7, 0x43, 0x6c, 0x6f, 0x73, 0x69, 0x6e, 0x67)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Closing)))
 		for za0003 := range z.Closing {
-			// check for omitted fields
-			zb0003Len := uint32(3)
-			var zb0003Mask uint8 /* 3 bits */
-			_ = zb0003Mask
-			// variable map header, size zb0003Len
-			o = append(o, 0x80|uint8(zb0003Len))
-
-			// skip if no fields are to be emitted
-			if zb0003Len != 0 {
-				// string "ID"
-				o = append(o, 0xa2, 0x49, 0x44)
-				o, err = z.Closing[za0003].ID.MarshalMsg(o)
+			o, err = z.Closing[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Closing", za0003)
+				return
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Loads"
+			o = append(o, 0xa5, 0x4c, 0x6f, 0x61, 0x64, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
+			for za0004 := range z.Loads {
+				o, err = z.Loads[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Closing", za0003, "ID")
-					return
-				}
-				// string "Definition"
-				o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-				o, err = z.Closing[za0003].Definition.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Closing", za0003, "Definition")
-					return
-				}
-				// string "Succeeded"
-				o = append(o, 0xa9, 0x53, 0x75, 0x63, 0x63, 0x65, 0x65, 0x64, 0x65, 0x64)
-				o, err = z.Closing[za0003].Succeeded.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Closing", za0003, "Succeeded")
+					err = msgp.WrapError(err, "Loads", za0004)
 					return
 				}
 			}
@@ -381,41 +441,41 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Keys"
 		o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-		for za0004 := range z.Keys {
-			o, err = z.Keys[za0004].MarshalMsg(o)
+		for za0005 := range z.Keys {
+			o, err = z.Keys[za0005].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Keys", za0004)
+				err = msgp.WrapError(err, "Keys", za0005)
 				return
 			}
 		}
 		// string "Pins"
 		o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
-		for za0005 := range z.Pins {
-			o, err = z.Pins[za0005].MarshalMsg(o)
+		for za0006 := range z.Pins {
+			o, err = z.Pins[za0006].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Pins", za0005)
+				err = msgp.WrapError(err, "Pins", za0006)
 				return
 			}
 		}
 		// string "Snapshots"
 		o = append(o, 0xa9, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Snapshots)))
-		for za0006 := range z.Snapshots {
-			o, err = z.Snapshots[za0006].MarshalMsg(o)
+		for za0007 := range z.Snapshots {
+			o, err = z.Snapshots[za0007].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Snapshots", za0006)
+				err = msgp.WrapError(err, "Snapshots", za0007)
 				return
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Schedules"
 			o = append(o, 0xa9, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Schedules)))
-			for za0007 := range z.Schedules {
-				o, err = z.Schedules[za0007].MarshalMsg(o)
+			for za0008 := range z.Schedules {
+				o, err = z.Schedules[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Schedules", za0007)
+					err = msgp.WrapError(err, "Schedules", za0008)
 					return
 				}
 			}
@@ -423,14 +483,14 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Exports"
 		o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
-		for za0008 := range z.Exports {
-			o, err = z.Exports[za0008].MarshalMsg(o)
+		for za0009 := range z.Exports {
+			o, err = z.Exports[za0009].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Exports", za0008)
+				err = msgp.WrapError(err, "Exports", za0009)
 				return
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			if z.Doubt == nil {
@@ -537,193 +597,142 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Tables = make([]Table, zb0004)
 			}
 			for za0002 := range z.Tables {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Tables[za0002].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Tables", za0002)
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Tables", za0002)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "ID":
-						bts, err = z.Tables[za0002].ID.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Tables", za0002, "ID")
-							return
-						}
-					case "Definition":
-						bts, err = z.Tables[za0002].Definition.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Tables", za0002, "Definition")
-							return
-						}
-					case "Succeeded":
-						bts, err = z.Tables[za0002].Succeeded.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Tables", za0002, "Succeeded")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Tables", za0002)
-							return
-						}
-					}
-				}
 			}
 		case "Closing":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Closing")
 				return
 			}
-			if cap(z.Closing) >= int(zb0006) {
-				z.Closing = (z.Closing)[:zb0006]
+			if cap(z.Closing) >= int(zb0005) {
+				z.Closing = (z.Closing)[:zb0005]
 			} else {
-				z.Closing = make([]Table, zb0006)
+				z.Closing = make([]Table, zb0005)
 			}
 			for za0003 := range z.Closing {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Closing[za0003].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Closing", za0003)
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Closing", za0003)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "ID":
-						bts, err = z.Closing[za0003].ID.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Closing", za0003, "ID")
-							return
-						}
-					case "Definition":
-						bts, err = z.Closing[za0003].Definition.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Closing", za0003, "Definition")
-							return
-						}
-					case "Succeeded":
-						bts, err = z.Closing[za0003].Succeeded.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Closing", za0003, "Succeeded")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Closing", za0003)
-							return
-						}
-					}
+			}
+		case "Loads":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Loads")
+				return
+			}
+			if cap(z.Loads) >= int(zb0006) {
+				z.Loads = (z.Loads)[:zb0006]
+			} else {
+				z.Loads = make([]HiddenTable, zb0006)
+			}
+			for za0004 := range z.Loads {
+				bts, err = z.Loads[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Loads", za0004)
+					return
 				}
 			}
 		case "Keys":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Keys")
 				return
 			}
-			if cap(z.Keys) >= int(zb0008) {
-				z.Keys = (z.Keys)[:zb0008]
+			if cap(z.Keys) >= int(zb0007) {
+				z.Keys = (z.Keys)[:zb0007]
 			} else {
-				z.Keys = make([]Key, zb0008)
+				z.Keys = make([]Key, zb0007)
 			}
-			for za0004 := range z.Keys {
-				bts, err = z.Keys[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.Keys {
+				bts, err = z.Keys[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Keys", za0004)
+					err = msgp.WrapError(err, "Keys", za0005)
 					return
 				}
 			}
 		case "Pins":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pins")
 				return
 			}
-			if cap(z.Pins) >= int(zb0009) {
-				z.Pins = (z.Pins)[:zb0009]
+			if cap(z.Pins) >= int(zb0008) {
+				z.Pins = (z.Pins)[:zb0008]
 			} else {
-				z.Pins = make([]Pin, zb0009)
+				z.Pins = make([]Pin, zb0008)
 			}
-			for za0005 := range z.Pins {
-				bts, err = z.Pins[za0005].UnmarshalMsg(bts)
+			for za0006 := range z.Pins {
+				bts, err = z.Pins[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pins", za0005)
+					err = msgp.WrapError(err, "Pins", za0006)
 					return
 				}
 			}
 		case "Snapshots":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Snapshots")
 				return
 			}
-			if cap(z.Snapshots) >= int(zb0010) {
-				z.Snapshots = (z.Snapshots)[:zb0010]
+			if cap(z.Snapshots) >= int(zb0009) {
+				z.Snapshots = (z.Snapshots)[:zb0009]
 			} else {
-				z.Snapshots = make([]Snapshot, zb0010)
+				z.Snapshots = make([]Snapshot, zb0009)
 			}
-			for za0006 := range z.Snapshots {
-				bts, err = z.Snapshots[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.Snapshots {
+				bts, err = z.Snapshots[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Snapshots", za0006)
+					err = msgp.WrapError(err, "Snapshots", za0007)
 					return
 				}
 			}
 		case "Schedules":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Schedules")
 				return
 			}
-			if cap(z.Schedules) >= int(zb0011) {
-				z.Schedules = (z.Schedules)[:zb0011]
+			if cap(z.Schedules) >= int(zb0010) {
+				z.Schedules = (z.Schedules)[:zb0010]
 			} else {
-				z.Schedules = make([]Schedule, zb0011)
+				z.Schedules = make([]Schedule, zb0010)
 			}
-			for za0007 := range z.Schedules {
-				bts, err = z.Schedules[za0007].UnmarshalMsg(bts)
+			for za0008 := range z.Schedules {
+				bts, err = z.Schedules[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Schedules", za0007)
+					err = msgp.WrapError(err, "Schedules", za0008)
 					return
 				}
 			}
 		case "Exports":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Exports")
 				return
 			}
-			if cap(z.Exports) >= int(zb0012) {
-				z.Exports = (z.Exports)[:zb0012]
+			if cap(z.Exports) >= int(zb0011) {
+				z.Exports = (z.Exports)[:zb0011]
 			} else {
-				z.Exports = make([]Export, zb0012)
+				z.Exports = make([]Export, zb0011)
 			}
-			for za0008 := range z.Exports {
-				bts, err = z.Exports[za0008].UnmarshalMsg(bts)
+			for za0009 := range z.Exports {
+				bts, err = z.Exports[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Exports", za0008)
+					err = msgp.WrapError(err, "Exports", za0009)
 					return
 				}
 			}
@@ -758,37 +767,41 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Catalog) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size + 8 + z.Ceiling.Msgsize() + 9 + msgp.IntSize + 8 + msgp.StringPrefixSize + len(z.Cluster) + 13 + msgp.Int64Size + 10 + z.LastTable.Msgsize() + 6 + msgp.ArrayHeaderSize
+	s = 3 + 8 + msgp.Uint64Size + 8 + z.Ceiling.Msgsize() + 9 + msgp.IntSize + 8 + msgp.StringPrefixSize + len(z.Cluster) + 13 + msgp.Int64Size + 10 + z.LastTable.Msgsize() + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Nodes {
 		s += z.Nodes[za0001].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
 	for za0002 := range z.Tables {
-		s += 1 + 3 + z.Tables[za0002].ID.Msgsize() + 11 + z.Tables[za0002].Definition.Msgsize() + 10 + z.Tables[za0002].Succeeded.Msgsize()
+		s += z.Tables[za0002].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
 	for za0003 := range z.Closing {
-		s += 1 + 3 + z.Closing[za0003].ID.Msgsize() + 11 + z.Closing[za0003].Definition.Msgsize() + 10 + z.Closing[za0003].Succeeded.Msgsize()
+		s += z.Closing[za0003].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0004 := range z.Loads {
+		s += z.Loads[za0004].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0004 := range z.Keys {
-		s += z.Keys[za0004].Msgsize()
+	for za0005 := range z.Keys {
+		s += z.Keys[za0005].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0005 := range z.Pins {
-		s += z.Pins[za0005].Msgsize()
+	for za0006 := range z.Pins {
+		s += z.Pins[za0006].Msgsize()
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0006 := range z.Snapshots {
-		s += z.Snapshots[za0006].Msgsize()
+	for za0007 := range z.Snapshots {
+		s += z.Snapshots[za0007].Msgsize()
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0007 := range z.Schedules {
-		s += z.Schedules[za0007].Msgsize()
+	for za0008 := range z.Schedules {
+		s += z.Schedules[za0008].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0008 := range z.Exports {
-		s += z.Exports[za0008].Msgsize()
+	for za0009 := range z.Exports {
+		s += z.Exports[za0009].Msgsize()
 	}
 	s += 6
 	if z.Doubt == nil {
@@ -984,8 +997,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(36)
-	var zb0001Mask uint64 /* 36 bits */
+	zb0001Len := uint32(40)
+	var zb0001Mask uint64 /* 40 bits */
 	_ = zb0001Mask
 	if z.Doubt == nil {
 		zb0001Len--
@@ -1079,25 +1092,41 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Verdict == nil {
+	if z.BeginLoad == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Join == nil {
+	if z.RenewLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.IsDown == false {
+	if z.FinishLoad == "" {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
+	}
+	if z.AbandonLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.KeepOut == false {
+	if z.Verdict == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
+	}
+	if z.Join == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Ranges == nil {
+	if z.IsDown == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
+	}
+	if z.KeepOut == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000
+	}
+	if z.Ranges == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1373,6 +1402,34 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "BeginLoad"
+			o = append(o, 0xa9, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
+			if z.BeginLoad == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.BeginLoad.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "BeginLoad")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "RenewLoad"
+			o = append(o, 0xa9, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x4c, 0x6f, 0x61, 0x64)
+			o = msgp.AppendString(o, string(z.RenewLoad))
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "FinishLoad"
+			o = append(o, 0xaa, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x4c, 0x6f, 0x61, 0x64)
+			o = msgp.AppendString(o, string(z.FinishLoad))
+		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+			// string "AbandonLoad"
+			o = append(o, 0xab, 0x41, 0x62, 0x61, 0x6e, 0x64, 0x6f, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
+			o = msgp.AppendString(o, string(z.AbandonLoad))
+		}
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Verdict"
 			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
 			if z.Verdict == nil {
@@ -1398,7 +1455,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -1418,7 +1475,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -1430,7 +1487,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -1442,7 +1499,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Lose")
 			return
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -1868,6 +1925,53 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "BeginLoad":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.BeginLoad = nil
+			} else {
+				if z.BeginLoad == nil {
+					z.BeginLoad = new(BeginLoad)
+				}
+				bts, err = z.BeginLoad.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BeginLoad")
+					return
+				}
+			}
+		case "RenewLoad":
+			{
+				var zb0008 string
+				zb0008, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RenewLoad")
+					return
+				}
+				z.RenewLoad = LoadID(zb0008)
+			}
+		case "FinishLoad":
+			{
+				var zb0009 string
+				zb0009, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FinishLoad")
+					return
+				}
+				z.FinishLoad = LoadID(zb0009)
+			}
+		case "AbandonLoad":
+			{
+				var zb0010 string
+				zb0010, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AbandonLoad")
+					return
+				}
+				z.AbandonLoad = LoadID(zb0010)
+			}
 		case "Verdict":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1879,14 +1983,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Verdict == nil {
 					z.Verdict = new(Verdict)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Verdict")
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Verdict")
@@ -1968,16 +2072,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0009) {
-				z.Ranges = (z.Ranges)[:zb0009]
+			if cap(z.Ranges) >= int(zb0012) {
+				z.Ranges = (z.Ranges)[:zb0012]
 			} else {
-				z.Ranges = make([]Range, zb0009)
+				z.Ranges = make([]Range, zb0012)
 			}
 			for za0003 := range z.Ranges {
 				bts, err = z.Ranges[za0003].UnmarshalMsg(bts)
@@ -2080,7 +2184,13 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Answering.Msgsize()
 	}
-	s += 8
+	s += 10
+	if z.BeginLoad == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.BeginLoad.Msgsize()
+	}
+	s += 10 + msgp.StringPrefixSize + len(string(z.RenewLoad)) + 11 + msgp.StringPrefixSize + len(string(z.FinishLoad)) + 12 + msgp.StringPrefixSize + len(string(z.AbandonLoad)) + 8
 	if z.Verdict == nil {
 		s += msgp.NilSize
 	} else {
@@ -3906,6 +4016,106 @@ func (z *GuessedOrigin) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "ID"
+	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, string(z.ID))
+	// string "Table"
+	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o, err = z.Table.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Table")
+		return
+	}
+	// string "Replace"
+	o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65)
+	o = msgp.AppendBool(o, z.Replace)
+	// string "Lease"
+	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+	o = msgp.AppendDuration(o, z.Lease)
+	// string "Deadline"
+	o = append(o, 0xa8, 0x44, 0x65, 0x61, 0x64, 0x6c, 0x69, 0x6e, 0x65)
+	o, err = z.Deadline.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Deadline")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HiddenTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			{
+				var zb0002 string
+				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ID")
+					return
+				}
+				z.ID = LoadID(zb0002)
+			}
+		case "Table":
+			bts, err = z.Table.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Table")
+				return
+			}
+		case "Replace":
+			z.Replace, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replace")
+				return
+			}
+		case "Lease":
+			z.Lease, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lease")
+				return
+			}
+		case "Deadline":
+			bts, err = z.Deadline.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deadline")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HiddenTable) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + z.Table.Msgsize() + 8 + msgp.BoolSize + 6 + msgp.DurationSize + 9 + z.Deadline.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -4540,6 +4750,34 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Load) Msgsize() (s int) {
 	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 14 + msgp.Int64Size + 9 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z LoadID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LoadID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = LoadID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LoadID) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
 	return
 }
 
@@ -5439,6 +5677,75 @@ func (z *PinnedTable) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Predecessor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "ID"
+	o = append(o, 0x82, 0xa2, 0x49, 0x44)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	// string "Until"
+	o = append(o, 0xa5, 0x55, 0x6e, 0x74, 0x69, 0x6c)
+	o, err = z.Until.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Until")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Predecessor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			bts, err = z.ID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Until":
+			bts, err = z.Until.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Until")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Predecessor) Msgsize() (s int) {
+	s = 1 + 3 + z.ID.Msgsize() + 6 + z.Until.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -5669,8 +5976,8 @@ func (z RangeMap) Msgsize() (s int) {
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Removed == false {
 		zb0001Len--
@@ -5700,13 +6007,17 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Early == false {
+	if z.Load == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Answering == nil {
+	if z.Early == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Answering == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5802,11 +6113,16 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Load"
+			o = append(o, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
+			o = msgp.AppendString(o, string(z.Load))
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Early"
 			o = append(o, 0xa5, 0x45, 0x61, 0x72, 0x6c, 0x79)
 			o = msgp.AppendBool(o, z.Early)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -5952,6 +6268,16 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Load":
+			{
+				var zb0003 string
+				zb0003, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Load")
+					return
+				}
+				z.Load = LoadID(zb0003)
+			}
 		case "Early":
 			z.Early, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -6017,7 +6343,7 @@ func (z *Result) Msgsize() (s int) {
 	for za0001 := range z.Claims {
 		s += z.Claims[za0001].Msgsize()
 	}
-	s += 6 + msgp.BoolSize + 10
+	s += 5 + msgp.StringPrefixSize + len(string(z.Load)) + 6 + msgp.BoolSize + 10
 	if z.Answering == nil {
 		s += msgp.NilSize
 	} else {
@@ -7204,8 +7530,8 @@ func (z Subject) Msgsize() (s int) {
 func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -7231,6 +7557,13 @@ func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Succeeded.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Succeeded")
+			return
+		}
+		// string "Until"
+		o = append(o, 0xa5, 0x55, 0x6e, 0x74, 0x69, 0x6c)
+		o, err = z.Until.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
 			return
 		}
 	}
@@ -7273,6 +7606,12 @@ func (z *Table) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Succeeded")
 				return
 			}
+		case "Until":
+			bts, err = z.Until.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Until")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7287,7 +7626,7 @@ func (z *Table) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Table) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 11 + z.Definition.Msgsize() + 10 + z.Succeeded.Msgsize()
+	s = 1 + 3 + z.ID.Msgsize() + 11 + z.Definition.Msgsize() + 10 + z.Succeeded.Msgsize() + 6 + z.Until.Msgsize()
 	return
 }
 
