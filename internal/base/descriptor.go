@@ -20,10 +20,18 @@ func (r ReplicaID) Generation() uint32 { return uint32(r >> 32) }
 // Replica is one member of a range's Raft group.
 type Replica struct {
 	ID      ReplicaID
-	Learner bool // it has no vote: it is still catching up, or waits for a second learner to join a lone voter with
+	Learner bool // it has no vote: it is still catching up, has been demoted, or waits for a second learner to join a lone voter with
 	// Joining and Leaving mark the voters that a joint change is adding and removing.
 	// Until that ends, a quorum needs a majority both of the voters from before it and of those from after it.
 	Joining, Leaving bool
+	// Demoted marks a learner that was a voter, and a leaving voter that will stay as a learner.
+	Demoted bool
+}
+
+// Expulsion is the meta group's ruling that a replica will never count again. It lets the other voter of a pair go on.
+type Expulsion struct {
+	Range   RangeID
+	Replica ReplicaID
 }
 
 // Descriptor says which keys a range owns and where it lives. Descriptors are
@@ -61,17 +69,17 @@ func (d Descriptor) Voters() (count int) {
 	return count
 }
 
-// IsJoint reports whether some voters are still joining.
+// IsJoint reports whether some voters are still joining or leaving.
 func (d Descriptor) IsJoint() bool {
-	return slices.ContainsFunc(d.Replicas, func(r Replica) bool { return r.Joining })
+	return slices.ContainsFunc(d.Replicas, func(r Replica) bool { return r.Joining || r.Leaving })
 }
 
 // Settled returns the replicas that no change of their role awaits: the voters that are neither joining nor leaving, and the learner of a range on two nodes.
 func (d Descriptor) Settled() []Replica {
-	return slices.DeleteFunc(slices.Clone(d.Replicas), func(r Replica) bool { return r.Joining || r.Leaving || r.Learner && len(d.Replicas) > 2 })
+	return slices.DeleteFunc(slices.Clone(d.Replicas), func(r Replica) bool { return r.Joining || r.Leaving || r.Demoted || r.Learner && len(d.Replicas) > 2 })
 }
 
-// HasQuorum reports whether the replicas on some nodes are enough to commit.
+// HasQuorum reports whether the replicas on some nodes are a majority, which is enough to commit if they are confirmed.
 func (d Descriptor) HasQuorum(counts func(NodeID) bool) bool {
 	var before, after int // the voters that count, less those that do not
 	for _, r := range d.Replicas {

@@ -1,0 +1,442 @@
+package quorum_test
+
+import (
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/quorum"
+)
+
+// This file is a model of one Raft group under the rule, as etcd's Raft runs it: a change of members takes effect when it is applied.
+//
+// A request and its answer are one step. An answer stays in its asker's tally, which is how a vote or an acknowledgement
+// remains in flight after its sender has forgotten it. Whatever can only give a replica more power happens as early as it could:
+// an entry commits, and a replica is confirmed, as soon as that is allowed, whoever knows of it. For the same reason an honest
+// restart is no step of its own, since it only makes a replica count for less. An image from the last moment covers it too.
+
+const (
+	maxNodes = 5
+	maxLog   = 7
+	nobody   = 0xff
+)
+
+type nodeSet uint8
+
+func (s nodeSet) has(i int) bool { return s&(1<<i) != 0 }
+
+type entry struct {
+	term   uint8
+	config uint8 // the members that it changes to, or zero
+	split  bool
+	fresh  bool // it was proposed after the last rollback
+}
+
+// disk is what a replica keeps across a restart.
+type disk struct {
+	term, vote uint8
+	length     uint8
+	applied    uint8 // the index of the last change of members that it has applied
+	log        [maxLog]entry
+}
+
+func (d *disk) last() entry { return d.at(d.length) }
+
+func (d *disk) at(index uint8) entry {
+	if index == 0 {
+		return entry{}
+	}
+	return d.log[index-1]
+}
+
+// changeBefore returns the index of the last change of members before some index, or zero.
+func (d *disk) changeBefore(index uint8) uint8 {
+	for i := int(index) - 1; i > 0; i-- {
+		if d.log[i-1].config != 0 {
+			return uint8(i)
+		}
+	}
+	return 0
+}
+
+func (d *disk) lastChange() uint8 { return d.changeBefore(d.length + 1) }
+
+// shares returns how many entries two logs begin with in common.
+func (d *disk) shares(other *disk) (n uint8) {
+	for n < min(d.length, other.length) && d.log[n].term == other.log[n].term {
+		n++
+	}
+	return n
+}
+
+func (d *disk) isBehind(other *disk) bool {
+	return d.last().term < other.last().term || d.last().term == other.last().term && d.length < other.length
+}
+
+// take appends a leader's entries up to some index. A change of members comes with the news that the one before it is committed.
+func (d *disk) take(leader *disk, upTo uint8) {
+	if d.shares(leader) < upTo {
+		d.length, d.log = upTo, [maxLog]entry{}
+		copy(d.log[:upTo], leader.log[:])
+		d.applied = max(d.applied, d.changeBefore(d.lastChange()))
+	}
+}
+
+type role uint8
+
+const (
+	follower role = iota
+	candidate
+	leader
+)
+
+type node struct {
+	disk
+	role   role
+	commit uint8 // a leader's
+	// held is how far each replica has acknowledged a leader's log, or 1 if it has voted for a candidate. trusted is the same while it was confirmed.
+	held, trusted [maxNodes]uint8
+	reads         nodeSet // those that have confirmed a read, which a deposed leader began after its successor had committed
+}
+
+// follow moves a replica to a term, as a follower.
+func (n *node) follow(term uint8) {
+	if term > n.term {
+		n.term, n.vote = term, nobody
+	}
+	*n = node{disk: n.disk}
+}
+
+type state struct {
+	nodes     [maxNodes]node
+	committed disk  // only its log is used
+	elected   uint8 // a bit for each term that has had a leader
+
+	imaged, amnesiac uint8 // whose disk the image is of, and who has gone back and is unconfirmed
+	image            disk
+	rollbacks        uint8
+	ghost            node    // the process that the last rollback ended, whose messages are still on their way
+	shunned          nodeSet // those that had been expelled by then
+	hadSplit         bool    // a split had been committed by then, so the amnesiac may have forgotten a replica of the new range
+
+	expelled [2]uint8 // in the order of the rulings
+}
+
+func (m *model) initial() (s state) {
+	for i := range s.nodes {
+		s.nodes[i].vote = nobody
+	}
+	s.imaged, s.amnesiac, s.expelled = nobody, nobody, [2]uint8{nobody, nobody}
+	return s
+}
+
+func (m *model) configOf(n *node) *config { return &m.configs[n.at(n.applied).config] }
+
+// counts reports whether a replica's answers are those of a confirmed one.
+func (s *state) counts(i int) bool { return int(s.amnesiac) != i }
+
+// disowns reports whether an unconfirmed replica has learnt at its start that its partner in a pair was expelled.
+// It may have gone on alone, and forgotten that, so it does not count for the pair.
+func (m *model) disowns(s *state, i int, c *config) bool {
+	for j := range m.nodes {
+		if s.shunned.has(j) && (quorum.Pair{Survivor: base.NodeID(i), Expelled: base.NodeID(j)}).Votes(c.Descriptor) {
+			return true
+		}
+	}
+	return false
+}
+
+// reached reports whether a quorum has acknowledged an index of a leader's log or, given 1, has voted for a candidate.
+// A replica hears of expulsions in order, and takes no advantage of any that follows its own.
+func (m *model) reached(s *state, i int, index uint8) bool {
+	n, states := &s.nodes[i], 0
+	c := m.configOf(n)
+	for j := range m.nodes {
+		if n.trusted[j] >= index {
+			states |= int(quorum.Confirmed) << (2 * j)
+		} else if n.held[j] >= index && !m.disowns(s, j, c) {
+			states |= int(quorum.Unconfirmed) << (2 * j)
+		}
+	}
+	for _, j := range s.expelled {
+		if j == nobody || int(j) == i && m.flaw != expelledSurvivor {
+			break
+		}
+		for survivor := range m.nodes {
+			if (survivor == i || m.flaw == othersCountForSurvivor) && survivor != int(j) && c.reachedBy(survivor, int(j), states) {
+				return true
+			}
+		}
+	}
+	return c.reached[states]
+}
+
+func (m *model) hear(s *state, i, from int, index uint8) {
+	n := &s.nodes[i]
+	n.held[from] = max(n.held[from], index)
+	if s.counts(from) || m.flaw == plainRaft || m.flaw == onlyVotesWait && n.role == leader {
+		n.trusted[from] = max(n.trusted[from], index)
+	}
+}
+
+// steps offers every state that can follow one.
+func (m *model) steps(s *state) {
+	for i := range m.nodes {
+		m.faults(s, i)
+		n := &s.nodes[i]
+		if change := n.lastChange(); n.role != candidate && change > n.applied && n.shares(&s.committed) >= change {
+			m.try(s, step{"applies a change", i, i}, func(s *state) { m.apply(s, i, change) })
+		}
+		if n.role != leader && m.candidates.has(i) && m.configOf(n).voters.has(i) && n.term < m.terms && n.length < m.entries {
+			m.try(s, step{"campaigns", i, i}, func(s *state) { m.campaign(s, i) })
+		}
+		switch n.role {
+		case candidate:
+			m.candidacy(s, i)
+		case leader:
+			m.leadership(s, i)
+		case follower:
+		}
+		if g := &s.ghost; g.role == leader && n.term <= g.term && n.shares(&g.disk) < g.length {
+			m.try(s, step{"gets a late append from the ended process", i, i}, func(s *state) {
+				s.nodes[i].follow(g.term)
+				s.nodes[i].take(&g.disk, g.length)
+			})
+		}
+	}
+}
+
+func (m *model) faults(s *state, i int) {
+	if m.victims.has(i) && s.imaged == nobody && s.rollbacks < m.rollbacks {
+		m.try(s, step{"is imaged", i, i}, func(s *state) { s.imaged, s.image = uint8(i), s.nodes[i].disk })
+	}
+	if int(s.imaged) == i && s.amnesiac == nobody {
+		m.try(s, step{"goes back to the image", i, i}, func(s *state) { m.rollBack(s, i) })
+	}
+	for k, ruling := range s.expelled {
+		if ruling == nobody && m.expellable.has(i) && int(s.expelled[0]) != i {
+			m.try(s, step{"is expelled", i, i}, func(s *state) { s.expelled[k] = uint8(i) })
+			break
+		}
+	}
+}
+
+func (m *model) rollBack(s *state, i int) {
+	switch old := s.nodes[i]; {
+	case old.role == leader:
+		s.ghost = node{disk: old.disk, role: leader}
+	case old.role == candidate && m.flaw == lateVotesCount:
+		s.ghost = old
+	}
+	s.nodes[i] = node{disk: s.image}
+	s.imaged, s.image, s.amnesiac = nobody, disk{}, uint8(i)
+	s.rollbacks++
+	for _, j := range s.expelled {
+		if j != nobody && m.flaw != expulsionForgotten {
+			s.shunned |= 1 << j
+		}
+	}
+	for _, e := range s.committed.log {
+		s.hadSplit = s.hadSplit || e.split
+	}
+}
+
+func (m *model) apply(s *state, i int, index uint8) {
+	n := &s.nodes[i]
+	if n.applied = index; !m.configOf(n).voters.has(i) {
+		n.follow(n.term)
+	}
+}
+
+func (m *model) campaign(s *state, i int) {
+	n := &s.nodes[i]
+	n.follow(n.term + 1)
+	n.role, n.vote = candidate, uint8(i)
+	if g := &s.ghost; g.role == candidate && g.vote == n.vote && g.term == n.term {
+		n.held, n.trusted = g.held, g.trusted
+		n.trusted[i] = 0
+	}
+	m.hear(s, i, i, 1)
+}
+
+func (m *model) candidacy(s *state, i int) {
+	n := &s.nodes[i]
+	if m.reached(s, i, 1) {
+		m.try(s, step{"wins", i, i}, func(s *state) {
+			n := &s.nodes[i]
+			m.require(s.elected&(1<<n.term) == 0, twoLeaders)
+			s.elected |= 1 << n.term
+			*n = node{disk: n.disk, role: leader}
+			m.propose(s, i, entry{})
+		})
+	}
+	for j := range m.nodes {
+		if j == i || !m.configOf(n).voters.has(j) || s.nodes[j].term > n.term {
+			continue
+		}
+		m.try(s, step{"asks for the vote of", i, j}, func(s *state) {
+			voter := &s.nodes[j]
+			if voter.term < n.term {
+				voter.follow(n.term)
+			}
+			if (voter.vote == nobody || int(voter.vote) == i && m.flaw == votesRepeat) && !n.isBehind(&voter.disk) {
+				voter.vote = uint8(i)
+				m.hear(s, i, j, 1)
+			}
+		})
+	}
+}
+
+func (m *model) leadership(s *state, i int) {
+	n := &s.nodes[i]
+	for _, e := range m.proposals(s, n) {
+		m.try(s, step{"proposes", i, i}, func(s *state) { m.propose(s, i, e) })
+	}
+	for j := range m.nodes {
+		if j == i || s.nodes[j].term > n.term {
+			continue
+		}
+		for upTo := s.nodes[j].shares(&n.disk); upTo <= n.length; upTo++ {
+			m.try(s, step{"appends to", i, j}, func(s *state) {
+				s.nodes[j].follow(n.term)
+				s.nodes[j].take(&n.disk, upTo)
+				if n.at(upTo).term == n.term { // older entries are never committed by counting
+					m.hear(s, i, j, upTo)
+				}
+			})
+		}
+	}
+}
+
+// proposals returns the entries that a leader may append. Raft takes a change of members only once all earlier ones and all earlier terms are applied.
+func (m *model) proposals(s *state, n *node) (entries []entry) {
+	if n.length == m.entries {
+		return nil
+	}
+	plain, splits, settled := 0, 0, n.applied == n.lastChange()
+	for i, e := range n.log[:n.length] {
+		settled = settled && (e.term == n.term || i < int(n.shares(&s.committed)))
+		if e.split {
+			splits++
+		} else if e.config == 0 && e.term == n.at(uint8(i)).term {
+			plain++
+		}
+	}
+	if plain < m.writes {
+		entries = append(entries, entry{})
+	}
+	if splits < m.splits {
+		entries = append(entries, entry{split: true})
+	}
+	if settled {
+		for _, next := range m.configOf(n).next {
+			entries = append(entries, entry{config: next})
+		}
+	}
+	return entries
+}
+
+func (m *model) propose(s *state, i int, e entry) {
+	n := &s.nodes[i]
+	e.term, e.fresh = n.term, s.amnesiac != nobody
+	n.log[n.length] = e
+	n.length++
+	m.hear(s, i, i, n.length)
+}
+
+// settle makes whatever commits and confirmations a step has allowed, and checks the invariants.
+func (m *model) settle(s *state) {
+	for i := range m.nodes {
+		if s.nodes[i].role == leader {
+			m.commit(s, i)
+		}
+	}
+	if s.amnesiac != nobody {
+		m.confirm(s)
+	}
+	for i := range m.nodes {
+		if s.nodes[i].role == leader {
+			m.heartbeats(s, i)
+		}
+	}
+}
+
+func (m *model) commit(s *state, i int) {
+	n := &s.nodes[i]
+	for index := n.length; index > n.commit && n.at(index).term == n.term; index-- {
+		if m.reached(s, i, index) {
+			m.require(n.shares(&s.committed) >= min(index, s.committed.length), lostCommit)
+			n.commit = index
+			s.committed.take(&n.disk, index)
+			m.note(s, n)
+		}
+	}
+}
+
+func (m *model) confirm(s *state) {
+	i := int(s.amnesiac)
+	n, upTo := &s.nodes[i], s.committed.length
+	if m.flaw != confirmedWhileBehind {
+		upTo = n.shares(&s.committed)
+	}
+	confirmed, keepsSplitKeys := m.flaw == confirmedByHeartbeats && m.followsQuorum(s, i), true
+	for _, e := range s.committed.log[:upTo] {
+		if !confirmed {
+			confirmed, keepsSplitKeys = e.fresh, keepsSplitKeys && !e.split
+		}
+	}
+	if !confirmed {
+		return
+	}
+	// A later replica of the keys that the range had at the confirming entry begins confirmed. It must not be one that was forgotten.
+	m.require(!s.hadSplit || !keepsSplitKeys && m.flaw != splitInherits, forgottenChild)
+	m.seen.confirmation = true
+	s.amnesiac, s.hadSplit = nobody, false
+	stale := func(d *disk) {
+		for k := range d.log {
+			d.log[k].fresh = false
+		}
+	}
+	for j := range s.nodes {
+		stale(&s.nodes[j].disk)
+	}
+	stale(&s.committed)
+	stale(&s.image)
+	stale(&s.ghost.disk)
+}
+
+// followsQuorum reports whether a replica has all the log of a leader whose heartbeat a quorum would answer.
+func (m *model) followsQuorum(s *state, i int) bool {
+	for k := range m.nodes {
+		n, states := &s.nodes[k], 0
+		if n.role != leader || s.nodes[i].shares(&n.disk) < n.length {
+			continue
+		}
+		for j := range m.nodes {
+			if s.nodes[j].term == n.term && s.nodes[j].role != candidate {
+				states |= int(quorum.Unconfirmed) << (2 * j)
+			}
+		}
+		if m.configOf(n).reached[states] {
+			return true
+		}
+	}
+	return false
+}
+
+// heartbeats checks the commit index that a leader's heartbeats give, and that it can confirm no read once it is out of date.
+func (m *model) heartbeats(s *state, i int) {
+	n, states := &s.nodes[i], 0
+	outdated := n.commit > 0 && s.committed.last().term > n.term
+	for j := range m.nodes {
+		if other := &s.nodes[j]; other.term <= n.term {
+			if commit := min(n.held[j], n.commit); other.at(commit).term == n.term || m.flaw == heartbeatsAreBelieved {
+				m.require(other.shares(&n.disk) >= commit, wrongCommit)
+			}
+			if outdated && (s.counts(j) || m.flaw == unconfirmedConfirmsReads) {
+				n.reads |= 1 << j
+			}
+		}
+		if n.reads.has(j) {
+			states |= int(quorum.Confirmed) << (2 * j)
+		}
+	}
+	m.require(!m.configOf(n).reached[states], staleRead)
+}
