@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/server/admission"
+	"github.com/quarrytide/tidemark/internal/server/scrub"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
@@ -28,6 +29,7 @@ type member struct {
 	coordinator *txn.Coordinator
 	writes      *admission.Writes
 	keeper      *upkeep.Keeper
+	scrubber    *scrub.Scrubber
 	steps       stepTimes
 }
 
@@ -70,7 +72,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		Nudged: nudged, Now: n.clock.now, View: n.View, RequestHeartbeat: n.briefing.request, Remember: n.remember,
 		MapVersion: func() meta.MapVersion { return meta.MapVersion(n.briefing.mapSeen.Load()) },
 	})
-	m.feed = m.keeper.Feed()
+	m.feed, m.scrubber = m.keeper.Feed(), n.newScrubber(m)
 	if err := n.bootstrapMeta(m); err != nil {
 		return nil, err
 	}
@@ -85,6 +87,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	})
 	go n.heartbeatLoop(m)
 	go n.keepFolder(m)
+	go m.scrubber.Run(n.life)
 	go n.watchSeat()
 	go n.patrol()
 	m.keeper.Start(n.life)

@@ -30,6 +30,10 @@ func (n *Node) registerMetrics(m *member) {
 	gauge("store_history_bytes", "The part of the store that is old versions, freed or not.", func() int64 { return m.host.Store.DiskBytes(statemachine.HistorySpace[0]) })
 	gauge("store_compactions", "Compactions that are running.", func() int64 { return m.host.Store.Metrics().Compact.NumInProgress })
 	gauge("store_read_amplification", "Files that a point read may have to look in.", func() int64 { return int64(m.host.Store.Metrics().ReadAmp()) })
+	counter("scrub_bytes_total", "What the scrubber has read.", m.scrubber.Read.Load)
+	counter("scrub_passes_total", "Passes over all of the store that the scrubber has finished.", m.scrubber.Passes.Load)
+	counter("scrub_damage_total", "Times that the scrubber has found a file damaged.", m.scrubber.Found.Load)
+	gauge("scrub_files_left", "Files of the store that the scrubber's pass has yet to read.", m.scrubber.Left.Load)
 	gauge("governor_share_millicores", "What exports and repair may use; negative for no limit.", func() int64 { return int64(1000 * n.governor.Report().Share) })
 	gauge("governor_used_millicores", "What exports and repair use.", func() int64 { return int64(1000 * n.governor.Report().Used) })
 	if m.feed != nil {

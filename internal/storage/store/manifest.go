@@ -55,6 +55,7 @@ type manifestWitness struct {
 
 	mu      sync.Mutex
 	noted   synced
+	durable synced // what the note should say
 	latest  synced // of a manifest that may not be the current one yet
 	current int64
 }
@@ -82,12 +83,20 @@ func (w *manifestWitness) makeCurrent(info pebble.ManifestCreateInfo) {
 	}
 }
 
+// vouched returns how much of the current manifest is synced.
+func (w *manifestWitness) vouched() synced {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.durable
+}
+
 func (w *manifestWitness) update(change func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if change(); w.latest.manifest != w.current {
 		return
 	}
+	w.durable = w.latest
 	if err := w.note(w.latest); err != nil {
 		w.logger.Warn("could not note how much of the store's manifest is synced", "error", err)
 	}
@@ -165,7 +174,7 @@ func checkManifest(fs vfs.FS, dir string) (synced, error) {
 	if err != nil {
 		return note, err
 	}
-	switch sound := soundBytes(data); {
+	switch sound := soundBytes(bytes.NewReader(data)); {
 	case current < note.manifest:
 		return note, fmt.Errorf("its marker names %s, but %s shows that there was a later one", name, note.name())
 	case current == note.manifest && sound < note.bytes:
@@ -194,8 +203,8 @@ func readFile(fs vfs.FS, path string) ([]byte, error) {
 }
 
 // soundBytes returns where the last record that Pebble would read ends.
-func soundBytes(manifest []byte) (end int64) {
-	for records := record.NewReader(bytes.NewReader(manifest), 0); ; end = records.Offset() {
+func soundBytes(manifest io.Reader) (end int64) {
+	for records := record.NewReader(manifest, 0); ; end = records.Offset() {
 		next, err := records.Next()
 		if err == nil {
 			_, err = io.Copy(io.Discard, next)

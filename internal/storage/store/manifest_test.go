@@ -152,7 +152,7 @@ func TestABadRecordBeforeASoundOneIsDamageWithoutANote(t *testing.T) {
 	im, records := imageAfter(1)
 	delete(im, im.named("synced"))
 	name := im.named("MANIFEST")
-	last := soundBytes(im[name][:len(im[name])-1])
+	last := soundBytes(bytes.NewReader(im[name][:len(im[name])-1]))
 	for at := range last {
 		data := bytes.Clone(im[name])
 		data[at] ^= 4
@@ -163,7 +163,7 @@ func TestABadRecordBeforeASoundOneIsDamageWithoutANote(t *testing.T) {
 func TestATornLastRecordIsNotDamage(t *testing.T) {
 	im, records := imageAfter(1)
 	name := im.named("MANIFEST")
-	last := im[name][soundBytes(im[name][:len(im[name])-1]):]
+	last := im[name][soundBytes(bytes.NewReader(im[name][:len(im[name])-1])):]
 	for length := range len(last) {
 		for _, tail := range [][]byte{last[:length], slices.Concat(make([]byte, length+1), last[length+1:], make([]byte, 40))} {
 			must.Equal(t, "it starts", startsWhole(t, fmt.Sprintf("torn as %x", tail), im.with(name, name, slices.Concat(im[name], tail)), records), true)

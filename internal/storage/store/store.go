@@ -48,6 +48,7 @@ type Store struct {
 	cfg       Config
 	options   *pebble.Options
 	db        *pebble.DB
+	witness   *manifestWitness
 	rows      *rowCache
 	preloader *preloader
 	fresh     *freshness
@@ -69,31 +70,36 @@ type Store struct {
 
 // IsCorrupt reports whether err means that stored data is damaged.
 func IsCorrupt(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, errUnopenable) || errors.Is(err, errBadBlock)
+	return pebble.IsCorruptionError(err) || errors.Is(err, errUnopenable) || errors.Is(err, errScrubbed) || errors.Is(err, errBadBlock)
 }
 
 var errUnopenable = errors.New("the store is damaged, and its files have been left as they are")
 
 // blameFiles marks the error of a start as damage, unless the system has refused something. Pebble calls only some damage corruption.
 func blameFiles(dir string, err error) error {
-	if _, refused := errors.AsType[syscall.Errno](err); refused && !errors.Is(err, fs.ErrNotExist) && !IsCorrupt(err) {
+	if isRefusal(err) {
 		return fmt.Errorf("open the store in %s: %w", dir, err)
 	}
 	return fmt.Errorf("%w: %s: %w", errUnopenable, dir, err)
 }
 
+func isRefusal(err error) bool {
+	_, fromSystem := errors.AsType[syscall.Errno](err)
+	return fromSystem && !errors.Is(err, fs.ErrNotExist) && !IsCorrupt(err)
+}
+
 // openDatabase lets Pebble at the files only if it would delete nothing that is needed.
 func (s *Store) openDatabase() (err error) {
-	witness := &manifestWitness{FS: s.options.FS, dir: s.cfg.Dir, logger: s.cfg.Logger}
+	s.witness = &manifestWitness{FS: s.options.FS, dir: s.cfg.Dir, logger: s.cfg.Logger}
 	if _, err := s.cfg.FS.Stat(s.cfg.Dir); !errors.Is(err, fs.ErrNotExist) {
-		if witness.noted, err = checkManifest(s.options.FS, s.cfg.Dir); err != nil {
+		if s.witness.noted, err = checkManifest(s.options.FS, s.cfg.Dir); err != nil {
 			return err
 		}
 		if err := dropBadOptions(s.cfg, s.options); err != nil {
 			return err
 		}
 	}
-	s.options.FS, s.options.EventListener.ManifestCreated = witness, witness.makeCurrent
+	s.options.FS, s.options.EventListener.ManifestCreated = s.witness, s.witness.makeCurrent
 	s.db, err = pebble.Open(s.cfg.Dir, s.options)
 	return err
 }

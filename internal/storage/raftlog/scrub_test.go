@@ -1,0 +1,45 @@
+package raftlog
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func unpaced(int) error { return nil }
+
+func TestAScrubFindsAFlippedBitInEveryByteThatWasWritten(t *testing.T) {
+	fs := vfs.NewMem()
+	l := openSmall(fs)
+	defer l.Close()
+	fill(l, 10)
+	must.Equal(t, "segments", len(l.Extents()), 2)
+	for _, e := range l.Extents() {
+		path := segmentPath(e.header.id)
+		for at, b := range readFile(fs, path)[:e.end] {
+			must.Do(l.Scrub(e, unpaced))
+			overwrite(fs, path, at, b^1<<(at%8))
+			if err := l.Scrub(e, unpaced); !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("byte %d of %s: %v", at, path, err)
+			}
+			overwrite(fs, path, at, b)
+		}
+	}
+}
+
+func TestASegmentThatIsReusedDuringAScrubPasses(t *testing.T) {
+	l := openSmall(vfs.NewMem())
+	defer l.Close()
+	fill(l, 30)
+	oldest := l.Extents()[0]
+	must.Do(l.Scrub(oldest, func(int) error {
+		must.Do(l.Trim(0, allDurable))
+		l.files.janitor.Wait()
+		fill(l, 30)
+		return nil
+	}))
+	must.Equal(t, "it is still in the log", l.files.has(oldest.header.id), false)
+}

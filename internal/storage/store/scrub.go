@@ -1,0 +1,96 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/quarrytide/tidemark/internal/system/coldread"
+)
+
+// TableFile numbers the files that hold the store's records. A later file has a higher number.
+type TableFile uint64
+
+func (s *Store) pathOf(table TableFile) string {
+	return s.cfg.FS.PathJoin(s.cfg.Dir, fmt.Sprintf("%06d.sst", table))
+}
+
+// TableFiles returns the files that are in use, in order.
+func (s *Store) TableFiles() (files []TableFile) {
+	levels, err := s.db.SSTables()
+	s.check(err)
+	for _, table := range slices.Concat(levels...) {
+		files = append(files, TableFile(table.BackingSSTNum))
+	}
+	slices.Sort(files)
+	return slices.Compact(files)
+}
+
+var errReplaced = errors.New("the file is no longer in use")
+
+// ScrubTable checks every block of a file as it is on the disk. It calls pace before each read. A file that is no longer in use passes.
+func (s *Store) ScrubTable(table TableFile, pace func(bytes int) error) error {
+	path := s.pathOf(table)
+	var stopped error
+	file, err := coldread.Open(s.rereading(), path, func(bytes int) error {
+		// An open file keeps its room, which the disk guard may be waiting for.
+		if _, err := s.cfg.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			return errReplaced
+		}
+		stopped = pace(bytes)
+		return stopped
+	})
+	if err == nil {
+		err = s.checkBlocks(file)
+	}
+	if err == nil || stopped != nil || !slices.Contains(s.TableFiles(), table) {
+		return stopped
+	}
+	return asDamage(path, err)
+}
+
+func (s *Store) checkBlocks(file *coldread.File) error {
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, s.options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}
+
+// ScrubManifest checks that the next start could read the manifest. It calls pace before each read.
+func (s *Store) ScrubManifest(pace func(bytes int) error) error {
+	want := s.witness.vouched()
+	path := s.cfg.FS.PathJoin(s.cfg.Dir, fmt.Sprintf("MANIFEST-%06d", want.manifest))
+	var stopped error
+	file, err := coldread.Open(s.rereading(), path, func(bytes int) error { stopped = pace(bytes); return stopped })
+	if err == nil {
+		defer file.Close()
+		if sound := soundBytes(io.NewSectionReader(file, 0, want.bytes)); sound < want.bytes {
+			err = fmt.Errorf("it can be read only up to byte %d of %d", sound, want.bytes)
+		}
+	}
+	if err == nil || stopped != nil || s.witness.vouched().manifest != want.manifest {
+		return stopped
+	}
+	return asDamage(path, err)
+}
+
+func (s *Store) rereading() rereadingFS { return rereadingFS{s.cfg.FS, s.cfg.importDir()} }
+
+func asDamage(path string, err error) error {
+	if isRefusal(err) {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return fmt.Errorf("%w: %s: %w", errScrubbed, path, err)
+}
+
+var errScrubbed = errors.New("a file of the store is damaged")

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package coldread
+
+func bypassCache(uintptr, bool) bool { return false }
