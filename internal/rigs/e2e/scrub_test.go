@@ -56,9 +56,7 @@ func TestDamageThatNoReadMeetsIsFoundAndRepaired(t *testing.T) {
 
 func TestABadManifestHasANodeRebuiltOrStopsItWithItsFiles(t *testing.T) {
 	t.Parallel()
-	damaged := func(nodes int) (*rig, *localcluster.Node) {
-		r := newRig(t, nodes)
-		r.awaitWhole()
+	damaged := func(r *rig) (*rig, *localcluster.Node) {
 		n := r.Nodes()[0]
 		noError(t, n.Stop())
 		manifest := slices.Max(must.Get(filepath.Glob(filepath.Join(n.Dir, manifestFiles))))
@@ -66,14 +64,16 @@ func TestABadManifestHasANodeRebuiltOrStopsItWithItsFiles(t *testing.T) {
 		return r, n
 	}
 
-	r, n := damaged(3)
+	r, n := damaged(newRig(t, 3))
 	noError(t, n.Start())
 	r.awaitLogged(n, "the store is damaged")
 	r.awaitLogged(n, "setting this node's data aside")
 	r.awaitWhole()
 	r.holdsBalances(1)
 
-	r, n = damaged(1)
+	lone := must.Get(localcluster.Start(t.Context(), localcluster.Config{Binary: binary(t), Dir: t.TempDir(), Nodes: 1}))
+	defer lone.Kill()
+	r, n = damaged(rigOn(t, lone))
 	tables := must.Get(filepath.Glob(filepath.Join(n.Dir, faults.StoreFiles)))
 	_ = n.Start() // it may have exited by the time that this looks
 	r.awaitLogged(n, "the store is damaged, and its files have been left as they are")
