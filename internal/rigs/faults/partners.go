@@ -120,7 +120,7 @@ func (w *workload) snapshotsOf(schedule string) map[string]uint64 {
 
 // remove deletes something that an earlier try may have deleted already.
 func (w *workload) remove(path string) {
-	r := request{method: http.MethodDelete, path: path}
+	r := request{method: http.MethodDelete, path: path, header: http.Header{"Idempotency-Key": {fmt.Sprint(rand.Uint64())}}}
 	if call := w.insist(w.finish, r); !call.OK() && call.Status != http.StatusNotFound {
 		w.complain(r, call)
 	}
