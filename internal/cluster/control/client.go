@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -155,11 +156,19 @@ func decodeResponse(body []byte, err error) (resp Response, _ error) {
 	return resp, err
 }
 
+var requestDecoder = statemachine.NewDecoder[*Request]()
+
 // Serve answers a peer's request if this node leads, and otherwise says who may. It does not block.
 func (c *Client) Serve(body []byte, reply func([]byte, error), guess func() string) {
 	var req Request
-	if _, err := req.UnmarshalMsg(body); err != nil {
-		reply(nil, err)
+	// The leader encodes a command again to propose it, and would leave out what it does not know. A heartbeat only reports.
+	_, err := req.UnmarshalMsg(body)
+	if err == nil && req.Heartbeat == nil {
+		err = requestDecoder.Check(body)
+	}
+	if err != nil {
+		refusal := base.Errorf(base.Unavailable, "a node of the meta group runs a release that does not know this request: %v", err)
+		reply(statemachine.Encode(nil, &Response{Result: meta.Result{Err: refusal}}), nil)
 		return
 	}
 	l := c.local.Load()

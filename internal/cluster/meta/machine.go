@@ -116,11 +116,13 @@ func (m *Machine) Intervals() []statemachine.Interval {
 	return []statemachine.Interval{{Start: statemachine.MetaSpace, End: statemachine.MetaSpace + "\xff"}}
 }
 
+var commandDecoder = statemachine.NewDecoder[*Command]()
+
 // Apply implements [statemachine.Machine].
 func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	var c Command
-	if _, err := c.UnmarshalMsg(encoded); err != nil {
-		panic(fmt.Sprintf("undecodable command in the meta group's log: %v", err))
+	if err := commandDecoder.Decode(encoded, &c); err != nil {
+		return statemachine.Outcome{Unknown: err}
 	}
 	m.Now, m.KeepTables = max(m.Now, c.Now), m.KeepTables || c.KeepTables
 	m.logged.Store(int64(m.Now))

@@ -32,8 +32,8 @@ func (r *Range) MayChange(in statemachine.Interval, commands iter.Seq[[]byte]) (
 	for encoded := range commands {
 		var c Command
 		var writes []Write
-		switch _, err := c.UnmarshalMsg(encoded); {
-		case err != nil:
+		switch {
+		case commandDecoder.Decode(encoded, &c) != nil:
 			return nil, false
 		case c.OnePhase != nil:
 			writes = c.OnePhase.Writes

@@ -1,0 +1,141 @@
+package statemachine
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"strings"
+
+	"github.com/tinylib/msgp/msgp"
+)
+
+// Decoder decodes one type of command. The generated decoders pass over fields that they do not know, so replicas
+// of two releases would apply different commands and not notice. A Decoder refuses such a field, at any depth,
+// unless it is empty. A release that knows the field cannot tell that from its absence.
+type Decoder[T msgp.Unmarshaler] struct{ shape *shape }
+
+// NewDecoder returns a decoder for T, which is a pointer to a struct.
+func NewDecoder[T msgp.Unmarshaler]() Decoder[T] {
+	return Decoder[T]{shapeOf(reflect.TypeFor[T](), map[reflect.Type]*shape{})}
+}
+
+// Decode decodes a command, unless some part of it would be lost.
+func (d Decoder[T]) Decode(encoded []byte, into T) error {
+	if _, err := into.UnmarshalMsg(encoded); err != nil {
+		return err
+	}
+	return d.Check(encoded)
+}
+
+// Check returns an error if decoding a command would lose some part of it.
+func (d Decoder[T]) Check(encoded []byte) error {
+	rest, err := d.shape.check(encoded)
+	if err == nil && len(rest) > 0 {
+		return fmt.Errorf("%s is followed by %d more bytes", d.shape.name, len(rest))
+	}
+	return err
+}
+
+// shape is what the encoding of a type may hold. It is nil for a type that has no fields within it.
+type shape struct {
+	name    string
+	element *shape            // of a slice, an array or a map
+	fields  []*shape          // of a struct, for a tuple
+	named   map[string]*shape // the same, for a map
+}
+
+func shapeOf(t reflect.Type, seen map[reflect.Type]*shape) *shape {
+	if s, ok := seen[t]; ok {
+		return s
+	}
+	switch t.Kind() {
+	case reflect.Pointer:
+		return shapeOf(t.Elem(), seen)
+	case reflect.Slice, reflect.Array, reflect.Map:
+		if element := shapeOf(t.Elem(), seen); element != nil {
+			return &shape{element: element}
+		}
+	case reflect.Struct:
+		seen[t] = &shape{name: t.String(), named: map[string]*shape{}}
+		seen[t].addFields(t, seen)
+		return seen[t]
+	}
+	return nil
+}
+
+// addFields goes by the tags as the generator does.
+func (s *shape) addFields(t reflect.Type, seen map[reflect.Type]*shape) {
+	for field := range t.Fields() {
+		name, options, _ := strings.Cut(field.Tag.Get("msg"), ",")
+		switch {
+		case !field.IsExported() || name == "-":
+			continue
+		case strings.Contains(options, "flatten"):
+			s.addFields(field.Type, seen)
+			continue
+		case name == "":
+			name = field.Name
+		}
+		s.named[name] = shapeOf(field.Type, seen)
+		s.fields = append(s.fields, s.named[name])
+	}
+}
+
+// check passes over one value, and returns what follows it.
+func (s *shape) check(b []byte) (_ []byte, err error) {
+	var count uint32
+	switch kind := msgp.NextType(b); {
+	case s == nil || kind != msgp.ArrayType && kind != msgp.MapType:
+		return msgp.Skip(b)
+	case kind == msgp.ArrayType:
+		count, b, err = msgp.ReadArrayHeaderBytes(b)
+		for i := 0; i < int(count) && err == nil; i++ {
+			switch {
+			case s.element != nil:
+				b, err = s.element.check(b)
+			case i < len(s.fields):
+				b, err = s.fields[i].check(b)
+			default:
+				b, err = s.skipUnknown(b, fmt.Sprint("number ", i+1))
+			}
+		}
+	default:
+		for count, b, err = msgp.ReadMapHeaderBytes(b); count > 0 && err == nil; count-- {
+			b, err = s.checkMember(b)
+		}
+	}
+	return b, err
+}
+
+func (s *shape) checkMember(b []byte) ([]byte, error) {
+	if s.element != nil {
+		b, err := msgp.Skip(b)
+		if err != nil {
+			return nil, err
+		}
+		return s.element.check(b)
+	}
+	name, b, err := msgp.ReadMapKeyZC(b)
+	if err != nil {
+		return nil, err
+	}
+	if field, known := s.named[string(name)]; known {
+		return field.check(b)
+	}
+	return s.skipUnknown(b, fmt.Sprintf("%.100q", name))
+}
+
+// empties are the encodings of nil, false, zero, and an empty string, byte slice or list.
+var empties = [][]byte{
+	msgp.AppendNil(nil), msgp.AppendBool(nil, false), msgp.AppendInt(nil, 0),
+	msgp.AppendString(nil, ""), msgp.AppendBytes(nil, nil), msgp.AppendArrayHeader(nil, 0),
+}
+
+func (s *shape) skipUnknown(b []byte, field string) ([]byte, error) {
+	for _, empty := range empties {
+		if rest, ok := bytes.CutPrefix(b, empty); ok {
+			return rest, nil
+		}
+	}
+	return nil, fmt.Errorf("%s has the unknown field %s", s.name, field)
+}
