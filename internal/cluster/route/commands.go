@@ -56,8 +56,8 @@ func (r *Router) Send(ctx context.Context, now base.Time, patience time.Duration
 }
 
 // SendThen is [Router.Send] that does not wait. It gives the replies to done, which must not block.
-func (r *Router) SendThen(now base.Time, patience time.Duration, commands []ranges.Command, done func([]txn.Reply)) {
-	r.start(context.Background(), now, patience, commands, func(answers chan answer) { done(repliesSoFar(answers)) })
+func (r *Router) SendThen(ctx context.Context, now base.Time, patience time.Duration, commands []ranges.Command, done func([]txn.Reply)) {
+	r.start(ctx, now, patience, commands, func(answers chan answer) { done(repliesSoFar(answers)) })
 }
 
 // start sends commands, and calls complete once the channel that it returns has an answer to each.

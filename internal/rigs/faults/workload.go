@@ -46,6 +46,7 @@ type workload struct {
 	seed    uint64
 	rate    int
 	crowd   int
+	stride  int64 // only every stride'th slot has rows; it divides registerGap
 	wide    bool
 	dir     string
 	command string // the tidemark executable, or empty
@@ -69,7 +70,7 @@ type workload struct {
 }
 
 func newWorkload(c *caller, cfg Config) *workload {
-	w := &workload{caller: c, seed: cfg.Seed, rate: cfg.Rate, crowd: max(cfg.Crowd, 1), wide: cfg.Wide, dir: cfg.Dir, command: cfg.Command, acknowledged: make(chan history.Txn)}
+	w := &workload{caller: c, seed: cfg.Seed, rate: cfg.Rate, stride: 1, crowd: max(cfg.Crowd, 1), wide: cfg.Wide, dir: cfg.Dir, command: cfg.Command, acknowledged: make(chan history.Txn)}
 	run := rand.Uint32() // a cluster may hold the tables of earlier runs
 	for i := range w.tables {
 		w.tables[i] = fmt.Sprintf("faults_%08x_%d", run, i)
@@ -87,6 +88,9 @@ func (w *workload) run(ctx context.Context, during func()) error {
 	deadline := time.AfterFunc(patience, giveUp)
 	defer deadline.Stop()
 	if err := w.load(); err != nil {
+		return err
+	}
+	if err := w.loadLedger(); err != nil {
 		return err
 	}
 	deadline.Stop()
@@ -118,10 +122,7 @@ func (w *workload) run(ctx context.Context, during func()) error {
 	}
 	clients = append(clients, w.appender, w.ledgerPartner)
 	clients = append(clients, w.admins()...)
-	var running sync.WaitGroup
-	for i, work := range clients {
-		running.Go(func() { work(busy, rand.New(rand.NewPCG(w.seed, uint64(i+1)))) })
-	}
+	running := w.start(busy, clients)
 	during()
 	stop()
 	deadline.Reset(patience)
@@ -133,6 +134,15 @@ func (w *workload) run(ctx context.Context, during func()) error {
 	w.lastExport(history.LedgerTable)
 	w.awaitCleanup(context.WithoutCancel(ctx))
 	return nil
+}
+
+// start runs each client with a random source of its own.
+func (w *workload) start(ctx context.Context, clients []func(context.Context, *rand.Rand)) *sync.WaitGroup {
+	var running sync.WaitGroup
+	for i, work := range clients {
+		running.Go(func() { work(ctx, rand.New(rand.NewPCG(w.seed, uint64(i+1)))) })
+	}
+	return &running
 }
 
 func createTable(name string) request {
@@ -148,9 +158,9 @@ func (w *workload) load() error {
 		}
 	}
 	for table := range w.tables {
-		for first := int64(0); first < slots; first += batch {
+		for first := int64(0); first < slots; first += batch * w.stride {
 			t := history.Txn{ID: w.serial.Add(1)}
-			for slot := first; slot < first+batch; slot++ {
+			for slot := first; slot < min(first+batch*w.stride, slots); slot += w.stride {
 				row := &history.Row{Balance: 1000, Writer: t.ID, Memo: history.Memo(rng.IntN(history.Memos))}
 				if w.wide {
 					row.Memo += wideAccountMemo
@@ -163,7 +173,7 @@ func (w *workload) load() error {
 			}
 		}
 	}
-	return w.loadLedger()
+	return nil
 }
 
 // tableName returns the name of the table that has a number.
@@ -180,14 +190,22 @@ func (w *workload) tableName(table int) string {
 // splitter splits ranges beyond what their growth causes, half of the time beside a register.
 func (w *workload) splitter(ctx context.Context, rng *rand.Rand) {
 	for sleep(ctx, between(rng, time.Second, 4*time.Second)) {
-		key := receipt(anyAccount(rng), w.serial.Load())
-		if rng.IntN(2) == 0 {
-			key = receipt(anyRegister(rng), w.serial.Load())
-		}
-		split := request{method: http.MethodPost, path: "/v1/tables/" + w.tables[key.Table] + "/split", body: fmt.Appendf(nil, `{"keys":[{"id":%d}]}`, key.ID)}
-		if call := w.once(ctx, w.shuffledNodes()[0], maxTimeout, split); call.Final() && !call.OK() {
-			w.complain(split, call)
-		}
+		w.splitAnywhere(ctx, rng)
+	}
+}
+
+func (w *workload) splitAnywhere(ctx context.Context, rng *rand.Rand) {
+	key := receipt(w.anyAccount(rng), w.serial.Load())
+	if rng.IntN(2) == 0 {
+		key = receipt(anyRegister(rng), w.serial.Load())
+	}
+	w.splitAt(ctx, key)
+}
+
+func (w *workload) splitAt(ctx context.Context, key history.Key) {
+	split := request{method: http.MethodPost, path: "/v1/tables/" + w.tables[key.Table] + "/split", body: fmt.Appendf(nil, `{"keys":[{"id":%d}]}`, key.ID)}
+	if call := w.once(ctx, w.shuffledNodes()[0], maxTimeout, split); call.Final() && !call.OK() {
+		w.complain(split, call)
 	}
 }
 

@@ -21,11 +21,11 @@ func account(table int, slot int64) history.Key {
 	return history.Key{Table: table, ID: slot * slotWidth}
 }
 
-func anyAccount(rng *rand.Rand) history.Key {
+func (w *workload) anyAccount(rng *rand.Rand) history.Key {
 	if rng.IntN(4) == 0 {
 		return account(0, hotSlot)
 	}
-	return account(rng.IntN(tableCount), rng.Int64N(slots))
+	return account(rng.IntN(tableCount), rng.Int64N(slots/w.stride)*w.stride)
 }
 
 func anyRegister(rng *rand.Rand) history.Key {
@@ -86,7 +86,7 @@ func (w *workload) write(ctx context.Context, rng *rand.Rand, send sender) {
 func (w *workload) invent(ctx context.Context, rng *rand.Rand) history.Txn {
 	t := history.Txn{ID: w.serial.Add(1)}
 	for range 1 + rng.IntN(2)*rng.IntN(4) {
-		op := history.Op{Key: anyAccount(rng), Delta: anyDelta(rng)}
+		op := history.Op{Key: w.anyAccount(rng), Delta: anyDelta(rng)}
 		if rng.IntN(3) == 0 {
 			op = w.registerOp(ctx, rng, t.ID)
 		}
@@ -180,7 +180,7 @@ func (w *workload) keepReading(ctx context.Context, rng *rand.Rand, read func(no
 	for ctx.Err() == nil {
 		key := anyRegister(rng)
 		if rng.IntN(3) == 0 {
-			key = anyAccount(rng)
+			key = w.anyAccount(rng)
 		}
 		for _, node := range w.shuffledNodes() {
 			pending <- struct{}{}

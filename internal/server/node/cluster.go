@@ -54,5 +54,5 @@ func (m *member) Post(commands ...ranges.Command) {
 }
 
 func (m *member) SendThen(patience time.Duration, commands []ranges.Command, done func([]txn.Reply)) {
-	m.router.SendThen(m.node.clock.stamp(commands, m.node.meta.Logged()), patience, commands, done)
+	m.router.SendThen(m.node.life, m.node.clock.stamp(commands, m.node.meta.Logged()), patience, commands, done)
 }

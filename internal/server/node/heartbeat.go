@@ -41,13 +41,16 @@ type exchange struct {
 
 func (n *Node) heartbeatLoop(m *member) {
 	b, x := &n.briefing, new(exchange)
-	for n.life.Err() == nil {
+	for {
 		b.mu.Lock()
 		answered := b.next
 		b.next = make(chan struct{})
 		b.mu.Unlock()
 
-		for activity := n.exports.TakeActivity(); n.life.Err() == nil; {
+		for activity := n.exports.TakeActivity(); ; {
+			if n.life.Err() != nil {
+				return
+			}
 			n.awaitDisk(m)
 			got := n.heartbeat(m, x, activity)
 			if got == current {

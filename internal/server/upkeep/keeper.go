@@ -234,7 +234,11 @@ func (k *Keeper) unpinOrSplit(view *meta.View, r *replica.Replica, d base.Descri
 		}
 		done := make(chan struct{})
 		r.Propose(statemachine.Encode(nil, &command), true, func([]byte, error) { close(done) })
-		if <-done; command.Split != nil {
+		select {
+		case <-done:
+		case <-k.ctx.Done():
+		}
+		if command.Split != nil {
 			k.Nudge()
 		}
 	})

@@ -1,0 +1,164 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
+)
+
+const (
+	smallStride, smallWriters = 50, 12
+	// smallRanges is how many ranges each table begins with.
+	smallRanges = 2
+)
+
+// Small is a few of the suite's plain HTTP clients, on small tables. It is for a cluster that is simulated, where CPU time is short.
+type Small struct {
+	w       *workload
+	path    string
+	resting atomic.Bool
+	stop    context.CancelFunc
+	giveUp  context.CancelFunc
+	running *sync.WaitGroup
+}
+
+// StartSmall creates and fills the tables, and starts the clients. Their record goes into dir.
+func StartSmall(dir string, seed uint64, dial func(ctx context.Context, network, addr string) (net.Conn, error), urls []string, key string) (*Small, error) {
+	s := &Small{path: filepath.Join(dir, RecordFile)}
+	record, err := history.Create(s.path)
+	if err != nil {
+		return nil, err
+	}
+	w := newWorkload(newCaller(urls, key, record), Config{Seed: seed})
+	s.w, w.stride, w.transport.DialContext = w, smallStride, dial
+	w.finish, s.giveUp = context.WithCancel(context.Background())
+	defer time.AfterFunc(patience, s.giveUp).Stop()
+	if err := w.load(); err != nil {
+		return nil, errors.Join(err, record.Close())
+	}
+	for table := range w.tables {
+		for i := int64(1); i < smallRanges; i++ {
+			w.splitAt(w.finish, account(table, i*slots/smallRanges))
+		}
+	}
+	var busy context.Context
+	busy, s.stop = context.WithCancel(w.finish)
+	s.running = w.start(busy, append(
+		slices.Repeat([]func(context.Context, *rand.Rand){s.every(time.Second, func(ctx context.Context, rng *rand.Rand) { w.write(ctx, rng, w.send) })}, smallWriters),
+		s.every(time.Second, s.readEverywhere), s.every(time.Second, s.readEverywhere), s.every(time.Second, s.readEverywhere),
+		s.every(time.Second, s.repeat), s.every(30*time.Second, w.splitAnywhere),
+		s.every(4*time.Second, s.partner(time.Second)), s.every(4*time.Second, s.partner(20*time.Second)),
+	))
+	return s, nil
+}
+
+// every returns a client that does something after rests of a mean length.
+func (s *Small) every(mean time.Duration, do func(context.Context, *rand.Rand)) func(context.Context, *rand.Rand) {
+	return func(ctx context.Context, rng *rand.Rand) {
+		for sleep(ctx, between(rng, 0, 2*mean)) {
+			if !s.resting.Load() {
+				do(ctx, rng)
+			}
+		}
+	}
+}
+
+func (s *Small) readEverywhere(ctx context.Context, rng *rand.Rand) {
+	key := anyRegister(rng)
+	if rng.IntN(2) == 0 {
+		key = s.w.anyAccount(rng)
+	}
+	s.readAll(ctx, key)
+}
+
+// readAll asks every node for some rows at once.
+func (s *Small) readAll(ctx context.Context, keys ...history.Key) {
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	for _, node := range s.w.shuffledNodes() {
+		for _, key := range keys {
+			reads.Go(func() { s.w.read(ctx, node, key) })
+		}
+	}
+}
+
+func (s *Small) repeat(_ context.Context, rng *rand.Rand) {
+	if t, ok := s.w.settled.pick(rng); ok && time.Since(t.at) < repeatWindow {
+		t.send(t.Txn, true)
+	}
+}
+
+func (s *Small) partner(maxRest time.Duration) func(context.Context, *rand.Rand) {
+	return func(ctx context.Context, rng *rand.Rand) {
+		if d := s.w.create(anyExport(rng), ""); d != nil {
+			s.w.pull(ctx, rng, d, maxRest)
+			s.w.release(d, 0)
+		}
+	}
+}
+
+// SetNodes changes the URLs that the clients call.
+func (s *Small) SetNodes(urls []string) { s.w.setNodes(urls) }
+
+// Rest keeps the clients from starting anything, or lets them again. They finish what they have started.
+func (s *Small) Rest(rest bool) { s.resting.Store(rest) }
+
+// spread returns an account in each part of each table.
+func spread() (keys []history.Key) {
+	for table := range tableCount {
+		for slot := int64(0); slot < slots; slot += 2 * registerGap {
+			keys = append(keys, account(table, slot))
+		}
+	}
+	return keys
+}
+
+// Write sends one transaction that changes rows all over both tables, and reports whether it commits within a limit.
+// If not, it goes on being repeated.
+func (s *Small) Write(limit time.Duration) bool {
+	t := history.Txn{ID: s.w.serial.Add(1)}
+	for _, key := range spread() {
+		t.Ops = append(t.Ops, history.Op{Key: key, Delta: 1})
+	}
+	s.w.record.Add(history.Event{Txn: &t})
+	committed := make(chan bool, 1)
+	s.running.Go(func() { committed <- s.w.send(t, false).OK() })
+	select {
+	case ok := <-committed:
+		return ok
+	case <-time.After(limit):
+		return false
+	}
+}
+
+// Read asks every node for the rows that [Small.Write] changes.
+func (s *Small) Read() { s.readAll(s.w.finish, spread()...) }
+
+// Finish stops the clients, exports both tables, and checks the record. The cluster should be whole.
+func (s *Small) Finish() (history.Verdict, error) {
+	w := s.w
+	defer w.transport.CloseIdleConnections()
+	defer s.giveUp()
+	defer time.AfterFunc(patience, s.giveUp).Stop()
+	s.stop()
+	s.running.Wait()
+	for table := range w.tables {
+		w.lastExport(table)
+	}
+	if w.finish.Err() == nil {
+		w.awaitCleanup(w.finish)
+	}
+	if err := w.record.Close(); err != nil {
+		return history.Verdict{}, err
+	}
+	events, err := history.Load(s.path)
+	return history.Check(events), err
+}

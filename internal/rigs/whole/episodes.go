@@ -1,0 +1,168 @@
+package whole
+
+import (
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+// failoverTime is how long the loss of one node may hold up a transaction, with the time that a client takes to give up on that node.
+const failoverTime = 20 * time.Second
+
+// Episodes are all that a random life may meet.
+var Episodes = []Episode{
+	{"storm", (*Life).storm},
+	{"power-cut", (*Life).powerCut},
+	{"rolling-restart", (*Life).rollingRestart},
+	{"restart-in-outage", (*Life).restartInOutage},
+	{"old-disk", (*Life).oldDisk},
+	{"old-disk-unwitnessed", (*Life).oldDiskUnwitnessed},
+	{"empty-disk", (*Life).emptyDisk},
+	{"replacement", (*Life).replacement},
+	{"move", (*Life).move},
+	{"drain", (*Life).drain},
+}
+
+func (l *Life) storm() { l.Storm(4+l.Rand.IntN(12), l.Machines()) }
+
+// powerCut stops every machine, perhaps again as they start. All return.
+func (l *Life) powerCut() {
+	for again := true; again; again = l.oneIn(2) {
+		l.Pick(l.Storage).PowerOffInSync(1+l.Rand.IntN(10), time.Second)
+		for _, m := range l.Machines() {
+			m.PowerOff()
+		}
+		l.Linger(time.Minute)
+		for _, m := range l.Shuffled(l.Machines()) {
+			m.Start()
+			l.Linger(10 * time.Second)
+		}
+	}
+}
+
+// rollingRestart follows the manual. The cluster must serve while each node is down.
+func (l *Life) rollingRestart() {
+	for _, m := range l.Shuffled(l.Machines()) {
+		l.End(m)
+		l.MustServe(failoverTime)
+		m.Start()
+		l.AwaitWhole()
+	}
+}
+
+// restartInOutage restarts a node when another has been silent for half a minute. The cluster must serve without that other.
+func (l *Life) restartInOutage() {
+	m := l.Shuffled(l.Storage)
+	l.Silence(m[0])
+	time.Sleep(30 * time.Second)
+	for range 1 + l.Rand.IntN(2) {
+		back := l.Pick(m[1:])
+		l.End(back)
+		l.Linger(5 * time.Second)
+		back.Start()
+		l.MustServe(2 * failoverTime)
+	}
+}
+
+// anyImage returns an image of a machine, from now or from an earlier episode.
+func (l *Life) anyImage(m *Machine) Image {
+	if images := l.images[m]; l.oneIn(2) {
+		return images[l.Rand.IntN(len(images))]
+	}
+	return m.Image()
+}
+
+// oldDisk puts one disk back in the middle of a storm.
+func (l *Life) oldDisk() {
+	m := l.Pick(l.Machines())
+	l.Storm(l.Rand.IntN(3), l.Machines())
+	image := l.anyImage(m)
+	l.Storm(1+l.Rand.IntN(4), l.Machines())
+	m.PutBack(image)
+	m.Start()
+	l.Storm(l.Rand.IntN(6), l.Machines())
+}
+
+// oldDiskUnwitnessed puts a disk back while the nodes that share its latest writes are silent, and those that lack them are not.
+func (l *Life) oldDiskUnwitnessed() {
+	m := l.Shuffled(l.Storage)
+	minority := len(m) / 2
+	old, laggards, witnesses := m[0], m[1:1+minority], m[1+minority:]
+	image := l.anyImage(old)
+	for _, laggard := range laggards {
+		l.Silence(laggard)
+	}
+	l.Clients.Write(failoverTime)
+	l.Linger(40 * time.Second)
+	old.PutBack(image)
+	l.Heal()
+	for _, witness := range witnesses {
+		l.Silence(witness)
+	}
+	for _, back := range l.Shuffled(m[:1+minority]) {
+		back.Resume()
+		back.Start()
+	}
+	l.Clients.Write(failoverTime)
+	l.Clients.Read()
+	l.Linger(time.Minute)
+}
+
+func (l *Life) emptyDisk() {
+	m := l.Pick(l.Machines())
+	m.Wipe()
+	l.Linger(20 * time.Second)
+	m.Start()
+	l.MustServe(failoverTime)
+	l.Storm(l.Rand.IntN(4), []*Machine{m})
+}
+
+// replacement gives a silent machine's name to an empty one. Then the old process returns, or its disk does.
+func (l *Life) replacement() {
+	old := l.Pick(l.Machines())
+	l.Silence(old)
+	l.Linger(20 * time.Second)
+	fresh := l.Add(old.Role)
+	fresh.TakeName(old.Name())
+	l.Publish()
+	fresh.Start()
+	l.Linger(time.Minute)
+	l.Heal()
+	old.Resume()
+	old.Start()
+	time.Sleep(l.between(time.Second, 20*time.Second))
+	l.MustServe(2 * failoverTime)
+	l.Clients.Read()
+	l.Retire(old)
+}
+
+// move takes a disk to another machine, which has the same name or a new one.
+func (l *Life) move() {
+	old := l.Pick(l.Machines())
+	l.End(old)
+	fresh := l.Add(old.Role)
+	if fresh.PutBack(old.Image()); l.oneIn(2) {
+		fresh.TakeName(old.Name())
+	}
+	l.Retire(old)
+	l.Linger(20 * time.Second)
+	fresh.Start()
+	l.Storm(l.Rand.IntN(3), l.Machines())
+}
+
+// drain adds a storage node and removes another, in a storm.
+func (l *Life) drain() {
+	old := l.Pick(l.Storage)
+	id := l.ID(old)
+	l.Add(meta.StorageNode).Start()
+	l.AwaitWhole()
+	exits := l.Logged("drained and removed")
+	l.Remove(id)
+	l.Linger(3 * time.Second)
+	l.Storm(l.Rand.IntN(5), l.Machines())
+	l.Mend()
+	if !Await(2*HealTime, func() bool { return l.Logged("drained and removed") > exits }) {
+		l.Fatalf("%v has not been drained: %+v", old, l.Status())
+	}
+	l.Retire(old)
+}

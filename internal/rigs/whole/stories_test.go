@@ -1,0 +1,49 @@
+package whole
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/known"
+)
+
+func TestANodeThatEndsLeavesNoGoroutine(t *testing.T) {
+	outcome := Run(t, Options{Storage: 3, Export: 1}, func(c *Cluster) {
+		for _, end := range []func(*Machine){(*Machine).Stop, (*Machine).Kill, (*Machine).PowerOff} {
+			m := c.Oracle()
+			end(m)
+			c.MustServe(10 * time.Second)
+			m.Start()
+			c.AwaitWhole()
+		}
+	})
+	if len(outcome.Stuck) > 0 {
+		t.Errorf("%d goroutines are left:\n\n%s", len(outcome.Stuck), strings.Join(outcome.Stuck, "\n\n"))
+	}
+}
+
+func TestAnOldDiskAndALaggardLoseNoWrite(t *testing.T) {
+	if os.Getenv("TIDEMARK_LONG_TESTS") == "" {
+		t.Skip("set TIDEMARK_LONG_TESTS=1 to run it")
+	}
+	known.Sometimes(t, "old-disk", func() error {
+		outcome := Try(t, Options{Storage: 3}, func(c *Cluster) {
+			old, laggard, witness := c.Storage[0], c.Storage[1], c.Storage[2]
+			image := old.Image()
+			laggard.PowerOff()
+			c.MustServe(failoverTime)
+			witness.PowerOff()
+			old.PutBack(image)
+			old.Start()
+			laggard.Start()
+			time.Sleep(30 * time.Second)
+			c.Clients.Read()
+		})
+		if err := outcome.Failure(); err != nil {
+			return known.Broken("%v", err)
+		}
+		return nil
+	})
+}
