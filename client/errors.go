@@ -25,6 +25,7 @@ const (
 	Unauthorized     = base.Unauthorized
 	Forbidden        = base.Forbidden
 	TableNotFound    = base.TableNotFound
+	NotFound         = base.NotFound
 	RowNotFound      = base.RowNotFound
 	ExportNotFound   = base.ExportNotFound
 	SnapshotNotFound = base.SnapshotNotFound

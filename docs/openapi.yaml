@@ -186,6 +186,73 @@ paths:
         "101": {description: "Frames follow, as the section Streams of http.md describes."}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/loads:
+    post:
+      operationId: beginLoad
+      summary: Create a hidden table, to be filled and then swapped in (admin)
+      description: The load's id names the hidden table in transactions, reads and splits. It cannot be exported.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [table]
+              properties:
+                table: {type: string}
+                definition: {$ref: "#/components/schemas/Table"}
+                replace: {type: boolean, default: false, description: Whether the table may exist. It must exist if there is no definition.}
+                lease_s: {type: number, minimum: 1, default: 60, description: The hidden table is deleted if the load is not renewed for so long.}
+      responses:
+        "201":
+          description: The load.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Load"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listLoads
+      summary: List the loads that are under way (admin)
+      responses:
+        "200":
+          description: The loads.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [loads]
+                properties: {loads: {type: array, items: {$ref: "#/components/schemas/Load"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/loads/{id}:
+    parameters: [{$ref: "#/components/parameters/LoadID"}]
+    delete:
+      operationId: abandonLoad
+      summary: Delete a hidden table, if it is still there (admin)
+      description: A load that has finished gets 409 already_exists.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/loads/{id}/renew:
+    parameters: [{$ref: "#/components/parameters/LoadID"}]
+    post:
+      operationId: renewLoad
+      summary: Start a load's lease again (admin)
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/loads/{id}/finish:
+    parameters: [{$ref: "#/components/parameters/LoadID"}]
+    post:
+      operationId: finishLoad
+      summary: Give a hidden table its table's name, in one step (admin)
+      description: A repeat gets 204, and changes nothing.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/exports:
     post:
       operationId: createExport
@@ -520,6 +587,7 @@ components:
   parameters:
     Table: {name: table, in: path, required: true, schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {type: string}}
+    LoadID: {name: id, in: path, required: true, schema: {type: string}}
     ExportID: {name: id, in: path, required: true, schema: {type: string}}
     Offset: {name: offset, in: query, description: Zero if left out., schema: {$ref: "#/components/schemas/Count"}}
     IdempotencyKey:
@@ -683,6 +751,15 @@ components:
       type: string
       format: date-time
       description: The instant by the wall clock, for people. It is missing only if the first release pinned the instant.
+    Load:
+      type: object
+      additionalProperties: false
+      required: [id, table, replace, lease_s]
+      properties:
+        id: {type: string, description: Also the name of its hidden table.}
+        table: {type: string}
+        replace: {type: boolean}
+        lease_s: {type: number}
     Schedule:
       type: object
       additionalProperties: false

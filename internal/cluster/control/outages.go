@@ -84,5 +84,8 @@ func tableNames(c *meta.Catalog) (names []TableName) {
 	for _, t := range c.Tables {
 		names = append(names, TableName{t.ID, t.Definition.Name})
 	}
+	for _, l := range c.Loads {
+		names = append(names, TableName{l.Table.ID, string(l.ID)})
+	}
 	return names
 }

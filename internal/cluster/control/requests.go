@@ -96,7 +96,7 @@ func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, err
 		return result, err
 	}
 	l.requestHeartbeats()
-	if c.CreateTable != nil || c.DeleteTable != "" || c.DeleteKey != "" { // once these are answered, no node may act as if they had not been made
+	if c.CreateTable != nil || c.FinishLoad != "" || c.DeleteTable != "" || c.DeleteKey != "" { // once these are answered, no node may act as if they had not been made
 		var version meta.CatalogVersion
 		l.inspect(func(m *meta.Machine) { version = m.Catalog.Version })
 		err = l.awaitNodes(ctx, version)
@@ -122,6 +122,8 @@ func (l *Leader) apply(ctx context.Context, c *meta.Command) (meta.Result, error
 			return meta.Result{}, err
 		}
 		refusal.Err = l.placeTable(c.CreateTable)
+	case c.BeginLoad != nil:
+		refusal.Err = l.placeTable(&c.BeginLoad.Table)
 	case c.CreateSchedule != nil:
 		refusal.Err = l.dateSchedule(c.CreateSchedule)
 	case c.Drain != 0:

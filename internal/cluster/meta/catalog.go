@@ -68,6 +68,8 @@ const (
 type Table struct {
 	ID         base.TableID
 	Definition schema.Definition
+	// Created keeps its [ETag] from coming again once folders have been put back from copies, as its id would. Formats before 4 left it zero.
+	Created base.Time `msg:",omitempty"`
 	// Succeeded is when it was created, if an earlier table had its name. A transaction that was sent before then may be meant for that one.
 	Succeeded base.Time `msg:",omitempty"`
 	// Until is set once a load has replaced it. A repeat of one of its transactions may come until then.

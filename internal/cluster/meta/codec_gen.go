@@ -7530,8 +7530,8 @@ func (z Subject) Msgsize() (s int) {
 func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -7550,6 +7550,13 @@ func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Definition.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Definition")
+			return
+		}
+		// string "Created"
+		o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
+		o, err = z.Created.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Created")
 			return
 		}
 		// string "Succeeded"
@@ -7600,6 +7607,12 @@ func (z *Table) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Definition")
 				return
 			}
+		case "Created":
+			bts, err = z.Created.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Created")
+				return
+			}
 		case "Succeeded":
 			bts, err = z.Succeeded.UnmarshalMsg(bts)
 			if err != nil {
@@ -7626,7 +7639,7 @@ func (z *Table) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Table) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 11 + z.Definition.Msgsize() + 10 + z.Succeeded.Msgsize() + 6 + z.Until.Msgsize()
+	s = 1 + 3 + z.ID.Msgsize() + 11 + z.Definition.Msgsize() + 8 + z.Created.Msgsize() + 10 + z.Succeeded.Msgsize() + 6 + z.Until.Msgsize()
 	return
 }
 

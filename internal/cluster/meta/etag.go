@@ -5,8 +5,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
-
-	"github.com/quarrytide/tidemark/internal/base"
 )
 
 // ETag tells a table, a key, a snapshot or a schedule from every other that has had its name, or ever will.
@@ -19,7 +17,7 @@ func etag(kind, name string, identity ...any) ETag {
 }
 
 // ETag returns the table's tag.
-func (t *Table) ETag() ETag { return etag("table", t.Definition.Name, t.ID) }
+func (t *Table) ETag() ETag { return etag("table", t.Definition.Name, t.ID, int64(t.Created)) }
 
 // ETag returns the key's tag.
 func (k *Key) ETag() ETag { return etag("key", k.Name, k.ID, k.Hash) }
@@ -29,9 +27,6 @@ func (s *Snapshot) ETag() ETag { return etag("snapshot", s.Name, uint64(s.TS)) }
 
 // ETag returns the schedule's tag.
 func (s *Schedule) ETag() ETag { return etag("schedule", s.Name, s.Created.UnixNano()) }
-
-// TableETag returns the tag of a table that the catalog has.
-func (c *Catalog) TableETag(id base.TableID) ETag { return find(c.Tables, hasID(id)).ETag() }
 
 // doomed returns the tag of what a command would delete, or "" if nothing has that name.
 func (m *Machine) doomed(c *Command) ETag {

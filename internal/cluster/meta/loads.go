@@ -100,7 +100,8 @@ func (m *Machine) finishLoad(id LoadID) Result {
 	if refusal := m.obstacleTo(l); refusal != nil {
 		return *refusal
 	}
-	if old := m.table(l.Table.Definition.Name); old != nil {
+	name := l.Table.Definition.Name
+	if old := m.table(name); old != nil {
 		m.replaceTable(old, l.Table)
 	} else {
 		m.nameTable(l.Table)
@@ -108,6 +109,7 @@ func (m *Machine) finishLoad(id LoadID) Result {
 	m.Catalog.Loads = slices.DeleteFunc(m.Catalog.Loads, func(l HiddenTable) bool { return l.ID == id })
 	m.store.Set(finishedLoadSpace+string(id), []byte{1})
 	m.changed()
+	m.noteChange(&Origin{}, subject("table", name), false) // so a deletion that was sent before now spares the new rows
 	m.noteRevocation()
 	return Result{Created: true}
 }

@@ -53,7 +53,7 @@ func TestASwapKeepsGrantsSchedulesAndPins(t *testing.T) {
 	must.Equal(t, "the version that nodes must have", r.Revoked(), r.Catalog.Version)
 	v := NewView(r.Catalog)
 	must.Equal(t, "the table of that name", v.Table("t").ID, 2)
-	must.Equal(t, "its predecessors", v.Table("t").Predecessors, []Predecessor{{1, r.now.Add(outcomesNeeded)}})
+	must.Equal(t, "its predecessors", v.Table("t").Predecessors, []Predecessor{{1, r.now.Add(base.OutcomeLifetime)}})
 	must.Equal(t, "the old rows can be read", v.Serves(1), false)
 	r.wantHeld(ts, "####")
 	must.Equal(t, "the table of an export from the earlier snapshot", r.expect("", Command{Claim: new(export("after", "s"))}).Export.Table, 1)
@@ -62,7 +62,7 @@ func TestASwapKeepsGrantsSchedulesAndPins(t *testing.T) {
 
 	r.expect("", Command{DeleteSchedule: "nightly"})
 	r.expect(base.InUse, Command{DeleteTable: "t", CloseFirst: true}) // or the partners of the next "t" could export the old one's snapshot
-	r.elapse(outcomesNeeded)
+	r.elapse(base.OutcomeLifetime)
 	must.Equal(t, "the old ranges are needed while an export runs", r.Needs(r.Catalog.Closing[0]), true)
 	r.expect("", end("before"))
 	must.Equal(t, "the old ranges are needed afterwards", r.Needs(r.Catalog.Closing[0]), false)
@@ -71,7 +71,7 @@ func TestASwapKeepsGrantsSchedulesAndPins(t *testing.T) {
 func TestAReplacedTableKeepsItsOutcomesUntilItsNameIsDeleted(t *testing.T) {
 	r := newRig(t)
 	r.replace("t~1")
-	r.elapse(10*time.Minute + base.RequestLifetime)
+	r.elapse(base.RepeatWindow + base.RequestLifetime)
 	must.Equal(t, "the old ranges are needed for the last repeat", r.Needs(r.Catalog.Closing[0]), true)
 	r.expect("", Command{DeleteTable: "t", CloseFirst: true})
 	r.createTableNamed("t")

@@ -2,7 +2,6 @@ package meta
 
 import (
 	"slices"
-	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 )
@@ -11,9 +10,6 @@ import (
 //   - A pin. Exports and snapshots of the old rows run on.
 //   - The outcomes of its transactions. A transaction that may be a repeat asks for its own there, before it writes to the new table.
 
-// outcomesNeeded is how long after a swap a repeat of an earlier transaction can begin: the promised ten minutes, and a request's lifetime, with a margin.
-const outcomesNeeded = 12 * time.Minute
-
 // Predecessor is a table whose rows were replaced.
 type Predecessor struct {
 	ID    base.TableID
@@ -21,7 +17,7 @@ type Predecessor struct {
 }
 
 func (m *Machine) replaceTable(old *Table, next Table) {
-	next.Succeeded, old.Until = old.Succeeded, m.Now.Add(outcomesNeeded)
+	next.Succeeded, old.Until = old.Succeeded, m.Now.Add(base.OutcomeLifetime)
 	m.Catalog.Closing = append(m.Catalog.Closing, *old)
 	*old = next
 }

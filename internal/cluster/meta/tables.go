@@ -56,7 +56,11 @@ func (m *Machine) newTable(c *CreateTable) Table {
 	}
 	m.MapVersion++
 	m.Ranges.Update(Range{Descriptor: first, Version: m.MapVersion})
-	return Table{ID: m.Catalog.LastTable, Definition: c.Definition}
+	t := Table{ID: m.Catalog.LastTable, Definition: c.Definition}
+	if m.Format >= 4 {
+		t.Created = m.Now
+	}
+	return t
 }
 
 // nameTable has a table take its name, which is free.

@@ -30,6 +30,7 @@ type OpenTable struct {
 	ID        base.TableID
 	Schema    *schema.Table
 	Succeeded base.Time // see [Table]
+	ETag      ETag
 
 	Hidden bool // it is a load's
 	// Predecessors are the tables that it has replaced, as long as they have ranges.
@@ -53,7 +54,7 @@ func NewView(c Catalog) *View {
 	}
 	v.storageNodes = len(StorageNode.Among(c.Nodes))
 	open := func(t Table) *OpenTable {
-		v.byID[t.ID] = &OpenTable{ID: t.ID, Schema: mustCompile(t.Definition), Succeeded: t.Succeeded}
+		v.byID[t.ID] = &OpenTable{ID: t.ID, Schema: mustCompile(t.Definition), Succeeded: t.Succeeded, ETag: t.ETag()}
 		return v.byID[t.ID]
 	}
 	for _, t := range c.Tables {

@@ -67,25 +67,11 @@ func TestNoCopyOfATableIsMixedWithItsLaterRows(t *testing.T) {
 	for _, name := range files {
 		tidemark(t, cluster, "pull", "t", "-o", filepath.Join(dir, name))
 	}
-	backup, writer := filepath.Join(dir, files[0]), c.post("/v1/keys", `{"name":"app","role":"writer"}`).is(201).text("key")
-	refused := func(why string, args ...string) {
-		t.Helper()
-		out, err := command(t, cluster, append([]string{"load", "t"}, args...)...).CombinedOutput()
-		if err == nil || !strings.Contains(string(out), why) || !strings.Contains(string(out), "Nothing was loaded") {
-			t.Errorf("loading %s: %v: %s", args[0], err, out)
-		}
-	}
-	c.txn(`{"op":"delete","table":"t","key":{"tenant":"","id":-9223372036854775808}}`, putOp("t", `{"tenant":"later","id":1}`)).is(200)
 	for _, name := range files {
-		refused(`has the key {"tenant":"later","id":1}`, filepath.Join(dir, name))
+		c.txn(`{"op":"delete","table":"t","key":{"tenant":"","id":-9223372036854775808}}`, putOp("t", `{"tenant":"later","id":1}`)).is(200)
+		tidemark(t, cluster, "load", "t", filepath.Join(dir, name), "--replace")
+		c.get(c.post("/v1/exports", `{"table":"t"}`).is(201).text("url")).is(200).holds(content)
 	}
-	refused("is not empty", backup, "--key", writer)
-
-	tidemark(t, cluster, "tables", "delete", "t")
-	c.post("/v1/tables", everyTypeTable("t")).is(201)
-	tidemark(t, cluster, "load", "t", backup, "--key", writer)
-	tidemark(t, cluster, "load", "t", backup) // as after an interrupted restore
-	c.get(c.post("/v1/exports", `{"table":"t"}`).is(201).text("url")).is(200).holds(content)
 }
 
 func TestARestoreNeedsNoPlaceAmongTheExports(t *testing.T) {
@@ -98,7 +84,7 @@ func TestARestoreNeedsNoPlaceAmongTheExports(t *testing.T) {
 	tidemark(t, cluster, "pull", "t", "-o", backup)
 	writer := c.post("/v1/keys", `{"name":"app","role":"writer"}`).is(201).text("key")
 	c.post("/v1/exports", `{"table":"other"}`).is(201)
-	for _, key := range [][]string{nil, {"--key", writer}} {
+	for _, key := range [][]string{{"--replace"}, {"--key", writer, "--merge"}} {
 		tidemark(t, cluster, "tables", "delete", "t")
 		c.post("/v1/tables", everyTypeTable("t")).is(201)
 		tidemark(t, cluster, append([]string{"load", "t", backup, "--retry-for", "10s"}, key...)...)

@@ -132,9 +132,6 @@ func (s *server) refreshed(handle func(*call) error) func(*call) error {
 	}
 }
 
-// mayUse reports whether a key that has passed its route's roles may use a table.
-func mayUse(key *meta.Key, table string) bool { return key.MayUse(table) }
-
 // maySee reports whether a key may know of an export.
 func maySee(key *meta.Key, e *meta.Export) bool { return key.Role == meta.Admin || e.Owner == key.ID }
 
@@ -154,21 +151,25 @@ func (s *server) table(c *call, name string) (*meta.OpenTable, error) {
 	return nil, base.Errorf(base.TableNotFound, "there is no table %.100q", name)
 }
 
-// onCurrentTables runs work. If the error is one that a table which was deleted and created
-// again would cause, it runs work once more on a fresh view. Such a failure has written nothing.
+// mostTries bounds how many deletions or swaps of tables one request outlasts.
+const mostTries = 4
+
+// onCurrentTables runs work. If the error is one that a table which was replaced, or deleted and created
+// again, would cause, it runs work again on a fresh view. Such a failure has written nothing.
 func (s *server) onCurrentTables(c *call, work func() error) error {
-	seen := c.view.Version
-	err := work()
-	if code := base.CodeOf(err); code != base.TableNotFound && code != base.BadRequest {
-		return err
+	for try := 1; ; try++ {
+		seen := c.view.Edition
+		err := work()
+		if code := base.CodeOf(err); code != base.TableNotFound && code != base.BadRequest {
+			return err
+		}
+		if err := s.refresh(c); err != nil {
+			return err // the refusal may be that of a table which has gone
+		}
+		if c.view.Edition == seen || try == mostTries {
+			return err
+		}
 	}
-	if err := s.refresh(c); err != nil {
-		return err // the refusal may be that of a table which has gone
-	}
-	if c.view.Version != seen {
-		return work()
-	}
-	return err
 }
 
 // findExport returns any export that ever existed. If it is active, this node's view has it.

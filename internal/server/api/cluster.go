@@ -16,6 +16,7 @@ type Cluster interface {
 	Directory
 	Rows
 	Exports
+	Loads
 	Administration
 }
 

@@ -186,7 +186,7 @@ func consentOf(c *call, e *meta.Export) (_ *export.Consent, err error) {
 
 // exporterShown returns the request's key if that could have made the export, or else zero.
 func exporterShown(c *call, e *meta.Export) meta.KeyID {
-	if key := c.view.Key(sha256.Sum256([]byte(bearer(c.r)))); key != nil && maySee(key, e) && mayUse(key, e.TableName) {
+	if key := c.view.Key(sha256.Sum256([]byte(bearer(c.r)))); key != nil && maySee(key, e) && key.MayUse(e.TableName) {
 		return key.ID
 	}
 	return 0

@@ -66,6 +66,12 @@ func (s *server) routes() []route {
 		{pattern: TxnPattern, roles: writers, handle: commit, hot: true},
 		{pattern: "GET " + stream.Path, roles: writers, handle: s.openStream},
 
+		{pattern: "POST /v1/loads", roles: admins, handle: s.beginLoad},
+		{pattern: "GET /v1/loads", roles: admins, handle: s.refreshed(s.listLoads)},
+		{pattern: "POST /v1/loads/{id}/renew", roles: admins, handle: s.renewLoad},
+		{pattern: "POST /v1/loads/{id}/finish", roles: admins, handle: s.finishLoad},
+		{pattern: "DELETE /v1/loads/{id}", roles: admins, handle: s.abandonLoad},
+
 		{pattern: "POST /v1/exports", roles: partners, handle: s.createExport},
 		{pattern: "GET /v1/exports", roles: partners, handle: s.listExports},
 		{pattern: "GET /v1/exports/{id}", roles: partners, handle: s.getExport},

@@ -67,7 +67,7 @@ func describeSnapshot(c *call, s meta.Snapshot) client.Snapshot {
 	d := client.Snapshot{Name: s.Name, Tables: []string{}, SnapshotTS: s.TS, SnapshotTime: snapshotTime(s.TakenAt), ExpiresAt: s.ExpiresAt.UTC(), Schedule: s.Schedule}
 	d.ETag = string(s.ETag())
 	for _, id := range s.Tables {
-		if t := c.view.TableByID(id); t != nil && mayUse(c.key, t.Schema.Definition().Name) {
+		if t := c.view.TableByID(id); t != nil && c.key.MayUse(t.Schema.Definition().Name) {
 			d.Tables = append(d.Tables, t.Schema.Definition().Name)
 		}
 	}

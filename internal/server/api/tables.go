@@ -43,7 +43,7 @@ func (s *server) listTables(c *call) error {
 	var tables []taggedTable
 	columns := 0
 	for _, t := range c.view.Tables {
-		if mayUse(c.key, t.Definition.Name) {
+		if c.key.MayUse(t.Definition.Name) {
 			tables, columns = append(tables, taggedTable{t.Definition, t.ETag()}), columns+len(t.Definition.Columns)
 		}
 	}
@@ -58,7 +58,7 @@ func (s *server) getTable(c *call) error {
 	if err != nil {
 		return err
 	}
-	tag := c.view.TableETag(t.ID)
+	tag := t.ETag
 	c.w.Header().Set("ETag", `"`+string(tag)+`"`)
 	return s.replyLong(c, t.Schema.Width(), func() any { return taggedTable{t.Schema.Definition(), tag} })
 }

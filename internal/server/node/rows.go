@@ -107,7 +107,8 @@ func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, 
 	if err := n.outageIn(req.Ops); err != nil && (req.Repeat == "" || !spansTables(req.Ops)) {
 		return 0, err
 	}
-	if err := n.checkRoom(req); err != nil {
+	req.FormerKeys = n.formerKeys
+	if err := cmp.Or(n.checkHidden(req.Ops), n.checkRoom(req)); err != nil {
 		return 0, err
 	}
 	m, arrived := n.member.Load(), time.Now()

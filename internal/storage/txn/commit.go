@@ -68,6 +68,9 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
 	t.receipts = receiptKeys(writes, t.anchor)
+	if ts, err := t.recallFromReplaced(ctx, req.FormerKeys); !errors.Is(err, errNoOutcome) {
+		return ts, err
+	}
 	defer t.leaveLine()
 	for len(byRange(c.cluster, writes)) == 1 {
 		if ts, err := t.onePhase(ctx); !errors.Is(err, errRetry) {
@@ -219,6 +222,9 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 		a.abort()
 		if err := t.mayRecord(ctx, early); err != nil {
 			return t.retry(err)
+		}
+		if err := t.refusal(); err != nil { // the rows that it failed on may have been replaced
+			return 0, err
 		}
 		return a.fail(ctx)
 	case a.earlier != nil:

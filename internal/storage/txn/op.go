@@ -47,6 +47,8 @@ type Request struct {
 	Wanted func() bool
 	// Check, if not nil, is asked about each of its tables once an attempt has its timestamp. An error refuses the transaction.
 	Check func(base.TableID) error
+	// FormerKeys, if not nil, gives a row's keys in the tables that its own has lately replaced.
+	FormerKeys func(base.Key) []base.Key
 	// MakeRoom, if not nil, is called with no locks held, before an attempt that may hold more bytes of stored rows
 	// than the operations' own size suggests. Each call replaces the last. An error refuses the transaction.
 	MakeRoom func(rowBytes int64) error

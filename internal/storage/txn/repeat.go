@@ -51,6 +51,9 @@ func (a *attempt) fail(ctx context.Context) (base.Timestamp, error) {
 		switch {
 		case reply.Err != nil:
 			return a.retry(reply.Err)
+		case reply.Status == ranges.Failed && reply.Failure.Code == base.TableNotFound: // see [errReplaced]
+			a.failure = reply.Failure
+			return a.fail(ctx)
 		case reply.Status == ranges.Failed:
 			a.failure, keys = reply.Failure, keys[1:]
 		case reply.Status != ranges.Wait:

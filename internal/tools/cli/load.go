@@ -33,12 +33,13 @@ func newLoadCommand() *cobra.Command {
 		Use:   "load TABLE FILE...",
 		Short: "Load NDJSON or CSV files into a table",
 		Long: `Load puts the rows of each FILE (- is stdin) into TABLE. A file may be compressed with gzip or zstd.
-Each row replaces the one with its key, so it is safe to load a file again.
+Each row replaces the one with its key, so it is safe to load a file again. With --replace, the table
+ends up with only these rows. That, and a table that --create makes, is whole or nothing.
 
 Each CSV has its own header, and every record between that and the footer is a row.
 
-Files are checked first: if a line is bad, nothing is loaded. From a pipe, the rows before that line are.`,
-		Example: `  tidemark load ledger ledger.ndjson.zst
+Files are checked first: if a line is bad, nothing is loaded. From a pipe that adds to a table, the rows before that line are.`,
+		Example: `  tidemark load ledger ledger.ndjson.zst --replace
   tidemark load accounts accounts.csv --create --key tenant,id --dry-run
   tidemark load sales jan.csv feb.csv --skip-lines 2 --skip-footer 1 --expect-rows 5120
   psql -c 'COPY ledger TO STDOUT CSV HEADER' | tidemark load ledger -`,
@@ -55,7 +56,10 @@ Files are checked first: if a line is bad, nothing is loaded. From a pipe, the r
 	flags.BoolVar(&own.create, "create", false, "create the table from the file, unless it exists")
 	flags.BoolVar(&opts.KeepLast, "keep-last", false, "with --create, let a key repeat, and keep its last row")
 	flags.BoolVar(&opts.Verbatim, "verbatim", false, "load lines that look like no data as rows, and keep doubtful values as text")
-	flags.BoolVar(&opts.Merge, "merge", false, "load a backup of the table even if the table has rows that the backup lacks")
+	flags.BoolVar(&opts.Replace, "replace", false, "have the rows take the place of all of the table's, in one step")
+	flags.Bool("merge", false, "keep the table's other rows, which is the default")
+	flags.Lookup("merge").Hidden = true
+	cmd.MarkFlagsMutuallyExclusive("merge", "replace")
 	flags.BoolVar(&opts.DryRun, "dry-run", false, "check the file and change nothing; with --create, print the table")
 	flags.StringVar(&opts.Format, "format", "", "`ndjson` or csv (default: by the content)")
 	flags.StringVar(&own.delimiter, "delimiter", "", "the `character` between CSV fields, or tab (default: by the content)")

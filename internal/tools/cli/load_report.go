@@ -45,6 +45,8 @@ func printLoadReport(cmd *cobra.Command, report load.Report, failure error, dryR
 	switch {
 	case failure != nil:
 		return failure
+	case report.Replaced:
+		fmt.Fprintf(stderr, "Loaded %s into %s in %s, in place of all that it had.\n", english.Plural(int(report.Rows), "row", ""), report.Table.Name, took.Round(time.Millisecond))
 	case !dryRun:
 		fmt.Fprintf(stderr, "Loaded %s into %s in %s.\n", english.Plural(int(report.Rows), "row", ""), report.Table.Name, took.Round(time.Millisecond))
 	default:

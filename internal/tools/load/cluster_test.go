@@ -30,6 +30,7 @@ type fakeCluster struct {
 	mu      sync.Mutex
 	table   *schema.Table
 	rows    map[string]schema.Row
+	load    *fakeLoad
 	starts  []string // of all ranges but the first
 	commits [][]int  // the ranges that each touched
 }
@@ -54,12 +55,6 @@ func (c *fakeCluster) Table(context.Context, string) (client.Table, error) {
 		return client.Table{}, base.Errorf(base.TableNotFound, "no such table")
 	}
 	return c.table.Definition(), nil
-}
-
-func (c *fakeCluster) CreateTable(_ context.Context, def client.Table) (err error) {
-	c.rows = map[string]schema.Row{}
-	c.table, err = schema.Compile(def)
-	return err
 }
 
 func (c *fakeCluster) Status(context.Context) (client.Status, error) {
@@ -114,18 +109,6 @@ func (c *fakeCluster) Commit(_ context.Context, ops ...client.Op) (client.Timest
 
 var errWriter = base.Errorf(base.Forbidden, "a writer may not do that")
 
-func (c *fakeCluster) CreateExport(context.Context, client.ExportRequest) (client.Export, error) {
-	if c.writer {
-		return client.Export{}, errWriter
-	}
-	return client.Export{Rows: int64(len(c.rows))}, nil
-}
-
-func (c *fakeCluster) Download(_ context.Context, _ client.Export, w io.Writer, _ client.DownloadOptions) error {
-	_, err := io.WriteString(w, c.export(base.NDJSON))
-	return err
-}
-
 func (c *fakeCluster) Exports(context.Context) ([]client.Export, error) {
 	if c.writer {
 		return nil, errWriter
@@ -139,12 +122,6 @@ func (c *fakeCluster) listing(table, text string) *fakeCluster {
 	c.listed = append(c.listed, client.Export{Table: table, Rows: int64(strings.Count(text, "\n") - 1), Bytes: int64(len(text)), Checksum: checksum})
 	return c
 }
-
-func (c *fakeCluster) CountRows(context.Context, string) (int64, error) {
-	return int64(len(c.rows)), nil
-}
-
-func (c *fakeCluster) DeleteExport(context.Context, string) error { return nil }
 
 func (c *fakeCluster) export(f base.Format) string {
 	out := c.table.Header(f)

@@ -71,16 +71,3 @@ func TestAHeaderBelowATitleLikeATableIsNoRow(t *testing.T) {
 		return storesNo(t, "id,city", new(fakeCluster), "id,ACME\nPeriod,January\nid,city\nA1,Bonn\n", byID)
 	})
 }
-
-// The file does not name its table, and the cluster no longer lists its export.
-func TestRestoringAnOldPlainCopyMakesNoMixture(t *testing.T) {
-	const backup, later = "id,n\n1,100\n2,0\n", "1,60\n3,40\n"
-	c := balancesWith(t, later)
-	known.Bug(t, "restore-keeps-later-rows", func() error {
-		_, err := loadOne(t.Context(), c, "t", file(t, backup), Options{})
-		if got := c.export(base.CSV); got != backup && got != "id,n\n"+later {
-			return known.Broken("the table holds %q, and the load's error is %v", got, err)
-		}
-		return nil
-	})
-}

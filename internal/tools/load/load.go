@@ -10,6 +10,7 @@
 //   - Every record between a file's header and its footer is a row. A line that looks like none may stop the load, and is never left out.
 //   - Files are checked whole before anything is written. From a lone pipe, exactly the rows before
 //     the first bad line are written, unless [job.whyCopy] has a reason to copy it to a file first.
+//   - A table that is created or replaced gets all of the rows at once, or none.
 //   - Memory use does not follow the size of the input, but for an index entry per chunk.
 package load
 
@@ -19,7 +20,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -31,16 +31,15 @@ const progressGap = 100 * time.Millisecond
 // Cluster is the part of [client.Client] that loading needs.
 type Cluster interface {
 	Table(ctx context.Context, name string) (client.Table, error)
-	CreateTable(ctx context.Context, table client.Table) error
 	Status(ctx context.Context) (client.Status, error)
 	Ranges(ctx context.Context, table string) ([]client.Range, error)
 	SplitTable(ctx context.Context, table string, keys []json.RawMessage) error
 	Commit(ctx context.Context, ops ...client.Op) (client.Timestamp, error)
-	CreateExport(ctx context.Context, req client.ExportRequest) (client.Export, error)
-	DeleteExport(ctx context.Context, id string) error
-	Download(ctx context.Context, export client.Export, w io.Writer, opts client.DownloadOptions) error
 	Exports(ctx context.Context) ([]client.Export, error)
-	CountRows(ctx context.Context, table string) (int64, error)
+	BeginLoad(ctx context.Context, req client.LoadRequest) (client.Load, error)
+	RenewLoad(ctx context.Context, id string) error
+	FinishLoad(ctx context.Context, load client.Load) error
+	AbandonLoad(ctx context.Context, id string) error
 }
 
 // Options say what the input itself cannot. The zero value suits most files.
@@ -52,8 +51,8 @@ type Options struct {
 	// Verbatim loads a line that looks like no data as a row, and keeps backslashes as text.
 	// With CreateKey, a column of numbers or dates that have two readings becomes text.
 	Verbatim bool
-	// Merge lets a copy of the table be loaded beside rows that the copy lacks.
-	Merge bool
+	// Replace has the rows take the place of all that the table has, in one step.
+	Replace bool
 	// ExpectRows, if set, is how many rows the files must have together.
 	ExpectRows *int64
 	// DryRun checks the input and changes nothing.
@@ -98,6 +97,8 @@ type Report struct {
 	// Proposed says that Table was made up from the input, and Created that it now exists.
 	Proposed bool `json:"proposed"`
 	Created  bool `json:"created"`
+	// Replaced says that the table now has only the input's rows, in place of its own.
+	Replaced bool `json:"replaced"`
 	// Checked counts the rows of an input that was found good before any was written.
 	Checked int64 `json:"checked_rows"`
 	Tally
@@ -136,6 +137,9 @@ func Load(ctx context.Context, cluster Cluster, table string, opts Options, file
 // outcome tells the user where a failed load has left the table.
 func (r *Report) outcome(err error) string {
 	const again = "It is safe to load the whole input again."
+	if errors.Is(err, errUnsettled) {
+		return "The table is either as it was or whole. " + again
+	}
 	if r.Rows == 0 && r.Uncertain == 0 {
 		return "Nothing was loaded."
 	}
@@ -187,23 +191,13 @@ func (j *job) run(ctx context.Context, table string, files []File) error {
 			err = j.prepare(ctx, table, def)
 		}
 	}
-	if err != nil {
+	switch {
+	case err != nil || j.opts.DryRun:
 		return err
+	case j.report.Proposed || j.opts.Replace:
+		return j.writeWhole(ctx, table)
 	}
-	countAfter, err := j.checkRestore(ctx)
-	if err != nil || j.opts.DryRun {
-		return err
-	}
-	if j.report.Proposed {
-		if err := j.cluster.CreateTable(ctx, j.report.Table); err != nil {
-			return fmt.Errorf("creating the table: %w", err)
-		}
-		j.report.Created = true
-	}
-	if err = j.write(ctx, table); err == nil && countAfter {
-		err = j.recount(ctx)
-	}
-	return err
+	return j.write(ctx, table)
 }
 
 // whyCopy returns why a pipe has to be read whole before any row is written, or nothing.

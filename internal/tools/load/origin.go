@@ -48,7 +48,7 @@ func (j *job) isExport(ctx context.Context, in *input) (bool, error) {
 		size, err := in.measure(ctx)
 		return err == nil && size.Bytes == head.TextBytes, err
 	}
-	return j.isListed(ctx, in, func(client.Export) bool { return true })
+	return j.isListed(ctx, in)
 }
 
 // measure reads all of a file's text.
@@ -65,8 +65,8 @@ func (in *input) measure(ctx context.Context) (size base.Size, _ error) {
 	return size, nil
 }
 
-// isListed reports whether the input is a file with the text of one of the wanted exports that the cluster lists.
-func (j *job) isListed(ctx context.Context, in *input, wanted func(client.Export) bool) (bool, error) {
+// isListed reports whether the input is a file with the text of one of the exports that the cluster lists.
+func (j *job) isListed(ctx context.Context, in *input) (bool, error) {
 	if in.file == nil {
 		return false, nil
 	}
@@ -77,7 +77,7 @@ func (j *job) isListed(ctx context.Context, in *input, wanted func(client.Export
 		return false, fmt.Errorf("asking whether the file is an export: %w", err)
 	}
 	// An empty file is the export of any empty table, and says nothing.
-	if listed = slices.DeleteFunc(listed, func(e client.Export) bool { return e.Rows == 0 || !wanted(e) }); len(listed) == 0 {
+	if listed = slices.DeleteFunc(listed, func(e client.Export) bool { return e.Rows == 0 }); len(listed) == 0 {
 		return false, nil
 	}
 	size, err := in.measure(ctx)

@@ -1,0 +1,60 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+const fakeLoad = "ledger~1"
+
+func (f *fakeCluster) BeginLoad(_ context.Context, _ *meta.Origin, load meta.BeginLoad) (meta.LoadID, error) {
+	f.data.Change(func(c *meta.Catalog) {
+		c.Loads = []meta.HiddenTable{{ID: fakeLoad, Table: meta.Table{ID: 99, Definition: load.Table.Definition}, Replace: load.Replace, Lease: load.Lease}}
+	})
+	return fakeLoad, nil
+}
+
+func (f *fakeCluster) RenewLoad(context.Context, meta.LoadID) error { return nil }
+
+func (f *fakeCluster) FinishLoad(ctx context.Context, o *meta.Origin, id meta.LoadID) (bool, error) {
+	return true, f.AbandonLoad(ctx, o, id)
+}
+
+func (f *fakeCluster) AbandonLoad(_ context.Context, _ *meta.Origin, id meta.LoadID) error {
+	f.data.Change(func(c *meta.Catalog) {
+		c.Loads = slices.DeleteFunc(slices.Clone(c.Loads), func(l meta.HiddenTable) bool { return l.ID == id })
+	})
+	return nil
+}
+
+func TestOnlyAnAdminReachesAHiddenTable(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	writer := n.withNewKey(`{"name":"app","role":"writer"}`)
+	n.do("POST", "/v1/loads", `{"table":"ledger","replace":true}`).want(201)
+	n.do("GET", "/v1/loads", "").want(200)
+	n.do("GET", "/v1/tables/"+fakeLoad, "").want(200)
+	writer.do("GET", "/v1/tables/"+fakeLoad, "").wantError(404, base.TableNotFound, "no table")
+	n.do("POST", "/v1/loads", `{"table":"`+fakeLoad+`","replace":true}`).wantError(400, base.BadRequest, "is a load")
+	n.do("POST", "/v1/loads/"+fakeLoad+"/renew", "").want(204)
+	n.do("POST", "/v1/loads/"+fakeLoad+"/finish", "").want(204)
+	n.do("DELETE", "/v1/loads/"+fakeLoad, "").want(204)
+}
+
+func TestALoadMustSayWhatItIsFor(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	for body, why := range map[string]string{
+		`{"replace":true}`:                              `needs a "table"`,
+		`{"table":"ledger"}`:                            `or "replace"`,
+		`{"table":"ledger","replace":true,"lease_s":0}`: "lease_s",
+		`{"table":"a","definition":{"name":"b"}}`:       `is of table "b"`,
+	} {
+		n.do("POST", "/v1/loads", body).wantError(400, base.BadRequest, why)
+	}
+	n.do("POST", "/v1/loads", `{"table":"absent","replace":true}`).wantError(404, base.TableNotFound, "absent")
+}

@@ -1,0 +1,59 @@
+package txn
+
+import (
+	"context"
+	"errors"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+)
+
+// When a load replaces a table, the outcomes of earlier transactions stay in the old table's ranges. So a transaction that may be
+// a repeat first goes to where an earlier copy would have left its own. If there is none, it leaves errReplaced in that place,
+// and no copy that is still on its way can commit there.
+
+var (
+	errReplaced = base.Errorf(base.TableNotFound, "the table has been replaced")
+	// errNoOutcome means that no copy has an outcome in a replaced table, and none will.
+	errNoOutcome = errors.New("no earlier outcome")
+)
+
+// recallFromReplaced returns the outcome that a copy had before one of its tables was replaced, or errNoOutcome.
+func (t *transaction) recallFromReplaced(ctx context.Context, formerKeys func(base.Key) []base.Key) (base.Timestamp, error) {
+	if t.repeat == "" || formerKeys == nil {
+		return 0, errNoOutcome
+	}
+	for _, key := range t.receipts {
+		for _, former := range formerKeys(key) {
+			if ts, err := t.recallAt(ctx, former); !errors.Is(err, errNoOutcome) {
+				return ts, err
+			}
+		}
+	}
+	return 0, errNoOutcome
+}
+
+func (t *transaction) recallAt(ctx context.Context, former base.Key) (base.Timestamp, error) {
+	a := &attempt{transaction: t, id: t.begin()}
+	defer t.end(a.id)
+	for t.obstacle = errContended; ; {
+		reply, _ := t.insist(ctx, ranges.Command{Key: former, Decide: &ranges.Decide{Txn: a.id, Repeat: t.repeat, Failure: errReplaced}})
+		switch {
+		case isPurged(reply.Err), reply.Err == nil && reply.Status == ranges.Failed && reply.Failure.Code == base.TableNotFound:
+			return 0, errNoOutcome
+		case reply.Err != nil:
+			t.obstacle = errors.New("its table was replaced lately, and the old range, which knows whether it is a repeat, does not answer")
+			return 0, t.giveUp()
+		case reply.Status == ranges.Failed:
+			a.failure = reply.Failure // which stands only once all of its tables have it
+			if ts, err := a.fail(ctx); !errors.Is(err, errRetry) {
+				return ts, err
+			}
+			return 0, t.giveUp()
+		case reply.Status != ranges.Wait:
+			return t.earlierOutcome(ctx, reply.Result)
+		case t.cluster.Sleep(ctx, maxBackoff) != nil:
+			return 0, t.giveUp()
+		}
+	}
+}

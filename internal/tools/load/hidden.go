@@ -1,0 +1,101 @@
+package load
+
+// A load that creates its table, or replaces its rows, fills a hidden table, which takes the name only once it is whole.
+// So nobody ever reads or exports a part of the input, and a load that fails leaves nothing.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	// renewalsPerLease leaves time for a renewal to be tried again.
+	renewalsPerLease = 6
+	// settleTime is how long a load that has failed waits to hear that its hidden table is gone.
+	settleTime = 10 * time.Second
+)
+
+var (
+	errUnsettled = errors.New("it is not known whether the loaded rows have become the table")
+	errEmptyPipe = errors.New("the pipe had no rows, as when the command that feeds it fails: to empty the table, pass --expect-rows 0")
+	errLoadEnded = errors.New("the cluster has ended this load, because it was not heard from for a minute, or the table was deleted")
+)
+
+// writeWhole puts all rows into a table, or none.
+func (j *job) writeWhole(ctx context.Context, table string) error {
+	err := j.writeHidden(ctx, table)
+	if err == nil {
+		j.report.Created, j.report.Replaced = j.report.Proposed, !j.report.Proposed
+		return nil
+	}
+	if j.report.Tally = (Tally{}); errors.Is(err, errUnsettled) {
+		j.report.Uncertain = j.report.Checked
+	}
+	if client.CodeOf(err) != client.AlreadyExists || j.opts.Replace {
+		return err
+	}
+	// Another load has created the table meanwhile, so this one adds to it, as if it had begun later.
+	if def, failed := j.cluster.Table(ctx, table); failed != nil || !reflect.DeepEqual(def, j.parts[0].reading.table.Definition()) {
+		return fmt.Errorf("table %q has been created meanwhile, and not as this input would have it: load it again, to add to that table", table)
+	}
+	return j.write(ctx, table)
+}
+
+func (j *job) writeHidden(ctx context.Context, table string) error {
+	req := client.LoadRequest{Table: table, Replace: j.opts.Replace}
+	if j.report.Proposed {
+		req.Definition = &j.report.Table
+	}
+	patient, cancel := wait.Outlasting(ctx, settleTime) // a load whose id is not heard cannot be abandoned
+	defer cancel()
+	load, err := j.cluster.BeginLoad(patient, req)
+	if err != nil {
+		return fmt.Errorf("creating a hidden table: %w", err)
+	}
+	if err := j.fill(ctx, load); err != nil {
+		_ = j.abandon(ctx, load) // otherwise its lease runs out
+		return err
+	}
+	if err = j.cluster.FinishLoad(ctx, load); err == nil {
+		return nil
+	}
+	// The answer may have been lost. An abandoned load can never finish, so this settles it either way.
+	switch settled := j.abandon(ctx, load); {
+	case client.CodeOf(settled) == client.AlreadyExists:
+		return nil
+	case settled != nil:
+		return fmt.Errorf("%v: %w", err, errUnsettled) //nolint:errorlint // its code says nothing any more
+	}
+	return err
+}
+
+// fill writes the rows into a hidden table, and keeps its lease meanwhile.
+func (j *job) fill(ctx context.Context, load client.Load) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for wait.For(ctx, time.Duration(load.LeaseSeconds*float64(time.Second))/renewalsPerLease) == nil {
+			_ = j.cluster.RenewLoad(ctx, load.ID) // if the load has ended, its writes fail
+		}
+	}()
+	err := j.write(ctx, load.ID)
+	switch {
+	case client.CodeOf(err) == client.TableNotFound:
+		return errLoadEnded
+	case err == nil && j.piped() && j.report.Rows == 0:
+		return errEmptyPipe
+	}
+	return err
+}
+
+func (j *job) abandon(ctx context.Context, load client.Load) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settleTime)
+	defer cancel()
+	return j.cluster.AbandonLoad(ctx, load.ID)
+}

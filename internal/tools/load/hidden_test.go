@@ -1,0 +1,142 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+const fakeLease = time.Minute
+
+// fakeLoad is what a [fakeCluster] has put aside while its table is a hidden one.
+type fakeLoad struct {
+	table    *schema.Table
+	rows     map[string]schema.Row
+	deadline time.Time
+}
+
+func (c *fakeCluster) BeginLoad(_ context.Context, req client.LoadRequest) (_ client.Load, err error) {
+	c.load, c.rows = &fakeLoad{c.table, c.rows, time.Now().Add(fakeLease)}, map[string]schema.Row{}
+	if req.Definition != nil {
+		c.table, err = schema.Compile(*req.Definition)
+	}
+	return client.Load{ID: "t~1", Table: req.Table, LeaseSeconds: fakeLease.Seconds()}, err
+}
+
+func (c *fakeCluster) RenewLoad(context.Context, string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.load != nil && time.Now().Before(c.load.deadline) {
+		c.load.deadline = time.Now().Add(fakeLease)
+	}
+	return nil
+}
+
+func (c *fakeCluster) FinishLoad(context.Context, client.Load) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Now().After(c.load.deadline) {
+		return base.Errorf(base.NotFound, "its lease ran out")
+	}
+	c.load = nil
+	return nil
+}
+
+func (c *fakeCluster) AbandonLoad(ctx context.Context, _ string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case c.load == nil:
+		return base.Errorf(base.AlreadyExists, "it has finished")
+	}
+	c.table, c.rows, c.load = c.load.table, c.load.rows, nil
+	return nil
+}
+
+const (
+	backup    = "id,n\n1,100\n2,0\n"
+	laterRows = "1,60\n3,40\n"
+)
+
+var replacing = Options{Replace: true}
+
+func TestAReplacementLeavesNoLaterRow(t *testing.T) {
+	for name, source := range sources {
+		c := balancesWith(t, laterRows)
+		c.beforeCommit = func(ops []client.Op) error {
+			must.Equal(t, "the table that is written", ops[0].Table, "t~1")
+			return nil
+		}
+		report := must.Get(loadOne(t.Context(), c, "t", source(t, backup), replacing))
+		must.Equal(t, "the table, from a "+name, []any{c.export(base.CSV), report.Replaced, c.load == nil}, []any{backup, true, true})
+	}
+	wantTable(t, balancesWith(t, laterRows), backupOf("t", backup), Options{}, backup+"3,40\n")
+}
+
+func TestALoadThatFailsLeavesTheTableAsItWas(t *testing.T) {
+	for text, why := range map[string]string{backup + "4,x\n": "line 4", "": "--expect-rows 0"} {
+		c := balancesWith(t, laterRows)
+		_, err := loadOne(t.Context(), c, "t", pipe(t, text), replacing)
+		wantError(t, err, why, "Nothing was loaded.")
+		must.Equal(t, "the table", c.export(base.CSV), "id,n\n"+laterRows)
+	}
+
+	ctx, interrupt := context.WithCancel(t.Context())
+	c := &fakeCluster{beforeCommit: func([]client.Op) error { interrupt(); return ctx.Err() }}
+	report, err := loadOne(ctx, c, "t", file(t, backup), byID)
+	wantError(t, err, "interrupted", "Nothing was loaded.")
+	must.Equal(t, "a table was created", c.table != nil || report.Created, false)
+}
+
+func TestALoadKeepsItsLeaseWhileItsPipeIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, w := io.Pipe()
+		go func() {
+			must.Get(io.WriteString(w, "id,n\n"+manyRows(4<<20)))
+			time.Sleep(10 * fakeLease)
+			w.Close()
+		}()
+		must.Get(loadOne(t.Context(), newBalances(), "t", r, replacing))
+	})
+}
+
+// unsureCluster loses the answer to a finish.
+type unsureCluster struct {
+	*fakeCluster
+	finishes, silent bool
+}
+
+func (c unsureCluster) FinishLoad(ctx context.Context, load client.Load) error {
+	if c.finishes {
+		must.Do(c.fakeCluster.FinishLoad(ctx, load))
+	}
+	return errors.New("no answer")
+}
+
+func (c unsureCluster) AbandonLoad(ctx context.Context, id string) error {
+	if c.silent {
+		return errors.New("no answer")
+	}
+	return c.fakeCluster.AbandonLoad(ctx, id)
+}
+
+func TestALoadFindsOutWhetherItHasFinished(t *testing.T) {
+	load := func(c unsureCluster) error {
+		c.fakeCluster = balancesWith(t, laterRows)
+		_, err := loadOne(t.Context(), c, "t", file(t, backup), replacing)
+		return err
+	}
+	must.Do(load(unsureCluster{finishes: true}))
+	wantError(t, load(unsureCluster{}), "Nothing was loaded.")
+	wantError(t, load(unsureCluster{finishes: true, silent: true}), "not known", "either as it was or whole")
+}
