@@ -133,8 +133,7 @@ func newTransport(cfg Config) *http.Transport {
 	}
 	t.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := dial(ctx, network, addr)
-		rawconn.CloseIfUnanswered(conn, deadLinkTime)
-		return rawconn.Wrap(conn), err
+		return rawconn.CloseIfUnanswered(conn, deadLinkTime), err
 	}
 	return t
 }

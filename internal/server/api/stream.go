@@ -98,8 +98,23 @@ func (s *server) openStream(c *call) error {
 		for frame := new(stream.Frame); sc.takeFrame(frame); {
 			continue
 		}
+		sc.finish(listener.ConnOf(c.r))
 	}
 	return nil
+}
+
+// finish waits for the calls in progress to be answered, if the client has closed only its sending side.
+func (sc *streamConn) finish(conn *listener.Conn) {
+	if conn == nil || len(sc.slots) == 0 {
+		return
+	}
+	go func() {
+		defer sc.end()
+		conn.AwaitDeparture(sc.ctx, func() { sc.send(stream.Frame{Kind: stream.Ping}) })
+	}()
+	for i := 0; i < stream.MaxCalls && sc.takeSlot(); i++ {
+		continue
+	}
 }
 
 // streamConn is a node's end of one stream. One goroutine reads it, and gives each call to a worker, so that a slow call holds up no other.

@@ -38,6 +38,7 @@ type Conn struct {
 	known     atomic.Bool  // its present request has shown a key or a signature
 	charge    int          // for what it sent before that; guarded by all.mu
 	all       *connections
+	probed    *probedConn // nil unless it came through [WithHalfClose]
 }
 
 // connectionKey finds a request's connection in its context.
@@ -64,7 +65,8 @@ func ConnectionLimit() int {
 
 // admit is an [http.Server.ConnContext].
 func (cs *connections) admit(ctx context.Context, conn net.Conn) context.Context {
-	c := &Conn{Conn: conn, all: cs}
+	c := &Conn{all: cs}
+	c.probed, c.Conn = probed(conn)
 	c.MarkIdle()
 	c.meter()
 	cs.mu.Lock()
@@ -156,10 +158,4 @@ func (c *Conn) Socket() syscall.RawConn {
 	}
 	socket, _ := tcp.SyscallConn() // which fails only for nil
 	return socket
-}
-
-// Abandoned reports whether the client is known to have closed the connection.
-func (c *Conn) Abandoned() bool {
-	socket := c.Socket()
-	return socket != nil && hungUp(socket)
 }

@@ -43,7 +43,7 @@ func NewServer(h http.Handler, log *slog.Logger, maxOpen int, scale memory.Scale
 	protocols.SetHTTP1(true)
 	conns := newConnections(maxOpen, scale)
 	return &http.Server{
-		Handler:           refuseManyLines(h),
+		Handler:           outlastHalfClose(refuseManyLines(h)),
 		Protocols:         &protocols,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: 10 * time.Second,

@@ -43,6 +43,7 @@ func (c *secureConn) Read(p []byte) (int, error) {
 
 // UnderTLS returns the connection beneath TLS, whose Close never blocks.
 func UnderTLS(conn net.Conn) net.Conn {
+	_, conn = probed(conn)
 	if secure, ok := conn.(*secureConn); ok {
 		return secure.NetConn()
 	}

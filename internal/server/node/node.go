@@ -155,7 +155,7 @@ func Run(ctx context.Context, cfg Config) error {
 	})
 	n.acceptForwarded(handler)
 	server := listener.NewServer(handler, cfg.Logger, listener.ConnectionLimit(), cfg.Memory.Scale)
-	go func() { _ = server.Serve(public) }() // it ends only when it is closed
+	go func() { _ = server.Serve(listener.WithHalfClose(public)) }() // it ends only when it is closed
 	defer server.Close()
 
 	m, err := n.becomeMemberUnlessStopped(ctx)

@@ -3,8 +3,9 @@
 package rawconn
 
 import (
-	"errors"
+	"net"
+	"syscall"
 	"time"
 )
 
-func limitRetransmission(uintptr, time.Duration) error { return errors.ErrUnsupported }
+func limitRetransmission(tcp *net.TCPConn, _ syscall.RawConn, _ time.Duration) net.Conn { return tcp }
