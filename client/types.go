@@ -165,6 +165,7 @@ type Node struct {
 	URL                  string    `json:"url"`
 	PublicURL            string    `json:"public_url,omitempty"` // what partners are given in place of URL
 	Role                 string    `json:"role"`                 // storage or export
+	Zone                 string    `json:"zone"`                 // empty if it was given none
 	State                string    `json:"state"`                // up, down or draining
 	Replicas             int       `json:"replicas"`
 	Leaders              int       `json:"leaders"`

@@ -818,6 +818,7 @@ components:
               id: {type: integer}
               url: {type: string}
               role: {type: string, enum: [storage, export]}
+              zone: {type: string, description: Empty if it was given none.}
               public_url: {type: string, description: What partners are given in place of url}
               state: {type: string, enum: [up, down, draining]}
               replicas: {type: integer}

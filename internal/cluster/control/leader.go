@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/placement"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -61,6 +62,8 @@ type Leader struct {
 
 	oracleMu sync.Mutex
 	oracle   meta.Oracle
+
+	sets placement.Sets // only within place
 
 	pinner  pinner
 	lobby   lobby

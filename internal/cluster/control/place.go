@@ -25,20 +25,17 @@ const (
 	// it is left alone for a while, so that the planner does not retry in a tight loop.
 	restAfterHandover = 3 * time.Second
 	restAfterFailure  = 500 * time.Millisecond
-	// wideMeta is the size of the meta group in a cluster that has that many nodes.
-	// The whole cluster stops without the meta group, so that group is sized to survive the loss of two nodes.
-	wideMeta = 5
 )
 
 // situation is a copy of the replicated state that plans and reports start from.
 type situation struct {
-	members  []meta.Node
-	storage  []meta.Node  // those of the members that may vote
-	ranges   []meta.Range // the meta group first
-	exports  []meta.Export
-	replicas int
-	staying  int
-	pins     int
+	members      []meta.Node
+	storage      []meta.Node  // those of the members that may vote
+	ranges       []meta.Range // the meta group first
+	exports      []meta.Export
+	replicas     int
+	metaReplicas int
+	pins         int
 }
 
 func (l *Leader) situation() situation {
@@ -54,18 +51,14 @@ func (l *Leader) situation() situation {
 	s.storage = meta.StorageNode.Among(s.members)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, n := range s.storage {
-		if !l.leaving(n) {
-			s.staying++
-		}
-	}
+	s.metaReplicas = placement.MetaReplicas(l.plannerNodes(s.storage), s.replicas)
 	return s
 }
 
 // want returns how many replicas a range should have.
 func (s situation) want(r meta.Range) int {
-	if r.Descriptor.ID == base.MetaRange && s.staying >= wideMeta {
-		return wideMeta
+	if r.Descriptor.ID == base.MetaRange {
+		return s.metaReplicas
 	}
 	return s.replicas
 }
@@ -101,7 +94,7 @@ func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
 	for _, n := range members {
 		r := l.nodes[n.ID]
 		nodes = append(nodes, placement.Node{
-			ID: n.ID, Up: r != nil && l.up(n), Leaving: l.leaving(n), Full: r != nil && (PressureOf(r.load) >= NoNewPins || r.load.Damaged),
+			ID: n.ID, Zone: n.Zone, Up: r != nil && l.up(n), Removed: !n.Staying(), Leaving: l.leaving(n), Full: r != nil && (PressureOf(r.load) >= NoNewPins || r.load.Damaged),
 			Damaged: r != nil && r.load.Damaged, Choked: r != nil && PressureOf(r.load) == NoWrites,
 		})
 	}
@@ -133,7 +126,8 @@ func (l *Leader) place() {
 	nodes, ranges, busy := l.forPlanner(s)
 	exportNodes := l.plannerNodes(meta.ExportNode.Among(s.members))
 	l.mu.Unlock()
-	moves := placement.Plan(nodes, ranges) // without the lock, which heartbeats need
+	l.sets = l.sets.Arrange(nodes, ranges) // without the lock, which heartbeats need
+	moves := placement.Plan(l.sets, nodes, ranges)
 	moves = append(moves, placement.PlanObservers(nodes, exportNodes, ranges, moves)...)
 
 	l.mu.Lock()

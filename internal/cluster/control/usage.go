@@ -97,7 +97,7 @@ func (l *Leader) describe(n meta.Node) meta.NodeUsage {
 }
 
 func describeMember(n meta.Node, up bool) meta.NodeUsage {
-	node := meta.NodeUsage{ID: n.ID, URL: n.URL, PublicURL: n.PublicURL, Role: n.Role, State: meta.Up}
+	node := meta.NodeUsage{ID: n.ID, URL: n.URL, PublicURL: n.PublicURL, Role: n.Role, Zone: n.Zone, State: meta.Up}
 	if !up {
 		node.State = meta.Down
 	} else if n.Draining {

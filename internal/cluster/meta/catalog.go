@@ -47,6 +47,8 @@ type Node struct {
 	Role NodeRole `msg:",omitempty" json:",omitempty"`
 	// PublicURL, if set, is what partners are given in place of URL. Several nodes may share one.
 	PublicURL string `msg:",omitempty" json:",omitempty"`
+	// Zone names the nodes that may fail together. A node without one is a zone of its own.
+	Zone string `msg:",omitempty" json:",omitempty"`
 	// Moves counts the changes of Addr. Of two reports of an address, the one with more moves is the later.
 	Moves uint32 `msg:",omitempty" json:",omitempty"`
 	// Joined tells which of two histories of a cluster took in a node first. It is the Seq of the meta leader's log, which each start raises

@@ -4813,8 +4813,8 @@ func (z MapVersion) Msgsize() (s int) {
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Role == 0 {
 		zb0001Len--
@@ -4824,13 +4824,17 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Moves == 0 {
+	if z.Zone == "" {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Joined == 0 {
+	if z.Moves == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Joined == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4870,11 +4874,16 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.PublicURL)
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Zone"
+			o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
+			o = msgp.AppendString(o, z.Zone)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Moves"
 			o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			o = msgp.AppendUint32(o, z.Moves)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Joined"
 			o = append(o, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Joined)
@@ -4953,6 +4962,12 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PublicURL")
 				return
 			}
+		case "Zone":
+			z.Zone, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Zone")
+				return
+			}
 		case "Moves":
 			z.Moves, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -4979,7 +4994,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.Uint8Size + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.Uint8Size + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 5 + msgp.StringPrefixSize + len(z.Zone) + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size
 	return
 }
 
@@ -5042,9 +5057,9 @@ func (z NodeState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 10
 	// string "ID"
-	o = append(o, 0x89, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8a, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -5059,6 +5074,9 @@ func (z *NodeUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Role"
 	o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
 	o = msgp.AppendUint8(o, uint8(z.Role))
+	// string "Zone"
+	o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
+	o = msgp.AppendString(o, z.Zone)
 	// string "State"
 	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
 	o = msgp.AppendString(o, string(z.State))
@@ -5127,6 +5145,12 @@ func (z *NodeUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Role = NodeRole(zb0002)
 			}
+		case "Zone":
+			z.Zone, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Zone")
+				return
+			}
 		case "State":
 			{
 				var zb0003 string
@@ -5175,7 +5199,7 @@ func (z *NodeUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeUsage) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 4 + msgp.StringPrefixSize + len(z.URL) + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 5 + msgp.Uint8Size + 6 + msgp.StringPrefixSize + len(string(z.State)) + 9 + msgp.IntSize + 8 + msgp.IntSize + 7 + msgp.BoolSize + 5 + z.Load.Msgsize()
+	s = 1 + 3 + z.ID.Msgsize() + 4 + msgp.StringPrefixSize + len(z.URL) + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 5 + msgp.Uint8Size + 5 + msgp.StringPrefixSize + len(z.Zone) + 6 + msgp.StringPrefixSize + len(string(z.State)) + 9 + msgp.IntSize + 8 + msgp.IntSize + 7 + msgp.BoolSize + 5 + z.Load.Msgsize()
 	return
 }
 

@@ -58,6 +58,7 @@ func (m *Machine) join(n Node) Result {
 	if known := find(m.Catalog.Nodes, func(o Node) bool { return o.Token == n.Token }); known != nil {
 		if n.Moves >= known.Moves {
 			known.Addr, known.Moves, known.URL, known.PublicURL = n.Addr, n.Moves, n.URL, n.PublicURL
+			known.Zone = n.Zone
 		}
 		return Result{Node: known.ID}
 	}

@@ -51,6 +51,7 @@ type NodeUsage struct {
 	URL       string
 	PublicURL string
 	Role      NodeRole
+	Zone      string
 	State     NodeState
 	Replicas  int
 	Leaders   int

@@ -14,8 +14,10 @@ import (
 // Node is what the planner knows of a node.
 type Node struct {
 	ID      base.NodeID
+	Zone    string
 	Up      bool
-	Leaving bool // draining, lost, or down for too long: its replicas must be rebuilt elsewhere
+	Removed bool // draining or lost
+	Leaving bool // removed, or down for too long: its replicas must be rebuilt elsewhere
 	Full    bool // too short of disk to take more, or damaged
 	Damaged bool
 	Choked  bool // so full that it takes no writes
@@ -41,7 +43,8 @@ type Move struct {
 	Range             base.Descriptor
 	Add, Remove, Lead base.NodeID
 	Set               []base.NodeID
-	Observer          *base.NodeID // the new one, or zero for none
+	Leavers           []base.NodeID // goes with Set: whom each of its newcomers replaces
+	Observer          *base.NodeID  // the new one, or zero for none
 }
 
 // Step is a part of a move. Exactly one field is set, but for Replacing, which goes with Add.
@@ -57,7 +60,7 @@ func (m Move) Steps() []Step {
 	if m.Add != 0 {
 		steps[0] = Step{Add: m.Add, Replacing: m.Remove}
 	}
-	leavers := slices.DeleteFunc(slices.Clone(m.Range.Replicas), func(r base.Replica) bool { return slices.Contains(m.Set, r.ID.Node()) })
+	leavers := m.Leavers
 	for i, node := range m.Set {
 		_, present := m.Range.On(node)
 		if !present {
@@ -67,7 +70,7 @@ func (m Move) Steps() []Step {
 			steps = append(steps, Step{Lead: node})
 		}
 		if !present && len(leavers) > 0 {
-			steps, leavers = append(steps, Step{Remove: leavers[0].ID.Node()}), leavers[1:]
+			steps, leavers = append(steps, Step{Remove: leavers[0]}), leavers[1:]
 		}
 	}
 	return slices.DeleteFunc(steps, func(s Step) bool { return s == Step{} })
@@ -87,9 +90,8 @@ const (
 )
 
 // Plan returns the moves to start now: repairs first, then those that even the nodes out.
-// The nodes' order makes the ring, so it should change little.
-func Plan(nodes []Node, ranges []Range) []Move {
-	p := newPlanner(nodes, ranges)
+func Plan(sets Sets, nodes []Node, ranges []Range) []Move {
+	p := newPlanner(sets, nodes, ranges)
 	var moves []Move
 	steady := make([]bool, len(ranges))
 	start := func(r Range, m Move) {
@@ -146,7 +148,7 @@ func scattered(ranges []Range) iter.Seq2[int, Range] {
 // First returns the nodes for a new table's range, or nil if too few are up. The first of them should lead.
 // Nodes that are leaving make up the number, since one may yet return, and a group of two would need both.
 func First(nodes []Node, ranges []Range, want int) []base.NodeID {
-	p := newPlanner(nodes, ranges)
+	p := newPlanner(Sets{}, nodes, ranges)
 	nodes = slices.Clone(nodes)
 	rank := func(last bool) int {
 		if last {
@@ -159,7 +161,10 @@ func First(nodes []Node, ranges []Range, want int) []base.NodeID {
 	})
 	var chosen []base.NodeID
 	up := 0
-	for _, n := range nodes[:min(want, len(nodes))] {
+	for _, n := range nodes {
+		if len(chosen) == want || !p.zones.admit(n.ID, chosen, want) {
+			continue
+		}
 		if chosen = append(chosen, n.ID); n.Up {
 			up++
 		}

@@ -14,6 +14,12 @@ type cluster struct {
 	t      *testing.T
 	nodes  []Node
 	ranges []Range
+	sets   Sets
+}
+
+func (c *cluster) plan() []Move {
+	c.sets = c.sets.Arrange(c.nodes, c.ranges)
+	return Plan(c.sets, c.nodes, c.ranges)
 }
 
 // newCluster returns tables that have just been split, so that all ranges are on the first three nodes.
@@ -65,7 +71,7 @@ func (c *cluster) step(r *Range, m Step) {
 func (c *cluster) settle() (copies int) {
 	c.t.Helper()
 	for range 1000 {
-		moves := Plan(c.nodes, c.ranges)
+		moves := c.plan()
 		if len(moves) == 0 {
 			return copies
 		}
@@ -157,7 +163,7 @@ func TestLeadersFollowLoadButNotItsNoise(t *testing.T) {
 		t.Errorf("load by node: %v", led)
 	}
 	for range 100 {
-		if measure(); len(Plan(c.nodes, c.ranges)) > 0 {
+		if measure(); len(c.plan()) > 0 {
 			t.Fatal("noise of 5% moved a leader")
 		}
 	}
@@ -177,7 +183,7 @@ func TestRepairsFinishBeforeRangesRegroup(t *testing.T) {
 	c := newCluster(t, 16, 320)
 	c.settle()
 	for c.nodes[7].Leaving = true; replicasByNode(c.ranges)[8] > 0; {
-		for _, m := range Plan(c.nodes, c.ranges) {
+		for _, m := range c.plan() {
 			if c.carryOut(m); m.Set != nil {
 				t.Fatalf("%+v was planned beside the repairs", m)
 			}
@@ -198,10 +204,10 @@ func TestANodeThatIsOnlyDownKeepsItsReplicas(t *testing.T) {
 
 func TestMovesUnderWayAreCounted(t *testing.T) {
 	c := newCluster(t, 4, 40)
-	for _, m := range Plan(c.nodes, c.ranges) {
+	for _, m := range c.plan() {
 		c.ranges[m.Range.ID-2].Moving = &m
 	}
-	for _, m := range Plan(c.nodes, c.ranges) {
+	for _, m := range c.plan() {
 		if m.Set != nil || c.ranges[m.Range.ID-2].Moving != nil {
 			t.Errorf("%+v was planned beside the moves under way", m)
 		}
@@ -249,7 +255,7 @@ func BenchmarkPlan(b *testing.B) {
 		r.Leader = r.Descriptor.Replicas[1].ID.Node()
 	}
 	for b.Loop() {
-		if moves := Plan(c.nodes, c.ranges); len(moves) > 0 {
+		if moves := c.plan(); len(moves) > 0 {
 			b.Fatalf("%d moves in an even cluster", len(moves))
 		}
 	}
@@ -260,7 +266,7 @@ func TestANodeHasFourPeers(t *testing.T) {
 	c := newCluster(t, nodes, 8*nodes)
 	// In lockstep, moves would fall into a pattern that a real cluster never has.
 	random := rand.New(rand.NewPCG(1, 2))
-	for moves := Plan(c.nodes, c.ranges); len(moves) > 0; moves = Plan(c.nodes, c.ranges) {
+	for moves := c.plan(); len(moves) > 0; moves = c.plan() {
 		for _, m := range moves {
 			if random.IntN(3) == 0 {
 				c.carryOut(m)
@@ -293,7 +299,7 @@ func TestARangeWithANewLeaderKeepsItButMaySpread(t *testing.T) {
 	for i := range c.ranges {
 		c.ranges[i].NewLeader = true
 	}
-	if moves := Plan(c.nodes, c.ranges); len(moves) != arrivalsPerNode || slices.ContainsFunc(moves, func(m Move) bool { return !slices.Contains(m.Set, 4) }) {
+	if moves := c.plan(); len(moves) != arrivalsPerNode || slices.ContainsFunc(moves, func(m Move) bool { return !slices.Contains(m.Set, 4) }) {
 		t.Errorf("moves: %+v", moves)
 	}
 }
@@ -310,11 +316,11 @@ func newReturned(t *testing.T) *cluster {
 func TestANodeThatIsBehindOnOneRangeIsHandedNone(t *testing.T) {
 	c := newReturned(t)
 	c.ranges[0].Behind = []base.NodeID{1}
-	if moves := Plan(c.nodes, c.ranges); len(moves) > 0 {
+	if moves := c.plan(); len(moves) > 0 {
 		t.Errorf("moves: %+v", moves)
 	}
 	c.ranges[0].Behind = []base.NodeID{2}
-	if moves := Plan(c.nodes, c.ranges); !slices.ContainsFunc(moves, func(m Move) bool { return m.Range.ID%2 == 0 && m.Lead == 1 }) {
+	if moves := c.plan(); !slices.ContainsFunc(moves, func(m Move) bool { return m.Range.ID%2 == 0 && m.Lead == 1 }) {
 		t.Errorf("a node that is behind hands nothing over: %+v", moves)
 	}
 }
@@ -325,7 +331,7 @@ func TestANodeTakesItsLoadInSteps(t *testing.T) {
 		for i := range c.ranges {
 			c.ranges[i].NewLeader = false
 		}
-		moves := Plan(c.nodes, c.ranges)
+		moves := c.plan()
 		if want := len(c.ranges) / len(c.nodes) / rampSteps; len(moves) != want {
 			t.Fatalf("step %d has %d handovers, want %d", step, len(moves), want)
 		}
@@ -333,7 +339,7 @@ func TestANodeTakesItsLoadInSteps(t *testing.T) {
 			c.carryOut(m)
 			c.ranges[m.Range.ID-2].NewLeader = true
 		}
-		if moves := Plan(c.nodes, c.ranges); len(moves) > 0 {
+		if moves := c.plan(); len(moves) > 0 {
 			t.Fatalf("step %d is followed at once by %+v", step, moves)
 		}
 	}
@@ -343,7 +349,7 @@ func TestOfTwoLeaversTheOneThatIsDownGoesFirst(t *testing.T) {
 	for _, down := range []base.NodeID{2, 3} {
 		c := newCluster(t, 5, 1)
 		c.nodes[1].Leaving, c.nodes[2].Leaving, c.nodes[down-1].Up = true, true, false
-		if got, want := Plan(c.nodes, c.ranges)[0].Steps(), []Step{{Add: 4, Replacing: down}, {Remove: down}}; !slices.Equal(got, want) {
+		if got, want := c.plan()[0].Steps(), []Step{{Add: 4, Replacing: down}, {Remove: down}}; !slices.Equal(got, want) {
 			t.Errorf("the steps are %+v, want %+v", got, want)
 		}
 	}
@@ -376,7 +382,7 @@ func TestALoneVoterKeepsItsLearnersUntilTwoCanVote(t *testing.T) {
 		r := &cluster.ranges[0]
 		r.Descriptor.Replicas, r.Want, r.Load = c.replicas, min(len(cluster.nodes), 3), 10_000
 		var steps []Step
-		for _, m := range Plan(cluster.nodes, cluster.ranges) {
+		for _, m := range cluster.plan() {
 			steps = append(steps, m.Steps()...)
 		}
 		if !slices.Equal(steps, c.want) {
@@ -406,7 +412,7 @@ func TestADamagedLoneVoterGivesItsLearnerAVote(t *testing.T) {
 	c := newCluster(t, 2, 1)
 	c.nodes[0].Full, c.nodes[0].Damaged = true, true
 	c.ranges[0].Descriptor.Replicas, c.ranges[0].Want = []base.Replica{{ID: 1}, {ID: 2, Learner: true}}, 2
-	if moves := Plan(c.nodes, c.ranges); len(moves) != 1 || moves[0].Add != 2 {
+	if moves := c.plan(); len(moves) != 1 || moves[0].Add != 2 {
 		t.Errorf("the moves are %+v", moves)
 	}
 }
@@ -415,7 +421,7 @@ func TestARepairTurnsFromALearnerWhoseDiskHasFilled(t *testing.T) {
 	c := newCluster(t, 5, 1)
 	c.nodes[2].Leaving, c.nodes[3].Full = true, true
 	c.ranges[0].Descriptor.Replicas = append(c.ranges[0].Descriptor.Replicas, base.Replica{ID: 4, Learner: true})
-	if moves := Plan(c.nodes, c.ranges); len(moves) != 1 || moves[0].Remove != 4 {
+	if moves := c.plan(); len(moves) != 1 || moves[0].Remove != 4 {
 		t.Errorf("the moves are %+v", moves)
 	}
 }
@@ -424,7 +430,7 @@ func TestTheMetaGroupKeepsItsLeaderAsItShrinks(t *testing.T) {
 	c := newCluster(t, 4)
 	d := base.Descriptor{ID: base.MetaRange, Replicas: []base.Replica{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}}
 	for _, n := range c.nodes {
-		if moves := Plan(c.nodes, []Range{{Descriptor: d, Leader: n.ID, Want: 3}}); len(moves) != 1 || moves[0].Remove == n.ID {
+		if moves := Plan(Sets{}, c.nodes, []Range{{Descriptor: d, Leader: n.ID, Want: 3}}); len(moves) != 1 || moves[0].Remove == n.ID {
 			t.Fatalf("with node %d leading, the moves are %+v", n.ID, moves)
 		}
 	}
@@ -438,7 +444,7 @@ func TestRangesWhoseCopiesKeepFailingHoldUpNoOthers(t *testing.T) {
 		d := &c.ranges[i].Descriptor
 		d.Replicas = append(d.Replicas, base.Replica{ID: 4, Learner: true})
 	}
-	if moves := Plan(c.nodes, c.ranges); len(moves) != stuck+arrivalsPerNode {
+	if moves := c.plan(); len(moves) != stuck+arrivalsPerNode {
 		t.Errorf("there are %d moves, of which %d are taken up again", len(moves), stuck)
 	}
 }

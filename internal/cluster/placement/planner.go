@@ -18,25 +18,26 @@ type planner struct {
 	newLoad  map[base.NodeID]int64 // of the ranges that it has lately been handed, or is being handed
 	load     int64                 // of all ranges
 	behind   map[base.NodeID]bool  // on some range
-	ring     ring
+	zones    zones
 	sets     sets
 
-	takers []base.NodeID // may be given replicas
-	// ranked caches, for each table, the few emptiest nodes that can take a replica,
+	takers      []base.NodeID        // may be given replicas
+	takerByZone map[zone]base.NodeID // one of those
+	// ranked caches, for each table, the nodes that can take a replica, emptiest first,
 	// until a count changes. Without it, a plan would look at every node for every range.
 	ranked map[base.TableID][]base.NodeID
 }
 
-func newPlanner(nodes []Node, ranges []Range) *planner {
+func newPlanner(list Sets, nodes []Node, ranges []Range) *planner {
 	p := &planner{
-		ring: newRing(nodes), nodes: map[base.NodeID]Node{}, replicas: map[base.NodeID]int{},
+		zones: newZones(nodes), takerByZone: map[zone]base.NodeID{},
+		sets: newSets(list), nodes: map[base.NodeID]Node{}, replicas: map[base.NodeID]int{},
 		shares: map[share]int{}, arrivals: map[base.NodeID]int{}, led: map[base.NodeID]int64{},
 		newLoad: map[base.NodeID]int64{}, behind: map[base.NodeID]bool{}, ranked: map[base.TableID][]base.NodeID{},
 	}
-	p.sets = sets{all: make([]int, len(p.ring.nodes)), byTable: map[base.TableID]*tableSets{}}
 	for _, n := range nodes {
 		if p.nodes[n.ID] = n; n.takes() {
-			p.takers = append(p.takers, n.ID)
+			p.takers, p.takerByZone[p.zones.of(n.ID)] = append(p.takers, n.ID), n.ID
 		}
 	}
 	for _, r := range ranges {
@@ -57,7 +58,7 @@ func newPlanner(nodes []Node, ranges []Range) *planner {
 			continue
 		}
 		p.sets.of(r).ranges++
-		if set, ok := p.ring.setOf(r); ok {
+		if set, ok := p.sets.setOf(r); ok {
 			p.sets.adjust(r, set, +1)
 		}
 	}
@@ -65,6 +66,15 @@ func newPlanner(nodes []Node, ranges []Range) *planner {
 }
 
 func (r Range) isMeta() bool { return r.Descriptor.ID == base.MetaRange }
+
+// nodes returns a new list of the nodes of a range's replicas.
+func (r Range) nodes() []base.NodeID {
+	nodes := make([]base.NodeID, len(r.Descriptor.Replicas))
+	for i, member := range r.Descriptor.Replicas {
+		nodes[i] = member.ID.Node()
+	}
+	return nodes
+}
 
 func (r Range) weight() int64 { return baseLoad + r.Load }
 
@@ -110,10 +120,10 @@ func (p *planner) start(r Range, m Move) {
 	if m.Set == nil {
 		return
 	}
-	if from, ok := p.ring.setOf(r); ok {
+	if from, ok := p.sets.setOf(r); ok {
 		p.sets.adjust(r, from, -1)
 	}
-	p.sets.adjust(r, p.ring.position[m.Set[0]], +1)
+	p.sets.adjust(r, p.sets.index[trioOf(m.Set)], +1)
 	for _, table := range p.sets.byTable {
 		table.emptiest = nil
 	}

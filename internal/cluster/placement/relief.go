@@ -20,18 +20,18 @@ func (p *planner) rescue(r Range) (Move, bool) {
 	if from == 0 {
 		from = p.fullest(r, choked)
 	}
-	to := p.emptiest(r)
+	to := p.emptiest(r, from)
 	return Move{Add: to, Remove: from}, to != 0
 }
 
-// relieve moves a replica from a full node to one that has room, and clearly less. The ring cannot do that:
+// relieve moves a replica from a full node to one that has room, and clearly less. [planner.spread] cannot do that:
 // it sends a range only to a set in which no node is full, and a cluster that has filled up has none.
 func (p *planner) relieve(r Range) (Move, bool) {
 	from := p.fullest(r, func(node base.NodeID) bool { return p.nodes[node].Full })
 	if from == 0 {
 		return Move{}, false
 	}
-	to := p.emptiest(r)
+	to := p.emptiest(r, from)
 	ofTable, ofAll := p.shares[r.on(from)]-p.shares[r.on(to)], p.replicas[from]-p.replicas[to]
 	return Move{Add: to, Remove: from}, to != 0 && (ofTable > ringSlack || ofTable > 0 && ofAll > ringSlack)
 }

@@ -26,12 +26,12 @@ func (p *planner) repair(r Range) (Move, bool) {
 	}
 	short := len(sound) < r.Want
 	switch {
-	case learner != 0 && short && p.nodes[learner].Up && p.staying(learner) && (!p.nodes[learner].Full || p.emptiest(r) == 0):
+	case learner != 0 && short && p.nodes[learner].Up && p.staying(learner) && (!p.nodes[learner].Full || p.emptiest(r, learner) == 0):
 		return Move{Add: learner, Remove: leaving}, true
 	case learner != 0:
 		return Move{Remove: learner}, true
 	case short:
-		target := p.emptiest(r)
+		target := p.emptiest(r, 0)
 		return Move{Add: target, Remove: leaving}, target != 0
 	case leaving != 0:
 		return Move{Remove: leaving}, true
@@ -39,12 +39,26 @@ func (p *planner) repair(r Range) (Move, bool) {
 		if i := slices.IndexFunc(sound, func(id base.NodeID) bool { return !p.nodes[id].Up }); i >= 0 {
 			return Move{Remove: sound[i]}, true
 		}
-		if r.isMeta() { // a handover would pause the whole cluster, and break off the moves under way
-			sound = slices.DeleteFunc(sound, func(id base.NodeID) bool { return id == r.Leader })
+		if crowded := p.zones.crowded(sound, r.Want); len(crowded) > 0 {
+			sound = crowded
 		}
-		return Move{Remove: slices.MaxFunc(sound, p.byFullness(r))}, true
+		return Move{Remove: p.leastNeeded(r, sound)}, true
+	case r.isMeta(): // any other range goes to a set
+		if crowded := p.zones.crowded(sound, r.Want); len(crowded) > 0 {
+			from := p.leastNeeded(r, crowded)
+			target := p.emptiest(r, from)
+			return Move{Add: target, Remove: from}, target != 0
+		}
 	}
 	return Move{}, false
+}
+
+// leastNeeded returns the best replica to remove, among those on two or more nodes.
+func (p *planner) leastNeeded(r Range, among []base.NodeID) base.NodeID {
+	if r.isMeta() { // a handover would pause the whole cluster, and break off the moves under way
+		among = without(among, r.Leader)
+	}
+	return slices.MaxFunc(among, p.byFullness(r))
 }
 
 // grow is [planner.repair] for a lone voter. That keeps its learners until two of them can be given their votes together.
@@ -70,7 +84,7 @@ func (p *planner) grow(r Range) (Move, bool) {
 	if len(roomy) >= 2 || len(roomy) == 1 && damaged {
 		return Move{Add: roomy[0]}, true
 	}
-	if target := p.emptiest(r); target != 0 && 1+len(roomy) < r.Want {
+	if target := p.emptiest(r, 0); target != 0 && 1+len(roomy) < r.Want {
 		return Move{Add: target}, true
 	}
 	if len(roomy) == 1 && full > 0 { // a full one will do, if it keeps up
@@ -87,9 +101,14 @@ func (p *planner) byFullness(r Range) func(a, b base.NodeID) int {
 }
 
 // emptiest returns the best node for another replica of r, or zero if there is none for now.
-func (p *planner) emptiest(r Range) base.NodeID {
+// The replicas on nodes that are leaving do not count against their zones, and nor does one that the newcomer replaces.
+func (p *planner) emptiest(r Range, replaced base.NodeID) base.NodeID {
+	others := slices.DeleteFunc(r.nodes(), func(node base.NodeID) bool { return node == replaced || !p.staying(node) })
+	if !p.someZoneAdmits(others, r.Want) {
+		return 0
+	}
 	for _, id := range p.rank(r) {
-		if _, present := r.Descriptor.On(id); present {
+		if _, present := r.Descriptor.On(id); present || !p.zones.admit(id, others, r.Want) {
 			continue
 		}
 		if p.arrivals[id] < arrivalsPerNode {
@@ -100,22 +119,21 @@ func (p *planner) emptiest(r Range) base.NodeID {
 	return 0
 }
 
-// rank returns the nodes that can take a replica of r's table, emptiest first.
-// It returns more of them than r has replicas, if there are that many.
-func (p *planner) rank(r Range) []base.NodeID {
-	table, count := r.on(0).table, len(r.Descriptor.Replicas)+1
-	if len(p.ranked[table]) >= min(count, len(p.takers)) {
-		return p.ranked[table]
-	}
-	var few []base.NodeID
-	compare := p.byFullness(r)
-	for _, id := range p.takers {
-		at := len(few)
-		for at > 0 && compare(id, few[at-1]) < 0 {
-			at--
+// someZoneAdmits spares a look at every node for every range while a zone is lost.
+func (p *planner) someZoneAdmits(others []base.NodeID, replicas int) bool {
+	for _, node := range p.takerByZone {
+		if p.zones.admit(node, others, replicas) {
+			return true
 		}
-		few = slices.Insert(few, at, id)[:min(len(few)+1, count)]
 	}
-	p.ranked[table] = few
-	return few
+	return false
+}
+
+// rank returns the nodes that can take a replica of r's table, emptiest first.
+func (p *planner) rank(r Range) []base.NodeID {
+	table := r.on(0).table
+	if p.ranked[table] == nil {
+		p.ranked[table] = slices.SortedStableFunc(slices.Values(p.takers), p.byFullness(r))
+	}
+	return p.ranked[table]
 }

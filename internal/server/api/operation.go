@@ -53,7 +53,7 @@ func (s *server) status(c *call) error {
 	}
 	for _, n := range usage.Nodes {
 		status.Nodes = append(status.Nodes, client.Node{
-			ID: uint32(n.ID), URL: n.URL, PublicURL: n.PublicURL, Role: n.Role.String(), State: string(n.State),
+			ID: uint32(n.ID), URL: n.URL, PublicURL: n.PublicURL, Role: n.Role.String(), Zone: n.Zone, State: string(n.State),
 			Replicas: n.Replicas, Leaders: n.Leaders, Oracle: n.Oracle,
 			DiskBytes: n.Load.DiskBytes, DiskFreeBytes: n.Load.DiskFree, DiskPressure: int(control.PressureOf(n.Load)),
 			ReadP99Millis: millis(n.Load.ReadP99), BaselineP99Millis: millis(n.Load.BaselineP99),

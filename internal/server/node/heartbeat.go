@@ -209,7 +209,7 @@ func (n *Node) load(m *member) meta.Load {
 // remember keeps on disk what the node will need to find its cluster, and the time, after a restart.
 func (n *Node) remember(view *meta.View) error {
 	id, epoch, boot := n.folder.Identity(), n.clock.epoch(), n.clock.boot()
-	if me := view.Node(id.Node); me != nil && (me.Addr != n.Addr || me.URL != n.URL || me.PublicURL != n.PublicURL.String()) {
+	if me := view.Node(id.Node); me != nil && (me.Addr != n.Addr || me.URL != n.URL || me.PublicURL != n.PublicURL.String() || me.Zone != n.Zone) {
 		if _, err := n.askMeta(n.life, &control.Request{Command: &meta.Command{Join: new(n.self())}}); err != nil {
 			return err
 		}

@@ -39,7 +39,7 @@ var errExists = base.Errorf(base.AlreadyExists, "the cluster has already been cr
 
 func (n *Node) self() meta.Node {
 	id := n.folder.Identity()
-	return meta.Node{ID: id.Node, Addr: n.Addr, Moves: id.Moves, URL: n.URL, PublicURL: n.PublicURL.String(), Token: id.Token, Role: n.folder.Role()}
+	return meta.Node{ID: id.Node, Addr: n.Addr, Moves: id.Moves, URL: n.URL, PublicURL: n.PublicURL.String(), Token: id.Token, Role: n.folder.Role(), Zone: n.Zone}
 }
 
 // startAfresh gives a store that has no id a new token. The folder may be an image from before its node joined,

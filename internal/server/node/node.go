@@ -53,6 +53,7 @@ type Config struct {
 	URL      string // at which clients do
 	Join     []string
 	Role     *meta.NodeRole // nil for the folder's own, or storage if the folder is new
+	Zone     string
 	Secret   []byte
 	TLS      *tls.Config // for clients; nil for plain text
 	Logger   *slog.Logger

@@ -2,7 +2,7 @@
 // Names come from users, so everything reaches the page as text nodes, never as markup.
 
 /**
- * @typedef {{id: number, url: string, role: string, state: string, replicas: number, leaders: number, oracle: boolean,
+ * @typedef {{id: number, url: string, role: string, zone: string, state: string, replicas: number, leaders: number, oracle: boolean,
  *   disk_free_bytes: number, disk_pressure: number, read_p99_ms: number, baseline_p99_ms: number,
  *   export_bytes_per_s: number}} ClusterNode
  * @typedef {{table?: string, ranges: number, waiting_for: number[]}} Outage
@@ -159,7 +159,7 @@ function nodeRow(n) {
   const state = badge(n.state === "up" ? "good" : n.state === "down" ? "bad" : "warn", n.state);
   const disk = n.disk_pressure > 0 ? badge("bad", "disk low") : "";
   return element("tr", "",
-    cell(`${n.id}`), cell(n.url), cell(n.role), cell(state, " ", n.oracle ? badge("faint", "oracle") : "", " ", disk),
+    cell(`${n.id}`), cell(n.url), cell(n.zone ? `${n.role}, zone ${n.zone}` : n.role), cell(state, " ", n.oracle ? badge("faint", "oracle") : "", " ", disk),
     numberCell(`${n.replicas}`), numberCell(`${n.leaders}`), ...figures.map((text) => numberCell(n.state === "down" ? "–" : text)));
 }
 

@@ -72,6 +72,7 @@ baselines were disturbed. docs/benchmark.md has the method.`,
 	flags.StringVar(&b.worker, "worker", "", "be worker `I/N` (from 0) of N that are all started with the same flags")
 	flags.StringVar(&b.coordinator, "coordinator", "", "`HOST:PORT` at which worker 0 waits for the others")
 	flags.IntVar(&b.dev.Nodes, "dev", 0, "start a local cluster of `N` storage nodes, rather than use --url")
+	flags.IntVar(&b.dev.Zones, "zones", 0, "with --dev: deal the nodes of each role out to `N` zones")
 	flags.IntVar(&b.dev.ExportNodes, "export-nodes", 0, "with --dev: start `M` export nodes too")
 	flags.StringVar(&b.dev.Dir, "dir", "", "with --dev: keep the cluster in this `folder` (default: a temporary one)")
 	flags.IntVar(&b.dev.Port, "port", 0, "with --dev: the first node's port (default: a free one)")
@@ -156,6 +157,8 @@ func (b *benchCommand) validate(ctx context.Context) (worker int, err error) {
 		return 0, errors.New("--coordinator needs --worker")
 	case b.dev.Nodes < 0 || b.dev.Nodes > 0 && (b.coordinator != "" || b.client.url != ""):
 		return 0, errors.New("--dev takes a number of nodes, and goes with neither --url nor --coordinator")
+	case b.dev.Zones < 0 || b.dev.Zones > 0 && b.dev.Nodes == 0:
+		return 0, errors.New("--zones takes a number of zones, and needs --dev")
 	case b.dev.ExportNodes < 0 || b.dev.ExportNodes > 0 && b.dev.Nodes == 0:
 		return 0, errors.New("--export-nodes takes a number of nodes, and needs --dev")
 	case b.dev.Nodes == 0 && (b.dev.Dir != "" || b.dev.Port != 0 || b.dev.TLS || b.hogs != 0 || b.storageCPUs != "" || b.exportCPUs != "" || len(changedArgs(b.nodes.flags)) > 0):

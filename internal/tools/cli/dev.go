@@ -19,7 +19,7 @@ func newDevCommand() *cobra.Command {
 Run again on the same folder, it brings the same cluster back.
 
 Once the cluster takes writes, DIR/cluster.json holds the admin key and each node's URL,
-process id and command. A node that dies is not restarted: run its command to do that.
+zone, process id and command. A node that dies is not restarted: run its command to do that.
 One that was removed from the cluster stays out until you empty its folder.
 SIGHUP is passed on to the nodes, which reload their TLS certificate.`,
 		Example: "  tidemark dev --nodes 5 --dir /tmp/cluster --port 7400",
@@ -30,6 +30,9 @@ SIGHUP is passed on to the nodes, which reload their TLS certificate.`,
 			}
 			if cfg.ExportNodes < 0 {
 				return usageErrorf("--export-nodes must not be negative")
+			}
+			if cfg.Zones < 0 {
+				return usageErrorf("--zones must not be negative")
 			}
 			if cfg.Dir == "" {
 				return usageErrorf("--dir must name a folder")
@@ -61,6 +64,7 @@ SIGHUP is passed on to the nodes, which reload their TLS certificate.`,
 	flags := cmd.Flags()
 	flags.IntVar(&cfg.Nodes, "nodes", 0, "number of storage nodes (default 3, or as many as the folder has)")
 	flags.IntVar(&cfg.ExportNodes, "export-nodes", 0, "number of export nodes besides (default 0, or as many as the folder has)")
+	flags.IntVar(&cfg.Zones, "zones", 0, "number of zones to deal the nodes of each role out to (default none, or as before)")
 	flags.StringVar(&cfg.Dir, "dir", "tidemark-dev", "`folder` for the cluster's data and logs")
 	flags.IntVar(&cfg.Port, "port", 0, "the first node's port; each later one's is 10 higher (default 7400, or as before)")
 	flags.BoolVar(&cfg.TLS, "tls", false, "serve HTTPS, with a certificate from a new authority in DIR/ca.pem")

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
@@ -22,6 +23,9 @@ import (
 )
 
 const minSecretBytes = 16
+
+// zoneName allows no spaces, since a stray one would make a zone of one node.
+var zoneName = regexp.MustCompile(`^[\pL\pN._:/-]{0,64}$`)
 
 // nodeFlags are the flags that do not go into a [node.Config] as they are.
 type nodeFlags struct {
@@ -64,6 +68,7 @@ SIGTERM hands its work to other nodes and stops it. SIGHUP reloads its TLS certi
 	// because a cluster needs storage nodes first, and export nodes hold a fourth copy of the rows. Add them wherever
 	// partners pull beside live traffic. journal/export-nodes.md has the numbers.
 	flags.StringVar(&f.role, "role", "", "storage, or export for a node that only serves exports (default: the folder's, or storage if it is new)")
+	flags.StringVar(&cfg.Zone, "zone", "", "`name` of the nodes that may fail with this one, such as a rack's (default: it is a zone of its own)")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7400", "`host:port` to listen on")
 	flags.StringVar(&f.advertise, "advertise", "", "`host`, or host:port, at which others reach this node (default as --listen)")
 	flags.StringSliceVar(&cfg.Join, "join", nil, "`host:port` of the cluster's first nodes, separated by commas")
@@ -85,6 +90,9 @@ func (f *nodeFlags) complete(cfg *node.Config) error {
 			return usageErrorf("--role must be storage or export, not %q", f.role)
 		}
 		cfg.Role = &role
+	}
+	if !zoneName.MatchString(cfg.Zone) {
+		return usageErrorf("--zone takes up to 64 letters, digits and any of . _ - : / and not %q", cfg.Zone)
 	}
 	s := f.settings
 	if err := s.check(); err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -42,6 +43,10 @@ func newNodesCommand() *cobra.Command {
 
 func printNodes(cmd *cobra.Command, flags *clientFlags, nodes []client.Node) error {
 	header := []string{"ID", "URL", "ROLE", "STATE", "REPLICAS", "LEADERS", "DISK", "FREE", "READ P99", "EXPORTING"}
+	zoned := slices.ContainsFunc(nodes, func(n client.Node) bool { return n.Zone != "" })
+	if zoned {
+		header = append(header, "ZONE")
+	}
 	return printList(cmd, flags, "nodes", nodes, header, func(n client.Node) []string {
 		state := n.State
 		if n.Oracle {
@@ -52,9 +57,14 @@ func printNodes(cmd *cobra.Command, flags *clientFlags, nodes []client.Node) err
 		}
 		row := []string{fmt.Sprint(n.ID), n.URL, n.Role, state, strconv.Itoa(n.Replicas), strconv.Itoa(n.Leaders)}
 		if n.State == "down" {
-			return append(row, "-", "-", "-", "-")
+			row = append(row, "-", "-", "-", "-")
+		} else {
+			row = append(row, size(n.DiskBytes), size(n.DiskFreeBytes), fmt.Sprintf("%.1f ms", n.ReadP99Millis), size(n.ExportBytesPerSecond)+"/s")
 		}
-		return append(row, size(n.DiskBytes), size(n.DiskFreeBytes), fmt.Sprintf("%.1f ms", n.ReadP99Millis), size(n.ExportBytesPerSecond)+"/s")
+		if zoned {
+			row = append(row, cmp.Or(n.Zone, "-"))
+		}
+		return row
 	})
 }
 

@@ -38,6 +38,8 @@ type Config struct {
 	Nodes  int    // if 0, as many as Dir already has, or else 3
 	// ExportNodes is how many export nodes there are besides. If 0, as many as Dir already has.
 	ExportNodes int
+	// Zones is how many zones the nodes of each role are dealt out to. If 0, as many as Dir already has.
+	Zones int
 	// Port is the first node's port; each later node's is 10 higher. If it is 0, a cluster
 	// that Dir already holds keeps its ports, and a new one takes DefaultPort.
 	Port int
@@ -156,6 +158,9 @@ func (c *Cluster) newNode(i int) (*Node, error) {
 	}
 	if n.Export {
 		n.Command = append(n.Command, "--role", "export")
+	}
+	if n.Zone = c.layout.zoneOf(n.Number); n.Zone != "" {
+		n.Command = append(n.Command, "--zone", n.Zone)
 	}
 	if c.cfg.TLS {
 		n.URL = "https://" + n.Addr

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 )
@@ -31,6 +32,19 @@ type layout struct {
 	Founders int    `json:"founders"` // how many nodes the cluster began with: every node's --join list
 	AdminKey string `json:"admin_key"`
 	Export   []int  `json:"export,omitempty"` // the numbers of those of the nodes that are export nodes
+	Zones    int    `json:"zones,omitempty"`
+}
+
+// zoneOf deals out the nodes of each role in turn.
+func (l *layout) zoneOf(number int) string {
+	if l.Zones == 0 {
+		return ""
+	}
+	turn, export := slices.BinarySearch(l.Export, number)
+	if !export {
+		turn = number - 1 - turn
+	}
+	return fmt.Sprint("zone-", 1+turn%l.Zones)
 }
 
 // grow adds storage nodes, and export nodes after them.
@@ -54,6 +68,7 @@ type Manifest struct {
 // ManifestNode describes one node in cluster.json.
 type ManifestNode struct {
 	URL     string   `json:"url"`
+	Zone    string   `json:"zone"`
 	PID     int      `json:"pid,omitempty"` // absent if someone else started the node
 	Dir     string   `json:"dir"`
 	Command []string `json:"command"`
@@ -115,6 +130,7 @@ func (c *Cluster) loadLayout() error {
 	if err := checkPorts(c.layout.Port, max(c.cfg.ExportNodes, 1)); err != nil {
 		return err
 	}
+	c.layout.Zones = cmp.Or(c.cfg.Zones, c.layout.Zones)
 	c.layout.grow(max(c.cfg.Nodes-storage, 0), max(c.cfg.ExportNodes-export, 0))
 	if err := checkPorts(c.layout.Port, c.layout.Nodes); err != nil {
 		return err
@@ -160,7 +176,7 @@ func (c *Cluster) writeManifest() error {
 func describe(nodes []*Node) []ManifestNode {
 	described := make([]ManifestNode, len(nodes))
 	for i, n := range nodes {
-		described[i] = ManifestNode{URL: n.URL, PID: n.PID(), Dir: n.Dir, Command: n.Command, Log: n.Log}
+		described[i] = ManifestNode{URL: n.URL, Zone: n.Zone, PID: n.PID(), Dir: n.Dir, Command: n.Command, Log: n.Log}
 	}
 	return described
 }

@@ -25,6 +25,7 @@ const stopGrace = 10 * time.Second
 type Node struct {
 	Number  int    // from 1
 	Export  bool   // it is an export node
+	Zone    string // empty if the cluster has none
 	Addr    string // HOST:PORT
 	URL     string
 	Dir     string
