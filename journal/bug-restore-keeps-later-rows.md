@@ -26,3 +26,5 @@ an ordinary file that updates two rows of another, which has to load and keep th
 **Test.** `load.TestABackupDoesNotMixWithLaterRowsUnasked`, `TestAWriterRestoresOnlyIntoAnEmptyTable` and `e2e.TestNoCopyOfATableIsMixedWithItsLaterRows`. `load.TestRestoringAnOldPlainCopyMakesNoMixture` shows what is left.
 
 **Cost.** A restore into a table that has rows needs the cluster to admit an export, downloads the rows, and reads the file once more. An admin's load of any file lists the exports. A writer's second try at a restore needs `--merge`.
+
+**Since replaced.** The user now says which is meant, with [`load --replace`](hidden-tables.md). The guess and the comparison are gone; `3d4643c` has them.

@@ -25,6 +25,7 @@ type loadFlags struct {
 	key                          repeatedFlag
 	decimalMark, dateOrder, zone string
 	delimiter                    string
+	definition                   string
 	expectRows                   int64
 }
 
@@ -54,6 +55,8 @@ Files are checked first: if a line is bad, nothing is loaded. From a pipe that a
 	key.Value, key.Usage = &own.key, key.Usage+"; with --create, also the primary key's comma-separated columns"
 	flags := cmd.Flags()
 	flags.BoolVar(&own.create, "create", false, "create the table from the file, unless it exists")
+	flags.StringVar(&own.definition, "definition", "", "create the table from this JSON `file`, unless it exists with that definition")
+	cmd.MarkFlagsMutuallyExclusive("create", "definition")
 	flags.BoolVar(&opts.KeepLast, "keep-last", false, "with --create, let a key repeat, and keep its last row")
 	flags.BoolVar(&opts.Verbatim, "verbatim", false, "load lines that look like no data as rows, and keep doubtful values as text")
 	flags.BoolVar(&opts.Replace, "replace", false, "have the rows take the place of all of the table's, in one step")
@@ -81,6 +84,16 @@ Files are checked first: if a line is bad, nothing is loaded. From a pipe that a
 		}
 		if err := own.apply(&opts, common); err != nil {
 			return err
+		}
+		if flags.Changed("definition") {
+			if own.definition == "-" && slices.Contains(args[1:], "-") {
+				return usageErrorf("stdin can be read only once")
+			}
+			def, err := readDefinition(cmd, own.definition)
+			if err != nil {
+				return err
+			}
+			opts.Definition = &def
 		}
 		c, err := common.connect()
 		if err != nil {

@@ -23,7 +23,7 @@ const (
 
 var (
 	errUnsettled = errors.New("it is not known whether the loaded rows have become the table")
-	errEmptyPipe = errors.New("the pipe had no rows, as when the command that feeds it fails: to empty the table, pass --expect-rows 0")
+	errEmptyPipe = errors.New("the pipe had no rows, as when the command that feeds it fails: if there are none, pass --expect-rows 0")
 	errLoadEnded = errors.New("the cluster has ended this load, because it was not heard from for a minute, or the table was deleted")
 )
 
@@ -31,13 +31,14 @@ var (
 func (j *job) writeWhole(ctx context.Context, table string) error {
 	err := j.writeHidden(ctx, table)
 	if err == nil {
-		j.report.Created, j.report.Replaced = j.report.Proposed, !j.report.Proposed
+		j.report.Created, j.report.Replaced = j.missing, !j.missing
 		return nil
 	}
+	written := j.report.Rows
 	if j.report.Tally = (Tally{}); errors.Is(err, errUnsettled) {
-		j.report.Uncertain = j.report.Checked
+		j.report.Uncertain = written
 	}
-	if client.CodeOf(err) != client.AlreadyExists || j.opts.Replace {
+	if client.CodeOf(err) != client.AlreadyExists || j.opts.Replace || j.piped() {
 		return err
 	}
 	// Another load has created the table meanwhile, so this one adds to it, as if it had begun later.
@@ -49,7 +50,7 @@ func (j *job) writeWhole(ctx context.Context, table string) error {
 
 func (j *job) writeHidden(ctx context.Context, table string) error {
 	req := client.LoadRequest{Table: table, Replace: j.opts.Replace}
-	if j.report.Proposed {
+	if j.missing {
 		req.Definition = &j.report.Table
 	}
 	patient, cancel := wait.Outlasting(ctx, settleTime) // a load whose id is not heard cannot be abandoned

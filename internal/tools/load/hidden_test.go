@@ -98,6 +98,16 @@ func TestALoadThatFailsLeavesTheTableAsItWas(t *testing.T) {
 	must.Equal(t, "a table was created", c.table != nil || report.Created, false)
 }
 
+func TestADefinitionCreatesItsTableOrMustMatchIt(t *testing.T) {
+	def := newBalances().table.Definition()
+	def.Name = "former"
+	opts := Options{Definition: &def, Replace: true}
+	wantTable(t, new(fakeCluster), backup, opts, backup)
+	wantTable(t, balancesWith(t, laterRows), backup, opts, backup)
+	_, err := loadOne(t.Context(), newCluster("*id int64", "n string"), "t", file(t, backup), opts)
+	wantError(t, err, "another definition", "Nothing was loaded.")
+}
+
 func TestALoadKeepsItsLeaseWhileItsPipeIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, w := io.Pipe()

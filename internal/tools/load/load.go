@@ -20,10 +20,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 const progressGap = 100 * time.Millisecond
@@ -46,6 +48,8 @@ type Cluster interface {
 type Options struct {
 	// CreateKey, if set, creates a missing table from the input, with these columns as its key.
 	CreateKey []string
+	// Definition, if set, creates a missing table. One that exists must have it. Its name does not count.
+	Definition *client.Table
 	// KeepLast allows a key to repeat in spite of CreateKey. Without CreateKey it always may.
 	KeepLast bool
 	// Verbatim loads a line that looks like no data as a row, and keeps backslashes as text.
@@ -94,7 +98,7 @@ type Progress struct {
 // Report says what a load did, whether or not it failed.
 type Report struct {
 	Table client.Table `json:"table"`
-	// Proposed says that Table was made up from the input, and Created that it now exists.
+	// Proposed says that Table was made up from the input, and Created that this load has created it.
 	Proposed bool `json:"proposed"`
 	Created  bool `json:"created"`
 	// Replaced says that the table now has only the input's rows, in place of its own.
@@ -157,18 +161,15 @@ type job struct {
 	cluster Cluster
 	opts    Options
 	parts   []*part
+	missing bool   // the table is to be created
 	sample  sample // of the keys that were checked
 	report  Report
 }
 
 func (j *job) run(ctx context.Context, table string, files []File) error {
-	def, err := j.cluster.Table(ctx, table)
-	j.report.Proposed = client.CodeOf(err) == client.TableNotFound && j.opts.creating()
-	if err != nil && !j.report.Proposed {
+	def, err := j.lookUp(ctx, table)
+	if err != nil {
 		return err
-	}
-	if !j.report.Proposed && j.opts.creating() && !slices.EqualFunc(j.opts.CreateKey, def.PrimaryKey, sameName) {
-		return fmt.Errorf("table %q exists, and its key is %q", table, def.PrimaryKey)
 	}
 	for _, file := range files {
 		p := new(part)
@@ -194,10 +195,35 @@ func (j *job) run(ctx context.Context, table string, files []File) error {
 	switch {
 	case err != nil || j.opts.DryRun:
 		return err
-	case j.report.Proposed || j.opts.Replace:
+	case j.missing || j.opts.Replace:
 		return j.writeWhole(ctx, table)
 	}
 	return j.write(ctx, table)
+}
+
+// lookUp returns the definition that a table has or is to have, unless that is yet to be proposed.
+func (j *job) lookUp(ctx context.Context, table string) (client.Table, error) {
+	def, err := j.cluster.Table(ctx, table)
+	j.missing = client.CodeOf(err) == client.TableNotFound && (j.opts.creating() || j.opts.Definition != nil)
+	j.report.Proposed = j.missing && j.opts.creating()
+	switch {
+	case err != nil && !j.missing:
+		return def, err
+	case !j.missing && j.opts.creating() && !slices.EqualFunc(j.opts.CreateKey, def.PrimaryKey, sameName):
+		return def, fmt.Errorf("table %q exists, and its key is %q", table, def.PrimaryKey)
+	case j.opts.Definition == nil:
+		return def, nil
+	}
+	given := *j.opts.Definition
+	given.Name = table
+	wanted, err := schema.Compile(given)
+	if err != nil {
+		return def, err
+	}
+	if !j.missing && !reflect.DeepEqual(def, wanted.Definition()) {
+		return def, fmt.Errorf("table %q exists with another definition", table)
+	}
+	return wanted.Definition(), nil
 }
 
 // whyCopy returns why a pipe has to be read whole before any row is written, or nothing.
