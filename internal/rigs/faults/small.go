@@ -124,6 +124,7 @@ func spread() (keys []history.Key) {
 // Write sends one transaction that changes rows all over both tables, and reports whether it commits within a limit.
 // If not, it goes on being repeated.
 func (s *Small) Write(limit time.Duration) bool {
+	s.w.transport.CloseIdleConnections() // each one to a machine that has since lost power would cost a whole round of tries
 	t := history.Txn{ID: s.w.serial.Add(1)}
 	for _, key := range spread() {
 		t.Ops = append(t.Ops, history.Op{Key: key, Delta: 1})

@@ -11,8 +11,12 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// window is how many bytes may be on their way to one end of a connection, or lie unread there.
-const window = 256 << 10
+const (
+	// window is how many bytes may be on their way to one end of a connection, or lie unread there.
+	window = 256 << 10
+	// Go's connections probe a silent peer every keepAlive, and give up after deadAfter.
+	keepAlive, deadAfter = 15 * time.Second, 150 * time.Second
+)
 
 // packet is some bytes, or the end of them.
 type packet struct {
@@ -32,7 +36,7 @@ type conn struct {
 	inbox              []packet
 	unread             int
 	closed             bool
-	vanished           bool // its machine lost power, so the other end was not told
+	vanished           time.Time // when its machine lost power, so that the other end was not told
 	reset              bool
 	readBy, writeBy    time.Time
 	readable, writable chan struct{}
@@ -87,8 +91,22 @@ func (c *conn) Read(p []byte) (int, error) {
 		case passed(due):
 			return c.take(p)
 		}
+		if vanished := c.peer.vanished; len(c.inbox) == 0 && !vanished.IsZero() {
+			switch silence := time.Since(vanished); {
+			case silence >= deadAfter:
+				return 0, c.fail("read", syscall.ETIMEDOUT)
+			case silence >= keepAlive && c.reachesPeer():
+				return 0, c.fail("read", syscall.ECONNRESET)
+			}
+			due = time.Now().Add(keepAlive)
+		}
 		c.net.await(c.readable, due, c.readBy)
 	}
+}
+
+// reachesPeer reports whether the machine at the other end would answer.
+func (c *conn) reachesPeer() bool {
+	return c.peer.owner.host.on && c.net.connects(c.owner.host, c.peer.owner.host)
 }
 
 // take reads from the packets that have come, of which there is one at least.
@@ -127,8 +145,8 @@ func (c *conn) Write(p []byte) (int, error) {
 			return 0, c.fail("write", syscall.EPIPE)
 		case passed(c.writeBy):
 			return 0, c.fail("write", os.ErrDeadlineExceeded)
-		case far.closed && far.owner.host.on && c.net.connects(c.owner.host, far.owner.host):
-			if c.reset = true; far.vanished {
+		case far.closed && c.reachesPeer():
+			if c.reset = true; !far.vanished.IsZero() {
 				far.send(packet{end: syscall.ECONNRESET})
 			}
 			return len(p), nil
@@ -159,10 +177,10 @@ func (c *conn) Close() error {
 }
 
 func (c *conn) close(vanish bool) {
-	c.closed, c.vanished = true, vanish
+	c.closed = true
 	delete(c.owner.conns, c)
-	if vanish { // what its machine had yet to get across is lost
-		if !c.net.carries(c.owner.host, c.peer.owner.host) {
+	if vanish {
+		if c.vanished = time.Now(); !c.net.carries(c.owner.host, c.peer.owner.host) { // what it had yet to get across is lost
 			c.peer.inbox, c.peer.unread = nil, 0
 		}
 	} else {
