@@ -56,11 +56,11 @@ type source interface {
 	print(out *cells, n int)
 }
 
-// numbers is a source of any type but strings.
+// numbers is a source of any type of a fixed size.
 type numbers struct {
 	margins
 	printer   *schema.Printer
-	low, high *integers // high is nil unless they are decimals
+	low, high *integers // high is nil unless they are decimals or UUIDs
 	places    int       // of floats; floatBits for other types
 }
 
@@ -87,7 +87,7 @@ func (s *numbers) print(out *cells, n int) {
 	}
 }
 
-// escaped is a source that prints again those strings of another that need escapes or CSV's quotes.
+// escaped is a source that prints again those strings of another that need escapes, CSV's quotes, or the text of bytes.
 type escaped struct {
 	source
 	margins

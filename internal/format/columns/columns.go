@@ -3,10 +3,10 @@
 //
 //	block  = mark rows column...      the mark is the byte 'C'; a column for each of the table's, in order
 //	column = [nulls] values           nulls only if the column is nullable: integers, 1 for each null, and then a count of the values
-//	values = integers                 int64, timestamp in microseconds, bool
-//	       | integers integers        decimal: the low 64 bits, then the high 64 less the sign of the low
+//	values = integers                 int64, timestamp in microseconds, date in days, bool
+//	       | integers integers        decimal, uuid: the low 64 bits, then the high 64 less the sign of the low
 //	       | places integers          float64: see floats.go
-//	       | strings                  see strings.go
+//	       | strings                  string, json, bytes: see strings.go
 //
 // Counts and lengths are unsigned LEB128. integers.go describes integers, and bytes.go the runs of bytes that everything ends in.
 // The encoder tries the encodings that samples of the values favour, and keeps the shortest. It gives the same block for the same rows.

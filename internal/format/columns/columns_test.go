@@ -176,7 +176,7 @@ func benchmarkPiece(b *testing.B, s sample) {
 
 // Clients decode what later nodes encode, so a block that has been released must always read the same.
 func TestTheFormatStandsStill(t *testing.T) {
-	s := madeUpSample("", 1, 100_000, everyKind...)
+	s := madeUpSample("", 1, 100_000, firstKinds...)
 	want := s.text(base.CSV)
 	got, err := NewDecoder(s.table, base.CSV).AppendText(nil, must.Get(os.ReadFile("testdata/every-kind.block")), len(want))
 	if err != nil || !bytes.Equal(got, want) {

@@ -90,13 +90,13 @@ func (r *reader) column(c *column, rows int, out *cells) source {
 func (r *reader) values(c *column, n int, out *cells) source {
 	s := &numbers{margins: c.margins, printer: &c.printer, places: floatBits}
 	switch c.Type {
-	case schema.String:
+	case schema.String, schema.JSON, schema.Bytes:
 		return r.strings(c, n, out)
 	case schema.Float64:
 		s.places = r.count(floatBits)
 	default:
 	}
-	if s.low = r.integers(n); c.Type == schema.Decimal {
+	if s.low = r.integers(n); c.Type == schema.Decimal || c.Type == schema.UUID {
 		s.high = r.integers(n)
 	}
 	return s

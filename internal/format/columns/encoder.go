@@ -91,12 +91,12 @@ func (e *Encoder) AppendBlock(dst []byte, worked func(bytes int)) []byte {
 			dst = appendCount(p.appendIntegers(dst, v.Nulls), len(v.Low))
 		}
 		switch c.Type {
-		case schema.String:
+		case schema.String, schema.JSON, schema.Bytes:
 			v.Text = slices.Grow(v.Text, textPadding)
 			dst = p.appendStrings(dst, texts{v.Text, v.Low}, c.Nullable && mayFillABatch(v.Nulls))
 		case schema.Float64:
 			dst = p.appendFloats(dst, v.Low)
-		case schema.Decimal:
+		case schema.Decimal, schema.UUID:
 			dst = p.appendIntegers(p.appendValues(dst, v.Low), v.High)
 		default:
 			dst = p.appendValues(dst, v.Low)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -125,8 +126,31 @@ var (
 	flags    = oneOf(schema.Bool, true, false, false)
 )
 
+// retyped makes values of another type from a column of strings.
+func (m madeUp) retyped(kind schema.Type, convert func(string) any) madeUp {
+	return madeUp{kind, func(r *rand.Rand, i int) any { return convert(m.value(r, i).(string)) }}
+}
+
 // everyKind reaches every encoding, and the edges of every type.
-var everyKind = []madeUp{
+var everyKind = func() []madeUp {
+	all := append(slices.Clone(firstKinds),
+		oneOf(schema.Date, "0001-01-01", "9999-12-31", "1969-12-31", "2028-02-29"),
+		oneOf(schema.UUID, "00000000-0000-0000-0000-000000000000", "ffffffff-ffff-ffff-ffff-ffffffffffff", "7fffffff-ffff-ffff-8000-000000000000"),
+		printed(schema.UUID, "%08x-0000-7000-8000-%012x", func(r *rand.Rand, i int) []any { return []any{i, r.Uint64() >> 16} }),
+		oneOf(schema.JSON, 1, true, "", []int{}),
+		madeUp{schema.Bytes, noise(40).value},
+	)
+	for _, m := range firstKinds {
+		if m.kind == schema.String {
+			all = append(all, m.retyped(schema.Bytes, func(s string) any { return []byte(s + "\xff")[:len(s)+len(s)%2] }),
+				m.retyped(schema.JSON, func(s string) any { return map[string]any{"a": s} }))
+		}
+	}
+	return all
+}()
+
+// firstKinds are the columns of the golden block.
+var firstKinds = []madeUp{
 	amounts, prices, measures, seconds, paths, flags, noise(30),
 	oneOf(schema.Int64, int64(math.MinInt64), int64(math.MaxInt64), 0, -1),
 	oneOf(schema.Int64, int64(math.MinInt64), int64(math.MaxInt64)),

@@ -24,6 +24,7 @@ const (
 var physicalTypes = map[schema.Type]format.Type{
 	schema.Int64: format.Int64, schema.Timestamp: format.Int64, schema.Float64: format.Double,
 	schema.Decimal: format.FixedLenByteArray, schema.Bool: format.Boolean, schema.String: format.ByteArray,
+	schema.Date: format.Int32, schema.UUID: format.FixedLenByteArray, schema.JSON: format.ByteArray, schema.Bytes: format.ByteArray,
 }
 
 // column gathers one column of a row group.
@@ -60,6 +61,8 @@ func (c *column) add(v *schema.Value) {
 		c.plain = append(c.plain, v.Text...)
 	case format.FixedLenByteArray:
 		c.plain = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(c.plain, uint64(v.Number.Hi)), v.Number.Lo)
+	case format.Int32:
+		c.plain = binary.LittleEndian.AppendUint32(c.plain, uint32(v.Number.Lo))
 	case format.Boolean:
 		c.plain = append(c.plain, byte(v.Number.Lo))
 	default:
@@ -99,7 +102,13 @@ func (c *column) statistics(plain []byte) format.Statistics {
 	case format.ByteArray:
 		least, most = stringBounds(plain)
 	case format.FixedLenByteArray:
-		least, most = bounds(plain, decimalBytes, func(a, b []byte) int { return cmp.Or(cmp.Compare(int8(a[0]), int8(b[0])), bytes.Compare(a, b)) })
+		compare := bytes.Compare
+		if c.Type == schema.Decimal {
+			compare = func(a, b []byte) int { return cmp.Or(cmp.Compare(int8(a[0]), int8(b[0])), bytes.Compare(a, b)) }
+		}
+		least, most = bounds(plain, fixedBytes, compare)
+	case format.Int32:
+		least, most = bounds(plain, 4, func(a, b []byte) int { return cmp.Compare(int32(order.Uint32(a)), int32(order.Uint32(b))) })
 	case format.Boolean:
 		least, most = bounds(plain, 1, bytes.Compare)
 	case format.Double:

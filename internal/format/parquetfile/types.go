@@ -9,7 +9,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-const decimalBytes = 16
+// fixedBytes is the size of a decimal and of a UUID.
+const fixedBytes = 16
 
 // schemaOf returns the Parquet schema of a table.
 func schemaOf(table schema.Definition) (*parquet.Schema, error) {
@@ -47,7 +48,7 @@ func parquetType(c schema.Column) (parquet.Node, error) {
 	case c.Type == schema.Int64:
 		return parquet.Int(64), nil
 	case c.Type == schema.Decimal && c.Scale != nil:
-		return parquet.Decimal(*c.Scale, schema.MaxDigits, parquet.FixedLenByteArrayType(decimalBytes)), nil
+		return parquet.Decimal(*c.Scale, schema.MaxDigits, parquet.FixedLenByteArrayType(fixedBytes)), nil
 	case c.Type == schema.Float64:
 		return parquet.Leaf(parquet.DoubleType), nil
 	case c.Type == schema.Bool:
@@ -56,6 +57,14 @@ func parquetType(c schema.Column) (parquet.Node, error) {
 		return parquet.String(), nil
 	case c.Type == schema.Timestamp:
 		return parquet.Timestamp(parquet.Microsecond), nil
+	case c.Type == schema.Date:
+		return parquet.Date(), nil
+	case c.Type == schema.UUID:
+		return parquet.UUID(), nil
+	case c.Type == schema.JSON:
+		return parquet.JSON(), nil
+	case c.Type == schema.Bytes:
+		return parquet.Leaf(parquet.ByteArrayType), nil
 	}
 	return nil, fmt.Errorf("column %q: this release cannot write its type, %q, as Parquet", c.Name, c.Type)
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/big"
+	"slices"
 	"strconv"
 	"time"
 
@@ -19,7 +21,7 @@ import (
 
 const textBufferBytes = 128 << 10
 
-var twosComplement = new(big.Int).Lsh(big.NewInt(1), 8*decimalBytes)
+var twosComplement = new(big.Int).Lsh(big.NewInt(1), 8*fixedBytes)
 
 // Unpack writes the NDJSON export that a Parquet file was made from, and returns the file's labels.
 // It goes by the names, types and values that any reader of the file would see. Other readers also
@@ -108,7 +110,7 @@ func columnOf(field parquet.Field) (schema.Column, bool) {
 			column.Scale = new(int(decimal.Scale))
 		}
 	}
-	for _, column.Type = range []schema.Type{schema.Int64, schema.Decimal, schema.Float64, schema.Bool, schema.String, schema.Timestamp} {
+	for _, column.Type = range slices.Sorted(maps.Keys(physicalTypes)) {
 		if node, err := parquetType(column); err == nil && parquet.EqualTypes(node.Type(), field.Type()) {
 			return column, true
 		}
@@ -160,9 +162,15 @@ func appendText(dst []byte, c schema.Column, v parquet.Value) []byte {
 		return strconv.AppendBool(dst, v.Boolean())
 	case schema.Timestamp:
 		return time.UnixMicro(v.Int64()).UTC().AppendFormat(dst, time.RFC3339Nano)
+	case schema.Date:
+		return time.Unix(0, 0).UTC().AddDate(0, 0, int(v.Int32())).AppendFormat(dst, time.DateOnly)
+	case schema.UUID:
+		return schema.AppendUUID(dst, v.ByteArray())
+	case schema.Bytes:
+		return schema.AppendCSVBytes(dst, v.ByteArray())
 	case schema.Decimal:
 		n := new(big.Int).SetBytes(v.ByteArray())
-		if n.BitLen() == 8*decimalBytes {
+		if n.BitLen() == 8*fixedBytes {
 			n.Sub(n, twosComplement)
 		}
 		unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(*c.Scale)), nil)

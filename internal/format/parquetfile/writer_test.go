@@ -2,6 +2,7 @@ package parquetfile
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -52,6 +53,14 @@ func randomExport(seed uint64, rows int) (schema.Definition, [][]byte) {
 		schema.Float64:   func(n int64) any { return math.Ldexp(float64(n), int(n%200)) },
 		schema.Bool:      func(n int64) any { return n%2 == 0 },
 		schema.Timestamp: func(n int64) any { return time.UnixMicro(n % 6e16).UTC() },
+		schema.Date:      func(n int64) any { return time.UnixMicro(n % 6e16).UTC().Format(time.DateOnly) },
+		schema.UUID: func(n int64) any {
+			return fmt.Sprintf("%08x-0000-4000-%04x-%012x", uint32(n), uint16(n), uint32(n>>32))
+		},
+		schema.JSON: func(n int64) any {
+			return []any{n, "}\",\\", map[string]any{"a": []any{n, nil, "]"}}, true}[uint64(n)%4]
+		},
+		schema.Bytes: func(n int64) any { return binary.AppendVarint(nil, n)[1:] },
 		schema.String: func(n int64) any {
 			return fmt.Sprintf([]string{"%x", "%.0s", "\"%d\\\n", "é%0300d"}[uint64(n)%4], []any{n, "", n, n}[uint64(n)%4])
 		},

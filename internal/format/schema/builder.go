@@ -36,9 +36,12 @@ func (b *Builder) Reset() {
 	clear(b.cells)
 }
 
-// Set gives a column its value, written as in an export but without quotes or escapes.
+// Set gives a column its value, written as in an export but without quotes or escapes. A json value is its JSON text.
 // After an error the column is as it was.
 func (b *Builder) Set(column int, text []byte) error {
+	if b.table.columns[column].kind == kindJSON && isJSONNull(text) {
+		return b.SetNull(column)
+	}
 	data, err := b.table.columns[column].appendCell(b.data, text)
 	if err != nil {
 		return err
@@ -119,6 +122,8 @@ func (b *Builder) checkKey() error {
 		case c.kind == kindString:
 			text, _, _ := readString(cell)
 			size += len(text)
+		case c.kind == kindUUID:
+			size += uuidBytes
 		default:
 			size += keyIntBytes
 		}

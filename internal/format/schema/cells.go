@@ -11,9 +11,10 @@ import (
 // Value is one cell of a row, apart from the row.
 type Value struct {
 	Null bool
-	// Number is a decimal's digits, an int64, a timestamp's microseconds, a float64's bits as an int64, or a bool as 0 or 1.
+	// Number is a decimal's digits, an int64, a timestamp's microseconds, a date's days, a UUID's 128 bits,
+	// a float64's bits as an int64, or a bool as 0 or 1.
 	Number Number
-	Text   []byte // a string's; it points into the row
+	Text   []byte // of a string, a json value or bytes; it points into the row
 }
 
 // Printer writes one column's values as the lines of an export hold them. It lets a line be
@@ -50,7 +51,7 @@ func (t *Table) Printers(f base.Format) (printers []Printer, lineEnd string) {
 // MaxNumberBytes is more room than [Printer.AppendNumber] ever needs.
 const MaxNumberBytes = maxScalarBytes + 8
 
-// AppendNumber appends a value that is not a string, given as [Value.Number], without quotes.
+// AppendNumber appends a value that is given as [Value.Number], without quotes.
 // It returns nil if the type has no such value.
 func (p *Printer) AppendNumber(dst []byte, n Number) []byte {
 	switch v := int64(n.Lo); p.kind {
@@ -68,23 +69,36 @@ func (p *Printer) AppendNumber(dst []byte, n Number) []byte {
 		}
 	case kindBool:
 		return strconv.AppendBool(dst, v != 0)
-	case kindString:
+	case kindDate:
+		if isDate(v) {
+			return appendDate(dst, v)
+		}
+	case kindUUID:
+		return appendUUIDNumber(dst, n)
+	case kindString, kindJSON, kindBytes:
 	}
 	return nil
 }
 
 // IsPlain reports whether every string that is made of the given bytes, and is not empty, needs only Quote around it.
 func (p *Printer) IsPlain(alphabet []byte) bool {
-	if p.json {
-		return textFlags(alphabet)&needsEscape == 0
+	switch {
+	case p.kind == kindBytes:
+		return false
+	case p.json:
+		return p.kind == kindJSON || textFlags(alphabet)&needsEscape == 0
 	}
 	return textFlags(alphabet) == 0 // which rules out the backslash of `\.`
 }
 
-// AppendSpecial appends a string with its escapes and quotes. If it needs only Quote around it, it appends nothing.
+// AppendSpecial appends a [Value.Text] with its escapes and quotes. If it needs only Quote around it, it appends nothing.
 func (p *Printer) AppendSpecial(dst, text []byte) []byte {
 	switch {
-	case p.json && textFlags(text)&needsEscape != 0:
+	case p.kind == kindBytes && p.json:
+		return appendJSONBytes(dst, text)
+	case p.kind == kindBytes:
+		return AppendCSVBytes(dst, text)
+	case p.json && p.kind == kindString && textFlags(text)&needsEscape != 0:
 		return appendJSONString(dst, text, needsEscape)
 	case !p.json && (bytes.IndexByte(text, ',') >= 0 || textFlags(text)&needsQuotes != 0): // the first test is far quicker
 		return appendCSVString(dst, text, needsQuotes)

@@ -13,6 +13,10 @@ const (
 	Bool      Type = "bool"
 	String    Type = "string"
 	Timestamp Type = "timestamp"
+	Date      Type = "date"
+	UUID      Type = "uuid"
+	JSON      Type = "json"
+	Bytes     Type = "bytes"
 )
 
 // Column describes one column of a table.

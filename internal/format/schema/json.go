@@ -142,6 +142,9 @@ var jsonForms = [...]string{
 	kindDecimal:   `a decimal in a JSON string, such as "12.50"`,
 	kindFloat64:   "a JSON number",
 	kindBool:      "true or false",
+	kindDate:      `a date in a JSON string, such as "2027-01-05"`,
+	kindUUID:      "a UUID in a JSON string",
+	kindBytes:     "base64 in a JSON string",
 }
 
 func (p *jsonParser) readValue(column int) error {
@@ -152,7 +155,8 @@ func (p *jsonParser) readValue(column int) error {
 		return badRequest("column %q: invalid JSON: %v", c.name, syntaxCause(err))
 	case value[0] == 'n':
 		return p.SetNull(column)
-	case (value[0] == '"') != c.kind.quoted():
+	case c.kind == kindJSON:
+	case (value[0] == '"') != c.kind.quoted(), c.kind == kindBytes && bytes.HasPrefix(p.unquote(value), []byte(hexMark)):
 		return badRequest("column %q takes %s, not %.64s", c.name, jsonForms[c.kind], []byte(value))
 	case value[0] == '"':
 		value = p.unquote(value)

@@ -9,8 +9,9 @@ import (
 
 // An encoded primary key is its columns' parts, one after another:
 //
-//	int64, timestamp  8 bytes, big-endian, with the sign bit flipped
-//	string            the bytes, with 00 written as 00 FF, then 00 01
+//	int64, timestamp, date  8 bytes, big-endian, with the sign bit flipped
+//	uuid                    its 16 bytes
+//	string                  the bytes, with 00 written as 00 FF, then 00 01
 //
 // No part is a prefix of another, so keys sort column by column.
 const (
@@ -31,6 +32,9 @@ func (t *Table) AppendKey(dst []byte, row Row) []byte {
 }
 
 func (c *column) appendKeyPart(dst, cell []byte) []byte {
+	if c.kind == kindUUID {
+		return append(dst, cell[:uuidBytes]...)
+	}
 	if c.kind != kindString {
 		v, _ := readInt(cell)
 		return binary.BigEndian.AppendUint64(dst, uint64(v)^signBit)
@@ -44,12 +48,16 @@ func (c *column) appendKeyPart(dst, cell []byte) []byte {
 
 // readKeyPart is the inverse of appendKeyPart. Keys come back in tokens, so it trusts nothing.
 func (c *column) readKeyPart(key []byte) (cell, rest []byte, ok bool) {
+	if c.kind == kindUUID {
+		n := min(len(key), uuidBytes)
+		return key[:n], key[n:], n == uuidBytes
+	}
 	if c.kind != kindString {
 		if len(key) < keyIntBytes {
 			return nil, nil, false
 		}
 		v := int64(binary.BigEndian.Uint64(key) ^ signBit)
-		return binary.AppendVarint(nil, v), key[keyIntBytes:], c.kind == kindInt64 || minMicros <= v && v <= maxMicros
+		return binary.AppendVarint(nil, v), key[keyIntBytes:], c.kind == kindInt64 || c.kind == kindDate && isDate(v) || c.kind == kindTimestamp && minMicros <= v && v <= maxMicros
 	}
 	part, rest, ok := bytes.Cut(key, []byte(keyEnd))
 	if !ok || bytes.Count(part, []byte{0}) != bytes.Count(part, []byte(keyNUL)) {

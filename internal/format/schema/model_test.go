@@ -20,7 +20,36 @@ import (
 )
 
 // This file is a slow and obvious model of the formats. A model value is nil, an int64, a
-// *big.Rat, a float64, a bool, a string or a time.Time.
+// *big.Rat, a float64, a bool, a string, a time.Time, a []byte, or one of the types below.
+
+type (
+	// modelScalar is the text of a date or a UUID, which sorts as its value does.
+	modelScalar string
+	// modelDocument is the stored text of a json value.
+	modelDocument string
+)
+
+func (d modelDocument) MarshalJSON() ([]byte, error) { return []byte(d), nil }
+
+func drawDocument(t *rapid.T, depth int) string {
+	text := func() string { return modelQuote(base.NDJSON, awkwardText.Draw(t, "text")) }
+	var items []string
+	switch kind := rapid.IntRange(0, 1+min(depth, 2)).Draw(t, "kind"); kind {
+	case 0:
+		return rapid.SampledFrom([]string{"true", "-0", "1.10", "1E+999", "12345678901234567890.123456789", "[null]"}).Draw(t, "literal")
+	case 1:
+		return text()
+	case 2:
+		for range rapid.IntRange(0, 3).Draw(t, "items") {
+			items = append(items, drawDocument(t, depth-1))
+		}
+		return "[" + strings.Join(items, ",") + "]"
+	}
+	for i := range rapid.IntRange(0, 3).Draw(t, "members") {
+		items = append(items, fmt.Sprintf(`"%d%s:%s`, 9-i, text()[1:], drawDocument(t, depth-1)))
+	}
+	return "{" + strings.Join(items, ",") + "}"
+}
 
 func pow10(n int) *big.Int { return new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(n)), nil) }
 
@@ -37,10 +66,10 @@ func drawDefinition(t *rapid.T) Definition {
 	for i, name := range rapid.SliceOfNDistinct(name, 1, 8, rapid.ID).Draw(t, "names") {
 		c := Column{Name: name}
 		if i == 0 || rapid.IntRange(0, 3).Draw(t, "in key") == 3 {
-			c.Type = rapid.SampledFrom([]Type{Int64, String, Timestamp}).Draw(t, "type")
+			c.Type = rapid.SampledFrom([]Type{Int64, String, Timestamp, Date, UUID}).Draw(t, "type")
 			def.PrimaryKey = append(def.PrimaryKey, name)
 		} else {
-			c.Type = rapid.SampledFrom([]Type{Int64, Decimal, Float64, Bool, String, Timestamp}).Draw(t, "type")
+			c.Type = rapid.SampledFrom([]Type{Int64, Decimal, Float64, Bool, String, Timestamp, Date, UUID, JSON, Bytes}).Draw(t, "type")
 			c.Nullable = rapid.Bool().Draw(t, "nullable")
 		}
 		if c.Type == Decimal {
@@ -68,6 +97,14 @@ func drawValue(t *rapid.T, c Column) any {
 		return rapid.Bool().Draw(t, "bool")
 	case Timestamp:
 		return time.UnixMicro(rapid.Int64Range(minMicros, maxMicros).Draw(t, "micros")).UTC()
+	case Date:
+		return modelScalar(time.Date(1, 1, 1+rapid.IntRange(0, 3_652_058).Draw(t, "days"), 0, 0, 0, 0, time.UTC).Format(time.DateOnly))
+	case UUID:
+		return modelScalar(rapid.StringMatching(`[08f][0-9a-f]{7}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`).Draw(t, "uuid"))
+	case JSON:
+		return modelDocument(drawDocument(t, 3))
+	case Bytes:
+		return append([]byte{}, rapid.SliceOf(rapid.Byte()).Draw(t, "bytes")...)
 	default:
 		return awkwardText.Draw(t, "text")
 	}
@@ -86,6 +123,8 @@ func modelText(c Column, v any) string {
 	switch v := v.(type) {
 	case string:
 		return v
+	case modelScalar, modelDocument:
+		return fmt.Sprint(v)
 	case *big.Rat:
 		return v.FloatString(*c.Scale)
 	case time.Time:
@@ -130,8 +169,12 @@ func modelLine(def Definition, f base.Format, row map[string]any) string {
 		v := row[c.Name]
 		text := modelText(c, v)
 		switch v.(type) {
-		case string, *big.Rat, time.Time:
+		case string, *big.Rat, time.Time, modelScalar:
 			text = modelQuote(f, text)
+		case modelDocument:
+			text = [...]string{base.NDJSON: text, base.CSV: modelQuote(f, text)}[f]
+		case []byte:
+			text = [...]string{base.NDJSON: text, base.CSV: fmt.Sprintf(`\x%x`, v)}[f]
 		case nil:
 			text = [...]string{base.NDJSON: "null", base.CSV: ""}[f]
 		}
@@ -160,6 +203,8 @@ func modelCompare(def Definition, a, b map[string]any) (order int) {
 			order = cmp.Or(order, cmp.Compare(v, b[name].(int64)))
 		case string:
 			order = cmp.Or(order, strings.Compare(v, b[name].(string)))
+		case modelScalar:
+			order = cmp.Or(order, cmp.Compare(v, b[name].(modelScalar)))
 		case time.Time:
 			order = cmp.Or(order, v.Compare(b[name].(time.Time)))
 		}

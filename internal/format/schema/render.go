@@ -9,7 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// maxScalarBytes bounds a rendered value that is not a string: a decimal with its
+// maxScalarBytes bounds a rendered value of a fixed size: a decimal with its
 // sign, leading zero, point and quotes, and the brace that may follow it.
 const maxScalarBytes = MaxDigits + len(`"-0."}`)
 
@@ -81,6 +81,12 @@ func (c *column) appendJSON(dst, b []byte) (out, rest []byte) {
 	case c.kind == kindString:
 		text, f, rest := readString(b)
 		return appendJSONString(dst, text, f), rest
+	case c.kind >= kindJSON:
+		value, _, rest := readString(b)
+		if c.kind == kindBytes {
+			return appendJSONBytes(dst, value), rest
+		}
+		return append(dst, value...), rest
 	case c.kind.quoted():
 		dst, b = c.appendText(append(dst, '"'), b)
 		return append(dst, '"'), b
@@ -89,7 +95,7 @@ func (c *column) appendJSON(dst, b []byte) (out, rest []byte) {
 	}
 }
 
-// appendText writes the value at the start of b without quotes or escapes, and steps past it.
+// appendText writes the value at the start of b as CSV, and steps past it. A scalar has the same text in JSON.
 func (c *column) appendText(dst, b []byte) (out, rest []byte) {
 	switch c.kind {
 	case kindInt64:
@@ -106,9 +112,17 @@ func (c *column) appendText(dst, b []byte) (out, rest []byte) {
 		return appendFloat(dst, v), rest
 	case kindBool:
 		return strconv.AppendBool(dst, b[0] != 0), b[1:]
+	case kindDate:
+		v, rest := readInt(b)
+		return appendDate(dst, v), rest
+	case kindUUID:
+		return AppendUUID(dst, b), b[uuidBytes:]
+	case kindBytes:
+		value, _, rest := readString(b)
+		return AppendCSVBytes(dst, value), rest
 	default:
-		text, _, rest := readString(b)
-		return append(dst, text...), rest
+		text, f, rest := readString(b)
+		return appendCSVString(dst, text, f), rest
 	}
 }
 
@@ -143,6 +157,9 @@ func (t *Table) appendBoth(json, csv, row []byte) (_, _ []byte) {
 		case c.kind == kindString:
 			text, f, rest := readString(row)
 			json, csv, row = appendJSONString(json, text, f), appendCSVString(csv, text, f), rest
+		case c.kind >= kindJSON:
+			json, _ = c.appendJSON(json, row)
+			csv, row = c.appendText(csv, row)
 		default:
 			start := len(csv)
 			if csv, row = c.appendText(csv, row); c.kind.quoted() {

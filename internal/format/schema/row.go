@@ -3,6 +3,7 @@ package schema
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 // Row is a stored row: one cell for each column, in table order, key columns included.
@@ -14,6 +15,10 @@ import (
 //	float64    IEEE 754, little-endian
 //	bool       0 or 1
 //	string     a varint of length<<2 | flags, then the bytes
+//	date       days since 1970, as a zigzag varint
+//	uuid       its 16 bytes
+//	json       its text, as a string: see document.go
+//	bytes      as a string, with no flags
 //
 // A string's flags record whether each format must escape it, so rendering seldom looks inside one.
 type Row []byte
@@ -28,6 +33,12 @@ const (
 func appendStringValue(dst, text []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(text))<<flagBits|uint64(textFlags(text)))
 	return append(dst, text...)
+}
+
+// endStringValue makes a value of the bytes that have been appended to dst from start on.
+func endStringValue(dst []byte, start int, f flags) []byte {
+	var head [binary.MaxVarintLen64]byte
+	return slices.Insert(dst, start, binary.AppendUvarint(head[:0], uint64(len(dst)-start)<<flagBits|uint64(f))...)
 }
 
 func readString(b []byte) (text []byte, f flags, rest []byte) {
@@ -91,10 +102,12 @@ func (c *column) skip(b []byte) []byte {
 		return b
 	}
 	switch c.kind {
-	case kindInt64, kindTimestamp:
+	case kindInt64, kindTimestamp, kindDate:
 		_, b = readUvarint(b)
-	case kindString:
+	case kindString, kindJSON, kindBytes:
 		_, _, b = readString(b)
+	case kindUUID:
+		b = b[uuidBytes:]
 	case kindDecimal:
 		_, b = readDecimal(b)
 	case kindFloat64:

@@ -75,6 +75,21 @@ func (s *Scanner) value(c *column, v *Value) (err error) {
 	case kindDecimal:
 		v.Number, err = parseDecimal(v.Text, c.scale)
 		return err
+	case kindJSON:
+		v.Text = s.text[s.at:][:documentLen(s.text[s.at:])]
+		s.at += len(v.Text)
+		return nil
+	case kindBytes:
+		had := len(s.unquoted)
+		s.unquoted, err = appendDecodedBytes(s.unquoted, v.Text)
+		v.Text = s.unquoted[had:]
+		return err
+	case kindUUID:
+		id, err := parseUUID(v.Text)
+		v.Number = uuidNumber(id[:])
+		return err
+	case kindDate:
+		n, err = parseDate(v.Text)
 	case kindTimestamp:
 		n, err = parseTimestamp(v.Text)
 	case kindInt64:

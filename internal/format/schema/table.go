@@ -23,7 +23,7 @@ import (
 // Limits on tables and rows.
 const (
 	MaxRowBytes = 1 << 20 // as NDJSON, without the LF, and with each int64 and decimal outside the key as zero
-	MaxKeyBytes = 2 << 10 // a string counts its bytes, an integer or a time counts 8
+	MaxKeyBytes = 2 << 10 // a string counts its bytes, a UUID 16, and any other type 8
 	MaxColumns  = 1600
 
 	maxColumnName = 255
@@ -43,15 +43,30 @@ const (
 	kindDecimal
 	kindFloat64
 	kindBool
+	kindDate
+	kindUUID
+	// The kinds from here on are written in one way in JSON, and in another in CSV.
+	kindJSON
+	kindBytes
 )
 
 var kinds = map[Type]kind{
 	Int64: kindInt64, String: kindString, Timestamp: kindTimestamp,
 	Decimal: kindDecimal, Float64: kindFloat64, Bool: kindBool,
+	Date: kindDate, UUID: kindUUID, JSON: kindJSON, Bytes: kindBytes,
 }
 
 // quoted reports whether JSON carries the kind's values in strings.
-func (k kind) quoted() bool { return k == kindString || k == kindTimestamp || k == kindDecimal }
+func (k kind) quoted() bool {
+	return k.in(1<<kindString | 1<<kindTimestamp | 1<<kindDecimal | 1<<kindDate | 1<<kindUUID | 1<<kindBytes)
+}
+
+// fitsKey reports whether a key may have the kind.
+func (k kind) fitsKey() bool {
+	return k.in(1<<kindInt64 | 1<<kindString | 1<<kindTimestamp | 1<<kindDate | 1<<kindUUID)
+}
+
+func (k kind) in(set uint32) bool { return set>>(k&31)&1 != 0 }
 
 type column struct {
 	name     string
@@ -116,7 +131,7 @@ func (t *Table) addColumn(def *Column) error {
 	}
 	k, ok := kinds[def.Type]
 	if !ok {
-		return badRequest("column %q has unknown type %s: use int64, decimal, float64, bool, string or timestamp", name, Excerpt(def.Type))
+		return badRequest("column %q has unknown type %s: use int64, decimal, float64, bool, string, timestamp, date, uuid, json or bytes", name, Excerpt(def.Type))
 	}
 	c := column{name: name, kind: k, nullable: def.Nullable}
 	switch {
@@ -155,8 +170,8 @@ func (t *Table) addKeyColumn(name string) error {
 		return badRequest("the primary key names %q twice", name)
 	case c.nullable:
 		return badRequest("key column %q cannot be nullable", name)
-	case c.kind != kindInt64 && c.kind != kindString && c.kind != kindTimestamp:
-		return badRequest("key column %q is a %s: keys use int64, string and timestamp", name, t.def.Columns[i].Type)
+	case !c.kind.fitsKey():
+		return badRequest("key column %q is a %s: keys use int64, string, timestamp, date and uuid", name, t.def.Columns[i].Type)
 	}
 	c.inKey = true
 	t.key = append(t.key, i)

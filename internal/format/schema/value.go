@@ -52,6 +52,18 @@ func (c *column) appendValue(dst, text []byte) ([]byte, error) {
 			return append(dst, 0), nil
 		}
 		return dst, errNotBool
+	case kindDate:
+		v, err := parseDate(text)
+		return binary.AppendVarint(dst, v), err
+	case kindUUID:
+		id, err := parseUUID(text)
+		return append(dst, id[:]...), err
+	case kindJSON:
+		out, err := appendDocument(dst, text)
+		return endStringValue(out, len(dst), textFlags(out[len(dst):])), err
+	case kindBytes:
+		out, err := appendDecodedBytes(dst, text)
+		return endStringValue(out, len(dst), 0), err
 	default:
 		if !utf8.Valid(text) {
 			return dst, errNotUTF8

@@ -9,7 +9,7 @@ type Vector struct {
 	Nulls []int64 // 1 for a null and 0 for a value, if the column is nullable
 	// Low is [Value.Number]'s low half, or where a string ends in Text.
 	Low  []int64
-	High []int64 // a decimal's high half, less the sign of the low
+	High []int64 // a decimal's or a UUID's high half, less the sign of the low
 	Text []byte
 }
 
@@ -31,7 +31,7 @@ func (t *Table) Scatter(vectors []Vector, row Row) {
 		}
 		var low int64
 		switch c.kind {
-		case kindString:
+		case kindString, kindJSON, kindBytes:
 			var text []byte
 			text, _, row = readString(row)
 			v.Text = appendShort(v.Text, text)
@@ -40,6 +40,10 @@ func (t *Table) Scatter(vectors []Vector, row Row) {
 			var n Number
 			n, row = readDecimal(row)
 			low = int64(n.Lo)
+			v.High = append(v.High, n.Hi-low>>63)
+		case kindUUID:
+			n := uuidNumber(row)
+			low, row = int64(n.Lo), row[uuidBytes:]
 			v.High = append(v.High, n.Hi-low>>63)
 		case kindFloat64:
 			low, row = int64(binary.LittleEndian.Uint64(row)), row[float64Bytes:]

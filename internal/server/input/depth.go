@@ -4,11 +4,12 @@ import (
 	"bytes"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// maxDepth is far more than any request has. The decoder recurses, and its own limit
+// maxDepth is that of a json value in a row of an operation in a transaction's list. The decoder recurses, and its own limit
 // of 10,000 levels lets a body of 10 KB take megabytes of stack.
-const maxDepth = 64
+const maxDepth = schema.MaxJSONDepth + 4
 
 // CheckDepth refuses JSON that is nested too deeply to be any request. It leaves all other faults to the decoder.
 func CheckDepth(body []byte) error {

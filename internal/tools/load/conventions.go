@@ -49,7 +49,7 @@ func (r *reading) learnConventions(in *input) []conventions {
 			case schema.Int64, schema.Decimal, schema.Float64:
 				mark := provenMark(string(f.text))
 				own[i].marks[mark], file.marks[mark] = true, true
-			case schema.Timestamp:
+			case schema.Timestamp, schema.Date:
 				order := provenOrder(string(f.text))
 				own[i].orders[order], file.orders[order] = true, true
 			default:

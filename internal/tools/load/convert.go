@@ -3,6 +3,7 @@ package load
 import (
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,12 +11,16 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // exportedTime is how an export writes a time. The builder and [converter.checkTimes] judge such a time's year.
 const exportedTime = "2006-01-02T15:04:05.000000Z"
+
+const uuidBytes = 16
 
 // row is a row that is ready to send.
 type row struct {
@@ -200,19 +205,26 @@ func (c *converter) isExported(record []byte, f base.Format) bool {
 func (c *converter) set(i int, f field) error {
 	column := &c.def.Columns[i]
 	switch {
-	case f.form == null && c.opts.Null == quotedNothing && c.layout.csv != nil && column.Type == schema.String && !column.Nullable && !c.textKey[i]:
+	case f.form == null && c.opts.Null == quotedNothing && c.layout.csv != nil && (column.Type == schema.String || column.Type == schema.Bytes) && !column.Nullable && !c.textKey[i]:
 		return c.builder.Set(i, nil)
 	case f.form == null:
 		return c.builder.SetNull(i)
-	case f.form == jsonNested, f.form == jsonLiteral && (column.Type == schema.String || column.Type == schema.Timestamp):
+	case column.Type == schema.JSON && f.form == jsonString:
+		c.scratch, _ = jsontext.AppendQuote(c.scratch[:0], f.text) // the decoder has checked it
+		return c.builder.Set(i, c.scratch)
+	case column.Type != schema.JSON && (f.form == jsonNested || f.form == jsonLiteral && !isNumber(column.Type) && column.Type != schema.Bool):
 		return fmt.Errorf("column %q is a %s, and cannot take the JSON %.64s", column.Name, column.Type, f.text)
-	case column.Type == schema.String:
+	case column.Type == schema.String, column.Type == schema.Bytes && len(f.text) == 0:
 		return c.setString(i, f)
 	case f.form != jsonString && blank(f.text):
 		if !column.Nullable {
 			return fmt.Errorf("column %q is empty, and cannot be null", column.Name)
 		}
 		return c.builder.SetNull(i)
+	case column.Type == schema.Bytes && f.form == csvText && spellsNull(f.text) && !c.opts.Verbatim: // NULL is base64 too
+		return nullOrText([]byte(column.Name), f.text)
+	case column.Type == schema.JSON, column.Type == schema.Bytes:
+		return adviseNull(column, f, c.builder.Set(i, bytes.TrimSpace(f.text)))
 	case c.exact[i] && c.builder.Set(i, f.text) == nil:
 		c.noteAmount(i, f.text)
 		return nil
@@ -222,12 +234,17 @@ func (c *converter) set(i int, f field) error {
 	if err == nil {
 		c.noteAmount(i, text)
 		c.noteOrder(i, f.text)
-		return c.builder.Set(i, text)
+		return adviseNull(column, f, c.builder.Set(i, text))
 	}
-	if column.Nullable && f.form == csvText && spellsNull(f.text) {
-		err = fmt.Errorf("%w (if it means null, pass --null '%s')", err, f.text)
+	return adviseNull(column, f, valueError(column, f, err))
+}
+
+// adviseNull adds a remedy to the error for a value that may mean null.
+func adviseNull(column *schema.Column, f field, err error) error {
+	if err != nil && column.Nullable && f.form == csvText && spellsNull(f.text) {
+		return fmt.Errorf("%w (if it means null, pass --null '%s')", err, f.text)
 	}
-	return valueError(column, f, err)
+	return err
 }
 
 // noteAmount takes a value as an export would write it.
@@ -272,6 +289,12 @@ func (c *converter) normalize(kind schema.Type, h conventions, f field) (text []
 			err = schema.ErrTimeRange
 		}
 		c.scratch = t.AppendFormat(c.scratch[:0], time.RFC3339Nano)
+	case schema.Date:
+		var t time.Time
+		t, err = h.day(string(f.text))
+		c.scratch = t.AppendFormat(c.scratch[:0], time.DateOnly)
+	case schema.UUID:
+		c.scratch = appendUUID(c.scratch[:0], f.text)
 	default:
 		n, err := h.numeral(string(f.text), kind == schema.Int64)
 		switch {
@@ -292,6 +315,19 @@ func (c *converter) normalize(kind schema.Type, h conventions, f field) (text []
 	}
 	return c.scratch, err
 }
+
+// appendUUID rewrites a UUID that stands in braces, as Windows writes it, or has no hyphens. The builder judges the result.
+func appendUUID(dst, text []byte) []byte {
+	if text = bytes.TrimSpace(text); bytes.HasPrefix(text, []byte("{")) && bytes.HasSuffix(text, []byte("}")) {
+		text = text[1 : len(text)-1]
+	}
+	if id, err := hex.DecodeString(string(text)); err == nil && len(id) == uuidBytes {
+		return schema.AppendUUID(dst, id)
+	}
+	return append(dst, text...)
+}
+
+func isTime(t schema.Type) bool { return t == schema.Timestamp || t == schema.Date }
 
 func valueError(column *schema.Column, f field, cause error) error {
 	return fmt.Errorf("column %q: %s %w", column.Name, schema.Excerpt(f.text), cause)

@@ -22,6 +22,7 @@ var (
 	errOtherOrder  = errors.New("does not have the day and month in the order of the other dates")
 	errUnknownZone = errors.New("has a zone that is not Z, UTC, GMT or an offset such as +01:00")
 	errClockChange = errors.New("came twice or never in that zone, as the clocks changed: give its offset")
+	errHasClock    = errors.New("has a time of day or an offset, which a date would lose")
 	errTooFine     = errors.New("is finer than a microsecond")
 )
 
@@ -117,6 +118,22 @@ func (h conventions) instant(text string) (time.Time, error) {
 		return wall, errUnknownZone
 	}
 	return wall.Add(-offsetOf(t)), nil
+}
+
+// day reads a date. Spreadsheets and data frames add midnight to it, and a timestamp column has it as midnight in UTC.
+func (h conventions) day(text string) (time.Time, error) {
+	date, clock, _ := cutInstant(text)
+	day, err := h.date(date)
+	if err != nil || clock == "" {
+		return day, err
+	}
+	h.zone = time.UTC
+	for _, written := range []string{text, date + " " + clock} {
+		if t, err := h.instant(written); err != nil || !t.Equal(day) {
+			return day, errHasClock
+		}
+	}
+	return day, nil
 }
 
 func (h conventions) date(text string) (time.Time, error) {

@@ -20,7 +20,7 @@ type shownOrder struct {
 
 // noteOrder takes a value of a column as it was written.
 func (c *converter) noteOrder(column int, text []byte) {
-	if c.def.Columns[column].Type != schema.Timestamp || c.conventions[column].order != "" {
+	if !isTime(c.def.Columns[column].Type) || c.conventions[column].order != "" {
 		return
 	}
 	order := provenOrder(string(text))

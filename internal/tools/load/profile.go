@@ -165,6 +165,9 @@ type profile struct {
 	// showsComma says that some CSV value is an amount only if the comma is the decimal mark, whatever the others are.
 	showsComma bool
 
+	// hasClock says that some date has a time of day.
+	hasClock bool
+
 	point, comma numbers
 	bools, times notations
 	valueKinds
@@ -223,9 +226,13 @@ func (p *profile) addTime(text string, h conventions, verbatim bool) {
 	if p.times.ruledOut {
 		return
 	}
+	date, clock, zone := cutInstant(text)
+	p.hasClock = p.hasClock || clock != ""
+	if clock == "" {
+		h.zone = time.UTC // a date is the same in every zone
+	}
 	t, err := h.instant(text)
 	inDoubt := !verbatim && (errors.Is(err, errWhichOrder) || errors.Is(err, errOtherOrder) || errors.Is(err, errClockChange))
-	date, clock, zone := cutInstant(text)
 	padded := len(date) == len(time.DateOnly) && date[4] == '-'
 	if err != nil && !inDoubt || err == nil && !schema.WritableTime(t) || !padded && versionOrCode.MatchString(date) || mayBeTimeSlot(clock, zone) {
 		p.times.ruledOut = true
@@ -245,7 +252,7 @@ func (p *profile) merge(o *profile) {
 	p.values += o.values
 	p.forms |= o.forms
 	p.blanks, p.spaces = p.blanks+o.blanks, p.spaces+o.spaces
-	p.showsComma = p.showsComma || o.showsComma
+	p.showsComma, p.hasClock = p.showsComma || o.showsComma, p.hasClock || o.hasClock
 	p.point.merge(o.point)
 	p.comma.merge(o.comma)
 	p.bools.merge(o.bools)

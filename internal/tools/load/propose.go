@@ -124,7 +124,6 @@ func (ps *profiles) findKey(wanted []string) (key []string, err error) {
 }
 
 var (
-	errNested       = errors.New("holds a JSON object or array, which no type takes: make it a string, as jq's tojson does")
 	errMixedJSON    = errors.New("has JSON strings beside numbers or booleans, and no type keeps 1 apart from \"1\": make them alike, or create the table first")
 	errNoJSONType   = errors.New("has JSON numbers or booleans that no one type keeps exactly: make them strings, or create the table first")
 	errJSONKey      = errors.New("is in the key, so its JSON values must be strings, or integers that fit in an int64")
@@ -137,15 +136,21 @@ func (p *profile) column(inKey bool, written style, opts Options) (schema.Column
 	c := schema.Column{Name: p.name, Type: schema.String}
 	literals := p.forms.hasAll(jsonLiteral)
 	switch {
+	case p.forms.hasAll(jsonNested) && inKey:
+		return c, errJSONKey
 	case p.forms.hasAll(jsonNested):
-		return c, errNested
+		c.Type = schema.JSON
+		return c, nil
 	case literals && p.forms.hasAll(jsonString):
 		return c, errMixedJSON
 	// Any other type would turn blank text into null. Only a file that quotes everything has no other way to write a missing number.
 	case p.values == 0, p.spaces > 0, p.blanks > 0 && (!written.quotesAll || p.forms.hasAll(csvNothing)):
 		return c, nil
-	case !p.times.ruledOut:
+	case !p.times.ruledOut && p.hasClock:
 		c.Type = schema.Timestamp
+		return c, nil
+	case !p.times.ruledOut:
+		c.Type = schema.Date
 		return c, nil
 	case p.isBool() && !inKey:
 		c.Type = schema.Bool

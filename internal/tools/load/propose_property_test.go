@@ -68,7 +68,7 @@ var families = []family{
 	{schema.String, words("ann", "Müller", "a,b;c", `say "hi"`, "two\nlines")},
 	{schema.Bool, oneOf(cell{"true", "true"}, cell{"false", "false"})},
 	{"", oneOf(cell{"TRUE", "true"}, cell{"true", "true"}, cell{"t", "true"}, cell{"f", "false"}, cell{"False", "false"})},
-	{schema.Timestamp, day(time.DateOnly)},
+	{schema.Date, day(time.DateOnly)},
 	{schema.Timestamp, day(time.RFC3339)},
 	{"", day("02/01/2006")},
 }
@@ -163,7 +163,7 @@ func (s *specimen) check(c *fakeCluster) error {
 				return fmt.Errorf("%s: %q became %s", column.Name, wrote.text, got)
 			}
 			// In JSON, 1.0 and 1 are one value, and a date is one value however it is written.
-			spellingCounts := column.Type != schema.Timestamp && (s.text[0] != '{' || column.Type == schema.String)
+			spellingCounts := !isTime(column.Type) && (s.text[0] != '{' || column.Type == schema.String)
 			if other := cmp.Or(sources[got], wrote.text); other != wrote.text && spellingCounts {
 				return fmt.Errorf("%s: both %q and %q became %s", column.Name, other, wrote.text, got)
 			}
@@ -179,6 +179,8 @@ func keeps(kind schema.Type, wrote cell, got string) bool {
 		return got == wrote.text
 	case schema.Bool, schema.Timestamp:
 		return got == wrote.means
+	case schema.Date:
+		return got+"T00:00:00.000000Z" == wrote.means
 	default:
 		meant, ok := new(big.Rat).SetString(wrote.means)
 		stored, _ := new(big.Rat).SetString(got)

@@ -42,8 +42,8 @@ func TestCreateProposesTypesThatLoseNothing(t *testing.T) {
 				"1,01234,+4930123,1.5,1.5e-9,t,31/01/2027,99999999999999999999,,12E4\n" +
 				",,,,,,,,,\n" +
 				"2,99999,+4930124,-10.125,2,FALSE,,1,,1\n", byID,
-			"ID int64, zip string, phone string, price decimal(3), rate float64, ok bool, day timestamp?, big decimal(0), none string?, code string",
-			"1,01234,+4930123,1.500,1.5e-9,true,2027-01-31T00:00:00.000000Z,99999999999999999999,,12E4\n2,99999,+4930124,-10.125,2,false,,1,,1\n",
+			"ID int64, zip string, phone string, price decimal(3), rate float64, ok bool, day date?, big decimal(0), none string?, code string",
+			"1,01234,+4930123,1.500,1.5e-9,true,2027-01-31,99999999999999999999,,12E4\n2,99999,+4930124,-10.125,2,false,,1,,1\n",
 		},
 		{"id,ok\n1,true\n\ufeffid,ok\n2,false\n", byID, "id int64, ok bool", "1,true\n2,false\n"},
 		{"ID\nid;memo\n1;a\n", byID, "id int64, memo string", "1,a\n"},
@@ -114,7 +114,7 @@ func TestCreateStopsAndNamesTheCause(t *testing.T) {
 		"id,city\nann,Oslo\n\"ID\",\"City\"\nbob,Rome\n":     "line 3: this line may not be data, since it repeats the header",
 		"id\nann\n\\.\n":                                     "line 3: this line may not be data",
 		`{"id":1.5}`:                                         `column "id" is in the key`,
-		`{"id":1,"a":[1]}`:                                   `column "a" holds a JSON object or array`,
+		`{"id":[1]}`:                                         `column "id" is in the key`,
 		`{"id":1,"a":1}` + "\n" + `{"id":2,"a":"1"}`:         `column "a" has JSON strings beside numbers`,
 		`{"id":1,"a":1e-400}`:                                `column "a" has JSON numbers or booleans that no one type keeps`,
 	} {
