@@ -687,7 +687,10 @@ components:
             required: [name, type]
             properties:
               name: {type: string}
-              type: {type: string, enum: [int64, decimal, float64, bool, string, timestamp]}
+              type:
+                type: string
+                enum: [int64, decimal, float64, bool, string, timestamp, date, uuid, json, bytes]
+                description: In a row, a date is a string such as 2027-01-08, a uuid its usual text, json any JSON value, and bytes a string of base64. A key may have int64, string, timestamp, date and uuid.
               nullable: {type: boolean}
               scale: {type: integer, description: A decimal's places; 2 if left out.}
     Op:
