@@ -18,16 +18,19 @@ const (
 	smallStride, smallWriters = 50, 12
 	// smallRanges is how many ranges each table begins with.
 	smallRanges = 2
+	// Each of the costlier clients runs for spellTime, about once in spellEvery.
+	spellTime, spellEvery = 8 * time.Second, time.Minute
+	burstWrites           = 16
 )
 
 // Small is a few of the suite's plain HTTP clients, on small tables. It is for a cluster that is simulated, where CPU time is short.
 type Small struct {
-	w       *workload
-	path    string
-	resting atomic.Bool
-	stop    context.CancelFunc
-	giveUp  context.CancelFunc
-	running *sync.WaitGroup
+	w                 *workload
+	path              string
+	resting, bursting atomic.Bool
+	stop              context.CancelFunc
+	giveUp            context.CancelFunc
+	running           *sync.WaitGroup
 }
 
 // StartSmall creates and fills the tables, and starts the clients. Their record goes into dir.
@@ -57,6 +60,11 @@ func StartSmall(dir string, seed uint64, dial func(ctx context.Context, network,
 		s.every(time.Second, s.repeat), s.every(30*time.Second, w.splitAnywhere),
 		s.every(4*time.Second, s.partner(time.Second)), s.every(4*time.Second, s.partner(20*time.Second)),
 	))
+	var occasional []func(context.Context, *rand.Rand)
+	for _, client := range append(w.admins(), w.replacer, w.namedPartner, w.scheduledPartner, w.doomedPartner, w.probeEndedExports) {
+		occasional = append(occasional, s.every(spellEvery, spell(client)))
+	}
+	s.running.Go(w.start(busy, occasional).Wait)
 	return s, nil
 }
 
@@ -68,6 +76,15 @@ func (s *Small) every(mean time.Duration, do func(context.Context, *rand.Rand)) 
 				do(ctx, rng)
 			}
 		}
+	}
+}
+
+// spell returns a client that ends after a while.
+func spell(client func(context.Context, *rand.Rand)) func(context.Context, *rand.Rand) {
+	return func(ctx context.Context, rng *rand.Rand) {
+		ctx, cancel := context.WithTimeout(ctx, spellTime)
+		defer cancel()
+		client(ctx, rng)
 	}
 }
 
@@ -130,10 +147,51 @@ func (s *Small) Write(limit time.Duration) bool {
 		t.Ops = append(t.Ops, history.Op{Key: key, Delta: 1})
 	}
 	s.w.record.Add(history.Event{Txn: &t})
-	committed := make(chan bool, 1)
-	s.running.Go(func() { committed <- s.w.send(t, false).OK() })
+	return s.within(limit, func() bool { return s.w.send(t, false).OK() })
+}
+
+// Burst starts many transactions at once, unless the clients rest, so that a fault meets some in flight.
+// The rows of each are read the moment that it is acknowledged.
+func (s *Small) Burst(seed uint64) {
+	if s.resting.Load() || !s.bursting.CompareAndSwap(false, true) {
+		return
+	}
+	sendAndRead := func(t history.Txn, fickle bool) history.Call {
+		call := s.w.send(t, fickle)
+		if call.OK() {
+			s.w.readRows(s.w.finish, t)
+		}
+		return call
+	}
+	s.running.Go(func() {
+		defer s.bursting.Store(false)
+		var writes sync.WaitGroup
+		for i := range uint64(burstWrites) {
+			writes.Go(func() { s.w.write(s.w.finish, rand.New(rand.NewPCG(seed, i)), sendAndRead) })
+		}
+		writes.Wait()
+	})
+}
+
+// Pad writes about so many bytes to the nodes' logs, by rewriting one wide row. It reports whether that was done within a limit.
+func (s *Small) Pad(bytes int, limit time.Duration) bool {
+	return s.within(limit, func() bool {
+		for ; bytes > 0 && s.w.finish.Err() == nil; bytes -= widePassingMemo {
+			t := history.Txn{ID: s.w.serial.Add(1)}
+			t.Ops = []history.Op{{Key: history.Key{Table: history.PassingTable}, Row: &history.Row{Writer: t.ID, Memo: widePassingMemo}}}
+			s.w.record.Add(history.Event{Txn: &t})
+			s.w.send(t, false)
+		}
+		return true
+	})
+}
+
+// within returns what f does, or false if that takes longer than a limit. It leaves f running.
+func (s *Small) within(limit time.Duration, f func() bool) bool {
+	done := make(chan bool, 1)
+	s.running.Go(func() { done <- f() })
 	select {
-	case ok := <-committed:
+	case ok := <-done:
 		return ok
 	case <-time.After(limit):
 		return false

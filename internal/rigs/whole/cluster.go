@@ -54,11 +54,14 @@ func (c *Cluster) Add(role meta.NodeRole) *Machine {
 	}
 	m.clocks.boot()
 	c.net.change(func() { c.net.names[label] = m.host })
-	if c.all = append(c.all, m); role == meta.StorageNode {
-		c.Storage = append(c.Storage, m)
-	} else {
-		c.Export = append(c.Export, m)
+	fellows := &c.Storage
+	if role == meta.ExportNode {
+		fellows = &c.Export
 	}
+	if c.Zones > 0 {
+		m.Zone = fmt.Sprint("zone-", len(*fellows)%c.Zones)
+	}
+	c.all, *fellows = append(c.all, m), append(*fellows, m)
 	c.Publish()
 	return m
 }

@@ -2,8 +2,6 @@ package whole
 
 import (
 	"time"
-
-	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
 // failoverTime is how long the loss of one node may hold up a transaction, with the time that a client takes to give up on that node.
@@ -17,10 +15,18 @@ var Episodes = []Episode{
 	{"restart-in-outage", (*Life).restartInOutage},
 	{"old-disk", (*Life).oldDisk},
 	{"old-disk-unwitnessed", (*Life).oldDiskUnwitnessed},
+	{"long-absence", (*Life).longAbsence},
 	{"empty-disk", (*Life).emptyDisk},
 	{"replacement", (*Life).replacement},
 	{"move", (*Life).move},
 	{"drain", (*Life).drain},
+}
+
+// successor adds a machine with another's role and zone.
+func (l *Life) successor(old *Machine) *Machine {
+	m := l.Add(old.Role)
+	m.Zone = old.Zone
+	return m
 }
 
 func (l *Life) storm() { l.Storm(4+l.Rand.IntN(12), l.Machines()) }
@@ -50,13 +56,31 @@ func (l *Life) rollingRestart() {
 	}
 }
 
-// restartInOutage restarts a node when another has been silent for half a minute. The cluster must serve without that other.
+// longAbsence keeps a node away until the others have cut their logs, and then strikes while it catches up.
+func (l *Life) longAbsence() {
+	m := l.Pick(l.Machines())
+	l.Silence(m)
+	l.MustServe(failoverTime)
+	time.Sleep(l.between(0, 20*time.Second))
+	l.CutLogs(failoverTime)
+	l.Mend()
+	l.Linger(3 * time.Second)
+	l.Storm(l.Rand.IntN(4), l.Machines())
+}
+
+// restartInOutage silences a zone, or one node if there are no zones. The rest must serve, also after a restart half a minute later.
 func (l *Life) restartInOutage() {
-	m := l.Shuffled(l.Storage)
-	l.Silence(m[0])
+	first, up := l.Pick(l.Storage), l.Storage
+	for _, m := range l.Machines() {
+		if m == first || m.Zone != "" && m.Zone == first.Zone {
+			l.Silence(m)
+			up = Without(up, m)
+		}
+	}
 	time.Sleep(30 * time.Second)
+	l.MustServe(failoverTime)
 	for range 1 + l.Rand.IntN(2) {
-		back := l.Pick(m[1:])
+		back := l.Pick(up)
 		l.End(back)
 		l.Linger(5 * time.Second)
 		back.Start()
@@ -86,7 +110,7 @@ func (l *Life) oldDisk() {
 // oldDiskUnwitnessed puts a disk back while the nodes that share its latest writes are silent, and those that lack them are not.
 func (l *Life) oldDiskUnwitnessed() {
 	m := l.Shuffled(l.Storage)
-	minority := len(m) / 2
+	minority := (len(m) - 1) / 2
 	old, laggards, witnesses := m[0], m[1:1+minority], m[1+minority:]
 	image := l.anyImage(old)
 	for _, laggard := range laggards {
@@ -122,7 +146,7 @@ func (l *Life) replacement() {
 	old := l.Pick(l.Machines())
 	l.Silence(old)
 	l.Linger(20 * time.Second)
-	fresh := l.Add(old.Role)
+	fresh := l.successor(old)
 	fresh.TakeName(old.Name())
 	l.Publish()
 	fresh.Start()
@@ -140,7 +164,7 @@ func (l *Life) replacement() {
 func (l *Life) move() {
 	old := l.Pick(l.Machines())
 	l.End(old)
-	fresh := l.Add(old.Role)
+	fresh := l.successor(old)
 	if fresh.PutBack(old.Image()); l.oneIn(2) {
 		fresh.TakeName(old.Name())
 	}
@@ -154,7 +178,7 @@ func (l *Life) move() {
 func (l *Life) drain() {
 	old := l.Pick(l.Storage)
 	id := l.ID(old)
-	l.Add(meta.StorageNode).Start()
+	l.successor(old).Start()
 	l.AwaitWhole()
 	exits := l.Logged("drained and removed")
 	l.Remove(id)

@@ -24,8 +24,9 @@ type Life struct {
 func RandomOptions(seed uint64) Options {
 	rng := rand.New(rand.NewPCG(seed, 1<<33))
 	return Options{
-		Seed: seed, Storage: []int{1, 3, 3, 3, 3, 5, 5}[rng.IntN(7)], Export: rng.IntN(2),
+		Seed: seed, Storage: []int{1, 2, 3, 3, 3, 3, 4, 5, 5, 6}[rng.IntN(10)], Export: rng.IntN(2),
 		DeadAfter: []time.Duration{8 * time.Second, 45 * time.Second}[rng.IntN(2)],
+		Zones:     3 * (rng.IntN(3) / 2), Stumble: rng.IntN(3) == 0,
 	}
 }
 

@@ -37,6 +37,7 @@ const (
 // Machine is a computer that runs one node. A method that does not apply to its present state does nothing.
 type Machine struct {
 	Role meta.NodeRole
+	Zone string
 	// Tune, if it is set, changes the node's settings at each start, after [Options.Tune].
 	Tune func(*node.Config)
 
@@ -127,7 +128,7 @@ func (m *Machine) start() {
 				leftOpen.closers = append(leftOpen.closers, c)
 			},
 		},
-		Dir: Dir, Listener: p.sockets, Addr: addrOf(m.name), URL: "http://" + addrOf(m.name), Join: c.join(), Role: new(m.Role), Secret: []byte(Secret),
+		Dir: Dir, Listener: p.sockets, Addr: addrOf(m.name), URL: "http://" + addrOf(m.name), Join: c.join(), Role: new(m.Role), Zone: m.Zone, Secret: []byte(Secret),
 		Logger:     slog.New(processLog{book: c.log, who: m.label, level: c.LogLevel, ended: &p.ended}),
 		SplitBytes: 1 << 20, MaxExports: 256, DeadAfter: c.DeadAfter, Memory: must.Get(memory.NewPlan(memory.LeastLimit, memory.LeastLimit, 16<<20)),
 		Die: func(restart bool) {

@@ -29,6 +29,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -46,6 +47,8 @@ type Options struct {
 	Seed            uint64
 	Storage, Export int           // how many nodes of each role
 	DeadAfter       time.Duration // zero for a minute
+	Zones           int           // how many zones the machines of each role are dealt out to; zero for none
+	Stumble         bool          // machines lose power while the cluster is being created
 	LogLevel        slog.Level
 	// Tune, if it is set, changes each node's settings at each start.
 	Tune func(*node.Config)
@@ -158,7 +161,15 @@ func (c *Cluster) begin() {
 	for _, m := range c.Machines() {
 		m.Start()
 	}
+	var stumbles sync.WaitGroup
+	for _, m := range c.Machines() {
+		if nth := 1 + c.Rand.IntN(60); c.Stumble && c.oneIn(2) {
+			stumbles.Go(func() { m.PowerOffInSync(nth, time.Second); m.Start() })
+		}
+	}
+	defer stumbles.Wait()
 	c.init()
+	stumbles.Wait()
 	if flaw := c.WholeWithin(HealTime); flaw != nil {
 		c.Fatalf("the cluster has not formed: %w", flaw)
 	}

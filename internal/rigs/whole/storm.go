@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// logBytes is how much log a node keeps for replicas that fall behind. It cuts the log at twice that.
+const logBytes = diskBytes / 32
+
 // Pick returns one of some machines.
 func (c *Cluster) Pick(among []*Machine) *Machine { return among[c.Rand.IntN(len(among))] }
 
@@ -28,14 +31,30 @@ func (c *Cluster) oneIn(n int) bool { return c.Rand.IntN(n) == 0 }
 
 func oneOf(c *Cluster, choices ...func()) { choices[c.Rand.IntN(len(choices))]() }
 
+// stir puts transactions in flight. One takes a few milliseconds.
+func (c *Cluster) stir() {
+	if seed, pause := c.Rand.Uint64(), c.between(0, 4*time.Millisecond); c.Clients != nil {
+		c.Clients.Burst(seed)
+		time.Sleep(pause)
+	}
+}
+
 // End ends a node in any of the ways that keep its disk.
 func (c *Cluster) End(m *Machine) {
+	c.stir()
 	oneOf(c, m.Kill, m.Stop, m.PowerOff, func() { m.PowerOffInSync(1+c.Rand.IntN(12), time.Second) })
 }
 
 // Silence keeps the other nodes from hearing of a machine, in any way that [Cluster.Mend] undoes.
 func (c *Cluster) Silence(m *Machine) {
+	c.stir()
 	oneOf(c, func() { c.End(m) }, func() { c.End(m) }, func() { c.Isolate(m) }, m.Pause, m.Suspend)
+}
+
+// CutLogs writes so much that the nodes cut their logs, and a replica that is away needs a snapshot. It waits for that for no longer than a limit.
+func (c *Cluster) CutLogs(limit time.Duration) {
+	c.Note("pad the logs")
+	c.Clients.Pad(logBytes*9/4, limit)
 }
 
 // Storm strikes some machines with faults that overlap, and harm no disk. It leaves some of them in force.
@@ -43,6 +62,7 @@ func (c *Cluster) Storm(faults int, among []*Machine) {
 	for range faults {
 		m, other := c.Pick(among), c.Pick(c.Machines())
 		restart := func() { c.End(m); c.Linger(5 * time.Second); m.Start() }
+		c.stir()
 		oneOf(c,
 			restart, restart, restart,
 			func() { c.Silence(m) },
@@ -56,6 +76,7 @@ func (c *Cluster) Storm(faults int, among []*Machine) {
 			func() { c.Isolate(m, c.Pick(among)) },
 			func() { m.SetDelay(c.between(time.Millisecond, 300*time.Millisecond)) },
 			c.Heal, c.Heal,
+			func() { c.CutLogs(time.Second) },
 		)
 		if c.Linger(10 * time.Second); c.oneIn(3) {
 			time.Sleep(c.between(0, 8*time.Second))
