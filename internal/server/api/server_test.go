@@ -174,7 +174,7 @@ func TestBadBodiesNameTheCause(t *testing.T) {
 		{"/v1/keys", `{"name":"a","role":"partner"}`, "tables"},
 		{"/v1/keys", `{"name":"a","role":"admin","tables":["ledger"]}`, "tables"},
 		{"/v1/keys", `{"name":"a","role":"writer","key":"mine"}`, "secret"},
-		{"/v1/tables", `{"name":"t","primary_key":["k"],"columns":[{"name":"k","type":"uuid"}]}`, "uuid"},
+		{"/v1/tables", `{"name":"t","primary_key":["k"],"columns":[{"name":"k","type":"money"}]}`, "money"},
 		{"/v1/tables", `{"name":"t","columns":[{"name":"k","type":5}]}`, "columns/0/type must be a string"},
 		{"/v1/tables/ledger/split", `{"keys":[{"id":1},{"nope":1}]}`, "keys[1]"},
 	} {

@@ -13,7 +13,7 @@ import (
 // wantTable loads text, and compares the table's CSV export.
 func wantTable(t *testing.T, c *fakeCluster, text string, opts Options, want string) {
 	t.Helper()
-	if _, err := loadOne(t.Context(), c, "t", file(t, text), opts); err != nil || c.export(base.CSV) != want {
+	if _, err := loadOne(t.Context(), c, file(t, text), opts); err != nil || c.export(base.CSV) != want {
 		t.Errorf("%.200q gives %.200q, %v", text, c.export(base.CSV), err)
 	}
 }
@@ -21,7 +21,7 @@ func wantTable(t *testing.T, c *fakeCluster, text string, opts Options, want str
 // wantRefusal loads text, and expects an error with some parts and no rows.
 func wantRefusal(t *testing.T, c *fakeCluster, text string, opts Options, parts ...string) {
 	t.Helper()
-	_, err := loadOne(t.Context(), c, "t", file(t, text), opts)
+	_, err := loadOne(t.Context(), c, file(t, text), opts)
 	if wantError(t, err, append(parts, "Nothing was loaded.")...); len(c.rows) > 0 {
 		t.Errorf("%.200q: %d rows were loaded", text, len(c.rows))
 	}
@@ -139,7 +139,7 @@ func TestASecondHeaderWithOtherNamesIsNoRow(t *testing.T) {
 	for _, header := range []string{"mail,last,first", "First,Last,Email Address", "\ufeffKontakt,Nachname,Vorname"} {
 		for _, opts := range []Options{{}, {Verbatim: true}} {
 			c := people()
-			_, err := loadOne(t.Context(), c, "t", pipe(t, first+header+below), opts)
+			_, err := loadOne(t.Context(), c, pipe(t, first+header+below), opts)
 			if opts.Verbatim {
 				must.Do(err)
 				must.Equal(t, "rows with --verbatim", len(c.rows), 3)
@@ -200,7 +200,7 @@ func TestMissingColumnsAreNotSpeltOut(t *testing.T) {
 		}
 		return nil
 	}
-	must.Equal(t, "rows", must.Get(loadOne(t.Context(), c, "t", file(t, "id,attribute_7\n1,x\n"), Options{})).Rows, 1)
+	must.Equal(t, "rows", must.Get(loadOne(t.Context(), c, file(t, "id,attribute_7\n1,x\n"), Options{})).Rows, 1)
 }
 
 func TestNoLineEndBecomesPartOfAValue(t *testing.T) {
@@ -291,10 +291,10 @@ func TestCreateLosesNoCodeInATableThatItMadeEarlier(t *testing.T) {
 	} {
 		c := new(fakeCluster)
 		wantTable(t, c, first, create, first)
-		_, err := loadOne(t.Context(), c, "t", file(t, later), create)
+		_, err := loadOne(t.Context(), c, file(t, later), create)
 		wantError(t, err, value+" could be a code", "Nothing was loaded.")
 		wantTable(t, c, first+"5,-1,-2.5\n", create, "account,phone,fee\n5,-1,-2.50\n1234,4930123,0.50\n")
-		if _, err := loadOne(t.Context(), c, "t", file(t, later), Options{}); err != nil {
+		if _, err := loadOne(t.Context(), c, file(t, later), Options{}); err != nil {
 			t.Errorf("%q without --create: %v", later, err)
 		}
 	}

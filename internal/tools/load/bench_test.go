@@ -33,7 +33,7 @@ func BenchmarkLoad(b *testing.B) {
 				fmt.Fprintf(&text, form[2]+"\n", id, memo)
 			}
 			for b.Loop() {
-				must.Get(loadOne(b.Context(), sink{newLedger()}, "t", bytes.NewReader(text.Bytes()), Options{}))
+				must.Get(loadOne(b.Context(), sink{newLedger()}, bytes.NewReader(text.Bytes()), Options{}))
 			}
 			b.ReportMetric(rows*float64(b.N)/b.Elapsed().Seconds(), "rows/s")
 		})

@@ -131,9 +131,9 @@ func (c *fakeCluster) export(f base.Format) string {
 	return string(out)
 }
 
-// loadOne loads a single file.
-func loadOne(ctx context.Context, c Cluster, table string, r io.Reader, opts Options) (Report, error) {
-	return Load(ctx, c, table, opts, File{Content: r})
+// loadOne loads a single file into the table t.
+func loadOne(ctx context.Context, c Cluster, r io.Reader, opts Options) (Report, error) {
+	return Load(ctx, c, "t", opts, File{Content: r})
 }
 
 // sources are the two ways in which text reaches a load.

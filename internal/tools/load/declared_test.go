@@ -86,7 +86,7 @@ func TestADeclaredHeaderIsNotOverruled(t *testing.T) {
 
 func TestTheCountOfAPipeIsCheckedBeforeAnyRowIsWritten(t *testing.T) {
 	c := newBalances()
-	_, err := loadOne(t.Context(), c, "t", pipe(t, manyRows(2*headBytes)), Options{ExpectRows: new(int64(0))})
+	_, err := loadOne(t.Context(), c, pipe(t, manyRows(2*headBytes)), Options{ExpectRows: new(int64(0))})
 	if wantError(t, err, "--expect-rows is 0", "Nothing was loaded."); len(c.rows) > 0 {
 		t.Errorf("%d rows were loaded", len(c.rows))
 	}
@@ -97,7 +97,7 @@ func TestAFooterIsLeftOutOfAnyInput(t *testing.T) {
 	for _, rows := range []string{"id,n\n", "id,n\n1,1\n", manyRows(headBytes - 40), manyRows(headBytes + chunkBytes)} {
 		for _, text := range []string{rows + footer, rows + footer + "\n\n", strings.ReplaceAll(rows+footer+"\n", "\n", "\r\n"), strings.ReplaceAll(rows+footer, "\n", "\r"), gzipped(rows + footer)} {
 			for way, source := range sources {
-				report, err := loadOne(t.Context(), sink{newBalances()}, "t", source(t, text), Options{SkipFooter: 3})
+				report, err := loadOne(t.Context(), sink{newBalances()}, source(t, text), Options{SkipFooter: 3})
 				if err != nil || int(report.Rows) != strings.Count(rows, "\n")-1 || !strings.Contains(fmt.Sprint(report.Notes), `starts with "Sum: \"unknown"`) {
 					t.Errorf("%.40q from a %s: %d rows, %q, %v", text, way, report.Rows, report.Notes, err)
 				}
@@ -135,7 +135,7 @@ func TestStraysStopALoadWithOrWithoutCreate(t *testing.T) {
 		wantRefusal(t, table(), text, Options{}, want, "--skip-footer", "--verbatim")
 		wantRefusal(t, table(), text, byID, want)
 		wantRefusal(t, new(fakeCluster), text, byID, want)
-		must.Get(loadOne(t.Context(), table(), "t", file(t, text), Options{Verbatim: true}))
+		must.Get(loadOne(t.Context(), table(), file(t, text), Options{Verbatim: true}))
 	}
 }
 
@@ -207,7 +207,7 @@ func TestALongZstdWindowIsRefusedWithItsRemedy(t *testing.T) {
 
 func TestANoteNamesNumbersThatStayText(t *testing.T) {
 	for _, value := range []string{"4 010", "4\u00a0010", "4\u202f010", "4\u2009010", "4’010", "−007", "5,00\u00a0€"} {
-		report := must.Get(loadOne(t.Context(), new(fakeCluster), "t", file(t, "id;units\n1;"+value+"\n"), byID))
+		report := must.Get(loadOne(t.Context(), new(fakeCluster), file(t, "id;units\n1;"+value+"\n"), byID))
 		if describe(report.Table.Columns) != "id int64, units string" || !strings.Contains(fmt.Sprint(report.Notes), `column "units" is text`) {
 			t.Errorf("%q gives %s, and the notes %q", value, describe(report.Table.Columns), report.Notes)
 		}

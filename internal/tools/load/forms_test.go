@@ -48,10 +48,10 @@ func TestUTF16IsReadExactlyOrRefused(t *testing.T) {
 		saved, c := inUTF16(text, order), newCluster("*id int64", "memo string")
 		pair := len(inUTF16("id,memo\n1,", order))
 		for _, damaged := range []string{saved[:len(saved)-1], saved[:pair+2], saved[:pair] + saved[pair+2:], saved[:pair+2] + saved[pair+4:]} {
-			_, err := loadOne(t.Context(), c, "t", file(t, damaged), Options{})
+			_, err := loadOne(t.Context(), c, file(t, damaged), Options{})
 			wantError(t, err, "UTF-16 text is damaged", "Nothing was loaded.")
 		}
-		if must.Get(loadOne(t.Context(), c, "t", file(t, saved), Options{})); c.export(base.CSV) != text {
+		if must.Get(loadOne(t.Context(), c, file(t, saved), Options{})); c.export(base.CSV) != text {
 			t.Errorf("got %.100q", c.export(base.CSV))
 		}
 	}
@@ -103,7 +103,7 @@ func TestEveryFormGivesTheCleanTable(t *testing.T) {
 	for name, form := range forms {
 		for way, source := range sources {
 			c := newLedger()
-			report, err := loadOne(t.Context(), c, "t", source(t, form.text), form.opts)
+			report, err := loadOne(t.Context(), c, source(t, form.text), form.opts)
 			if got := c.export(base.CSV); err != nil || got != clean || report.Rows != 2 {
 				t.Errorf("%s from a %s: %d rows, error %v:\n%s", name, way, report.Rows, err, got)
 			}
@@ -167,7 +167,7 @@ func TestDoubtfulInputNamesLineColumnAndCause(t *testing.T) {
 		{text: edit("false,", `false,"`) + strings.Repeat("x\n", 5<<20), want: "line 3: the record does not end"},
 	} {
 		cluster := newLedger()
-		_, err := loadOne(t.Context(), cluster, "t", file(t, c.text), c.opts)
+		_, err := loadOne(t.Context(), cluster, file(t, c.text), c.opts)
 		if wantError(t, err, c.want, "Nothing was loaded."); len(cluster.rows) > 0 {
 			t.Errorf("%s: %d rows were loaded", c.want, len(cluster.rows))
 		}
@@ -189,12 +189,12 @@ func TestEmptyQuotesAreNullOnlyIfTheUserSaysSo(t *testing.T) {
 		{quoted + "2,,b", Options{Null: `""`}, "1,,\"\"\n2,,b\n"},
 	} {
 		cluster := newTable()
-		must.Get(loadOne(t.Context(), cluster, "t", file(t, c.text), c.opts))
+		must.Get(loadOne(t.Context(), cluster, file(t, c.text), c.opts))
 		if got := cluster.export(base.CSV); got != "id,memo,name\n"+c.want {
 			t.Errorf("%q gives %q", c.text, got)
 		}
 	}
-	_, err := loadOne(t.Context(), newTable(), "t", file(t, quoted), Options{})
+	_, err := loadOne(t.Context(), newTable(), file(t, quoted), Options{})
 	wantError(t, err, `line 2: column "memo"`, `--null '""'`, "--keep-empty", "Nothing was loaded.")
 }
 
@@ -220,7 +220,7 @@ func TestAnExportLoadsBackUnchanged(t *testing.T) {
 		for _, f := range []base.Format{base.NDJSON, base.CSV} {
 			for _, from := range []*fakeCluster{from, newCluster(columns...)} {
 				to := newCluster(columns...)
-				if _, err := loadOne(t.Context(), to, "t", file(t, from.export(f)), Options{Verbatim: true}); err != nil || !reflect.DeepEqual(to.rows, from.rows) {
+				if _, err := loadOne(t.Context(), to, file(t, from.export(f)), Options{Verbatim: true}); err != nil || !reflect.DeepEqual(to.rows, from.rows) {
 					t.Errorf("%q as %v: %d of %d rows, error %v", columns, f, len(to.rows), len(from.rows), err)
 				}
 			}
@@ -230,15 +230,15 @@ func TestAnExportLoadsBackUnchanged(t *testing.T) {
 
 func TestNoTableIsCreatedByADryRunOrABadFile(t *testing.T) {
 	c := new(fakeCluster)
-	report, err := loadOne(t.Context(), c, "t", pipe(t, clean), Options{CreateKey: []string{"id"}, DryRun: true})
+	report, err := loadOne(t.Context(), c, pipe(t, clean), Options{CreateKey: []string{"id"}, DryRun: true})
 	if err != nil || report.Checked != 2 || !report.Proposed {
 		t.Errorf("a dry run reports %+v, %v", report, err)
 	}
-	_, err = loadOne(t.Context(), c, "t", file(t, "id,day\n1,01/02/2027\n"), Options{CreateKey: []string{"id"}})
+	_, err = loadOne(t.Context(), c, file(t, "id,day\n1,01/02/2027\n"), Options{CreateKey: []string{"id"}})
 	if wantError(t, err, "line 2", "--date-order"); c.table != nil {
 		t.Error("the table was created")
 	}
-	_, err = loadOne(t.Context(), newLedger(), "t", file(t, clean), Options{CreateKey: []string{"memo"}})
+	_, err = loadOne(t.Context(), newLedger(), file(t, clean), Options{CreateKey: []string{"memo"}})
 	wantError(t, err, `its key is ["id"]`)
 }
 
@@ -249,13 +249,13 @@ func FuzzLoad(f *testing.F) {
 	f.Add(`{"id":"a","n":1e2,"b":[1]}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		c := new(fakeCluster)
-		if _, err := loadOne(t.Context(), c, "t", pipe(t, text), Options{CreateKey: []string{"id"}}); err != nil {
+		if _, err := loadOne(t.Context(), c, pipe(t, text), Options{CreateKey: []string{"id"}}); err != nil {
 			return
 		}
 		for _, format := range []base.Format{base.NDJSON, base.CSV} {
 			exported := c.export(format)
 			clear(c.rows)
-			if _, err := loadOne(t.Context(), c, "t", pipe(t, exported), Options{Verbatim: true}); err != nil || c.export(format) != exported {
+			if _, err := loadOne(t.Context(), c, pipe(t, exported), Options{Verbatim: true}); err != nil || c.export(format) != exported {
 				t.Fatalf("%q came back as %q (%v)", exported, c.export(format), err)
 			}
 		}

@@ -77,7 +77,7 @@ func TestAReplacementLeavesNoLaterRow(t *testing.T) {
 			must.Equal(t, "the table that is written", ops[0].Table, "t~1")
 			return nil
 		}
-		report := must.Get(loadOne(t.Context(), c, "t", source(t, backup), replacing))
+		report := must.Get(loadOne(t.Context(), c, source(t, backup), replacing))
 		must.Equal(t, "the table, from a "+name, []any{c.export(base.CSV), report.Replaced, c.load == nil}, []any{backup, true, true})
 	}
 	wantTable(t, balancesWith(t, laterRows), backupOf("t", backup), Options{}, backup+"3,40\n")
@@ -86,14 +86,14 @@ func TestAReplacementLeavesNoLaterRow(t *testing.T) {
 func TestALoadThatFailsLeavesTheTableAsItWas(t *testing.T) {
 	for text, why := range map[string]string{backup + "4,x\n": "line 4", "": "--expect-rows 0"} {
 		c := balancesWith(t, laterRows)
-		_, err := loadOne(t.Context(), c, "t", pipe(t, text), replacing)
+		_, err := loadOne(t.Context(), c, pipe(t, text), replacing)
 		wantError(t, err, why, "Nothing was loaded.")
 		must.Equal(t, "the table", c.export(base.CSV), "id,n\n"+laterRows)
 	}
 
 	ctx, interrupt := context.WithCancel(t.Context())
 	c := &fakeCluster{beforeCommit: func([]client.Op) error { interrupt(); return ctx.Err() }}
-	report, err := loadOne(ctx, c, "t", file(t, backup), byID)
+	report, err := loadOne(ctx, c, file(t, backup), byID)
 	wantError(t, err, "interrupted", "Nothing was loaded.")
 	must.Equal(t, "a table was created", c.table != nil || report.Created, false)
 }
@@ -104,7 +104,7 @@ func TestADefinitionCreatesItsTableOrMustMatchIt(t *testing.T) {
 	opts := Options{Definition: &def, Replace: true}
 	wantTable(t, new(fakeCluster), backup, opts, backup)
 	wantTable(t, balancesWith(t, laterRows), backup, opts, backup)
-	_, err := loadOne(t.Context(), newCluster("*id int64", "n string"), "t", file(t, backup), opts)
+	_, err := loadOne(t.Context(), newCluster("*id int64", "n string"), file(t, backup), opts)
 	wantError(t, err, "another definition", "Nothing was loaded.")
 }
 
@@ -116,7 +116,7 @@ func TestALoadKeepsItsLeaseWhileItsPipeIsSilent(t *testing.T) {
 			time.Sleep(10 * fakeLease)
 			w.Close()
 		}()
-		must.Get(loadOne(t.Context(), newBalances(), "t", r, replacing))
+		must.Get(loadOne(t.Context(), newBalances(), r, replacing))
 	})
 }
 
@@ -143,7 +143,7 @@ func (c unsureCluster) AbandonLoad(ctx context.Context, id string) error {
 func TestALoadFindsOutWhetherItHasFinished(t *testing.T) {
 	load := func(c unsureCluster) error {
 		c.fakeCluster = balancesWith(t, laterRows)
-		_, err := loadOne(t.Context(), c, "t", file(t, backup), replacing)
+		_, err := loadOne(t.Context(), c, file(t, backup), replacing)
 		return err
 	}
 	must.Do(load(unsureCluster{finishes: true}))

@@ -10,7 +10,7 @@ import (
 
 // storesNo loads a file, and returns how the promise is broken if that succeeds and the table has some line.
 func storesNo(t *testing.T, line string, c *fakeCluster, text string, opts Options) error {
-	if _, err := loadOne(t.Context(), c, "t", file(t, text), opts); err != nil {
+	if _, err := loadOne(t.Context(), c, file(t, text), opts); err != nil {
 		wantError(t, err, "--verbatim")
 	} else if strings.Contains(c.export(base.CSV), "\n"+line+"\n") {
 		return known.Broken("the load succeeds, and the table has the row %q", line)

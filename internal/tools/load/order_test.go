@@ -56,7 +56,7 @@ func TestTheLastRowOfAKeyWins(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := newNumbered()
 				shuffleCommits(c)
-				if report, err := loadOne(t.Context(), c, "t", source(t, text), Options{}); err != nil || report.Rows != rows || c.export(base.CSV) != want {
+				if report, err := loadOne(t.Context(), c, source(t, text), Options{}); err != nil || report.Rows != rows || c.export(base.CSV) != want {
 					t.Errorf("%s from a %s: wrong table after %d rows (%v)", name, way, report.Rows, err)
 				}
 			})
@@ -93,7 +93,7 @@ func TestASortedFileIsSpreadEvenly(t *testing.T) {
 	text, _ := numbered(rows, func(n int) int { return n })
 	c := newNumbered()
 	for range 2 {
-		must.Get(loadOne(t.Context(), c, "t", file(t, text), Options{}))
+		must.Get(loadOne(t.Context(), c, file(t, text), Options{}))
 	}
 	counts := make([]int, len(c.starts)+1)
 	for key := range c.rows {
@@ -131,11 +131,11 @@ func TestABadLineStopsAPipeThereAndAFileAtOnce(t *testing.T) {
 	_, before := numbered(5000, func(n int) int { return n })
 	text = strings.Replace(text, "\n5000,", "\nx,", 1)
 	c := newNumbered()
-	_, err := loadOne(t.Context(), c, "t", file(t, text), Options{})
+	_, err := loadOne(t.Context(), c, file(t, text), Options{})
 	if wantError(t, err, "line 10002:", "Nothing was loaded."); len(c.rows) > 0 {
 		t.Errorf("the file loaded %d rows", len(c.rows))
 	}
-	_, err = loadOne(t.Context(), c, "t", pipe(t, text), Options{})
+	_, err = loadOne(t.Context(), c, pipe(t, text), Options{})
 	if wantError(t, err, "Every row before line 10002 was loaded (5000 in all)"); c.export(base.CSV) != before {
 		t.Errorf("the pipe loaded %d rows", len(c.rows))
 	}
@@ -147,7 +147,7 @@ func TestATruncatedArchiveInAPipeLoadsNothing(t *testing.T) {
 		fmt.Fprintf(&text, "%d,%d\n", id, 123456789)
 	}
 	packed, c := gzipped("id,n\n"+text.String()), newCluster("*id int64", "n int64")
-	report, err := loadOne(t.Context(), c, "t", pipe(t, packed[:len(packed)*9/10]), Options{})
+	report, err := loadOne(t.Context(), c, pipe(t, packed[:len(packed)*9/10]), Options{})
 	if wantError(t, err, "cut short", "Nothing was loaded."); report.Rows != 0 || len(c.rows) != 0 {
 		t.Errorf("%d rows were loaded", len(c.rows))
 	}
@@ -163,19 +163,19 @@ func TestAFailedCommitIsCountedAndEndsTheLoad(t *testing.T) {
 		}
 		return nil
 	}
-	report, err := loadOne(t.Context(), c, "t", file(t, text), Options{})
+	report, err := loadOne(t.Context(), c, file(t, text), Options{})
 	wantError(t, err, "link down", fmt.Sprintf("%d rows were loaded", report.Rows), fmt.Sprintf("%d more may have been", lost))
 	if commits != 3 || report.Rows == 0 {
 		t.Errorf("%d transactions were tried, and %d rows loaded", commits, report.Rows)
 	}
-	if must.Get(loadOne(t.Context(), c, "t", file(t, text), Options{})); c.export(base.CSV) != want {
+	if must.Get(loadOne(t.Context(), c, file(t, text), Options{})); c.export(base.CSV) != want {
 		t.Error("a second run gave the wrong table")
 	}
 }
 
 func TestAFileThatChangesIsRefused(t *testing.T) {
 	f := file(t, clean).(*os.File)
-	_, err := loadOne(t.Context(), newLedger(), "t", f, Options{OnProgress: func(Progress) {
+	_, err := loadOne(t.Context(), newLedger(), f, Options{OnProgress: func(Progress) {
 		must.Do(os.WriteFile(f.Name(), []byte(edit("1234", "4321")), 0o600))
 	}})
 	wantError(t, err, errChanged.Error(), "Nothing was loaded.")

@@ -76,7 +76,7 @@ func TestOrdinaryFilesLoad(t *testing.T) {
 					c, opts.CreateKey = new(fakeCluster), c.table.Definition().PrimaryKey
 				}
 				text := strings.ReplaceAll(strings.Join(lines, ""), "\n", "\r\n")
-				if _, err := loadOne(t.Context(), c, "t", pipe(t, text), opts); err != nil {
+				if _, err := loadOne(t.Context(), c, pipe(t, text), opts); err != nil {
 					t.Fatalf("%.300q: %v", text, err)
 				}
 				if got := c.export(base.CSV); !slices.Equal(slices.Sorted(strings.Lines(got)), slices.Sorted(slices.Values(lines))) {

@@ -195,7 +195,7 @@ func TestCreateKeepsWhatAFileMeansOrStops(t *testing.T) {
 	loaded := 0
 	for seed := range uint64(files) {
 		s, c := drawSpecimen(rand.New(rand.NewPCG(seed, 0))), new(fakeCluster)
-		_, err := loadOne(t.Context(), c, "t", pipe(t, s.text), byID)
+		_, err := loadOne(t.Context(), c, pipe(t, s.text), byID)
 		if err == nil {
 			loaded++
 			err = s.check(c)

@@ -77,7 +77,7 @@ func TestCreateProposesTypesThatLoseNothing(t *testing.T) {
 		for way, source := range sources {
 			cluster := new(fakeCluster)
 			for _, created := range []bool{true, false} {
-				report, err := loadOne(t.Context(), cluster, "t", source(t, c.text), c.opts)
+				report, err := loadOne(t.Context(), cluster, source(t, c.text), c.opts)
 				if err != nil {
 					t.Fatalf("%q from a %s: %v", c.text, way, err)
 				}
@@ -119,7 +119,7 @@ func TestCreateStopsAndNamesTheCause(t *testing.T) {
 		`{"id":1,"a":1e-400}`:                                `column "a" has JSON numbers or booleans that no one type keeps`,
 	} {
 		c := new(fakeCluster)
-		_, err := loadOne(t.Context(), c, "t", pipe(t, text), byID)
+		_, err := loadOne(t.Context(), c, pipe(t, text), byID)
 		if wantError(t, err, want, "Nothing was loaded."); c.table != nil {
 			t.Errorf("%q created a table", text)
 		}
@@ -133,7 +133,7 @@ func TestCreateStudiesAllOfAPipe(t *testing.T) {
 		fmt.Fprintf(&text, "%d,%d\n", i, 1e17+i)
 	}
 	text.WriteString("-1,007\n")
-	report, err := loadOne(t.Context(), new(fakeCluster), "t", pipe(t, text.String()), byIDWith(func(o *Options) { o.DryRun = true }))
+	report, err := loadOne(t.Context(), new(fakeCluster), pipe(t, text.String()), byIDWith(func(o *Options) { o.DryRun = true }))
 	if got := describe(report.Table.Columns); err != nil || got != "id int64, code string" || !strings.Contains(report.Notes[0], `"code" is text`) {
 		t.Errorf("got %s, %q, %v", got, report.Notes, err)
 	}

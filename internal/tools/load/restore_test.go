@@ -43,7 +43,7 @@ func TestACutOrDamagedBackupLoadsNothing(t *testing.T) {
 	for way, source := range sources {
 		try := func(what, file string) {
 			c := newBalances()
-			if _, err := loadOne(t.Context(), c, "t", source(t, file), Options{}); err == nil && c.export(base.CSV) != want || err != nil && len(c.rows) > 0 {
+			if _, err := loadOne(t.Context(), c, source(t, file), Options{}); err == nil && c.export(base.CSV) != want || err != nil && len(c.rows) > 0 {
 				t.Errorf("%s, from a %s: %v, with the table %q", what, way, err, c.export(base.CSV))
 			}
 		}
@@ -58,7 +58,7 @@ func TestACutOrDamagedBackupLoadsNothing(t *testing.T) {
 func TestALongDamagedFrameInAPipeLoadsNothing(t *testing.T) {
 	for _, stored := range []string{backupOf("t", manyRows(3*headBytes)), gzipped(manyRows(3 * headBytes))} {
 		c, last := newBalances(), len(stored)-1
-		_, err := loadOne(t.Context(), c, "t", pipe(t, stored[:last]+string([]byte{^stored[last]})), Options{})
+		_, err := loadOne(t.Context(), c, pipe(t, stored[:last]+string([]byte{^stored[last]})), Options{})
 		if wantError(t, err, "Nothing was loaded."); len(c.rows) > 0 {
 			t.Errorf("%d rows were loaded before the checksum was seen", len(c.rows))
 		}
@@ -76,7 +76,7 @@ func manyRows(size int) string {
 
 func balancesWith(t *testing.T, rows string) *fakeCluster {
 	c := newBalances()
-	must.Get(loadOne(t.Context(), c, "t", file(t, "id,n\n"+rows), Options{}))
+	must.Get(loadOne(t.Context(), c, file(t, "id,n\n"+rows), Options{}))
 	return c
 }
 
@@ -114,7 +114,7 @@ func TestAFileThatChangesDuringALoadFailsIt(t *testing.T) {
 			if checking {
 				opts.OnProgress = func(Progress) { cut() }
 			}
-			if _, err := loadOne(t.Context(), c, "t", f, opts); !errors.Is(err, errChanged) {
+			if _, err := loadOne(t.Context(), c, f, opts); !errors.Is(err, errChanged) {
 				t.Errorf("%s, cut during the check: %v: %v", name, checking, err)
 			}
 			for line := range strings.Lines(strings.TrimPrefix(c.export(base.CSV), "id,n\n")) {
@@ -144,10 +144,10 @@ func TestALoadOutlastsTheRefusalOfOneBatchWhileOthersCommit(t *testing.T) {
 			time.Sleep(time.Second)
 			return nil
 		}
-		must.Equal(t, "rows", must.Get(loadOne(t.Context(), c, "t", pipe(t, text), Options{})).Rows, rows)
+		must.Equal(t, "rows", must.Get(loadOne(t.Context(), c, pipe(t, text), Options{})).Rows, rows)
 
 		c.beforeCommit = func([]client.Op) error { return busy }
-		_, err := loadOne(t.Context(), c, "t", pipe(t, text), Options{})
+		_, err := loadOne(t.Context(), c, pipe(t, text), Options{})
 		wantError(t, err, busy.Message, "Nothing was loaded.")
 	})
 }

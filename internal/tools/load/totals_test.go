@@ -30,7 +30,7 @@ func TestNoLineOfTotalsBecomesARow(t *testing.T) {
 	} {
 		wantRefusal(t, newAmounts(), text, Options{}, line+": this line may not be data", "--verbatim")
 		c := newAmounts()
-		must.Get(loadOne(t.Context(), c, "t", file(t, text), Options{Verbatim: true}))
+		must.Get(loadOne(t.Context(), c, file(t, text), Options{Verbatim: true}))
 		must.Equal(t, "rows with --verbatim", len(c.rows), strings.Count(text, "\n")-1)
 	}
 }
@@ -50,11 +50,11 @@ func TestATotalIsFoundAcrossChunks(t *testing.T) {
 func TestAPipeSaysWhetherItsTotalWasLoaded(t *testing.T) {
 	const rows = "ann,10.00\nbob,25.00\n"
 	c := newAmounts()
-	_, err := loadOne(t.Context(), c, "t", pipe(t, "id,amount\n"+rows+"All,35\ncy,1\n"), Options{})
+	_, err := loadOne(t.Context(), c, pipe(t, "id,amount\n"+rows+"All,35\ncy,1\n"), Options{})
 	wantError(t, err, "line 4", "has the sum", "Every row before line 4 was loaded (2 in all)")
 	must.Equal(t, "the table", c.export(base.CSV), "id,amount\n"+rows)
 
-	_, err = loadOne(t.Context(), newAmounts(), "t", pipe(t, "id,amount\nAll,35\n"+rows), Options{})
+	_, err = loadOne(t.Context(), newAmounts(), pipe(t, "id,amount\nAll,35\n"+rows), Options{})
 	wantError(t, err, "line 2", "the table has this line as a row", "3 rows were loaded")
 }
 
@@ -89,7 +89,7 @@ func TestRowsThatAddUpByChanceLoad(t *testing.T) {
 			text += fmt.Sprintf("k%02d,%d,%d\n", id, least+rng.IntN(most-least), least+rng.IntN(most-least))
 		}
 		c := newCluster("*id string", "a int64", "b int64")
-		if _, err := loadOne(t.Context(), c, "t", pipe(t, text), Options{}); err != nil || c.export(base.CSV) != text {
+		if _, err := loadOne(t.Context(), c, pipe(t, text), Options{}); err != nil || c.export(base.CSV) != text {
 			t.Errorf("%q: %v", text, err)
 		}
 	}

@@ -75,7 +75,7 @@ func TestABadDateUUIDDocumentOrBytesNamesItsCause(t *testing.T) {
 func TestCreateKeepsObjectsAndArraysAsJSON(t *testing.T) {
 	const rows = `{"id":1,"tags":["a",1.10]}` + "\n" + `{"id":2,"tags":"2027-01-31"}` + "\n" + `{"id":3,"tags":null}` + "\n" + `{"id":4,"tags":12345678901234567890.5}` + "\n"
 	c := new(fakeCluster)
-	report := must.Get(loadOne(t.Context(), c, "t", pipe(t, rows), byID))
+	report := must.Get(loadOne(t.Context(), c, pipe(t, rows), byID))
 	must.Equal(t, "columns", describe(report.Table.Columns), "id int64, tags json?")
 	must.Equal(t, "the table", c.export(base.NDJSON), rows)
 }

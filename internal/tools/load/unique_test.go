@@ -13,21 +13,21 @@ func TestCreateRefusesAKeyThatRepeats(t *testing.T) {
 
 	c := new(fakeCluster)
 	for _, source := range sources {
-		_, err := loadOne(t.Context(), c, "t", source(t, keyed), opts)
+		_, err := loadOne(t.Context(), c, source(t, keyed), opts)
 		if wantError(t, err, "line 8", `{"tenant":"","id":1}`, "--keep-last", "Nothing was loaded"); c.table != nil {
 			t.Error("the table was created")
 		}
 	}
 	c = newCluster("*tenant string", "*id int64", "memo string")
-	_, err := loadOne(t.Context(), c, "t", pipe(t, keyed), opts)
+	_, err := loadOne(t.Context(), c, pipe(t, keyed), opts)
 	if wantError(t, err, "Every row before line 8 was loaded (3 in all)"); len(c.rows) != 3 {
 		t.Errorf("the table has %d rows", len(c.rows))
 	}
 	opts.KeepLast = true
-	if _, err := loadOne(t.Context(), c, "t", file(t, keyed), opts); err != nil || len(c.rows) != 4 {
+	if _, err := loadOne(t.Context(), c, file(t, keyed), opts); err != nil || len(c.rows) != 4 {
 		t.Errorf("with KeepLast: %d rows, %v", len(c.rows), err)
 	}
-	if _, err := loadOne(t.Context(), new(fakeCluster), "t", file(t, "k\n\"\"\na\n"), Options{CreateKey: []string{"k"}}); err != nil {
+	if _, err := loadOne(t.Context(), new(fakeCluster), file(t, "k\n\"\"\na\n"), Options{CreateKey: []string{"k"}}); err != nil {
 		t.Errorf("a first key that is empty: %v", err)
 	}
 }
@@ -54,13 +54,13 @@ func TestRepeatsInMoreKeysThanFit(t *testing.T) {
 			fmt.Fprintf(&text, "{\"id\":%d,\"pad\":\"%0100d\"}\n", c.id(row), 0)
 		}
 		opts := Options{CreateKey: []string{"id"}, DryRun: true}
-		report, err := loadOne(t.Context(), new(fakeCluster), "t", file(t, text.String()), opts)
+		report, err := loadOne(t.Context(), new(fakeCluster), file(t, text.String()), opts)
 		if c.line != 0 {
 			wantError(t, err, fmt.Sprintf(`line %d: the key {"id":%d} is also`, c.line, c.id(c.line-1)))
 		} else if err != nil || report.Checked != n {
 			t.Errorf("%s: %d rows, %v", name, report.Checked, err)
 		}
-		_, err = loadOne(t.Context(), newCluster("*id int64", "pad string"), "t", pipe(t, text.String()), opts)
+		_, err = loadOne(t.Context(), newCluster("*id int64", "pad string"), pipe(t, text.String()), opts)
 		if (err == nil) != (name == "sorted") {
 			t.Errorf("%s, from a pipe: %v", name, err)
 		}

@@ -17,10 +17,10 @@ func TestABatchThatReplacesTooMuchIsSentInParts(t *testing.T) {
 		}
 		return nil
 	}
-	must.Equal(t, "rows", must.Get(loadOne(t.Context(), c, "t", file(t, text), Options{})).Rows, 3000)
+	must.Equal(t, "rows", must.Get(loadOne(t.Context(), c, file(t, text), Options{})).Rows, 3000)
 	must.Equal(t, "the table", c.export(base.CSV), want)
 
 	most = 0
-	_, err := loadOne(t.Context(), c, "t", file(t, text), Options{})
+	_, err := loadOne(t.Context(), c, file(t, text), Options{})
 	wantError(t, err, "too much")
 }
