@@ -557,8 +557,8 @@ func (z *Briefing) Msgsize() (s int) {
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Parts == nil {
 		zb0001Len--
@@ -568,17 +568,25 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Survey == nil {
+	if z.Unconfirmed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.Deleted == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
+	if z.Survey == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
+	}
 	if z.Seat == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x8000
 	}
 	if z.News == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -647,6 +655,30 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x61, 0x67, 0x65, 0x73)
 			o = msgp.AppendUint64(o, z.Outages)
 		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Unconfirmed"
+			o = append(o, 0xab, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unconfirmed)))
+			for za0003 := range z.Unconfirmed {
+				o, err = z.Unconfirmed[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Unconfirmed", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Deleted"
+			o = append(o, 0xa7, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Deleted)))
+			for za0004 := range z.Deleted {
+				o, err = z.Deleted[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Deleted", za0004)
+					return
+				}
+			}
+		}
 		// string "Load"
 		o = append(o, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
 		o, err = z.Load.MarshalMsg(o)
@@ -654,7 +686,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Load")
 			return
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Survey"
 			o = append(o, 0xa6, 0x53, 0x75, 0x72, 0x76, 0x65, 0x79)
 			if z.Survey == nil {
@@ -667,7 +699,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Seat"
 			o = append(o, 0xa4, 0x53, 0x65, 0x61, 0x74)
 			if z.Seat == nil {
@@ -688,21 +720,21 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Activity"
 		o = append(o, 0xa8, 0x41, 0x63, 0x74, 0x69, 0x76, 0x69, 0x74, 0x79)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Activity)))
-		for za0003 := range z.Activity {
-			o, err = z.Activity[za0003].MarshalMsg(o)
+		for za0005 := range z.Activity {
+			o, err = z.Activity[za0005].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Activity", za0003)
+				err = msgp.WrapError(err, "Activity", za0005)
 				return
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "News"
 			o = append(o, 0xa4, 0x4e, 0x65, 0x77, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.News)))
-			for za0004 := range z.News {
-				o, err = z.News[za0004].MarshalMsg(o)
+			for za0006 := range z.News {
+				o, err = z.News[za0006].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "News", za0004)
+					err = msgp.WrapError(err, "News", za0006)
 					return
 				}
 			}
@@ -837,6 +869,44 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Outages")
 				return
 			}
+		case "Unconfirmed":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unconfirmed")
+				return
+			}
+			if cap(z.Unconfirmed) >= int(zb0004) {
+				z.Unconfirmed = (z.Unconfirmed)[:zb0004]
+			} else {
+				z.Unconfirmed = make([]base.RangeID, zb0004)
+			}
+			for za0003 := range z.Unconfirmed {
+				bts, err = z.Unconfirmed[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unconfirmed", za0003)
+					return
+				}
+			}
+		case "Deleted":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deleted")
+				return
+			}
+			if cap(z.Deleted) >= int(zb0005) {
+				z.Deleted = (z.Deleted)[:zb0005]
+			} else {
+				z.Deleted = make([]base.Expulsion, zb0005)
+			}
+			for za0004 := range z.Deleted {
+				bts, err = z.Deleted[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deleted", za0004)
+					return
+				}
+			}
 		case "Load":
 			bts, err = z.Load.UnmarshalMsg(bts)
 			if err != nil {
@@ -871,14 +941,14 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Seat == nil {
 					z.Seat = new(Seat)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Seat")
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Seat")
@@ -913,40 +983,40 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Activity":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Activity")
 				return
 			}
-			if cap(z.Activity) >= int(zb0005) {
-				z.Activity = (z.Activity)[:zb0005]
+			if cap(z.Activity) >= int(zb0007) {
+				z.Activity = (z.Activity)[:zb0007]
 			} else {
-				z.Activity = make([]meta.Activity, zb0005)
+				z.Activity = make([]meta.Activity, zb0007)
 			}
-			for za0003 := range z.Activity {
-				bts, err = z.Activity[za0003].UnmarshalMsg(bts)
+			for za0005 := range z.Activity {
+				bts, err = z.Activity[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Activity", za0003)
+					err = msgp.WrapError(err, "Activity", za0005)
 					return
 				}
 			}
 		case "News":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "News")
 				return
 			}
-			if cap(z.News) >= int(zb0006) {
-				z.News = (z.News)[:zb0006]
+			if cap(z.News) >= int(zb0008) {
+				z.News = (z.News)[:zb0008]
 			} else {
-				z.News = make([]meta.Range, zb0006)
+				z.News = make([]meta.Range, zb0008)
 			}
-			for za0004 := range z.News {
-				bts, err = z.News[za0004].UnmarshalMsg(bts)
+			for za0006 := range z.News {
+				bts, err = z.News[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "News", za0004)
+					err = msgp.WrapError(err, "News", za0006)
 					return
 				}
 			}
@@ -964,7 +1034,15 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 3 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 4 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 8 + msgp.Uint64Size + 5 + z.Load.Msgsize() + 7
+	s = 3 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 4 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 8 + msgp.Uint64Size + 12 + msgp.ArrayHeaderSize
+	for za0003 := range z.Unconfirmed {
+		s += z.Unconfirmed[za0003].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0004 := range z.Deleted {
+		s += z.Deleted[za0004].Msgsize()
+	}
+	s += 5 + z.Load.Msgsize() + 7
 	if z.Survey == nil {
 		s += msgp.NilSize
 	} else {
@@ -977,12 +1055,12 @@ func (z *Heartbeat) Msgsize() (s int) {
 		s += 1 + 8 + msgp.StringPrefixSize + len(z.Seat.Machine) + 5 + msgp.Uint64Size + 6 + msgp.BytesPrefixSize + len(z.Seat.Cores)
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0003 := range z.Activity {
-		s += z.Activity[za0003].Msgsize()
+	for za0005 := range z.Activity {
+		s += z.Activity[za0005].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0004 := range z.News {
-		s += z.News[za0004].Msgsize()
+	for za0006 := range z.News {
+		s += z.News[za0006].Msgsize()
 	}
 	return
 }
@@ -1047,8 +1125,8 @@ func (z *Held) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Led) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -1068,6 +1146,14 @@ func (z *Led) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Behind[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Behind", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ready)))
+	for za0002 := range z.Ready {
+		o, err = z.Ready[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ready", za0002)
 			return
 		}
 	}
@@ -1152,6 +1238,27 @@ func (z *Led) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ready")
+			return
+		}
+		if cap(z.Ready) >= int(zb0003) {
+			z.Ready = (z.Ready)[:zb0003]
+		} else {
+			z.Ready = make([]base.NodeID, zb0003)
+		}
+		for za0002 := range z.Ready {
+			bts, err = z.Ready[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ready", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1169,6 +1276,10 @@ func (z *Led) Msgsize() (s int) {
 	s = 1 + z.Range.Msgsize() + z.Table.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Behind {
 		s += z.Behind[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Ready {
+		s += z.Ready[za0002].Msgsize()
 	}
 	return
 }
@@ -1578,9 +1689,9 @@ func (z *Reckoning) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Load"
-	o = append(o, 0x83, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
+	o = append(o, 0x84, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
 	o, err = z.Load.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Load")
@@ -1596,18 +1707,28 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Unconfirmed"
+	o = append(o, 0xab, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unconfirmed)))
+	for za0002 := range z.Unconfirmed {
+		o, err = z.Unconfirmed[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unconfirmed", za0002)
+			return
+		}
+	}
 	// string "Tables"
 	o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
-	for za0002 := range z.Tables {
+	for za0003 := range z.Tables {
 		// array header, size 2
 		o = append(o, 0x92)
-		o, err = z.Tables[za0002].ID.MarshalMsg(o)
+		o, err = z.Tables[za0003].ID.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Tables", za0002, "ID")
+			err = msgp.WrapError(err, "Tables", za0003, "ID")
 			return
 		}
-		o = msgp.AppendString(o, z.Tables[za0002].Name)
+		o = msgp.AppendString(o, z.Tables[za0003].Name)
 	}
 	return
 }
@@ -1655,43 +1776,62 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Tables":
+		case "Unconfirmed":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unconfirmed")
+				return
+			}
+			if cap(z.Unconfirmed) >= int(zb0003) {
+				z.Unconfirmed = (z.Unconfirmed)[:zb0003]
+			} else {
+				z.Unconfirmed = make([]base.RangeID, zb0003)
+			}
+			for za0002 := range z.Unconfirmed {
+				bts, err = z.Unconfirmed[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unconfirmed", za0002)
+					return
+				}
+			}
+		case "Tables":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tables")
 				return
 			}
-			if cap(z.Tables) >= int(zb0003) {
-				z.Tables = (z.Tables)[:zb0003]
+			if cap(z.Tables) >= int(zb0004) {
+				z.Tables = (z.Tables)[:zb0004]
 			} else {
-				z.Tables = make([]TableName, zb0003)
+				z.Tables = make([]TableName, zb0004)
 			}
-			for za0002 := range z.Tables {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0003 := range z.Tables {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Tables", za0002)
+					err = msgp.WrapError(err, "Tables", za0003)
 					return
 				}
-				for zb0004 > 0 {
-					bts, err = z.Tables[za0002].ID.UnmarshalMsg(bts)
+				for zb0005 > 0 {
+					bts, err = z.Tables[za0003].ID.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Tables", za0002, "ID")
+						err = msgp.WrapError(err, "Tables", za0003, "ID")
 						return
 					}
-					if zb0004--; zb0004 == 0 {
+					if zb0005--; zb0005 == 0 {
 						break
 					}
-					z.Tables[za0002].Name, bts, err = msgp.ReadStringBytes(bts)
+					z.Tables[za0003].Name, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Tables", za0002, "Name")
+						err = msgp.WrapError(err, "Tables", za0003, "Name")
 						return
 					}
-					if zb0004--; zb0004 == 0 {
+					if zb0005--; zb0005 == 0 {
 						break
 					}
-					for ; zb0004 > 0; zb0004-- {
+					for ; zb0005 > 0; zb0005-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1718,9 +1858,13 @@ func (z *Report) Msgsize() (s int) {
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
+	s += 12 + msgp.ArrayHeaderSize
+	for za0002 := range z.Unconfirmed {
+		s += z.Unconfirmed[za0002].Msgsize()
+	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0002 := range z.Tables {
-		s += 1 + z.Tables[za0002].ID.Msgsize() + msgp.StringPrefixSize + len(z.Tables[za0002].Name)
+	for za0003 := range z.Tables {
+		s += 1 + z.Tables[za0003].ID.Msgsize() + msgp.StringPrefixSize + len(z.Tables[za0003].Name)
 	}
 	return
 }
@@ -1729,8 +1873,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -1772,9 +1916,13 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Balance == false {
+	if z.Without == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.Balance == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1900,6 +2048,18 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Without"
+			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x68, 0x6f, 0x75, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Without)))
+			for za0001 := range z.Without {
+				o, err = z.Without[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Without", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Balance"
 			o = append(o, 0xa7, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65)
 			o = msgp.AppendBool(o, z.Balance)
@@ -2093,6 +2253,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Without":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Without")
+				return
+			}
+			if cap(z.Without) >= int(zb0003) {
+				z.Without = (z.Without)[:zb0003]
+			} else {
+				z.Without = make([]base.NodeID, zb0003)
+			}
+			for za0001 := range z.Without {
+				bts, err = z.Without[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Without", za0001)
+					return
+				}
+			}
 		case "Balance":
 			z.Balance, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2148,6 +2327,10 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Spare.Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Without {
+		s += z.Without[za0001].Msgsize()
 	}
 	s += 8 + msgp.BoolSize
 	return

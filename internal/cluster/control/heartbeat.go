@@ -35,6 +35,9 @@ type nodeReport struct {
 	survey   Survey
 	surveyed time.Time
 	seat     *Seat
+
+	unconfirmed map[base.RangeID]bool // replaced, and never changed
+	deleted     []base.Expulsion
 }
 
 type rangeReport struct {
@@ -43,12 +46,15 @@ type rangeReport struct {
 	leader   base.NodeID
 	caughtUp int
 	behind   []base.NodeID
+	ready    []base.NodeID
 	load     int64
 	table    base.TableID
 	bytes    int64
 	moving   *placement.Move
 	restAt   time.Time // the range is left alone until then, so that the map can catch up
 	handedAt time.Time // of its last handover
+	demoting bool
+	demoteAt time.Time // no demotion begins before then
 	term     uint64
 	termAt   time.Time // when that term was first reported
 }
@@ -70,6 +76,14 @@ func lookup[K comparable, V any](m map[K]*V, key K) *V {
 		m[key] = new(V)
 	}
 	return m[key]
+}
+
+func setOf[T comparable](items []T) map[T]bool {
+	set := make(map[T]bool, len(items))
+	for _, item := range items {
+		set[item] = true
+	}
+	return set
 }
 
 // reportOf returns what is known of a range. The caller holds l.mu.
@@ -179,6 +193,7 @@ func (l *Leader) record(hb *Heartbeat) {
 	n := lookup(l.nodes, hb.Node)
 	n.heard, n.wall, n.catalog, n.load = now, hb.Wall, hb.Catalog, hb.Load
 	n.seat, n.wallAt = hb.Seat, l.Host.Clock()
+	n.unconfirmed, n.deleted = setOf(hb.Unconfirmed), hb.Deleted
 	l.presence.attend()
 	n.absent, n.refuses = l.presence.absent, hb.Refuses
 	for _, a := range hb.Activity {
@@ -194,6 +209,6 @@ func (l *Leader) record(hb *Heartbeat) {
 		r := l.reportOf(led.Range)
 		r.heard, r.leader, r.caughtUp, r.behind = now, hb.Node, led.CaughtUp, led.Behind
 		r.noteLoad(led.Term, led.Load, now)
-		r.table, r.bytes = led.Table, led.Bytes
+		r.table, r.bytes, r.ready = led.Table, led.Bytes, led.Ready
 	}
 }

@@ -88,7 +88,7 @@ func (l *Leader) isLongSilent(id base.NodeID) bool {
 
 // giveUp applies a command that marks some members as lost, unless one of them is needed.
 func (l *Leader) giveUp(ctx context.Context, c *meta.Command, members ...meta.Node) (meta.Result, error) {
-	since, hopeful := l.callRoll(ctx, members[0].ID), l.mayAnswer(members)
+	since, hopeful := l.callRollToSpare(ctx, members[0].ID), l.mayAnswer(members)
 	l.losing.Lock()
 	defer l.losing.Unlock()
 	for _, m := range members {
@@ -99,32 +99,40 @@ func (l *Leader) giveUp(ctx context.Context, c *meta.Command, members ...meta.No
 	return l.command(ctx, c)
 }
 
-// callRoll asks for heartbeats, and waits a while for enough of them to spare a node. It returns when it began.
-// Earlier heartbeats prove too little, because nodes often fail together.
-func (l *Leader) callRoll(ctx context.Context, node base.NodeID) (since time.Time) {
+// heardSince is when a roll call began.
+type heardSince time.Time
+
+// has reports whether a node has answered it.
+func (since heardSince) has(r *nodeReport) bool { return r != nil && !r.heard.Before(time.Time(since)) }
+
+// callRoll asks for heartbeats, and waits a while for enough of them. Earlier heartbeats prove too little, because nodes often fail together.
+func (l *Leader) callRoll(ctx context.Context, enough func(heardSince) bool) heardSince {
 	l.mu.Lock()
-	since = l.presence.now()
+	since := heardSince(l.presence.now())
 	l.mu.Unlock()
 	l.requestHeartbeats()
 	ctx, cancel := context.WithTimeout(ctx, downAfter)
 	defer cancel()
-	for l.objectToLoss(node, since) != nil && wait.For(ctx, placeEvery) == nil {
+	for !enough(since) && wait.For(ctx, placeEvery) == nil {
 		continue
 	}
 	return since
 }
 
-// objectToLoss says why a node cannot be spared, if it cannot. Without it, each of its ranges needs a majority
+// callRollToSpare waits for enough heartbeats to spare a node.
+func (l *Leader) callRollToSpare(ctx context.Context, node base.NodeID) heardSince {
+	return l.callRoll(ctx, func(since heardSince) bool { return l.objectToLoss(node, since) == nil })
+}
+
+// objectToLoss says why a node cannot be spared, if it cannot. Without it, each of its ranges needs a quorum
 // of voters that have been heard from since some time, and among those one whose store is sound, or else a [trial] that has passed.
 // Node zero may be any that has not been heard from.
-func (l *Leader) objectToLoss(node base.NodeID, since time.Time) *base.Error {
+func (l *Leader) objectToLoss(node base.NodeID, since heardSince) *base.Error {
 	s := l.situation()
-	working, sound := map[base.NodeID]bool{}, map[base.NodeID]bool{}
 	l.mu.Lock()
+	live, sound := l.livenessSince(s, since, node), map[base.NodeID]bool{}
 	for _, n := range s.storage {
-		if r := l.nodes[n.ID]; r != nil && n.ID != node && !n.Lost && !r.heard.Before(since) {
-			working[n.ID], sound[n.ID] = true, !r.load.Damaged
-		}
+		sound[n.ID] = live.Up[n.ID] && !l.nodes[n.ID].load.Damaged
 	}
 	l.mu.Unlock()
 
@@ -133,8 +141,8 @@ func (l *Leader) objectToLoss(node base.NodeID, since time.Time) *base.Error {
 		if _, member := r.Descriptor.On(node); !member && node != 0 {
 			continue
 		}
-		if hasQuorum(r.Descriptor, working) {
-			question := trial{node, r.Descriptor.ID, r.Descriptor.Generation, votersOn(r.Descriptor, working)}
+		if live.Serves(r.Descriptor) {
+			question := trial{node, r.Descriptor.ID, r.Descriptor.Generation, votersOn(r.Descriptor, live.Up)}
 			if votersOn(r.Descriptor, sound) > 0 || l.trials.hasPassed(question) {
 				continue
 			}
@@ -142,7 +150,7 @@ func (l *Leader) objectToLoss(node base.NodeID, since time.Time) *base.Error {
 		}
 		needy++
 		for _, other := range r.Descriptor.Replicas {
-			if id := other.ID.Node(); id != node && !sound[id] && !slices.Contains(wanted, id) {
+			if id := other.ID.Node(); id != node && (!sound[id] || live.Unconfirmed[id][r.Descriptor.ID]) && !slices.Contains(wanted, id) {
 				wanted = append(wanted, id)
 			}
 		}
@@ -158,8 +166,8 @@ func (l *Leader) objectToLoss(node base.NodeID, since time.Time) *base.Error {
 	if node == 0 {
 		return base.Errorf(base.InUse, "%d ranges may need the data, since the nodes %v are down or damaged", needy, wanted)
 	}
-	return base.Errorf(base.InUse, "the cluster cannot spare the data of node %d: %d ranges need it, since the nodes %v are down or damaged. "+
-		"Start those nodes, or this one, with their data. If that is gone for good, 'tidemark nodes remove %d' gives the ranges up", node, needy, wanted, node)
+	return base.Errorf(base.InUse, "the cluster cannot spare the data of node %d: %d ranges need it, since the nodes %v are down, damaged or unconfirmed. "+
+		"Start those nodes, or this one, with their data. If that is gone for good, run 'tidemark nodes give-up %d'", node, needy, wanted, node)
 }
 
 // forgettings returns the commands that take out of the catalog the members which are leaving, and hold nothing.

@@ -144,7 +144,7 @@ func TestDamagedNodesRetireOneAtATime(t *testing.T) {
 	r.answers(4, meta.Load{Damaged: true})
 	r.refuses(retire(2), "[3 4] are down or damaged") // it has the only copy that can be read whole
 	must.Equal(t, "the node that has forgotten its id", r.grants(Request{Retire: &Retirement{Addr: "a4"}}).Node, 4)
-	r.refuses(retire(3), "[4] are down or damaged")
+	r.refuses(retire(3), "[4] are down, damaged")
 	r.grants(retire(4))
 	r.grants(Request{Spare: new(base.NodeID(4))})
 	must.Equal(t, "the lost nodes", r.lost(), []base.NodeID{4})
@@ -217,4 +217,45 @@ func TestAStoreThatTheCatalogNeverHadIsNeitherAdmittedNorGivenUp(t *testing.T) {
 	}
 	r.refuses(Request{Member: "leftover"}, "no record of this node")
 	r.grants(Request{Member: "t5"})
+}
+
+func TestNoMemberIsSparedOnTheWordOfAReplicaThatHasJustRestarted(t *testing.T) {
+	t.Parallel()
+	r := newMembersRig(t)
+	r.occupants["a4"] = "new"
+	r.answers(2, meta.Load{})
+	r.answers(3, meta.Load{})
+	r.nodes[3].unconfirmed = setOf([]base.RangeID{r.situation().ranges[1].Descriptor.ID})
+	r.refuses(joinAt("a4", "new"), "since the nodes [3] are down, damaged or unconfirmed")
+	r.nodes[3].unconfirmed = nil
+	r.grants(joinAt("a4", "new"))
+}
+
+func TestOnlyANodeThatDoesNotAnswerIsGivenUp(t *testing.T) {
+	t.Parallel()
+	r := newMembersRig(t)
+	giveUp := func(id base.NodeID) Request { return Request{Command: &meta.Command{GiveUp: id}} }
+	r.occupants["a4"] = "t4"
+	r.refuses(giveUp(4), "node 4 is running at a4")
+	r.refuses(giveUp(9), "there is no node 9")
+	r.occupants["a4"] = "its successor"
+	r.grants(giveUp(4))
+	r.grants(giveUp(4))
+	must.Equal(t, "the lost nodes", r.lost(), []base.NodeID{4})
+}
+
+func TestANodeCanStopUnlessARangeNeedsIt(t *testing.T) {
+	t.Parallel()
+	r := newMembersRig(t)
+	for id := range base.NodeID(5) {
+		r.answers(id+1, meta.Load{})
+	}
+	without := func(ids ...base.NodeID) []meta.Outage {
+		return must.Get(r.dispatch(r.ctx, &Request{Without: ids})).Usage.Outages
+	}
+	must.Equal(t, "the outages without 4 and 5", without(4, 5), nil)
+	must.Equal(t, "the outages without 3 and 4", without(3, 4), []meta.Outage{{Table: "t", Ranges: 1, WaitingFor: []base.NodeID{3, 4}}})
+	r.nodes[3].unconfirmed = setOf([]base.RangeID{r.situation().ranges[1].Descriptor.ID})
+	must.Equal(t, "the outages without 4, once 3 has restarted", without(4), []meta.Outage{{Table: "t", Ranges: 1, WaitingFor: []base.NodeID{4}, Vouch: true}})
+	r.refuses(Request{Without: []base.NodeID{9}}, "there is no node 9")
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -17,35 +18,62 @@ import (
 // unledAfter is how long a range may be without a leader before it counts as unavailable, although its voters are there. It outlasts an election.
 const unledAfter = 2 * downAfter
 
-// liveness says which of some members are up. The caller holds l.mu.
+// liveness says which of some members are up. It knows of no expulsion, since a range that has had one is not down for long. The caller holds l.mu.
 func (l *Leader) liveness(members []meta.Node) placement.Liveness {
-	live := placement.Liveness{Up: map[base.NodeID]bool{}}
+	live := placement.Liveness{Up: map[base.NodeID]bool{}, Unconfirmed: map[base.NodeID]map[base.RangeID]bool{}}
 	for _, n := range members {
-		live.Up[n.ID] = l.up(n)
+		if live.Up[n.ID] = l.up(n); l.nodes[n.ID] != nil {
+			live.Unconfirmed[n.ID] = l.nodes[n.ID].unconfirmed
+		}
 	}
 	return live
 }
 
+// livenessIn says which replicas count in a situation. The caller holds l.mu.
+func (l *Leader) livenessIn(s situation) placement.Liveness {
+	live := l.liveness(s.members)
+	live.Expelled = s.expelled
+	return live
+}
+
+// livenessSince counts only the nodes that have answered a roll call, and not some others. The caller holds l.mu.
+func (l *Leader) livenessSince(s situation, since heardSince, without ...base.NodeID) placement.Liveness {
+	live := l.livenessIn(s)
+	for _, n := range s.members {
+		live.Up[n.ID] = !n.Lost && since.has(l.nodes[n.ID]) && !slices.Contains(without, n.ID)
+	}
+	return live
+}
+
+// unavailable returns those of some ranges that cannot serve. The caller holds l.mu.
+func (l *Leader) unavailable(ranges []meta.Range, live placement.Liveness) (out []base.Descriptor) {
+	for _, r := range ranges {
+		if !live.Serves(r.Descriptor) || l.isUnled(r) {
+			out = append(out, r.Descriptor)
+		}
+	}
+	return out
+}
+
 // isUnled reports whether no node that is up has claimed a range for some time. The caller holds l.mu.
-func (l *Leader) isUnled(r meta.Range, live placement.Liveness) bool {
-	if r.Remnant {
+func (l *Leader) isUnled(r meta.Range) bool {
+	if r.Remnant || r.Descriptor.ID == base.MetaRange {
 		return false
 	}
 	report := l.reportOf(r.Descriptor.ID)
-	if n := l.nodes[report.leader]; n != nil && live.Up[report.leader] && !report.heard.Before(n.surveyed) {
+	if n := l.nodes[report.leader]; n != nil && l.silence(report.leader) < downAfter && !report.heard.Before(n.surveyed) {
 		return false
 	}
 	return time.Since(report.known) > unledAfter && time.Since(report.heard) > unledAfter
 }
 
 // reviewOutages returns the tables' ranges that cannot serve, and tells the nodes if those have changed. The caller holds l.mu.
-func (l *Leader) reviewOutages(s situation, live placement.Liveness) (out []base.Descriptor) {
+func (l *Leader) reviewOutages(s situation, live placement.Liveness) []base.Descriptor {
 	var list OutageList
-	for _, r := range s.ranges[1:] {
-		if !live.Serves(r.Descriptor) || l.isUnled(r, live) {
-			out, list.Ranges = append(out, r.Descriptor), append(list.Ranges, r.Descriptor.ID)
-			list.Hash += xxhash.Sum64(binary.BigEndian.AppendUint64(nil, uint64(r.Descriptor.ID)))
-		}
+	out := l.unavailable(s.ranges[1:], live)
+	for _, d := range out {
+		list.Ranges = append(list.Ranges, d.ID)
+		list.Hash += xxhash.Sum64(binary.BigEndian.AppendUint64(nil, uint64(d.ID)))
 	}
 	if list.Hash != l.outages.Hash {
 		l.outages = list
@@ -54,13 +82,17 @@ func (l *Leader) reviewOutages(s situation, live placement.Liveness) (out []base
 	return out
 }
 
-// summarize groups the ranges that cannot serve by their tables, with the meta group first. It leaves out those of tables that have no name any more.
+// summarize groups the ranges that cannot serve by their tables and by whether a vouch would help, with the meta group first. It leaves out those of tables that have no name any more.
 func summarize(out []base.Descriptor, live placement.Liveness, tables []TableName) []meta.Outage {
 	names := map[base.TableID]string{}
 	for _, t := range tables {
 		names[t.ID] = t.Name
 	}
-	groups := map[string]*meta.Outage{}
+	type kind struct {
+		table string
+		vouch bool
+	}
+	groups := map[kind]*meta.Outage{}
 	for _, d := range out {
 		name := ""
 		if d.ID != base.MetaRange {
@@ -68,15 +100,18 @@ func summarize(out []base.Descriptor, live placement.Liveness, tables []TableNam
 				continue
 			}
 		}
-		g := lookup(groups, name)
-		g.Table, g.Ranges = name, g.Ranges+1
-		g.WaitingFor = slices.Compact(slices.Sorted(slices.Values(append(g.WaitingFor, live.Explain(d).Absent...))))
+		o := live.Explain(d)
+		g := lookup(groups, kind{name, o.Vouch})
+		g.Table, g.Ranges, g.Vouch, g.GiveUp = name, g.Ranges+1, o.Vouch, o.GiveUp
+		g.WaitingFor = slices.Compact(slices.Sorted(slices.Values(append(g.WaitingFor, o.Absent...))))
 	}
 	var all []meta.Outage
 	for g := range maps.Values(groups) {
 		all = append(all, *g)
 	}
-	slices.SortFunc(all, func(a, b meta.Outage) int { return cmp.Compare(a.Table, b.Table) })
+	slices.SortFunc(all, func(a, b meta.Outage) int {
+		return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(strconv.FormatBool(a.Vouch), strconv.FormatBool(b.Vouch)))
+	})
 	return all
 }
 

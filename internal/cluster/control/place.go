@@ -33,6 +33,8 @@ type situation struct {
 	storage      []meta.Node  // those of the members that may vote
 	ranges       []meta.Range // the meta group first
 	exports      []meta.Export
+	tables       []TableName
+	expelled     map[base.Expulsion]bool
 	replicas     int
 	metaReplicas int
 	pins         int
@@ -43,6 +45,7 @@ func (l *Leader) situation() situation {
 	l.inspect(func(m *meta.Machine) {
 		s.members, s.ranges = slices.Clone(m.Catalog.Nodes), append(s.ranges, m.Ranges...)
 		s.exports, s.replicas, s.pins = activeExports(m), m.Catalog.Replicas, len(m.Catalog.Pins)
+		s.tables, s.expelled = tableNames(&m.Catalog), m.Catalog.ExpelledSet()
 	})
 	// The planner's ring is ordered by a hash of each node's address. So a node with a new disk takes its old place
 	// in the ring, and machines with similar names, which may fail together, are seldom neighbours.
@@ -78,11 +81,12 @@ func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []place
 		report := l.reportOf(r.Descriptor.ID)
 		planned := placement.Range{Descriptor: r.Descriptor, Leader: r.Leader, Want: s.want(r), Load: report.load, Moving: report.moving}
 		planned.NewLeader = now.Sub(report.handedAt) < restAfterHandover
-		if busy = busy || planned.Moving != nil; planned.Moving == nil && now.Before(report.restAt) {
+		planned.Demoting, planned.DemotionFailed = report.demoting, now.Before(report.demoteAt)
+		if busy = busy || planned.Moving != nil || planned.Demoting; planned.Moving == nil && now.Before(report.restAt) {
 			planned.Moving = &placement.Move{}
 		}
 		if report.leader != 0 && now.Sub(report.heard) < downAfter {
-			planned.Leader, planned.Behind = report.leader, report.behind
+			planned.Leader, planned.Behind, planned.Ready = report.leader, report.behind, report.ready
 		}
 		ranges = append(ranges, planned)
 	}
@@ -122,13 +126,15 @@ func (l *Leader) place() {
 
 	s := l.situation()
 	l.mu.Lock()
-	l.reviewOutages(s, l.liveness(s.members))
+	live := l.livenessIn(s)
+	l.reviewOutages(s, live)
 	nodes, ranges, busy := l.forPlanner(s)
 	exportNodes := l.plannerNodes(meta.ExportNode.Among(s.members))
 	l.mu.Unlock()
 	l.sets = l.sets.Arrange(nodes, ranges) // without the lock, which heartbeats need
-	moves := placement.Plan(l.sets, nodes, ranges)
+	moves := placement.Plan(l.sets, live, nodes, ranges)
 	moves = append(moves, placement.PlanObservers(nodes, exportNodes, ranges, moves)...)
+	l.expel(placement.PlanExpulsions(live, nodes, ranges))
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -137,7 +143,11 @@ func (l *Leader) place() {
 	}
 	for _, move := range moves {
 		report := l.ranges[move.Range.ID]
-		report.moving = &move
+		if move.Demote != 0 {
+			report.demoting = true
+		} else {
+			report.moving = &move
+		}
 		go l.carryOut(move, report)
 	}
 	if len(l.ranges) > 2*len(ranges) {
@@ -164,6 +174,12 @@ func (l *Leader) carryOut(move placement.Move, report *rangeReport) {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if move.Demote != 0 {
+		if report.demoting = false; err != nil {
+			report.demoteAt = time.Now().Add(restAfterDemotion)
+		}
+		return
+	}
 	report.moving, report.restAt = nil, time.Now().Add(placeEvery)
 	if err != nil {
 		report.restAt = time.Now().Add(restAfterFailure)

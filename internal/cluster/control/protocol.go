@@ -26,6 +26,8 @@ type Request struct {
 	Member string `msg:",omitempty"`
 	// Spare is refused unless every range has a working majority without this node. Zero is a node whose id is unknown, and which may have held any range.
 	Spare *base.NodeID `msg:",omitempty"`
+	// Without asks for nothing but the outages in [Response.Usage], as they would be if these nodes stopped.
+	Without []base.NodeID `msg:",omitempty"`
 	// Balance is answered once the planner has nothing left to move, or has had long enough.
 	Balance bool `msg:",omitempty"`
 }
@@ -83,6 +85,9 @@ type Heartbeat struct {
 	Parts   []PartID `msg:",omitempty"` // those that it has of a large catalog
 	Outages uint64   `msg:",omitempty"` // the hash of its [OutageList]
 
+	Unconfirmed []base.RangeID   `msg:",omitempty"` // its replicas that do not count yet
+	Deleted     []base.Expulsion `msg:",omitempty"` // those of its expelled replicas that it no longer has
+
 	Load     meta.Load
 	Survey   *Survey `msg:",omitempty"` // only in some heartbeats
 	Seat     *Seat   `msg:",omitempty"` // a storage node sends it only while it has live traffic
@@ -127,6 +132,7 @@ type Led struct {
 	Load     int64         // requests a second
 	Bytes    int64         // of its rows, as NDJSON
 	Behind   []base.NodeID // with a voter that has yet to get or apply much of the log
+	Ready    []base.NodeID // with a demoted replica that has caught up
 }
 
 // Held is the history that one export needs in the ranges that a node leads.
@@ -194,9 +200,10 @@ type Order struct {
 
 // Report answers an [Order]. Unless that asked for everything, it says only when the member started.
 type Report struct {
-	Load     meta.Load
-	Replicas []meta.Range // as the member itself knows them, each with its whole table's span
-	Tables   []TableName  // if it has a replica of the meta group
+	Load        meta.Load
+	Replicas    []meta.Range // as the member itself knows them, each with its whole table's span
+	Unconfirmed []base.RangeID
+	Tables      []TableName // if it has a replica of the meta group
 }
 
 // TableName names a table.

@@ -53,12 +53,16 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		err = errors.New("the clock is not set yet")
 	case req.Command != nil && req.Command.Join != nil:
 		resp.Result, err = l.join(ctx, req.Command.Join)
+	case req.Command != nil && req.Command.GiveUp != 0:
+		resp.Result, err = l.abandon(ctx, req.Command)
+	case req.Without != nil:
+		resp.Usage, resp.Result.Err = l.outagesWithout(ctx, req.Without)
 	case req.Retire != nil:
 		resp.Result, err = l.retire(ctx, *req.Retire)
 	case req.Member != "":
 		resp.Result.Err = l.disown(req.Member)
 	case req.Spare != nil:
-		resp.Result.Err = l.objectToLoss(*req.Spare, l.callRoll(ctx, *req.Spare))
+		resp.Result.Err = l.objectToLoss(*req.Spare, l.callRollToSpare(ctx, *req.Spare))
 	case req.Command != nil:
 		resp.Result, err = l.command(ctx, req.Command)
 	case req.Claim != nil:

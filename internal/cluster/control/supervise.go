@@ -48,7 +48,7 @@ func (l *Leader) supervise() {
 	var sent []meta.Sent // the machine replaces it whole
 	l.inspect(func(m *meta.Machine) { active, sent = activeExports(m), m.Sent })
 	members := l.members()
-	commands := slices.Concat(l.overdue(active, members), []meta.Command{{Sent: l.countsToLog(active, sent), Epoch: l.epoch(members)}}, l.forgettings())
+	commands := slices.Concat(l.overdue(active, members), []meta.Command{{Sent: l.countsToLog(active, sent), Epoch: l.epoch(members)}}, l.forgettings(), l.spentExpulsions())
 	for i := range commands {
 		if _, err := l.propose(l.ctx, &commands[i]); err != nil {
 			return

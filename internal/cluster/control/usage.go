@@ -6,23 +6,23 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/placement"
+	"github.com/quarrytide/tidemark/internal/storage/quorum"
 )
 
 func (l *Leader) usage() *meta.Usage {
 	s := l.situation()
 	u := &meta.Usage{Now: l.now(), Ranges: len(s.ranges) - 1, Pins: s.pins} // the meta group is not counted
 	replicas, leaders, sound := map[base.NodeID]int{}, map[base.NodeID]int{}, map[base.NodeID]bool{}
-	var names []TableName
-	l.inspect(func(m *meta.Machine) { names = tableNames(&m.Catalog) })
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	live, unavailable := l.liveness(s.members), map[base.RangeID]bool{}
+	live, unavailable := l.livenessIn(s), map[base.RangeID]bool{}
 	out := l.reviewOutages(s, live)
 	for _, d := range out {
 		unavailable[d.ID] = true
 	}
-	u.Outages = summarize(out, live, names)
+	u.Outages = summarize(out, live, s.tables)
 	for _, n := range s.members {
 		r := l.nodes[n.ID]
 		sound[n.ID] = l.up(n) && r != nil && !r.load.Damaged // a replica there may be stalled, though it has the whole log
@@ -34,7 +34,7 @@ func (l *Leader) usage() *meta.Usage {
 		if live.Up[r.Leader] && !unavailable[r.Descriptor.ID] {
 			leaders[r.Leader]++
 		}
-		if l.soundReplicas(r, sound) < s.want(r) {
+		if l.soundReplicas(r, sound, live) < s.want(r) {
 			u.UnderReplicated++
 			u.MetaUnderReplicated = u.MetaUnderReplicated || r.Descriptor.ID == base.MetaRange
 		}
@@ -62,13 +62,15 @@ func (l *Leader) usage() *meta.Usage {
 	return u
 }
 
-// soundReplicas counts a range's settled replicas that are known to be caught up, and are on sound nodes. The caller holds l.mu.
-func (l *Leader) soundReplicas(r meta.Range, sound map[base.NodeID]bool) int {
+// soundReplicas counts a range's settled replicas that are confirmed and known to be caught up, and are on sound nodes. The caller holds l.mu.
+func (l *Leader) soundReplicas(r meta.Range, sound map[base.NodeID]bool, live placement.Liveness) int {
 	report := l.ranges[r.Descriptor.ID]
 	if r.Remnant || report == nil || time.Since(report.heard) > 2*downAfter {
 		return 0
 	}
-	working := slices.DeleteFunc(r.Descriptor.Settled(), func(m base.Replica) bool { return !sound[m.ID.Node()] })
+	working := slices.DeleteFunc(r.Descriptor.Settled(), func(m base.Replica) bool {
+		return !sound[m.ID.Node()] || live.State(r.Descriptor, m.ID.Node()) != quorum.Confirmed
+	})
 	return min(len(working), report.caughtUp)
 }
 

@@ -32,6 +32,8 @@ type Catalog struct {
 	Schedules []Schedule `msg:",omitempty"`
 	Exports   []Export   // the active ones, and the last few to end
 
+	Expelled []base.Expulsion `msg:",omitempty"` // in the order of the rulings, for as long as those replicas exist
+
 	Doubt *Doubt `msg:",omitempty"` // the sum of those that no witness has settled
 }
 

@@ -350,8 +350,8 @@ func (z Budget) Msgsize() (s int) {
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Loads == nil {
 		zb0001Len--
@@ -361,9 +361,13 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Doubt == nil {
+	if z.Expelled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.Doubt == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -491,6 +495,18 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "Expelled"
+			o = append(o, 0xa8, 0x45, 0x78, 0x70, 0x65, 0x6c, 0x6c, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Expelled)))
+			for za0010 := range z.Expelled {
+				o, err = z.Expelled[za0010].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Expelled", za0010)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			if z.Doubt == nil {
@@ -736,6 +752,25 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Expelled":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expelled")
+				return
+			}
+			if cap(z.Expelled) >= int(zb0012) {
+				z.Expelled = (z.Expelled)[:zb0012]
+			} else {
+				z.Expelled = make([]base.Expulsion, zb0012)
+			}
+			for za0010 := range z.Expelled {
+				bts, err = z.Expelled[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Expelled", za0010)
+					return
+				}
+			}
 		case "Doubt":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -802,6 +837,10 @@ func (z *Catalog) Msgsize() (s int) {
 	s += 8 + msgp.ArrayHeaderSize
 	for za0009 := range z.Exports {
 		s += z.Exports[za0009].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0010 := range z.Expelled {
+		s += z.Expelled[za0010].Msgsize()
 	}
 	s += 6
 	if z.Doubt == nil {
@@ -997,8 +1036,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(40)
-	var zb0001Mask uint64 /* 40 bits */
+	zb0001Len := uint32(43)
+	var zb0001Mask uint64 /* 43 bits */
 	_ = zb0001Mask
 	if z.Doubt == nil {
 		zb0001Len--
@@ -1126,7 +1165,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000000
+		zb0001Mask |= 0x10000000000
+	}
+	if z.Expel == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000
+	}
+	if z.ForgetExpulsions == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1499,7 +1546,14 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Lose")
 			return
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		// string "GiveUp"
+		o = append(o, 0xa6, 0x47, 0x69, 0x76, 0x65, 0x55, 0x70)
+		o, err = z.GiveUp.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "GiveUp")
+			return
+		}
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -1507,6 +1561,40 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Ranges[za0003].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Ranges", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+			// string "Expel"
+			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
+			for za0004 := range z.Expel {
+				// map header, size 2
+				// string "Out"
+				o = append(o, 0x82, 0xa3, 0x4f, 0x75, 0x74)
+				o, err = z.Expel[za0004].Out.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Expel", za0004, "Out")
+					return
+				}
+				// string "Survivor"
+				o = append(o, 0xa8, 0x53, 0x75, 0x72, 0x76, 0x69, 0x76, 0x6f, 0x72)
+				o, err = z.Expel[za0004].Survivor.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Expel", za0004, "Survivor")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+			// string "ForgetExpulsions"
+			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
+			for za0005 := range z.ForgetExpulsions {
+				o, err = z.ForgetExpulsions[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ForgetExpulsions", za0005)
 					return
 				}
 			}
@@ -2071,6 +2159,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lose")
 				return
 			}
+		case "GiveUp":
+			bts, err = z.GiveUp.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GiveUp")
+				return
+			}
 		case "Ranges":
 			var zb0012 uint32
 			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2087,6 +2181,73 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Ranges[za0003].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Ranges", za0003)
+					return
+				}
+			}
+		case "Expel":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expel")
+				return
+			}
+			if cap(z.Expel) >= int(zb0013) {
+				z.Expel = (z.Expel)[:zb0013]
+			} else {
+				z.Expel = make([]Expel, zb0013)
+			}
+			for za0004 := range z.Expel {
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Expel", za0004)
+					return
+				}
+				for zb0014 > 0 {
+					zb0014--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Expel", za0004)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Out":
+						bts, err = z.Expel[za0004].Out.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Expel", za0004, "Out")
+							return
+						}
+					case "Survivor":
+						bts, err = z.Expel[za0004].Survivor.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Expel", za0004, "Survivor")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Expel", za0004)
+							return
+						}
+					}
+				}
+			}
+		case "ForgetExpulsions":
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForgetExpulsions")
+				return
+			}
+			if cap(z.ForgetExpulsions) >= int(zb0015) {
+				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0015]
+			} else {
+				z.ForgetExpulsions = make([]base.Expulsion, zb0015)
+			}
+			for za0005 := range z.ForgetExpulsions {
+				bts, err = z.ForgetExpulsions[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ForgetExpulsions", za0005)
 					return
 				}
 			}
@@ -2202,9 +2363,17 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Join.Msgsize()
 	}
-	s += 6 + z.Drain.Msgsize() + 7 + msgp.BoolSize + 7 + z.Forget.Msgsize() + 8 + msgp.BoolSize + 5 + z.Lose.Msgsize() + 7 + msgp.ArrayHeaderSize
+	s += 6 + z.Drain.Msgsize() + 7 + msgp.BoolSize + 7 + z.Forget.Msgsize() + 8 + msgp.BoolSize + 5 + z.Lose.Msgsize() + 7 + z.GiveUp.Msgsize() + 7 + msgp.ArrayHeaderSize
 	for za0003 := range z.Ranges {
 		s += z.Ranges[za0003].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0004 := range z.Expel {
+		s += 1 + 4 + z.Expel[za0004].Out.Msgsize() + 9 + z.Expel[za0004].Survivor.Msgsize()
+	}
+	s += 17 + msgp.ArrayHeaderSize
+	for za0005 := range z.ForgetExpulsions {
+		s += z.ForgetExpulsions[za0005].Msgsize()
 	}
 	return
 }
@@ -2868,6 +3037,75 @@ func (z *EndExport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EndExport) Msgsize() (s int) {
 	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 7 + z.Reason.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Expel) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Out"
+	o = append(o, 0x82, 0xa3, 0x4f, 0x75, 0x74)
+	o, err = z.Out.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Out")
+		return
+	}
+	// string "Survivor"
+	o = append(o, 0xa8, 0x53, 0x75, 0x72, 0x76, 0x69, 0x76, 0x6f, 0x72)
+	o, err = z.Survivor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Survivor")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Expel) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Out":
+			bts, err = z.Out.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Out")
+				return
+			}
+		case "Survivor":
+			bts, err = z.Survivor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Survivor")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Expel) Msgsize() (s int) {
+	s = 1 + 4 + z.Out.Msgsize() + 9 + z.Survivor.Msgsize()
 	return
 }
 
@@ -5407,9 +5645,9 @@ func (z *Origin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 5
 	// string "Table"
-	o = append(o, 0x83, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o = append(o, 0x85, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
 	o = msgp.AppendString(o, z.Table)
 	// string "Ranges"
 	o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
@@ -5424,6 +5662,12 @@ func (z *Outage) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Vouch"
+	o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
+	o = msgp.AppendBool(o, z.Vouch)
+	// string "GiveUp"
+	o = append(o, 0xa6, 0x47, 0x69, 0x76, 0x65, 0x55, 0x70)
+	o = msgp.AppendBool(o, z.GiveUp)
 	return
 }
 
@@ -5476,6 +5720,18 @@ func (z *Outage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Vouch":
+			z.Vouch, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vouch")
+				return
+			}
+		case "GiveUp":
+			z.GiveUp, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GiveUp")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5494,6 +5750,7 @@ func (z *Outage) Msgsize() (s int) {
 	for za0001 := range z.WaitingFor {
 		s += z.WaitingFor[za0001].Msgsize()
 	}
+	s += 6 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 

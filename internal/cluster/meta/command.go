@@ -63,7 +63,11 @@ type Command struct {
 	Forget  base.NodeID `msg:",omitempty"`
 	KeepOut bool        `msg:",omitempty"` // goes with Forget: a node that was removed is remembered as such, which older logs do not expect
 	Lose    base.NodeID `msg:",omitempty"` // its data is given up
+	GiveUp  base.NodeID `msg:",omitempty"` // an operator says that it will never run again
 	Ranges  []Range     `msg:",omitempty"`
+
+	Expel            []Expel          `msg:",omitempty"`
+	ForgetExpulsions []base.Expulsion `msg:",omitempty"`
 }
 
 // FinishPin records what the ranges reported of an instant, and who will use it.

@@ -200,6 +200,12 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		m.forget(c.Forget, c.KeepOut)
 	case c.Lose != 0:
 		m.lose(c.Lose)
+	case c.GiveUp != 0:
+		return m.giveUp(c.GiveUp)
+	case c.Expel != nil:
+		m.expel(c.Expel)
+	case c.ForgetExpulsions != nil:
+		m.forgetExpulsions(c.ForgetExpulsions)
 	case c.Ranges != nil:
 		m.updateRanges(c.Ranges...)
 	}

@@ -25,6 +25,8 @@ type Outage struct {
 	Table      string // empty for the meta group
 	Ranges     int
 	WaitingFor []base.NodeID // their voters that are down, in order
+	// These say which words of an operator would end the outage without those nodes.
+	Vouch, GiveUp bool
 }
 
 // Unavailable returns how many ranges cannot serve, the meta group included.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/quorum"
 )
 
 // Node is what the planner knows of a node.
@@ -16,6 +17,8 @@ type Node struct {
 	ID      base.NodeID
 	Zone    string
 	Up      bool
+	Silent  bool // lost, or down for longer than a restart takes
+	Lost    bool
 	Removed bool // draining or lost
 	Leaving bool // removed, or down for too long: its replicas must be rebuilt elsewhere
 	Full    bool // too short of disk to take more, or damaged
@@ -35,28 +38,31 @@ type Range struct {
 	Moving     *Move         // under way
 	NewLeader  bool          // it has lately been handed over
 	Behind     []base.NodeID // whose replicas are catching up
+	Ready      []base.NodeID // whose demoted replicas have caught up
+	// A demotion is not the move under way, since it can go beside one. After one that failed, the range rests from those alone.
+	Demoting, DemotionFailed bool
 }
 
 // Move is a change for one range: add a replica, then remove one; hand over
-// leadership; go to another set of nodes, of which the first will lead; or change its observer.
+// leadership; demote a voter; go to another set of nodes, of which the first will lead; or change its observer.
 type Move struct {
-	Range             base.Descriptor
-	Add, Remove, Lead base.NodeID
-	Set               []base.NodeID
-	Leavers           []base.NodeID // goes with Set: whom each of its newcomers replaces
-	Observer          *base.NodeID  // the new one, or zero for none
+	Range                     base.Descriptor
+	Add, Remove, Lead, Demote base.NodeID
+	Set                       []base.NodeID
+	Leavers                   []base.NodeID // goes with Set: whom each of its newcomers replaces
+	Observer                  *base.NodeID  // the new one, or zero for none
 }
 
 // Step is a part of a move. Exactly one field is set, but for Replacing, which goes with Add.
 type Step struct {
-	Add, Remove, Lead base.NodeID
-	Replacing         base.NodeID // goes before the newcomer may vote, if it does not work
-	Observer          *base.NodeID
+	Add, Remove, Lead, Demote base.NodeID
+	Replacing                 base.NodeID // goes before the newcomer may vote, if it does not work
+	Observer                  *base.NodeID
 }
 
 // Steps returns the move's steps in order. During them the range never has too few working replicas, and has at most one too many.
 func (m Move) Steps() []Step {
-	steps := []Step{{}, {Remove: m.Remove}, {Lead: m.Lead}, {Observer: m.Observer}}
+	steps := []Step{{}, {Remove: m.Remove}, {Lead: m.Lead}, {Observer: m.Observer}, {Demote: m.Demote}}
 	if m.Add != 0 {
 		steps[0] = Step{Add: m.Add, Replacing: m.Remove}
 	}
@@ -89,9 +95,9 @@ const (
 	rampSteps, leastStep = 4, 500
 )
 
-// Plan returns the moves to start now: repairs first, then those that even the nodes out.
-func Plan(sets Sets, nodes []Node, ranges []Range) []Move {
-	p := newPlanner(sets, nodes, ranges)
+// Plan returns the moves to start now: demotions and repairs first, then those that even the nodes out.
+func Plan(sets Sets, live Liveness, nodes []Node, ranges []Range) []Move {
+	p := newPlanner(sets, live, nodes, ranges)
 	var moves []Move
 	steady := make([]bool, len(ranges))
 	start := func(r Range, m Move) {
@@ -100,10 +106,14 @@ func Plan(sets Sets, nodes []Node, ranges []Range) []Move {
 		moves = append(moves, m)
 	}
 	for n, r := range ranges {
-		if r.Moving != nil || !p.nodes[r.Leader].Up {
+		if !p.nodes[r.Leader].Up {
 			continue
 		}
-		if m, ok := p.repair(r); ok {
+		if m, ok := p.demote(r); ok {
+			start(r, m)
+		} else if r.Moving != nil || r.Demoting {
+			continue
+		} else if m, ok := p.repair(r); ok {
 			start(r, m)
 		} else {
 			steady[n] = p.isSteady(r)
@@ -148,7 +158,7 @@ func scattered(ranges []Range) iter.Seq2[int, Range] {
 // First returns the nodes for a new table's range, or nil if too few are up. The first of them should lead.
 // Nodes that are leaving make up the number, since one may yet return, and a group of two would need both.
 func First(nodes []Node, ranges []Range, want int) []base.NodeID {
-	p := newPlanner(Sets{}, nodes, ranges)
+	p := newPlanner(Sets{}, Liveness{}, nodes, ranges)
 	nodes = slices.Clone(nodes)
 	rank := func(last bool) int {
 		if last {
@@ -178,7 +188,7 @@ func First(nodes []Node, ranges []Range, want int) []base.NodeID {
 // isSteady reports whether a range is healthy enough for a move that is only for balance.
 func (p *planner) isSteady(r Range) bool {
 	return !r.isMeta() && r.Descriptor.Voters() > 1 && !slices.ContainsFunc(r.Descriptor.Replicas, func(m base.Replica) bool {
-		return !p.nodes[m.ID.Node()].Up || !p.staying(m.ID.Node())
+		return m.Learner || p.live.State(r.Descriptor, m.ID.Node()) != quorum.Confirmed || !p.staying(m.ID.Node())
 	})
 }
 

@@ -15,11 +15,20 @@ type cluster struct {
 	nodes  []Node
 	ranges []Range
 	sets   Sets
+	live   Liveness // but for Up
+}
+
+func (c *cluster) liveness() Liveness {
+	c.live.Up = map[base.NodeID]bool{}
+	for _, n := range c.nodes {
+		c.live.Up[n.ID] = n.Up
+	}
+	return c.live
 }
 
 func (c *cluster) plan() []Move {
 	c.sets = c.sets.Arrange(c.nodes, c.ranges)
-	return Plan(c.sets, c.nodes, c.ranges)
+	return Plan(c.sets, c.liveness(), c.nodes, c.ranges)
 }
 
 // newCluster returns tables that have just been split, so that all ranges are on the first three nodes.
@@ -430,7 +439,7 @@ func TestTheMetaGroupKeepsItsLeaderAsItShrinks(t *testing.T) {
 	c := newCluster(t, 4)
 	d := base.Descriptor{ID: base.MetaRange, Replicas: []base.Replica{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}}
 	for _, n := range c.nodes {
-		if moves := Plan(Sets{}, c.nodes, []Range{{Descriptor: d, Leader: n.ID, Want: 3}}); len(moves) != 1 || moves[0].Remove == n.ID {
+		if moves := Plan(Sets{}, c.liveness(), c.nodes, []Range{{Descriptor: d, Leader: n.ID, Want: 3}}); len(moves) != 1 || moves[0].Remove == n.ID {
 			t.Fatalf("with node %d leading, the moves are %+v", n.ID, moves)
 		}
 	}

@@ -10,16 +10,18 @@ type share struct {
 
 // planner counts what each node will have once the moves under way are done.
 type planner struct {
-	nodes    map[base.NodeID]Node
-	replicas map[base.NodeID]int
-	shares   map[share]int
-	arrivals map[base.NodeID]int
-	led      map[base.NodeID]int64 // load
-	newLoad  map[base.NodeID]int64 // of the ranges that it has lately been handed, or is being handed
-	load     int64                 // of all ranges
-	behind   map[base.NodeID]bool  // on some range
-	zones    zones
-	sets     sets
+	nodes       map[base.NodeID]Node
+	replicas    map[base.NodeID]int
+	shares      map[share]int
+	arrivals    map[base.NodeID]int
+	led         map[base.NodeID]int64 // load
+	newLoad     map[base.NodeID]int64 // of the ranges that it has lately been handed, or is being handed
+	load        int64                 // of all ranges
+	behind      map[base.NodeID]bool  // on some range
+	voteChanges int                   // under way
+	live        Liveness
+	zones       zones
+	sets        sets
 
 	takers      []base.NodeID        // may be given replicas
 	takerByZone map[zone]base.NodeID // one of those
@@ -28,9 +30,9 @@ type planner struct {
 	ranked map[base.TableID][]base.NodeID
 }
 
-func newPlanner(list Sets, nodes []Node, ranges []Range) *planner {
+func newPlanner(list Sets, live Liveness, nodes []Node, ranges []Range) *planner {
 	p := &planner{
-		zones: newZones(nodes), takerByZone: map[zone]base.NodeID{},
+		live: live, zones: newZones(nodes), takerByZone: map[zone]base.NodeID{},
 		sets: newSets(list), nodes: map[base.NodeID]Node{}, replicas: map[base.NodeID]int{},
 		shares: map[share]int{}, arrivals: map[base.NodeID]int{}, led: map[base.NodeID]int64{},
 		newLoad: map[base.NodeID]int64{}, behind: map[base.NodeID]bool{}, ranked: map[base.TableID][]base.NodeID{},
@@ -50,6 +52,9 @@ func newPlanner(list Sets, nodes []Node, ranges []Range) *planner {
 		}
 		for _, node := range r.Behind {
 			p.behind[node] = true
+		}
+		if r.Demoting {
+			p.voteChanges++
 		}
 		if r.Moving != nil {
 			p.count(r, *r.Moving)
@@ -94,7 +99,9 @@ func (p *planner) adjust(r Range, node base.NodeID, by int) {
 // count adds the remaining steps of a move to the counts.
 func (p *planner) count(r Range, m Move) {
 	for _, s := range m.Steps() {
-		if member, present := r.Descriptor.On(s.Add); s.Add != 0 && (!present || member.Learner) {
+		if member, present := r.Descriptor.On(s.Add); s.Demote != 0 || member.Demoted {
+			p.voteChanges++
+		} else if s.Add != 0 && (!present || member.Learner) {
 			if p.arrivals[s.Add]++; !present {
 				p.adjust(r, s.Add, +1)
 			}
@@ -114,7 +121,7 @@ func (p *planner) count(r Range, m Move) {
 func (p *planner) start(r Range, m Move) {
 	p.count(r, m)
 	// A move that is taken up again counts as an arrival only once it has lasted until the next plan. Those that keep failing would otherwise take every turn.
-	if member, _ := r.Descriptor.On(m.Add); member.Learner {
+	if member, _ := r.Descriptor.On(m.Add); member.Learner && !member.Demoted {
 		p.arrivals[m.Add]--
 	}
 	if m.Set == nil {

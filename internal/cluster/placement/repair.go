@@ -7,34 +7,72 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
+// members sorts a range's replicas by what repair must do about them.
+type members struct {
+	sound    []base.NodeID // voters that stay
+	leaving  base.NodeID   // the voter that should go first
+	expelled bool          // that voter is
+	newcomer base.NodeID   // a learner that has never voted
+
+	// These are of the learners that were demoted.
+	demoted   base.NodeID // any
+	returning base.NodeID // one that is up, and if there is one, one that has caught up
+	awaited   int         // how many keep their places
+}
+
+func (p *planner) membersOf(r Range) (m members) {
+	for _, member := range r.Descriptor.Replicas {
+		node := member.ID.Node()
+		switch n := p.nodes[node]; {
+		case member.Demoted:
+			if m.demoted = node; p.staying(node) && !p.isStuck(r, node) {
+				m.awaited++
+			}
+			if n.Up && (m.returning == 0 || slices.Contains(r.Ready, node)) {
+				m.returning = node
+			}
+		case member.Learner:
+			m.newcomer = node
+		case p.live.isExpelled(r.Descriptor, node):
+			m.leaving, m.expelled = node, true
+		case p.staying(node):
+			m.sound = append(m.sound, node)
+		case m.leaving == 0 || !n.Up && !m.expelled: // one that is up is still of use to the quorum
+			m.leaving = node
+		}
+	}
+	return m
+}
+
 // repair returns the step that brings a range nearer to its proper members.
 func (p *planner) repair(r Range) (Move, bool) {
 	if r.Descriptor.Voters() == 1 || r.Descriptor.IsJoint() {
 		return p.grow(r)
 	}
-	var sound []base.NodeID
-	var leaving, learner base.NodeID
-	for _, member := range r.Descriptor.Replicas {
-		switch node := member.ID.Node(); {
-		case member.Learner:
-			learner = node
-		case p.staying(node):
-			sound = append(sound, node)
-		case leaving == 0 || !p.nodes[node].Up: // one that is up is still of use to the quorum
-			leaving = node
-		}
+	m := p.membersOf(r)
+	sound, short := m.sound, len(m.sound) < r.Want
+	replaced := m.leaving
+	if r.Descriptor.Voters() < r.Want && p.nodes[replaced].Up && !m.expelled {
+		replaced = 0 // the range needs its vote beside the newcomer's
 	}
-	short := len(sound) < r.Want
-	switch {
-	case learner != 0 && short && p.nodes[learner].Up && p.staying(learner) && (!p.nodes[learner].Full || p.emptiest(r, learner) == 0):
-		return Move{Add: learner, Remove: leaving}, true
-	case learner != 0:
-		return Move{Remove: learner}, true
+	switch newcomer := p.nodes[m.newcomer]; {
+	case short && m.returning != 0 && (m.expelled || slices.Contains(r.Ready, m.returning)):
+		return Move{Add: m.returning, Remove: replaced}, m.expelled || p.voteChanges < voteChanges
+	case short && newcomer.Up && !newcomer.Leaving && (!newcomer.Full || p.emptiest(r, m.newcomer) == 0):
+		return Move{Add: m.newcomer, Remove: replaced}, true
+	case m.newcomer != 0:
+		return Move{Remove: m.newcomer}, true
+	case m.expelled && !p.canReplace(r, m.leaving):
+		// The survivor then has the only disk. That is better than waiting only if the other's node is gone for good, or can take a new replica.
+		return Move{Remove: m.leaving}, p.nodes[m.leaving].Lost || p.nodes[m.leaving].Up
+	case m.expelled || len(sound)+m.awaited < r.Want:
+		target := p.emptiest(r, m.leaving)
+		return Move{Add: target, Remove: replaced}, target != 0
 	case short:
-		target := p.emptiest(r, 0)
-		return Move{Add: target, Remove: leaving}, target != 0
-	case leaving != 0:
-		return Move{Remove: leaving}, true
+	case m.demoted != 0:
+		return Move{Remove: m.demoted}, true
+	case m.leaving != 0:
+		return Move{Remove: m.leaving}, true
 	case len(sound) > r.Want:
 		if i := slices.IndexFunc(sound, func(id base.NodeID) bool { return !p.nodes[id].Up }); i >= 0 {
 			return Move{Remove: sound[i]}, true
@@ -62,18 +100,19 @@ func (p *planner) leastNeeded(r Range, among []base.NodeID) base.NodeID {
 }
 
 // grow is [planner.repair] for a lone voter. That keeps its learners until two of them can be given their votes together.
+// One that is what is left of a larger group does not wait for a second, since until then its writes are on one disk.
 // It also ends any joint change that was broken off.
 func (p *planner) grow(r Range) (Move, bool) {
 	var roomy []base.NodeID // learners that are up
-	full, damaged := 0, false
+	full, urgent := 0, slices.ContainsFunc(r.Descriptor.Replicas, func(m base.Replica) bool { return m.Demoted })
 	for _, member := range r.Descriptor.Replicas {
 		switch node := member.ID.Node(); {
 		case member.Joining:
 			return Move{Add: node}, true
 		case r.Descriptor.IsJoint(): // which must end before any other change
 		case !member.Learner:
-			damaged = p.nodes[node].Damaged
-		case !p.staying(node):
+			urgent = urgent || p.nodes[node].Damaged
+		case !p.staying(node) && !member.Demoted:
 			return Move{Remove: node}, true
 		case p.nodes[node].takes():
 			roomy = append(roomy, node)
@@ -81,7 +120,10 @@ func (p *planner) grow(r Range) (Move, bool) {
 			full++
 		}
 	}
-	if len(roomy) >= 2 || len(roomy) == 1 && damaged {
+	if r.Descriptor.IsJoint() {
+		return Move{}, false // its leader ends it
+	}
+	if len(roomy) >= 2 || len(roomy) == 1 && urgent {
 		return Move{Add: roomy[0]}, true
 	}
 	if target := p.emptiest(r, 0); target != 0 && 1+len(roomy) < r.Want {
@@ -101,22 +143,32 @@ func (p *planner) byFullness(r Range) func(a, b base.NodeID) int {
 }
 
 // emptiest returns the best node for another replica of r, or zero if there is none for now.
-// The replicas on nodes that are leaving do not count against their zones, and nor does one that the newcomer replaces.
 func (p *planner) emptiest(r Range, replaced base.NodeID) base.NodeID {
-	others := slices.DeleteFunc(r.nodes(), func(node base.NodeID) bool { return node == replaced || !p.staying(node) })
+	if node := p.candidate(r, replaced); p.arrivals[node] < arrivalsPerNode {
+		return node
+	}
+	return 0
+}
+
+// candidate is [planner.emptiest], however many replicas are on their way to that node. The replicas on nodes
+// that are leaving do not count against their zones, and nor does one that the newcomer replaces.
+func (p *planner) candidate(r Range, replaced base.NodeID) base.NodeID {
+	others := slices.DeleteFunc(r.nodes(), func(node base.NodeID) bool { return node == replaced || !p.staying(node) || p.isStuck(r, node) })
 	if !p.someZoneAdmits(others, r.Want) {
 		return 0
 	}
 	for _, id := range p.rank(r) {
-		if _, present := r.Descriptor.On(id); present || !p.zones.admit(id, others, r.Want) {
-			continue
-		}
-		if p.arrivals[id] < arrivalsPerNode {
+		if _, present := r.Descriptor.On(id); !present && p.zones.admit(id, others, r.Want) {
 			return id
 		}
-		break
 	}
 	return 0
+}
+
+// isStuck reports whether a node's replica has been demoted, and cannot catch up for want of disk.
+func (p *planner) isStuck(r Range, node base.NodeID) bool {
+	member, _ := r.Descriptor.On(node)
+	return member.Demoted && p.nodes[node].Choked
 }
 
 // someZoneAdmits spares a look at every node for every range while a zone is lost.

@@ -133,7 +133,7 @@ func TestTheMetaGroupAndNewTablesOutliveAZone(t *testing.T) {
 		cluster := newZonedCluster(t, 0, c.sizes...)
 		group := Range{Descriptor: base.Descriptor{ID: base.MetaRange, Replicas: []base.Replica{{ID: 1}, {ID: 2}, {ID: 3}}}, Leader: 1, Want: MetaReplicas(cluster.nodes, 3)}
 		for range 10 {
-			for _, m := range Plan(Sets{}, cluster.nodes, []Range{group}) {
+			for _, m := range Plan(Sets{}, cluster.liveness(), cluster.nodes, []Range{group}) {
 				cluster.follow(&group, m)
 			}
 		}

@@ -1,0 +1,45 @@
+package control
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+// abandon records an operator's word that a member will never run again, unless it is running.
+func (l *Leader) abandon(ctx context.Context, c *meta.Command) (meta.Result, error) {
+	for _, n := range l.members() {
+		if n.ID == c.GiveUp && !n.Lost && l.Occupant(ctx, n.Addr) == n.Token {
+			return meta.Result{Err: ErrRunning(n)}, nil
+		}
+	}
+	return l.command(ctx, c)
+}
+
+// ErrRunning refuses to give up a node that answers.
+func ErrRunning(n meta.Node) *base.Error {
+	return base.Errorf(base.InUse, "node %d is running at %s: stop it for good first, or have 'tidemark nodes remove %d' move its replicas away", n.ID, n.Addr, n.ID)
+}
+
+// outagesWithout returns the ranges that could not serve if some nodes stopped. It goes only by heartbeats that come after the question.
+func (l *Leader) outagesWithout(ctx context.Context, stopped []base.NodeID) (*meta.Usage, *base.Error) {
+	members := l.members()
+	for _, id := range stopped {
+		if !slices.ContainsFunc(members, func(n meta.Node) bool { return n.ID == id }) {
+			return nil, base.Errorf(base.NotFound, "there is no node %d", id)
+		}
+	}
+	since := l.callRoll(ctx, func(since heardSince) bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return !slices.ContainsFunc(members, func(n meta.Node) bool { return l.up(n) && !since.has(l.nodes[n.ID]) })
+	})
+
+	s := l.situation()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	live := l.livenessSince(s, since, stopped...)
+	return &meta.Usage{Outages: summarize(l.unavailable(s.ranges, live), live, s.tables)}, nil
+}

@@ -1,0 +1,50 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/placement"
+)
+
+const (
+	// silentAfter is how long a node may be down before it loses its votes. A restart takes less, and so changes no range.
+	// It leaves as long again for the demotions, so that another node may restart once this one has been down for 30 s.
+	silentAfter = 15 * time.Second
+	// restAfterDemotion follows one that failed, most likely because a voter that must stay is behind.
+	restAfterDemotion = time.Second
+)
+
+// expel has the meta group rule on the pairs that have lost a member. The next plans replace those members.
+func (l *Leader) expel(rulings []placement.Ruling) {
+	for some := range slices.Chunk(rulings, MapPage) {
+		var c meta.Command
+		for _, r := range some {
+			c.Expel = append(c.Expel, meta.Expel{Out: r.Expulsion, Survivor: r.Survivor})
+		}
+		if _, err := l.propose(l.ctx, &c); err != nil {
+			return
+		}
+		l.Logger.Warn("some ranges of two voters go on without the one that is silent", "ranges", len(some))
+		l.requestHeartbeats()
+	}
+}
+
+// spentExpulsions returns a command that forgets the rulings on replicas which are gone, if there are any.
+func (l *Leader) spentExpulsions() []meta.Command {
+	deleted := map[base.Expulsion]bool{}
+	l.mu.Lock()
+	for _, n := range l.nodes {
+		for _, e := range n.deleted {
+			deleted[e] = true
+		}
+	}
+	l.mu.Unlock()
+	var spent []base.Expulsion
+	if l.inspect(func(m *meta.Machine) { spent = m.SpentExpulsions(deleted) }); len(spent) == 0 {
+		return nil
+	}
+	return []meta.Command{{ForgetExpulsions: spent}}
+}
