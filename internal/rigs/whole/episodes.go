@@ -2,10 +2,15 @@ package whole
 
 import (
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // failoverTime is how long the loss of one node may hold up a transaction, with the time that a client takes to give up on that node.
 const failoverTime = 20 * time.Second
+
+// scrubTime is how long a node may take to read all of its files.
+const scrubTime = time.Minute
 
 // Episodes are all that a random life may meet.
 var Episodes = []Episode{
@@ -17,6 +22,7 @@ var Episodes = []Episode{
 	{"old-disk-unwitnessed", (*Life).oldDiskUnwitnessed},
 	{"long-absence", (*Life).longAbsence},
 	{"empty-disk", (*Life).emptyDisk},
+	{"bad-file", (*Life).badFile},
 	{"replacement", (*Life).replacement},
 	{"move", (*Life).move},
 	{"drain", (*Life).drain},
@@ -141,6 +147,20 @@ func (l *Life) emptyDisk() {
 	l.Storm(l.Rand.IntN(4), []*Machine{m})
 }
 
+// badFile spoils one file of a node, which the node must find out or never need.
+func (l *Life) badFile() {
+	m := l.Pick(l.Machines())
+	if l.oneIn(2) {
+		l.CutLogs(failoverTime)
+	}
+	l.End(m)
+	m.EditDisk(func(files vfs.FS) { l.Note("spoil a file", ": ", spoil(files, l.Rand)) })
+	m.Start()
+	l.Storm(l.Rand.IntN(3), []*Machine{m})
+	l.Mend()
+	time.Sleep(scrubTime)
+}
+
 // replacement gives a silent machine's name to an empty one. Then the old process returns, or its disk does.
 func (l *Life) replacement() {
 	old := l.Pick(l.Machines())
@@ -165,7 +185,8 @@ func (l *Life) move() {
 	old := l.Pick(l.Machines())
 	l.End(old)
 	fresh := l.successor(old)
-	if fresh.PutBack(old.Image()); l.oneIn(2) {
+	fresh.PutBack(old.Image())
+	if fresh.Harmed = old.Harmed; l.oneIn(2) {
 		fresh.TakeName(old.Name())
 	}
 	l.Retire(old)
@@ -181,6 +202,7 @@ func (l *Life) drain() {
 	l.successor(old).Start()
 	l.AwaitWhole()
 	exits := l.Logged("drained and removed")
+	old.Harmed = true // it refuses to start once it is removed
 	l.Remove(id)
 	l.Linger(3 * time.Second)
 	l.Storm(l.Rand.IntN(5), l.Machines())

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,14 +19,27 @@ type logbook struct {
 
 	mu     sync.Mutex
 	out    io.Writer
-	counts map[string]int // by message
+	counts map[string]int    // by message
+	alarms map[string]string // each machine's first
 }
 
 func (l *logbook) add(who, message, details string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.counts[message]++
-	fmt.Fprintf(l.out, "%8.3f %-5s %s%s\n", time.Since(l.began).Seconds(), who, message, details)
+	line := fmt.Sprintf("%8.3f %-5s %s%s", time.Since(l.began).Seconds(), who, message, details)
+	if fmt.Fprintln(l.out, line); l.alarms[who] == "" && alarming.MatchString(message) {
+		l.alarms[who] = line
+	}
+}
+
+// alarming matches what no node may do or log unless its disk was harmed, or another has taken its place.
+var alarming = regexp.MustCompile(`damage|aside|cannot go on|panic|the node has failed|starts itself again`)
+
+func (l *logbook) alarm(who string) string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.alarms[who]
 }
 
 func (l *logbook) tally() Tally {

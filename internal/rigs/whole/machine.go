@@ -38,6 +38,9 @@ const (
 type Machine struct {
 	Role meta.NodeRole
 	Zone string
+	// Harmed lets the node fail, report damage or set its data aside, which otherwise fails the story.
+	// It is set when the disk is put back or edited, and when another machine takes the name.
+	Harmed bool
 	// Tune, if it is set, changes the node's settings at each start, after [Options.Tune].
 	Tune func(*node.Config)
 
@@ -293,7 +296,7 @@ func (m *Machine) Image() (image Image) {
 
 // PutBack cuts the power, and gives the disk the contents of an image.
 func (m *Machine) PutBack(image Image) {
-	m.do("put an image back", func() { m.end(true); m.stored = image })
+	m.do("put an image back", func() { m.end(true); m.stored, m.Harmed = image, true })
 }
 
 // Wipe cuts the power, and empties the disk.
@@ -307,12 +310,15 @@ func (m *Machine) EditDisk(edit func(vfs.FS)) {
 		m.end(false)
 		d := newDisk(m.stored)
 		edit(d)
-		m.stored = d.afterKill()
+		m.stored, m.Harmed = d.afterKill(), true
 	})
 }
 
 // TakeName points a host name at this machine, whose node advertises it from its next start. Open connections stay as they are.
 func (m *Machine) TakeName(name string) {
+	for _, other := range Without(m.cluster.all, m) {
+		other.Harmed = other.Harmed || other.Name() == name
+	}
 	m.do("take a name", func() {
 		m.name = name
 		m.cluster.net.change(func() { m.cluster.net.names[name] = m.host })

@@ -113,7 +113,7 @@ func Try(t *testing.T, o Options, story func(*Cluster)) (outcome Outcome) {
 	synctest.Test(t, func(*testing.T) {
 		c := &Cluster{
 			Options: o, Rand: rand.New(rand.NewPCG(o.Seed, 0)), dir: dir, net: newNetwork(rand.New(rand.NewPCG(o.Seed, 1<<32))),
-			log: &logbook{began: time.Now(), out: logFile, counts: Tally{}},
+			log: &logbook{began: time.Now(), out: logFile, counts: Tally{}, alarms: map[string]string{}},
 		}
 		stop := beat(&pulse)
 		outcome = c.tell(story)
@@ -143,7 +143,9 @@ func (c *Cluster) tell(story func(*Cluster)) (o Outcome) {
 	}
 	o.Logged = c.log.tally()
 	for _, m := range c.all {
-		m.PowerOff()
+		if m.PowerOff(); !m.Harmed && c.log.alarm(m.label) != "" {
+			o.Err = errors.Join(o.Err, fmt.Errorf("a sound node has raised an alarm: %s", c.log.alarm(m.label)))
+		}
 	}
 	c.outside.end(false)
 	c.processes.Wait()
