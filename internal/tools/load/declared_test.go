@@ -106,6 +106,8 @@ func TestAFooterIsLeftOutOfAnyInput(t *testing.T) {
 	}
 	wantTable(t, newBalances(), `{"id":1,"n":2}`+"\n"+`{"count":1}`+"\n", Options{SkipFooter: 1}, "id,n\n1,2\n")
 	wantRefusal(t, newBalances(), "id,n\n1,2\n", Options{SkipFooter: 3}, "fewer lines than the 3 of --skip-footer")
+	wantRefusal(t, newBalances(), "id,n\n1,2\n", Options{SkipFooter: 2}, "leaves not even a header")
+	wantTable(t, newBalances(), "(0 rows)\n", Options{SkipFooter: 1, NoHeader: true}, "id,n\n")
 
 	failure := errors.New("the pipe broke")
 	text, err := io.ReadAll(&footerCutter{text: io.MultiReader(strings.NewReader("a\nb\n"), iotest.ErrReader(failure)), ends: schema.LF, lines: 1})

@@ -22,7 +22,8 @@ var (
 
 	simpleName = regexp.MustCompile(`^[\pL\pN_ ]+$`)
 
-	errJSONArray = errors.New("the input is one JSON array, not one object a line: convert it with jq -c '.[]'")
+	errNoHeaderLeft = errors.New("--skip-footer leaves not even a header: lower it, or pass --format ndjson or --no-header if there is none")
+	errJSONArray    = errors.New("the input is one JSON array, not one object a line: convert it with jq -c '.[]'")
 )
 
 // layout says where the records of a text are, and how they divide into fields.
@@ -76,6 +77,8 @@ func findHeader(in *input, known *names, opts Options) (*layout, error) {
 		return nil, errJSONArray
 	case opts.Format == "ndjson", opts.Format == "" && opts.Delimiter == 0 && jsonObjectStart.Match(text):
 		return l, nil
+	case in.whole && blank(text) && opts.SkipFooter > 0 && !opts.NoHeader:
+		return nil, errNoHeaderLeft
 	case in.whole && blank(text):
 		return l, nil // as an empty table exports
 	case opts.NoHeader:
