@@ -165,6 +165,7 @@ func TestAnExportWithARowLikeItsHeaderLoadsBack(t *testing.T) {
 	for _, export := range []string{"key,value\nA,1\nKey,Value\nx,B\n", "key,value\na,b\nkey,value\nz,y\n", "key,value\na,b\nvalue,key\n"} {
 		wantTable(t, labels().listing("original", export), export, Options{}, export)
 		wantTable(t, labels(), backupOf("original", export), Options{}, export)
+		wantTable(t, labels(), streamOf("original", export), Options{}, export)
 		wantTable(t, new(fakeCluster), backupOf("original", export), Options{CreateKey: []string{"key"}}, export)
 		// The same text fits joined files as well, so the user has to say which it is.
 		wantRefusal(t, labels().listing("original", strings.ToUpper(export)), export, Options{}, "line 3", "header", "--verbatim")

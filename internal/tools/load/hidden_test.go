@@ -72,7 +72,7 @@ var replacing = Options{Replace: true}
 
 func TestAReplacementLeavesNoLaterRow(t *testing.T) {
 	for name, source := range sources {
-		c := balancesWith(t, laterRows)
+		c := laterBalances(t)
 		c.beforeCommit = func(ops []client.Op) error {
 			must.Equal(t, "the table that is written", ops[0].Table, "t~1")
 			return nil
@@ -80,12 +80,12 @@ func TestAReplacementLeavesNoLaterRow(t *testing.T) {
 		report := must.Get(loadOne(t.Context(), c, source(t, backup), replacing))
 		must.Equal(t, "the table, from a "+name, []any{c.export(base.CSV), report.Replaced, c.load == nil}, []any{backup, true, true})
 	}
-	wantTable(t, balancesWith(t, laterRows), backupOf("t", backup), Options{}, backup+"3,40\n")
+	wantTable(t, laterBalances(t), backupOf("t", backup), Options{}, backup+"3,40\n")
 }
 
 func TestALoadThatFailsLeavesTheTableAsItWas(t *testing.T) {
 	for text, why := range map[string]string{backup + "4,x\n": "line 4", "": "--expect-rows 0"} {
-		c := balancesWith(t, laterRows)
+		c := laterBalances(t)
 		_, err := loadOne(t.Context(), c, pipe(t, text), replacing)
 		wantError(t, err, why, "Nothing was loaded.")
 		must.Equal(t, "the table", c.export(base.CSV), "id,n\n"+laterRows)
@@ -103,7 +103,7 @@ func TestADefinitionCreatesItsTableOrMustMatchIt(t *testing.T) {
 	def.Name = "former"
 	opts := Options{Definition: &def, Replace: true}
 	wantTable(t, new(fakeCluster), backup, opts, backup)
-	wantTable(t, balancesWith(t, laterRows), backup, opts, backup)
+	wantTable(t, laterBalances(t), backup, opts, backup)
 	_, err := loadOne(t.Context(), newCluster("*id int64", "n string"), file(t, backup), opts)
 	wantError(t, err, "another definition", "Nothing was loaded.")
 }
@@ -142,7 +142,7 @@ func (c unsureCluster) AbandonLoad(ctx context.Context, id string) error {
 
 func TestALoadFindsOutWhetherItHasFinished(t *testing.T) {
 	load := func(c unsureCluster) error {
-		c.fakeCluster = balancesWith(t, laterRows)
+		c.fakeCluster = laterBalances(t)
 		_, err := loadOne(t.Context(), c, file(t, backup), replacing)
 		return err
 	}

@@ -74,9 +74,9 @@ func manyRows(size int) string {
 	return text.String()
 }
 
-func balancesWith(t *testing.T, rows string) *fakeCluster {
+func laterBalances(t *testing.T) *fakeCluster {
 	c := newBalances()
-	must.Get(loadOne(t.Context(), c, file(t, "id,n\n"+rows), Options{}))
+	must.Get(loadOne(t.Context(), c, file(t, "id,n\n"+laterRows), Options{}))
 	return c
 }
 
