@@ -157,6 +157,9 @@ type Outage struct {
 	Table      string   `json:"table,omitempty"` // empty for the meta group
 	Ranges     int      `json:"ranges"`
 	WaitingFor []uint32 `json:"waiting_for"` // the ids of their voters that are down
+	// These say which words would end the outage without those nodes: [Client.Vouch], [Client.GiveUpNode], or both.
+	Vouch  bool `json:"vouch"`
+	GiveUp bool `json:"give_up"`
 }
 
 // Node describes one node.

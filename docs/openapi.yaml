@@ -559,6 +559,63 @@ paths:
         "204": {description: Draining has begun.}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/nodes/{id}/give-up:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+    post:
+      operationId: giveUpNode
+      summary: Say that a node will never run again (admin)
+      description: It gets 409 while the node runs. The bearer may also be the proof of the cluster's secret that init takes. The call then works while the meta group is down.
+      responses:
+        "200":
+          description: The meta group has recorded it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/GivenUp"}}}
+        "202":
+          description: The meta group is still down. The running nodes act on the word until they restart, and it is recorded once that group is back.
+          content: {application/json: {schema: {$ref: "#/components/schemas/GivenUp"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes/vouch:
+    get:
+      operationId: listRuns
+      summary: List the processes that a vouch would cover (admin)
+      description: The bearer may also be the proof of the cluster's secret that init takes. The call then works while the meta group is down.
+      responses:
+        "200":
+          description: The nodes that are running.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Runs"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: vouch
+      summary: Say that the disks of some processes were not put back from images (admin)
+      description: A process that started later is not covered, so a late copy of the request does no harm. The bearer may also be the proof of the cluster's secret that init takes. The call then works while the meta group is down.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Runs"}}}
+      responses:
+        "200":
+          description: Those that took the word. If none is running, the answer is 412.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Runs"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes/can-stop:
+    get:
+      operationId: canStop
+      summary: Check that every range would serve if some nodes stopped (admin, monitor)
+      parameters: [{name: ids, in: query, required: true, description: Separated by commas., schema: {type: string}}]
+      responses:
+        "200":
+          description: The answer, and the outages that there would be.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [can_stop, outages]
+                properties:
+                  can_stop: {type: boolean}
+                  outages: {$ref: "#/components/schemas/Outages"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/status:
     get:
       operationId: status
@@ -788,6 +845,40 @@ components:
         max_lease_s: {type: number, minimum: 1, description: "The longest lease_s or idle_s that a partner may ask for; 28800 if left out. Other roles have none."}
         key: {type: string, readOnly: true}
         etag: {$ref: "#/components/schemas/ETag"}
+    Outages:
+      type: array
+      description: The ranges that cannot serve, by table.
+      items:
+        type: object
+        additionalProperties: false
+        required: [ranges, waiting_for, vouch, give_up]
+        properties:
+          table: {type: string, description: Absent for the meta group.}
+          ranges: {type: integer}
+          waiting_for: {type: array, items: {type: integer}, description: The ids of their voters that are down.}
+          vouch: {type: boolean, description: "They can do without those nodes, given a vouch, and the give-up if that is set too."}
+          give_up: {type: boolean, description: "They can do without that node once it is given up, and after the vouch if that is set too."}
+    Runs:
+      type: object
+      additionalProperties: false
+      required: [runs]
+      properties:
+        runs:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, started_at]
+            properties:
+              id: {type: integer}
+              started_at: {type: string, format: date-time}
+    GivenUp:
+      type: object
+      additionalProperties: false
+      required: [id, recorded]
+      properties:
+        id: {type: integer}
+        recorded: {type: boolean}
     Status:
       type: object
       additionalProperties: false
@@ -797,17 +888,7 @@ components:
         under_replicated: {type: integer, description: "The ranges that lack a sound replica, plus one if the meta group does."}
         meta_under_replicated: {type: boolean}
         unavailable: {type: integer, description: "The ranges that cannot serve, plus one if the meta group cannot."}
-        outages:
-          type: array
-          description: The same ranges, by table.
-          items:
-            type: object
-            additionalProperties: false
-            required: [ranges, waiting_for]
-            properties:
-              table: {type: string, description: Absent for the meta group.}
-              ranges: {type: integer}
-              waiting_for: {type: array, items: {type: integer}, description: The ids of their voters that are down.}
+        outages: {$ref: "#/components/schemas/Outages"}
         snapshots: {type: integer, description: Pinned instants.}
         history_bytes: {$ref: "#/components/schemas/Count"}
         cache_bytes: {$ref: "#/components/schemas/Count"}

@@ -1342,15 +1342,19 @@ func (z *Mark) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Order) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(2)
-	var zb0001Mask uint8 /* 2 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Describe == false {
 		zb0001Len--
 		zb0001Mask |= 0x2
+	}
+	if z.Vouch == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1364,6 +1368,18 @@ func (z Order) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Describe"
 			o = append(o, 0xa8, 0x44, 0x65, 0x73, 0x63, 0x72, 0x69, 0x62, 0x65)
 			o = msgp.AppendBool(o, z.Describe)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Vouch"
+			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
+			o = msgp.AppendInt64(o, z.Vouch)
+		}
+		// string "GiveUp"
+		o = append(o, 0xa6, 0x47, 0x69, 0x76, 0x65, 0x55, 0x70)
+		o, err = z.GiveUp.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "GiveUp")
+			return
 		}
 	}
 	return
@@ -1399,6 +1415,18 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Describe")
 				return
 			}
+		case "Vouch":
+			z.Vouch, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vouch")
+				return
+			}
+		case "GiveUp":
+			bts, err = z.GiveUp.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GiveUp")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1412,8 +1440,8 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Order) Msgsize() (s int) {
-	s = 1 + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize
+func (z *Order) Msgsize() (s int) {
+	s = 1 + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 6 + msgp.Int64Size + 7 + z.GiveUp.Msgsize()
 	return
 }
 

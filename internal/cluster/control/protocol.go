@@ -196,6 +196,9 @@ type Mark struct {
 type Order struct {
 	Token    string // of the store that it is meant for
 	Describe bool   `msg:",omitempty"` // the report should have everything
+	// Vouch is the operator's word for the disk of the process that has this [meta.Load.Started]. Any other ignores it.
+	Vouch  int64       `msg:",omitempty"`
+	GiveUp base.NodeID `msg:",omitempty"` // that node will never run again
 }
 
 // Report answers an [Order]. Unless that asked for everything, it says only when the member started.

@@ -18,6 +18,7 @@ type Cluster interface {
 	Exports
 	Loads
 	Administration
+	Rescue
 }
 
 // Directory gives a node's view of the cluster.
@@ -79,6 +80,18 @@ type Administration interface {
 	// RemoveNode starts moving a node's replicas away. It leaves the cluster when it has none.
 	RemoveNode(ctx context.Context, o *meta.Origin, id base.NodeID) error
 	Usage(ctx context.Context) (meta.Usage, error)
+	// OutagesWithout returns the outages that there would be if some nodes stopped.
+	OutagesWithout(ctx context.Context, ids []base.NodeID) ([]meta.Outage, error)
+}
+
+// Rescue is what an operator can do while the meta group is down. A process is named by its node, and by its [meta.Load.Started].
+type Rescue interface {
 	// Survey is Usage, but asks the members themselves if the meta group does not answer.
 	Survey(ctx context.Context) (meta.Usage, error)
+	// Runs returns the processes that are running.
+	Runs(ctx context.Context) (map[base.NodeID]int64, error)
+	// Vouch tells some processes that their disks have not gone back, and returns those that have heard it.
+	Vouch(ctx context.Context, runs map[base.NodeID]int64) (map[base.NodeID]int64, error)
+	// GiveUpNode acts on the word that a node will never run again, and reports whether the meta group has recorded that yet.
+	GiveUpNode(ctx context.Context, id base.NodeID) (recorded bool, err error)
 }

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
@@ -40,16 +38,9 @@ func (s *server) status(c *call) error {
 		return err
 	}
 	status := client.Status{
-		Nodes: []client.Node{}, Outages: []client.Outage{}, Unavailable: usage.Unavailable(),
+		Nodes: []client.Node{}, Outages: describeOutages(usage.Outages), Unavailable: usage.Unavailable(),
 		Ranges: usage.Ranges, UnderReplicated: usage.UnderReplicated, MetaUnderReplicated: usage.MetaUnderReplicated, Snapshots: usage.Pins,
 		HistoryBytes: usage.HistoryBytes, CacheBytes: usage.CacheBytes,
-	}
-	for _, o := range usage.Outages {
-		outage := client.Outage{Table: o.Table, Ranges: o.Ranges, WaitingFor: []uint32{}}
-		for _, id := range o.WaitingFor {
-			outage.WaitingFor = append(outage.WaitingFor, uint32(id))
-		}
-		status.Outages = append(status.Outages, outage)
 	}
 	for _, n := range usage.Nodes {
 		status.Nodes = append(status.Nodes, client.Node{
@@ -76,10 +67,10 @@ func startedAt(load meta.Load) time.Time {
 func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
 func (s *server) removeNode(c *call) error {
-	id, err := strconv.ParseUint(c.r.PathValue("id"), 10, 32)
+	id, err := parseNodeID(c.r.PathValue("id"))
 	if err != nil {
-		return base.Errorf(base.BadRequest, "a node's id is a number, not %.100q", c.r.PathValue("id"))
+		return err
 	}
 	end := s.beginChange(c, "node draining", "target", id)
-	return c.replyDone(end(true, s.Cluster.RemoveNode(c.ctx(), c.origin(id), base.NodeID(id))))
+	return c.replyDone(end(true, s.Cluster.RemoveNode(c.ctx(), c.origin(id), id)))
 }

@@ -94,6 +94,10 @@ func (s *server) routes() []route {
 		{pattern: "GET /v1/keys", roles: admins, handle: s.listKeys},
 		{pattern: "DELETE /v1/keys/{name}", roles: admins, handle: s.deleteKey},
 		{pattern: "DELETE /v1/nodes/{id}", roles: admins, handle: s.removeNode},
+		{pattern: "POST /v1/nodes/{id}/give-up", roles: admins, bySecret: true, handle: s.operated(s.giveUpNode)},
+		{pattern: "GET /v1/nodes/vouch", roles: admins, bySecret: true, handle: s.operated(s.listRuns)},
+		{pattern: "POST /v1/nodes/vouch", roles: admins, bySecret: true, handle: s.operated(s.vouch)},
+		{pattern: "GET /v1/nodes/can-stop", roles: monitors, handle: s.refreshed(s.canStop)},
 		{pattern: "GET /v1/status", roles: monitors, bySecret: true, handle: s.operated(s.status)},
 		{pattern: "GET /metrics", roles: monitors, handle: s.refreshed(stock(promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{}).ServeHTTP))},
 

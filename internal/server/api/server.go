@@ -196,7 +196,7 @@ func (s *server) serve(c *call, route *route) (err error) {
 			return base.Errorf(base.Unavailable, "the client closed its connection before the request was read")
 		}
 	}
-	if c.r.Method != http.MethodGet && !route.bySecret {
+	if c.r.Method != http.MethodGet && (c.key != nil || route.signed) {
 		if c.change, err = s.identify(c); err != nil {
 			return err
 		}

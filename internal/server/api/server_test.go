@@ -37,7 +37,7 @@ func TestRoles(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
 	allowed := map[string]*regexp.Regexp{
-		"monitor": regexp.MustCompile(`^GET (/v1/status|/metrics)$`),
+		"monitor": regexp.MustCompile(`^GET (/v1/status|/v1/nodes/can-stop|/metrics)$`),
 		"writer":  regexp.MustCompile(`^(GET /v1/tables.*|POST /v1/txn|GET /v1/stream|POST .*/(split|count))$`),
 		"partner": regexp.MustCompile(`^(\w+ /v1/exports.*|GET /v1/(snapshots|tables|tables/ledger))$`),
 	}

@@ -3,21 +3,28 @@ package node
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/logging"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // The methods in this file work while the meta group is down, and before this node serves.
 
-// metaPatience is how long an operator's call waits for the meta group before it does without. It outlasts an election.
-const metaPatience = 3 * time.Second
+const (
+	// metaPatience is how long an operator's call waits for the meta group before it does without. It outlasts an election.
+	metaPatience = 3 * time.Second
+	// recordEvery is how often a node offers an operator's word to a meta group that is down.
+	recordEvery = 500 * time.Millisecond
+)
 
-// knownMembers returns the members as far as this node knows them, without those that are lost.
+// knownMembers returns the members as far as this node knows them.
 func (n *Node) knownMembers() ([]meta.Node, error) {
 	members := n.folder.Identity().Members
 	if view := n.briefing.view.Load(); view != nil {
@@ -26,7 +33,14 @@ func (n *Node) knownMembers() ([]meta.Node, error) {
 	if len(members) == 0 {
 		return nil, errStarting
 	}
-	return slices.DeleteFunc(n.book.Latest(members), func(m meta.Node) bool { return m.Lost }), nil
+	return n.book.Latest(members), nil
+}
+
+// callMembers gives an order to each member that is not lost, and returns those members and the answers.
+func (n *Node) callMembers(ctx context.Context, orderFor func(base.NodeID) control.Order) ([]meta.Node, map[base.NodeID]*control.Report, error) {
+	members, err := n.knownMembers()
+	members = slices.DeleteFunc(members, func(m meta.Node) bool { return m.Lost })
+	return members, control.CallMembers(ctx, n.transport, members, orderFor), err
 }
 
 // askMetaBriefly is [Node.askMeta] for a caller who can do without an answer.
@@ -44,12 +58,86 @@ func (n *Node) Survey(ctx context.Context) (meta.Usage, error) {
 	if resp, err := n.askMetaBriefly(ctx, &control.Request{Usage: true}); err == nil {
 		return *resp.Usage, nil
 	}
+	members, reports, err := n.callMembers(ctx, func(base.NodeID) control.Order { return control.Order{Describe: true} })
+	return control.UsageWithoutMeta(members, reports), err
+}
+
+// Runs implements [api.Cluster].
+func (n *Node) Runs(ctx context.Context) (map[base.NodeID]int64, error) {
+	return n.vouchFor(ctx, nil)
+}
+
+// Vouch implements [api.Cluster].
+func (n *Node) Vouch(ctx context.Context, runs map[base.NodeID]int64) (map[base.NodeID]int64, error) {
+	running, err := n.vouchFor(ctx, runs)
+	maps.DeleteFunc(running, func(id base.NodeID, started int64) bool { return runs[id] != started })
+	if err == nil && len(running) == 0 {
+		err = base.Errorf(base.PreconditionFailed, "none of those processes is running, so vouch again for those that are")
+	}
+	return running, err
+}
+
+// vouchFor passes the operator's word on to some processes, and returns all that are running.
+func (n *Node) vouchFor(ctx context.Context, runs map[base.NodeID]int64) (map[base.NodeID]int64, error) {
+	_, reports, err := n.callMembers(ctx, func(id base.NodeID) control.Order { return control.Order{Vouch: runs[id]} })
+	running := map[base.NodeID]int64{}
+	for id, report := range reports {
+		running[id] = report.Load.Started
+	}
+	return running, err
+}
+
+// GiveUpNode implements [api.Cluster]. The meta group does what follows from the word if it can, since it finds each survivor a partner first.
+func (n *Node) GiveUpNode(ctx context.Context, id base.NodeID) (recorded bool, _ error) {
+	record := func() *control.Request { return &control.Request{Command: &meta.Command{GiveUp: id}} }
+	if _, err := n.askMetaBriefly(ctx, record()); !isUnanswered(err) {
+		return err == nil, err
+	}
 	members, err := n.knownMembers()
 	if err != nil {
-		return meta.Usage{}, err
+		return false, err
 	}
-	reports := control.CallMembers(ctx, n.transport, members, func(base.NodeID) control.Order { return control.Order{Describe: true} })
-	return control.UsageWithoutMeta(members, reports), nil
+	target := slices.DeleteFunc(members, func(m meta.Node) bool { return m.ID != id })
+	if len(target) == 0 {
+		return false, base.Errorf(base.NotFound, "this node knows no node %d, and the meta group is down", id)
+	}
+	if len(control.CallMembers(ctx, n.transport, target, func(base.NodeID) control.Order { return control.Order{} })) > 0 {
+		return false, control.ErrRunning(target[0])
+	}
+	_, _, _ = n.callMembers(n.life, func(base.NodeID) control.Order { return control.Order{GiveUp: id} }) // it has just listed the members
+
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := n.askMetaBriefly(n.life, record())
+		for isUnanswered(err) && wait.For(n.life, recordEvery) == nil {
+			_, err = n.askMetaBriefly(n.life, record())
+		}
+		if err != nil && n.life.Err() == nil {
+			n.Logger.Error("the meta group has refused to give up a node", "target", id, "error", err)
+		}
+		outcome <- err
+	}()
+	select {
+	case err := <-outcome:
+		return err == nil, err
+	case <-time.After(2 * metaPatience):
+	case <-ctx.Done():
+	}
+	return false, nil
+}
+
+func isUnanswered(err error) bool {
+	code := base.CodeOf(err)
+	return code == base.Unavailable || code == base.OutcomeUnknown
+}
+
+// OutagesWithout implements [api.Cluster].
+func (n *Node) OutagesWithout(ctx context.Context, ids []base.NodeID) ([]meta.Outage, error) {
+	resp, err := n.askMeta(ctx, &control.Request{Without: ids})
+	if err != nil {
+		return nil, err
+	}
+	return resp.Usage.Outages, nil
 }
 
 // serveOrder answers a node at which an operator has called.
@@ -65,10 +153,26 @@ func (n *Node) serveOrder(body []byte, reply func([]byte, error)) {
 	}
 	go func() {
 		report := control.Report{Load: meta.Load{Started: n.started.UnixMicro()}}
+		if order.Vouch == report.Load.Started {
+			n.takeVouch()
+		}
+		if order.GiveUp != 0 {
+			n.takeGiveUp(order.GiveUp)
+		}
 		if m := n.member.Load(); m != nil && order.Describe {
 			report.Load = n.load(m)
 			report.Describe(m.host)
 		}
 		reply(statemachine.Encode(nil, &report), nil)
 	}()
+}
+
+// takeVouch acts on an operator's word that this node's disk has not gone back.
+func (n *Node) takeVouch() {
+	logging.Audit(n.Logger, "an operator has vouched for this node's disk")
+}
+
+// takeGiveUp acts on an operator's word that another node will never run again.
+func (n *Node) takeGiveUp(id base.NodeID) {
+	logging.Audit(n.Logger, "an operator has given up a node", "target", id)
 }

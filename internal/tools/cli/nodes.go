@@ -25,7 +25,7 @@ const (
 func newNodesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "nodes",
-		Short: "List the nodes, or remove one",
+		Short: "List the nodes, remove one, or end a wait for one",
 		Example: `  tidemark nodes
   tidemark nodes remove 4`,
 	}
@@ -37,7 +37,7 @@ func newNodesCommand() *cobra.Command {
 		}
 		return printNodes(cmd, flags, status.Nodes)
 	})
-	cmd.AddCommand(newNodesRemoveCommand(flags))
+	cmd.AddCommand(newNodesRemoveCommand(flags), newNodesCanStopCommand(flags), newNodesVouchCommand(flags), newNodesGiveUpCommand(flags))
 	return cmd
 }
 
@@ -81,20 +81,20 @@ The draining goes on if it fails or is interrupted.`,
 	}
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the draining has started")
 	cmd.RunE = flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
-		id, err := strconv.ParseUint(args[0], 10, 32)
+		id, err := parseNodeID(args[0])
 		if err != nil {
-			return usageErrorf("%q is not a node's ID; 'tidemark nodes' lists them", args[0])
+			return err
 		}
-		if err := c.RemoveNode(cmd.Context(), uint32(id)); err != nil {
+		if err := c.RemoveNode(cmd.Context(), id); err != nil {
 			return err
 		}
 		if noWait {
-			return printDone(cmd, flags, map[string]uint64{"draining": id}, "node %d is draining", id)
+			return printDone(cmd, flags, map[string]uint32{"draining": id}, "node %d is draining", id)
 		}
-		if err := awaitRemoval(cmd, c, uint32(id)); err != nil {
+		if err := awaitRemoval(cmd, c, id); err != nil {
 			return err
 		}
-		return printDone(cmd, flags, map[string]uint64{"removed": id}, "node %d has left the cluster", id)
+		return printDone(cmd, flags, map[string]uint32{"removed": id}, "node %d has left the cluster", id)
 	})
 	return cmd
 }

@@ -47,20 +47,34 @@ func newStatusCommand() *cobra.Command {
 	return cmd
 }
 
-// outageLines says which tables cannot serve, and what they wait for.
 func outageLines(status client.Status) (lines [][]string) {
 	for _, o := range status.Outages {
-		what := "the meta group, and so every table"
-		if o.Table != "" {
-			what = fmt.Sprintf("%d of the ranges of table %s", o.Ranges, o.Table)
-		}
-		cause := "no leader has been elected; the nodes' logs say why"
-		if len(o.WaitingFor) > 0 {
-			cause = "waiting for " + nameNodes(o.WaitingFor)
-		}
-		lines = append(lines, []string{"Unavailable", what + ": " + cause})
+		lines = append(lines, []string{"Unavailable", describeOutage(o)})
 	}
 	return lines
+}
+
+// describeOutage says which table cannot serve, what it waits for, and what else would do.
+func describeOutage(o client.Outage) string {
+	text := "the meta group, and so every table"
+	if o.Table != "" {
+		text = fmt.Sprintf("%d of the ranges of table %s", o.Ranges, o.Table)
+	}
+	if len(o.WaitingFor) == 0 {
+		return text + ": no leader has been elected, and the nodes' logs say why"
+	}
+	text += ": waiting for " + nameNodes(o.WaitingFor)
+	var words []string
+	if o.Vouch {
+		words = append(words, "'tidemark nodes vouch' if no running node's disk was put back from an image")
+	}
+	if o.GiveUp {
+		words = append(words, "'tidemark nodes give-up' if that node will never run again")
+	}
+	if words != nil {
+		text += ", or for " + strings.Join(words, " and ")
+	}
+	return text
 }
 
 // nameNodes returns "node 1", or "nodes 1, 2".
