@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -47,12 +48,27 @@ func (s *Store) readDeletions(ctx context.Context) (deleted []statemachine.Inter
 }
 
 func (s *Store) appendDeletions(ctx context.Context, deleted []statemachine.Interval, table string) ([]statemachine.Interval, error) {
-	file, err := s.cfg.FS.Open(s.cfg.FS.PathJoin(s.cfg.Dir, table))
+	reader, err := s.openTable(ctx, s.cfg.FS, table)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	err = eachDeletion(ctx, reader, func(in statemachine.Interval, _ pebble.SeqNum) { deleted = append(deleted, in) })
+	return deleted, err
+}
+
+func (s *Store) openTable(ctx context.Context, disk vfs.FS, table string) (*sstable.Reader, error) {
+	file, err := disk.Open(disk.PathJoin(s.cfg.Dir, table))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errCompacted
 	} else if err != nil {
 		return nil, err
 	}
+	return s.readerOf(ctx, file)
+}
+
+// readerOf returns a reader that closes the file. It has no cache.
+func (s *Store) readerOf(ctx context.Context, file sstable.ReadableFile) (*sstable.Reader, error) {
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -61,15 +77,19 @@ func (s *Store) appendDeletions(ctx context.Context, deleted []statemachine.Inte
 	if err != nil {
 		return nil, errors.Join(err, readable.Close())
 	}
-	defer reader.Close()
+	return reader, nil
+}
+
+// eachDeletion visits the intervals that a file deletes, each with the sequence number of its latest deletion.
+func eachDeletion(ctx context.Context, reader *sstable.Reader, visit func(statemachine.Interval, pebble.SeqNum)) error {
 	spans, err := reader.NewRawRangeDelIter(ctx, sstable.NoFragmentTransforms, sstable.NoReadEnv)
 	if spans == nil || err != nil {
-		return deleted, err
+		return err
 	}
 	defer spans.Close()
 	span, err := spans.First()
 	for ; span != nil; span, err = spans.Next() {
-		deleted = append(deleted, statemachine.Interval{Start: string(span.Start), End: string(span.End)})
+		visit(statemachine.Interval{Start: string(span.Start), End: string(span.End)}, span.LargestSeqNum())
 	}
-	return deleted, err
+	return err
 }

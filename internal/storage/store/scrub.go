@@ -8,8 +8,6 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"github.com/quarrytide/tidemark/internal/system/coldread"
 )
 
@@ -55,13 +53,9 @@ func (s *Store) ScrubTable(table TableFile, pace func(bytes int) error) error {
 }
 
 func (s *Store) checkBlocks(file *coldread.File) error {
-	readable, err := sstable.NewSimpleReadable(file)
+	reader, err := s.readerOf(context.Background(), file)
 	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	reader, err := sstable.NewReader(context.Background(), readable, s.options.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(err, readable.Close())
+		return err
 	}
 	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }
@@ -69,6 +63,9 @@ func (s *Store) checkBlocks(file *coldread.File) error {
 // ScrubManifest checks that the next start could read the manifest. It calls pace before each read.
 func (s *Store) ScrubManifest(pace func(bytes int) error) error {
 	want := s.witness.vouched()
+	if want == (synced{}) { // a store of an earlier release has no note until its first change
+		return nil
+	}
 	path := s.cfg.FS.PathJoin(s.cfg.Dir, fmt.Sprintf("MANIFEST-%06d", want.manifest))
 	var stopped error
 	file, err := coldread.Open(s.rereading(), path, func(bytes int) error { stopped = pace(bytes); return stopped })

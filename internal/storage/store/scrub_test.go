@@ -59,3 +59,13 @@ func TestATableThatIsReplacedDuringAScrubPasses(t *testing.T) {
 	must.Do(s.ScrubTable(files[1], unpaced))
 	must.Equal(t, "both were replaced", s.TableFiles()[0] > files[1], true)
 }
+
+// Pebble begins a new manifest at a start only if it finds its own empty log, which a power cut may have lost.
+func TestAManifestThatOutlastsARestartIsScrubbed(t *testing.T) {
+	im, _ := imageAfter(1)
+	delete(im, "000002.log")
+	read := 0
+	must.Do(open(t, im.with("", "", nil)).ScrubManifest(func(bytes int) error { read += bytes; return nil }))
+	must.Equal(t, "bytes read", read, len(im["MANIFEST-000001"]))
+	must.Do(open(t, im.with(im.named("synced"), "", nil)).ScrubManifest(unpaced))
+}

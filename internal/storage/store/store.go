@@ -95,6 +95,7 @@ func (s *Store) openDatabase() (err error) {
 		if s.witness.noted, err = checkManifest(s.options.FS, s.cfg.Dir); err != nil {
 			return err
 		}
+		s.witness.durable = s.witness.noted // Pebble may begin a new manifest only at its next change
 		if err := dropBadOptions(s.cfg, s.options); err != nil {
 			return err
 		}
