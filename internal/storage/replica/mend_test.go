@@ -284,6 +284,6 @@ func TestIntervalsWithoutOthers(t *testing.T) {
 		}
 		return all
 	}
-	got := without(intervals("b", "k", "m", "p", "x", "z"), intervals("m", "p", "e", "g", "a", "c", "j", "l"))
+	got := statemachine.Without(intervals("b", "k", "m", "p", "x", "z"), intervals("m", "p", "e", "g", "a", "c", "j", "l"))
 	must.Equal(t, "what is left", got, intervals("c", "e", "g", "j", "x", "z"))
 }

@@ -131,5 +131,5 @@ func (s *salvage) wants(d base.Descriptor) (displaced []base.RangeID, wanted boo
 		}
 		displaced, held = append(displaced, id), append(held, statemachine.Interval{Start: string(span.Start), End: string(span.End)})
 	}
-	return displaced, !has || len(without([]statemachine.Interval{{Start: string(d.Span.Start), End: string(d.Span.End)}}, held)) > 0
+	return displaced, !has || len(statemachine.Without([]statemachine.Interval{{Start: string(d.Span.Start), End: string(d.Span.End)}}, held)) > 0
 }

@@ -53,7 +53,7 @@ func (r *Replica) patchFrom(peer base.NodeID) error {
 		if err != nil {
 			return err
 		}
-		parts, old = append(parts, part), without(old, part.intervals)
+		parts, old = append(parts, part), statemachine.Without(old, part.intervals)
 	}
 	for _, in := range old {
 		p.changes.DeleteRange(in.Start, in.End)
@@ -314,24 +314,4 @@ func (p *patch) commit(parts []snapshot) error {
 		r.start(0)
 	}
 	return nil
-}
-
-// without returns the parts of some intervals that lie in none of some others.
-func without(intervals, others []statemachine.Interval) (rest []statemachine.Interval) {
-	others = slices.SortedFunc(slices.Values(others), func(a, b statemachine.Interval) int { return strings.Compare(a.Start, b.Start) })
-	for _, in := range intervals {
-		for _, other := range others {
-			if other.End <= in.Start || in.End <= other.Start {
-				continue
-			}
-			if in.Start < other.Start {
-				rest = append(rest, statemachine.Interval{Start: in.Start, End: other.Start})
-			}
-			in.Start = other.End
-		}
-		if in.Start < in.End {
-			rest = append(rest, in)
-		}
-	}
-	return rest
 }

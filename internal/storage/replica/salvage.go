@@ -249,7 +249,7 @@ func (s *salvage) finish() {
 		owned = append(owned, part.intervals...)
 	}
 	changes := s.Store.NewBuffer()
-	for _, in := range without(all, owned) {
+	for _, in := range statemachine.Without(all, owned) {
 		changes.DeleteRange(in.Start, in.End)
 	}
 	changes.Delete(salvageKey)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,12 +31,20 @@ type Import struct {
 	history  int64 // bytes of the finished files that are history
 	admitted int64 // the part of those for which room has been taken
 
+	cleared, toClear []statemachine.Interval // all that it replaces, and the part that no file deletes yet
+
 	firstRow, lastRow []byte   // for the row cache
 	outcomes          []uint64 // for the filter
 }
 
 // NewImport starts an import. The caller must Discard it in the end.
 func (s *Store) NewImport() *Import { return &Import{store: s} }
+
+// NewReplacement starts an import that also deletes what is in some intervals, in the same atomic step.
+func (s *Store) NewReplacement(cleared []statemachine.Interval) *Import {
+	cleared = statemachine.Union(cleared)
+	return &Import{store: s, cleared: cleared, toClear: slices.Clone(cleared)}
+}
 
 // importDir is emptied at each start.
 func (cfg Config) importDir() string { return cfg.FS.PathJoin(cfg.Dir, "import") }
@@ -58,29 +67,56 @@ func (im *Import) checkDisk(err error) error {
 	return err
 }
 
-func (im *Import) set(key, value []byte) error {
-	damaged := im.store.cfg.Damaged
-	if im.writer != nil && (key[0] != im.space || !damaged && im.writer.Raw().EstimatedSize() > importFileBytes) {
+// openFile begins a file for one kind of record.
+func (im *Import) openFile(space byte) error {
+	s := im.store
+	path := s.cfg.FS.PathJoin(s.cfg.importDir(), fmt.Sprintf("%016x.sst", rand.Uint64()))
+	file, err := s.cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(&yieldingFile{File: file, name: path, pacer: &s.pacer}, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
+	im.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(6, s.db.TableFormat()))
+	im.paths, im.space = append(im.paths, path), space
+	// To place a file that lies wholly within another's bounds, Pebble reads that other one, and may do so in a flush that
+	// cannot be given up. So a damaged store gets one file for each kind of record, which begins before any that it has.
+	if s.cfg.Damaged {
+		return im.writer.Delete([]byte{space})
+	}
+	return nil
+}
+
+// finishBefore writes out all that comes before a key. The files must not overlap, so each has the deletions up to the next one's first key.
+func (im *Import) finishBefore(key string) error {
+	for im.writer != nil || len(im.toClear) > 0 && im.toClear[0].Start[0] < key[0] {
+		if im.writer == nil {
+			if err := im.openFile(im.toClear[0].Start[0]); err != nil {
+				return err
+			}
+		}
+		for end := min(key, spaceOf(im.space).End); len(im.toClear) > 0 && im.toClear[0].Start < end; {
+			in := &im.toClear[0]
+			if err := im.writer.DeleteRange([]byte(in.Start), []byte(min(in.End, end))); err != nil {
+				return err
+			}
+			if in.Start = end; in.End <= end {
+				im.toClear = im.toClear[1:]
+			}
+		}
 		if err := im.closeFile(); err != nil {
 			return err
 		}
 	}
-	if im.writer == nil {
-		s := im.store
-		path := s.cfg.FS.PathJoin(s.cfg.importDir(), fmt.Sprintf("%016x.sst", rand.Uint64()))
-		file, err := s.cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
-		if err != nil {
+	return nil
+}
+
+func (im *Import) set(key, value []byte) error {
+	if im.writer == nil || key[0] != im.space || !im.store.cfg.Damaged && im.writer.Raw().EstimatedSize() > importFileBytes {
+		if err := im.finishBefore(string(key)); err != nil {
 			return err
 		}
-		file = vfs.NewSyncingFile(&yieldingFile{File: file, name: path, pacer: &s.pacer}, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
-		im.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(6, s.db.TableFormat()))
-		im.paths, im.space = append(im.paths, path), key[0]
-		// To place a file that lies wholly within another's bounds, Pebble reads that other one, and may do so in a flush that
-		// cannot be given up. So a damaged store gets one file for each kind of record, which begins before any that it has.
-		if damaged {
-			if err := im.writer.Delete(key[:1]); err != nil {
-				return err
-			}
+		if err := im.openFile(key[0]); err != nil {
+			return err
 		}
 	}
 	switch string(key[:1]) {
@@ -110,7 +146,7 @@ func (im *Import) closeFile() error {
 }
 
 // Finish writes out the last file.
-func (im *Import) Finish() error { return im.checkDisk(im.closeFile()) }
+func (im *Import) Finish() error { return im.checkDisk(im.finishBefore("\xff")) }
 
 // Commit adds the finished records, atomically and durably. They become durable ahead of any
 // batch that is not yet flushed, so flush first if one of those must not be replayed over them.
@@ -130,6 +166,8 @@ func (im *Import) commit(excised *pebble.KeyRange) {
 	}
 	im.paths = nil
 	im.leaveRoom()
+	im.store.committed(im.cleared, nil)
+	im.store.reclaimer.note(im.cleared)
 	if im.firstRow != nil {
 		rows := statemachine.Interval{Start: string(im.firstRow), End: string(im.lastRow) + "\x00"}
 		im.store.voidRows(rows)

@@ -1,0 +1,214 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// Pebble stops a scan at a bad block, and so hides every key between that block's first and last, also those that only other
+// files have. A recovery wants all that is left. So on a damaged store it reads each file by itself, and merges them here.
+
+// Page is the first records of an interval, in key order.
+type Page struct {
+	Keys   []string
+	Values [][]byte
+	// Doubtful has the intervals in which a bad block may have had other records, later versions, or deletions. They may overlap.
+	Doubtful []statemachine.Interval
+	Next     string // the key at which to go on
+}
+
+// Page returns about so many bytes of what can be read of an interval, as the buffered writes leave it.
+func (b *Buffer) Page(in statemachine.Interval, bytes int) Page {
+	read := b.store.soundRecords
+	if b.store.cfg.Damaged {
+		read = b.store.remnants
+	}
+	records, page := read(in, bytes)
+	maps.DeleteFunc(records, func(key string, _ []byte) bool { return covers(b.cleared, key) })
+	for _, w := range b.sorted(func(key string) bool { return in.Start <= key && key < page.Next }) {
+		records[w.key] = w.value
+	}
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		if records[key] != nil {
+			page.Keys, page.Values = append(page.Keys, key), append(page.Values, records[key])
+		}
+	}
+	return page
+}
+
+func (s *Store) soundRecords(in statemachine.Interval, room int) (map[string][]byte, Page) {
+	records, page, view := map[string][]byte{}, Page{Next: in.End}, s.View()
+	defer view.Close()
+	view.Scan(in.Start, in.End, func(key, value []byte) bool {
+		if room <= 0 {
+			page.Next = string(key)
+			return false
+		}
+		records[string(key)], room = bytes.Clone(value), room-len(key)-len(value)
+		return true
+	})
+	return records, page
+}
+
+// remnants reads only the files, so the interval must not have changed since the last flush.
+func (s *Store) remnants(in statemachine.Interval, room int) (map[string][]byte, Page) {
+	for {
+		levels, err := s.db.SSTables()
+		s.check(err)
+		tables := slices.DeleteFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool { return !overlap(boundsOf(t), in) })
+		m := &merger{in: in, newest: map[string]version{}}
+		if !slices.ContainsFunc(tables, func(t pebble.SSTableInfo) bool { return !s.addTable(m, t, room/len(tables)) }) {
+			return m.result()
+		}
+	}
+}
+
+func boundsOf(t pebble.SSTableInfo) statemachine.Interval {
+	in := statemachine.Interval{Start: string(t.Smallest.UserKey), End: string(t.Largest.UserKey)}
+	if !t.Largest.IsExclusiveSentinel() {
+		in.End += "\x00"
+	}
+	return in
+}
+
+func overlap(a, b statemachine.Interval) bool { return a.Start < b.End && b.Start < a.End }
+
+func clip(a, b statemachine.Interval) statemachine.Interval {
+	return statemachine.Interval{Start: max(a.Start, b.Start), End: min(a.End, b.End)}
+}
+
+// merger finds the newest version of each key in some files. Its interval shrinks to what it has read of all of them.
+type merger struct {
+	in                statemachine.Interval
+	newest            map[string]version
+	deleted, doubtful []dated
+}
+
+type version struct {
+	seq   pebble.SeqNum
+	value []byte // nil for a deletion
+}
+
+type dated struct {
+	statemachine.Interval
+	seq pebble.SeqNum
+}
+
+// addTable reads about so many bytes of a file. It reports false if a compaction has replaced that.
+func (s *Store) addTable(m *merger, t pebble.SSTableInfo, room int) bool {
+	in := clip(boundsOf(t), m.in)
+	if in.Start >= in.End {
+		return true
+	}
+	reader, err := s.openTable(context.Background(), s.rereading(), tableName(t))
+	if errors.Is(err, errCompacted) && !slices.Contains(s.TableFiles(), TableFile(t.BackingSSTNum)) {
+		return false
+	}
+	doubt := func(in statemachine.Interval, err error) {
+		if isRefusal(err) {
+			s.cfg.Fail(err)
+		}
+		m.doubtful = append(m.doubtful, dated{in, t.LargestSeqNum})
+	}
+	if err != nil {
+		doubt(in, err)
+		return true
+	}
+	defer reader.Close()
+	// An imported file has no sequence numbers of its own, and the manifest gives one for all of it.
+	seqOf := func(stored pebble.SeqNum) pebble.SeqNum { return max(stored, t.SmallestSeqNum) }
+	err = eachDeletion(context.Background(), reader, func(deleted statemachine.Interval, seq pebble.SeqNum) {
+		m.deleted = append(m.deleted, dated{clip(deleted, in), seqOf(seq)})
+	})
+	if err != nil {
+		doubt(in, err)
+	}
+	for in.Start < in.End {
+		if in.Start, room, err = m.addPoints(reader, in, room, seqOf); err == nil {
+			break
+		}
+		next := nextBlock(reader, in)
+		doubt(statemachine.Interval{Start: in.Start, End: next}, err)
+		in.Start = next
+	}
+	return true
+}
+
+// addPoints reads an interval of a file until it has no room or meets a bad block. It returns the first key that it may have missed.
+func (m *merger) addPoints(reader *sstable.Reader, in statemachine.Interval, room int, seqOf func(pebble.SeqNum) pebble.SeqNum) (string, int, error) {
+	iter, err := reader.NewIter(sstable.NoTransforms, []byte(in.Start), []byte(in.End), sstable.AssertNoBlobHandles)
+	if err != nil {
+		return in.Start, room, err
+	}
+	defer iter.Close()
+	for kv := iter.SeekGE([]byte(in.Start), 0); kv != nil; kv = iter.Next() {
+		key, found := string(kv.K.UserKey), version{seq: seqOf(kv.SeqNum())}
+		if room < 0 && key >= in.Start { // and so not between two versions of one key
+			m.in.End = key
+			break
+		}
+		if kind := kv.Kind(); kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindSetWithDelete {
+			value, _, err := kv.Value(nil)
+			if err != nil {
+				return in.Start, room, err
+			}
+			found.value = bytes.Clone(value)
+		}
+		if old, has := m.newest[key]; !has || old.seq < found.seq {
+			m.newest[key] = found
+		}
+		in.Start, room = key+"\x00", room-len(key)-len(found.value)
+	}
+	return in.Start, room, iter.Error()
+}
+
+// nextBlock returns the first key that a file's index puts in a later block than an interval's start, or else the interval's end.
+// Pebble shows the index only through its estimates, so this searches for the last key of the block, a byte at a time.
+func nextBlock(reader *sstable.Reader, in statemachine.Interval) string {
+	size := func(upTo string) uint64 {
+		size, _ := reader.EstimateDiskUsage([]byte(in.Start), []byte(upTo), sstable.NoReadEnv) // zero if the index is bad
+		return size
+	}
+	first := size(in.Start)
+	if first == 0 || size(in.End) == first {
+		return in.End
+	}
+	beyond := func(key []byte) bool {
+		return string(key) >= in.End || string(key) > in.Start && size(string(key)) != first
+	}
+	for last := []byte{}; ; {
+		n := sort.Search(256, func(b int) bool { return beyond(append(last, byte(b))) })
+		if n == 0 {
+			return string(append(last, 0))
+		}
+		last = append(last, byte(n-1))
+	}
+}
+
+func (m *merger) result() (map[string][]byte, Page) {
+	records, page := map[string][]byte{}, Page{Next: m.in.End}
+	for key, v := range m.newest {
+		if key < m.in.End && !slices.ContainsFunc(m.deleted, func(d dated) bool { return d.seq > v.seq && d.Start <= key && key < d.End }) {
+			records[key] = v.value
+		}
+	}
+	for _, bad := range m.doubtful {
+		var since []statemachine.Interval
+		for _, d := range m.deleted {
+			if d.seq > bad.seq {
+				since = append(since, d.Interval)
+			}
+		}
+		page.Doubtful = append(page.Doubtful, statemachine.Without([]statemachine.Interval{clip(bad.Interval, m.in)}, since)...)
+	}
+	return records, page
+}
